@@ -1,0 +1,94 @@
+//! The state of one validator.
+
+use macro_rules_attribute::apply;
+
+use crate::{CheckpointIndex, CommitIndex, Digest, Period, Round, ValidatorIndex};
+
+#[apply(wire_type)]
+#[derive(Copy, Default)]
+#[serde(rename_all = "snake_case")]
+pub enum NodePhase {
+    /// Asking peers whether its data directory is current.
+    #[default]
+    Starting,
+    /// Fetching a snapshot or commits, or evaluating a backlog.
+    CatchingUp,
+    /// Its data directory was empty or stale; it waits to pass every round it may have signed.
+    Recovering,
+    /// It hears from no quorum.
+    Isolated,
+    /// It accepts submissions.
+    Ready,
+}
+
+/// What a validator knows about one member of the committee.
+#[apply(wire_type)]
+#[derive(Copy)]
+pub struct PeerStatus {
+    pub validator: ValidatorIndex,
+    pub is_connected: bool,
+    /// The round of its latest accepted block.
+    pub round: Round,
+    /// It signed two blocks for one round.
+    pub has_equivocated: bool,
+}
+
+/// The progress of ordering.
+#[apply(wire_type)]
+#[derive(Copy, Default)]
+pub struct ConsensusStatus {
+    pub phase: NodePhase,
+    /// The highest round of an accepted block.
+    pub round: Round,
+    pub commit_index: CommitIndex,
+    /// The commit index that more than 1/3 of stake has reported; the target of a catch-up.
+    pub network_commit_index: CommitIndex,
+    /// The number of old checkpoints whose verdicts are still to be fetched.
+    pub backfill_checkpoint_count: u64,
+}
+
+/// The evaluated state.
+#[apply(wire_type)]
+#[derive(Copy, Default)]
+pub struct LedgerStatus {
+    pub commit_index: CommitIndex,
+    pub commit_digest: Digest,
+    /// The leader round of the last evaluated commit.
+    pub commit_round: Round,
+    pub commit_time_ms: u64,
+    pub checkpoint_index: CheckpointIndex,
+    /// The last checkpoint whose certificate has been ordered and whose misses are slashed.
+    pub settled_checkpoint_index: CheckpointIndex,
+    /// The open period.
+    pub period: Period,
+    pub period_seed: Digest,
+    pub deadline_round: Round,
+    pub owed_count: u32,
+    pub proved_count: u32,
+    /// Registered providers, including those that take effect in the next period.
+    pub provider_count: u32,
+    pub customer_count: u32,
+    pub slot_count: u32,
+    /// Challenges committed since genesis.
+    pub challenge_count: u64,
+    /// Challenges whose deadline has passed.
+    pub closed_challenge_count: u64,
+    pub slash_count: u64,
+    /// The `sequence` of the next market operation.
+    pub market_sequence: u64,
+}
+
+/// `GET /v1/status`. `GET /v1/validators` gives a list of [`PeerStatus`].
+#[apply(wire_type)]
+pub struct NodeStatus {
+    pub chain_id: Digest,
+    pub validator: ValidatorIndex,
+    pub consensus: ConsensusStatus,
+    pub ledger: LedgerStatus,
+    /// The last checkpoint that the history endpoints serve with a certificate.
+    pub certified_checkpoint_index: CheckpointIndex,
+    /// The deadline of the open period cannot pass sooner than this.
+    pub deadline_earliest_in_ms: u64,
+    /// The time to that deadline at the recent round rate.
+    pub deadline_estimated_in_ms: u64,
+}

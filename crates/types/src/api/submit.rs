@@ -1,0 +1,111 @@
+//! Submitting, and the result of each item.
+
+use macro_rules_attribute::apply;
+
+use crate::{ChallengeId, Receipt, Submission};
+
+/// The largest binary encoding of a [`SubmitRequest`].
+pub const MAX_SUBMIT_BYTES: usize = 512 * 1024;
+/// The most items in a [`SubmitRequest`].
+pub const MAX_SUBMIT_ITEMS: usize = 4096;
+
+/// `POST /v1/submissions`. The response arrives when every item has a result, so challenges and
+/// market operations, which wait for their commit, delay proofs in the same request.
+#[apply(wire_type)]
+#[serde(deny_unknown_fields)]
+pub struct SubmitRequest {
+    pub submissions: Vec<Submission>,
+    /// Answer only after the commit, even if a receipt is possible earlier.
+    #[serde(default)]
+    pub wait_for_commit: bool,
+}
+
+/// Why an item was not accepted.
+#[apply(wire_type)]
+#[derive(Copy, Hash, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+pub enum Rejection {
+    #[error("the validator's queue is full")]
+    Overloaded,
+    #[error("the validator is catching up or has no connected quorum")]
+    NotReady,
+    #[error("the item has no result yet and may still be counted")]
+    Undecided,
+    #[error("the provider or customer is not registered")]
+    UnknownSigner,
+    #[error("the signature is not valid for this signer and chain")]
+    InvalidSignature,
+    #[error("the submission has no proofs, or more than the limit")]
+    InvalidProofCount,
+    #[error("the slot does not exist or has no provider in this period")]
+    UnknownSlot,
+    #[error("the obligation belongs to another provider")]
+    WrongProvider,
+    #[error("the evidence does not match the slot's commitment and the seed")]
+    InvalidEvidence,
+    #[error("the period has not opened at this validator")]
+    FuturePeriod,
+    #[error("the challenge has not been committed at this validator")]
+    UnknownChallenge,
+    #[error("the deadline or expiry_round has passed")]
+    TooLate,
+    #[error("expiry_round is more than challenge_lifetime_rounds ahead")]
+    ExpiryTooFar,
+    #[error("the customer's challenge_quota for this period is exhausted")]
+    QuotaExceeded,
+    #[error("sequence is above the next market sequence number")]
+    FutureSequence,
+    #[error("another market operation has used this sequence number")]
+    SequenceUsed,
+    #[error("the operation names an unknown provider")]
+    UnknownProvider,
+    #[error("the new identifier is not the next unused one")]
+    UnexpectedIdentifier,
+    #[error("public_key is not a valid Ed25519 key")]
+    InvalidPublicKey,
+    #[error("the operation would exceed a ledger limit")]
+    LimitExceeded,
+}
+
+impl Rejection {
+    /// Returns whether the same submission can succeed later or at another honest validator.
+    pub fn is_retryable(self) -> bool {
+        use Rejection::*;
+        matches!(
+            self,
+            Overloaded
+                | NotReady
+                | Undecided
+                | FuturePeriod
+                | UnknownChallenge
+                | ExpiryTooFar
+                | FutureSequence
+        )
+    }
+}
+
+/// The result of one proof, response, challenge or market operation.
+#[apply(wire_type)]
+#[derive(Copy)]
+#[serde(tag = "status", rename_all = "snake_case")]
+pub enum ItemResult {
+    /// The receipt lists the obligation of this proof or response.
+    Receipted,
+    /// The challenge was committed under this identifier.
+    Filed {
+        challenge: ChallengeId,
+    },
+    /// The market operation was committed.
+    Applied,
+    Rejected {
+        reason: Rejection,
+    },
+}
+
+#[apply(wire_type)]
+pub struct SubmitResponse {
+    /// One result per item, in request order: a submission of `n` proofs has `n` items.
+    pub results: Vec<ItemResult>,
+    /// Present if any item is `receipted`. It lists their obligations in request order.
+    pub receipt: Option<Receipt>,
+}

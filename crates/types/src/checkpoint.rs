@@ -1,0 +1,185 @@
+//! Checkpoints and the certificates over them.
+
+use macro_rules_attribute::apply;
+
+use crate::{
+    Bitmap, BlsSecretKey, BlsSignature, Chain, ChallengeId, CheckpointIndex, CommitIndex, Digest,
+    Obligation, Period, Round, Stake, ValidatorIndex,
+};
+
+/// A period whose deadline passed at a checkpoint.
+#[apply(wire_type)]
+#[derive(Copy)]
+pub struct ClosedPeriod {
+    pub period: Period,
+    /// The period was announced with less than a quarter of its rounds left, so nothing was owed.
+    pub is_void: bool,
+    /// Slots with a lower identifier existed in the period.
+    pub slot_count: u32,
+}
+
+/// Authenticates a state snapshot.
+#[apply(wire_type)]
+#[derive(Copy)]
+pub struct SnapshotSummary {
+    /// BLAKE3 of the snapshot bytes.
+    pub state_digest: Digest,
+    pub byte_count: u64,
+}
+
+/// What validators sign: a link of the hash chain of verdicts.
+#[apply(wire_type)]
+#[derive(Default)]
+pub struct Checkpoint {
+    pub chain_id: Digest,
+    pub index: CheckpointIndex,
+    /// The digest of checkpoint `index - 1`, or the chain id for checkpoint 1.
+    pub previous_digest: Digest,
+    /// The checkpoint round. It is the deadline of the obligations that close here.
+    pub round: Round,
+    /// The first commit whose leader round is at least `round`.
+    pub commit_index: CommitIndex,
+    pub commit_digest: Digest,
+    /// The leader round of that commit.
+    pub commit_round: Round,
+    /// Unix time of that commit. It lets clients detect stale answers and affects no verdict.
+    pub commit_time_ms: u64,
+    /// The period that is open after this checkpoint.
+    pub period: Period,
+    pub period_seed: Digest,
+    pub closed_period: Option<ClosedPeriod>,
+    /// The first challenge whose deadline is `round`.
+    pub closed_challenge_start: ChallengeId,
+    /// One past the last challenge whose deadline is `round`.
+    pub closed_challenge_end: ChallengeId,
+    pub missing_proof_count: u32,
+    pub missed_challenge_count: u32,
+    /// The Merkle root over the verdict chunks of the obligations that close here.
+    pub missing_root: Digest,
+    /// The number of slashes since genesis.
+    pub slash_count: u64,
+    /// The digest of the slashes since the previous checkpoint.
+    pub slashes_digest: Digest,
+    pub provider_count: u32,
+    /// The Merkle root over the status of every provider.
+    pub provider_root: Digest,
+    /// Present at snapshot checkpoints.
+    pub snapshot: Option<SnapshotSummary>,
+}
+
+impl Checkpoint {
+    pub fn compute_digest(&self) -> Digest {
+        Digest::hash_value("proofledger/v1/checkpoint", self)
+    }
+}
+
+/// One validator's signature share. The signer is the author of the block that carries it.
+#[apply(wire_type)]
+#[derive(Copy)]
+pub struct Vote {
+    pub index: CheckpointIndex,
+    pub digest: Digest,
+    pub share: BlsSignature,
+}
+
+impl Vote {
+    pub fn sign(chain: &Chain, key: &BlsSecretKey, index: CheckpointIndex, digest: Digest) -> Self {
+        Self { index, digest, share: chain.sign_share(key, &hash_vote(chain, index, digest)) }
+    }
+}
+
+/// Returns the message that votes and certificates sign. It binds the index and the chain, so that
+/// a replayed certificate cannot pass for evidence that a validator has diverged.
+pub fn hash_vote(chain: &Chain, index: CheckpointIndex, digest: Digest) -> Digest {
+    Digest::hash_value("proofledger/v1/vote", &(chain.id(), index, digest))
+}
+
+/// A quorum's signature over one checkpoint digest. It also covers every earlier checkpoint.
+#[apply(wire_type)]
+pub struct Certificate {
+    pub index: CheckpointIndex,
+    pub digest: Digest,
+    /// One bit per validator.
+    pub signers: Bitmap,
+    pub signature: BlsSignature,
+}
+
+/// The reason why a receipt, certificate, status or verdict is not authentic.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum VerificationError {
+    #[error("validator {0} is not in genesis")]
+    UnknownValidator(ValidatorIndex),
+    #[error("the receipt signature is not valid for validator {0} on this chain")]
+    InvalidReceiptSignature(ValidatorIndex),
+    #[error("the signer bitmap has {actual} bytes, expected {expected}")]
+    SignerBitmapLength { expected: usize, actual: usize },
+    #[error("the signers hold stake {signed} of {total}, which is not more than 2/3")]
+    NoQuorum { signed: Stake, total: Stake },
+    #[error("the aggregate signature for checkpoint {0} is not valid")]
+    InvalidAggregateSignature(CheckpointIndex),
+    #[error("the checkpoint is from chain {actual}, expected chain {expected}")]
+    WrongChain { expected: Digest, actual: Digest },
+    #[error("checkpoint {0} does not have the digest that its successor or certificate names")]
+    BrokenHashChain(CheckpointIndex),
+    #[error("the Merkle path does not lead to the root in checkpoint {0}")]
+    InvalidMerklePath(CheckpointIndex),
+    #[error("checkpoint {index} does not decide {obligation}")]
+    NotDecided { index: CheckpointIndex, obligation: Obligation },
+    #[error("the verdicts or slashes do not match checkpoint {0}")]
+    RecordMismatch(CheckpointIndex),
+}
+
+impl Certificate {
+    /// Checks that a quorum signed `digest` as checkpoint `index` of `chain`.
+    pub fn verify(&self, chain: &Chain) -> Result<(), VerificationError> {
+        let committee = chain.committee();
+        let (expected, actual) = (committee.size().div_ceil(8), self.signers.0.len());
+        if expected != actual {
+            return Err(VerificationError::SignerBitmapLength { expected, actual });
+        }
+        let signers: Vec<_> =
+            self.signers.iter_ones().map(|index| ValidatorIndex(index as u16)).collect();
+        if let Some(&unknown) = signers.iter().find(|&&signer| !committee.contains(signer)) {
+            return Err(VerificationError::UnknownValidator(unknown));
+        }
+        let signed = signers.iter().map(|&signer| committee.get_stake(signer)).sum();
+        if !committee.is_quorum(signed) {
+            return Err(VerificationError::NoQuorum { signed, total: committee.total_stake() });
+        }
+        let message = hash_vote(chain, self.index, self.digest);
+        if !chain.verify_aggregate(&signers, &message, &self.signature) {
+            return Err(VerificationError::InvalidAggregateSignature(self.index));
+        }
+        Ok(())
+    }
+}
+
+/// A checkpoint with the proof that a quorum certified it.
+#[apply(wire_type)]
+pub struct CertifiedCheckpoint {
+    pub checkpoint: Checkpoint,
+    /// The checkpoints after it, up to the one that `certificate` signs. Usually empty.
+    pub successors: Vec<Checkpoint>,
+    pub certificate: Certificate,
+}
+
+impl CertifiedCheckpoint {
+    pub fn verify(&self, chain: &Chain) -> Result<(), VerificationError> {
+        let (expected, actual) = (chain.id(), self.checkpoint.chain_id);
+        if expected != actual {
+            return Err(VerificationError::WrongChain { expected, actual });
+        }
+        let mut last = &self.checkpoint;
+        for successor in &self.successors {
+            if successor.previous_digest != last.compute_digest() {
+                return Err(VerificationError::BrokenHashChain(last.index));
+            }
+            last = successor;
+        }
+        if (self.certificate.index, self.certificate.digest) != (last.index, last.compute_digest())
+        {
+            return Err(VerificationError::BrokenHashChain(last.index));
+        }
+        self.certificate.verify(chain)
+    }
+}

@@ -1,0 +1,139 @@
+//! Ed25519 signatures under the ZIP-215 rules, for which batch and single verification agree.
+
+use commonware_codec::{Copying, DecodeExt};
+use commonware_cryptography::{BatchEntry, BatchVerifier};
+use commonware_cryptography_curve25519::signing as backend;
+use commonware_parallel::Sequential;
+use curve25519_dalek::edwards::CompressedEdwardsY;
+
+use crate::{Chain, Digest, SignatureMode};
+
+/// Smaller batches cost more per signature than single verification.
+const MIN_BATCH_SIZE: usize = 5;
+
+byte_array_type!(
+    /// An Ed25519 public key.
+    PublicKey,
+    32
+);
+byte_array_type!(
+    /// An Ed25519 signature.
+    Signature,
+    64
+);
+
+impl PublicKey {
+    /// Returns false for a non-point, and for a small-order point, for which anyone can sign.
+    pub fn is_valid(&self) -> bool {
+        CompressedEdwardsY(self.0).decompress().is_some_and(|point| !point.is_small_order())
+    }
+}
+
+/// An Ed25519 secret key.
+#[derive(Clone)]
+pub struct SigningKey {
+    secret: backend::SigningKey,
+    public_key: PublicKey,
+}
+
+impl SigningKey {
+    /// Expands an RFC 8032 seed.
+    pub fn from_seed(seed: &[u8; 32]) -> Self {
+        let secret: backend::SigningKey = to_backend(seed);
+        let encoded = secret.verifying_key().as_ref().try_into().expect("a key has 32 bytes");
+        Self { secret, public_key: PublicKey(encoded) }
+    }
+
+    pub fn public_key(&self) -> PublicKey {
+        self.public_key
+    }
+}
+
+/// The kind of a signed message. A signature is valid for one kind on one chain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Domain {
+    Block,
+    Submission,
+    Receipt,
+}
+
+/// Returns the namespace of each [`Domain`], in declaration order.
+pub(crate) fn build_namespaces(chain_id: Digest) -> [Vec<u8>; 3] {
+    ["proofledger/v1/block", "proofledger/v1/submission", "proofledger/v1/receipt"]
+        .map(|tag| [tag.as_bytes(), &chain_id.0].concat())
+}
+
+/// One signature to verify.
+#[derive(Clone, Copy, Debug)]
+pub struct SignedMessage<'a> {
+    pub public_key: PublicKey,
+    pub message: &'a [u8],
+    pub signature: Signature,
+}
+
+impl Chain {
+    /// Signs `length(namespace) || namespace || message`, where the length is one byte.
+    pub fn sign_message(&self, domain: Domain, key: &SigningKey, message: &[u8]) -> Signature {
+        match self.parameters().signatures {
+            SignatureMode::Real => {
+                let signature = key.secret.sign(self.get_namespace(domain), message);
+                Signature(signature.as_ref().try_into().expect("a signature has 64 bytes"))
+            }
+            SignatureMode::Simulated => self.simulate_signature(domain, &key.public_key, message),
+        }
+    }
+
+    #[must_use]
+    pub fn verify_signature(&self, domain: Domain, signed: &SignedMessage) -> bool {
+        let SignedMessage { public_key, message, signature } = signed;
+        match self.parameters().signatures {
+            SignatureMode::Real => to_backend::<backend::VerifyingKey>(&public_key.0).verify(
+                self.get_namespace(domain),
+                message,
+                &to_backend(&signature.0),
+            ),
+            SignatureMode::Simulated => {
+                self.simulate_signature(domain, public_key, message) == *signature
+            }
+        }
+    }
+
+    /// Returns whether every signature of `batch` is valid. An empty batch is valid.
+    #[must_use]
+    pub fn verify_signatures(&self, domain: Domain, batch: &[SignedMessage]) -> bool {
+        if batch.len() < MIN_BATCH_SIZE || self.parameters().signatures == SignatureMode::Simulated
+        {
+            return batch.iter().all(|signed| self.verify_signature(domain, signed));
+        }
+        let namespace = self.get_namespace(domain);
+        let entries: Vec<(_, _, backend::VerifyingKey, backend::Signature)> = batch
+            .iter()
+            .map(|SignedMessage { public_key, message, signature }| {
+                (namespace, *message, to_backend(&public_key.0), to_backend(&signature.0))
+            })
+            .collect();
+        backend::VerifyingKey::verify_batch(
+            &mut rand::rng(),
+            &entries,
+            |_, (namespace, message, public_key, signature)| BatchEntry {
+                namespace,
+                message,
+                public_key,
+                signature,
+            },
+            &Sequential,
+        )
+    }
+
+    /// A keyed hash that anyone can compute. It detects corruption and a wrong key, not forgery.
+    fn simulate_signature(&self, domain: Domain, key: &PublicKey, message: &[u8]) -> Signature {
+        let hash_key = std::array::from_fn(|index| key.0[index] ^ self.id().0[index]);
+        let mut signature = [domain as u8; 64];
+        signature[..32].copy_from_slice(blake3::keyed_hash(&hash_key, message).as_bytes());
+        Signature(signature)
+    }
+}
+
+fn to_backend<T: DecodeExt<()>>(bytes: &[u8]) -> T {
+    T::decode(Copying(bytes)).expect("every byte string of the fixed length decodes")
+}

@@ -1,0 +1,70 @@
+//! The canonical binary encoding, and the derives that all formats share.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// Derives the binary encoding, the JSON encoding and the OpenAPI schema.
+macro_rules! wire_type {
+    ($item:item) => {
+        #[derive(
+            Clone,
+            Debug,
+            PartialEq,
+            Eq,
+            borsh::BorshSerialize,
+            borsh::BorshDeserialize,
+            serde::Serialize,
+            serde::Deserialize,
+            utoipa::ToSchema,
+        )]
+        $item
+    };
+}
+
+/// Declares a fixed-length byte string that is hexadecimal in JSON and in text.
+macro_rules! byte_array_type {
+    ($(#[$attribute:meta])* $name:ident, $length:literal) => {
+        $(#[$attribute])*
+        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(borsh::BorshSerialize, borsh::BorshDeserialize)]
+        #[derive(serde::Serialize, serde::Deserialize, utoipa::ToSchema)]
+        #[schema(value_type = String)]
+        pub struct $name(#[serde(with = "hex")] pub [u8; $length]);
+
+        impl std::fmt::Display for $name {
+            fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                formatter.pad(&hex::encode(self.0))
+            }
+        }
+
+        impl std::fmt::Debug for $name {
+            fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                write!(formatter, "{self:.12}")
+            }
+        }
+
+        impl std::str::FromStr for $name {
+            type Err = hex::FromHexError;
+
+            fn from_str(text: &str) -> Result<Self, Self::Err> {
+                hex::FromHex::from_hex(text).map(Self)
+            }
+        }
+    };
+}
+
+/// The input is not the canonical encoding of the expected type.
+#[derive(Debug, thiserror::Error)]
+#[error("malformed binary encoding: {0}")]
+pub struct DecodeError(#[from] std::io::Error);
+
+/// Returns the canonical encoding of `value`.
+pub fn encode<T: BorshSerialize + ?Sized>(value: &T) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(128);
+    value.serialize(&mut bytes).expect("collection lengths fit in 32 bits");
+    bytes
+}
+
+/// Decodes a value that spans all of `bytes`.
+pub fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, DecodeError> {
+    Ok(borsh::from_slice(bytes)?)
+}

@@ -1,0 +1,102 @@
+//! The genesis, registry and key files.
+
+use std::fs::{self, File};
+use std::io::{self, BufReader, BufWriter, Read, Write};
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::{Chain, PublicKey, Registry, SecretSeed};
+
+const REGISTRY_HEADER: &[u8; 24] = b"proofledger registry v1\n";
+const KEY_FILE_VERSION: u32 = 1;
+
+/// A file could not be read, parsed or written.
+#[derive(Debug, thiserror::Error)]
+#[error("{}: {cause}", path.display())]
+pub struct FileError {
+    pub path: PathBuf,
+    pub cause: io::Error,
+}
+
+#[derive(Serialize, Deserialize)]
+struct KeyFile {
+    version: u32,
+    public_key: PublicKey,
+    secret_seed: SecretSeed,
+}
+
+fn access_file<T>(path: &Path, access: impl FnOnce() -> io::Result<T>) -> Result<T, FileError> {
+    access().map_err(|cause| FileError { path: path.to_owned(), cause })
+}
+
+pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
+    access_file(path, || {
+        Ok(serde_json::from_str(fs::read_to_string(path)?.trim_start_matches('\u{feff}'))?)
+    })
+}
+
+pub fn write_json(path: &Path, value: &impl Serialize) -> Result<(), FileError> {
+    access_file(path, || fs::write(path, serde_json::to_string_pretty(value)? + "\n"))
+}
+
+/// Reads and validates a genesis file.
+pub fn read_chain(path: &Path) -> Result<Chain, FileError> {
+    let genesis = read_json(path)?;
+    access_file(path, || Chain::new(genesis).map_err(io::Error::other))
+}
+
+/// Reads a registry file and checks it against the digest in genesis.
+pub fn read_registry(path: &Path, chain: &Chain) -> Result<Registry, FileError> {
+    access_file(path, || {
+        let mut reader = BufReader::with_capacity(1 << 20, File::open(path)?);
+        let mut header = [0; REGISTRY_HEADER.len()];
+        if reader.read_exact(&mut header).is_err() || header != *REGISTRY_HEADER {
+            return Err(io::Error::other("not a registry file of format version 1"));
+        }
+        let registry: Registry = borsh::from_reader(&mut reader)?;
+        let (expected, actual) = (chain.genesis().registry_digest, registry.compute_digest());
+        if expected != actual {
+            let message = format!("the registry has digest {actual}, but genesis names {expected}");
+            return Err(io::Error::other(message));
+        }
+        Ok(registry)
+    })
+}
+
+pub fn write_registry(path: &Path, registry: &Registry) -> Result<(), FileError> {
+    access_file(path, || {
+        let mut writer = BufWriter::with_capacity(1 << 20, File::create(path)?);
+        borsh::to_writer(&mut writer, &(REGISTRY_HEADER, registry))?;
+        writer.flush()
+    })
+}
+
+/// Reads a key file, and refuses one that other users can access.
+pub fn read_key_file(path: &Path) -> Result<SecretSeed, FileError> {
+    let KeyFile { version, secret_seed, .. } = read_json(path)?;
+    access_file(path, || {
+        let mode = fs::metadata(path)?.permissions().mode() & 0o777;
+        let message = if mode & 0o077 != 0 {
+            format!("the key file has mode {mode:o}, so other users can access it; run chmod 600")
+        } else if version != KEY_FILE_VERSION {
+            format!("the key file has format version {version}, expected {KEY_FILE_VERSION}")
+        } else {
+            return Ok(secret_seed);
+        };
+        Err(io::Error::other(message))
+    })
+}
+
+/// Creates a key file with mode 600. An existing file is never overwritten.
+pub fn write_key_file(path: &Path, seed: &SecretSeed) -> Result<(), FileError> {
+    let public_key = seed.to_signing_key().public_key();
+    let contents = KeyFile { version: KEY_FILE_VERSION, public_key, secret_seed: seed.clone() };
+    access_file(path, || {
+        let mut file = File::options().write(true).create_new(true).mode(0o600).open(path)?;
+        writeln!(file, "{}", serde_json::to_string_pretty(&contents)?)?;
+        file.sync_all()
+    })
+}

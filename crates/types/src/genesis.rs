@@ -1,0 +1,215 @@
+//! The genesis document: protocol parameters, validators and the digest of the initial registry.
+
+use std::collections::HashSet;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use macro_rules_attribute::apply;
+
+use crate::{Amount, BlsPublicKey, BlsSignature, Digest, Period, PublicKey, Round, Stake};
+
+/// The version of genesis and, through the chain id, of every hashed and signed format.
+pub const GENESIS_VERSION: u32 = 1;
+/// The largest committee.
+pub const MAX_VALIDATORS: usize = 256;
+
+/// The signature algorithms of a chain.
+#[apply(wire_type)]
+#[derive(Copy, Default)]
+#[serde(rename_all = "snake_case")]
+pub enum SignatureMode {
+    /// Ed25519 and BLS12-381.
+    #[default]
+    Real,
+    /// Forgeable hashes of the same sizes, for test networks only.
+    Simulated,
+}
+
+/// The evidence that proofs and responses carry.
+#[apply(wire_type)]
+#[derive(Copy, Default)]
+#[serde(rename_all = "snake_case")]
+pub enum ProofScheme {
+    /// A keyed hash of the commitment and the seed. It shows no possession of data.
+    #[default]
+    Token,
+    /// Seed-chosen chunks of the slot's file, opened against its BLAKE3 root.
+    Merkle,
+}
+
+/// Everything that can affect a verdict. The defaults are the production values.
+#[apply(wire_type)]
+#[serde(deny_unknown_fields)]
+pub struct Parameters {
+    pub signatures: SignatureMode,
+    pub proof_scheme: ProofScheme,
+    /// Chunks opened by one `merkle` proof or response.
+    pub merkle_sample_count: u32,
+    /// The minimum time between two rounds.
+    pub min_round_interval_ms: u64,
+    pub period_rounds: u64,
+    /// Rounds between the announcement of a challenge and its deadline.
+    pub response_window_rounds: u64,
+    pub checkpoint_interval_rounds: u64,
+    /// A state snapshot is certified once per this many checkpoints.
+    pub snapshot_interval_checkpoints: u64,
+    /// A block this many rounds below the last committed leader is never ordered.
+    pub gc_depth: u64,
+    /// The leader ranking is recomputed once per this many commits.
+    pub reputation_interval_commits: u64,
+    /// The maximum distance from the current round to the `expiry_round` of a new challenge.
+    pub challenge_lifetime_rounds: u64,
+    /// Collateral burned for one (slot, period).
+    pub slash_amount: Amount,
+    /// A slot is released after this many consecutive periods with a missing proof; 0 is never.
+    pub eviction_miss_count: u32,
+}
+
+impl Default for Parameters {
+    fn default() -> Self {
+        Self {
+            signatures: SignatureMode::Real,
+            proof_scheme: ProofScheme::Token,
+            merkle_sample_count: 8,
+            min_round_interval_ms: 100,
+            period_rounds: 36_000,
+            response_window_rounds: 600,
+            checkpoint_interval_rounds: 10,
+            snapshot_interval_checkpoints: 120,
+            gc_depth: 60,
+            reputation_interval_commits: 20,
+            challenge_lifetime_rounds: 300,
+            slash_amount: 100,
+            eviction_miss_count: 0,
+        }
+    }
+}
+
+impl Parameters {
+    pub fn min_round_interval(&self) -> Duration {
+        Duration::from_millis(self.min_round_interval_ms)
+    }
+
+    pub fn get_deadline_round(&self, period: Period) -> Round {
+        (Round::from(period) + 1).saturating_mul(self.period_rounds)
+    }
+
+    /// Returns the first checkpoint round that is at least `round`.
+    pub fn round_up_to_checkpoint(&self, round: Round) -> Round {
+        let periodic = round.next_multiple_of(self.checkpoint_interval_rounds);
+        periodic.min(round.next_multiple_of(self.period_rounds))
+    }
+
+    pub fn validate(&self) -> Result<(), GenesisError> {
+        const MAX: u64 = u32::MAX as u64;
+        [
+            ("merkle_sample_count", self.merkle_sample_count.into(), 1..=64),
+            ("min_round_interval_ms", self.min_round_interval_ms, 1..=60_000),
+            ("period_rounds", self.period_rounds, 8..=MAX),
+            ("response_window_rounds", self.response_window_rounds, 4..=MAX),
+            ("checkpoint_interval_rounds", self.checkpoint_interval_rounds, 1..=MAX),
+            ("snapshot_interval_checkpoints", self.snapshot_interval_checkpoints, 1..=MAX),
+            ("gc_depth", self.gc_depth, 3..=250),
+            ("reputation_interval_commits", self.reputation_interval_commits, 1..=MAX),
+            ("challenge_lifetime_rounds", self.challenge_lifetime_rounds, 8..=MAX),
+            ("slash_amount", self.slash_amount, 1..=u64::MAX),
+            ("eviction_miss_count", self.eviction_miss_count.into(), 0..=255),
+        ]
+        .into_iter()
+        .try_for_each(|(name, value, range)| check_range(name, value, range))
+    }
+}
+
+/// The public identity of a validator.
+#[apply(wire_type)]
+#[serde(deny_unknown_fields)]
+pub struct ValidatorEntry {
+    pub name: String,
+    pub stake: Stake,
+    pub public_key: PublicKey,
+    pub transport_public_key: PublicKey,
+    pub bls_public_key: BlsPublicKey,
+    pub bls_proof_of_possession: BlsSignature,
+    /// `host:port` for other validators. It is not part of the chain id, so it may be edited.
+    #[borsh(skip)]
+    pub peer_address: String,
+    /// The base URL of the client API. It is not part of the chain id, so it may be edited.
+    #[borsh(skip)]
+    pub api_url: String,
+}
+
+/// The trust root of a chain. Clients need nothing else.
+#[apply(wire_type)]
+#[serde(deny_unknown_fields)]
+pub struct Genesis {
+    pub version: u32,
+    pub name: String,
+    pub parameters: Parameters,
+    pub validators: Vec<ValidatorEntry>,
+    /// Signs market operations.
+    pub market_public_key: PublicKey,
+    /// The digest of the initial providers, customers and slots.
+    pub registry_digest: Digest,
+}
+
+/// A genesis document that cannot found a chain.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum GenesisError {
+    #[error("genesis has format version {0}, but this build reads version {GENESIS_VERSION}")]
+    UnsupportedVersion(u32),
+    #[error("{name} is {value}, but must be from {} to {}", range.start(), range.end())]
+    OutOfRange { name: &'static str, value: u64, range: RangeInclusive<u64> },
+    #[error("validator {index} ({name:?}) {cause}")]
+    InvalidValidator { index: usize, name: String, cause: &'static str },
+    #[error("market_public_key is not a valid Ed25519 key")]
+    InvalidMarketKey,
+}
+
+impl Genesis {
+    pub(crate) fn validate(&self) -> Result<(), GenesisError> {
+        if self.version != GENESIS_VERSION {
+            return Err(GenesisError::UnsupportedVersion(self.version));
+        }
+        self.parameters.validate()?;
+        check_range(
+            "the validator count",
+            self.validators.len() as u64,
+            1..=MAX_VALIDATORS as u64,
+        )?;
+        if !self.market_public_key.is_valid() {
+            return Err(GenesisError::InvalidMarketKey);
+        }
+        let mut seen_keys = HashSet::new();
+        for (index, entry) in self.validators.iter().enumerate() {
+            let keys: [&[u8]; 3] =
+                [&entry.public_key.0, &entry.transport_public_key.0, &entry.bls_public_key.0];
+            let cause = if !(1..=1 << 53).contains(&entry.stake) {
+                "has a stake outside the range from 1 to 2^53"
+            } else if !keys.into_iter().all(|key| seen_keys.insert(key)) {
+                "repeats a public key"
+            } else if !entry.public_key.is_valid() || !entry.transport_public_key.is_valid() {
+                "has an invalid Ed25519 key"
+            } else if self.parameters.signatures == SignatureMode::Real
+                && !entry.bls_public_key.verify_possession(&entry.bls_proof_of_possession)
+            {
+                "has an invalid BLS key or proof of possession"
+            } else {
+                continue;
+            };
+            return Err(GenesisError::InvalidValidator { index, name: entry.name.clone(), cause });
+        }
+        Ok(())
+    }
+}
+
+fn check_range(
+    name: &'static str,
+    value: u64,
+    range: RangeInclusive<u64>,
+) -> Result<(), GenesisError> {
+    if range.contains(&value) {
+        Ok(())
+    } else {
+        Err(GenesisError::OutOfRange { name, value, range })
+    }
+}

@@ -1,0 +1,72 @@
+//! Identifiers. Each one is a dense index that starts at 0.
+
+use macro_rules_attribute::apply;
+
+/// A consensus round. The first blocks have round 1.
+pub type Round = u64;
+/// A proof period, from 0.
+pub type Period = u32;
+/// The position of a commit in the agreed order, from 1. Index 0 is genesis.
+pub type CommitIndex = u64;
+/// The position of a checkpoint in the hash chain, from 1. Index 0 is genesis.
+pub type CheckpointIndex = u64;
+/// Voting weight.
+pub type Stake = u64;
+/// An amount of collateral.
+pub type Amount = u64;
+
+macro_rules! identifier_type {
+    ($(#[$attribute:meta])* $name:ident, $integer:ident) => {
+        $(#[$attribute])*
+        #[apply(wire_type)]
+        #[derive(Copy, Default, PartialOrd, Ord, Hash)]
+        pub struct $name(pub $integer);
+
+        impl $name {
+            /// Returns the identifier as an array index.
+            pub fn to_usize(self) -> usize {
+                self.0 as usize
+            }
+        }
+
+        impl std::fmt::Display for $name {
+            fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                self.0.fmt(formatter)
+            }
+        }
+
+        impl std::str::FromStr for $name {
+            type Err = std::num::ParseIntError;
+
+            fn from_str(text: &str) -> Result<Self, Self::Err> {
+                text.parse().map(Self)
+            }
+        }
+    };
+}
+
+identifier_type!(
+    /// The position of a validator in genesis.
+    ValidatorIndex,
+    u16
+);
+identifier_type!(
+    /// A storage provider.
+    ProviderId,
+    u32
+);
+identifier_type!(
+    /// A customer, who may file retrieval challenges.
+    CustomerId,
+    u32
+);
+identifier_type!(
+    /// A unit of stored data. Its commitment never changes; its provider can.
+    SlotId,
+    u32
+);
+identifier_type!(
+    /// A retrieval challenge, numbered in committed order.
+    ChallengeId,
+    u64
+);

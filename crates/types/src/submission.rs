@@ -1,0 +1,78 @@
+//! What clients sign and submit.
+
+use macro_rules_attribute::apply;
+
+use crate::{
+    Amount, Chain, ChallengeId, CustomerId, CustomerRecord, Domain, Evidence, Obligation, Period,
+    ProviderId, ProviderRecord, Round, Signature, SigningKey, SlotId, SlotRecord, encode,
+};
+
+/// The most proofs under one signature.
+pub const MAX_PROOFS_PER_SUBMISSION: usize = 4096;
+
+#[apply(wire_type)]
+pub struct SlotProof {
+    pub slot: SlotId,
+    pub evidence: Evidence,
+}
+
+/// A change to the registry. New identifiers are explicit, and must be the next unused ones.
+#[apply(wire_type)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum MarketOperation {
+    RegisterProvider { provider: ProviderId, record: ProviderRecord },
+    RegisterCustomer { customer: CustomerId, record: CustomerRecord },
+    AddCollateral { provider: ProviderId, amount: Amount },
+    AssignSlot { slot: SlotId, record: SlotRecord },
+    MoveSlot { slot: SlotId, provider: ProviderId },
+    ReleaseSlot { slot: SlotId },
+}
+
+/// The signed part of a submission.
+#[apply(wire_type)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum SubmissionBody {
+    /// Storage proofs, signed by `provider`. Each proof is one item with its own result.
+    Proofs { provider: ProviderId, period: Period, proofs: Vec<SlotProof> },
+    /// A retrieval challenge, signed by `customer`. It counts once, and only in a commit whose
+    /// leader round is at most `expiry_round`.
+    Challenge { customer: CustomerId, slot: SlotId, nonce: u64, expiry_round: Round },
+    /// The response to a challenge, signed by `provider`.
+    Response { provider: ProviderId, challenge: ChallengeId, evidence: Evidence },
+    /// An operation signed by the market key. `sequence` is the count of earlier operations.
+    Market { sequence: u64, operation: MarketOperation },
+}
+
+impl SubmissionBody {
+    /// Returns the number of results that the submission gets, which is at least 1.
+    pub fn count_items(&self) -> usize {
+        match self {
+            Self::Proofs { proofs, .. } => proofs.len().max(1),
+            _ => 1,
+        }
+    }
+
+    /// Returns the obligation that item `item_index` fulfills, if it is a proof or a response.
+    pub fn get_obligation(&self, item_index: usize) -> Option<Obligation> {
+        match *self {
+            Self::Proofs { period, ref proofs, .. } => {
+                proofs.get(item_index).map(|proof| Obligation::Proof { slot: proof.slot, period })
+            }
+            Self::Response { challenge, .. } => Some(Obligation::Response { challenge }),
+            Self::Challenge { .. } | Self::Market { .. } => None,
+        }
+    }
+
+    pub fn sign(self, chain: &Chain, key: &SigningKey) -> Submission {
+        let signature = chain.sign_message(Domain::Submission, key, &encode(&self));
+        Submission { body: self, signature }
+    }
+}
+
+/// A body, and a signature over its binary encoding.
+#[apply(wire_type)]
+#[serde(deny_unknown_fields)]
+pub struct Submission {
+    pub body: SubmissionBody,
+    pub signature: Signature,
+}

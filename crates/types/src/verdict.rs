@@ -1,0 +1,183 @@
+//! Missing sets, slashes, and the proof of a single verdict.
+
+use macro_rules_attribute::apply;
+
+use crate::merkle::{MerkleTree, compute_root, hash_leaf};
+use crate::{
+    Amount, CertifiedCheckpoint, Chain, ChallengeId, Checkpoint, CheckpointIndex, Digest,
+    Obligation, Period, ProviderId, SlotId, VerificationError,
+};
+
+/// The number of consecutive slot or challenge identifiers that one verdict chunk decides.
+pub const VERDICT_CHUNK_SPAN: u64 = 1024;
+
+/// A challenge without a counted response at its deadline.
+#[apply(wire_type)]
+#[derive(Copy)]
+pub struct MissedChallenge {
+    pub challenge: ChallengeId,
+    pub slot: SlotId,
+    /// The period in which the challenge was committed.
+    pub period: Period,
+    pub provider: ProviderId,
+}
+
+/// The only penalty for one (slot, period).
+#[apply(wire_type)]
+#[derive(Copy)]
+pub struct Slash {
+    /// The number of earlier slashes.
+    pub sequence: u64,
+    pub slot: SlotId,
+    pub period: Period,
+    pub provider: ProviderId,
+    /// `slash_amount`, or the remaining collateral if that is less.
+    pub amount: Amount,
+    /// The missed challenge, or `None` for a missing proof.
+    pub challenge: Option<ChallengeId>,
+    /// The checkpoint that lists the miss.
+    pub checkpoint: CheckpointIndex,
+}
+
+/// Returns the value of `Checkpoint::slashes_digest`.
+pub fn hash_slashes(slashes: &[Slash]) -> Digest {
+    Digest::hash_value("proofledger/v1/slashes", slashes)
+}
+
+/// The obligations that closed unfulfilled at one checkpoint, in ascending order.
+#[apply(wire_type)]
+#[derive(Default)]
+pub struct MissingSet {
+    pub slots: Vec<SlotId>,
+    pub challenges: Vec<MissedChallenge>,
+}
+
+/// A leaf of the missing tree: all misses among [`VERDICT_CHUNK_SPAN`] identifiers. The chunks
+/// of the closed period come first, then those of the closed challenges.
+#[apply(wire_type)]
+#[serde(rename_all = "snake_case")]
+pub enum VerdictChunk {
+    Slots(Vec<SlotId>),
+    Challenges(Vec<MissedChallenge>),
+}
+
+impl VerdictChunk {
+    /// Returns whether the chunk lists `obligation`, which it must decide, as missing.
+    pub fn contains(&self, obligation: Obligation) -> bool {
+        match (self, obligation) {
+            (Self::Slots(slots), Obligation::Proof { slot, .. }) => slots.contains(&slot),
+            (Self::Challenges(misses), Obligation::Response { challenge }) => {
+                misses.iter().any(|miss| miss.challenge == challenge)
+            }
+            _ => false,
+        }
+    }
+}
+
+impl Checkpoint {
+    fn count_slot_chunks(&self) -> u64 {
+        let slot_count = self.closed_period.map_or(0, |closed| closed.slot_count);
+        u64::from(slot_count).div_ceil(VERDICT_CHUNK_SPAN)
+    }
+
+    /// Returns the index of the chunk that decides `obligation`, if it closes at this checkpoint.
+    pub fn find_chunk_index(&self, obligation: Obligation) -> Option<usize> {
+        let index = match obligation {
+            Obligation::Proof { slot, period } => self
+                .closed_period
+                .filter(|closed| closed.period == period && slot.0 < closed.slot_count)
+                .map(|_| u64::from(slot.0) / VERDICT_CHUNK_SPAN),
+            Obligation::Response { challenge } => {
+                let start = self.closed_challenge_start;
+                (start..self.closed_challenge_end).contains(&challenge).then(|| {
+                    self.count_slot_chunks() + (challenge.0 - start.0) / VERDICT_CHUNK_SPAN
+                })
+            }
+        };
+        index.map(|index| index as usize)
+    }
+}
+
+impl MissingSet {
+    /// Iterates over the leaves of the missing tree for the ranges that `checkpoint` closes.
+    pub fn iter_chunks(&self, checkpoint: &Checkpoint) -> impl Iterator<Item = VerdictChunk> {
+        let start = checkpoint.closed_challenge_start.0;
+        let challenge_count = checkpoint.closed_challenge_end.0.saturating_sub(start);
+        let slot_chunks = (0..checkpoint.count_slot_chunks())
+            .map(|index| VerdictChunk::Slots(copy_chunk(&self.slots, index, |slot| slot.0.into())));
+        let challenge_chunks =
+            (0..challenge_count.div_ceil(VERDICT_CHUNK_SPAN)).map(move |index| {
+                let get_offset = |miss: &MissedChallenge| miss.challenge.0.wrapping_sub(start);
+                VerdictChunk::Challenges(copy_chunk(&self.challenges, index, get_offset))
+            });
+        slot_chunks.chain(challenge_chunks)
+    }
+
+    /// Builds the tree whose root is `Checkpoint::missing_root`.
+    pub fn build_tree(&self, checkpoint: &Checkpoint) -> MerkleTree {
+        MerkleTree::new(self.iter_chunks(checkpoint).map(|chunk| hash_leaf(&chunk)).collect())
+    }
+}
+
+fn copy_chunk<T: Clone>(sorted: &[T], index: u64, get_offset: impl Fn(&T) -> u64) -> Vec<T> {
+    let get_index = |item: &T| get_offset(item) / VERDICT_CHUNK_SPAN;
+    let start = sorted.partition_point(|item| get_index(item) < index);
+    sorted[start..].iter().take_while(|item| get_index(item) == index).cloned().collect()
+}
+
+/// The permanent history of one checkpoint. It is identical at every honest validator.
+#[apply(wire_type)]
+pub struct CheckpointRecord {
+    pub checkpoint: Checkpoint,
+    pub missing: MissingSet,
+    /// The slashes since the previous checkpoint. They punish misses of earlier checkpoints.
+    pub slashes: Vec<Slash>,
+}
+
+impl CheckpointRecord {
+    /// Checks `missing` and `slashes` against `checkpoint`, which the caller has authenticated.
+    pub fn verify_contents(&self) -> Result<(), VerificationError> {
+        let Self { checkpoint, missing, slashes } = self;
+        let is_consistent = missing.slots.len() == checkpoint.missing_proof_count as usize
+            && missing.challenges.len() == checkpoint.missed_challenge_count as usize
+            && missing.slots.is_sorted()
+            && missing.challenges.is_sorted_by_key(|miss| miss.challenge)
+            && missing.build_tree(checkpoint).root() == checkpoint.missing_root
+            && hash_slashes(slashes) == checkpoint.slashes_digest;
+        is_consistent.then_some(()).ok_or(VerificationError::RecordMismatch(checkpoint.index))
+    }
+}
+
+/// The certified outcome of an obligation.
+#[apply(wire_type)]
+#[derive(Copy)]
+#[serde(rename_all = "snake_case")]
+pub enum Verdict {
+    Missing,
+    /// The obligation was fulfilled, or was not owed.
+    NotMissing,
+}
+
+/// Shows offline whether one obligation was certified as missing.
+#[apply(wire_type)]
+pub struct VerdictProof {
+    pub obligation: Obligation,
+    pub certified: CertifiedCheckpoint,
+    pub chunk: VerdictChunk,
+    pub path: Vec<Digest>,
+}
+
+impl VerdictProof {
+    pub fn verify(&self, chain: &Chain) -> Result<Verdict, VerificationError> {
+        self.certified.verify(chain)?;
+        let (checkpoint, obligation) = (&self.certified.checkpoint, self.obligation);
+        let chunk_index = checkpoint
+            .find_chunk_index(obligation)
+            .ok_or(VerificationError::NotDecided { index: checkpoint.index, obligation })?;
+        let root = compute_root(hash_leaf(&self.chunk), chunk_index, &self.path);
+        if root != Some(checkpoint.missing_root) {
+            return Err(VerificationError::InvalidMerklePath(checkpoint.index));
+        }
+        Ok(if self.chunk.contains(obligation) { Verdict::Missing } else { Verdict::NotMissing })
+    }
+}
