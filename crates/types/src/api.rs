@@ -3,6 +3,7 @@
 //! Bodies are JSON, or the binary encoding when `Content-Type` (requests) or `Accept` (responses)
 //! is [`BINARY_CONTENT_TYPE`].
 
+mod explanation;
 mod history;
 mod market;
 mod node;
@@ -10,6 +11,7 @@ mod submit;
 
 use macro_rules_attribute::apply;
 
+pub use explanation::*;
 pub use history::*;
 pub use market::*;
 pub use node::*;

@@ -1,0 +1,126 @@
+//! The sentences that explain a verdict, shared by the explorer and the command line.
+
+use macro_rules_attribute::apply;
+
+use super::VerdictInfo;
+use crate::{
+    Chain, MissedChallenge, Obligation, Slash, StakeTally, Verdict, VerdictChunk, VerdictProof,
+};
+
+/// `GET /v1/periods/{period}/slots/{slot}/explanation` and
+/// `GET /v1/challenges/{challenge}/explanation`.
+#[apply(wire_type)]
+pub struct Explanation {
+    /// The result of [`VerdictInfo::explain_verdict`].
+    pub sentences: Vec<String>,
+    #[serde(flatten)]
+    pub info: VerdictInfo,
+}
+
+impl VerdictInfo {
+    /// Returns English sentences that state the outcome, who certified it and what it cost.
+    /// It does not verify `proof`.
+    pub fn explain_verdict(&self, chain: &Chain) -> Vec<String> {
+        vec![
+            self.describe_outcome(),
+            describe_certificate(&self.proof, chain),
+            self.describe_penalty(),
+        ]
+    }
+
+    fn describe_outcome(&self) -> String {
+        let checkpoint = &self.proof.certified.checkpoint;
+        let deadline = format!(
+            "deadline round {} passed at commit {}",
+            checkpoint.round, checkpoint.commit_index
+        );
+        let is_void = checkpoint.closed_period.is_some_and(|closed| closed.is_void);
+        match (self.proof.obligation, self.verdict) {
+            (Obligation::Proof { slot, period }, Verdict::Missing) => format!(
+                "The proof for slot {slot} in period {period} is missing: the agreed order \
+                 contained no valid proof when {deadline}."
+            ),
+            (Obligation::Proof { slot, period }, Verdict::NotMissing) if is_void => format!(
+                "Slot {slot} owed no proof in period {period}: the period is void, because it was \
+                 announced with less than a quarter of its rounds left."
+            ),
+            (Obligation::Proof { slot, period }, Verdict::NotMissing) => format!(
+                "The proof for slot {slot} in period {period} is not missing: when {deadline}, a \
+                 valid proof had been counted, or the slot had no provider and owed none."
+            ),
+            (Obligation::Response { challenge }, Verdict::Missing) => {
+                let origin = self.find_missed_challenge().map_or_else(String::new, |miss| {
+                    format!(" from provider {} for slot {}", miss.provider, miss.slot)
+                });
+                format!(
+                    "The response to challenge {challenge} is missing: the agreed order contained \
+                     no valid response{origin} when {deadline}."
+                )
+            }
+            (Obligation::Response { challenge }, Verdict::NotMissing) => format!(
+                "The response to challenge {challenge} is not missing: a valid response had been \
+                 counted when {deadline}."
+            ),
+        }
+    }
+
+    fn find_missed_challenge(&self) -> Option<&MissedChallenge> {
+        match (&self.proof.chunk, self.proof.obligation) {
+            (VerdictChunk::Challenges(misses), Obligation::Response { challenge }) => {
+                misses.iter().find(|miss| miss.challenge == challenge)
+            }
+            _ => None,
+        }
+    }
+
+    fn describe_penalty(&self) -> String {
+        let Some(Slash { sequence, slot, period, provider, amount, challenge, .. }) = self.slash
+        else {
+            return match self.verdict {
+                Verdict::Missing => {
+                    "The slash is not part of this record: it is listed one or two checkpoints \
+                     after the verdict."
+                }
+                Verdict::NotMissing => "No collateral was slashed for this obligation.",
+            }
+            .to_owned();
+        };
+        let cause = challenge.map_or(Obligation::Proof { slot, period }, |challenge| {
+            Obligation::Response { challenge }
+        });
+        let effect = format!("{sequence} burned {amount} of the collateral of provider {provider}");
+        match self.verdict {
+            Verdict::Missing if cause == self.proof.obligation => {
+                format!("Slash {effect}. It is the only slash for slot {slot} in period {period}.")
+            }
+            Verdict::Missing => format!(
+                "No more collateral was slashed, because slot {slot} is slashed at most once in \
+                 period {period}: slash {effect} for missing {cause}."
+            ),
+            Verdict::NotMissing => format!(
+                "No collateral was slashed for this obligation, but slash {effect} for missing \
+                 {cause}, which has the same slot and period."
+            ),
+        }
+    }
+}
+
+fn describe_certificate(proof: &VerdictProof, chain: &Chain) -> String {
+    let (certificate, committee) = (&proof.certified.certificate, chain.committee());
+    let signers = committee
+        .iter_validators()
+        .filter(|validator| certificate.signers.contains(validator.to_usize()));
+    let index = proof.certified.checkpoint.index;
+    let subject = if certificate.index == index {
+        format!("checkpoint {index}")
+    } else {
+        format!("checkpoint {}, whose hash chain includes checkpoint {index}", certificate.index)
+    };
+    format!(
+        "The verdict is final: {} of {} validators, with stake {} of {}, certified {subject}.",
+        signers.clone().count(),
+        committee.size(),
+        StakeTally::from_validators(committee, signers).stake(),
+        committee.total_stake(),
+    )
+}
