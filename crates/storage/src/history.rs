@@ -1,0 +1,154 @@
+//! The permanent history: checkpoints, certificates, verdicts and slashes.
+
+mod schema;
+mod view;
+mod writer;
+
+use std::path::Path;
+
+use proofledger_types::api::{CheckpointInfo, Page, VerdictInfo};
+use proofledger_types::{
+    CertifiedCheckpoint, CheckpointIndex, MissedChallenge, Obligation, Period, ProviderId, Slash,
+    SlotId, VERDICT_CHUNK_SPAN, Verdict,
+};
+use redb::{Database, ReadableDatabase};
+
+use self::schema::*;
+use self::view::{Coverage, Sequence, View, flatten_rows, join_chunks};
+pub use self::writer::HistoryWriter;
+use crate::HistoryError;
+
+/// The operating system caches the file too, so a miss costs only a system call.
+const CACHE_BYTES: usize = 8 << 20;
+
+type Result<T> = std::result::Result<T, HistoryError>;
+
+/// Answers queries about certified checkpoints. Queries may read the disk.
+///
+/// `None`, or the end of a list, means that no certificate covers the item yet. An item that is
+/// certified but awaits backfill gives [`HistoryError::Gap`]. A `cursor` is the lowest identifier to
+/// return, and `limit` is capped at `MAX_PAGE_ITEMS`.
+pub struct History {
+    database: Database,
+}
+
+impl History {
+    /// Opens or creates the database file at `path`.
+    pub fn open(path: &Path) -> Result<Self> {
+        let database = Database::builder().set_cache_size(CACHE_BYTES).create(path)?;
+        let history = Self { database };
+        let writer = history.begin_write()?;
+        create_tables(&writer.0)?;
+        writer.commit_durably()?;
+        Ok(history)
+    }
+
+    pub fn begin_write(&self) -> Result<HistoryWriter> {
+        Ok(HistoryWriter(self.database.begin_write()?))
+    }
+
+    pub fn get_certified_checkpoint(
+        &self,
+        index: CheckpointIndex,
+    ) -> Result<Option<CertifiedCheckpoint>> {
+        let view = self.begin_read()?;
+        let is_certified = index > 0 && view.is_certified(Sequence::Checkpoints, index)?;
+        is_certified.then(|| view.prove_checkpoint(index)).transpose()
+    }
+
+    pub fn get_latest_checkpoint(&self) -> Result<Option<CertifiedCheckpoint>> {
+        let view = self.begin_read()?;
+        view.get_certified_index().map(|index| view.prove_checkpoint(index)).transpose()
+    }
+
+    /// Returns the checkpoint that closes `period`.
+    pub fn get_period_checkpoint(&self, period: Period) -> Result<Option<CertifiedCheckpoint>> {
+        let view = self.begin_read()?;
+        view.find_closing_index(period)?.map(|index| view.prove_checkpoint(index)).transpose()
+    }
+
+    /// Returns `None` also for a slot that did not exist in the period.
+    pub fn get_verdict(&self, obligation: Obligation) -> Result<Option<VerdictInfo>> {
+        let view = self.begin_read()?;
+        let Some(proof) = view.prove_verdict(obligation)? else { return Ok(None) };
+        let slash = match obligation {
+            Obligation::Proof { slot, period } => view.find_slash(slot, period)?,
+            Obligation::Response { challenge } => {
+                let misses = join_chunks([proof.chunk.clone()]).challenges;
+                match misses.iter().find(|miss| miss.challenge == challenge) {
+                    Some(miss) => view.find_slash(miss.slot, miss.period)?,
+                    None => None,
+                }
+            }
+        };
+        let is_missing = proof.chunk.contains(obligation);
+        let verdict = if is_missing { Verdict::Missing } else { Verdict::NotMissing };
+        Ok(Some(VerdictInfo { verdict, proof, slash }))
+    }
+
+    pub fn list_checkpoints(&self, cursor: u64, limit: usize) -> Result<Page<CheckpointInfo>> {
+        let view = self.begin_read()?;
+        let cursor = cursor.max(1);
+        let coverage = view.get_coverage(Sequence::Checkpoints, cursor)?;
+        let headers = HEADERS.open(&view.transaction)?;
+        let certificates = CERTIFICATES.open(&view.transaction)?;
+        let timings = TIMINGS.open(&view.transaction)?;
+        let items = (cursor..coverage.end).map(|index| {
+            Ok(CheckpointInfo {
+                checkpoint: headers.get_value(index)?.checkpoint,
+                certificate: certificates.find_value(index)?,
+                timing: timings.find_value(index)?,
+            })
+        });
+        coverage.collect_page(items, limit, |info| info.checkpoint.index)
+    }
+
+    /// Lists the slots without a proof in `period`, or returns `None` if it is not yet certified.
+    pub fn list_missing_slots(
+        &self,
+        period: Period,
+        cursor: u64,
+        limit: usize,
+    ) -> Result<Option<Page<SlotId>>> {
+        let view = self.begin_read()?;
+        let Some(index) = view.find_closing_index(period)? else { return Ok(None) };
+        let first_group = cursor / VERDICT_CHUNK_SPAN / CHUNKS_PER_GROUP as u64;
+        let verdicts = VERDICTS.open(&view.transaction)?;
+        let groups = verdicts.iter_rows((index, first_group)..=(index, u64::MAX))?;
+        let rows = groups.map(|row| row.map(|(key, group)| (key, join_chunks(group.chunks).slots)));
+        let slots = flatten_rows(rows, |slot| u64::from(slot.0) >= cursor);
+        let coverage = Coverage { end: u64::MAX, gap: None };
+        coverage.collect_page(slots, limit, |slot| slot.0.into()).map(Some)
+    }
+
+    pub fn list_missed_challenges(
+        &self,
+        cursor: u64,
+        limit: usize,
+    ) -> Result<Page<MissedChallenge>> {
+        let view = self.begin_read()?;
+        let coverage = view.get_coverage(Sequence::Challenges, cursor)?;
+        let verdicts = VERDICTS.open(&view.transaction)?;
+        let index = MISSED_CHALLENGES.open(&view.transaction)?;
+        let rows = index.iter_rows(cursor..)?.map(|row| {
+            let (_, key) = row?;
+            Ok((key, join_chunks(verdicts.get_value(key)?.chunks).challenges))
+        });
+        let misses = flatten_rows(rows, |miss| miss.challenge.0 >= cursor);
+        coverage.collect_page(misses, limit, |miss| miss.challenge.0)
+    }
+
+    /// Lists slashes by sequence number: all of them, or those of `provider`.
+    pub fn list_slashes(
+        &self,
+        provider: Option<ProviderId>,
+        cursor: u64,
+        limit: usize,
+    ) -> Result<Page<Slash>> {
+        self.begin_read()?.list_slashes(provider, cursor, limit)
+    }
+
+    fn begin_read(&self) -> Result<View> {
+        View::new(self.database.begin_read()?)
+    }
+}

@@ -1,0 +1,164 @@
+//! The tables of the history database.
+
+use std::marker::PhantomData;
+use std::ops::Range;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use proofledger_types::api::CertificateTiming;
+use proofledger_types::{
+    Certificate, Checkpoint, CheckpointIndex, Digest, Period, Slash, SlotId, VerdictChunk, decode,
+    encode,
+};
+use redb::{KeyRange, ReadTransaction, ReadableTable, TableDefinition, WriteTransaction};
+
+use super::Result;
+use crate::HistoryError;
+
+/// The height of the subtree of the missing tree that one [`VerdictGroup`] holds.
+pub const GROUP_HEIGHT: usize = 4;
+pub const CHUNKS_PER_GROUP: usize = 1 << GROUP_HEIGHT;
+/// A row of this many slashes fits in 8 KiB. redb rounds a row up to a power of two.
+pub const SLASHES_PER_ROW: usize = 180;
+/// A row of this many sequence numbers fits in 4 KiB.
+pub const SEQUENCES_PER_ROW: usize = 500;
+/// Bounds the rows that one lookup in [`SLASHED_SLOTS`] scans.
+pub const SLOTS_PER_BUCKET: u32 = 2048;
+
+/// First to last index of each maximal run of stored records.
+pub const RUNS: Schema<CheckpointIndex, CheckpointIndex> = Schema::new("runs");
+pub const HEADERS: Schema<CheckpointIndex, Header> = Schema::new("headers");
+pub const CERTIFICATES: Schema<CheckpointIndex, Certificate> = Schema::new("certificates");
+pub const TIMINGS: Schema<CheckpointIndex, CertificateTiming> = Schema::new("timings");
+/// Keyed by checkpoint and group index.
+pub const VERDICTS: Schema<(CheckpointIndex, u64), VerdictGroup> = Schema::new("verdicts");
+/// The checkpoint that closes a period.
+pub const CLOSED_PERIODS: Schema<Period, CheckpointIndex> = Schema::new("closed_periods");
+/// A checkpoint, keyed by the last challenge that it closes.
+pub const CLOSED_CHALLENGES: Schema<u64, CheckpointIndex> = Schema::new("closed_challenges");
+/// A key of [`VERDICTS`], keyed by the last missed challenge in that group.
+pub const MISSED_CHALLENGES: Schema<u64, (CheckpointIndex, u64)> = Schema::new("missed_challenges");
+/// Consecutive slashes, keyed by the sequence number of the last.
+pub const SLASHES: Schema<u64, Vec<Slash>> = Schema::new("slashes");
+/// The slots of one row of [`SLASHES`], keyed by period, slot bucket and the key of that row.
+pub const SLASHED_SLOTS: Schema<(Period, u32, u64), Vec<SlotId>> = Schema::new("slashed_slots");
+/// Ascending sequence numbers of slashes, keyed by their provider and the last of them.
+pub const PROVIDER_SLASHES: Schema<(u32, u64), Vec<u64>> = Schema::new("provider_slashes");
+
+/// Creates the tables that do not exist, since a read transaction cannot.
+pub fn create_tables(transaction: &WriteTransaction) -> Result<()> {
+    RUNS.open_mut(transaction)?;
+    HEADERS.open_mut(transaction)?;
+    CERTIFICATES.open_mut(transaction)?;
+    TIMINGS.open_mut(transaction)?;
+    VERDICTS.open_mut(transaction)?;
+    CLOSED_PERIODS.open_mut(transaction)?;
+    CLOSED_CHALLENGES.open_mut(transaction)?;
+    MISSED_CHALLENGES.open_mut(transaction)?;
+    SLASHES.open_mut(transaction)?;
+    SLASHED_SLOTS.open_mut(transaction)?;
+    PROVIDER_SLASHES.open_mut(transaction)?;
+    Ok(())
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Header {
+    pub checkpoint: Checkpoint,
+    /// The sequence numbers of the slashes in the record.
+    pub slashes: Range<u64>,
+}
+
+/// The leaves of one subtree of the missing tree, and the path from its root to the missing root.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct VerdictGroup {
+    pub chunks: Vec<VerdictChunk>,
+    pub path: Vec<Digest>,
+}
+
+pub trait Key: redb::Key + for<'a> redb::Value<SelfType<'a> = Self> + Copy + 'static {}
+
+impl<K: redb::Key + for<'a> redb::Value<SelfType<'a> = K> + Copy + 'static> Key for K {}
+
+/// The name and types of a table. Each value ends with a checksum of its row, because redb does not
+/// verify pages when it reads them.
+pub struct Schema<K, V>(&'static str, PhantomData<(K, V)>);
+
+pub struct Table<T, K, V> {
+    rows: T,
+    schema: Schema<K, V>,
+}
+
+type ReadOnlyTable<K, V> = Table<redb::ReadOnlyTable<K, &'static [u8]>, K, V>;
+type WritableTable<'a, K, V> = Table<redb::Table<'a, K, &'static [u8]>, K, V>;
+
+impl<K: Key, V> Schema<K, V> {
+    const fn new(name: &'static str) -> Self {
+        Self(name, PhantomData)
+    }
+
+    pub fn open(self, transaction: &ReadTransaction) -> Result<ReadOnlyTable<K, V>> {
+        Ok(Table { rows: transaction.open_table(TableDefinition::new(self.0))?, schema: self })
+    }
+
+    pub fn open_mut(self, transaction: &WriteTransaction) -> Result<WritableTable<'_, K, V>> {
+        Ok(Table { rows: transaction.open_table(TableDefinition::new(self.0))?, schema: self })
+    }
+
+    pub fn report_corruption(&self, key: K) -> HistoryError {
+        HistoryError::Corrupt { table: self.0, key: format!("{key:?}") }
+    }
+}
+
+fn compute_checksum<K: Key>(key: K, value: &[u8]) -> [u8; 4] {
+    let mut hasher = crc32fast::Hasher::new();
+    hasher.update(K::as_bytes(&key).as_ref());
+    hasher.update(value);
+    hasher.finalize().to_le_bytes()
+}
+
+impl<T: ReadableTable<K, &'static [u8]>, K: Key, V: BorshDeserialize> Table<T, K, V> {
+    pub fn find_value(&self, key: K) -> Result<Option<V>> {
+        self.rows.get(key)?.map(|bytes| self.decode_value(key, bytes.value())).transpose()
+    }
+
+    /// Returns the value of a row that another table implies.
+    pub fn get_value(&self, key: K) -> Result<V> {
+        self.find_value(key)?.ok_or_else(|| self.schema.report_corruption(key))
+    }
+
+    /// Returns the first row at or after `key`, which another table implies.
+    pub fn get_next_row(&self, key: K) -> Result<(K, V)> {
+        self.iter_rows(key..)?.next().ok_or_else(|| self.schema.report_corruption(key))?
+    }
+
+    pub fn iter_rows(
+        &self,
+        keys: impl KeyRange<K>,
+    ) -> Result<impl DoubleEndedIterator<Item = Result<(K, V)>>> {
+        Ok(self.rows.range(keys)?.map(|row| {
+            let (key, bytes) = row?;
+            Ok((key.value(), self.decode_value(key.value(), bytes.value())?))
+        }))
+    }
+
+    fn decode_value(&self, key: K, bytes: &[u8]) -> Result<V> {
+        bytes
+            .split_last_chunk()
+            .filter(|(value, checksum)| **checksum == compute_checksum(key, value))
+            .and_then(|(value, _)| decode(value).ok())
+            .ok_or_else(|| self.schema.report_corruption(key))
+    }
+}
+
+impl<K: Key, V: BorshSerialize> WritableTable<'_, K, V> {
+    pub fn insert_row(&mut self, key: K, value: &V) -> Result<()> {
+        let mut bytes = encode(value);
+        bytes.extend(compute_checksum(key, &bytes));
+        self.rows.insert(key, bytes.as_slice())?;
+        Ok(())
+    }
+
+    pub fn remove_row(&mut self, key: K) -> Result<()> {
+        self.rows.remove(key)?;
+        Ok(())
+    }
+}
