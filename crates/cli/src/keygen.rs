@@ -1,0 +1,73 @@
+//! `proofledger keygen`.
+
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use clap::Args;
+use proofledger_types::{SecretSeed, Stake, ValidatorKeys, files};
+
+/// Create a secret key file and print its public key
+///
+/// Providers, customers and the market need only KEY_FILE. With --validator, a second file is
+/// written with the extension .public.json. It holds the validator's public keys, proof of
+/// possession and addresses: send it to the founder of the network. Never send KEY_FILE.
+#[derive(Args)]
+#[command(after_help = "Examples:
+  proofledger keygen provider.key
+  proofledger keygen north.key --validator north --stake 100 \\
+      --peer-address north.example.org:7000 --api-url http://north.example.org:8000")]
+pub struct KeygenArguments {
+    /// The secret key file to create; an existing file is never overwritten
+    key_file: PathBuf,
+    /// Create the keys of a validator with this name
+    #[arg(long, value_name = "NAME", requires_all = ["peer_address", "api_url"])]
+    validator: Option<String>,
+    /// The address at which other validators reach this one
+    #[arg(long, value_name = "HOST:PORT", requires = "validator", value_parser = parse_peer_address)]
+    peer_address: Option<String>,
+    /// The URL at which clients reach this validator
+    #[arg(long, value_name = "URL", requires = "validator", value_parser = parse_api_url)]
+    api_url: Option<String>,
+    /// The voting weight that the operators agreed on
+    #[arg(long, requires = "validator", default_value_t = 100)]
+    #[arg(value_parser = clap::value_parser!(Stake).range(1..))]
+    stake: Stake,
+}
+
+impl KeygenArguments {
+    pub fn run(self) -> Result<()> {
+        let public_file = self.key_file.with_extension("public.json");
+        for path in
+            [&self.key_file].into_iter().chain(self.validator.as_ref().and(Some(&public_file)))
+        {
+            ensure!(!path.exists(), "{} exists already; choose another KEY_FILE", path.display());
+        }
+        let seed = SecretSeed::generate();
+        files::write_key_file(&self.key_file, &seed)?;
+        print_diagnostic!("Wrote {}. Keep it secret and back it up.", self.key_file.display());
+        if let (Some(name), Some(peer_address), Some(api_url)) =
+            (self.validator, self.peer_address, self.api_url)
+        {
+            let mut entry = ValidatorKeys::from_seed(&seed).build_entry(name, self.stake);
+            (entry.peer_address, entry.api_url) = (peer_address, api_url);
+            files::write_json(&public_file, &entry)?;
+            print_diagnostic!("Wrote {}. Send it to the founder.", public_file.display());
+        }
+        Ok(print_line!("{}", seed.to_signing_key().public_key())?)
+    }
+}
+
+pub fn parse_peer_address(text: &str) -> Result<String> {
+    let is_valid = text.rsplit_once(':').is_some_and(|(host, port)| {
+        !host.is_empty() && !host.contains('/') && port.parse::<u16>().is_ok_and(|port| port > 0)
+    });
+    ensure!(is_valid, "peer_address is {text:?}, expected HOST:PORT");
+    Ok(text.to_owned())
+}
+
+pub fn parse_api_url(text: &str) -> Result<String> {
+    let is_valid =
+        matches!(text.split_once("://"), Some(("http" | "https", host)) if !host.is_empty());
+    ensure!(is_valid, "api_url is {text:?}, expected http://HOST:PORT or https://HOST:PORT");
+    Ok(text.trim_end_matches('/').to_owned())
+}

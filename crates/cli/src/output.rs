@@ -1,0 +1,52 @@
+//! Standard output and standard error, without the panic of `println!` on a closed pipe.
+
+use std::io::{self, Write};
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use serde::Serialize;
+
+/// What a shell reports for a process that SIGPIPE ended.
+pub const CLOSED_PIPE_EXIT_CODE: u8 = 141;
+
+static IS_PIPE_CLOSED: AtomicBool = AtomicBool::new(false);
+
+/// Writes a line to standard output and returns an `io::Result`.
+macro_rules! print_line {
+    ($($argument:tt)*) => {{
+        use std::io::Write as _;
+        writeln!($crate::output::Stdout, $($argument)*)
+    }};
+}
+
+/// Writes a line to standard error. A failure is ignored, because it cannot be reported.
+macro_rules! print_diagnostic {
+    ($($argument:tt)*) => {{
+        use std::io::Write as _;
+        let _ = writeln!(std::io::stderr(), $($argument)*);
+    }};
+}
+
+/// Standard output. It records a closed pipe, to distinguish that from a closed socket.
+pub struct Stdout;
+
+impl Write for Stdout {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        io::stdout().write(bytes).inspect_err(record_closed_pipe)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        io::stdout().flush().inspect_err(record_closed_pipe)
+    }
+}
+
+fn record_closed_pipe(error: &io::Error) {
+    IS_PIPE_CLOSED.fetch_or(error.kind() == io::ErrorKind::BrokenPipe, Ordering::Relaxed);
+}
+
+pub fn is_pipe_closed() -> bool {
+    IS_PIPE_CLOSED.load(Ordering::Relaxed)
+}
+
+pub fn print_json(value: &impl Serialize) -> anyhow::Result<()> {
+    Ok(print_line!("{}", serde_json::to_string_pretty(value)?)?)
+}

@@ -1,0 +1,69 @@
+//! The provider, customer and slot rows that `genesis` and `market` read.
+
+use anyhow::{Result, ensure};
+use proofledger_types::{
+    CustomerRecord, Digest, ProviderId, ProviderRecord, PublicKey, SlotContent, SlotRecord,
+};
+
+use crate::table::Row;
+
+/// A registry record with a CSV form.
+pub trait CsvRecord: Sized {
+    /// The first column holds the identifier.
+    const COLUMNS: &[&str];
+
+    fn parse_row(row: &Row) -> Result<Self>;
+}
+
+impl CsvRecord for ProviderRecord {
+    const COLUMNS: &[&str] = &["provider", "public_key", "collateral"];
+
+    fn parse_row(row: &Row) -> Result<Self> {
+        Ok(Self {
+            public_key: row.parse_field("public_key", parse_public_key)?,
+            collateral: row.parse_integer("collateral")?,
+        })
+    }
+}
+
+impl CsvRecord for CustomerRecord {
+    const COLUMNS: &[&str] = &["customer", "public_key", "challenge_quota"];
+
+    fn parse_row(row: &Row) -> Result<Self> {
+        Ok(Self {
+            public_key: row.parse_field("public_key", parse_public_key)?,
+            challenge_quota: row.parse_integer("challenge_quota")?,
+        })
+    }
+}
+
+impl CsvRecord for SlotRecord {
+    const COLUMNS: &[&str] = &["slot", "provider", "commitment", "size_bytes"];
+
+    fn parse_row(row: &Row) -> Result<Self> {
+        Ok(Self {
+            provider: ProviderId(row.parse_integer("provider")?),
+            content: SlotContent {
+                commitment: Digest(row.parse_field("commitment", parse_hex)?),
+                size_bytes: row.parse_integer("size_bytes")?,
+            },
+        })
+    }
+}
+
+pub fn parse_public_key(text: &str) -> Result<PublicKey> {
+    let public_key = PublicKey(parse_hex(text)?);
+    ensure!(
+        public_key.is_valid(),
+        "not an Ed25519 point, or a small-order point for which anyone can sign; \
+         use the public key that `proofledger keygen` prints"
+    );
+    Ok(public_key)
+}
+
+fn parse_hex(text: &str) -> Result<[u8; 32]> {
+    let mut bytes = [0; 32];
+    let result = hex::decode_to_slice(text.strip_prefix("0x").unwrap_or(text), &mut bytes);
+    ensure!(result.is_ok(), "expected 64 hexadecimal digits");
+    Ok(bytes)
+}
