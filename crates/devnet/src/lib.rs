@@ -1,0 +1,133 @@
+//! Runs a test network as one child process per validator, and injects faults into it.
+//!
+//! A network directory holds `genesis.json`, `registry.bin`, `market.key` and one `validator-N`
+//! directory per local validator, with `validator.key`, `node.toml`, `node.log` and `data`.
+//! Dropping a [`Devnet`] kills its processes and keeps the directory.
+
+mod control;
+mod placement;
+mod process;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use proofledger_types::testnet::TestnetSeed;
+use proofledger_types::{Chain, Parameters, Registry, Stake, ValidatorIndex, files};
+use rayon::prelude::*;
+
+pub use control::{Behavior, Control, LinkCondition};
+use placement::Listeners;
+pub use placement::{HostLayout, Placement};
+pub use process::ValidatorProcess;
+
+pub const GENESIS_FILE_NAME: &str = "genesis.json";
+pub const REGISTRY_FILE_NAME: &str = "registry.bin";
+pub const MARKET_KEY_FILE_NAME: &str = "market.key";
+
+/// Describes a new network.
+#[derive(Clone, Debug)]
+pub struct DevnetConfig {
+    /// Created if absent. It must not hold another network.
+    pub directory: PathBuf,
+    /// The `proofledger` executable.
+    pub binary: PathBuf,
+    /// Gives the keys of the validators and of the market.
+    pub seed: TestnetSeed,
+    pub parameters: Parameters,
+    /// One entry per validator.
+    pub stakes: Vec<Stake>,
+    /// Keys that replace the defaults in every `node.toml`.
+    pub node_settings: toml::Table,
+    pub placement: Placement,
+}
+
+impl DevnetConfig {
+    /// Describes a network on loopback with default node settings.
+    pub fn new(
+        directory: impl Into<PathBuf>,
+        binary: impl Into<PathBuf>,
+        seed: TestnetSeed,
+        parameters: Parameters,
+        stakes: Vec<Stake>,
+    ) -> Self {
+        Self {
+            directory: directory.into(),
+            binary: binary.into(),
+            seed,
+            parameters,
+            stakes,
+            node_settings: toml::Table::new(),
+            placement: Placement::Loopback,
+        }
+    }
+}
+
+/// A network directory and the processes of its local validators.
+pub struct Devnet {
+    directory: PathBuf,
+    chain: Arc<Chain>,
+    validators: Vec<ValidatorProcess>,
+}
+
+impl Devnet {
+    /// Writes the network directory and initializes the data directories. No validator runs yet.
+    pub fn create(mut config: DevnetConfig, registry: &Registry) -> Result<Self> {
+        config.directory = std::path::absolute(&config.directory)?;
+        let directory = &config.directory;
+        let genesis_file = directory.join(GENESIS_FILE_NAME);
+        ensure!(!genesis_file.exists(), "{} already holds a network", directory.display());
+        fs::create_dir_all(directory)
+            .with_context(|| format!("cannot create {}", directory.display()))?;
+
+        let mut genesis =
+            config.seed.build_genesis(config.parameters.clone(), &config.stakes, registry);
+        let local_listeners = config.placement.assign_addresses(&mut genesis)?;
+        let chain = Arc::new(Chain::new(genesis)?);
+        files::write_json(&genesis_file, chain.genesis())?;
+        files::write_registry(&directory.join(REGISTRY_FILE_NAME), registry)?;
+        let market_seed = config.seed.derive_market_seed();
+        files::write_key_file(&directory.join(MARKET_KEY_FILE_NAME), &market_seed)?;
+
+        let validators = local_listeners
+            .into_par_iter()
+            .map(|listeners: Listeners| ValidatorProcess::create(&config, listeners))
+            .collect::<Result<_>>()?;
+        Ok(Self { directory: config.directory, chain, validators })
+    }
+
+    /// The chain, whose genesis has the address of every validator.
+    pub fn chain(&self) -> &Arc<Chain> {
+        &self.chain
+    }
+
+    pub fn directory(&self) -> &Path {
+        &self.directory
+    }
+
+    pub fn get_genesis_file(&self) -> PathBuf {
+        self.directory.join(GENESIS_FILE_NAME)
+    }
+
+    /// The local validators, in ascending order of index.
+    pub fn validators_mut(&mut self) -> &mut [ValidatorProcess] {
+        &mut self.validators
+    }
+
+    /// Returns `validator`, which must be local.
+    pub fn get_validator(&mut self, validator: ValidatorIndex) -> &mut ValidatorProcess {
+        let process = self.validators.iter_mut().find(|process| process.index() == validator);
+        process.unwrap_or_else(|| panic!("validator {validator} is not local"))
+    }
+
+    /// Starts every local validator that is not running.
+    pub fn start_all(&mut self) -> Result<()> {
+        self.validators.par_iter_mut().try_for_each(ValidatorProcess::start)
+    }
+
+    /// Fails, with the end of its log, if a validator has exited without being killed.
+    pub fn check_processes(&mut self) -> Result<()> {
+        self.validators.iter_mut().try_for_each(ValidatorProcess::check_exit)
+    }
+}

@@ -1,0 +1,238 @@
+//! The files and the process of one validator.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+
+use anyhow::{Context, Result, bail, ensure};
+use proofledger_types::{ValidatorIndex, files};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
+
+use crate::placement::Listeners;
+use crate::{Control, DevnetConfig, GENESIS_FILE_NAME, LinkCondition, REGISTRY_FILE_NAME};
+
+const CONFIG_FILE_NAME: &str = "node.toml";
+const LOG_TAIL_LINE_COUNT: usize = 20;
+
+/// A local validator. `start`, `kill`, `pause` and `resume` do nothing if it is already in the
+/// requested state.
+pub struct ValidatorProcess {
+    directory: PathBuf,
+    binary: PathBuf,
+    listeners: Listeners,
+    control: Control,
+    running: Option<RunningProcess>,
+}
+
+struct RunningProcess {
+    child: Child,
+    is_paused: bool,
+    sent_control: Option<Control>,
+}
+
+impl ValidatorProcess {
+    pub(crate) fn create(config: &DevnetConfig, listeners: Listeners) -> Result<Self> {
+        let index = listeners.validator;
+        let links = vec![LinkCondition::default(); config.stakes.len()];
+        let process = Self {
+            directory: config.directory.join(format!("validator-{index}")),
+            binary: config.binary.clone(),
+            listeners,
+            control: Control { links, ..Control::default() },
+            running: None,
+        };
+        fs::create_dir_all(&process.directory)?;
+        let key_file = process.directory.join("validator.key");
+        files::write_key_file(&key_file, &config.seed.derive_validator_seed(index))?;
+
+        let mut settings = toml::Table::try_from(serde_json::json!({
+            "genesis_file": config.directory.join(GENESIS_FILE_NAME),
+            "registry_file": config.directory.join(REGISTRY_FILE_NAME),
+            "key_file": key_file,
+            "data_directory": process.get_data_directory(),
+            "peer_listen_address": process.listeners.peer.address,
+            "api_listen_address": process.listeners.api.address,
+        }))?;
+        settings.extend(config.node_settings.clone());
+        fs::write(process.get_config_file(), settings.to_string())?;
+
+        let status = process.spawn_command(&["init"])?.wait()?;
+        ensure!(status.success(), "init of validator {index} failed:\n{}", process.read_log_tail());
+        Ok(process)
+    }
+
+    pub fn index(&self) -> ValidatorIndex {
+        self.listeners.validator
+    }
+
+    pub fn get_config_file(&self) -> PathBuf {
+        self.directory.join(CONFIG_FILE_NAME)
+    }
+
+    pub fn get_data_directory(&self) -> PathBuf {
+        self.directory.join("data")
+    }
+
+    /// Returns the file that receives the output of every process of this validator.
+    pub fn get_log_file(&self) -> PathBuf {
+        self.directory.join("node.log")
+    }
+
+    /// Returns the process identifier, unless the validator is stopped.
+    pub fn get_pid(&self) -> Option<u32> {
+        self.running.as_ref().map(|running| running.child.id())
+    }
+
+    /// Sets the executable for later starts.
+    pub fn set_binary(&mut self, binary: PathBuf) {
+        self.binary = binary;
+    }
+
+    /// Sets the conditions of the outgoing links and the Byzantine behaviors. They persist across
+    /// restarts.
+    pub fn set_control(&mut self, control: Control) -> Result<()> {
+        self.control = control;
+        self.send_control()
+    }
+
+    pub fn start(&mut self) -> Result<()> {
+        if self.running.is_none() {
+            let child = self.spawn_command(&["node", "--control-stdin"])?;
+            self.running = Some(RunningProcess { child, is_paused: false, sent_control: None });
+        }
+        self.send_control()
+    }
+
+    /// Sends SIGKILL and waits for the exit. Fails if the process had already exited.
+    pub fn kill(&mut self) -> Result<()> {
+        let result = self.check_exit();
+        self.running = None;
+        result
+    }
+
+    /// Sends SIGSTOP and waits until every thread has stopped.
+    pub fn pause(&mut self) -> Result<()> {
+        self.check_exit()?;
+        if let Some(running) = self.running.as_mut().filter(|running| !running.is_paused) {
+            let pid = Pid::from_child(&running.child);
+            kill_process(pid, Signal::STOP)?;
+            let options = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+            waitid(WaitId::Pid(pid), options)?;
+            running.is_paused = true;
+        }
+        Ok(())
+    }
+
+    /// Sends SIGCONT.
+    pub fn resume(&mut self) -> Result<()> {
+        if let Some(running) = self.running.as_mut().filter(|running| running.is_paused) {
+            kill_process(Pid::from_child(&running.child), Signal::CONT)?;
+            running.is_paused = false;
+        }
+        self.send_control()
+    }
+
+    /// Kills the process and deletes its data directory.
+    pub fn wipe_data(&mut self) -> Result<()> {
+        self.kill()?;
+        let data_directory = self.get_data_directory();
+        if data_directory.exists() {
+            fs::remove_dir_all(data_directory)?;
+        }
+        Ok(())
+    }
+
+    /// Copies the data directory under `backup_name`. The process is paused meanwhile, so that the
+    /// copy is a state that a crash could have left.
+    pub fn back_up_data(&mut self, backup_name: &str) -> Result<()> {
+        let was_paused = self.running.as_ref().is_some_and(|running| running.is_paused);
+        self.pause()?;
+        fs::create_dir_all(self.get_data_directory())?;
+        copy_directory(&self.get_data_directory(), &self.get_backup_directory(backup_name))?;
+        if was_paused { Ok(()) } else { self.resume() }
+    }
+
+    /// Kills the process and moves the copy named `backup_name` over its data directory.
+    pub fn roll_back_data(&mut self, backup_name: &str) -> Result<()> {
+        let backup_directory = self.get_backup_directory(backup_name);
+        ensure!(backup_directory.exists(), "{} does not exist", backup_directory.display());
+        self.wipe_data()?;
+        Ok(fs::rename(backup_directory, self.get_data_directory())?)
+    }
+
+    /// Fails, with the end of the log, if the process has exited without being killed. The
+    /// validator then counts as stopped.
+    pub fn check_exit(&mut self) -> Result<()> {
+        let Some(running) = &mut self.running else { return Ok(()) };
+        let Some(status) = running.child.try_wait()? else { return Ok(()) };
+        self.running = None;
+        bail!(
+            "validator {} exited ({status}); its log ends:\n{}",
+            self.index(),
+            self.read_log_tail()
+        )
+    }
+
+    pub fn read_log_tail(&self) -> String {
+        let log = fs::read_to_string(self.get_log_file()).unwrap_or_else(|error| error.to_string());
+        let lines: Vec<_> = log.lines().collect();
+        lines[lines.len().saturating_sub(LOG_TAIL_LINE_COUNT)..].join("\n")
+    }
+
+    fn get_backup_directory(&self, backup_name: &str) -> PathBuf {
+        self.directory.join(format!("backup-{backup_name}"))
+    }
+
+    /// When this process dies, a running child reads the end of its input and exits. A paused child
+    /// cannot, but it leads a process group, and the kernel sends SIGHUP and SIGCONT to a stopped
+    /// group that becomes orphaned.
+    fn spawn_command(&self, arguments: &[&str]) -> Result<Child> {
+        let log = File::options().create(true).append(true).open(self.get_log_file())?;
+        Command::new(&self.binary)
+            .args(arguments)
+            .arg("--config")
+            .arg(self.get_config_file())
+            .stdin(Stdio::piped())
+            .stdout(log.try_clone()?)
+            .stderr(log)
+            .process_group(0)
+            .spawn()
+            .with_context(|| format!("cannot run {}", self.binary.display()))
+    }
+
+    fn send_control(&mut self) -> Result<()> {
+        // A paused process does not drain its pipe, so a write could block.
+        let Some(running) = self.running.as_mut().filter(|running| !running.is_paused) else {
+            return Ok(());
+        };
+        if running.sent_control.as_ref() == Some(&self.control) {
+            return Ok(());
+        }
+        running.sent_control = Some(self.control.clone());
+        let line = serde_json::to_string(&self.control)? + "\n";
+        let input = running.child.stdin.as_mut().expect("standard input is a pipe");
+        let result = input.write_all(line.as_bytes());
+        result.with_context(|| {
+            format!(
+                "validator {} closed its input; its log ends:\n{}",
+                self.index(),
+                self.read_log_tail()
+            )
+        })
+    }
+}
+
+impl Drop for RunningProcess {
+    fn drop(&mut self) {
+        // Both calls succeed for a child that has already exited.
+        let _ = self.child.kill().and_then(|()| self.child.wait());
+    }
+}
+
+fn copy_directory(source: &Path, destination: &Path) -> Result<()> {
+    let errors = copy_dir::copy_dir(source, destination)?;
+    ensure!(errors.is_empty(), "cannot copy {}: {errors:?}", source.display());
+    Ok(())
+}
