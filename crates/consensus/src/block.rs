@@ -1,0 +1,236 @@
+//! Blocks, their compact parent lists and the validity rules.
+
+use std::io::{self, Read};
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use proofledger_types::{
+    Chain, Digest, Domain, Round, Signature, SignedMessage, SigningKey, Stake, ValidatorIndex,
+};
+
+/// The largest payload of a valid block.
+pub const MAX_PAYLOAD_BYTES: usize = 2 << 20;
+/// The highest valid round. It leaves room for round arithmetic without overflow.
+const MAX_ROUND: Round = Round::MAX / 2;
+
+/// The identity of a block. The derived order is the order within a commit.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
+pub struct BlockRef {
+    pub round: Round,
+    pub author: ValidatorIndex,
+    pub digest: Digest,
+}
+
+/// The signed fields of a block, apart from the payload.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BlockHeader {
+    pub round: Round,
+    pub author: ValidatorIndex,
+    pub timestamp_ms: u64,
+    /// For each validator, `round` minus the round of the parent by that validator, or 0 for none.
+    pub parent_ages: Vec<u8>,
+    /// BLAKE3 of the concatenated digests of the parents, in author order.
+    pub parents_hash: Digest,
+}
+
+/// A signed block. Decoding does not validate it; [`Block::verify`] does.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
+pub struct Block {
+    header: BlockHeader,
+    payload: Bytes,
+    signature: Signature,
+    /// The signed message.
+    #[borsh(skip)]
+    content_digest: Digest,
+    /// Covers the signature, so a copy with a bad signature is a different block.
+    #[borsh(skip)]
+    digest: Digest,
+}
+
+/// A violated validity rule.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BlockError {
+    #[error("author {0} is not in the committee")]
+    UnknownAuthor(ValidatorIndex),
+    #[error("round is {0}, but must be from 1 to {MAX_ROUND}")]
+    RoundOutOfRange(Round),
+    #[error("the payload has {0} bytes, but the limit is {MAX_PAYLOAD_BYTES}")]
+    PayloadTooLarge(usize),
+    #[error("parent_ages has {actual} entries, but the committee has {expected} validators")]
+    WrongAgeCount { expected: usize, actual: usize },
+    #[error("a parent has age {age}, but the limit is {max_age}")]
+    ParentTooOld { age: u8, max_age: Round },
+    #[error("the parents of the previous round have stake {0}, which is not a quorum")]
+    NoParentQuorum(Stake),
+    #[error("the signature is not by author {0}")]
+    InvalidSignature(ValidatorIndex),
+}
+
+impl Block {
+    /// Signs a block. `parents` may be in any order, and is empty in round 1.
+    ///
+    /// # Panics
+    /// Unless `parents` are by distinct committee members and 1 to 255 rounds below `round`.
+    pub fn sign(
+        chain: &Chain,
+        key: &SigningKey,
+        author: ValidatorIndex,
+        round: Round,
+        timestamp_ms: u64,
+        parents: &[BlockRef],
+        payload: Bytes,
+    ) -> Self {
+        let mut parents = parents.to_vec();
+        parents.sort_by_key(|parent| parent.author);
+        let mut parent_ages = vec![0; chain.committee().size()];
+        for parent in &parents {
+            let age = &mut parent_ages[parent.author.to_usize()];
+            assert_eq!(*age, 0, "two parents have author {}", parent.author);
+            *age = round.saturating_sub(parent.round).try_into().unwrap_or(0);
+            assert_ne!(*age, 0, "a block of round {round} cannot cite round {}", parent.round);
+        }
+        let parents_hash = hash_parents(parents.iter().map(|parent| &parent.digest));
+        let header = BlockHeader { round, author, timestamp_ms, parent_ages, parents_hash };
+        Self::sign_header(chain, key, header, payload)
+    }
+
+    /// Signs `header` and `payload` without validating them.
+    pub fn sign_header(
+        chain: &Chain,
+        key: &SigningKey,
+        header: BlockHeader,
+        payload: Bytes,
+    ) -> Self {
+        Self::assemble(header, payload, |digest| chain.sign_message(Domain::Block, key, &digest.0))
+    }
+
+    fn assemble(
+        header: BlockHeader,
+        payload: Bytes,
+        get_signature: impl FnOnce(Digest) -> Signature,
+    ) -> Self {
+        let content = (&header, Digest::hash_bytes(&payload));
+        let content_digest = Digest::hash_value("proofledger/v1/block-content", &content);
+        let signature = get_signature(content_digest);
+        let digest = Digest::hash_value("proofledger/v1/block", &(content_digest, signature));
+        Self { header, payload, signature, content_digest, digest }
+    }
+
+    pub fn header(&self) -> &BlockHeader {
+        &self.header
+    }
+
+    pub fn reference(&self) -> BlockRef {
+        BlockRef { round: self.round(), author: self.author(), digest: self.digest }
+    }
+
+    pub fn round(&self) -> Round {
+        self.header.round
+    }
+
+    pub fn author(&self) -> ValidatorIndex {
+        self.header.author
+    }
+
+    pub fn digest(&self) -> Digest {
+        self.digest
+    }
+
+    pub fn timestamp_ms(&self) -> u64 {
+        self.header.timestamp_ms
+    }
+
+    pub fn payload(&self) -> &Bytes {
+        &self.payload
+    }
+
+    pub fn encoded_len(&self) -> usize {
+        borsh::object_length(self).expect("collection lengths fit in 32 bits")
+    }
+
+    /// Iterates over the round and author of each parent, in author order.
+    pub fn iter_parent_positions(&self) -> impl Iterator<Item = (Round, ValidatorIndex)> + '_ {
+        let ages = self.header.parent_ages.iter().enumerate().filter(|(_, age)| **age != 0);
+        ages.map(|(index, &age)| {
+            (self.round().saturating_sub(age.into()), ValidatorIndex(index as u16))
+        })
+    }
+
+    /// Checks every validity rule, including the signature.
+    pub fn verify(&self, chain: &Chain) -> Result<(), BlockError> {
+        self.check_structure(chain)?;
+        if chain.verify_signature(Domain::Block, &self.to_signed_message(chain)) {
+            Ok(())
+        } else {
+            Err(BlockError::InvalidSignature(self.author()))
+        }
+    }
+
+    /// Checks every validity rule except the signature.
+    pub(crate) fn check_structure(&self, chain: &Chain) -> Result<(), BlockError> {
+        let committee = chain.committee();
+        let BlockHeader { round, author, ref parent_ages, .. } = self.header;
+        if !committee.contains(author) {
+            return Err(BlockError::UnknownAuthor(author));
+        }
+        if !(1..=MAX_ROUND).contains(&round) {
+            return Err(BlockError::RoundOutOfRange(round));
+        }
+        if self.payload.len() > MAX_PAYLOAD_BYTES {
+            return Err(BlockError::PayloadTooLarge(self.payload.len()));
+        }
+        let (expected, actual) = (committee.size(), parent_ages.len());
+        if expected != actual {
+            return Err(BlockError::WrongAgeCount { expected, actual });
+        }
+        let max_age = chain.parameters().gc_depth.min(round - 1);
+        let age = parent_ages.iter().copied().fold(0, u8::max);
+        if Round::from(age) > max_age {
+            return Err(BlockError::ParentTooOld { age, max_age });
+        }
+        let ages = committee.iter_validators().zip(parent_ages);
+        let stake =
+            ages.map(|(parent, &age)| committee.get_stake(parent) * Stake::from(age == 1)).sum();
+        if round > 1 && !committee.is_quorum(stake) {
+            return Err(BlockError::NoParentQuorum(stake));
+        }
+        Ok(())
+    }
+
+    /// The author must be a committee member.
+    pub(crate) fn to_signed_message(&self, chain: &Chain) -> SignedMessage<'_> {
+        SignedMessage {
+            public_key: chain.genesis().validators[self.author().to_usize()].public_key,
+            message: &self.content_digest.0,
+            signature: self.signature,
+        }
+    }
+
+    /// Returns whether `digests` is the parent list that the header commits to.
+    pub fn has_parent_digests(&self, digests: &[Digest]) -> bool {
+        digests.len() == self.iter_parent_positions().count()
+            && hash_parents(digests.iter()) == self.header.parents_hash
+    }
+}
+
+impl BorshDeserialize for Block {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (header, payload, signature) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self::assemble(header, payload, |_| signature))
+    }
+}
+
+fn hash_parents<'a>(digests: impl Iterator<Item = &'a Digest>) -> Digest {
+    Digest::hash_bytes(digests.map(|digest| digest.0).collect::<Vec<_>>().as_flattened())
+}
+
+/// A block as it is sent and logged.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BlockEnvelope {
+    pub block: Arc<Block>,
+    /// The digests of the parents in author order. If absent, the reader takes them from its DAG.
+    pub parent_digests: Option<Vec<Digest>>,
+}

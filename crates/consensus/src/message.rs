@@ -1,0 +1,63 @@
+//! Messages between validators, and events for the host.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use proofledger_types::{Digest, Round, ValidatorIndex};
+
+use crate::{BlockEnvelope, BlockRef, Commit};
+
+/// A consensus message. An honest validator's encoding is never above 8 MiB.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Message {
+    /// The sender's latest block.
+    Block(BlockEnvelope),
+    /// Requests specific blocks.
+    FetchRequest(Vec<BlockQuery>),
+    /// Requests the blocks of each author `i` above `known_rounds[i]`, lowest rounds first.
+    HistoryRequest { known_rounds: Vec<Round> },
+    /// Answers either request, possibly in part.
+    FetchResponse(Vec<BlockEnvelope>),
+}
+
+/// Selects one block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct BlockQuery {
+    pub round: Round,
+    pub author: ValidatorIndex,
+    /// `None` selects the first block that was accepted at the position.
+    pub digest: Option<Digest>,
+}
+
+impl From<BlockRef> for BlockQuery {
+    fn from(BlockRef { round, author, digest }: BlockRef) -> Self {
+        Self { round, author, digest: Some(digest) }
+    }
+}
+
+/// An effect that the host carries out, in order.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Event {
+    /// A received block entered the DAG and must be appended to the log. `parent_digests` is
+    /// present only if a restore could not derive it from the preceding log entries.
+    Accepted(BlockEnvelope),
+    /// The next commit. It must be logged before the blocks of later `Accepted` events.
+    Committed(Arc<Commit>),
+    /// Every block above `by_round` descends from the own block of `block_round`, so the first
+    /// commit whose leader is above `by_round`, or an earlier one, orders it.
+    Secured {
+        block_round: Round,
+        by_round: Round,
+    },
+    Send {
+        to: ValidatorIndex,
+        message: Message,
+    },
+    /// A message for every other validator.
+    Broadcast(Message),
+    /// `author` signed two blocks for `round`.
+    Equivocation {
+        author: ValidatorIndex,
+        round: Round,
+    },
+}
