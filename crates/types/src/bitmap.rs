@@ -28,6 +28,17 @@ impl Bitmap {
 
     /// Iterates over the indexes of the set bits in ascending order.
     pub fn iter_ones(&self) -> impl Iterator<Item = usize> + '_ {
-        (0..self.0.len() * 8).filter(|&index| self.contains(index))
+        iter_set_bits(self.0.iter().copied())
     }
+
+    /// Iterates over the indexes of the clear bits, padding included, in ascending order.
+    pub fn iter_zeros(&self) -> impl Iterator<Item = usize> + '_ {
+        iter_set_bits(self.0.iter().map(|byte| !byte))
+    }
+}
+
+fn iter_set_bits(bytes: impl Iterator<Item = u8>) -> impl Iterator<Item = usize> {
+    bytes.enumerate().filter(|&(_, byte)| byte != 0).flat_map(|(byte_index, byte)| {
+        (0..8).filter(move |bit| byte >> bit & 1 == 1).map(move |bit| byte_index * 8 + bit)
+    })
 }

@@ -1,0 +1,199 @@
+//! The validity of items. Admission and execution share these rules.
+
+use proofledger_types::api::{ItemResult, Rejection};
+use proofledger_types::{
+    ChallengeId, Evidence, MAX_PROOFS_PER_SUBMISSION, MarketOperation, Obligation, Period,
+    ProviderId, PublicKey, Round, SlotProof, Statement, SubmissionBody,
+};
+
+use crate::Ledger;
+use crate::challenges::ChallengeRequest;
+
+/// The state of one item, apart from its signature.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ItemCheck {
+    /// A proof or response counts in any later commit up to and including the first whose leader
+    /// round is at least `deadline_round`, whatever else is ordered.
+    ///
+    /// A challenge, for which this is its `expiry_round`, or a market operation can still be
+    /// rejected because of the items ordered before it.
+    Admissible { deadline_round: Round },
+    /// The item has been counted, or is rejected.
+    Decided(ItemResult),
+}
+
+impl ItemCheck {
+    pub fn is_admissible(self) -> bool {
+        matches!(self, Self::Admissible { .. })
+    }
+}
+
+pub fn require(condition: bool, rejection: Rejection) -> Result<(), Rejection> {
+    if condition { Ok(()) } else { Err(rejection) }
+}
+
+/// One obligation, as the ledger knows it.
+struct ObligationState {
+    statement: Statement,
+    owner: ProviderId,
+    is_counted: bool,
+    /// A lower bound on the deadline, or `None` if the deadline has passed.
+    deadline_round: Option<Round>,
+}
+
+impl Ledger {
+    /// Returns the key that must have signed `body`. Once it is `Some`, it never changes.
+    pub fn get_signer_key(&self, body: &SubmissionBody) -> Option<PublicKey> {
+        let market = &self.state.market;
+        Some(match *body {
+            SubmissionBody::Proofs { provider, .. } | SubmissionBody::Response { provider, .. } => {
+                market.get_provider(provider)?.public_key
+            }
+            SubmissionBody::Challenge { customer, .. } => market.get_customer(customer)?.public_key,
+            SubmissionBody::Market { .. } => self.chain.genesis().market_public_key,
+        })
+    }
+
+    /// Checks item `item_index` of `body` for inclusion in a later commit.
+    pub fn check_item(&self, body: &SubmissionBody, item_index: usize) -> ItemCheck {
+        let result = match *body {
+            SubmissionBody::Proofs { provider, period, ref proofs } => {
+                match proofs.get(item_index).filter(|_| proofs.len() <= MAX_PROOFS_PER_SUBMISSION) {
+                    Some(proof) => self.check_proof(provider, period, proof),
+                    None => Err(Rejection::InvalidProofCount),
+                }
+            }
+            SubmissionBody::Response { provider, challenge, ref evidence } => {
+                self.check_response(provider, challenge, evidence)
+            }
+            SubmissionBody::Challenge { customer, slot, nonce, expiry_round } => {
+                self.check_challenge(ChallengeRequest { customer, slot, nonce, expiry_round })
+            }
+            SubmissionBody::Market { sequence, ref operation } => {
+                self.check_market_operation(sequence, operation)
+            }
+        };
+        result.unwrap_or_else(|reason| ItemCheck::Decided(ItemResult::Rejected { reason }))
+    }
+
+    fn check_proof(
+        &self,
+        provider: ProviderId,
+        period: Period,
+        &SlotProof { slot, ref evidence }: &SlotProof,
+    ) -> Result<ItemCheck, Rejection> {
+        let open_period = &self.state.open_period;
+        require(period <= open_period.period, Rejection::FuturePeriod)?;
+        let current_owner = self.accounts.get_owner(slot);
+        let (period_state, owner) = if period == open_period.period {
+            (open_period, current_owner)
+        } else {
+            let previous = self.state.previous_period.as_ref().filter(|previous| {
+                previous.period == period && previous.proved.contains(slot.to_usize())
+            });
+            let owner = self.state.market.previous_owners().get(&slot).unwrap_or(&current_owner);
+            (previous.ok_or(Rejection::TooLate)?, *owner)
+        };
+        let obligation = ObligationState {
+            owner: owner.ok_or(Rejection::UnknownSlot)?,
+            statement: Statement {
+                obligation: Obligation::Proof { slot, period },
+                seed: period_state.seed,
+                content: self.state.market.get_content(slot),
+            },
+            is_counted: period_state.proved.contains(slot.to_usize()),
+            deadline_round: self
+                .filter_deadline(self.chain.parameters().get_deadline_round(period)),
+        };
+        self.check_evidence(&obligation, provider, evidence)
+    }
+
+    fn check_response(
+        &self,
+        provider: ProviderId,
+        id: ChallengeId,
+        evidence: &Evidence,
+    ) -> Result<ItemCheck, Rejection> {
+        let challenges = &self.state.challenges;
+        require(id < challenges.get_next_id(), Rejection::UnknownChallenge)?;
+        let (challenge, batch) = challenges.get_challenge(id).ok_or(Rejection::TooLate)?;
+        // An unannounced challenge gets its whole window from a later commit.
+        let deadline_round =
+            batch.deadline_round.unwrap_or_else(|| self.compute_response_deadline());
+        let obligation = ObligationState {
+            owner: challenge.provider,
+            statement: Statement {
+                obligation: Obligation::Response { challenge: id },
+                seed: batch.seed,
+                content: self.state.market.get_content(challenge.slot),
+            },
+            is_counted: challenge.is_answered,
+            deadline_round: self.filter_deadline(deadline_round),
+        };
+        self.check_evidence(&obligation, provider, evidence)
+    }
+
+    /// Returns `deadline_round` unless it has passed. This compares rounds, because a reader can
+    /// hold the lock after the closing commit's items and before its checkpoints.
+    fn filter_deadline(&self, deadline_round: Round) -> Option<Round> {
+        (self.state.commit.leader_round < deadline_round).then_some(deadline_round)
+    }
+
+    fn check_evidence(
+        &self,
+        obligation: &ObligationState,
+        provider: ProviderId,
+        evidence: &Evidence,
+    ) -> Result<ItemCheck, Rejection> {
+        let check = match obligation.deadline_round {
+            _ if obligation.is_counted => ItemCheck::Decided(ItemResult::Receipted),
+            Some(deadline_round) => ItemCheck::Admissible { deadline_round },
+            None => return Err(Rejection::TooLate),
+        };
+        require(provider == obligation.owner, Rejection::WrongProvider)?;
+        let is_valid = obligation.statement.verify_evidence(self.chain.parameters(), evidence);
+        require(is_valid, Rejection::InvalidEvidence)?;
+        Ok(check)
+    }
+
+    fn check_challenge(&self, request: ChallengeRequest) -> Result<ItemCheck, Rejection> {
+        if let Some(challenge) = self.state.challenges.find_request(request) {
+            return Ok(ItemCheck::Decided(ItemResult::Filed { challenge }));
+        }
+        self.check_request(request, self.state.commit.leader_round + 1)?;
+        Ok(ItemCheck::Admissible { deadline_round: request.expiry_round })
+    }
+
+    /// Checks a new `request` for a commit at `leader_round`, and returns who must answer it.
+    pub(crate) fn check_request(
+        &self,
+        request: ChallengeRequest,
+        leader_round: Round,
+    ) -> Result<ProviderId, Rejection> {
+        let state = &self.state;
+        let customer =
+            state.market.get_customer(request.customer).ok_or(Rejection::UnknownSigner)?;
+        let rounds_left =
+            request.expiry_round.checked_sub(leader_round).ok_or(Rejection::TooLate)?;
+        let lifetime_rounds = self.chain.parameters().challenge_lifetime_rounds;
+        require(rounds_left <= lifetime_rounds, Rejection::ExpiryTooFar)?;
+        let provider = self.accounts.get_owner(request.slot).ok_or(Rejection::UnknownSlot)?;
+        let filed_count = state.open_period.challenge_counts.get(request.customer.to_usize());
+        let has_quota = filed_count.is_some_and(|&count| count < customer.challenge_quota);
+        require(has_quota, Rejection::QuotaExceeded)?;
+        require(state.challenges.has_capacity(&self.accounts, provider), Rejection::LimitExceeded)?;
+        Ok(provider)
+    }
+
+    fn check_market_operation(
+        &self,
+        sequence: u64,
+        operation: &MarketOperation,
+    ) -> Result<ItemCheck, Rejection> {
+        if self.state.market.is_applied(sequence, operation) {
+            return Ok(ItemCheck::Decided(ItemResult::Applied));
+        }
+        self.state.market.check_operation(&self.accounts, sequence, operation)?;
+        Ok(ItemCheck::Admissible { deadline_round: self.get_status().deadline_round })
+    }
+}

@@ -1,0 +1,229 @@
+//! Execution of commits.
+
+use std::sync::Arc;
+
+use parking_lot::{RwLock, RwLockWriteGuard};
+use proofledger_types::api::ChallengeInfo;
+use proofledger_types::{
+    Certificate, Chain, ChallengeId, Checkpoint, CheckpointRecord, CommitIndex, Digest, Registry,
+    Round, ValidatorIndex, hash_slashes,
+};
+
+use crate::checkpoint_log::CheckpointLog;
+use crate::parallel::map_items;
+use crate::payload::{ParsedPayload, parse_payload};
+use crate::signatures::{BlockSignatures, verify_blocks};
+use crate::snapshot::{decode_snapshot, encode_snapshot, summarize_snapshot};
+use crate::{Divergence, Ledger, SharedLedger, SnapshotError, StatusView};
+
+/// Commits with fewer payload bytes are parsed on the calling thread.
+const MIN_PARALLEL_BYTES: usize = 512 * 1024;
+
+/// One commit of the agreed order. Indexes are consecutive and leader rounds increase.
+pub struct OrderedCommit<'a> {
+    pub index: CommitIndex,
+    pub digest: Digest,
+    pub leader_round: Round,
+    pub time_ms: u64,
+    /// The author and the payload of each block.
+    pub blocks: Vec<(ValidatorIndex, &'a [u8])>,
+}
+
+/// The effects of one commit.
+#[derive(Debug, Default)]
+pub struct CommitOutput {
+    /// The ascending indexes, in `OrderedCommit::blocks`, of the blocks that had no effect because
+    /// of a malformed or oversized payload, an invalid client signature or an invalid certificate.
+    pub ignored_blocks: Vec<u32>,
+    pub new_challenges: Vec<ChallengeInfo>,
+    /// The valid certificates that each covered a new checkpoint, in ascending order.
+    pub ordered_certificates: Vec<Certificate>,
+    /// One record for each checkpoint round that the commit crossed.
+    pub records: Vec<CheckpointRecord>,
+    /// The provider statuses at the last record.
+    pub status_view: Option<Arc<StatusView>>,
+    /// The snapshot that the last record authenticates, if it has one.
+    pub snapshot: Option<Vec<u8>>,
+}
+
+/// The only writer of a [`Ledger`]. Signatures, evidence and trees are hashed outside the write
+/// lock, because admission reads the ledger on the receipt path.
+pub struct Executor {
+    chain: Arc<Chain>,
+    ledger: SharedLedger,
+    log: CheckpointLog,
+    status_view: Arc<StatusView>,
+}
+
+/// The payloads of one commit, with `None` for an ignored block.
+type Payloads<'a> = Vec<Option<ParsedPayload<'a>>>;
+
+impl Executor {
+    /// Creates the state at genesis.
+    pub fn new(chain: Arc<Chain>, registry: Arc<Registry>) -> Self {
+        let mut ledger = Ledger::new(chain.clone(), registry);
+        let status_view = Arc::new(StatusView::new(&mut ledger));
+        let log = CheckpointLog::new(&chain);
+        Self { chain, ledger: Arc::new(RwLock::new(ledger)), log, status_view }
+    }
+
+    pub fn ledger(&self) -> &SharedLedger {
+        &self.ledger
+    }
+
+    /// Applies the next commit.
+    ///
+    /// `known_ignored_blocks` is the authenticated `ignored_blocks` of an earlier execution of the
+    /// same commit; with it, no client signature or certificate is verified.
+    /// `encode_consensus_state` is called if the commit yields a snapshot.
+    pub fn execute_commit(
+        &mut self,
+        commit: &OrderedCommit,
+        known_ignored_blocks: Option<&[u32]>,
+        encode_consensus_state: impl FnOnce() -> Vec<u8>,
+    ) -> Result<CommitOutput, Divergence> {
+        let is_replay = known_ignored_blocks.is_some();
+        let mut payloads = self.parse_payloads(commit, is_replay);
+        let invalid_blocks = known_ignored_blocks
+            .map_or_else(|| self.find_invalid_signatures(commit, &payloads), <[u32]>::to_vec);
+        for index in invalid_blocks {
+            if let Some(payload) = payloads.get_mut(index as usize) {
+                *payload = None;
+            }
+        }
+        let ordered_certificates = self.order_certificates(commit, &mut payloads, is_replay)?;
+        let ignored_blocks =
+            (0..payloads.len() as u32).filter(|&index| payloads[index as usize].is_none());
+        let mut output = CommitOutput {
+            ignored_blocks: ignored_blocks.collect(),
+            new_challenges: self.apply_payloads(commit, &payloads),
+            ordered_certificates,
+            ..CommitOutput::default()
+        };
+        self.emit_checkpoints(&mut output, encode_consensus_state);
+        Ok(output)
+    }
+
+    /// Replaces the state with the snapshot of `checkpoint`, which the caller has authenticated.
+    /// Returns the consensus state and the provider statuses. An error leaves the state unchanged.
+    pub fn install_snapshot(
+        &mut self,
+        checkpoint: &Checkpoint,
+        bytes: &[u8],
+    ) -> Result<(Vec<u8>, Arc<StatusView>), SnapshotError> {
+        let registry = self.ledger.read().state.market.registry.clone();
+        let (mut ledger, log, consensus_state) =
+            decode_snapshot(self.chain.clone(), registry, checkpoint, bytes)?;
+        let status_view = StatusView::new(&mut ledger);
+        if status_view.root() != checkpoint.provider_root {
+            return Err(SnapshotError::ProviderRootMismatch(checkpoint.index));
+        }
+        self.log = log;
+        self.log.append_digest(checkpoint.compute_digest());
+        self.status_view = Arc::new(status_view);
+        // The swap frees the old state after the lock is released.
+        std::mem::swap(&mut *self.ledger.write(), &mut ledger);
+        Ok((consensus_state, self.status_view.clone()))
+    }
+
+    fn parse_payloads<'a>(&self, commit: &OrderedCommit<'a>, is_replay: bool) -> Payloads<'a> {
+        let ledger = &*self.ledger.read();
+        let byte_count: usize = commit.blocks.iter().map(|(_, payload)| payload.len()).sum();
+        map_items(&commit.blocks, byte_count >= MIN_PARALLEL_BYTES, |&(_, payload)| {
+            parse_payload(ledger, payload, is_replay)
+        })
+    }
+
+    /// Returns the indexes of the blocks that hold an invalid client signature.
+    fn find_invalid_signatures(&self, commit: &OrderedCommit, payloads: &Payloads) -> Vec<u32> {
+        let blocks =
+            commit.blocks.iter().zip(payloads).map(|(&(author, _), payload)| BlockSignatures {
+                signatures: payload.as_ref().map_or(&[], |payload| &payload.signatures),
+                is_isolated: self.log.is_offender(author, commit.leader_round),
+            });
+        let results = verify_blocks(&self.chain, &blocks.collect::<Vec<_>>());
+        (0..).zip(results).filter_map(|(index, is_valid)| (!is_valid).then_some(index)).collect()
+    }
+
+    /// Returns the certificates that count, ignores the blocks with an invalid one, and records the
+    /// author of every ignored block as an offender.
+    fn order_certificates(
+        &mut self,
+        commit: &OrderedCommit,
+        payloads: &mut Payloads,
+        is_replay: bool,
+    ) -> Result<Vec<Certificate>, Divergence> {
+        let mut ordered = Vec::new();
+        for (&(author, _), payload) in commit.blocks.iter().zip(payloads) {
+            if let Some(certificate) = payload.as_mut().and_then(|parsed| parsed.certificate.take())
+                && certificate.index > self.log.certified_index()
+                && !self.log.is_offender(author, commit.leader_round)
+            {
+                if self.log.verify_certificate(&self.chain, &certificate, is_replay)? {
+                    self.log.mark_certified(certificate.index);
+                    ordered.push(certificate);
+                } else {
+                    *payload = None;
+                }
+            }
+            if payload.is_none() {
+                self.log.record_offense(author, commit.leader_round);
+            }
+        }
+        Ok(ordered)
+    }
+
+    /// Applies the items and the certificates of `commit`, and returns the new challenges.
+    fn apply_payloads(&self, commit: &OrderedCommit, payloads: &Payloads) -> Vec<ChallengeInfo> {
+        let mut ledger = self.ledger.write();
+        let first_challenge = ledger.state.challenges.get_next_id();
+        let items = payloads.iter().flatten().flat_map(|payload| &payload.items);
+        ledger.apply_commit(commit, items, self.log.certified_index());
+        let ledger = RwLockWriteGuard::downgrade(ledger);
+        (first_challenge.0..ledger.state.challenges.get_next_id().0)
+            .map(|id| ledger.get_challenge(ChallengeId(id)).expect("a new challenge is retained"))
+            .collect()
+    }
+
+    fn emit_checkpoints(
+        &mut self,
+        output: &mut CommitOutput,
+        encode_consensus_state: impl FnOnce() -> Vec<u8>,
+    ) {
+        let snapshot_interval = self.chain.parameters().snapshot_interval_checkpoints;
+        let mut encode_consensus_state = Some(encode_consensus_state);
+        let mut is_snapshot_due = false;
+        while self.ledger.read().is_checkpoint_due() {
+            let mut record = self.build_record();
+            is_snapshot_due |= record.checkpoint.index.is_multiple_of(snapshot_interval);
+            // Consensus state exists only between commits, so the commit's last checkpoint has it.
+            let ledger = self.ledger.read();
+            if is_snapshot_due
+                && !ledger.is_checkpoint_due()
+                && let Some(encode) = encode_consensus_state.take()
+            {
+                let bytes = encode_snapshot(&ledger, &self.log, &encode());
+                record.checkpoint.snapshot = Some(summarize_snapshot(&bytes));
+                output.snapshot = Some(bytes);
+            }
+            self.log.append_digest(record.checkpoint.compute_digest());
+            output.records.push(record);
+            output.status_view = Some(self.status_view.clone());
+        }
+    }
+
+    /// Closes the next checkpoint round and computes the roots of its record.
+    fn build_record(&mut self) -> CheckpointRecord {
+        let mut ledger = self.ledger.write();
+        let mut record = ledger.close_checkpoint();
+        let changed_providers = ledger.accounts.take_changed();
+        let ledger = RwLockWriteGuard::downgrade(ledger);
+        self.status_view = Arc::new(self.status_view.build_successor(&ledger, &changed_providers));
+        let checkpoint = &mut record.checkpoint;
+        checkpoint.previous_digest = self.log.get_last_digest();
+        checkpoint.missing_root = record.missing.build_tree(checkpoint).root();
+        checkpoint.slashes_digest = hash_slashes(&record.slashes);
+        checkpoint.provider_root = self.status_view.root();
+        record
+    }
+}

@@ -1,0 +1,210 @@
+//! The replicated state and its transitions.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::RwLock;
+use proofledger_types::{
+    Chain, Checkpoint, CheckpointIndex, CheckpointRecord, ClosedPeriod, CommitIndex, Digest,
+    MissingSet, ProviderId, Registry, Round, SlotId,
+};
+
+use crate::OrderedCommit;
+use crate::accounts::Accounts;
+use crate::challenges::{ChallengeBatch, ChallengeQueue};
+use crate::market::Market;
+use crate::payload::Item;
+use crate::period::PeriodState;
+use crate::slashing::{PendingMisses, Slasher};
+
+pub type SharedLedger = Arc<RwLock<Ledger>>;
+
+/// The evaluated state of the market.
+pub struct Ledger {
+    pub(crate) chain: Arc<Chain>,
+    pub(crate) state: State,
+    pub(crate) accounts: Accounts,
+}
+
+/// The part of a [`Ledger`] that a snapshot holds.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct State {
+    pub commit: CommitSummary,
+    pub checkpoint_index: CheckpointIndex,
+    next_checkpoint_round: Round,
+    pub open_period: PeriodState,
+    /// Kept to answer the resubmission of a proof that was counted just before the deadline.
+    pub previous_period: Option<PeriodState>,
+    pub market: Market,
+    pub challenges: ChallengeQueue,
+    pub slasher: Slasher,
+}
+
+/// The last commit whose items have been applied.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub struct CommitSummary {
+    pub index: CommitIndex,
+    pub digest: Digest,
+    pub leader_round: Round,
+    pub time_ms: u64,
+}
+
+impl Ledger {
+    pub(crate) fn new(chain: Arc<Chain>, registry: Arc<Registry>) -> Self {
+        let market = Market::new(registry);
+        let state = State {
+            commit: CommitSummary { digest: chain.id(), ..CommitSummary::default() },
+            checkpoint_index: 0,
+            next_checkpoint_round: chain.parameters().round_up_to_checkpoint(1),
+            open_period: PeriodState::new(0, chain.id(), 0, &market),
+            previous_period: None,
+            market,
+            challenges: ChallengeQueue::default(),
+            slasher: Slasher::default(),
+        };
+        Self::from_state(chain, state)
+    }
+
+    /// Rebuilds the indexes over `state`. Every provider has its registered collateral.
+    pub(crate) fn from_state(chain: Arc<Chain>, state: State) -> Self {
+        let mut accounts = Accounts::new(&state.market);
+        for index in state.open_period.proved.iter_ones() {
+            accounts.mark_proved(SlotId(index as u32));
+        }
+        state.challenges.restore_open_counts(&mut accounts);
+        Self { chain, state, accounts }
+    }
+
+    /// Applies the `items` of `commit`, then the announcements and slashes that follow from the
+    /// ordered certificates up to `certified_index`. Deadlines pass afterwards, in
+    /// [`Self::close_checkpoint`], so the closing commit still counts.
+    pub(crate) fn apply_commit<'a>(
+        &mut self,
+        commit: &OrderedCommit,
+        items: impl Iterator<Item = &'a Item>,
+        certified_index: CheckpointIndex,
+    ) {
+        // Every deadline up to the previous leader round has closed; later ones may not have.
+        self.state.challenges.prune_history(self.state.commit.leader_round);
+        let &OrderedCommit { index, digest, leader_round, time_ms, .. } = commit;
+        self.state.commit = CommitSummary { index, digest, leader_round, time_ms };
+        items.for_each(|item| self.apply_item(item));
+
+        let response_deadline_round = self.compute_response_deadline();
+        let (parameters, state) = (self.chain.parameters(), &mut self.state);
+        state.challenges.finish_batch(ChallengeBatch {
+            seed: digest,
+            period: state.open_period.period,
+            covering_index: state.checkpoint_index + 1,
+            earliest_deadline_round: response_deadline_round,
+            deadline_round: None,
+            max_expiry_round: leader_round + parameters.challenge_lifetime_rounds,
+            end: state.challenges.get_next_id(),
+        });
+        state.challenges.announce_batches(certified_index, response_deadline_round);
+        state.open_period.record_announcement(certified_index, leader_round);
+        state.slasher.slash_misses(&mut self.accounts, certified_index, parameters.slash_amount);
+    }
+
+    fn apply_item(&mut self, item: &Item) {
+        match *item {
+            Item::Proof(slot) => {
+                if self.state.open_period.proved.insert(slot.to_usize()) {
+                    self.accounts.mark_proved(slot);
+                }
+            }
+            Item::Response(id) => self.state.challenges.mark_answered(&mut self.accounts, id),
+            Item::Challenge(request) => {
+                if self.state.challenges.find_request(request).is_none()
+                    && let Ok(provider) =
+                        self.check_request(request, self.state.commit.leader_round)
+                {
+                    self.state.open_period.challenge_counts[request.customer.to_usize()] += 1;
+                    self.state.challenges.file_challenge(&mut self.accounts, request, provider);
+                }
+            }
+            Item::Market { sequence, ref operation } => {
+                if self.state.market.check_operation(&self.accounts, sequence, operation).is_ok() {
+                    self.state.market.apply_operation(&mut self.accounts, operation);
+                }
+            }
+        }
+    }
+
+    /// Returns the deadline of the challenges that the last commit announces.
+    pub(crate) fn compute_response_deadline(&self) -> Round {
+        let (parameters, leader_round) = (self.chain.parameters(), self.state.commit.leader_round);
+        parameters.round_up_to_checkpoint(leader_round + parameters.response_window_rounds)
+    }
+
+    pub(crate) fn is_checkpoint_due(&self) -> bool {
+        self.state.next_checkpoint_round <= self.state.commit.leader_round
+    }
+
+    /// Passes the deadlines at the next checkpoint round. The returned record lacks its roots and
+    /// digests, which the caller computes outside the write lock.
+    pub(crate) fn close_checkpoint(&mut self) -> CheckpointRecord {
+        let (parameters, state) = (self.chain.parameters(), &mut self.state);
+        let (index, round) = (state.checkpoint_index + 1, state.next_checkpoint_round);
+        state.checkpoint_index = index;
+        state.next_checkpoint_round = parameters.round_up_to_checkpoint(round + 1);
+
+        let closed_challenge_start = state.challenges.closed_end();
+        let challenges = state.challenges.close_batches(&mut self.accounts, round);
+        let period = state.open_period.period;
+        let closed_period = (round == parameters.get_deadline_round(period))
+            .then(|| state.open_period.summarize_close(parameters));
+        let proofs = closed_period.map_or(Vec::new(), |closed| self.find_missing_proofs(closed));
+        let slots = proofs.iter().map(|&(slot, _)| slot).collect();
+        let missing = MissingSet { slots, challenges: challenges.clone() };
+        let (proofs, challenges) = (proofs.into(), challenges.into());
+        self.state.slasher.add_misses(PendingMisses { index, period, proofs, challenges });
+        if let Some(closed) = closed_period {
+            self.open_next_period(closed, &missing.slots);
+        }
+
+        let state = &mut self.state;
+        let checkpoint = Checkpoint {
+            chain_id: self.chain.id(),
+            index,
+            round,
+            commit_index: state.commit.index,
+            commit_digest: state.commit.digest,
+            commit_round: state.commit.leader_round,
+            commit_time_ms: state.commit.time_ms,
+            period: state.open_period.period,
+            period_seed: state.open_period.seed,
+            closed_period,
+            closed_challenge_start,
+            closed_challenge_end: state.challenges.closed_end(),
+            missing_proof_count: missing.slots.len() as u32,
+            missed_challenge_count: missing.challenges.len() as u32,
+            slash_count: state.slasher.slash_count(),
+            provider_count: state.market.count_providers(),
+            ..Checkpoint::default()
+        };
+        CheckpointRecord { checkpoint, missing, slashes: state.slasher.take_slashes() }
+    }
+
+    fn find_missing_proofs(&self, closed: ClosedPeriod) -> Vec<(SlotId, ProviderId)> {
+        if closed.is_void {
+            return Vec::new();
+        }
+        let unproved_slots = self.state.open_period.iter_unproved_slots();
+        unproved_slots.filter_map(|slot| Some((slot, self.accounts.get_owner(slot)?))).collect()
+    }
+
+    fn open_next_period(&mut self, closed: ClosedPeriod, missing_slots: &[SlotId]) {
+        let State { market, challenges, slasher, commit, checkpoint_index, .. } = &mut self.state;
+        if !closed.is_void {
+            market.schedule_evictions(missing_slots, self.chain.parameters().eviction_miss_count);
+        }
+        self.accounts.clear_proofs();
+        market.apply_pending_changes(&mut self.accounts);
+        let period = closed.period + 1;
+        let oldest_challenge = challenges.get_challenge(challenges.closed_end());
+        slasher.prune_periods(oldest_challenge.map_or(period, |(_, batch)| batch.period));
+        let opened = PeriodState::new(period, commit.digest, *checkpoint_index, market);
+        self.state.previous_period = Some(std::mem::replace(&mut self.state.open_period, opened));
+    }
+}

@@ -1,0 +1,219 @@
+//! The genesis registry plus the changes that market operations and evictions have made to it.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::mem::take;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use proofledger_types::api::Rejection;
+use proofledger_types::{
+    Amount, CustomerId, CustomerRecord, MarketOperation, ProviderId, ProviderRecord, Registry,
+    SlotContent, SlotId,
+};
+
+use crate::accounts::Accounts;
+use crate::checks::require;
+
+const MAX_PROVIDERS: u32 = 1 << 24;
+const MAX_CUSTOMERS: u32 = 1 << 24;
+const MAX_SLOTS: u32 = 1 << 30;
+/// A resubmission of one of this many latest operations is recognized as applied.
+const RETAINED_OPERATION_COUNT: usize = 1 << 16;
+
+/// An owner for each of some slots. `None` is a released slot.
+pub type SlotOwners = BTreeMap<SlotId, Option<ProviderId>>;
+
+/// Keys and slot contents are append-only. Owners and collateral change when a period opens.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub struct Market {
+    #[borsh(skip)]
+    pub registry: Arc<Registry>,
+    added_providers: Vec<ProviderRecord>,
+    added_customers: Vec<CustomerRecord>,
+    added_slots: Vec<SlotContent>,
+    /// The current owner of every slot that has changed owner since genesis.
+    reassigned_owners: SlotOwners,
+    /// The previous owner of every slot that changed owner when this period opened.
+    previous_owners: SlotOwners,
+    pending_owners: SlotOwners,
+    pending_deposits: BTreeMap<ProviderId, Amount>,
+    /// Consecutive missing proofs by the current owner, in ascending order of slot.
+    miss_counts: Vec<(SlotId, u8)>,
+    next_sequence: u64,
+    recent_operations: VecDeque<MarketOperation>,
+}
+
+fn get_record<'a, T>(initial: &'a [T], added: &'a [T], index: usize) -> Option<&'a T> {
+    initial.get(index).or_else(|| added.get(index - initial.len()))
+}
+
+fn check_new_identifier(identifier: u32, count: u32, limit: u32) -> Result<(), Rejection> {
+    require(identifier == count, Rejection::UnexpectedIdentifier)?;
+    require(count < limit, Rejection::LimitExceeded)
+}
+
+impl Market {
+    pub fn new(registry: Arc<Registry>) -> Self {
+        Self { registry, ..Self::default() }
+    }
+
+    pub fn next_sequence(&self) -> u64 {
+        self.next_sequence
+    }
+
+    pub fn previous_owners(&self) -> &SlotOwners {
+        &self.previous_owners
+    }
+
+    pub fn pending_owners(&self) -> &SlotOwners {
+        &self.pending_owners
+    }
+
+    pub fn count_providers(&self) -> u32 {
+        (self.registry.providers.len() + self.added_providers.len()) as u32
+    }
+
+    pub fn count_customers(&self) -> u32 {
+        (self.registry.customers.len() + self.added_customers.len()) as u32
+    }
+
+    pub fn count_slots(&self) -> u32 {
+        (self.registry.slots.len() + self.added_slots.len()) as u32
+    }
+
+    pub fn get_provider(&self, provider: ProviderId) -> Option<&ProviderRecord> {
+        get_record(&self.registry.providers, &self.added_providers, provider.to_usize())
+    }
+
+    pub fn get_customer(&self, customer: CustomerId) -> Option<&CustomerRecord> {
+        get_record(&self.registry.customers, &self.added_customers, customer.to_usize())
+    }
+
+    /// Returns the content of `slot`, which must exist.
+    pub fn get_content(&self, slot: SlotId) -> SlotContent {
+        match self.registry.slots.get(slot.to_usize()) {
+            Some(record) => record.content,
+            None => self.added_slots[slot.to_usize() - self.registry.slots.len()],
+        }
+    }
+
+    /// Iterates over the current owner of every slot. A genesis slot that names no genesis provider
+    /// has no owner.
+    pub fn iter_owners(&self) -> impl Iterator<Item = Option<ProviderId>> {
+        let Registry { providers, slots, .. } = &*self.registry;
+        let mut reassigned = self.reassigned_owners.iter().peekable();
+        (0..self.count_slots() as usize).map(move |index| {
+            match reassigned.next_if(|(slot, _)| slot.to_usize() == index) {
+                Some((_, &owner)) => owner,
+                None => {
+                    Some(slots.get(index)?.provider).filter(|id| id.to_usize() < providers.len())
+                }
+            }
+        })
+    }
+
+    /// Returns whether `operation` was recently applied under `sequence`.
+    pub fn is_applied(&self, sequence: u64, operation: &MarketOperation) -> bool {
+        let first_sequence = self.next_sequence - self.recent_operations.len() as u64;
+        let offset = sequence.checked_sub(first_sequence);
+        offset.and_then(|offset| self.recent_operations.get(offset as usize)) == Some(operation)
+    }
+
+    pub fn check_operation(
+        &self,
+        accounts: &Accounts,
+        sequence: u64,
+        operation: &MarketOperation,
+    ) -> Result<(), Rejection> {
+        require(sequence >= self.next_sequence, Rejection::SequenceUsed)?;
+        require(sequence <= self.next_sequence, Rejection::FutureSequence)?;
+        let get_account = |id| accounts.get_account(id).ok_or(Rejection::UnknownProvider);
+        let check_slot =
+            |slot: SlotId| require(slot.0 < self.count_slots(), Rejection::UnknownSlot);
+        match *operation {
+            MarketOperation::RegisterProvider { provider, record } => {
+                check_new_identifier(provider.0, self.count_providers(), MAX_PROVIDERS)?;
+                require(record.public_key.is_valid(), Rejection::InvalidPublicKey)
+            }
+            MarketOperation::RegisterCustomer { customer, record } => {
+                check_new_identifier(customer.0, self.count_customers(), MAX_CUSTOMERS)?;
+                require(record.public_key.is_valid(), Rejection::InvalidPublicKey)
+            }
+            MarketOperation::AddCollateral { provider, amount } => {
+                let pending = self.pending_deposits.get(&provider).unwrap_or(&0);
+                let total = (get_account(provider)?.collateral + pending).checked_add(amount);
+                require(total.is_some(), Rejection::LimitExceeded)
+            }
+            MarketOperation::AssignSlot { slot, record } => {
+                get_account(record.provider)?;
+                check_new_identifier(slot.0, self.count_slots(), MAX_SLOTS)
+            }
+            MarketOperation::MoveSlot { slot, provider } => {
+                get_account(provider)?;
+                check_slot(slot)
+            }
+            MarketOperation::ReleaseSlot { slot } => check_slot(slot),
+        }
+    }
+
+    /// Applies an `operation` that has passed [`Self::check_operation`].
+    pub fn apply_operation(&mut self, accounts: &mut Accounts, operation: &MarketOperation) {
+        match *operation {
+            MarketOperation::RegisterProvider { record, .. } => {
+                self.added_providers.push(record);
+                accounts.add_account(record.collateral);
+            }
+            MarketOperation::RegisterCustomer { record, .. } => self.added_customers.push(record),
+            MarketOperation::AddCollateral { provider, amount } => {
+                *self.pending_deposits.entry(provider).or_default() += amount;
+            }
+            MarketOperation::AssignSlot { slot, record } => {
+                self.added_slots.push(record.content);
+                self.pending_owners.insert(slot, Some(record.provider));
+            }
+            MarketOperation::MoveSlot { slot, provider } => {
+                self.pending_owners.insert(slot, Some(provider));
+            }
+            MarketOperation::ReleaseSlot { slot } => {
+                self.pending_owners.insert(slot, None);
+            }
+        }
+        if self.recent_operations.len() == RETAINED_OPERATION_COUNT {
+            self.recent_operations.pop_front();
+        }
+        self.recent_operations.push_back(operation.clone());
+        self.next_sequence += 1;
+    }
+
+    /// Counts the ascending `missing_slots` of a period, and schedules the release of those that
+    /// reach `eviction_miss_count`. A pending market operation on the slot takes precedence.
+    pub fn schedule_evictions(&mut self, missing_slots: &[SlotId], eviction_miss_count: u32) {
+        if eviction_miss_count == 0 {
+            return;
+        }
+        let previous_counts = take(&mut self.miss_counts);
+        for &slot in missing_slots {
+            let position = previous_counts.binary_search_by_key(&slot, |&(slot, _)| slot);
+            let miss_count = position.map_or(0, |index| previous_counts[index].1) + 1;
+            if u32::from(miss_count) >= eviction_miss_count {
+                self.pending_owners.entry(slot).or_insert(None);
+            } else {
+                self.miss_counts.push((slot, miss_count));
+            }
+        }
+    }
+
+    /// Makes the pending deposits and owners effective, between two periods.
+    pub fn apply_pending_changes(&mut self, accounts: &mut Accounts) {
+        for (provider, amount) in take(&mut self.pending_deposits) {
+            accounts.edit_account(provider).collateral += amount;
+        }
+        let mut owners = take(&mut self.pending_owners);
+        owners.retain(|&slot, owner| *owner != accounts.get_owner(slot));
+        self.previous_owners =
+            owners.keys().map(|&slot| (slot, accounts.get_owner(slot))).collect();
+        self.miss_counts.retain(|(slot, _)| !owners.contains_key(slot));
+        accounts.reassign_slots(&owners, self.count_slots());
+        self.reassigned_owners.extend(owners);
+    }
+}

@@ -1,0 +1,93 @@
+//! The block payload: a header followed by concatenated submissions.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use proofledger_types::{
+    Certificate, ChallengeId, MarketOperation, Signature, SignedMessage, SlotId, SubmissionBody,
+    Vote,
+};
+
+use crate::Ledger;
+use crate::challenges::ChallengeRequest;
+
+/// The most items in one block. A block with more is ignored.
+pub const MAX_ITEMS_PER_BLOCK: usize = 32_768;
+/// The most votes in one block. A block with more is ignored.
+pub const MAX_VOTES_PER_BLOCK: usize = 64;
+
+/// What a validator adds to its block on its own behalf.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PayloadHeader {
+    pub votes: Vec<Vote>,
+    pub certificate: Option<Certificate>,
+}
+
+/// Returns the header and the encoded submissions, or `None` if the header is malformed or has more
+/// than [`MAX_VOTES_PER_BLOCK`] votes.
+pub fn split_payload(mut payload: &[u8]) -> Option<(PayloadHeader, &[u8])> {
+    let header = PayloadHeader::deserialize(&mut payload).ok()?;
+    (header.votes.len() <= MAX_VOTES_PER_BLOCK).then_some((header, payload))
+}
+
+/// An ordered item, reduced to what is needed under the write lock.
+///
+/// Proofs and responses are already valid: their validity was fixed with the obligation, so nothing
+/// in the same commit can change it. The others depend on the items ordered before them.
+pub enum Item {
+    Proof(SlotId),
+    Response(ChallengeId),
+    Challenge(ChallengeRequest),
+    Market { sequence: u64, operation: Box<MarketOperation> },
+}
+
+/// A well-formed payload whose signatures are not verified yet.
+pub struct ParsedPayload<'a> {
+    pub certificate: Option<Certificate>,
+    pub items: Vec<Item>,
+    pub signatures: Vec<SignedMessage<'a>>,
+}
+
+/// Parses `payload` against the state before its commit. Returns `None` if no honest validator can
+/// have built it. `signatures` stays empty if `is_replay`.
+pub fn parse_payload<'a>(
+    ledger: &Ledger,
+    payload: &'a [u8],
+    is_replay: bool,
+) -> Option<ParsedPayload<'a>> {
+    let (header, mut unread) = split_payload(payload)?;
+    let (mut items, mut signatures, mut item_count) = (Vec::new(), Vec::new(), 0);
+    while !unread.is_empty() {
+        let encoded = unread;
+        let body = SubmissionBody::deserialize(&mut unread).ok()?;
+        let message = &encoded[..encoded.len() - unread.len()];
+        let signature = Signature::deserialize(&mut unread).ok()?;
+        item_count += body.count_items();
+        if item_count > MAX_ITEMS_PER_BLOCK {
+            return None;
+        }
+        if !is_replay {
+            let public_key = ledger.get_signer_key(&body)?;
+            signatures.push(SignedMessage { public_key, message, signature });
+        }
+        append_items(ledger, body, &mut items);
+    }
+    Some(ParsedPayload { certificate: header.certificate, items, signatures })
+}
+
+fn append_items(ledger: &Ledger, body: SubmissionBody, items: &mut Vec<Item>) {
+    let is_admissible = |item_index| ledger.check_item(&body, item_index).is_admissible();
+    match body {
+        SubmissionBody::Proofs { ref proofs, .. } => {
+            let valid_indexes = (0..proofs.len()).filter(|&index| is_admissible(index));
+            items.extend(valid_indexes.map(|index| Item::Proof(proofs[index].slot)));
+        }
+        SubmissionBody::Response { challenge, .. } => {
+            items.extend(is_admissible(0).then_some(Item::Response(challenge)));
+        }
+        SubmissionBody::Challenge { customer, slot, nonce, expiry_round } => {
+            items.push(Item::Challenge(ChallengeRequest { customer, slot, nonce, expiry_round }));
+        }
+        SubmissionBody::Market { sequence, operation } => {
+            items.push(Item::Market { sequence, operation: Box::new(operation) });
+        }
+    }
+}

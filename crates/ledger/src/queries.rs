@@ -1,0 +1,94 @@
+//! Read-only views of the ledger.
+
+use proofledger_types::api::{ChallengeInfo, LedgerStatus, ProviderAccount, SlotInfo};
+use proofledger_types::{ChallengeId, ProviderId, SlotId};
+
+use crate::Ledger;
+
+impl Ledger {
+    pub fn get_status(&self) -> LedgerStatus {
+        let state = &self.state;
+        LedgerStatus {
+            commit_index: state.commit.index,
+            commit_digest: state.commit.digest,
+            commit_round: state.commit.leader_round,
+            commit_time_ms: state.commit.time_ms,
+            checkpoint_index: state.checkpoint_index,
+            settled_checkpoint_index: state.slasher.settled_index(),
+            period: state.open_period.period,
+            period_seed: state.open_period.seed,
+            deadline_round: self.chain.parameters().get_deadline_round(state.open_period.period),
+            owed_count: self.accounts.owed_count(),
+            proved_count: self.accounts.proved_count(),
+            provider_count: state.market.count_providers(),
+            customer_count: state.market.count_customers(),
+            slot_count: state.market.count_slots(),
+            challenge_count: state.challenges.get_next_id().0,
+            closed_challenge_count: state.challenges.closed_end().0,
+            slash_count: state.slasher.slash_count(),
+            market_sequence: state.market.next_sequence(),
+        }
+    }
+
+    pub fn get_provider(&self, provider: ProviderId) -> Option<ProviderAccount> {
+        let account = self.accounts.get_account(provider)?;
+        Some(ProviderAccount {
+            provider,
+            public_key: self.state.market.get_provider(provider)?.public_key,
+            collateral: account.collateral,
+            period: self.state.open_period.period,
+            owed_count: account.owed_slots.len() as u32,
+            proved_count: account.proved_count,
+            open_challenge_count: account.open_challenge_count,
+        })
+    }
+
+    pub fn get_slot(&self, slot: SlotId) -> Option<SlotInfo> {
+        let (market, open_period) = (&self.state.market, &self.state.open_period);
+        let provider = self.accounts.get_owner(slot);
+        (slot.0 < market.count_slots()).then(|| SlotInfo {
+            slot,
+            content: market.get_content(slot),
+            period: open_period.period,
+            provider,
+            next_provider: market.pending_owners().get(&slot).copied().unwrap_or(provider),
+            is_proved: open_period.proved.contains(slot.to_usize()),
+        })
+    }
+
+    /// Returns a challenge until at least [`crate::CHALLENGE_RETENTION_ROUNDS`] after its deadline.
+    pub fn get_challenge(&self, id: ChallengeId) -> Option<ChallengeInfo> {
+        let (challenge, batch) = self.state.challenges.get_challenge(id)?;
+        Some(ChallengeInfo {
+            terms: batch.build_terms(id, challenge.slot),
+            content: self.state.market.get_content(challenge.slot),
+            provider: challenge.provider,
+            period: batch.period,
+            deadline_round: batch.deadline_round,
+            is_answered: challenge.is_answered,
+        })
+    }
+
+    /// Iterates in ascending order, starting at `from`, over the slots that `provider` owes in the
+    /// open period, proved or not.
+    pub fn iter_owed_slots(
+        &self,
+        provider: ProviderId,
+        from: SlotId,
+    ) -> impl Iterator<Item = SlotInfo> {
+        let account = self.accounts.get_account(provider);
+        let slots = account.map_or(&[][..], |account| &account.owed_slots);
+        let start = slots.partition_point(|&slot| slot < from);
+        slots[start..].iter().filter_map(|&slot| self.get_slot(slot))
+    }
+
+    /// Iterates in ascending order, starting at `from`, over the challenges that `provider` has yet
+    /// to answer.
+    pub fn iter_open_challenges(
+        &self,
+        provider: ProviderId,
+        from: ChallengeId,
+    ) -> impl Iterator<Item = ChallengeInfo> {
+        self.state.challenges.iter_open(provider, from).filter_map(|id| self.get_challenge(id))
+    }
+}

@@ -1,0 +1,36 @@
+//! Verification of the client signatures of one commit.
+
+use proofledger_types::{Chain, Domain, SignedMessage};
+
+use crate::parallel::map_items;
+
+/// The cost per signature is flat from about 1,000 to 4,000 signatures a batch.
+const MAX_BATCH_SIZE: usize = 2048;
+
+/// The client signatures of one block.
+pub struct BlockSignatures<'a> {
+    pub signatures: &'a [SignedMessage<'a>],
+    /// The author recently had a block ignored, so its signatures stay out of the shared batches.
+    pub is_isolated: bool,
+}
+
+/// Returns, for each of `blocks`, whether all its signatures are valid.
+pub fn verify_blocks(chain: &Chain, blocks: &[BlockSignatures]) -> Vec<bool> {
+    let shared_blocks = blocks.iter().filter(|block| !block.is_isolated);
+    let shared = shared_blocks.map(|block| block.signatures).collect::<Vec<_>>().concat();
+    let are_shared_valid = verify_batches(chain, &shared);
+    let verify_block = |block: &BlockSignatures| {
+        are_shared_valid && !block.is_isolated || verify_batches(chain, block.signatures)
+    };
+    blocks.iter().map(verify_block).collect()
+}
+
+fn verify_batches(chain: &Chain, signatures: &[SignedMessage]) -> bool {
+    if signatures.is_empty() {
+        return true;
+    }
+    let batch_count = signatures.len().div_ceil(MAX_BATCH_SIZE);
+    let batches: Vec<_> = signatures.chunks(signatures.len().div_ceil(batch_count)).collect();
+    let verify_batch = |batch: &&[_]| chain.verify_signatures(Domain::Submission, batch);
+    !map_items(&batches, batch_count > 1, verify_batch).contains(&false)
+}

@@ -1,0 +1,118 @@
+//! Misses that wait for their certificate, and their slashes.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use proofledger_types::{
+    Amount, Bitmap, ChallengeId, CheckpointIndex, MissedChallenge, Period, ProviderId, Slash,
+    SlotId,
+};
+
+use crate::accounts::Accounts;
+
+/// The most slashes in one record. Further certified misses are slashed after the next checkpoint,
+/// so that an outage of the whole market cannot exhaust memory.
+pub const MAX_SLASHES_PER_CHECKPOINT: usize = 1 << 20;
+
+/// The misses of one checkpoint that have not been processed.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct PendingMisses {
+    pub index: CheckpointIndex,
+    /// The period that was open before the checkpoint.
+    pub period: Period,
+    /// Each slot with its owner in `period`, who may no longer hold it.
+    pub proofs: VecDeque<(SlotId, ProviderId)>,
+    pub challenges: VecDeque<MissedChallenge>,
+}
+
+impl PendingMisses {
+    fn pop_miss(&mut self) -> Option<(SlotId, Period, ProviderId, Option<ChallengeId>)> {
+        if let Some((slot, provider)) = self.proofs.pop_front() {
+            return Some((slot, self.period, provider, None));
+        }
+        let miss = self.challenges.pop_front()?;
+        Some((miss.slot, miss.period, miss.provider, Some(miss.challenge)))
+    }
+}
+
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub struct Slasher {
+    pending: VecDeque<PendingMisses>,
+    /// One bit per slashed slot, for each period that can still have a miss.
+    slashed_slots: BTreeMap<Period, Bitmap>,
+    /// The slashes since the last checkpoint.
+    unreported: Vec<Slash>,
+    slash_count: u64,
+    settled_index: CheckpointIndex,
+}
+
+impl Slasher {
+    pub fn slash_count(&self) -> u64 {
+        self.slash_count
+    }
+
+    /// The last certified checkpoint whose misses have all been processed.
+    pub fn settled_index(&self) -> CheckpointIndex {
+        self.settled_index
+    }
+
+    pub fn add_misses(&mut self, misses: PendingMisses) {
+        if !misses.proofs.is_empty() || !misses.challenges.is_empty() {
+            self.pending.push_back(misses);
+        }
+    }
+
+    pub fn take_slashes(&mut self) -> Vec<Slash> {
+        std::mem::take(&mut self.unreported)
+    }
+
+    /// Slashes the misses of the checkpoints up to `certified_index`, once per (slot, period).
+    pub fn slash_misses(
+        &mut self,
+        accounts: &mut Accounts,
+        certified_index: CheckpointIndex,
+        slash_amount: Amount,
+    ) {
+        self.settled_index = certified_index;
+        while let Some(misses) = self.pending.front_mut()
+            && misses.index <= certified_index
+        {
+            let checkpoint = misses.index;
+            if self.unreported.len() == MAX_SLASHES_PER_CHECKPOINT {
+                self.settled_index = checkpoint - 1;
+                return;
+            }
+            let Some((slot, period, provider, challenge)) = misses.pop_miss() else {
+                self.pending.pop_front();
+                continue;
+            };
+            if self.mark_slashed(slot, period) {
+                let account = accounts.edit_account(provider);
+                let amount = slash_amount.min(account.collateral);
+                account.collateral -= amount;
+                let sequence = self.slash_count;
+                let slash =
+                    Slash { sequence, slot, period, provider, amount, challenge, checkpoint };
+                self.unreported.push(slash);
+                self.slash_count += 1;
+            }
+        }
+    }
+
+    /// Forgets the slashed slots of the periods that have no pending miss and precede
+    /// `oldest_open_period`, the oldest period with an obligation that has not closed.
+    pub fn prune_periods(&mut self, oldest_open_period: Period) {
+        let pending_periods = self.pending.iter().map(|misses| {
+            misses.challenges.front().map_or(misses.period, |challenge| challenge.period)
+        });
+        let oldest_period = pending_periods.fold(oldest_open_period, Period::min);
+        self.slashed_slots.retain(|&period, _| period >= oldest_period);
+    }
+
+    /// Returns whether (`slot`, `period`) had not been slashed.
+    fn mark_slashed(&mut self, slot: SlotId, period: Period) -> bool {
+        let slots = self.slashed_slots.entry(period).or_default();
+        slots.0.resize(slots.0.len().max(slot.to_usize() / 8 + 1), 0);
+        slots.insert(slot.to_usize())
+    }
+}
