@@ -48,6 +48,8 @@ pub struct Checkpoint {
     pub period: Period,
     pub period_seed: Digest,
     pub closed_period: Option<ClosedPeriod>,
+    /// The number of challenges committed since genesis. A provider's status is complete for these.
+    pub challenge_count: u64,
     /// The first challenge whose deadline is `round`.
     pub closed_challenge_start: ChallengeId,
     /// One past the last challenge whose deadline is `round`.
