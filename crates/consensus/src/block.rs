@@ -9,6 +9,8 @@ use proofledger_types::{
     Chain, Digest, Domain, Round, Signature, SignedMessage, SigningKey, Stake, ValidatorIndex,
 };
 
+use crate::BlockQuery;
+
 /// The largest payload of a valid block.
 pub const MAX_PAYLOAD_BYTES: usize = 2 << 20;
 /// The highest valid round. It leaves room for round arithmetic without overflow.
@@ -233,4 +235,49 @@ pub struct BlockEnvelope {
     pub block: Arc<Block>,
     /// The digests of the parents in author order. If absent, the reader takes them from its DAG.
     pub parent_digests: Option<Vec<Digest>>,
+}
+
+impl BlockEnvelope {
+    /// Iterates over the parents. Any `parent_digests` must match the block's header.
+    pub(crate) fn iter_parents(&self) -> impl Iterator<Item = BlockQuery> + '_ {
+        self.block.iter_parent_positions().enumerate().map(|(index, (round, author))| {
+            let digest = self.parent_digests.as_ref().map(|digests| digests[index]);
+            BlockQuery { round, author, digest }
+        })
+    }
+
+    /// Returns the parent at the position (`round`, `author`), which must be below the block.
+    pub(crate) fn find_parent(&self, round: Round, author: ValidatorIndex) -> Option<BlockQuery> {
+        let (earlier_ages, ages) = self.block.header.parent_ages.split_at(author.to_usize());
+        let get_index = || earlier_ages.iter().filter(|&&age| age != 0).count();
+        (round + Round::from(ages[0]) == self.block.round()).then(|| {
+            let digest = self.parent_digests.as_ref().map(|digests| digests[get_index()]);
+            BlockQuery { round, author, digest }
+        })
+    }
+
+    /// Fills in absent `parent_digests` from `get_digest`, if the result matches the header.
+    pub(crate) fn expand_parents(
+        mut self,
+        get_digest: impl Fn(Round, ValidatorIndex) -> Option<Digest>,
+    ) -> Self {
+        if self.parent_digests.is_none() {
+            let positions = self.block.iter_parent_positions();
+            let digests: Option<Vec<_>> =
+                positions.map(|(round, author)| get_digest(round, author)).collect();
+            self.parent_digests = digests.filter(|digests| self.block.has_parent_digests(digests));
+        }
+        self
+    }
+
+    /// Returns the size of the block and its digests in bytes.
+    pub(crate) fn compute_size(&self) -> usize {
+        self.block.encoded_len() + self.parent_digests.as_deref().map_or(0, size_of_val)
+    }
+}
+
+impl From<Arc<Block>> for BlockEnvelope {
+    fn from(block: Arc<Block>) -> Self {
+        Self { block, parent_digests: None }
+    }
 }

@@ -1,9 +1,32 @@
-//! Mysticeti-style DAG consensus over opaque payloads.
+//! Mysticeti-style DAG consensus over opaque payloads. `docs/consensus.md` states the rules.
+//!
+//! [`Consensus`] is synchronous and does no I/O. Its host repeats these steps:
+//!
+//! 1. Pass a burst of inputs to the `handle_*` methods, then call [`Consensus::advance`].
+//! 2. Carry out each [`Event`] from [`Consensus::poll_event`], in order.
+//! 3. If [`Consensus::get_proposal_round`] allows a block, call [`Consensus::propose`], append the
+//!    block to the log, sync the log and call [`Consensus::handle_proposal_synced`].
+//! 4. Wait for an input or for [`Consensus::get_next_timeout`].
 
 mod block;
 mod commit;
+mod commit_state;
+mod committer;
+mod consensus;
+mod dag;
+mod fetch_server;
+mod fetcher;
+mod intake;
 mod message;
+mod pacemaker;
+mod ranking;
+mod restore;
+mod secured;
+mod view;
+mod waiting;
 
 pub use block::{Block, BlockEnvelope, BlockError, BlockHeader, BlockRef, MAX_PAYLOAD_BYTES};
 pub use commit::Commit;
+pub use commit_state::CommitState;
+pub use consensus::{Config, Consensus, DEFAULT_LEADER_TIMEOUT};
 pub use message::{BlockQuery, Event, Message};

@@ -1,0 +1,136 @@
+//! The replicated state of consensus.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use proofledger_types::{Chain, CommitIndex, Committee, Digest, Round, Stake, ValidatorIndex};
+
+use crate::ranking::Ranking;
+use crate::{Block, BlockRef, Commit};
+
+/// What later commits depend on. It is a pure function of the commits so far.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CommitState {
+    index: CommitIndex,
+    digest: Digest,
+    leader_round: Round,
+    time_ms: u64,
+    /// The committed blocks above the floor. A highest round per author would not do: it hides the
+    /// blocks of an author that forks its own chain.
+    committed: BTreeMap<Round, Vec<(ValidatorIndex, Digest)>>,
+    /// The highest committed block of each author.
+    latest_blocks: Vec<LatestBlock>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct LatestBlock {
+    round: Round,
+    timestamp_ms: u64,
+}
+
+impl CommitState {
+    /// Returns the state before the first commit.
+    pub fn new(chain: &Chain) -> Self {
+        Self {
+            index: 0,
+            digest: chain.id(),
+            leader_round: 0,
+            time_ms: 0,
+            committed: BTreeMap::new(),
+            latest_blocks: vec![LatestBlock::default(); chain.committee().size()],
+        }
+    }
+
+    /// Applies `commit`, which must be authentic.
+    ///
+    /// # Panics
+    /// If `commit` is not the successor of the last applied commit.
+    pub fn apply_commit(&mut self, chain: &Chain, commit: &Commit) {
+        assert_eq!(
+            (commit.index, commit.previous_digest),
+            (self.index + 1, self.digest),
+            "the commit's index and previous_digest do not extend the commit sequence"
+        );
+        self.index = commit.index;
+        self.digest = commit.compute_digest();
+        for block in &commit.blocks {
+            let BlockRef { round, author, digest } = block.reference();
+            self.committed.entry(round).or_default().push((author, digest));
+            let latest = &mut self.latest_blocks[author.to_usize()];
+            if round > latest.round {
+                *latest = LatestBlock { round, timestamp_ms: block.timestamp_ms() };
+            }
+        }
+        let leader = commit.leader();
+        self.time_ms = self.time_ms.max(self.compute_median_time(chain.committee(), leader));
+        self.leader_round = leader.round();
+        self.committed = self.committed.split_off(&(self.get_floor(chain) + 1));
+    }
+
+    /// Returns the stake-weighted median clock of the authors that `leader` cites in the previous
+    /// round. They are a quorum, so the median lies between two honest clocks.
+    fn compute_median_time(&self, committee: &Committee, leader: &Block) -> u64 {
+        let mut clocks: Vec<_> = leader
+            .iter_parent_positions()
+            .filter(|&(round, _)| round + 1 == leader.round())
+            .map(|(_, author)| {
+                (self.latest_blocks[author.to_usize()].timestamp_ms, committee.get_stake(author))
+            })
+            .collect();
+        clocks.sort_unstable();
+        let total_stake: Stake = clocks.iter().map(|(_, stake)| stake).sum();
+        let mut cumulative_stake = 0;
+        let median = clocks.into_iter().find(|(_, stake)| {
+            cumulative_stake += stake;
+            2 * cumulative_stake > total_stake
+        });
+        median.map_or(0, |(timestamp_ms, _)| timestamp_ms)
+    }
+
+    pub fn index(&self) -> CommitIndex {
+        self.index
+    }
+
+    pub fn digest(&self) -> Digest {
+        self.digest
+    }
+
+    pub fn leader_round(&self) -> Round {
+        self.leader_round
+    }
+
+    /// The commit time. It never decreases, and is 0 until a leader above round 1 commits.
+    pub fn time_ms(&self) -> u64 {
+        self.time_ms
+    }
+
+    /// Returns the round at or below which no later commit orders a block.
+    pub fn get_floor(&self, chain: &Chain) -> Round {
+        self.leader_round.saturating_sub(chain.parameters().gc_depth)
+    }
+
+    /// Returns the first-ranked validator of `round` under the current ranking.
+    pub fn get_first_leader(&self, chain: &Chain, round: Round) -> ValidatorIndex {
+        self.iter_ranking(chain, round).next().expect("a committee is not empty")
+    }
+
+    /// Iterates over all validators, from the first rank of `round` to the last.
+    pub fn iter_ranking<'a>(
+        &self,
+        chain: &'a Chain,
+        round: Round,
+    ) -> impl Iterator<Item = ValidatorIndex> + use<'a> {
+        let mut ranking = self.build_ranking(chain.committee(), round);
+        std::iter::from_fn(move || ranking.draw_next(chain.committee()))
+    }
+
+    pub(crate) fn build_ranking(&self, committee: &Committee, round: Round) -> Ranking {
+        Ranking::new(committee, round)
+    }
+
+    pub(crate) fn iter_committed(&self) -> impl Iterator<Item = BlockRef> + '_ {
+        self.committed.iter().flat_map(|(&round, blocks)| {
+            blocks.iter().map(move |&(author, digest)| BlockRef { round, author, digest })
+        })
+    }
+}

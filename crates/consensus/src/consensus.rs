@@ -1,0 +1,254 @@
+//! The state machine that a host drives.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use proofledger_types::{Chain, Round, SigningKey, ValidatorIndex};
+
+use crate::dag::ResolvedBlock;
+use crate::fetch_server::{FetchServer, select_history, select_queried};
+use crate::intake::Intake;
+use crate::pacemaker::Pacemaker;
+use crate::restore::restore_dag;
+use crate::view::View;
+use crate::waiting::ReceivedBlock;
+use crate::{Block, BlockEnvelope, Commit, CommitState, Event, Message};
+
+/// Above the longest round trip of a worldwide network.
+pub const DEFAULT_LEADER_TIMEOUT: Duration = Duration::from_millis(250);
+/// While rounds stall, the latest own block is repeated at this interval, because a peer may have
+/// dropped it under overload and no newer block would make that peer fetch it.
+const REBROADCAST_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Clone)]
+pub struct Config {
+    pub chain: Arc<Chain>,
+    pub own_index: ValidatorIndex,
+    pub signing_key: SigningKey,
+    /// How long after a round's quorum a block of that round is still waited for. It grows while
+    /// commits stall.
+    pub leader_timeout: Duration,
+}
+
+/// One validator's consensus. Every `now` is the monotonic time since a fixed instant.
+pub struct Consensus {
+    signing_key: SigningKey,
+    view: View,
+    intake: Intake,
+    fetch_server: FetchServer,
+    pacemaker: Pacemaker,
+    unsynced_proposal: Option<ResolvedBlock>,
+    rebroadcast_at: Duration,
+}
+
+impl Consensus {
+    /// Returns the lowest round that a block above the floor of `state` can cite.
+    pub fn get_restore_round(chain: &Chain, state: &CommitState) -> Round {
+        state.get_floor(chain).saturating_sub(chain.parameters().gc_depth) + 1
+    }
+
+    /// Resumes from `state`, which reflects every logged commit. `logged` is every logged block
+    /// from [`Self::get_restore_round`] on, in log order, and must be synced.
+    pub fn new(
+        config: Config,
+        state: CommitState,
+        logged: Vec<BlockEnvelope>,
+        now: Duration,
+    ) -> Self {
+        let validator_count = config.chain.committee().size();
+        let mut view = View::new(config.chain, config.own_index, state);
+        restore_dag(now, &mut view, logged);
+        Self {
+            signing_key: config.signing_key,
+            view,
+            intake: Intake::new(validator_count),
+            fetch_server: FetchServer::new(validator_count),
+            pacemaker: Pacemaker::new(validator_count, config.leader_timeout),
+            unsynced_proposal: None,
+            rebroadcast_at: now + REBROADCAST_INTERVAL,
+        }
+    }
+
+    /// Handles a message from the authenticated committee member `from`. Blocks are only queued
+    /// for [`Self::advance`], and invalid ones are dropped.
+    pub fn handle_message(&mut self, now: Duration, from: ValidatorIndex, message: Message) {
+        let (dag, server) = (&self.view.dag, &mut self.fetch_server);
+        match message {
+            Message::Block(envelope) => self.queue_block(now, from, envelope, false),
+            Message::FetchResponse(envelopes) => {
+                self.intake.fetcher.record_response(from);
+                for envelope in envelopes {
+                    self.queue_block(now, from, envelope, true);
+                }
+            }
+            Message::FetchRequest(queries) => {
+                let nodes = select_queried(dag, queries);
+                self.view.events.extend(server.build_response(now, dag, from, nodes));
+            }
+            Message::HistoryRequest { known_rounds } => {
+                let nodes = select_history(dag, known_rounds);
+                self.view.events.extend(server.build_response(now, dag, from, nodes));
+            }
+        }
+    }
+
+    fn queue_block(
+        &mut self,
+        received_at: Duration,
+        source: ValidatorIndex,
+        envelope: BlockEnvelope,
+        is_fetched: bool,
+    ) {
+        let received = ReceivedBlock { envelope, source, received_at, is_fetched };
+        self.intake.queue_block(&mut self.view, received);
+    }
+
+    /// Marks `peer` as connected and sends it the latest synced own block. It may be repeated.
+    pub fn handle_connected(&mut self, _now: Duration, peer: ValidatorIndex) {
+        self.view.peers[peer.to_usize()].is_connected = true;
+        let message = self.build_own_block_message();
+        self.view.events.extend(message.map(|message| Event::Send { to: peer, message }));
+    }
+
+    pub fn handle_disconnected(&mut self, _now: Duration, peer: ValidatorIndex) {
+        self.view.peers[peer.to_usize()].is_connected = false;
+    }
+
+    /// Verifies the queued blocks in one batch, accepts blocks, commits leaders and sends fetch
+    /// requests. Call it after each burst of inputs and at each timeout.
+    pub fn advance(&mut self, now: Duration) {
+        self.intake.process_queue(now, &mut self.view);
+        // A commit raises the floor, which can release blocks, which can decide another commit.
+        self.intake.waiting.release_blocks(now, &mut self.view);
+        while self.view.commit_leaders() {
+            self.intake.waiting.release_blocks(now, &mut self.view);
+        }
+        self.intake.fetcher.send_requests(now, &mut self.view, &self.intake.waiting);
+        if now >= self.rebroadcast_at {
+            self.broadcast_own_block(now);
+        }
+    }
+
+    /// Returns the round for which [`Self::propose`] may be called. The host may postpone it.
+    pub fn get_proposal_round(&self, now: Duration) -> Option<Round> {
+        self.plan_proposal(now).filter(|&(_, time)| time <= now).map(|(round, _)| round)
+    }
+
+    fn plan_proposal(&self, now: Duration) -> Option<(Round, Duration)> {
+        match self.unsynced_proposal {
+            Some(_) => None,
+            None => self.pacemaker.plan_proposal(now, &self.view),
+        }
+    }
+
+    /// Forbids proposals at or below `round`. The signing floor never decreases.
+    pub fn set_signing_floor(&mut self, round: Round) {
+        self.pacemaker.raise_signing_floor(round);
+    }
+
+    /// Signs the next block. The host logs it after the blocks of all earlier events, syncs the
+    /// log and then calls [`Self::handle_proposal_synced`].
+    ///
+    /// # Panics
+    /// If [`Self::get_proposal_round`] is `None`, or `payload` exceeds `MAX_PAYLOAD_BYTES`.
+    pub fn propose(&mut self, now: Duration, timestamp_ms: u64, payload: Bytes) -> BlockEnvelope {
+        let round = self.get_proposal_round(now).expect("the pacemaker allows no proposal now");
+        let View { chain, own_index, dag, .. } = &self.view;
+        let parents = self.pacemaker.select_parents(now, &self.view, round);
+        let key = &self.signing_key;
+        let block = Block::sign(chain, key, *own_index, round, timestamp_ms, &parents, payload);
+        block.check_structure(chain).expect("an own block is valid");
+        let parent_digests = Some(parents.iter().map(|parent| parent.digest).collect());
+        let envelope = BlockEnvelope { block: Arc::new(block), parent_digests };
+        let resolved = dag.resolve_block(&envelope, 0).expect("the parents are in the DAG");
+        self.unsynced_proposal.insert(resolved).envelope.clone()
+    }
+
+    /// Adds the proposal to the DAG and broadcasts it. Before the sync it must not count in a
+    /// decision, because a restart could replace it with a different block.
+    pub fn handle_proposal_synced(&mut self, now: Duration) {
+        let proposal = self.unsynced_proposal.take().expect("a proposal awaits its sync");
+        self.view.accept_proposal(now, proposal);
+        self.broadcast_own_block(now);
+        self.advance(now);
+    }
+
+    fn broadcast_own_block(&mut self, now: Duration) {
+        let round_interval = self.view.chain.parameters().min_round_interval();
+        self.rebroadcast_at = now + round_interval + REBROADCAST_INTERVAL;
+        let message = self.build_own_block_message();
+        self.view.events.extend(message.map(Event::Broadcast));
+    }
+
+    fn build_own_block_message(&self) -> Option<Message> {
+        let View { dag, own_index, .. } = &self.view;
+        let node = dag.find_first(dag.get_accepted_round(*own_index), *own_index)?;
+        dag.expand_node(node).map(Message::Block)
+    }
+
+    /// Applies the next commit, which catch-up has authenticated, and emits no event for it.
+    pub fn apply_commit(&mut self, now: Duration, commit: &Commit) {
+        self.view.state.apply_commit(&self.view.chain, commit);
+        for block in &commit.blocks {
+            self.view.record_signed_block(block);
+            self.view.dag.insert_committed(now, block.reference(), Some(block.clone()));
+        }
+        self.view.evict_old_rounds();
+    }
+
+    /// Jumps forward to `state`, which a certified snapshot has authenticated. It does nothing if
+    /// `state` is not ahead of [`Self::commit_state`].
+    pub fn install_state(&mut self, now: Duration, state: CommitState) {
+        if state.index() <= self.view.state.index() {
+            return;
+        }
+        self.view.state = state;
+        self.view.evict_old_rounds();
+        for reference in self.view.state.iter_committed() {
+            self.view.dag.insert_committed(now, reference, None);
+        }
+    }
+
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.view.events.pop_front()
+    }
+
+    /// Returns when to call [`Self::advance`] if no input arrives. It is always later than `now`.
+    pub fn get_next_timeout(&self, now: Duration) -> Option<Duration> {
+        let proposal_time =
+            self.plan_proposal(now).map(|(_, time)| time).filter(|&time| time > now);
+        let times = [proposal_time, self.intake.fetcher.next_sweep_at(), Some(self.rebroadcast_at)];
+        times.into_iter().flatten().min().map(|time| time.max(now + Duration::from_micros(1)))
+    }
+
+    pub fn commit_state(&self) -> &CommitState {
+        &self.view.state
+    }
+
+    /// The highest round of an accepted block.
+    pub fn highest_round(&self) -> Round {
+        self.view.dag.highest_round()
+    }
+
+    /// The round of the latest known own block, including an unsynced one or one from a peer.
+    pub fn own_round(&self) -> Round {
+        let unsynced = self.unsynced_proposal.as_ref();
+        let unsynced_round = unsynced.map_or(0, |proposal| proposal.envelope.block.round());
+        self.view.get_own_round().max(unsynced_round)
+    }
+
+    /// Returns the highest validly signed block of `author`, accepted or not. An unsynced own
+    /// block is never returned.
+    pub fn get_latest_block(&self, author: ValidatorIndex) -> Option<&Arc<Block>> {
+        self.view.get_peer(author).latest_block.as_ref()
+    }
+
+    pub fn get_accepted_round(&self, author: ValidatorIndex) -> Round {
+        self.view.dag.get_accepted_round(author)
+    }
+
+    pub fn has_equivocated(&self, author: ValidatorIndex) -> bool {
+        self.view.get_peer(author).equivocation_round.is_some()
+    }
+}

@@ -1,0 +1,268 @@
+//! The accepted blocks, indexed by round and author.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use proofledger_types::{Committee, Digest, Round, Stake, ValidatorIndex};
+
+use crate::{Block, BlockEnvelope, BlockQuery, BlockRef};
+
+/// The limit on the payload that is kept only to serve fetches.
+const MAX_RETAINED_BYTES: usize = 32 << 20;
+
+/// The location of a node: its round and its index in that round's order of acceptance.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct NodeId {
+    pub round: Round,
+    pub index: usize,
+}
+
+pub(crate) struct Node {
+    pub reference: BlockRef,
+    /// `None` for a committed block that is known only from a snapshot. `parent_digests` is
+    /// omitted when each parent is the first block at its position.
+    pub envelope: Option<BlockEnvelope>,
+    pub is_committed: bool,
+    /// The round of the latest own proposal that this block is, or descends from.
+    pub own_round: Round,
+    has_twin: bool,
+}
+
+impl Node {
+    pub fn new(envelope: BlockEnvelope, own_round: Round) -> Self {
+        let (reference, envelope) = (envelope.block.reference(), Some(envelope));
+        Self { reference, envelope, is_committed: false, own_round, has_twin: false }
+    }
+
+    /// The node must be uncommitted.
+    pub fn get_envelope(&self) -> &BlockEnvelope {
+        self.envelope.as_ref().expect("only a committed node can lack its block")
+    }
+
+    /// Returns whether this block has a parent by `author` in the previous round.
+    pub fn has_strong_parent(&self, author: ValidatorIndex) -> bool {
+        let block = self.envelope.as_ref().map(|envelope| &envelope.block);
+        block.is_some_and(|block| block.header().parent_ages[author.to_usize()] == 1)
+    }
+}
+
+/// The nodes of one round.
+struct Layer {
+    nodes: Vec<Node>,
+    /// For each author, the index of its first node.
+    first_indexes: Vec<Option<u32>>,
+    twin_indexes: BTreeMap<(ValidatorIndex, Digest), usize>,
+    author_stake: Stake,
+    quorum_time: Option<Duration>,
+    payload_bytes: usize,
+}
+
+/// Why a block cannot be accepted yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Blocker {
+    MissingParent(BlockQuery),
+    /// The first blocks at the parents' positions do not give the header's `parents_hash`.
+    UnknownDigests,
+}
+
+/// A block whose parents above the floor are all accepted.
+pub(crate) struct ResolvedBlock {
+    /// Has `parent_digests` only if a parent's position does not hold exactly that one block.
+    pub envelope: BlockEnvelope,
+    /// The round of the latest own proposal among the ancestors.
+    pub own_ancestor_round: Round,
+}
+
+pub(crate) struct Dag {
+    committee: Committee,
+    lowest_round: Round,
+    layers: VecDeque<Layer>,
+    accepted_rounds: Vec<Round>,
+    quorum_round: Round,
+}
+
+impl Dag {
+    pub fn new(committee: &Committee) -> Self {
+        Self {
+            committee: committee.clone(),
+            lowest_round: 1,
+            layers: VecDeque::new(),
+            accepted_rounds: vec![0; committee.size()],
+            quorum_round: 0,
+        }
+    }
+
+    pub fn lowest_round(&self) -> Round {
+        self.lowest_round
+    }
+
+    pub fn highest_round(&self) -> Round {
+        self.lowest_round + self.layers.len() as Round - 1
+    }
+
+    /// The highest round that has blocks from a quorum.
+    pub fn quorum_round(&self) -> Round {
+        self.quorum_round
+    }
+
+    pub fn get_accepted_round(&self, author: ValidatorIndex) -> Round {
+        self.accepted_rounds[author.to_usize()]
+    }
+
+    fn get_layer(&self, round: Round) -> Option<&Layer> {
+        self.layers.get(round.checked_sub(self.lowest_round)?.try_into().ok()?)
+    }
+
+    /// Returns the nodes of `round` in their order of acceptance.
+    pub fn get_nodes(&self, round: Round) -> &[Node] {
+        self.get_layer(round).map_or(&[], |layer| &layer.nodes)
+    }
+
+    /// Returns the stake of the authors that have a block in `round`.
+    pub fn get_author_stake(&self, round: Round) -> Stake {
+        self.get_layer(round).map_or(0, |layer| layer.author_stake)
+    }
+
+    /// Returns when `round` first had blocks from a quorum.
+    pub fn get_quorum_time(&self, round: Round) -> Option<Duration> {
+        self.get_layer(round)?.quorum_time
+    }
+
+    pub fn get_node(&self, id: NodeId) -> &Node {
+        &self.get_nodes(id.round)[id.index]
+    }
+
+    #[inline]
+    pub fn find_node(&self, query: BlockQuery) -> Option<(NodeId, &Node)> {
+        let layer = self.get_layer(query.round)?;
+        let mut index = (*layer.first_indexes.get(query.author.to_usize())?)? as usize;
+        if let Some(digest) = query.digest
+            && digest != layer.nodes[index].reference.digest
+        {
+            index = *layer.twin_indexes.get(&(query.author, digest))?;
+        }
+        Some((NodeId { round: query.round, index }, &layer.nodes[index]))
+    }
+
+    pub fn contains(&self, query: BlockQuery) -> bool {
+        self.find_node(query).is_some()
+    }
+
+    /// Returns the first accepted block of `author` in `round`.
+    pub fn find_first(&self, round: Round, author: ValidatorIndex) -> Option<&Node> {
+        self.find_node(BlockQuery { round, author, digest: None }).map(|(_, node)| node)
+    }
+
+    /// Iterates over the retained parents of an uncommitted node.
+    pub fn iter_parents<'a>(&'a self, node: &'a Node) -> impl Iterator<Item = (NodeId, &'a Node)> {
+        node.get_envelope().iter_parents().filter_map(|parent| self.find_node(parent))
+    }
+
+    /// Finds the parents of a valid block. Any `parent_digests` must match the block's header.
+    pub fn resolve_block(
+        &self,
+        envelope: &BlockEnvelope,
+        floor: Round,
+    ) -> Result<ResolvedBlock, Blocker> {
+        let mut digests = Vec::with_capacity(self.committee.size());
+        let (mut own_ancestor_round, mut is_ambiguous) = (0, false);
+        for parent in envelope.iter_parents() {
+            match self.find_node(parent) {
+                Some((_, node)) => {
+                    digests.push(node.reference.digest);
+                    own_ancestor_round = node.own_round.max(own_ancestor_round);
+                    is_ambiguous |= node.has_twin || node.envelope.is_none();
+                }
+                None if parent.round > floor => return Err(Blocker::MissingParent(parent)),
+                None => {
+                    digests.extend(parent.digest);
+                    is_ambiguous = true;
+                }
+            }
+        }
+        if envelope.parent_digests.is_none() && !envelope.block.has_parent_digests(&digests) {
+            return Err(Blocker::UnknownDigests);
+        }
+        let parent_digests = is_ambiguous.then_some(digests);
+        let envelope = BlockEnvelope { block: envelope.block.clone(), parent_digests };
+        Ok(ResolvedBlock { envelope, own_ancestor_round })
+    }
+
+    /// Returns the block of `node` with explicit parent digests, if they are still known.
+    pub fn expand_node(&self, node: &Node) -> Option<BlockEnvelope> {
+        let get_digest = |round, author| Some(self.find_first(round, author)?.reference.digest);
+        Some(node.envelope.clone()?.expand_parents(get_digest))
+    }
+
+    /// Inserts `node`, unless it is present or its round has been evicted.
+    pub fn insert_node(&mut self, now: Duration, mut node: Node) {
+        let BlockRef { round, author, digest } = node.reference;
+        if round < self.lowest_round || self.contains(node.reference.into()) {
+            return;
+        }
+        while self.highest_round() < round {
+            self.layers.push_back(Layer {
+                nodes: Vec::with_capacity(self.committee.size()),
+                first_indexes: vec![None; self.committee.size()],
+                twin_indexes: BTreeMap::new(),
+                author_stake: 0,
+                quorum_time: None,
+                payload_bytes: 0,
+            });
+        }
+        let layer = &mut self.layers[(round - self.lowest_round) as usize];
+        let first_index = &mut layer.first_indexes[author.to_usize()];
+        if let Some(first_index) = *first_index {
+            layer.nodes[first_index as usize].has_twin = true;
+            node.has_twin = true;
+            layer.twin_indexes.insert((author, digest), layer.nodes.len());
+        } else {
+            *first_index = Some(layer.nodes.len() as u32);
+            layer.author_stake += self.committee.get_stake(author);
+        }
+        layer.payload_bytes +=
+            node.envelope.as_ref().map_or(0, |envelope| envelope.block.payload().len());
+        layer.nodes.push(node);
+        if self.committee.is_quorum(layer.author_stake) {
+            layer.quorum_time.get_or_insert(now);
+            self.quorum_round = self.quorum_round.max(round);
+        }
+        let accepted_round = &mut self.accepted_rounds[author.to_usize()];
+        *accepted_round = round.max(*accepted_round);
+    }
+
+    /// Records a block that a commit has ordered. Its parents are never traversed again, so they
+    /// need not be resolved.
+    pub fn insert_committed(
+        &mut self,
+        now: Duration,
+        reference: BlockRef,
+        block: Option<Arc<Block>>,
+    ) {
+        let envelope = block.map(BlockEnvelope::from);
+        let node = Node { reference, envelope, is_committed: true, own_round: 0, has_twin: false };
+        self.insert_node(now, node);
+        let (id, _) =
+            self.find_node(reference.into()).expect("rounds above the floor are retained");
+        self.mark_committed(id);
+    }
+
+    pub fn mark_committed(&mut self, id: NodeId) {
+        self.layers[(id.round - self.lowest_round) as usize].nodes[id.index].is_committed = true;
+    }
+
+    /// Evicts the rounds below `min_round`, and as many more as needed to leave at most
+    /// `MAX_RETAINED_BYTES` of payload at or below `floor`.
+    pub fn evict_rounds(&mut self, min_round: Round, floor: Round) {
+        let mut byte_count = 0;
+        let last_evicted = (min_round..=floor).rev().find(|&round| {
+            byte_count += self.get_layer(round).map_or(0, |layer| layer.payload_bytes);
+            byte_count > MAX_RETAINED_BYTES
+        });
+        let round = last_evicted.map_or(min_round, |round| round + 1);
+        let count = round.saturating_sub(self.lowest_round).min(self.layers.len() as Round);
+        self.layers.drain(..count as usize);
+        self.lowest_round = self.lowest_round.max(round);
+    }
+}

@@ -1,0 +1,288 @@
+//! Requests what the waiting blocks lack.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use proofledger_types::{Round, ValidatorIndex};
+
+use crate::dag::Blocker;
+use crate::view::View;
+use crate::waiting::{WaitingBlock, WaitingSet, get_near_limit};
+use crate::{BlockQuery, BlockRef, Event, Message};
+
+/// The limit on the queries in one request, and on the open queries that one source causes.
+pub(crate) const MAX_QUERIES: usize = 256;
+/// How long a missing parent may take to arrive by itself.
+const FETCH_DELAY: Duration = Duration::from_millis(25);
+const MIN_SWEEP_INTERVAL: Duration = Duration::from_millis(10);
+const MAX_SWEEP_INTERVAL: Duration = Duration::from_millis(100);
+/// The timeout of a query's first request. Each retry adds as much, up to `MAX_REQUEST_TIMEOUT`.
+const REQUEST_TIMEOUT: Duration = Duration::from_millis(300);
+const MAX_REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
+/// A block or a round that has waited this long justifies the more expensive requests.
+const STALL_TIMEOUT: Duration = Duration::from_millis(500);
+/// How long a peer that failed to deliver is asked after the others.
+const FAILURE_PENALTY: Duration = Duration::from_secs(30);
+/// The twins that one peer may supply for one position. Further twins are rate-limited rather
+/// than refused, because an honest peer's history can contain any number of them.
+pub(crate) const MAX_TWINS_PER_SOURCE: u32 = 2;
+const EXCESS_TWIN_INTERVAL: Duration = Duration::from_millis(250);
+
+#[derive(Clone, Copy)]
+struct Request {
+    peer: ValidatorIndex,
+    sent_at: Duration,
+    timeout: Duration,
+}
+
+struct HistoryRequest {
+    peer: ValidatorIndex,
+    sent_at: Duration,
+    known_rounds: Vec<Round>,
+    is_answered: bool,
+}
+
+#[derive(Clone, Default)]
+struct SourceRecord {
+    failed_at: Option<Duration>,
+    next_excess_twin_at: Duration,
+}
+
+pub(crate) struct Fetcher {
+    /// Rebuilt by each sweep, so a query disappears with the last block that needs it.
+    requests: BTreeMap<BlockQuery, Request>,
+    history_request: Option<HistoryRequest>,
+    sources: Vec<SourceRecord>,
+    /// The number of admitted twins by round, then by author and source.
+    twin_counts: BTreeMap<Round, BTreeMap<(ValidatorIndex, ValidatorIndex), u32>>,
+    last_sweep_at: Duration,
+    next_sweep_at: Option<Duration>,
+}
+
+impl Fetcher {
+    pub fn new(validator_count: usize) -> Self {
+        Self {
+            requests: BTreeMap::new(),
+            history_request: None,
+            sources: vec![SourceRecord::default(); validator_count],
+            twin_counts: BTreeMap::new(),
+            last_sweep_at: Duration::ZERO,
+            next_sweep_at: None,
+        }
+    }
+
+    pub fn next_sweep_at(&self) -> Option<Duration> {
+        self.next_sweep_at
+    }
+
+    /// Returns whether a block at an occupied position was requested and is within the limits.
+    pub fn admit_twin(
+        &mut self,
+        now: Duration,
+        twin: BlockRef,
+        source: ValidatorIndex,
+        floor: Round,
+    ) -> bool {
+        if !self.requests.contains_key(&twin.into()) {
+            return false;
+        }
+        self.twin_counts = self.twin_counts.split_off(&floor);
+        let round_counts = self.twin_counts.entry(twin.round).or_default();
+        let count = round_counts.entry((twin.author, source)).or_default();
+        let next_excess_twin_at = &mut self.sources[source.to_usize()].next_excess_twin_at;
+        if *count < MAX_TWINS_PER_SOURCE {
+            *count += 1;
+        } else if now >= *next_excess_twin_at {
+            *next_excess_twin_at = now + EXCESS_TWIN_INTERVAL;
+        } else {
+            return false;
+        }
+        true
+    }
+
+    pub fn complete_requests(&mut self, received: BlockRef) {
+        self.requests.remove(&received.into());
+        self.requests.remove(&BlockQuery { digest: None, ..received.into() });
+    }
+
+    pub fn record_response(&mut self, peer: ValidatorIndex) {
+        if let Some(request) = &mut self.history_request {
+            request.is_answered |= request.peer == peer;
+        }
+    }
+
+    /// Ensures that a sweep runs when the parents of `block` are due to be fetched.
+    pub fn schedule_sweep(&mut self, now: Duration, view: &View, block: &WaitingBlock) {
+        let is_near = block.received.envelope.block.round() <= get_near_limit(view);
+        let due_at = if is_near { get_fetch_time(block) } else { now + MAX_SWEEP_INTERVAL };
+        let due_at = due_at.max(self.last_sweep_at + MIN_SWEEP_INTERVAL);
+        self.next_sweep_at = Some(self.next_sweep_at.map_or(due_at, |time| time.min(due_at)));
+    }
+
+    /// Runs a sweep over the waiting blocks if one is due.
+    pub fn send_requests(&mut self, now: Duration, view: &mut View, waiting: &WaitingSet) {
+        if waiting.is_empty() {
+            self.requests.clear();
+            self.next_sweep_at = None;
+        }
+        if self.next_sweep_at.is_none_or(|time| now < time) {
+            return;
+        }
+        self.last_sweep_at = now;
+        self.next_sweep_at = Some(now + MAX_SWEEP_INTERVAL);
+        let previous_requests = std::mem::take(&mut self.requests);
+        for request in previous_requests.values().filter(|request| request.is_expired(now)) {
+            self.sources[request.peer.to_usize()].failed_at = Some(now);
+        }
+        let sources = self.rank_sources(now, view, waiting);
+        let mut visited = BTreeSet::new();
+        for &peer in &sources {
+            let mut queries = self.collect_queries(now, view, waiting, peer, &mut visited);
+            queries
+                .retain(|query| self.open_request(now, peer, *query, previous_requests.get(query)));
+            if !queries.is_empty() {
+                let message = Message::FetchRequest(queries);
+                view.events.push_back(Event::Send { to: peer, message });
+            }
+        }
+        self.request_history(now, view, waiting, &sources);
+    }
+
+    /// Returns the peers that have waiting blocks. The first is the best one to ask: it has not
+    /// failed recently, and its block arrived first, which suggests that it is near.
+    fn rank_sources(
+        &self,
+        now: Duration,
+        view: &View,
+        waiting: &WaitingSet,
+    ) -> Vec<ValidatorIndex> {
+        let quorum_time = view.dag.get_quorum_time(view.dag.quorum_round());
+        let is_stalled = now >= quorum_time.unwrap_or_default() + STALL_TIMEOUT;
+        let mut sources: Vec<_> = (view.chain.committee().iter_validators())
+            .filter(|&peer| view.get_peer(peer).is_connected)
+            .filter(|&peer| is_stalled || !view.is_excluded(peer))
+            .filter_map(|peer| {
+                let failed_at = self.sources[peer.to_usize()].failed_at;
+                let failed_at = failed_at.filter(|&time| now < time + FAILURE_PENALTY);
+                Some((failed_at, waiting.iter_source(peer).next()?.received.received_at, peer))
+            })
+            .collect();
+        sources.sort_unstable();
+        sources.into_iter().map(|(_, _, peer)| peer).collect()
+    }
+
+    /// Returns what is missing from the history of the blocks that `peer` sent, apart from the
+    /// parents in `visited`, which a better source covers.
+    fn collect_queries(
+        &mut self,
+        now: Duration,
+        view: &View,
+        waiting: &WaitingSet,
+        peer: ValidatorIndex,
+        visited: &mut BTreeSet<BlockRef>,
+    ) -> Vec<BlockQuery> {
+        let (floor, near_limit) = (view.get_floor(), get_near_limit(view));
+        let mut queries = BTreeSet::new();
+        let (mut stack, recent): (Vec<_>, Vec<_>) = waiting
+            .iter_source(peer)
+            .take_while(|block| block.received.envelope.block.round() <= near_limit)
+            .partition(|block| now >= get_fetch_time(block));
+        recent.into_iter().for_each(|block| self.schedule_sweep(now, view, block));
+        // An unacceptable twin may occupy a parent's position, which only the digests reveal.
+        let stalled = stack.iter().filter(|block| is_stalled(now, block));
+        let mut envelopes = stalled.map(|block| &block.received.envelope);
+        if let Some(envelope) = envelopes.find(|envelope| envelope.parent_digests.is_none()) {
+            queries.insert(envelope.block.reference().into());
+        }
+        stack.retain(|block| visited.insert(block.received.envelope.block.reference()));
+        stack.reverse();
+        while queries.len() < MAX_QUERIES
+            && let Some(WaitingBlock { received, blocker }) = stack.pop()
+        {
+            if *blocker == Blocker::UnknownDigests {
+                queries.insert(received.envelope.block.reference().into());
+            }
+            let parents = received.envelope.iter_parents();
+            for parent in
+                parents.filter(|&parent| parent.round > floor && !view.dag.contains(parent))
+            {
+                match waiting.find_block(parent) {
+                    Some(block) if visited.insert(block.received.envelope.block.reference()) => {
+                        stack.push(block);
+                    }
+                    Some(_) => {}
+                    None => _ = queries.insert(parent),
+                }
+            }
+        }
+        queries.into_iter().take(MAX_QUERIES).collect()
+    }
+
+    /// Records that `query` is needed, and returns whether to send it to `peer` now.
+    fn open_request(
+        &mut self,
+        now: Duration,
+        peer: ValidatorIndex,
+        query: BlockQuery,
+        previous: Option<&Request>,
+    ) -> bool {
+        if self.requests.contains_key(&query) {
+            return false;
+        }
+        let pending = previous.filter(|request| !request.is_expired(now));
+        let timeout = previous.map_or(Duration::ZERO, |request| request.timeout) + REQUEST_TIMEOUT;
+        let retry = Request { peer, sent_at: now, timeout: timeout.min(MAX_REQUEST_TIMEOUT) };
+        self.requests.insert(query, *pending.unwrap_or(&retry));
+        pending.is_none()
+    }
+
+    /// Requests a gap of many rounds, which parent queries would cross at one round per round
+    /// trip. Every peer would send the same blocks, so only one request is open at a time.
+    fn request_history(
+        &mut self,
+        now: Duration,
+        view: &mut View,
+        waiting: &WaitingSet,
+        sources: &[ValidatorIndex],
+    ) {
+        let (floor, near_limit) = (view.get_floor(), get_near_limit(view));
+        let known_rounds: Vec<_> = (view.chain.committee().iter_validators())
+            .map(|author| view.dag.get_accepted_round(author).max(floor))
+            .collect();
+        if let Some(previous) = &self.history_request
+            && now < previous.sent_at + MAX_REQUEST_TIMEOUT
+            && (!previous.is_answered || previous.known_rounds == known_rounds)
+        {
+            return;
+        }
+        let follows_gap = |block: &WaitingBlock| {
+            block.received.envelope.block.round() > near_limit || is_stalled(now, block)
+        };
+        let Some(&peer) = sources.iter().find(|&&peer| waiting.iter_source(peer).any(follows_gap))
+        else {
+            return;
+        };
+        // Counting the request as failed makes the next one go to another peer.
+        self.sources[peer.to_usize()].failed_at = Some(now);
+        let message = Message::HistoryRequest { known_rounds: known_rounds.clone() };
+        view.events.push_back(Event::Send { to: peer, message });
+        self.history_request =
+            Some(HistoryRequest { peer, sent_at: now, known_rounds, is_answered: false });
+    }
+}
+
+impl Request {
+    fn is_expired(&self, now: Duration) -> bool {
+        now >= self.sent_at + self.timeout
+    }
+}
+
+/// Only the parents of a broadcast block are likely to be in transit.
+fn get_fetch_time(WaitingBlock { received, blocker }: &WaitingBlock) -> Duration {
+    let is_immediate = received.is_fetched || *blocker == Blocker::UnknownDigests;
+    received.received_at + if is_immediate { Duration::ZERO } else { FETCH_DELAY }
+}
+
+fn is_stalled(now: Duration, block: &WaitingBlock) -> bool {
+    now >= block.received.received_at + STALL_TIMEOUT
+}

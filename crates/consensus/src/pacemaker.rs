@@ -1,0 +1,163 @@
+//! When to propose, in which round, and with which parents.
+
+use std::time::Duration;
+
+use proofledger_types::{Round, Stake, ValidatorIndex};
+
+use crate::BlockRef;
+use crate::dag::Node;
+use crate::view::View;
+
+/// A validator that is more rounds than this behind jumps to the head, even if commits stall.
+const MAX_BACKFILL_ROUNDS: Round = 20;
+/// The number of uncommitted rounds from which the leader timeout grows.
+const STALL_ROUNDS: Round = 8;
+const ROUNDS_PER_DOUBLING: Round = 3;
+const MAX_DOUBLINGS: Round = 6;
+
+pub(crate) struct Pacemaker {
+    leader_timeout: Duration,
+    signing_floor: Round,
+    /// The round and time of the latest proposal since the start.
+    last_proposal: Option<(Round, Duration)>,
+    /// For each author, the highest round that a proposal has cited.
+    cited_rounds: Vec<Round>,
+}
+
+impl Pacemaker {
+    pub fn new(validator_count: usize, leader_timeout: Duration) -> Self {
+        let cited_rounds = vec![0; validator_count];
+        Self { leader_timeout, signing_floor: 0, last_proposal: None, cited_rounds }
+    }
+
+    pub fn raise_signing_floor(&mut self, round: Round) {
+        self.signing_floor = self.signing_floor.max(round);
+    }
+
+    /// Returns the round of the next block, if its parent quorum exists, and the time until which
+    /// the block must wait unless more blocks arrive.
+    pub fn plan_proposal(&self, now: Duration, view: &View) -> Option<(Round, Duration)> {
+        let round = self.select_round(view);
+        let (committee, proposed_stake) =
+            (view.chain.committee(), view.dag.get_author_stake(round));
+        if round == 1 {
+            return Some((round, now));
+        }
+        let quorum_time = view.dag.get_quorum_time(round - 1)?;
+        if committee.is_quorum(proposed_stake) {
+            return Some((round, now));
+        }
+        // Both starting points are no earlier than the first honest block of the previous round.
+        let interval_start = match self.last_proposal {
+            Some((last_round, proposed_at)) if last_round + 1 == round => proposed_at,
+            _ => quorum_time,
+        };
+        let paced_time = interval_start + view.chain.parameters().min_round_interval();
+        if now < paced_time && !committee.exceeds_one_third(proposed_stake) {
+            return Some((round, paced_time));
+        }
+        let wait = ParentWait { view, now, round: round - 1, timeout: self.get_timeout(view) };
+        Some((round, wait.wait_for_leader().or_else(|| wait.wait_for_votes()).unwrap_or(now)))
+    }
+
+    /// Round k is passed over only if round k - 2 is decided, because its blocks are the votes
+    /// and certificates that the two rounds below it need.
+    fn select_round(&self, view: &View) -> Round {
+        let (head_round, leader_round) = (view.dag.quorum_round() + 1, view.state.leader_round());
+        let last_round = view.get_own_round().max(self.signing_floor);
+        let round =
+            last_round.max(leader_round).saturating_add(1).max(head_round.min(leader_round + 3));
+        if head_round.saturating_sub(round) > MAX_BACKFILL_ROUNDS { head_round } else { round }
+    }
+
+    fn get_timeout(&self, view: &View) -> Duration {
+        let excess_rounds =
+            view.dag.quorum_round().saturating_sub(view.state.leader_round() + STALL_ROUNDS);
+        self.leader_timeout * (1 << (excess_rounds / ROUNDS_PER_DOUBLING).min(MAX_DOUBLINGS))
+    }
+
+    /// Records a proposal for `round` and returns its parents in author order: the newest block
+    /// of each author, unless an earlier proposal cites it.
+    pub fn select_parents(&mut self, now: Duration, view: &View, round: Round) -> Vec<BlockRef> {
+        let committee = view.chain.committee();
+        let lowest_round = round.saturating_sub(view.chain.parameters().gc_depth);
+        let newest_blocks = committee.iter_validators().filter_map(|author| {
+            let first_round = lowest_round.max(self.cited_rounds[author.to_usize()] + 1);
+            let last_round = view.dag.get_accepted_round(author).min(round - 1);
+            (first_round..=last_round).rev().find_map(|round| view.dag.find_first(round, author))
+        });
+        let (excluded, mut parents): (Vec<_>, Vec<_>) = newest_blocks
+            .map(|node| node.reference)
+            .partition(|parent| view.is_excluded(parent.author));
+        let is_strong = |parent: &&BlockRef| parent.round + 1 == round;
+        let mut stake: Stake =
+            parents.iter().filter(is_strong).map(|parent| committee.get_stake(parent.author)).sum();
+        for parent in excluded.iter().filter(is_strong) {
+            if !committee.is_quorum(stake) {
+                stake += committee.get_stake(parent.author);
+                parents.push(*parent);
+            }
+        }
+        parents.sort_unstable_by_key(|parent| parent.author);
+        for parent in &parents {
+            self.cited_rounds[parent.author.to_usize()] = parent.round;
+        }
+        self.last_proposal = Some((round, now));
+        parents
+    }
+}
+
+/// Decides whether to wait for more blocks of `round`, which already has a quorum. Each wait is
+/// returned as the time at which it ends.
+struct ParentWait<'a> {
+    view: &'a View,
+    now: Duration,
+    round: Round,
+    timeout: Duration,
+}
+
+impl ParentWait<'_> {
+    /// Returns until when a block by `author` is expected. The timeout runs from the quorum of the
+    /// first round that `author` has not delivered, so a silent or lagging author costs one
+    /// timeout in total, not one for each round that it leads.
+    fn get_deadline(&self, author: ValidatorIndex) -> Option<Duration> {
+        let next_round = self.view.dag.get_accepted_round(author) + 1;
+        let deadline = self.view.dag.get_quorum_time(next_round)? + self.timeout;
+        let is_usable = self.view.get_peer(author).is_connected && !self.view.is_excluded(author);
+        (is_usable && next_round <= self.round && self.now < deadline).then_some(deadline)
+    }
+
+    fn find_citable(&self, author: ValidatorIndex) -> Option<&Node> {
+        self.view.dag.find_first(self.round, author).filter(|_| !self.view.is_excluded(author))
+    }
+
+    /// Waits for the best-ranked validator whose block is present or expected.
+    fn wait_for_leader(&self) -> Option<Duration> {
+        let ranking = self.view.state.iter_ranking(&self.view.chain, self.round);
+        let mut absent = ranking.take_while(|&leader| self.find_citable(leader).is_none());
+        absent.find_map(|leader| self.get_deadline(leader))
+    }
+
+    /// Waits while the expected blocks can complete a quorum of votes, without equivocators, for
+    /// the best rank of the previous round that can still get one.
+    fn wait_for_votes(&self) -> Option<Duration> {
+        let committee = self.view.chain.committee();
+        let (mut voters, mut expected_stake, mut deadline) = (Vec::new(), 0, Duration::MAX);
+        for author in committee.iter_validators() {
+            voters.extend(self.find_citable(author));
+            if let Some(author_deadline) = self.get_deadline(author) {
+                expected_stake += committee.get_stake(author);
+                deadline = deadline.min(author_deadline);
+            }
+        }
+        let leader_round = self.round - 1;
+        let vote_stake = (self.view.state.iter_ranking(&self.view.chain, leader_round))
+            .filter(|&leader| self.view.dag.find_first(leader_round, leader).is_some())
+            .map(|leader| {
+                let votes = voters.iter().filter(|voter| voter.has_strong_parent(leader));
+                votes.map(|voter| committee.get_stake(voter.reference.author)).sum::<Stake>()
+            })
+            .find(|vote_stake| committee.is_quorum(vote_stake + expected_stake))?;
+        (!committee.is_quorum(vote_stake)).then_some(deadline)
+    }
+}

@@ -1,0 +1,34 @@
+//! The order in which validators may lead a round.
+
+use proofledger_types::{Committee, Digest, Round, Stake, ValidatorIndex};
+
+/// A stake-weighted permutation of the committee, drawn one rank at a time.
+///
+/// The sampler uses only BLAKE3 and integer arithmetic, because a library's random number
+/// generator may change its output between releases.
+pub(crate) struct Ranking {
+    round: Round,
+    unranked: Vec<ValidatorIndex>,
+}
+
+impl Ranking {
+    pub fn new(committee: &Committee, round: Round) -> Self {
+        Self { round, unranked: committee.iter_validators().collect() }
+    }
+
+    /// Returns the validator of the next rank.
+    pub fn draw_next(&mut self, committee: &Committee) -> Option<ValidatorIndex> {
+        let mut stakes = self.unranked.iter().map(|&validator| committee.get_stake(validator));
+        let total_stake: Stake = stakes.clone().sum();
+        let seed = (self.round, self.unranked.len() as u16);
+        let digest = Digest::hash_value("proofledger/v1/leader", &seed);
+        let random = u128::from_le_bytes(std::array::from_fn(|index| digest.0[index]));
+        let target = random.checked_rem(total_stake.into())? as Stake;
+        let mut cumulative_stake = 0;
+        let index = stakes.position(|stake| {
+            cumulative_stake += stake;
+            target < cumulative_stake
+        })?;
+        Some(self.unranked.remove(index))
+    }
+}

@@ -1,0 +1,57 @@
+//! Detects when an own block is certain to be ordered, before any commit orders it.
+
+use std::collections::VecDeque;
+
+use proofledger_types::{Chain, Round, StakeTally};
+
+use crate::Event;
+use crate::dag::ResolvedBlock;
+
+struct Proposal {
+    round: Round,
+    /// The authors that have a block that descends from the proposal.
+    descendants: StakeTally,
+    /// The highest round among the blocks that `descendants` counts.
+    by_round: Round,
+}
+
+#[derive(Default)]
+pub(crate) struct SecuredTracker {
+    /// At most `gc_depth` unsecured proposals, each an ancestor of the next.
+    proposals: VecDeque<Proposal>,
+}
+
+impl SecuredTracker {
+    pub fn add_proposal(&mut self, chain: &Chain, proposal: &ResolvedBlock) {
+        self.proposals.retain(|earlier| earlier.round <= proposal.own_ancestor_round);
+        if self.proposals.len() as Round == chain.parameters().gc_depth {
+            self.proposals.pop_front();
+        }
+        let descendants = StakeTally::new(chain.committee());
+        let round = proposal.envelope.block.round();
+        self.proposals.push_back(Proposal { round, descendants, by_round: 0 });
+    }
+
+    pub fn count_block(
+        &mut self,
+        chain: &Chain,
+        resolved: &ResolvedBlock,
+        events: &mut VecDeque<Event>,
+    ) {
+        let (committee, block) = (chain.committee(), &resolved.envelope.block);
+        self.proposals.retain_mut(|Proposal { round, descendants, by_round }| {
+            // A leader that is gc_depth rounds above the proposal could raise the floor over it.
+            if *round <= resolved.own_ancestor_round
+                && block.round() - *round < chain.parameters().gc_depth
+                && descendants.insert(committee, block.author())
+            {
+                *by_round = block.round().max(*by_round);
+            }
+            let is_secured = committee.is_quorum(descendants.stake());
+            if is_secured {
+                events.push_back(Event::Secured { block_round: *round, by_round: *by_round });
+            }
+            !is_secured
+        });
+    }
+}

@@ -1,0 +1,87 @@
+//! A test chain with the keys of all its validators.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use proofledger_consensus::{
+    Block, BlockEnvelope, BlockRef, CommitState, Config, Consensus, DEFAULT_LEADER_TIMEOUT, Event,
+};
+use proofledger_types::testnet::TestnetSeed;
+use proofledger_types::{
+    Chain, Parameters, Round, SignatureMode, SigningKey, Stake, ValidatorIndex,
+};
+
+pub const ROUND_INTERVAL: Duration = Duration::from_millis(50);
+
+#[derive(Clone)]
+pub struct Fixture {
+    pub chain: Arc<Chain>,
+    pub keys: Vec<SigningKey>,
+}
+
+impl Fixture {
+    pub fn new(stakes: &[Stake]) -> Self {
+        Self::with_parameters(stakes, |_| {})
+    }
+
+    pub fn with_parameters(stakes: &[Stake], edit: impl FnOnce(&mut Parameters)) -> Self {
+        let seed = TestnetSeed(1);
+        let mut parameters = Parameters {
+            signatures: SignatureMode::Simulated,
+            min_round_interval_ms: ROUND_INTERVAL.as_millis() as u64,
+            gc_depth: 60,
+            reputation_interval_commits: 20,
+            ..Parameters::default()
+        };
+        edit(&mut parameters);
+        let genesis = seed.build_genesis(parameters, stakes, &seed.build_registry(0, 0, []));
+        let chain = Arc::new(Chain::new(genesis).unwrap());
+        let validators = chain.committee().iter_validators();
+        let keys = validators.map(|index| seed.derive_validator_seed(index).to_signing_key());
+        Self { keys: keys.collect(), chain }
+    }
+
+    /// Signs a block whose `timestamp_ms` is `variant`, which tells twins apart.
+    pub fn sign_block(
+        &self,
+        author: usize,
+        round: Round,
+        variant: u64,
+        parents: &[BlockRef],
+    ) -> BlockEnvelope {
+        let (key, author) = (&self.keys[author], to_validator(author));
+        let block = Block::sign(&self.chain, key, author, round, variant, parents, "".into());
+        let mut parents = parents.to_vec();
+        parents.sort_by_key(|parent| parent.author);
+        let parent_digests = Some(parents.iter().map(|parent| parent.digest).collect());
+        BlockEnvelope { block: Arc::new(block), parent_digests }
+    }
+
+    /// Starts validator `index` from the `Accepted` and `Committed` events in `log`.
+    pub fn restore_consensus(&self, index: usize, log: &[Event], now: Duration) -> Consensus {
+        let (mut state, mut blocks) = (CommitState::new(&self.chain), Vec::new());
+        for event in log {
+            match event {
+                Event::Committed(commit) => state.apply_commit(&self.chain, commit),
+                Event::Accepted(envelope) => blocks.push(envelope.clone()),
+                _ => {}
+            }
+        }
+        let restore_round = Consensus::get_restore_round(&self.chain, &state);
+        blocks.retain(|envelope| envelope.block.round() >= restore_round);
+        Consensus::new(self.build_config(index), state, blocks, now)
+    }
+
+    pub fn build_config(&self, index: usize) -> Config {
+        Config {
+            chain: self.chain.clone(),
+            own_index: to_validator(index),
+            signing_key: self.keys[index].clone(),
+            leader_timeout: DEFAULT_LEADER_TIMEOUT,
+        }
+    }
+}
+
+pub fn to_validator(index: usize) -> ValidatorIndex {
+    ValidatorIndex(index as u16)
+}
