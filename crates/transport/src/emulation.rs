@@ -1,0 +1,64 @@
+//! Emulated wide-area delay for benchmarks, which needs no privileges.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use proofledger_types::ValidatorIndex;
+use serde::{Deserialize, Serialize};
+
+use crate::Frame;
+
+/// The emulated conditions of what one validator sends to one peer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct LinkConditions {
+    pub delay_us: u64,
+    /// Each message gets a uniformly random extra delay of up to this much. Order is kept.
+    pub jitter_us: u64,
+    /// Messages are dropped silently.
+    pub is_cut: bool,
+}
+
+/// Frames that wait for their emulated delay. It holds what is sent during the longest delay.
+pub(crate) struct DelayQueue {
+    /// Keyed by due time and then by arrival number.
+    frames: BTreeMap<(Instant, u64), (ValidatorIndex, Frame)>,
+    arrival_count: u64,
+    last_due_at: Vec<Instant>,
+}
+
+impl DelayQueue {
+    pub fn new(validator_count: usize) -> Self {
+        Self {
+            frames: BTreeMap::new(),
+            arrival_count: 0,
+            last_due_at: vec![Instant::now(); validator_count],
+        }
+    }
+
+    pub fn push_frame(
+        &mut self,
+        peer: ValidatorIndex,
+        frame: Frame,
+        link: LinkConditions,
+        extra_delay: Duration,
+    ) {
+        let delay = Duration::from_micros(link.delay_us + rand::random_range(0..=link.jitter_us));
+        let due_at = &mut self.last_due_at[peer.to_usize()];
+        *due_at = (Instant::now() + delay + extra_delay).max(*due_at);
+        self.arrival_count += 1;
+        self.frames.insert((*due_at, self.arrival_count), (peer, frame));
+    }
+
+    pub fn pop_due_frame(&mut self, now: Instant) -> Option<(ValidatorIndex, Frame)> {
+        self.frames.first_entry().filter(|entry| entry.key().0 <= now).map(|entry| entry.remove())
+    }
+
+    pub fn get_next_due_time(&self) -> Option<Instant> {
+        self.frames.keys().next().map(|&(due_at, _)| due_at)
+    }
+
+    pub fn discard_frames(&mut self, peer: ValidatorIndex) {
+        self.frames.retain(|_, (recipient, _)| *recipient != peer);
+    }
+}

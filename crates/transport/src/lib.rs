@@ -1,0 +1,16 @@
+//! Ordered messages between validators over mutually authenticated TLS 1.3.
+//!
+//! Each pair of validators shares one connection, which the lower index dials. All connections are
+//! driven by [`Transport::poll`] on the caller's thread, so a message reaches the protocol without
+//! a thread handoff.
+
+mod connection;
+mod dialer;
+mod emulation;
+mod tls;
+mod transport;
+
+pub use connection::Frame;
+pub use emulation::LinkConditions;
+pub use mio::Waker;
+pub use transport::{Transport, TransportConfig, TransportEvent};

@@ -1,0 +1,157 @@
+//! TLS 1.3 with raw Ed25519 public keys (RFC 7250) that must be in genesis.
+
+use std::sync::Arc;
+
+use proofledger_types::{Chain, PublicKey, SecretSeed, ValidatorIndex};
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
+use rustls::crypto::{WebPkiSupportedAlgorithms, aws_lc_rs, verify_tls13_signature_with_raw_key};
+use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, UnixTime};
+use rustls::server::AlwaysResolvesServerRawPublicKeys;
+use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
+use rustls::sign::CertifiedKey;
+use rustls::{
+    ClientConfig, ClientConnection, Connection, DigitallySignedStruct, DistinguishedName, Error,
+    ServerConfig, ServerConnection, SignatureScheme,
+};
+
+/// The DER encodings of an Ed25519 key pair, up to the 32 key bytes (RFC 8410).
+const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
+const PRIVATE_KEY_PREFIX: &[u8] =
+    b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
+
+/// Creates the TLS sessions of one validator.
+pub(crate) struct TlsContext {
+    client: Arc<ClientConfig>,
+    server: Arc<ServerConfig>,
+    verifier: Arc<CommitteeVerifier>,
+}
+
+impl TlsContext {
+    /// The handshake fails unless both sides have the same chain and `protocol_version`.
+    pub fn new(chain: Arc<Chain>, seed: &SecretSeed, protocol_version: u32) -> Result<Self, Error> {
+        let provider = Arc::new(aws_lc_rs::default_provider());
+        let protocol = format!("proofledger/{protocol_version}/{}", chain.id()).into_bytes();
+        let private_key = PrivatePkcs8KeyDer::from([PRIVATE_KEY_PREFIX, &seed.0].concat());
+        let public_key = [PUBLIC_KEY_PREFIX, &seed.to_signing_key().public_key().0].concat();
+        let signer = provider.key_provider.load_private_key(private_key.into())?;
+        let key = Arc::new(CertifiedKey::new(vec![public_key.into()], signer));
+        let algorithms = provider.signature_verification_algorithms;
+        let verifier = Arc::new(CommitteeVerifier { chain, algorithms });
+
+        let mut client = ClientConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .dangerous()
+            .with_custom_certificate_verifier(verifier.clone())
+            .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(
+                key.clone(),
+            )));
+        client.alpn_protocols = vec![protocol.clone()];
+        client.resumption = Resumption::disabled();
+
+        let mut server = ServerConfig::builder_with_provider(provider)
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_client_cert_verifier(verifier.clone())
+            .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(key)));
+        server.alpn_protocols = vec![protocol];
+        server.send_tls13_tickets = 0;
+        Ok(Self { client: Arc::new(client), server: Arc::new(server), verifier })
+    }
+
+    pub fn start_session(&self, is_dialer: bool) -> Result<Connection, Error> {
+        Ok(if is_dialer {
+            let name = ServerName::try_from("validator").expect("a valid DNS name");
+            ClientConnection::new(self.client.clone(), name)?.into()
+        } else {
+            ServerConnection::new(self.server.clone())?.into()
+        })
+    }
+
+    /// Returns the validator at the other end of a completed handshake.
+    pub fn identify_peer(&self, session: &Connection) -> Option<ValidatorIndex> {
+        session.alpn_protocol().filter(|_| !session.is_handshaking())?;
+        self.verifier.find_validator(session.peer_certificates()?.first()?).ok()
+    }
+}
+
+#[derive(Debug)]
+struct CommitteeVerifier {
+    chain: Arc<Chain>,
+    algorithms: WebPkiSupportedAlgorithms,
+}
+
+impl CommitteeVerifier {
+    fn find_validator(&self, der: &CertificateDer) -> Result<ValidatorIndex, Error> {
+        let key =
+            der.strip_prefix(PUBLIC_KEY_PREFIX).and_then(|key| key.try_into().ok()).map(PublicKey);
+        let mut validators = self.chain.genesis().validators.iter();
+        let index = validators.position(|entry| Some(entry.transport_public_key) == key);
+        index
+            .map(|index| ValidatorIndex(index as u16))
+            .ok_or_else(|| Error::General("the peer's transport key is not in genesis".into()))
+    }
+}
+
+/// The methods that the client and server verifier traits have in common.
+macro_rules! raw_key_verifier_methods {
+    () => {
+        fn verify_tls12_signature(
+            &self,
+            _: &[u8],
+            _: &CertificateDer,
+            _: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, Error> {
+            Err(Error::General("TLS 1.2 is not supported".into()))
+        }
+
+        fn verify_tls13_signature(
+            &self,
+            message: &[u8],
+            key: &CertificateDer,
+            signature: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, Error> {
+            let key = key.as_ref().into();
+            verify_tls13_signature_with_raw_key(message, &key, signature, &self.algorithms)
+        }
+
+        fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+            vec![SignatureScheme::ED25519]
+        }
+
+        fn requires_raw_public_keys(&self) -> bool {
+            true
+        }
+    };
+}
+
+impl ServerCertVerifier for CommitteeVerifier {
+    fn verify_server_cert(
+        &self,
+        key: &CertificateDer,
+        _: &[CertificateDer],
+        _: &ServerName,
+        _: &[u8],
+        _: UnixTime,
+    ) -> Result<ServerCertVerified, Error> {
+        self.find_validator(key).map(|_| ServerCertVerified::assertion())
+    }
+
+    raw_key_verifier_methods!();
+}
+
+impl ClientCertVerifier for CommitteeVerifier {
+    fn root_hint_subjects(&self) -> &[DistinguishedName] {
+        &[]
+    }
+
+    fn verify_client_cert(
+        &self,
+        key: &CertificateDer,
+        _: &[CertificateDer],
+        _: UnixTime,
+    ) -> Result<ClientCertVerified, Error> {
+        self.find_validator(key).map(|_| ClientCertVerified::assertion())
+    }
+
+    raw_key_verifier_methods!();
+}
