@@ -170,6 +170,11 @@ pub struct VerdictProof {
 impl VerdictProof {
     pub fn verify(&self, chain: &Chain) -> Result<Verdict, VerificationError> {
         self.certified.verify(chain)?;
+        self.verify_path()
+    }
+
+    /// Checks the chunk against `certified`, which the caller has authenticated.
+    pub fn verify_path(&self) -> Result<Verdict, VerificationError> {
         let (checkpoint, obligation) = (&self.certified.checkpoint, self.obligation);
         let chunk_index = checkpoint
             .find_chunk_index(obligation)

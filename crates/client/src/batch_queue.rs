@@ -1,0 +1,88 @@
+//! A bounded queue that turns concurrent entries into paced batches.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use tokio::time::sleep;
+
+use crate::client::Shared;
+
+/// Beyond this many unanswered batches, entries wait and the next batches grow.
+const MAX_BATCHES_IN_FLIGHT: usize = 256;
+
+pub(crate) trait BatchEntry {
+    /// The largest total weight of a batch.
+    const BATCH_WEIGHT: usize;
+    /// The largest total weight of the queue.
+    const QUEUE_WEIGHT: usize;
+
+    fn get_weight(&self) -> usize;
+}
+
+struct QueueState<T> {
+    entries: VecDeque<T>,
+    weight: usize,
+    is_draining: bool,
+}
+
+pub(crate) struct BatchQueue<T> {
+    state: Mutex<QueueState<T>>,
+    permits: Arc<Semaphore>,
+}
+
+impl<T> Default for BatchQueue<T> {
+    fn default() -> Self {
+        let state = QueueState { entries: VecDeque::new(), weight: 0, is_draining: false };
+        Self { state: Mutex::new(state), permits: Semaphore::new(MAX_BATCHES_IN_FLIGHT).into() }
+    }
+}
+
+impl<T: BatchEntry> BatchQueue<T> {
+    /// Returns whether the caller must start [`Self::drain_entries`], or `entry` if it has no room.
+    pub fn push_entry(&self, entry: T) -> Result<bool, T> {
+        let mut state = self.state.lock();
+        if state.weight >= T::QUEUE_WEIGHT {
+            return Err(entry);
+        }
+        state.weight += entry.get_weight();
+        state.entries.push_back(entry);
+        Ok(!std::mem::replace(&mut state.is_draining, true))
+    }
+
+    /// Spawns `send` for one batch per `interval`, and for each full batch, until the queue is empty.
+    pub async fn drain_entries<F: Future<Output = ()> + Send + 'static>(
+        &self,
+        shared: &Shared,
+        interval: Duration,
+        send: impl Fn(Vec<T>) -> F,
+    ) {
+        loop {
+            let permit = self.permits.clone().acquire_owned().await;
+            let Some((batch, is_full)) = self.pop_batch() else { return };
+            let request = send(batch);
+            shared.spawn_task(async move {
+                request.await;
+                drop(permit);
+            });
+            if !is_full && !interval.is_zero() {
+                sleep(interval).await;
+            }
+        }
+    }
+
+    fn pop_batch(&self) -> Option<(Vec<T>, bool)> {
+        let mut state = self.state.lock();
+        state.is_draining = !state.entries.is_empty();
+        let (mut count, mut weight) = (1, state.entries.front()?.get_weight());
+        while let Some(entry) = state.entries.get(count)
+            && weight + entry.get_weight() <= T::BATCH_WEIGHT
+        {
+            (count, weight) = (count + 1, weight + entry.get_weight());
+        }
+        state.weight -= weight;
+        Some((state.entries.drain(..count).collect(), !state.entries.is_empty()))
+    }
+}

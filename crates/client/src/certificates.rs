@@ -1,0 +1,108 @@
+//! Verifies each certificate once, and surveys the validators for the newest one.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use futures::stream::{FuturesUnordered, StreamExt};
+use proofledger_types::{
+    CertifiedCheckpoint, Checkpoint, Digest, StakeTally, ValidatorIndex, VerificationError,
+};
+use tokio::time::sleep;
+
+use crate::ClientError;
+use crate::client::Shared;
+
+const CACHE_CAPACITY: usize = 256;
+
+/// Recently verified keys. The lock is held during a verification, so that none runs twice.
+pub(crate) type VerifiedCache = tokio::sync::Mutex<VecDeque<Digest>>;
+
+impl Shared {
+    async fn verify_once(
+        &self,
+        key: Digest,
+        certified: &CertifiedCheckpoint,
+    ) -> Result<(), VerificationError> {
+        let mut keys = self.verified.lock().await;
+        if !keys.contains(&key) {
+            certified.verify(&self.chain)?;
+            keys.push_front(key);
+            keys.truncate(CACHE_CAPACITY);
+        }
+        Ok(())
+    }
+
+    /// Verifies all of `certified`, so that the caller can pass it on as evidence.
+    pub async fn verify_certificate(
+        &self,
+        certified: &CertifiedCheckpoint,
+    ) -> Result<(), VerificationError> {
+        self.verify_once(Digest::hash_value("certified", certified), certified).await
+    }
+
+    /// Verifies only that `certified.checkpoint` is authentic. Each validator aggregates its own
+    /// certificate, so this saves one BLS verification per validator and checkpoint.
+    pub async fn verify_checkpoint(
+        &self,
+        certified: &CertifiedCheckpoint,
+    ) -> Result<(), VerificationError> {
+        self.verify_once(certified.checkpoint.compute_digest(), certified).await
+    }
+
+    /// Records an authentic `checkpoint` that a validator served as its newest.
+    pub fn observe_checkpoint(&self, checkpoint: &Checkpoint) {
+        self.update_view(|view| view.observe_checkpoint(self.get_time(), checkpoint));
+        if self.view.load().clock.is_survey_needed {
+            self.survey_request.notify_one();
+        }
+    }
+
+    pub fn request_survey(&self) {
+        if !self.view.load().clock.is_survey_needed {
+            self.update_view(|view| view.clock.is_survey_needed = true);
+            self.survey_request.notify_one();
+        }
+    }
+
+    pub async fn run_surveys(self: Arc<Self>) {
+        loop {
+            self.survey_request.notified().await;
+            while self.view.load().clock.is_survey_needed {
+                tokio::join!(self.survey_validators(), sleep(self.timing.max_lag / 2));
+            }
+        }
+    }
+
+    /// The requests are tasks, so that answers after the first 1/3 of stake still count.
+    async fn survey_validators(self: &Arc<Self>) {
+        let (started_at, committee) = (self.get_time(), self.chain.committee());
+        let spawn_request = |validator| {
+            let shared = self.clone();
+            self.runtime.spawn(async move {
+                let result = shared.observe_validator(validator).await;
+                result
+                    .inspect_err(|error| shared.record_error(validator, error))
+                    .map(|()| validator)
+            })
+        };
+        let mut requests: FuturesUnordered<_> =
+            committee.iter_validators().map(spawn_request).collect();
+        let mut tally = StakeTally::new(committee);
+        while let Some(result) = requests.next().await {
+            let Ok(Ok(validator)) = result else { continue };
+            tally.insert(committee, validator);
+            if committee.exceeds_one_third(tally.stake()) {
+                return self.update_view(|view| view.clock.complete_survey(started_at));
+            }
+        }
+    }
+
+    async fn observe_validator(&self, validator: ValidatorIndex) -> Result<(), ClientError> {
+        let endpoint = &self.get_link(validator).endpoint;
+        let certified = endpoint.fetch_value("/v1/certificates/latest", None).await?;
+        let verified = self.verify_checkpoint(&certified).await;
+        verified.map_err(|error| endpoint.to_invalid_response(error))?;
+        self.observe_checkpoint(&certified.checkpoint);
+        Ok(())
+    }
+}

@@ -1,0 +1,231 @@
+//! The client and the state that its clones and sessions share.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use arc_swap::ArcSwap;
+use parking_lot::Mutex;
+use proofledger_types::{Chain, ValidatorIndex};
+use tokio::runtime::Handle;
+use tokio::sync::{Notify, Semaphore};
+use tokio::time::Instant;
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+use crate::ClientError;
+use crate::certificates::VerifiedCache;
+use crate::endpoint::{Endpoint, build_connector};
+use crate::health::Health;
+use crate::policy::{Context, HedgeBudget, NetworkView, Route, START_TIME, Timing};
+use crate::session::{SessionLinks, SessionTimers};
+use crate::submit_queue::SubmitQueues;
+
+/// The most concurrent fetches of owed slots and verdicts by all sessions of a client.
+const MAX_SESSION_FETCHES: usize = 1024;
+
+#[derive(Clone, Debug)]
+pub struct ClientConfig {
+    /// The validator to ask first. `None` draws one, weighted by stake.
+    pub first_choice: Option<ValidatorIndex>,
+    /// A certificate that is trusted for `https://` in addition to Mozilla's roots.
+    pub root_certificate_pem: Option<Vec<u8>>,
+    /// The limit for one request to one validator.
+    pub request_timeout: Duration,
+    /// The limit for a submission with all its retries, and for reconnecting a stream.
+    pub retry_timeout: Duration,
+    /// The shortest time between two submission requests to one validator, unless the first is
+    /// full. A submission that follows a longer pause is sent at once.
+    pub batch_interval: Duration,
+    /// For how long a validator's word for a challenge identifier is accepted after more than 1/3
+    /// of stake has confirmed one of its answers. With zero, every identifier is confirmed.
+    pub challenge_audit_interval: Duration,
+}
+
+impl Default for ClientConfig {
+    fn default() -> Self {
+        Self {
+            first_choice: None,
+            root_certificate_pem: None,
+            request_timeout: Duration::from_secs(10),
+            retry_timeout: Duration::from_secs(30),
+            batch_interval: Duration::from_millis(10),
+            challenge_audit_interval: Duration::from_secs(5),
+        }
+    }
+}
+
+/// Counts since the client was created, over all its clones and sessions.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ClientStatistics {
+    /// Distinct submissions.
+    pub submission_count: u64,
+    /// Copies of submissions in requests, including retries and hedges.
+    pub send_count: u64,
+    pub submit_request_count: u64,
+    /// Certified statuses that sessions requested.
+    pub status_query_count: u64,
+    pub status_request_count: u64,
+}
+
+/// Everything that a client keeps per validator.
+pub(crate) struct Link {
+    pub endpoint: Endpoint,
+    pub health: Mutex<Health>,
+    pub submit_queues: SubmitQueues,
+    pub sessions: SessionLinks,
+}
+
+pub(crate) struct Shared {
+    pub chain: Arc<Chain>,
+    pub config: ClientConfig,
+    pub timing: Timing,
+    pub links: Vec<Link>,
+    /// Read for every decision and written a few times a second, so readers take no lock.
+    pub view: ArcSwap<NetworkView>,
+    view_writer: Mutex<()>,
+    pub budget: HedgeBudget,
+    pub verified: VerifiedCache,
+    pub survey_request: Notify,
+    pub timers: SessionTimers,
+    pub fetch_permits: Semaphore,
+    /// A lower bound. The lock serializes this client's market operations.
+    pub next_market_sequence: tokio::sync::Mutex<u64>,
+    /// Apart from `statistics`, because it changes with every submission.
+    pub submission_count: AtomicU64,
+    pub statistics: Mutex<ClientStatistics>,
+    pub runtime: Handle,
+    created_at: Instant,
+    shutdown: CancellationToken,
+}
+
+impl Shared {
+    pub fn get_link(&self, validator: ValidatorIndex) -> &Link {
+        &self.links[validator.to_usize()]
+    }
+
+    pub fn get_time(&self) -> Duration {
+        START_TIME + self.created_at.elapsed()
+    }
+
+    pub fn with_context<T>(&self, decide: impl FnOnce(Context) -> T) -> T {
+        decide(Context { now: self.get_time(), view: &self.view.load(), budget: &self.budget })
+    }
+
+    pub fn update_view<T>(&self, update: impl FnOnce(&mut NetworkView) -> T) -> T {
+        let _writer = self.view_writer.lock();
+        let mut view = NetworkView::clone(&self.view.load());
+        let output = update(&mut view);
+        self.view.store(Arc::new(view));
+        output
+    }
+
+    /// Runs `task` until it ends or the last clone of the client is dropped.
+    pub fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.runtime.spawn(self.shutdown.clone().run_until_cancelled_owned(task));
+    }
+}
+
+/// A connection to every validator of one chain. Clones share connections, batches and health.
+#[derive(Clone)]
+pub struct Client {
+    pub(crate) shared: Arc<Shared>,
+    pub(crate) first_choice: ValidatorIndex,
+    /// Only `first_choice` is asked, once.
+    pub(crate) is_pinned: bool,
+    _shutdown: Arc<DropGuard>,
+}
+
+impl Client {
+    /// Creates a client for the `api_url`s in the genesis of `chain`. It connects on first use.
+    ///
+    /// # Panics
+    /// Outside a Tokio runtime.
+    pub fn new(chain: Arc<Chain>, config: ClientConfig) -> Result<Self, ClientError> {
+        let view = NetworkView::new(chain.clone(), &mut rand::rng());
+        let first_choice = config.first_choice.unwrap_or(view.get_fallback_order(0)[0]);
+        check_member(&chain, first_choice)?;
+        let connector = build_connector(&config)?;
+        let entries = chain.committee().iter_validators().zip(&chain.genesis().validators);
+        let links = entries.map(|(index, entry)| Link {
+            endpoint: Endpoint::new(
+                index,
+                &entry.api_url,
+                connector.clone(),
+                config.request_timeout,
+            ),
+            health: Mutex::default(),
+            submit_queues: SubmitQueues::default(),
+            sessions: SessionLinks::default(),
+        });
+        let shutdown = CancellationToken::new();
+        let shared = Arc::new(Shared {
+            links: links.collect(),
+            chain,
+            config,
+            timing: view.timing,
+            view: ArcSwap::from_pointee(view),
+            view_writer: Mutex::default(),
+            budget: HedgeBudget::new(),
+            verified: VerifiedCache::default(),
+            survey_request: Notify::new(),
+            timers: SessionTimers::default(),
+            fetch_permits: Semaphore::new(MAX_SESSION_FETCHES),
+            next_market_sequence: tokio::sync::Mutex::new(0),
+            submission_count: AtomicU64::new(0),
+            statistics: Mutex::default(),
+            runtime: Handle::current(),
+            created_at: Instant::now(),
+            shutdown: shutdown.clone(),
+        });
+        shared.spawn_task(shared.clone().monitor_validators());
+        shared.spawn_task(shared.clone().run_surveys());
+        Ok(Self { shared, first_choice, is_pinned: false, _shutdown: shutdown.drop_guard().into() })
+    }
+
+    pub fn chain(&self) -> &Arc<Chain> {
+        &self.shared.chain
+    }
+
+    /// Returns a clone that asks `validator` first, and fails over to the others.
+    ///
+    /// # Panics
+    /// If `validator` is not in genesis.
+    pub fn with_first_choice(&self, validator: ValidatorIndex) -> Self {
+        check_member(self.chain(), validator).unwrap_or_else(|error| panic!("{error}"));
+        Self { first_choice: validator, is_pinned: false, ..self.clone() }
+    }
+
+    /// Returns a clone that asks only `validator`, and does not retry.
+    ///
+    /// # Panics
+    /// If `validator` is not in genesis.
+    pub fn with_validator(&self, validator: ValidatorIndex) -> Self {
+        Self { is_pinned: true, ..self.with_first_choice(validator) }
+    }
+
+    pub fn get_statistics(&self) -> ClientStatistics {
+        let submission_count = self.shared.submission_count.load(Relaxed);
+        ClientStatistics { submission_count, ..*self.shared.statistics.lock() }
+    }
+
+    pub(crate) fn create_route(&self) -> Route {
+        Route::new(self.first_choice, rand::random())
+    }
+
+    /// Returns the validators that a query may use, best first.
+    pub(crate) fn list_candidates(&self) -> Vec<ValidatorIndex> {
+        match self.is_pinned {
+            true => vec![self.first_choice],
+            false => self.create_route().iter_candidates(&self.shared.view.load()).collect(),
+        }
+    }
+}
+
+fn check_member(chain: &Chain, validator: ValidatorIndex) -> Result<(), ClientError> {
+    let size = chain.committee().size();
+    chain.committee().contains(validator).then_some(()).ok_or_else(|| {
+        ClientError::InvalidArgument(format!(
+            "validator {validator} is not in genesis, which has {size} validators"
+        ))
+    })
+}

@@ -1,0 +1,119 @@
+//! Challenges and market operations.
+
+use proofledger_types::api::{ItemResult, NodeStatus, Rejection};
+use proofledger_types::{
+    ChallengeId, Committee, CustomerId, MarketOperation, Round, SigningKey, SlotId, SubmissionBody,
+};
+use tokio::time::{Instant, sleep};
+
+use crate::submit::Trust;
+use crate::{Client, ClientError};
+
+impl Client {
+    /// Files a challenge against `slot`, and returns its identifier once it is committed. Pass
+    /// `Obligation::Response { challenge }` to [`Self::wait_for_verdict`] to follow it.
+    ///
+    /// A rejection needs more than 1/3 of stake, except `overloaded`. So does the identifier,
+    /// except as `ClientConfig::challenge_audit_interval` allows.
+    pub async fn file_challenge(
+        &self,
+        customer: CustomerId,
+        key: &SigningKey,
+        slot: SlotId,
+    ) -> Result<ChallengeId, ClientError> {
+        let deadline = Instant::now() + self.shared.config.retry_timeout;
+        let lifetime = self.chain().parameters().challenge_lifetime_rounds;
+        let mut min_round = 0;
+        loop {
+            let round = self.wait_for_recent_round(min_round, deadline).await?;
+            let (nonce, expiry_round) = (rand::random(), round + lifetime);
+            let body = SubmissionBody::Challenge { customer, slot, nonce, expiry_round };
+            match self.deliver_agreed(body, key).await {
+                Ok(ItemResult::Filed { challenge }) => return Ok(challenge),
+                Ok(other) => unreachable!("{other:?} passed as the result of a challenge"),
+                Err(ClientError::Rejected(Rejection::TooLate)) if Instant::now() < deadline => {
+                    min_round = round + 1;
+                }
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    /// Returns a certified round, which no validator can inflate.
+    async fn wait_for_recent_round(
+        &self,
+        min_round: Round,
+        deadline: Instant,
+    ) -> Result<Round, ClientError> {
+        let (shared, timing) = (&self.shared, self.shared.timing);
+        let max_age =
+            timing.get_min_duration(self.chain().parameters().challenge_lifetime_rounds) / 2;
+        while Instant::now() < deadline {
+            let clock = shared.view.load().clock;
+            let age = shared.get_time().saturating_sub(clock.get_current_time(clock.head));
+            let is_usable = clock.is_anchored() && clock.head.commit_round >= min_round;
+            // Refreshing at half the age keeps a busy customer from ever waiting.
+            if !is_usable || age > max_age / 2 {
+                shared.request_survey();
+            }
+            if is_usable && age <= max_age.max(shared.view.load().hedge_delay) {
+                return Ok(clock.head.commit_round);
+            }
+            sleep(timing.round_interval / 4).await;
+        }
+        let subject = "certificate from more than 1/3 of stake";
+        Err(ClientError::Timeout { subject, timeout: shared.config.retry_timeout })
+    }
+
+    /// Applies `operation` once, and returns its sequence number. After an error other than a
+    /// final rejection, the operation may still be applied until another one uses its number.
+    pub async fn apply_market_operation(
+        &self,
+        key: &SigningKey,
+        operation: MarketOperation,
+    ) -> Result<u64, ClientError> {
+        let mut next_sequence = self.shared.next_market_sequence.lock().await;
+        let deadline = Instant::now() + self.shared.config.retry_timeout;
+        loop {
+            let sequence = self.fetch_market_sequence(deadline).await?.max(*next_sequence);
+            let body = SubmissionBody::Market { sequence, operation: operation.clone() };
+            let result = self.deliver_agreed(body, key).await;
+            let is_taken = matches!(result, Err(ClientError::Rejected(Rejection::SequenceUsed)));
+            if result.is_ok() || is_taken {
+                *next_sequence = sequence + 1;
+            }
+            if !is_taken || Instant::now() >= deadline {
+                return result.map(|_| sequence);
+            }
+        }
+    }
+
+    /// Needs a quorum: an operation signed with an inflated number could be replayed later, and one
+    /// with an old number could pass for a duplicate of its identical predecessor.
+    async fn fetch_market_sequence(&self, deadline: Instant) -> Result<u64, ClientError> {
+        loop {
+            let agreed = self.fetch_agreed(Committee::is_quorum, |endpoint| async move {
+                let status: NodeStatus = endpoint.fetch_value("/v1/status", None).await?;
+                Ok(status.ledger.market_sequence)
+            });
+            match agreed.await {
+                Err(_) if Instant::now() < deadline => {
+                    sleep(self.shared.timing.query_interval).await
+                }
+                result => return result,
+            }
+        }
+    }
+
+    async fn deliver_agreed(
+        &self,
+        body: SubmissionBody,
+        key: &SigningKey,
+    ) -> Result<ItemResult, ClientError> {
+        let submission = body.sign(self.chain(), key);
+        match self.deliver_submission(submission, false, Trust::OneThirdOfStake).await?[0].result {
+            ItemResult::Rejected { reason } => Err(ClientError::Rejected(reason)),
+            result => Ok(result),
+        }
+    }
+}

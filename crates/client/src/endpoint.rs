@@ -1,0 +1,153 @@
+//! The HTTP/2 connection to one validator.
+
+use std::error::Error;
+use std::fmt::Display;
+use std::sync::Arc;
+use std::time::Duration;
+
+use borsh::BorshDeserialize;
+use bytes::Bytes;
+use http_body_util::{BodyExt, Full, Limited};
+use hyper::body::Incoming;
+use hyper::header::{ACCEPT, CONTENT_TYPE};
+use hyper::{Method, Request};
+use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
+use hyper_util::client::legacy::{Client as HttpClient, connect::HttpConnector};
+use hyper_util::rt::{TokioExecutor, TokioTimer};
+use proofledger_types::api::{BINARY_CONTENT_TYPE, ErrorBody};
+use proofledger_types::{ValidatorIndex, decode};
+use rustls::pki_types::{CertificateDer, pem::PemObject};
+
+use crate::{ClientConfig, ClientError};
+
+/// A certified status with 300,000 open challenges fits.
+const MAX_RESPONSE_BYTES: usize = 16 << 20;
+const MAX_ERROR_BYTES: usize = 8 << 10;
+const STREAM_WINDOW_BYTES: u32 = 2 << 20;
+const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
+
+pub(crate) type Connector = HttpsConnector<HttpConnector>;
+
+pub(crate) fn build_connector(config: &ClientConfig) -> Result<Connector, ClientError> {
+    let roots = build_root_store(config.root_certificate_pem.as_deref()).map_err(|error| {
+        ClientError::InvalidArgument(format!("root_certificate_pem is not valid: {error}"))
+    })?;
+    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+    let tls = rustls::ClientConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()
+        .expect("the default provider supports the default versions")
+        .with_root_certificates(roots)
+        .with_no_client_auth();
+    let mut tcp = HttpConnector::new();
+    tcp.enforce_http(false);
+    tcp.set_nodelay(true);
+    tcp.set_connect_timeout(Some(config.request_timeout));
+    let builder = HttpsConnectorBuilder::new().with_tls_config(tls);
+    Ok(builder.https_or_http().enable_http2().wrap_connector(tcp))
+}
+
+fn build_root_store(extra_pem: Option<&[u8]>) -> Result<rustls::RootCertStore, Box<dyn Error>> {
+    let mut roots = rustls::RootCertStore { roots: webpki_roots::TLS_SERVER_ROOTS.to_vec() };
+    if let Some(pem) = extra_pem {
+        roots.add(CertificateDer::from_pem_slice(pem)?)?;
+    }
+    Ok(roots)
+}
+
+pub(crate) struct Endpoint {
+    pub validator: ValidatorIndex,
+    base_url: String,
+    request_timeout: Duration,
+    /// Holds one connection, which it opens on demand.
+    http: HttpClient<Connector, Full<Bytes>>,
+}
+
+impl Endpoint {
+    pub fn new(
+        validator: ValidatorIndex,
+        api_url: &str,
+        connector: Connector,
+        request_timeout: Duration,
+    ) -> Self {
+        let http = HttpClient::builder(TokioExecutor::new())
+            .timer(TokioTimer::new())
+            .http2_only(true)
+            .http2_initial_stream_window_size(STREAM_WINDOW_BYTES)
+            .http2_initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+            .http2_keep_alive_interval(request_timeout)
+            .http2_keep_alive_timeout(request_timeout)
+            .build(connector);
+        Self { validator, base_url: api_url.trim_end_matches('/').into(), request_timeout, http }
+    }
+
+    /// Sends a GET request, or a POST request if there is a `body`, and returns the response body.
+    pub async fn open_response(
+        &self,
+        path: &str,
+        accept: &'static str,
+        body: Option<Bytes>,
+    ) -> Result<Incoming, ClientError> {
+        let mut builder =
+            Request::builder().uri(format!("{}{path}", self.base_url)).header(ACCEPT, accept);
+        if body.is_some() {
+            builder = builder.method(Method::POST).header(CONTENT_TYPE, BINARY_CONTENT_TYPE);
+        }
+        let request = builder.body(Full::new(body.unwrap_or_default()));
+        let request = request.map_err(|error| self.to_transport_error(&error))?;
+        let response = self.http.request(request).await;
+        let (head, body) = response.map_err(|error| self.to_transport_error(&error))?.into_parts();
+        if head.status.is_success() {
+            return Ok(body);
+        }
+        let bytes = self.read_body(body, MAX_ERROR_BYTES).await?;
+        let ErrorBody { code, message } = serde_json::from_slice(&bytes).map_err(|_| {
+            self.to_invalid_response(format!("status {} without an error body", head.status))
+        })?;
+        // The text ends up in terminals and logs.
+        let [code, message] = [code, message].map(|text| text.replace(char::is_control, " "));
+        let (validator, status) = (self.validator, head.status.as_u16());
+        Err(ClientError::Api { validator, status, code, message })
+    }
+
+    async fn read_body(&self, body: Incoming, limit: usize) -> Result<Bytes, ClientError> {
+        let collected = Limited::new(body, limit).collect().await;
+        Ok(collected.map_err(|error| self.to_transport_error(&*error))?.to_bytes())
+    }
+
+    /// Fails `future` after `request_timeout`.
+    pub async fn apply_timeout<T>(
+        &self,
+        future: impl Future<Output = Result<T, ClientError>>,
+    ) -> Result<T, ClientError> {
+        let (subject, timeout) = ("response", self.request_timeout);
+        let result = tokio::time::timeout(timeout, future).await;
+        result.map_err(|_| self.to_transport_error(&ClientError::Timeout { subject, timeout }))?
+    }
+
+    pub async fn fetch_bytes(&self, path: &str, body: Option<Bytes>) -> Result<Bytes, ClientError> {
+        self.apply_timeout(async {
+            let response = self.open_response(path, BINARY_CONTENT_TYPE, body).await?;
+            self.read_body(response, MAX_RESPONSE_BYTES).await
+        })
+        .await
+    }
+
+    pub async fn fetch_value<T: BorshDeserialize>(
+        &self,
+        path: &str,
+        body: Option<Bytes>,
+    ) -> Result<T, ClientError> {
+        decode(&self.fetch_bytes(path, body).await?)
+            .map_err(|error| self.to_invalid_response(error))
+    }
+
+    pub fn to_invalid_response(&self, cause: impl Display) -> ClientError {
+        ClientError::InvalidResponse { validator: self.validator, message: cause.to_string() }
+    }
+
+    pub fn to_transport_error(&self, error: &(dyn Error + 'static)) -> ClientError {
+        let causes = std::iter::successors(Some(error), |&error| error.source());
+        let message = causes.map(ToString::to_string).collect::<Vec<_>>().join(": ");
+        ClientError::Transport { validator: self.validator, url: self.base_url.clone(), message }
+    }
+}

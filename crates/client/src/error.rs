@@ -1,0 +1,43 @@
+//! The error of every SDK call.
+
+use std::time::Duration;
+
+use proofledger_types::ValidatorIndex;
+use proofledger_types::api::Rejection;
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum ClientError {
+    #[error("the submission was rejected: {0}")]
+    Rejected(Rejection),
+    #[error("validator {validator} answered {status} ({code}): {message}")]
+    Api { validator: ValidatorIndex, status: u16, code: String, message: String },
+    #[error("the request to validator {validator} at {url} failed: {message}")]
+    Transport { validator: ValidatorIndex, url: String, message: String },
+    #[error("validator {validator} sent an invalid response: {message}")]
+    InvalidResponse { validator: ValidatorIndex, message: String },
+    #[error("no {subject} within {timeout:?}")]
+    Timeout { subject: &'static str, timeout: Duration },
+    #[error("{0}")]
+    InvalidArgument(String),
+}
+
+impl ClientError {
+    /// Returns whether the resource does not exist, or is not certified yet.
+    pub fn is_not_found(&self) -> bool {
+        matches!(self, Self::Api { status: 404, .. })
+    }
+
+    /// Returns whether a working validator refused the request itself.
+    pub(crate) fn is_refusal(&self) -> bool {
+        matches!(self, Self::Api { status: 400..429, .. })
+    }
+
+    /// Returns whether other requests to the same validator are likely to fail too.
+    pub(crate) fn is_validator_failure(&self) -> bool {
+        match self {
+            Self::Api { code, .. } => code == "not_ready",
+            Self::Transport { .. } | Self::InvalidResponse { .. } => true,
+            Self::Rejected(_) | Self::Timeout { .. } | Self::InvalidArgument(_) => false,
+        }
+    }
+}

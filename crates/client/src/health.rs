@@ -1,0 +1,109 @@
+//! Tracks which validators work, and how fast they answer.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use proofledger_types::ValidatorIndex;
+use proofledger_types::api::{NodePhase, NodeStatus};
+use tokio::time::sleep;
+
+use crate::ClientError;
+use crate::client::Shared;
+
+const MONITOR_INTERVAL: Duration = Duration::from_millis(100);
+const MIN_PROBE_DELAY: Duration = Duration::from_millis(200);
+const MAX_PROBE_DELAY: Duration = Duration::from_secs(10);
+
+#[derive(Debug, Default)]
+pub(crate) struct Health {
+    /// A moving average of the time to a receipt.
+    latency: Option<Duration>,
+    /// When the first submission request since the last response was sent.
+    silent_since: Option<Duration>,
+    /// Doubles each time that the validator passes a probe and soon fails again.
+    probe_delay: Duration,
+    recovered_at: Duration,
+    /// See `ClientConfig::challenge_audit_interval`.
+    pub trusted_until: Duration,
+}
+
+impl Health {
+    pub fn record_request(&mut self, now: Duration) {
+        self.silent_since.get_or_insert(now);
+    }
+
+    pub fn record_response(&mut self, receipt_latency: Option<Duration>) {
+        self.silent_since = None;
+        if let Some(sample) = receipt_latency {
+            self.latency = Some((self.latency.unwrap_or(sample) * 7 + sample) / 8);
+        }
+    }
+}
+
+impl Shared {
+    /// Refills the hedge budget, updates the hedge delay and finds silent validators.
+    pub async fn monitor_validators(self: Arc<Self>) {
+        loop {
+            sleep(MONITOR_INTERVAL).await;
+            self.budget.deposit_time(MONITOR_INTERVAL);
+            let (now, view) = (self.get_time(), self.view.load_full());
+            let (mut latencies, mut silent) = (Vec::new(), Vec::new());
+            for link in &self.links {
+                let (health, validator) = (link.health.lock(), link.endpoint.validator);
+                latencies.extend(health.latency.map(|latency| (latency, validator)));
+                if health.silent_since.is_some_and(|since| now > since + view.hedge_delay) {
+                    silent.push(validator);
+                }
+            }
+            self.update_view(|view| view.update_hedge_delay(latencies));
+            // More than 1/3 of stake is silent only if the whole network is slow.
+            if !view.exceeds_one_third(silent.iter().copied()) {
+                silent.into_iter().for_each(|validator| self.mark_failing(validator, &"silent"));
+            }
+        }
+    }
+
+    pub fn record_error(self: &Arc<Self>, validator: ValidatorIndex, error: &ClientError) {
+        if error.is_validator_failure() {
+            self.mark_failing(validator, error);
+        }
+    }
+
+    /// Makes `validator` the last choice of every call and session until a probe succeeds.
+    pub fn mark_failing(
+        self: &Arc<Self>,
+        validator: ValidatorIndex,
+        cause: &dyn std::fmt::Display,
+    ) {
+        if !self.view.load().is_failing(validator)
+            && self.update_view(|view| view.set_failing(validator, true))
+        {
+            tracing::debug!(%validator, %cause, "avoiding validator");
+            self.spawn_task(self.clone().probe_validator(validator));
+        }
+    }
+
+    async fn probe_validator(self: Arc<Self>, validator: ValidatorIndex) {
+        let link = self.get_link(validator);
+        self.wake_subscribers(validator);
+        let mut delay = {
+            let mut health = link.health.lock();
+            let is_repeated = self.get_time() < health.recovered_at + MAX_PROBE_DELAY;
+            let delay = if is_repeated { 2 * health.probe_delay } else { Duration::ZERO };
+            health.probe_delay = delay.clamp(MIN_PROBE_DELAY, MAX_PROBE_DELAY);
+            health.probe_delay
+        };
+        loop {
+            sleep(delay).await;
+            let status = link.endpoint.fetch_value::<NodeStatus>("/v1/status", None).await;
+            if status.is_ok_and(|status| status.consensus.phase == NodePhase::Ready) {
+                break;
+            }
+            delay = (2 * delay).min(self.timing.poll_interval / 2).max(MIN_PROBE_DELAY);
+        }
+        let mut health = link.health.lock();
+        (health.silent_since, health.recovered_at) = (None, self.get_time());
+        tracing::debug!(%validator, "using validator again");
+        self.update_view(|view| view.set_failing(validator, false));
+    }
+}

@@ -1,0 +1,33 @@
+//! The Rust SDK for proofledger.
+//!
+//! A [`Client`] talks to all validators of a chain and trusts none of them. A [`ProviderSession`]
+//! on top of it fulfills the obligations of one provider and confirms them against certificates.
+//!
+//! The `policy` module decides what to send where and when. It is synchronous and takes time as an
+//! argument. The other modules do the I/O.
+
+mod batch_queue;
+mod certificates;
+mod client;
+mod customer;
+mod endpoint;
+mod error;
+mod event_stream;
+mod failover;
+mod health;
+mod pager;
+mod policy;
+mod queries;
+mod session;
+mod submit;
+mod submit_queue;
+
+pub use client::{Client, ClientConfig, ClientStatistics};
+pub use error::ClientError;
+pub use event_stream::EventStream;
+pub use pager::Pager;
+pub use policy::{SessionEvent, SessionProgress};
+pub use session::{
+    EvidenceError, EvidenceSource, ProviderSession, SessionConfig, SessionObserver, TokenEvidence,
+};
+pub use submit::ItemOutcome;

@@ -1,0 +1,82 @@
+//! Paged lists.
+
+use std::marker::PhantomData;
+
+use borsh::BorshDeserialize;
+use proofledger_types::api::{MAX_PAGE_ITEMS, Page};
+
+use crate::endpoint::Endpoint;
+use crate::{Client, ClientError};
+
+/// The most memory that [`Pager::fetch_all`] fills.
+const MAX_LIST_BYTES: usize = 1 << 30;
+
+/// A query for a list. Its items are one validator's claim.
+#[derive(Clone)]
+pub struct Pager<T> {
+    client: Client,
+    /// Ends with `?` or `&`.
+    path_prefix: String,
+    cursor: u64,
+    limit: usize,
+    item_type: PhantomData<fn() -> T>,
+}
+
+impl<T: BorshDeserialize> Pager<T> {
+    pub(crate) fn new(client: &Client, path_prefix: String) -> Self {
+        let client = client.clone();
+        Self { client, path_prefix, cursor: 0, limit: MAX_PAGE_ITEMS, item_type: PhantomData }
+    }
+
+    /// Starts the list at `cursor`, which is an identifier or an earlier page's `next_cursor`.
+    pub fn with_cursor(self, cursor: u64) -> Self {
+        Self { cursor, ..self }
+    }
+
+    /// Sets the page size, from 1 to 10,000, which is the default.
+    pub fn with_limit(self, limit: usize) -> Self {
+        Self { limit, ..self }
+    }
+
+    pub async fn fetch_page(&self) -> Result<Page<T>, ClientError> {
+        self.client.fetch_from_any(|endpoint| self.fetch_page_from(endpoint, self.cursor)).await
+    }
+
+    /// Returns the items of every page, all from the same validator.
+    pub async fn fetch_all(&self) -> Result<Vec<T>, ClientError> {
+        let max_count = MAX_LIST_BYTES / size_of::<T>();
+        self.client.fetch_from_any(|endpoint| self.fetch_all_from(endpoint, max_count)).await
+    }
+
+    async fn fetch_page_from(
+        &self,
+        endpoint: &Endpoint,
+        cursor: u64,
+    ) -> Result<Page<T>, ClientError> {
+        let path = format!("{}cursor={cursor}&limit={}", self.path_prefix, self.limit);
+        let page: Page<T> = endpoint.fetch_value(&path, None).await?;
+        let (count, next_cursor) = (page.items.len(), page.next_cursor);
+        if count > self.limit || next_cursor.is_some_and(|next| next <= cursor || count == 0) {
+            let message = format!("{count} items and next_cursor {next_cursor:?} for {path}");
+            return Err(endpoint.to_invalid_response(message));
+        }
+        Ok(page)
+    }
+
+    pub(crate) async fn fetch_all_from(
+        &self,
+        endpoint: &Endpoint,
+        max_count: usize,
+    ) -> Result<Vec<T>, ClientError> {
+        let (mut items, mut next_cursor) = (Vec::new(), Some(self.cursor));
+        while let Some(cursor) = next_cursor {
+            let page = self.fetch_page_from(endpoint, cursor).await?;
+            items.extend(page.items);
+            next_cursor = page.next_cursor;
+            if items.len() > max_count {
+                return Err(endpoint.to_invalid_response(format!("more than {max_count} items")));
+            }
+        }
+        Ok(items)
+    }
+}

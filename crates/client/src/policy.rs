@@ -1,0 +1,33 @@
+//! What to send to which validator, and when. Nothing here reads a clock or does I/O: `now` is
+//! monotonic time, at least [`START_TIME`].
+
+mod budget;
+mod chain_clock;
+mod delivery;
+mod event;
+mod route;
+mod session;
+mod status_poller;
+mod timing;
+mod view;
+
+use std::time::Duration;
+
+pub(crate) use budget::HedgeBudget;
+pub(crate) use delivery::{Delivery, Wave};
+pub use event::{SessionEvent, SessionProgress};
+pub(crate) use route::Route;
+pub(crate) use session::{Action, BuildOutcome, Job, Session};
+pub(crate) use timing::Timing;
+pub(crate) use view::NetworkView;
+
+/// The first value of `now`. It leaves room for the creation times of earlier checkpoints.
+pub(crate) const START_TIME: Duration = Duration::from_secs(1 << 32);
+
+/// The inputs of every decision that are shared by all sessions.
+#[derive(Clone, Copy)]
+pub(crate) struct Context<'a> {
+    pub now: Duration,
+    pub view: &'a NetworkView,
+    pub budget: &'a HedgeBudget,
+}

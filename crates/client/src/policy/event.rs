@@ -1,0 +1,44 @@
+//! What a provider session reports.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use proofledger_types::api::Rejection;
+use proofledger_types::{
+    Amount, ChallengeId, Obligation, OwedSlot, Period, Receipt, Round, SlotId,
+};
+
+#[derive(Clone, Debug)]
+pub enum SessionEvent {
+    /// A certificate shows that `period` is open and what the provider owes in it.
+    PeriodOpened { period: Period, deadline_round: Round, owed_slots: Arc<[OwedSlot]> },
+    /// A certified status or a validator's stream names the challenge. A stream can be wrong.
+    ChallengeLearned { challenge: ChallengeId, slot: SlotId },
+    /// A validator signed a receipt. Every receipt is reported, also after `Confirmed`.
+    Receipted { obligation: Obligation, receipt: Arc<Receipt> },
+    /// Final: a certificate, or receipts from more than 1/3 of stake, rule out a slash.
+    Confirmed { obligation: Obligation },
+    /// Final: a certificate lists it as missing, or more than 1/3 of stake answered `too_late`.
+    TooLate { obligation: Obligation },
+    /// Final: more than 1/3 of stake rejected it, or a certificate shows that it is not owed.
+    Rejected { obligation: Obligation, reason: Rejection },
+    /// The evidence source failed. The session retries until the deadline.
+    EvidenceFailed { obligation: Obligation, slot: SlotId, message: String },
+}
+
+/// The newest certified status of a session's provider.
+#[derive(Clone, Copy, Debug)]
+pub struct SessionProgress {
+    pub period: Period,
+    pub deadline_round: Round,
+    /// The commit round of the status.
+    pub certified_round: Round,
+    pub collateral: Amount,
+    pub owed_count: u32,
+    pub proved_count: u32,
+    pub open_challenge_count: u32,
+    /// Obligations of the session that have no final event yet.
+    pub pending_count: usize,
+    /// The time since the status was last known to be the newest.
+    pub status_age: Duration,
+}

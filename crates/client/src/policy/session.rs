@@ -1,0 +1,396 @@
+//! The state machine of one provider. After any `handle_*` call, and at the time that it returned,
+//! the host calls [`Session::advance`] and carries out the actions.
+
+mod confirmation;
+mod pending;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use proofledger_types::api::{ItemResult, Rejection};
+use proofledger_types::{
+    Bitmap, ChallengeId, Digest, Obligation, OpenChallenge, OwedSlot, Period, ProofScheme, SlotId,
+    Statement, ValidatorIndex,
+};
+
+use self::pending::{Pending, Stage};
+use super::chain_clock::Stamp;
+use super::status_poller::StatusPoller;
+use super::{Context, Route, SessionEvent, SessionProgress};
+
+/// The most challenges that only a validator's stream vouches for.
+const MAX_UNCERTIFIED_CHALLENGES: usize = 16_384;
+/// The most unconfirmed `token` obligations. Further proofs wait in the backlog.
+const MAX_PENDING_TOKENS: usize = 1 << 20;
+/// The same for the chunk openings of `merkle` evidence, which take about 2 KB each.
+const MAX_PENDING_OPENINGS: usize = 1 << 15;
+
+/// Evidence to build.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Job {
+    pub slot: SlotId,
+    pub statement: Statement,
+    /// Tells a challenge apart from an earlier one with the same identifier and false terms.
+    pub version: u32,
+    pub is_resend: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum BuildOutcome {
+    Declined,
+    Failed,
+}
+
+#[derive(Debug)]
+pub(crate) enum Action {
+    /// Build the evidence, then call `handle_built` or `handle_not_built`.
+    Build(Vec<Job>),
+    /// Call `handle_status` with the verified answer.
+    QueryStatus(ValidatorIndex),
+    /// Call `handle_owed_slots` with the list that has this digest.
+    FetchOwedSlots {
+        count: u32,
+        digest: Digest,
+    },
+    /// Call `handle_content` with the content that more than 1/3 of stake reports.
+    FetchContent(Obligation, SlotId),
+    /// Call `handle_verdict` with the verified proof.
+    FetchVerdict(Obligation),
+    /// Call `handle_streamed_challenge` for the challenges that this validator streams.
+    Subscribe(ValidatorIndex),
+    Report(SessionEvent),
+}
+
+/// What a session keeps of its newest certified status.
+#[derive(Debug)]
+struct CertifiedState {
+    stamp: Stamp,
+    progress: SessionProgress,
+    period_seed: Digest,
+    challenge_count: u64,
+    owed_digest: Digest,
+    proved: Bitmap,
+}
+
+#[derive(Debug)]
+pub(crate) struct Session {
+    route: Route,
+    poller: StatusPoller,
+    prove_automatically: bool,
+    certified: Option<CertifiedState>,
+    /// The last verified list, which is of an earlier period while its digest is not the certified.
+    owed_slots: Arc<[OwedSlot]>,
+    owed_digest: Digest,
+    /// The last period that was reported as opened.
+    opened_period: Option<Period>,
+    /// Requested proofs that wait for their period or for room in `pending`.
+    backlog: BTreeMap<Period, VecDeque<SlotId>>,
+    pending: BTreeMap<Obligation, Box<Pending>>,
+    /// The entries of `pending` whose evidence failed, as of the last scan.
+    failed_count: usize,
+    uncertified_count: usize,
+    next_version: u32,
+    /// No entry of `pending` is due before this time.
+    next_scan_at: Duration,
+    /// The time of the oldest receipt that a new checkpoint could confirm.
+    oldest_receipt_at: Option<Duration>,
+    /// When the owed slots and a verdict may next be fetched; `Duration::MAX` during the fetch.
+    owed_fetch_at: Duration,
+    verdict_fetch_at: Duration,
+    /// The validator that streams the challenges, and since when.
+    subscription: Option<(ValidatorIndex, Duration)>,
+    jobs: Vec<Job>,
+    actions: Vec<Action>,
+}
+
+impl Session {
+    pub fn new(route: Route, prove_automatically: bool) -> Self {
+        Self {
+            route,
+            poller: StatusPoller::default(),
+            prove_automatically,
+            certified: None,
+            owed_slots: Arc::default(),
+            owed_digest: Digest::default(),
+            opened_period: None,
+            backlog: BTreeMap::new(),
+            pending: BTreeMap::new(),
+            failed_count: 0,
+            uncertified_count: 0,
+            next_version: 0,
+            next_scan_at: Duration::MAX,
+            oldest_receipt_at: None,
+            owed_fetch_at: Duration::ZERO,
+            verdict_fetch_at: Duration::ZERO,
+            subscription: None,
+            jobs: Vec::new(),
+            actions: Vec::new(),
+        }
+    }
+
+    pub fn get_progress(&self, context: Context) -> Option<SessionProgress> {
+        let certified = self.certified.as_ref()?;
+        let open = self.pending.values().filter(|pending| pending.stage != Stage::Finished);
+        let current_at = context.view.clock.get_current_time(certified.stamp);
+        Some(SessionProgress {
+            pending_count: open.count() + self.backlog.values().map(VecDeque::len).sum::<usize>(),
+            status_age: context.now.saturating_sub(current_at),
+            ..certified.progress
+        })
+    }
+
+    pub fn is_subscribed(&self, validator: ValidatorIndex) -> bool {
+        self.subscription.is_some_and(|(subscribed, _)| subscribed == validator)
+    }
+
+    pub fn handle_proof_request(&mut self, period: Period, slots: &[SlotId]) {
+        self.backlog.entry(period).or_default().extend(slots);
+    }
+
+    /// Answers a challenge at once, although its terms are only one validator's claim.
+    pub fn handle_streamed_challenge(&mut self, context: Context, terms: &OpenChallenge) {
+        let is_new = self.certified.as_ref().is_some_and(|certified| {
+            terms.challenge >= ChallengeId(certified.challenge_count)
+                && !self.pending.contains_key(&Obligation::Response { challenge: terms.challenge })
+        });
+        if is_new
+            && self.uncertified_count < MAX_UNCERTIFIED_CHALLENGES
+            && self.find_owed_index(terms.slot).is_some()
+        {
+            self.uncertified_count += 1;
+            self.start_response(context, terms, false);
+        }
+    }
+
+    /// Returns the validators to which the submission with the evidence for `jobs` goes.
+    pub fn handle_built(&mut self, context: Context, jobs: &[Job]) -> Vec<ValidatorIndex> {
+        let mut targets = Vec::new();
+        for job in jobs {
+            if let Some(pending) = find_pending(&mut self.pending, job) {
+                let wave = pending.choose_wave(context);
+                targets.append(&mut pending.delivery.select_targets(
+                    context.view,
+                    &self.route,
+                    wave,
+                ));
+                targets.sort_unstable();
+                targets.dedup();
+            }
+        }
+        for job in jobs {
+            if let Some(pending) = find_pending(&mut self.pending, job) {
+                pending.record_wave(context, &targets);
+                self.next_scan_at = self.next_scan_at.min(pending.get_due_time(context));
+            }
+        }
+        targets
+    }
+
+    pub fn handle_not_built(&mut self, context: Context, job: &Job, outcome: BuildOutcome) {
+        let Some(pending) = find_pending(&mut self.pending, job) else { return };
+        if outcome == BuildOutcome::Failed || pending.delivery.is_started() {
+            pending.record_failure(context);
+            self.next_scan_at = self.next_scan_at.min(pending.get_due_time(context));
+        } else {
+            self.finish_obligation(job.statement.obligation, None);
+        }
+    }
+
+    /// Handles the result of one item. A request that failed counts as `NotReady`.
+    pub fn handle_result(
+        &mut self,
+        context: Context,
+        job: &Job,
+        validator: ValidatorIndex,
+        result: ItemResult,
+    ) {
+        let obligation = job.statement.obligation;
+        let Some(pending) = find_pending(&mut self.pending, job) else { return };
+        pending.record_result(context, validator, result);
+        self.oldest_receipt_at = self.oldest_receipt_at.or(pending.receipted_at);
+        if result == ItemResult::Receipted {
+            for dissenter in pending.delivery.iter_dissenters(result) {
+                self.route.add_suspect(context, dissenter);
+            }
+        }
+        if !pending.delivery.is_agreed(context.view, result) {
+            self.next_scan_at = self.next_scan_at.min(pending.get_due_time(context));
+            return;
+        }
+        let event = match result {
+            ItemResult::Rejected { reason: Rejection::TooLate } => {
+                SessionEvent::TooLate { obligation }
+            }
+            // The stream may have lied about the terms, so the certified ones get another attempt.
+            ItemResult::Rejected { .. } if !pending.is_certified() => {
+                pending.stage = Stage::AwaitingTerms;
+                return;
+            }
+            ItemResult::Rejected { reason } => SessionEvent::Rejected { obligation, reason },
+            _ => SessionEvent::Confirmed { obligation },
+        };
+        self.finish_obligation(obligation, Some(event));
+    }
+
+    /// Starts what is due. It visits every pending obligation, so the host limits its rate.
+    pub fn handle_timeout(&mut self, context: Context) {
+        self.route.expire_suspects(context.now);
+        if context.now < self.next_scan_at {
+            return;
+        }
+        (self.next_scan_at, self.failed_count) = (Duration::MAX, 0);
+        for (&obligation, pending) in &mut self.pending {
+            self.failed_count += usize::from(pending.failure_count > 0);
+            if pending.stage == Stage::AwaitingVerdict {
+                if context.now >= self.verdict_fetch_at {
+                    self.verdict_fetch_at = Duration::MAX;
+                    self.actions.push(Action::FetchVerdict(obligation));
+                }
+                self.next_scan_at = self.next_scan_at.min(self.verdict_fetch_at);
+                continue;
+            }
+            if context.now >= pending.get_due_time(context)
+                && pending.try_reserve_wave(context, &self.route)
+            {
+                pending.start_build(obligation, &mut self.jobs, &mut self.actions);
+            }
+            self.next_scan_at = self.next_scan_at.min(pending.get_due_time(context));
+        }
+    }
+
+    /// Returns the actions to carry out, and when to call `handle_timeout`.
+    pub fn advance(&mut self, context: Context) -> (Vec<Action>, Duration) {
+        let owed_fetch_at = self.open_period(context);
+        self.admit_backlog(context);
+        let preferred = self.route.get_preferred(context.view);
+        if !self.is_subscribed(preferred) {
+            self.subscription = Some((preferred, context.now));
+            self.actions.push(Action::Subscribe(preferred));
+        }
+        let is_period_needed = self.backlog.keys().next().copied() > self.opened_period;
+        let needed_since = is_period_needed.then_some(Duration::ZERO).or(self.oldest_receipt_at);
+        let (targets, query_at) = self.poller.poll_query(context, &self.route, needed_since);
+        self.actions.extend(targets.into_iter().map(Action::QueryStatus));
+        if !self.jobs.is_empty() {
+            self.actions.push(Action::Build(std::mem::take(&mut self.jobs)));
+        }
+        (std::mem::take(&mut self.actions), query_at.min(self.next_scan_at).min(owed_fetch_at))
+    }
+
+    /// Fetches the owed slots of a new period, then reports it. Returns when to call again.
+    fn open_period(&mut self, context: Context) -> Duration {
+        let Some(certified) = &self.certified else { return Duration::MAX };
+        let SessionProgress { period, deadline_round, owed_count: count, .. } = certified.progress;
+        if self.owed_digest != certified.owed_digest {
+            if context.now >= self.owed_fetch_at {
+                self.owed_fetch_at = Duration::MAX;
+                self.actions.push(Action::FetchOwedSlots { count, digest: certified.owed_digest });
+            }
+            return self.owed_fetch_at;
+        }
+        if self.opened_period.replace(period) != Some(period) {
+            let owed_slots = self.owed_slots.clone();
+            if self.prove_automatically {
+                let slots = owed_slots.iter().map(|owed| owed.slot);
+                self.backlog.entry(period).or_default().extend(slots);
+            }
+            self.report_event(SessionEvent::PeriodOpened { period, deadline_round, owed_slots });
+        }
+        Duration::MAX
+    }
+
+    fn admit_backlog(&mut self, context: Context) {
+        let parameters = context.view.chain.parameters();
+        let capacity = match parameters.proof_scheme {
+            ProofScheme::Token => MAX_PENDING_TOKENS,
+            ProofScheme::Merkle => MAX_PENDING_OPENINGS / parameters.merkle_sample_count as usize,
+        };
+        while self.pending.len() < capacity + self.failed_count + self.uncertified_count
+            && let Some(mut entry) = self.backlog.first_entry()
+            && Some(*entry.key()) <= self.opened_period
+        {
+            let period = *entry.key();
+            match entry.get_mut().pop_front() {
+                Some(slot) => self.start_proof(context, period, slot),
+                None => drop(entry.remove()),
+            }
+        }
+    }
+
+    fn start_proof(&mut self, context: Context, period: Period, slot: SlotId) {
+        let obligation = Obligation::Proof { slot, period };
+        if self.pending.contains_key(&obligation) {
+            return;
+        }
+        let certified = self.certified.as_ref().expect("a period was opened");
+        let mut pending = Pending::new(context, slot, certified.period_seed);
+        pending.deadline_round = Some(certified.progress.deadline_round);
+        match self.find_owed_index(slot) {
+            _ if period < certified.progress.period => {
+                pending.stage = Stage::AwaitingVerdict;
+                self.next_scan_at = context.now;
+            }
+            None => {
+                let reason = Rejection::WrongProvider;
+                return self.report_event(SessionEvent::Rejected { obligation, reason });
+            }
+            Some(index) if certified.proved.contains(index) => {
+                return self.report_event(SessionEvent::Confirmed { obligation });
+            }
+            Some(index) => {
+                pending.content = Some(self.owed_slots[index].content);
+                pending.owed_index = index;
+                pending.start_build(obligation, &mut self.jobs, &mut self.actions);
+            }
+        }
+        self.pending.insert(obligation, pending);
+    }
+
+    fn start_response(&mut self, context: Context, terms: &OpenChallenge, is_certified: bool) {
+        let &OpenChallenge { challenge, slot, seed, earliest_deadline_round } = terms;
+        self.report_event(SessionEvent::ChallengeLearned { challenge, slot });
+        self.next_version = self.next_version.wrapping_add(1);
+        let mut pending = Pending::new(context, slot, seed);
+        pending.version = self.next_version;
+        pending.deadline_round = is_certified.then_some(earliest_deadline_round);
+        pending.content = self.find_owed_index(slot).map(|index| self.owed_slots[index].content);
+        let obligation = Obligation::Response { challenge };
+        if pending.content.is_some() {
+            pending.start_build(obligation, &mut self.jobs, &mut self.actions);
+        } else {
+            // A list of owed slots that is on its way is cheaper than one query per challenge.
+            pending.delivery.due_at = context.now + context.view.timing.query_interval;
+            self.next_scan_at = self.next_scan_at.min(pending.get_due_time(context));
+        }
+        self.pending.insert(obligation, pending);
+    }
+
+    /// A challenge keeps its entry while a status can list it as open, so that it is learned once.
+    fn finish_obligation(&mut self, obligation: Obligation, event: Option<SessionEvent>) {
+        if let Obligation::Proof { .. } = obligation {
+            self.pending.remove(&obligation);
+        } else if let Some(pending) = self.pending.get_mut(&obligation) {
+            pending.stage = Stage::Finished;
+        }
+        self.actions.extend(event.map(Action::Report));
+    }
+
+    fn find_owed_index(&self, slot: SlotId) -> Option<usize> {
+        self.owed_slots.binary_search_by_key(&slot, |owed| owed.slot).ok()
+    }
+
+    fn report_event(&mut self, event: SessionEvent) {
+        self.actions.push(Action::Report(event));
+    }
+}
+
+/// Returns the entry for `job`, unless its delivery has ended.
+fn find_pending<'a>(
+    pending: &'a mut BTreeMap<Obligation, Box<Pending>>,
+    job: &Job,
+) -> Option<&'a mut Pending> {
+    let pending = pending.get_mut(&job.statement.obligation)?;
+    let is_active = matches!(pending.stage, Stage::Building | Stage::Delivering);
+    (is_active && pending.version == job.version).then_some(pending)
+}

@@ -1,0 +1,247 @@
+//! Compares the pending obligations with what certificates show.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use proofledger_types::api::ItemResult;
+use proofledger_types::{
+    Checkpoint, Digest, Obligation, OwedSlot, ProviderStatus, SlotContent, ValidatorIndex,
+    VerdictProof,
+};
+
+use super::pending::{Pending, Stage};
+use super::{Action, CertifiedState, Session};
+use crate::policy::{Context, SessionEvent, SessionProgress};
+
+/// What was receipted or streamed is in every checkpoint certified this many rounds later: one or
+/// two rounds to its leader, three to the certificate, and slack.
+const INCLUSION_ROUNDS: u32 = 7;
+
+/// What a certified status says about an obligation.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Standing {
+    NotCommitted,
+    Open,
+    Counted,
+    /// The deadline has passed, so only the verdict tells whether it counted.
+    Closed,
+}
+
+fn find_standing(
+    obligation: Obligation,
+    pending: &Pending,
+    checkpoint: &Checkpoint,
+    status: &ProviderStatus,
+) -> Standing {
+    let is_open = match obligation {
+        Obligation::Proof { period, .. } if period < checkpoint.period => return Standing::Closed,
+        Obligation::Proof { .. } => !status.proved.contains(pending.owed_index),
+        Obligation::Response { challenge } if challenge < checkpoint.closed_challenge_end => {
+            return Standing::Closed;
+        }
+        Obligation::Response { challenge } if challenge.0 >= checkpoint.challenge_count => {
+            return Standing::NotCommitted;
+        }
+        Obligation::Response { challenge } => {
+            status.open_challenges.binary_search_by_key(&challenge, |open| open.challenge).is_ok()
+        }
+    };
+    if is_open { Standing::Open } else { Standing::Counted }
+}
+
+impl Session {
+    /// Handles the verified answer to `Action::QueryStatus`, or `None` if there is none. It has no
+    /// status if the provider is not registered at the checkpoint.
+    pub fn handle_status(
+        &mut self,
+        context: Context,
+        validator: ValidatorIndex,
+        answer: Option<(&Checkpoint, Option<&ProviderStatus>)>,
+    ) {
+        let stamp = answer.as_ref().map(|&(checkpoint, _)| checkpoint.into());
+        let is_newest = self.poller.record_answer(context, &mut self.route, validator, stamp);
+        let Some((checkpoint, Some(status))) = answer.filter(|_| is_newest) else { return };
+        self.learn_open_challenges(context, status);
+        self.review_pending(context, checkpoint, status);
+        let progress = SessionProgress {
+            period: checkpoint.period,
+            deadline_round: context.view.chain.parameters().get_deadline_round(checkpoint.period),
+            certified_round: checkpoint.commit_round,
+            collateral: status.collateral,
+            owed_count: status.owed_count,
+            proved_count: status.proved.0.iter().map(|byte| byte.count_ones()).sum(),
+            open_challenge_count: status.open_challenges.len() as u32,
+            pending_count: 0,
+            status_age: Duration::ZERO,
+        };
+        self.certified = Some(CertifiedState {
+            stamp: checkpoint.into(),
+            progress,
+            period_seed: checkpoint.period_seed,
+            challenge_count: checkpoint.challenge_count,
+            owed_digest: status.owed_digest,
+            proved: status.proved.clone(),
+        });
+    }
+
+    fn learn_open_challenges(&mut self, context: Context, status: &ProviderStatus) {
+        for terms in &status.open_challenges {
+            let obligation = Obligation::Response { challenge: terms.challenge };
+            match self.pending.get_mut(&obligation) {
+                Some(pending) if (pending.slot, pending.seed) == (terms.slot, terms.seed) => {
+                    pending.deadline_round = Some(terms.earliest_deadline_round);
+                    if pending.stage == Stage::AwaitingTerms {
+                        (pending.stage, pending.delivery) = (Stage::Delivering, Default::default());
+                    }
+                }
+                _ => {
+                    let is_censored = self.suspect_stream(context);
+                    self.start_response(context, terms, true);
+                    self.pending.entry(obligation).and_modify(|new| new.is_censored = is_censored);
+                }
+            }
+        }
+    }
+
+    /// Blames the streaming validator, unless the subscription is too new. Returns whether it did.
+    fn suspect_stream(&mut self, context: Context) -> bool {
+        let blamed =
+            self.subscription.zip(self.certified.as_ref()).filter(|((_, since), previous)| {
+                *since + context.view.hedge_delay
+                    < context.view.clock.get_creation_time(previous.stamp)
+            });
+        if let Some(((validator, _), _)) = blamed {
+            self.route.add_suspect(context, validator);
+        }
+        blamed.is_some()
+    }
+
+    fn review_pending(
+        &mut self,
+        context: Context,
+        checkpoint: &Checkpoint,
+        status: &ProviderStatus,
+    ) {
+        let clock = &context.view.clock;
+        let included_until = clock
+            .get_creation_time(checkpoint.into())
+            .saturating_sub(clock.round_duration * INCLUSION_ROUNDS);
+        (self.oldest_receipt_at, self.uncertified_count) = (None, 0);
+        let mut entries = std::mem::take(&mut self.pending);
+        entries.retain(|&obligation, pending| {
+            let standing = find_standing(obligation, pending, checkpoint, status);
+            let is_kept =
+                self.apply_standing(context, obligation, pending, standing, included_until);
+            if is_kept {
+                self.uncertified_count += usize::from(!pending.is_certified());
+                self.next_scan_at = self.next_scan_at.min(pending.get_due_time(context));
+            }
+            if is_kept && matches!(pending.stage, Stage::Building | Stage::Delivering) {
+                let times = self.oldest_receipt_at.into_iter().chain(pending.receipted_at);
+                self.oldest_receipt_at = times.min();
+            }
+            is_kept
+        });
+        // An emptied map keeps its root node.
+        self.pending = if entries.is_empty() { BTreeMap::new() } else { entries };
+    }
+
+    /// Returns whether the entry is still needed. The status includes whatever an honest validator
+    /// receipted or streamed before `included_until`.
+    fn apply_standing(
+        &mut self,
+        context: Context,
+        obligation: Obligation,
+        pending: &mut Pending,
+        standing: Standing,
+        included_until: Duration,
+    ) -> bool {
+        match standing {
+            Standing::NotCommitted if pending.learned_at < included_until => {
+                self.suspect_stream(context);
+                return false;
+            }
+            Standing::Open if pending.receipted_at.is_some_and(|time| time < included_until) => {
+                for signer in pending.delivery.iter_supporters(ItemResult::Receipted) {
+                    self.route.add_suspect(context, signer);
+                }
+                (pending.receipted_at, pending.is_censored) = (None, true);
+                pending.delivery.due_at = context.now;
+            }
+            Standing::NotCommitted | Standing::Open => {}
+            _ if matches!(pending.stage, Stage::Finished | Stage::AwaitingTerms) => return false,
+            Standing::Closed => {
+                pending.stage = Stage::AwaitingVerdict;
+                self.next_scan_at = context.now;
+            }
+            Standing::Counted => {
+                // The provider is owed a receipt, also if its validator ordered it and then hung.
+                let has_receipt = pending.receipted_at.is_some() || pending.is_censored;
+                if has_receipt || !pending.delivery.is_started() || pending.failure_count > 0 {
+                    self.report_event(SessionEvent::Confirmed { obligation });
+                    return false;
+                }
+            }
+        }
+        true
+    }
+
+    /// Handles the verified answer to `Action::FetchOwedSlots`, or `None` if there is none.
+    pub fn handle_owed_slots(
+        &mut self,
+        context: Context,
+        digest: Digest,
+        owed_slots: Option<Arc<[OwedSlot]>>,
+    ) {
+        self.owed_fetch_at = context.now + context.view.timing.query_interval;
+        let Some(owed_slots) = owed_slots else { return };
+        for pending in self.pending.values_mut().filter(|pending| pending.content.is_none()) {
+            let index = owed_slots.binary_search_by_key(&pending.slot, |owed| owed.slot);
+            pending.content = index.ok().map(|index| owed_slots[index].content);
+        }
+        (self.owed_slots, self.owed_digest) = (owed_slots, digest);
+    }
+
+    /// Handles the answer to `Action::FetchContent`, or `None` if there is none.
+    pub fn handle_content(
+        &mut self,
+        context: Context,
+        obligation: Obligation,
+        content: Option<SlotContent>,
+    ) {
+        let entry = self.pending.get_mut(&obligation);
+        let Some(pending) = entry.filter(|pending| pending.stage == Stage::Building) else {
+            return;
+        };
+        pending.content = pending.content.or(content);
+        if pending.content.is_some() {
+            pending.start_build(obligation, &mut self.jobs, &mut self.actions);
+        } else {
+            pending.record_failure(context);
+            self.next_scan_at = self.next_scan_at.min(pending.get_due_time(context));
+        }
+    }
+
+    /// Handles the verified answer to `Action::FetchVerdict`, or `None` if there is none. The proof
+    /// decides every obligation in its chunk.
+    pub fn handle_verdict(&mut self, context: Context, proof: Option<&VerdictProof>) {
+        let delay = proof.map_or(context.view.timing.checkpoint_interval, |_| Duration::ZERO);
+        self.verdict_fetch_at = context.now + delay;
+        self.next_scan_at = self.next_scan_at.min(self.verdict_fetch_at);
+        let Some(proof) = proof else { return };
+        let checkpoint = &proof.certified.checkpoint;
+        let chunk_index = checkpoint.find_chunk_index(proof.obligation);
+        self.pending.retain(|&obligation, pending| {
+            let is_decided = pending.stage == Stage::AwaitingVerdict
+                && checkpoint.find_chunk_index(obligation) == chunk_index;
+            if is_decided {
+                self.actions.push(Action::Report(match proof.chunk.contains(obligation) {
+                    true => SessionEvent::TooLate { obligation },
+                    false => SessionEvent::Confirmed { obligation },
+                }));
+            }
+            !is_decided
+        });
+    }
+}

@@ -1,0 +1,154 @@
+//! One unconfirmed obligation, and when it is sent again.
+
+use std::time::Duration;
+
+use proofledger_types::api::ItemResult;
+use proofledger_types::{
+    Digest, Obligation, Round, SlotContent, SlotId, Statement, ValidatorIndex,
+};
+
+use super::{Action, Job};
+use crate::policy::{Context, Delivery, Route, Wave};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Stage {
+    /// The host is building the evidence or fetching the slot's content.
+    Building,
+    Delivering,
+    /// A streamed challenge whose response was rejected.
+    AwaitingTerms,
+    /// The deadline passed before any status showed it as counted.
+    AwaitingVerdict,
+    /// A challenge that was declined or has had its final event.
+    Finished,
+}
+
+#[derive(Debug)]
+pub(super) struct Pending {
+    pub slot: SlotId,
+    pub seed: Digest,
+    pub content: Option<SlotContent>,
+    /// A lower bound on the deadline. `None` until a certificate shows that the obligation exists.
+    pub deadline_round: Option<Round>,
+    /// For a proof, its bit in `ProviderStatus::proved`.
+    pub owed_index: usize,
+    pub version: u32,
+    pub learned_at: Duration,
+    pub stage: Stage,
+    pub delivery: Delivery,
+    /// The time of the last receipt that no certified status has contradicted.
+    pub receipted_at: Option<Duration>,
+    /// A validator dropped or hid it, so further sends do not draw on the hedge budget.
+    pub is_censored: bool,
+    /// Consecutive failures to build the evidence.
+    pub failure_count: u32,
+    postponed_until: Duration,
+}
+
+impl Pending {
+    pub fn new(context: Context, slot: SlotId, seed: Digest) -> Box<Self> {
+        Box::new(Self {
+            slot,
+            seed,
+            content: None,
+            deadline_round: None,
+            owed_index: 0,
+            version: 0,
+            learned_at: context.now,
+            stage: Stage::Delivering,
+            delivery: Delivery::default(),
+            receipted_at: None,
+            is_censored: false,
+            failure_count: 0,
+            postponed_until: Duration::ZERO,
+        })
+    }
+
+    pub fn is_certified(&self) -> bool {
+        self.deadline_round.is_some()
+    }
+
+    /// Returns when it becomes too late to wait for a certified status.
+    fn get_urgent_time(&self, context: Context) -> Duration {
+        self.deadline_round.map_or(Duration::MAX, |round| {
+            let earliest_deadline = context.view.clock.get_earliest_time(round);
+            earliest_deadline.saturating_sub(context.view.timing.urgent_margin)
+        })
+    }
+
+    pub fn choose_wave(&self, context: Context) -> Wave {
+        if context.now >= self.get_urgent_time(context) {
+            Wave::Wide(ItemResult::Receipted)
+        } else {
+            Wave::Gradual
+        }
+    }
+
+    /// Returns when the next wave is due.
+    pub fn get_due_time(&self, context: Context) -> Duration {
+        if self.stage != Stage::Delivering {
+            return Duration::MAX;
+        }
+        let mut urgent_at = self.get_urgent_time(context);
+        if self.delivery.sent_at >= urgent_at {
+            urgent_at = self.delivery.sent_at + context.view.timing.urgent_margin * 3 / 8;
+        }
+        let retry_at = self.receipted_at.map_or(self.delivery.due_at, |_| Duration::MAX);
+        retry_at.min(urgent_at).max(self.postponed_until)
+    }
+
+    /// Returns whether the due wave may be sent, and postpones it if not.
+    pub fn try_reserve_wave(&mut self, context: Context, route: &Route) -> bool {
+        let wave = self.choose_wave(context);
+        let target_count = self.delivery.select_targets(context.view, route, wave).len();
+        let is_speculative =
+            self.receipted_at.is_some() || self.delivery.is_awaiting_answer(context.view);
+        let is_allowed = target_count > 0
+            && (self.is_censored || !is_speculative || context.budget.try_withdraw(target_count));
+        if !is_allowed {
+            self.postponed_until = context.now + 2 * context.view.timing.round_interval;
+        }
+        is_allowed
+    }
+
+    pub fn start_build(
+        &mut self,
+        obligation: Obligation,
+        jobs: &mut Vec<Job>,
+        actions: &mut Vec<Action>,
+    ) {
+        self.stage = Stage::Building;
+        let Self { slot, seed, version, .. } = *self;
+        match self.content {
+            Some(content) => {
+                let statement = Statement { obligation, seed, content };
+                jobs.push(Job { slot, statement, version, is_resend: self.delivery.is_started() });
+            }
+            None => actions.push(Action::FetchContent(obligation, slot)),
+        }
+    }
+
+    pub fn record_wave(&mut self, context: Context, targets: &[ValidatorIndex]) {
+        (self.stage, self.failure_count) = (Stage::Delivering, 0);
+        self.delivery.record_wave(context, targets);
+    }
+
+    pub fn record_failure(&mut self, context: Context) {
+        self.stage = Stage::Delivering;
+        self.failure_count += 1;
+        self.postponed_until =
+            context.now + context.view.timing.get_backoff(self.failure_count + 2);
+    }
+
+    pub fn record_result(
+        &mut self,
+        context: Context,
+        validator: ValidatorIndex,
+        result: ItemResult,
+    ) {
+        self.delivery.record_result(context, validator, result);
+        if result == ItemResult::Receipted {
+            self.receipted_at = Some(context.now);
+        }
+    }
+}

@@ -1,0 +1,116 @@
+//! When, and from whom, a session requests its certified status.
+//!
+//! A *check* lasts from the first query until the session holds a status that is younger than the
+//! poll interval. It asks one validator at a time until the status is overdue, and then more than
+//! 1/3 of stake at a time.
+
+use std::time::Duration;
+
+use proofledger_types::ValidatorIndex;
+
+use super::chain_clock::Stamp;
+use super::{Context, Route};
+
+#[derive(Debug, Default)]
+pub(super) struct StatusPoller {
+    /// The checkpoint of the newest status received.
+    stamp: Option<Stamp>,
+    /// The validators asked in the running check.
+    asked: Vec<ValidatorIndex>,
+    asked_at: Duration,
+    /// No query is sent before this time.
+    next_query_at: Duration,
+}
+
+impl StatusPoller {
+    /// Returns the validators to ask now, and when to call again. `needed_since` is the earliest
+    /// creation time of a checkpoint that could resolve a pending obligation.
+    pub fn poll_query(
+        &mut self,
+        context: Context,
+        route: &Route,
+        needed_since: Option<Duration>,
+    ) -> (Vec<ValidatorIndex>, Duration) {
+        let Context { now, view, .. } = context;
+        if !view.clock.is_anchored() {
+            return (Vec::new(), now + view.timing.query_interval);
+        }
+        let due_at = self.get_due_time(context, route, needed_since);
+        if now >= self.next_query_at && now < due_at {
+            self.asked.clear();
+        }
+        if now < due_at.max(self.next_query_at) {
+            return (Vec::new(), due_at.max(self.next_query_at));
+        }
+        (self.start_query(context, route), self.next_query_at)
+    }
+
+    fn get_refresh_time(&self, context: Context, route: &Route) -> Option<Duration> {
+        let interval = context.view.timing.poll_interval;
+        // Keeps sessions that started together from polling together.
+        let jitter = interval / 256 * (route.salt % 64);
+        Some(context.view.clock.get_current_time(self.stamp?) + interval - jitter)
+    }
+
+    fn get_due_time(
+        &self,
+        context: Context,
+        route: &Route,
+        needed_since: Option<Duration>,
+    ) -> Duration {
+        let refresh_at = self.get_refresh_time(context, route).unwrap_or_default();
+        let (Some(since), Some(stamp)) = (needed_since, self.stamp) else {
+            return refresh_at;
+        };
+        let (view, clock) = (context.view, &context.view.clock);
+        if clock.head.index > stamp.index && clock.head_created_at >= since {
+            return Duration::ZERO;
+        }
+        // While other sessions are polling, their answers reveal the next checkpoint.
+        let expected_at = since.max(clock.head_created_at + view.timing.checkpoint_interval);
+        expected_at.max(view.last_status_at + view.timing.query_interval).min(refresh_at)
+    }
+
+    fn start_query(&mut self, context: Context, route: &Route) -> Vec<ValidatorIndex> {
+        let Context { now, view, .. } = context;
+        let interval = view.timing.poll_interval;
+        let overdue_at = self.get_refresh_time(context, route).map(|time| time + interval / 2);
+        let is_wide = !self.asked.is_empty() && overdue_at.is_some_and(|time| now >= time);
+        if self.asked.len() == view.chain.committee().size() {
+            self.asked.clear();
+        }
+        let candidates = route.iter_candidates(view).filter(|other| !self.asked.contains(other));
+        let targets = view.select_targets(candidates, if is_wide { usize::MAX } else { 1 }, 0);
+        self.asked.extend(&targets);
+        let hedge_at = now + view.hedge_delay * self.asked.len().min(4) as u32;
+        let widen_at = overdue_at.map_or(Duration::MAX, |time| time.max(now + interval / 2));
+        (self.asked_at, self.next_query_at) = (now, hedge_at.min(widen_at));
+        targets
+    }
+
+    /// Records an answer, or `None` for a failure. Returns whether it is the newest status so far.
+    pub fn record_answer(
+        &mut self,
+        context: Context,
+        route: &mut Route,
+        validator: ValidatorIndex,
+        answer: Option<Stamp>,
+    ) -> bool {
+        let Context { now, view, .. } = context;
+        let get_index = |stamp: Option<Stamp>| stamp.map(|stamp| stamp.index);
+        let is_newest = get_index(answer) > get_index(self.stamp);
+        if is_newest {
+            self.stamp = answer;
+        }
+        let is_stale = answer.is_some_and(|stamp| view.clock.is_stale(stamp));
+        if is_stale {
+            route.add_suspect(context, validator);
+        }
+        let is_fresh = self.get_refresh_time(context, route).is_some_and(|time| now < time);
+        if is_fresh && answer.is_some() && !is_stale {
+            self.asked = Vec::new();
+        }
+        self.next_query_at = self.next_query_at.min(self.asked_at + view.timing.query_interval);
+        is_newest
+    }
+}

@@ -1,0 +1,150 @@
+//! The confirming provider session. `policy::Session` decides, and the submodules do its I/O.
+
+mod challenge_feed;
+mod driver;
+mod status_queue;
+mod timers;
+
+use std::sync::Arc;
+
+use proofledger_types::{
+    Evidence, Period, ProviderId, SigningKey, SlotId, Statement, ValidatorIndex,
+};
+
+pub(crate) use self::driver::Driver;
+pub(crate) use self::timers::SessionTimers;
+use crate::batch_queue::BatchQueue;
+use crate::{Client, SessionEvent, SessionProgress};
+
+/// Why there is no evidence for an obligation.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum EvidenceError {
+    /// The session abandons the obligation without an event, unless it has already sent evidence.
+    #[error("the provider declined the obligation")]
+    Declined,
+    /// The session reports the message and retries until the deadline.
+    #[error("{0}")]
+    Failed(String),
+}
+
+/// Builds proofs and responses.
+pub trait EvidenceSource: Send + Sync {
+    /// Called again for each resubmission. `statement` may come from an invented challenge, but
+    /// `slot` and `statement.content` are authentic.
+    fn build_evidence(
+        &self,
+        provider: ProviderId,
+        slot: SlotId,
+        statement: &Statement,
+    ) -> Result<Evidence, EvidenceError>;
+
+    /// Returns whether `build_evidence` must run on the blocking thread pool.
+    fn is_blocking(&self) -> bool {
+        true
+    }
+}
+
+/// The evidence of the `token` scheme.
+#[derive(Clone, Copy, Debug)]
+pub struct TokenEvidence;
+
+impl EvidenceSource for TokenEvidence {
+    fn build_evidence(
+        &self,
+        _: ProviderId,
+        _: SlotId,
+        statement: &Statement,
+    ) -> Result<Evidence, EvidenceError> {
+        Ok(Evidence::Token(statement.compute_token()))
+    }
+
+    fn is_blocking(&self) -> bool {
+        false
+    }
+}
+
+/// Receives the events of sessions.
+pub trait SessionObserver: Send + Sync {
+    /// Called on runtime threads, possibly concurrently. It may call the session but not block.
+    fn handle_event(&self, provider: ProviderId, event: SessionEvent);
+}
+
+impl<F: Fn(ProviderId, SessionEvent) + Send + Sync> SessionObserver for F {
+    fn handle_event(&self, provider: ProviderId, event: SessionEvent) {
+        self(provider, event);
+    }
+}
+
+#[derive(Clone)]
+pub struct SessionConfig {
+    pub provider: ProviderId,
+    pub key: SigningKey,
+    pub evidence: Arc<dyn EvidenceSource>,
+    pub observer: Arc<dyn SessionObserver>,
+    /// The validator that is used while it works. `None` is the client's first choice.
+    pub first_choice: Option<ValidatorIndex>,
+    /// The most proofs under one signature, from 1 to 4,096. Submissions are also split by size.
+    pub proofs_per_submission: usize,
+    /// Prove every owed slot as soon as its period is known.
+    pub prove_automatically: bool,
+}
+
+impl SessionConfig {
+    pub fn new(
+        provider: ProviderId,
+        key: SigningKey,
+        evidence: Arc<dyn EvidenceSource>,
+        observer: Arc<dyn SessionObserver>,
+    ) -> Self {
+        Self {
+            provider,
+            key,
+            evidence,
+            observer,
+            first_choice: None,
+            proofs_per_submission: 256,
+            prove_automatically: true,
+        }
+    }
+}
+
+/// Proves, answers challenges and confirms both for one provider, until its last clone is dropped.
+#[derive(Clone)]
+#[must_use = "a session stops when it is dropped"]
+pub struct ProviderSession(Arc<Driver>);
+
+impl Client {
+    /// Starts a session. It needs no task of its own, so one client can run 400,000.
+    ///
+    /// # Panics
+    /// If `config.first_choice` is not in genesis.
+    pub fn start_session(&self, config: SessionConfig) -> ProviderSession {
+        if !self.shared.view.load().clock.is_anchored() {
+            self.shared.request_survey();
+        }
+        let client = self.with_first_choice(config.first_choice.unwrap_or(self.first_choice));
+        let driver = Driver::new(client, config);
+        driver.update_session(|_, _| ());
+        ProviderSession(driver)
+    }
+}
+
+impl ProviderSession {
+    /// Starts the proofs for `slots`, as soon as `period` is open. Each one that is not declined
+    /// ends with `Confirmed`, `TooLate` or `Rejected`.
+    pub fn submit_proofs(&self, period: Period, slots: &[SlotId]) {
+        self.0.update_session(|session, _| session.handle_proof_request(period, slots));
+    }
+
+    /// Returns `None` until the first status is verified.
+    pub fn get_progress(&self) -> Option<SessionProgress> {
+        self.0.update_session(|session, context| session.get_progress(context))
+    }
+}
+
+/// What the sessions of a client share per validator.
+#[derive(Default)]
+pub(crate) struct SessionLinks {
+    status_queue: BatchQueue<status_queue::StatusQuery>,
+    challenge_feed: challenge_feed::ChallengeFeed,
+}

@@ -1,0 +1,255 @@
+//! Runs the state machine of one session on whichever thread has an input for it.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use parking_lot::Mutex;
+use proofledger_types::api::{ItemResult, SlotInfo};
+use proofledger_types::{
+    Committee, Digest, MAX_PROOFS_PER_SUBMISSION, Obligation, OwedSlot, ProviderId, SlotContent,
+    SlotId, SlotProof, SubmissionBody, ValidatorIndex, hash_owed_slots,
+};
+
+use super::status_queue::StatusQuery;
+use super::timers::{Tick, get_next_tick};
+use super::{EvidenceError, SessionConfig};
+use crate::policy::{Action, BuildOutcome, Context, Job, Session};
+use crate::submit_queue::{MAX_SUBMISSION_BYTES, Outgoing, Recipient, Reply, to_rejection};
+use crate::{Client, ClientError, SessionEvent};
+
+/// Leaves room for the other fields of a submission.
+const MAX_PROOF_LIST_BYTES: usize = MAX_SUBMISSION_BYTES - 128;
+
+pub(crate) struct Driver {
+    client: Client,
+    config: SessionConfig,
+    /// The state machine, and the tick of its earliest timer entry.
+    state: Mutex<(Session, Tick)>,
+}
+
+impl Driver {
+    pub(super) fn new(client: Client, config: SessionConfig) -> Arc<Self> {
+        let session = Session::new(client.create_route(), config.prove_automatically);
+        Arc::new(Self { client, config, state: Mutex::new((session, Tick::MAX)) })
+    }
+
+    pub(super) fn is_subscribed(&self, validator: ValidatorIndex) -> bool {
+        self.state.lock().0.is_subscribed(validator)
+    }
+
+    /// Applies `update`, then carries out the resulting actions without holding the lock.
+    pub(super) fn update_session<T>(
+        self: &Arc<Self>,
+        update: impl FnOnce(&mut Session, Context) -> T,
+    ) -> T {
+        let shared = &self.client.shared;
+        let (output, actions) = shared.with_context(|context| {
+            let (session, scheduled_tick) = &mut *self.state.lock();
+            let output = update(session, context);
+            let (actions, timeout_at) = session.advance(context);
+            let tick = get_next_tick(timeout_at.max(context.now));
+            if tick < *scheduled_tick {
+                *scheduled_tick = tick;
+                shared.schedule_timeout(tick, Arc::downgrade(self));
+            }
+            (output, actions)
+        });
+        actions.into_iter().for_each(|action| self.run_action(action));
+        output
+    }
+
+    pub(super) fn handle_tick(self: &Arc<Self>, tick: Tick) {
+        let mut state = self.state.lock();
+        if state.1 == tick {
+            state.1 = Tick::MAX;
+            drop(state);
+            self.update_session(Session::handle_timeout);
+        }
+    }
+
+    pub fn handle_reply(self: &Arc<Self>, jobs: &[Job], (validator, answer): Reply) {
+        let (results, receipt) = match answer {
+            Ok(answer) => (answer.results, answer.receipt),
+            Err(error) => (vec![to_rejection(&error); jobs.len()], None),
+        };
+        for (job, result) in jobs.iter().zip(&results) {
+            if let (ItemResult::Receipted, Some(receipt)) = (result, &receipt) {
+                let (obligation, receipt) = (job.statement.obligation, receipt.clone());
+                self.report_event(SessionEvent::Receipted { obligation, receipt });
+            }
+        }
+        self.update_session(|session, context| {
+            for (job, result) in jobs.iter().zip(results) {
+                session.handle_result(context, job, validator, result);
+            }
+        });
+    }
+
+    fn report_event(&self, event: SessionEvent) {
+        self.config.observer.handle_event(self.config.provider, event);
+    }
+
+    fn run_action(self: &Arc<Self>, action: Action) {
+        let (client, provider) = (&self.client, self.config.provider);
+        match action {
+            Action::Report(event) => self.report_event(event),
+            Action::Build(jobs) => self.start_builds(&jobs),
+            Action::QueryStatus(validator) => {
+                let query = StatusQuery(provider, Arc::downgrade(self));
+                client.shared.enqueue_status_query(validator, query);
+            }
+            Action::Subscribe(validator) => {
+                client.add_subscriber(validator, (provider, Arc::downgrade(self)));
+            }
+            Action::FetchOwedSlots { count, digest } => self.spawn_fetch(
+                client.clone().fetch_owed_slots(provider, count, digest),
+                move |session, context, slots| session.handle_owed_slots(context, digest, slots),
+            ),
+            Action::FetchContent(obligation, slot) => self.spawn_fetch(
+                client.clone().fetch_content(slot),
+                move |session, context, content| {
+                    session.handle_content(context, obligation, content)
+                },
+            ),
+            Action::FetchVerdict(obligation) => {
+                let client = client.clone();
+                self.spawn_fetch(
+                    async move { Ok(client.get_verdict(obligation).await?.proof) },
+                    |session, context, proof| session.handle_verdict(context, proof.as_ref()),
+                );
+            }
+        }
+    }
+
+    fn spawn_fetch<T>(
+        self: &Arc<Self>,
+        fetch: impl Future<Output = Result<T, ClientError>> + Send + 'static,
+        handle: impl FnOnce(&mut Session, Context, Option<T>) + Send + 'static,
+    ) {
+        let (shared, driver) = (self.client.shared.clone(), Arc::downgrade(self));
+        self.client.shared.spawn_task(async move {
+            let _permit = shared.fetch_permits.acquire().await;
+            let result = fetch.await.inspect_err(|error| tracing::debug!(%error, "fetch failed"));
+            if let Some(driver) = driver.upgrade() {
+                driver.update_session(|session, context| handle(session, context, result.ok()));
+            }
+        });
+    }
+
+    fn start_builds(self: &Arc<Self>, jobs: &[Job]) {
+        let is_same_submission = |left: &Job, right: &Job| {
+            let get_period = |job: &Job| match job.statement.obligation {
+                Obligation::Proof { period, .. } => Some((period, job.is_resend)),
+                Obligation::Response { .. } => None,
+            };
+            get_period(left).is_some() && get_period(left) == get_period(right)
+        };
+        let max_count = self.config.proofs_per_submission.clamp(1, MAX_PROOFS_PER_SUBMISSION);
+        for jobs in jobs.chunk_by(is_same_submission).flat_map(|run| run.chunks(max_count)) {
+            if !self.config.evidence.is_blocking() {
+                self.build_submissions(jobs);
+                continue;
+            }
+            let (driver, jobs) = (Arc::downgrade(self), jobs.to_vec());
+            let build = move || driver.upgrade().map(|driver| driver.build_submissions(&jobs));
+            self.client.shared.runtime.spawn_blocking(build);
+        }
+    }
+
+    /// `jobs` is one response, or proofs of one period.
+    fn build_submissions(self: &Arc<Self>, jobs: &[Job]) {
+        let SessionConfig { provider, evidence, .. } = &self.config;
+        let (mut built, mut byte_count) = (Vec::with_capacity(jobs.len()), 0);
+        for job in jobs {
+            let proof = match evidence.build_evidence(*provider, job.slot, &job.statement) {
+                Ok(evidence) => SlotProof { slot: job.slot, evidence },
+                Err(error) => {
+                    self.handle_evidence_error(job, error);
+                    continue;
+                }
+            };
+            let length = borsh::object_length(&proof).expect("lengths fit in 32 bits");
+            byte_count += length;
+            if byte_count > MAX_PROOF_LIST_BYTES {
+                self.send_submission(std::mem::take(&mut built));
+                byte_count = length;
+            }
+            built.push((*job, proof));
+        }
+        self.send_submission(built);
+    }
+
+    fn handle_evidence_error(self: &Arc<Self>, job: &Job, error: EvidenceError) {
+        let (obligation, slot) = (job.statement.obligation, job.slot);
+        let outcome = match error {
+            EvidenceError::Declined => BuildOutcome::Declined,
+            EvidenceError::Failed(message) => {
+                self.report_event(SessionEvent::EvidenceFailed { obligation, slot, message });
+                BuildOutcome::Failed
+            }
+        };
+        self.update_session(|session, context| session.handle_not_built(context, job, outcome));
+    }
+
+    fn send_submission(self: &Arc<Self>, built: Vec<(Job, SlotProof)>) {
+        let (shared, provider) = (&self.client.shared, self.config.provider);
+        let (jobs, mut proofs): (Vec<_>, Vec<_>) = built.into_iter().unzip();
+        let Some(first) = jobs.first() else { return };
+        let body = match first.statement.obligation {
+            Obligation::Proof { period, .. } => SubmissionBody::Proofs { provider, period, proofs },
+            Obligation::Response { challenge } => SubmissionBody::Response {
+                provider,
+                challenge,
+                evidence: proofs.remove(0).evidence,
+            },
+        };
+        shared.submission_count.fetch_add((!first.is_resend).into(), Relaxed);
+        let submission = body.sign(&shared.chain, &self.config.key);
+        let targets = self.update_session(|session, context| session.handle_built(context, &jobs));
+        let outgoing =
+            Outgoing::new(submission, false, Recipient::Session(Arc::downgrade(self), jobs));
+        for validator in targets {
+            shared.enqueue_submission(validator, outgoing.clone());
+        }
+    }
+}
+
+impl Client {
+    async fn fetch_owed_slots(
+        self,
+        provider: ProviderId,
+        count: u32,
+        digest: Digest,
+    ) -> Result<Arc<[OwedSlot]>, ClientError> {
+        let pager = &self.list_owed_slots(provider, false);
+        self.fetch_from_any(|endpoint| async move {
+            // A validator in another period has another list, so a mismatch is not its fault.
+            let mismatch = || ClientError::Api {
+                validator: endpoint.validator,
+                status: 404,
+                code: "not_found".into(),
+                message: format!(
+                    "the owed slots of provider {provider} do not have digest {digest}"
+                ),
+            };
+            let infos = match pager.fetch_all_from(endpoint, count as usize).await {
+                Err(ClientError::InvalidResponse { .. }) => return Err(mismatch()),
+                result => result?,
+            };
+            let slots: Arc<[_]> = infos
+                .iter()
+                .map(|&SlotInfo { slot, content, .. }| OwedSlot { slot, content })
+                .collect();
+            (hash_owed_slots(&slots) == digest).then_some(slots).ok_or_else(mismatch)
+        })
+        .await
+    }
+
+    async fn fetch_content(self, slot: SlotId) -> Result<SlotContent, ClientError> {
+        let path = &format!("/v1/slots/{slot}");
+        self.fetch_agreed(Committee::exceeds_one_third, |endpoint| async move {
+            Ok(endpoint.fetch_value::<SlotInfo>(path, None).await?.content)
+        })
+        .await
+    }
+}

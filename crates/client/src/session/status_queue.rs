@@ -1,0 +1,84 @@
+//! Merges the certified-status queries of many sessions into requests to one validator.
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use proofledger_types::api::{CertifiedStatus, MAX_PROVIDERS_PER_REQUEST};
+use proofledger_types::{ProviderId, ValidatorIndex};
+
+use super::Driver;
+use crate::ClientError;
+use crate::batch_queue::BatchEntry;
+use crate::client::Shared;
+
+const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(50);
+
+pub(super) struct StatusQuery(pub ProviderId, pub Weak<Driver>);
+
+impl BatchEntry for StatusQuery {
+    const BATCH_WEIGHT: usize = MAX_PROVIDERS_PER_REQUEST;
+    const QUEUE_WEIGHT: usize = 1 << 18;
+
+    fn get_weight(&self) -> usize {
+        1
+    }
+}
+
+impl Shared {
+    pub(super) fn enqueue_status_query(
+        self: &Arc<Self>,
+        validator: ValidatorIndex,
+        query: StatusQuery,
+    ) {
+        // A session treats a query that found no room like one that got no answer.
+        if let Ok(true) = self.get_link(validator).sessions.status_queue.push_entry(query) {
+            self.spawn_task(self.clone().drain_status_queries(validator));
+        }
+    }
+
+    async fn drain_status_queries(self: Arc<Self>, validator: ValidatorIndex) {
+        let interval = (self.timing.query_interval / 2).min(MAX_BATCH_INTERVAL);
+        let send = |batch| self.clone().send_status_queries(validator, batch);
+        self.get_link(validator).sessions.status_queue.drain_entries(&self, interval, send).await;
+    }
+
+    async fn send_status_queries(
+        self: Arc<Self>,
+        validator: ValidatorIndex,
+        batch: Vec<StatusQuery>,
+    ) {
+        let mut providers: Vec<_> = batch.iter().map(|query| query.0).collect();
+        providers.sort_unstable();
+        providers.dedup();
+        let result = self.fetch_certified_status(validator, &providers).await;
+        let answer = result.inspect_err(|error| self.record_error(validator, error)).ok();
+        for StatusQuery(provider, driver) in batch {
+            let Some(driver) = driver.upgrade() else { continue };
+            let status = answer.as_ref().map(|CertifiedStatus { certified, statuses }| {
+                let index = statuses.binary_search_by_key(&provider, |proof| proof.status.provider);
+                (&certified.checkpoint, index.ok().map(|index| &statuses[index].status))
+            });
+            driver.update_session(|session, context| {
+                session.handle_status(context, validator, status)
+            });
+        }
+    }
+
+    async fn fetch_certified_status(
+        &self,
+        validator: ValidatorIndex,
+        providers: &[ProviderId],
+    ) -> Result<CertifiedStatus, ClientError> {
+        {
+            let mut statistics = self.statistics.lock();
+            statistics.status_query_count += providers.len() as u64;
+            statistics.status_request_count += 1;
+        }
+        let endpoint = &self.get_link(validator).endpoint;
+        let answer = endpoint.fetch_statuses(providers).await?;
+        let verified = self.verify_checkpoint(&answer.certified).await;
+        verified.map_err(|error| endpoint.to_invalid_response(error))?;
+        self.observe_checkpoint(&answer.certified.checkpoint);
+        Ok(answer)
+    }
+}

@@ -1,0 +1,225 @@
+//! Submits signed submissions, with retries, hedging and failover.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use futures::stream::{self, StreamExt, TryStreamExt};
+use proofledger_types::api::{ItemResult, Rejection, SubmitResponse};
+use proofledger_types::{Receipt, Submission, SubmissionBody, ValidatorIndex};
+use tokio::sync::mpsc;
+use tokio::time::timeout;
+
+use crate::policy::{Context, Delivery, Route, Wave};
+use crate::submit_queue::{
+    MAX_SUBMISSION_BYTES, Outgoing, Recipient, Reply, SUBMIT_PATH, to_rejection,
+};
+use crate::{Client, ClientError};
+
+/// The most submissions of one call that are in flight together.
+const MAX_CONCURRENT_SUBMISSIONS: usize = 16_384;
+/// Validators shed challenges first, so a challenge is given up after this many `overloaded`.
+const MAX_CHALLENGE_OVERLOADS: usize = 3;
+
+/// One validator's result for one item.
+#[derive(Clone, Debug)]
+pub struct ItemOutcome {
+    pub validator: ValidatorIndex,
+    pub result: ItemResult,
+    /// The verified receipt, if the result is `Receipted`. It may list other obligations too.
+    pub receipt: Option<Arc<Receipt>>,
+}
+
+/// Whose result ends a delivery.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Trust {
+    AnyValidator,
+    /// More than 1/3 of stake, or for a filed challenge one recently audited validator.
+    OneThirdOfStake,
+}
+
+fn is_final(result: ItemResult) -> bool {
+    !matches!(result, ItemResult::Rejected { reason } if reason.is_retryable())
+}
+
+/// The delivery of one submission outside a session.
+struct Call<'a> {
+    client: &'a Client,
+    trust: Trust,
+    route: Route,
+    delivery: Delivery,
+    wave: Wave,
+    /// The best outcome of each item so far, or the last error if there is none.
+    outcomes: Result<Vec<ItemOutcome>, ClientError>,
+    remaining_overloads: usize,
+}
+
+impl Call<'_> {
+    fn start_wave(&mut self, context: Context) -> Vec<ValidatorIndex> {
+        let mut targets = match self.client.is_pinned {
+            true if self.delivery.is_started() => Vec::new(),
+            true => vec![self.client.first_choice],
+            false => self.delivery.select_targets(context.view, &self.route, self.wave),
+        };
+        if self.delivery.is_awaiting_answer(context.view)
+            && !context.budget.try_withdraw(targets.len())
+        {
+            targets.clear();
+        }
+        self.delivery.record_wave(context, &targets);
+        // The hedge delay is for receipts, and a commit takes up to twice as long.
+        self.delivery.due_at += context.view.hedge_delay / 2;
+        targets
+    }
+
+    /// Returns whether the call is complete.
+    fn handle_reply(&mut self, context: Context, (validator, answer): Reply) -> bool {
+        let result = match answer {
+            Ok(answer) => {
+                self.merge_outcomes(answer.results.iter().map(|&result| {
+                    let receipt =
+                        answer.receipt.clone().filter(|_| result == ItemResult::Receipted);
+                    ItemOutcome { validator, result, receipt }
+                }));
+                *answer.results.iter().min_by_key(|&&result| is_final(result)).expect("an item")
+            }
+            Err(error) => {
+                let result = to_rejection(&error);
+                if self.outcomes.is_err() {
+                    self.outcomes = Err(error);
+                }
+                result
+            }
+        };
+        self.delivery.record_result(context, validator, result);
+        if result == (ItemResult::Rejected { reason: Rejection::Overloaded }) {
+            self.remaining_overloads -= 1;
+        }
+        let is_complete = match self.trust {
+            Trust::AnyValidator => is_final(result),
+            Trust::OneThirdOfStake => {
+                is_final(result) && self.audit_result(context, validator, result)
+            }
+        };
+        is_complete || self.client.is_pinned || self.remaining_overloads == 0
+    }
+
+    fn merge_outcomes(&mut self, new_outcomes: impl Iterator<Item = ItemOutcome>) {
+        match &mut self.outcomes {
+            Ok(outcomes) => outcomes
+                .iter_mut()
+                .zip(new_outcomes)
+                .filter(|(old, _)| old.receipt.is_none())
+                .for_each(|(old, new)| *old = new),
+            Err(_) => self.outcomes = Ok(new_outcomes.collect()),
+        }
+    }
+
+    /// Returns whether `result` can be believed. If not, the next wave asks for support.
+    fn audit_result(
+        &mut self,
+        context: Context,
+        validator: ValidatorIndex,
+        result: ItemResult,
+    ) -> bool {
+        let shared = &self.client.shared;
+        let is_filed = matches!(result, ItemResult::Filed { .. });
+        if self.delivery.is_agreed(context.view, result) {
+            for dissenter in self.delivery.iter_dissenters(result) {
+                shared.get_link(dissenter).health.lock().trusted_until = context.now;
+                shared.mark_failing(dissenter, &"more than 1/3 of stake contradicts its result");
+            }
+            for supporter in self.delivery.iter_supporters(result).filter(|_| is_filed) {
+                shared.get_link(supporter).health.lock().trusted_until =
+                    context.now + shared.config.challenge_audit_interval;
+            }
+            return true;
+        }
+        let is_first = std::mem::replace(&mut self.wave, Wave::Wide(result)) == Wave::Gradual;
+        is_first && is_filed && context.now < shared.get_link(validator).health.lock().trusted_until
+    }
+}
+
+impl Client {
+    /// Returns one outcome per item, in order. Concurrent calls share requests, and a large call
+    /// is split. A submission is retried until one validator gives a result that is not retryable
+    /// or `retry_timeout` passes. The call fails only if a submission got no result at all.
+    ///
+    /// The result may come from a Byzantine validator. Use [`Self::start_session`] to be safe.
+    pub async fn submit(
+        &self,
+        submissions: Vec<Submission>,
+    ) -> Result<Vec<ItemOutcome>, ClientError> {
+        self.deliver_all(submissions, false).await
+    }
+
+    /// Like [`Self::submit`], but validators answer only after the commit.
+    pub async fn submit_and_wait_for_commit(
+        &self,
+        submissions: Vec<Submission>,
+    ) -> Result<Vec<ItemOutcome>, ClientError> {
+        self.deliver_all(submissions, true).await
+    }
+
+    /// Posts `body` as an encoded `SubmitRequest`. The response is not verified.
+    pub async fn submit_encoded(&self, body: Vec<u8>) -> Result<SubmitResponse, ClientError> {
+        let body = bytes::Bytes::from(body);
+        self.fetch_from_any(|endpoint| endpoint.fetch_value(SUBMIT_PATH, Some(body.clone()))).await
+    }
+
+    async fn deliver_all(
+        &self,
+        submissions: Vec<Submission>,
+        wait_for_commit: bool,
+    ) -> Result<Vec<ItemOutcome>, ClientError> {
+        stream::iter(submissions)
+            .map(|entry| self.deliver_submission(entry, wait_for_commit, Trust::AnyValidator))
+            .buffered(MAX_CONCURRENT_SUBMISSIONS)
+            .try_concat()
+            .await
+    }
+
+    pub(crate) async fn deliver_submission(
+        &self,
+        submission: Submission,
+        wait_for_commit: bool,
+        trust: Trust,
+    ) -> Result<Vec<ItemOutcome>, ClientError> {
+        let (shared, retry_timeout) = (&self.shared, self.shared.config.retry_timeout);
+        let is_challenge = matches!(submission.body, SubmissionBody::Challenge { .. });
+        let (sender, mut replies) = mpsc::unbounded_channel();
+        let outgoing = Outgoing::new(submission, wait_for_commit, Recipient::Channel(sender));
+        if outgoing.byte_count > MAX_SUBMISSION_BYTES {
+            return Err(ClientError::InvalidArgument(format!(
+                "a submission has {} bytes, but the limit is {MAX_SUBMISSION_BYTES}",
+                outgoing.byte_count
+            )));
+        }
+        shared.submission_count.fetch_add(1, Relaxed);
+        let timeout_error =
+            ClientError::Timeout { subject: "final result", timeout: retry_timeout };
+        let mut call = Call {
+            client: self,
+            trust,
+            route: self.create_route(),
+            delivery: Delivery::default(),
+            wave: Wave::Gradual,
+            outcomes: Err(timeout_error.clone()),
+            remaining_overloads: if is_challenge { MAX_CHALLENGE_OVERLOADS } else { usize::MAX },
+        };
+        let deadline = shared.get_time() + retry_timeout;
+        while shared.get_time() < deadline {
+            if shared.get_time() >= call.delivery.due_at {
+                for validator in shared.with_context(|context| call.start_wave(context)) {
+                    shared.enqueue_submission(validator, outgoing.clone());
+                }
+            }
+            let delay = call.delivery.due_at.min(deadline).saturating_sub(shared.get_time());
+            if let Ok(Some(reply)) = timeout(delay, replies.recv()).await
+                && shared.with_context(|context| call.handle_reply(context, reply))
+            {
+                return call.outcomes;
+            }
+        }
+        if call.wave == Wave::Gradual { call.outcomes } else { Err(timeout_error) }
+    }
+}

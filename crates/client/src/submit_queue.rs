@@ -1,0 +1,217 @@
+//! Merges the submissions for one validator into requests, and verifies the responses.
+
+use std::sync::{Arc, Weak};
+
+use proofledger_types::api::{
+    ItemResult, MAX_SUBMIT_BYTES, MAX_SUBMIT_ITEMS, Rejection, SubmitResponse,
+};
+use proofledger_types::{Obligation, Receipt, Submission, SubmissionBody, ValidatorIndex, encode};
+use tokio::sync::mpsc::UnboundedSender;
+
+use crate::ClientError;
+use crate::batch_queue::{BatchEntry, BatchQueue};
+use crate::client::Shared;
+use crate::policy::Job;
+use crate::session::Driver;
+
+pub(crate) const SUBMIT_PATH: &str = "/v1/submissions";
+/// A request also holds the number of submissions and `wait_for_commit`.
+pub(crate) const MAX_SUBMISSION_BYTES: usize = MAX_SUBMIT_BYTES - 5;
+/// Counting each item as at least this many bytes keeps a request within both of its limits.
+const MIN_ITEM_WEIGHT: usize = MAX_SUBMIT_BYTES / MAX_SUBMIT_ITEMS;
+
+/// A response waits for its slowest item, so only submissions of one lane share a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Lane {
+    /// Proofs and responses.
+    Receipt,
+    /// Proofs and responses with `wait_for_commit`.
+    CommittedReceipt,
+    /// Challenges and market operations.
+    Commit,
+}
+
+pub(crate) type SubmitQueues = [BatchQueue<Arc<Outgoing>>; 3];
+
+/// The results of one submission, with the verified receipt of its request.
+#[derive(Debug)]
+pub(crate) struct Answer {
+    pub results: Vec<ItemResult>,
+    pub receipt: Option<Arc<Receipt>>,
+}
+
+pub(crate) type Reply = (ValidatorIndex, Result<Answer, ClientError>);
+
+pub(crate) enum Recipient {
+    Session(Weak<Driver>, Vec<Job>),
+    /// It holds at most one reply per validator.
+    Channel(UnboundedSender<Reply>),
+}
+
+/// A submission on its way to one or more validators.
+pub(crate) struct Outgoing {
+    submission: Submission,
+    lane: Lane,
+    pub byte_count: usize,
+    recipient: Recipient,
+}
+
+impl Outgoing {
+    pub fn new(submission: Submission, wait_for_commit: bool, recipient: Recipient) -> Arc<Self> {
+        let lane = match submission.body {
+            SubmissionBody::Challenge { .. } | SubmissionBody::Market { .. } => Lane::Commit,
+            _ if wait_for_commit => Lane::CommittedReceipt,
+            _ => Lane::Receipt,
+        };
+        let byte_count = borsh::object_length(&submission).expect("lengths fit in 32 bits");
+        Arc::new(Self { submission, lane, byte_count, recipient })
+    }
+
+    fn deliver_reply(&self, reply: Reply) {
+        match &self.recipient {
+            Recipient::Session(driver, jobs) => {
+                if let Some(driver) = driver.upgrade() {
+                    driver.handle_reply(jobs, reply);
+                }
+            }
+            // The receiver is gone once another validator has answered.
+            Recipient::Channel(sender) => drop(sender.send(reply)),
+        }
+    }
+}
+
+impl BatchEntry for Arc<Outgoing> {
+    const BATCH_WEIGHT: usize = MAX_SUBMISSION_BYTES;
+    const QUEUE_WEIGHT: usize = 64 << 20;
+
+    fn get_weight(&self) -> usize {
+        self.byte_count.max(self.submission.body.count_items() * MIN_ITEM_WEIGHT)
+    }
+}
+
+/// Returns the retryable rejection that stands for a failed request.
+pub(crate) fn to_rejection(error: &ClientError) -> ItemResult {
+    let is_failure = error.is_validator_failure();
+    ItemResult::Rejected {
+        reason: if is_failure { Rejection::NotReady } else { Rejection::Overloaded },
+    }
+}
+
+impl Shared {
+    /// Sends `outgoing` to `validator`. Its recipient gets exactly one reply.
+    pub fn enqueue_submission(
+        self: &Arc<Self>,
+        validator: ValidatorIndex,
+        outgoing: Arc<Outgoing>,
+    ) {
+        let lane = outgoing.lane;
+        match self.get_link(validator).submit_queues[lane as usize].push_entry(outgoing) {
+            Ok(false) => {}
+            Ok(true) => self.spawn_task(self.clone().drain_submissions(validator, lane)),
+            Err(outgoing) => {
+                outgoing
+                    .deliver_reply((validator, Err(ClientError::Rejected(Rejection::Overloaded))));
+            }
+        }
+    }
+
+    async fn drain_submissions(self: Arc<Self>, validator: ValidatorIndex, lane: Lane) {
+        let queue = &self.get_link(validator).submit_queues[lane as usize];
+        let send = |batch| self.clone().send_submissions(validator, lane, batch);
+        queue.drain_entries(&self, self.config.batch_interval, send).await;
+    }
+
+    async fn send_submissions(
+        self: Arc<Self>,
+        validator: ValidatorIndex,
+        lane: Lane,
+        batch: Vec<Arc<Outgoing>>,
+    ) {
+        let submissions: Vec<_> = batch.iter().map(|outgoing| &outgoing.submission).collect();
+        let response = match self.post_submissions(validator, lane, &submissions).await {
+            Ok(response) => response,
+            Err(error) => {
+                self.record_error(validator, &error);
+                return batch
+                    .iter()
+                    .for_each(|entry| entry.deliver_reply((validator, Err(error.clone()))));
+            }
+        };
+        if response.results.contains(&ItemResult::Rejected { reason: Rejection::NotReady }) {
+            self.mark_failing(validator, &Rejection::NotReady);
+        }
+        let (mut results, receipt) = (response.results.into_iter(), response.receipt.map(Arc::new));
+        for outgoing in &batch {
+            let results = results.by_ref().take(outgoing.submission.body.count_items()).collect();
+            outgoing.deliver_reply((validator, Ok(Answer { results, receipt: receipt.clone() })));
+        }
+    }
+
+    async fn post_submissions(
+        &self,
+        validator: ValidatorIndex,
+        lane: Lane,
+        submissions: &[&Submission],
+    ) -> Result<SubmitResponse, ClientError> {
+        {
+            let mut statistics = self.statistics.lock();
+            statistics.send_count += submissions.len() as u64;
+            statistics.submit_request_count += 1;
+        }
+        // The encoding of `SubmitRequest`, without copying the submissions into one.
+        let body = encode(&(submissions, lane == Lane::CommittedReceipt));
+        let (link, sent_at) = (self.get_link(validator), self.get_time());
+        if lane == Lane::Receipt {
+            link.health.lock().record_request(sent_at);
+        }
+        let result =
+            link.endpoint.fetch_value::<SubmitResponse>(SUBMIT_PATH, Some(body.into())).await;
+        let is_sample =
+            lane == Lane::Receipt && matches!(&result, Ok(body) if body.receipt.is_some());
+        link.health.lock().record_response(is_sample.then(|| self.get_time() - sent_at));
+        let response = result?;
+        let verified = self.verify_response(validator, submissions, &response);
+        verified.map(|()| response).map_err(|cause| link.endpoint.to_invalid_response(cause))
+    }
+
+    fn verify_response(
+        &self,
+        validator: ValidatorIndex,
+        submissions: &[&Submission],
+        response: &SubmitResponse,
+    ) -> Result<(), String> {
+        let receipted = list_receipted(submissions, &response.results)?;
+        match &response.receipt {
+            None if receipted.is_empty() => Ok(()),
+            Some(receipt) if receipt.validator == validator && receipt.obligations == receipted => {
+                receipt.verify(&self.chain).map_err(|error| error.to_string())
+            }
+            _ => Err(format!("no receipt of its own for the {} receipted items", receipted.len())),
+        }
+    }
+}
+
+/// Checks that each item has one result of the right kind, and returns the receipted obligations.
+fn list_receipted(
+    submissions: &[&Submission],
+    results: &[ItemResult],
+) -> Result<Vec<Obligation>, String> {
+    let item_count: usize = submissions.iter().map(|entry| entry.body.count_items()).sum();
+    if results.len() != item_count {
+        return Err(format!("{} results for {item_count} items", results.len()));
+    }
+    let items = submissions
+        .iter()
+        .flat_map(|entry| (0..entry.body.count_items()).map(|index| (&entry.body, index)));
+    let mut receipted = Vec::with_capacity(item_count);
+    for ((body, index), result) in items.zip(results) {
+        match (result, body, body.get_obligation(index)) {
+            (ItemResult::Receipted, _, Some(obligation)) => receipted.push(obligation),
+            (ItemResult::Filed { .. }, SubmissionBody::Challenge { .. }, _)
+            | (ItemResult::Applied, SubmissionBody::Market { .. }, _)
+            | (ItemResult::Rejected { .. }, ..) => {}
+            _ => return Err(format!("the result {result:?} is for another kind of submission")),
+        }
+    }
+    Ok(receipted)
+}
