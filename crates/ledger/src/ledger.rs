@@ -175,6 +175,7 @@ impl Ledger {
             period: state.open_period.period,
             period_seed: state.open_period.seed,
             closed_period,
+            challenge_count: state.challenges.get_next_id().0,
             closed_challenge_start,
             closed_challenge_end: state.challenges.closed_end(),
             missing_proof_count: missing.slots.len() as u32,
