@@ -1,0 +1,104 @@
+//! Byzantine behaviors that rewrite what an otherwise correct validator sends. The simulator and
+//! the `proofledger-byzantine` test binary use them; the product does not.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use proofledger_consensus::{Block, BlockEnvelope, Message};
+use proofledger_types::{BlsSignature, Chain, Digest, Round, ValidatorIndex, ValidatorKeys, Vote};
+use proofledger_validator::PeerMessage;
+
+/// The behaviors that are switched on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Behaviors {
+    /// Sign receipts for submissions and drop them; hide challenges; serve a stale status.
+    pub censor: bool,
+    /// Send different blocks for one round to different peers.
+    pub equivocate: bool,
+    /// Send own blocks on time to about half of the stake, and late or never to the rest.
+    pub withhold: bool,
+    /// Send invalid signature shares, and votes for wrong checkpoints.
+    pub bad_votes: bool,
+}
+
+pub struct Adversary {
+    chain: Arc<Chain>,
+    own_index: ValidatorIndex,
+    keys: ValidatorKeys,
+    pub behaviors: Behaviors,
+    /// The twin of the latest own block.
+    twin: Option<Arc<Block>>,
+}
+
+impl Adversary {
+    pub fn new(chain: Arc<Chain>, own_index: ValidatorIndex, keys: ValidatorKeys) -> Self {
+        Self { chain, own_index, keys, behaviors: Behaviors::default(), twin: None }
+    }
+
+    /// Returns what to send to `peer` instead of `message`, and after what extra delay.
+    pub fn rewrite_message(
+        &mut self,
+        peer: ValidatorIndex,
+        message: &PeerMessage,
+    ) -> Option<(PeerMessage, Duration)> {
+        let envelope = match message {
+            PeerMessage::Consensus(Message::Block(envelope))
+                if envelope.block.author() == self.own_index =>
+            {
+                envelope
+            }
+            _ => return Some((message.clone(), Duration::ZERO)),
+        };
+        let round = envelope.block.round();
+        let mut envelope = envelope.clone();
+        if self.behaviors.equivocate && self.is_in_second_half(peer, round) {
+            envelope.block = self.sign_twin(&envelope);
+        }
+        let mut delay = Duration::ZERO;
+        if self.behaviors.withhold && !self.is_in_second_half(peer, round) {
+            if round % 3 == 0 {
+                return None;
+            }
+            delay = 3 * self.chain.parameters().min_round_interval();
+        }
+        Some((PeerMessage::Consensus(Message::Block(envelope)), delay))
+    }
+
+    /// Under `bad_votes`, replaces `vote` with one of three kinds of bad vote.
+    pub fn rewrite_vote(&self, vote: &mut Vote) {
+        if self.behaviors.bad_votes {
+            let wrong_digest = Digest::hash_bytes(&vote.digest.0);
+            let wrong_vote = Vote::sign(&self.chain, &self.keys.bls_key, vote.index, wrong_digest);
+            match (vote.index + u64::from(self.own_index.0)) % 3 {
+                0 => *vote = wrong_vote,
+                1 => vote.share = wrong_vote.share,
+                _ => vote.share = BlsSignature([0xff; 48]),
+            }
+        }
+    }
+
+    /// Splits the committee into halves of about equal stake, differently every four rounds.
+    fn is_in_second_half(&self, peer: ValidatorIndex, round: Round) -> bool {
+        let committee = self.chain.committee();
+        let total = u128::from(committee.total_stake());
+        let earlier = committee.iter_validators().take(peer.to_usize());
+        let start: u128 = earlier.map(|validator| u128::from(committee.get_stake(validator))).sum();
+        let rotation = u128::from(round / 4 + u64::from(self.own_index.0)) * total * 3 / 8;
+        (start + rotation) % total >= total / 2
+    }
+
+    fn sign_twin(&mut self, BlockEnvelope { block, .. }: &BlockEnvelope) -> Arc<Block> {
+        self.twin.take_if(|twin| twin.round() != block.round());
+        let twin = self.twin.get_or_insert_with(|| {
+            let mut header = block.header().clone();
+            header.timestamp_ms ^= 1;
+            Arc::new(Block::sign_header(
+                &self.chain,
+                &self.keys.signing_key,
+                header,
+                block.payload().clone(),
+            ))
+        });
+        twin.clone()
+    }
+}

@@ -1,0 +1,197 @@
+//! Turns a client's request into batches, and their outcomes into results and a receipt.
+
+use std::sync::Arc;
+
+use proofledger_ledger::{ItemCheck, Ledger, SharedLedger};
+use proofledger_types::api::{ItemResult, Rejection, SubmitRequest, SubmitResponse};
+use proofledger_types::{
+    Chain, Domain, Receipt, Round, SignedMessage, SigningKey, Submission, SubmissionBody,
+    ValidatorIndex, encode,
+};
+
+use crate::mempool::{Batch, BatchOutcome, Priority};
+
+/// The client-facing part of a validator. It is cheap to clone and may run on any thread.
+#[derive(Clone)]
+pub struct Admission {
+    chain: Arc<Chain>,
+    own_index: ValidatorIndex,
+    signing_key: Arc<SigningKey>,
+    ledger: SharedLedger,
+}
+
+/// A request that awaits the outcomes of its batches.
+pub struct PendingRequest {
+    submissions: Vec<Submission>,
+    items: Vec<ItemState>,
+}
+
+#[derive(Clone, Copy)]
+enum ItemState {
+    Decided(ItemResult),
+    InBatch(usize),
+}
+
+fn reject(reason: Rejection) -> ItemResult {
+    ItemResult::Rejected { reason }
+}
+
+impl Admission {
+    pub fn new(
+        chain: Arc<Chain>,
+        own_index: ValidatorIndex,
+        signing_key: SigningKey,
+        ledger: SharedLedger,
+    ) -> Self {
+        Self { chain, own_index, signing_key: Arc::new(signing_key), ledger }
+    }
+
+    /// Checks each item against the evaluated state. The host passes each of the (at most three)
+    /// batches to `Sequencer::handle_batch`, and their outcomes to [`Self::finish_request`].
+    ///
+    /// The host has enforced `MAX_SUBMIT_BYTES` and `MAX_SUBMIT_ITEMS`. `is_ready` says whether
+    /// the sequencer's phase is `Ready`.
+    pub fn admit_request(
+        &self,
+        request: SubmitRequest,
+        is_ready: bool,
+    ) -> (PendingRequest, Vec<Batch>) {
+        let SubmitRequest { submissions, wait_for_commit } = request;
+        let encodings: Vec<_> = submissions.iter().map(encode).collect();
+        let rejections = match is_ready {
+            true => self.authenticate_submissions(&submissions, &encodings),
+            false => vec![Some(Rejection::NotReady); submissions.len()],
+        };
+        let mut items = Vec::with_capacity(submissions.len());
+        let mut batches: Vec<Batch> = Vec::new();
+        let mut next_market_sequence = None;
+        let ledger = self.ledger.read();
+        for ((Submission { body, .. }, encoding), rejection) in
+            submissions.iter().zip(&encodings).zip(rejections)
+        {
+            let priority = Priority::from_body(body);
+            let batch_index = batches
+                .iter()
+                .position(|batch| batch.priority == priority)
+                .unwrap_or(batches.len());
+            let mut earliest_deadline = None;
+            for item_index in 0..body.count_items() {
+                let check = match rejection {
+                    Some(reason) => ItemCheck::Decided(reject(reason)),
+                    None => check_item(&ledger, body, item_index, &mut next_market_sequence),
+                };
+                items.push(match check {
+                    ItemCheck::Decided(result) => ItemState::Decided(result),
+                    ItemCheck::Admissible { deadline_round } => {
+                        let earliest = earliest_deadline.get_or_insert(deadline_round);
+                        *earliest = deadline_round.min(*earliest);
+                        ItemState::InBatch(batch_index)
+                    }
+                });
+            }
+            if let Some(deadline_round) = earliest_deadline {
+                if batch_index == batches.len() {
+                    batches.push(Batch::new(priority, wait_for_commit));
+                }
+                batches[batch_index].add_submission(encoding, body.count_items(), deadline_round);
+            }
+        }
+        (PendingRequest { submissions, items }, batches)
+    }
+
+    /// Builds the response. `outcomes` has one entry per batch of the request, in the same order.
+    pub fn finish_request(
+        &self,
+        pending: PendingRequest,
+        outcomes: &[BatchOutcome],
+    ) -> SubmitResponse {
+        let needs_ledger = outcomes.contains(&BatchOutcome::Unsecured);
+        let ledger = needs_ledger.then(|| self.ledger.read());
+        let items = pending.submissions.iter().flat_map(|Submission { body, .. }| {
+            (0..body.count_items()).map(move |item_index| (body, item_index))
+        });
+        let mut obligations = Vec::new();
+        let mut results = Vec::with_capacity(pending.items.len());
+        for ((body, item_index), state) in items.zip(pending.items) {
+            let result = match state {
+                ItemState::Decided(result) => result,
+                ItemState::InBatch(batch_index) => {
+                    resolve_item(ledger.as_deref(), body, item_index, outcomes[batch_index])
+                }
+            };
+            if result == ItemResult::Receipted {
+                obligations.extend(body.get_obligation(item_index));
+            }
+            results.push(result);
+        }
+        drop(ledger);
+        let receipt = (!obligations.is_empty())
+            .then(|| Receipt::sign(&self.chain, self.own_index, &self.signing_key, obligations));
+        SubmitResponse { results, receipt }
+    }
+
+    /// Returns, for each submission, the reason why its signature is not acceptable. One bad
+    /// signature in a block would void all its submissions, receipted ones included.
+    fn authenticate_submissions(
+        &self,
+        submissions: &[Submission],
+        encodings: &[Vec<u8>],
+    ) -> Vec<Option<Rejection>> {
+        let ledger = self.ledger.read();
+        let messages: Vec<_> = std::iter::zip(submissions, encodings)
+            .map(|(&Submission { ref body, signature }, encoding)| {
+                let message = &encoding[..encoding.len() - signature.0.len()];
+                Some(SignedMessage { public_key: ledger.get_signer_key(body)?, message, signature })
+            })
+            .collect();
+        drop(ledger);
+        let batch: Vec<_> = messages.iter().flatten().copied().collect();
+        let are_all_valid = self.chain.verify_signatures(Domain::Submission, &batch);
+        let is_valid =
+            |signed| are_all_valid || self.chain.verify_signature(Domain::Submission, signed);
+        messages
+            .iter()
+            .map(|message| match message {
+                None => Some(Rejection::UnknownSigner),
+                Some(signed) => (!is_valid(signed)).then_some(Rejection::InvalidSignature),
+            })
+            .collect()
+    }
+}
+
+/// Checks an item against `ledger`. A market operation that directly follows an admitted one is
+/// admitted too, since it can be judged only after its predecessor is applied.
+fn check_item(
+    ledger: &Ledger,
+    body: &SubmissionBody,
+    item_index: usize,
+    next_market_sequence: &mut Option<u64>,
+) -> ItemCheck {
+    let check = ledger.check_item(body, item_index);
+    match *body {
+        SubmissionBody::Market { sequence, .. }
+            if *next_market_sequence == Some(sequence)
+                || matches!(check, ItemCheck::Admissible { .. }) =>
+        {
+            *next_market_sequence = Some(sequence + 1);
+            ItemCheck::Admissible { deadline_round: Round::MAX }
+        }
+        _ => check,
+    }
+}
+
+fn resolve_item(
+    ledger: Option<&Ledger>,
+    body: &SubmissionBody,
+    item_index: usize,
+    outcome: BatchOutcome,
+) -> ItemResult {
+    match outcome {
+        BatchOutcome::Secured => ItemResult::Receipted,
+        BatchOutcome::Refused(reason) => reject(reason),
+        BatchOutcome::Unsecured => match ledger.map(|ledger| ledger.check_item(body, item_index)) {
+            Some(ItemCheck::Decided(result)) => result,
+            _ => reject(Rejection::Undecided),
+        },
+    }
+}

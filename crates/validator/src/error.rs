@@ -1,0 +1,22 @@
+//! The errors that stop a validator.
+
+use proofledger_ledger::{Divergence, SnapshotError};
+use proofledger_types::{CommitIndex, DecodeError};
+
+use crate::StoreError;
+
+/// The validator cannot continue without risking a wrong answer. No peer or client can cause this
+/// while less than 1/3 of stake is faulty.
+#[derive(Debug, thiserror::Error)]
+pub enum FatalError {
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    #[error(transparent)]
+    Divergence(#[from] Divergence),
+    #[error(transparent)]
+    Snapshot(#[from] SnapshotError),
+    #[error("a stored commit or snapshot is unreadable: {0}")]
+    Decode(#[from] DecodeError),
+    #[error("stored commit {0} does not continue the commit before it")]
+    BrokenCommitChain(CommitIndex),
+}

@@ -1,0 +1,269 @@
+//! Applies commits to the ledger, signs its checkpoints and pairs them with certificates.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use proofledger_consensus::{Commit, CommitState};
+use proofledger_ledger::{Certifier, Executor, OrderedCommit, SharedLedger, StatusView};
+use proofledger_types::api::{CertificateTiming, ChallengeInfo};
+use proofledger_types::{
+    BlsSecretKey, Certificate, CertifiedCheckpoint, Chain, Checkpoint, CheckpointIndex,
+    CommitIndex, Registry, Round, ValidatorIndex, Vote, decode, encode,
+};
+
+use crate::{ArchiveCommand, FatalError, Snapshot};
+
+/// Only this many of the newest uncertified checkpoints keep their status view and snapshot.
+const MAX_RETAINED_STATES: usize = 32;
+
+/// A vote with the position of the block that carried it.
+#[derive(Clone, Copy, Debug)]
+pub struct BlockVote {
+    pub author: ValidatorIndex,
+    pub block_round: Round,
+    pub vote: Vote,
+}
+
+#[derive(Clone, Debug)]
+pub enum CommitSource {
+    /// Decided here, when the highest accepted round was `closed_round`.
+    Decided { closed_round: Round },
+    /// Evaluated before, here or by an honest peer.
+    Replayed { ignored_blocks: Vec<u32> },
+}
+
+#[derive(Clone, Debug)]
+pub enum EvaluatorInput {
+    Commit(Arc<Commit>, CommitSource),
+    Votes(Vec<BlockVote>),
+    /// An authenticated snapshot that is ahead of every earlier input.
+    Snapshot(Arc<Snapshot>),
+}
+
+/// What the sequencer learns from the evaluator.
+#[derive(Clone, Debug)]
+pub enum EvaluatorReport {
+    Voted {
+        vote: Vote,
+        checkpoint_round: Round,
+    },
+    Certified(Certificate),
+    /// The certificate of this checkpoint has been ordered.
+    Settled(CheckpointIndex),
+    /// The last report about a commit or a snapshot.
+    Evaluated {
+        index: CommitIndex,
+        ignored_blocks: Vec<u32>,
+    },
+}
+
+/// The provider statuses at a certified checkpoint.
+pub struct CertifiedView {
+    pub certified: CertifiedCheckpoint,
+    pub statuses: Arc<StatusView>,
+}
+
+pub enum EvaluatorEffect {
+    /// Pass to `Sequencer::handle_report`.
+    Report(EvaluatorReport),
+    Archive(ArchiveCommand),
+    /// Notify the providers of these new challenges.
+    PublishChallenges(Vec<ChallengeInfo>),
+    /// Serve certified statuses from this view.
+    PublishView(Arc<CertifiedView>),
+    /// The ledger skipped commits, whose challenges were not published.
+    ResetStreams,
+}
+
+/// An own checkpoint whose certificate has not been ordered.
+struct Unsettled {
+    checkpoint: Checkpoint,
+    closed_round: Round,
+    statuses: Option<Arc<StatusView>>,
+    snapshot: Option<Vec<u8>>,
+}
+
+pub struct Evaluator {
+    chain: Arc<Chain>,
+    bls_key: BlsSecretKey,
+    executor: Executor,
+    certifier: Certifier,
+    /// A replica of the sequencer's state that is in step with the ledger, for snapshots.
+    commit_state: CommitState,
+    unsettled: VecDeque<Unsettled>,
+    effects: Vec<EvaluatorEffect>,
+}
+
+impl Evaluator {
+    pub fn new(chain: Arc<Chain>, registry: Arc<Registry>, bls_key: BlsSecretKey) -> Self {
+        Self {
+            bls_key,
+            executor: Executor::new(chain.clone(), registry),
+            certifier: Certifier::new(chain.clone()),
+            commit_state: CommitState::new(&chain),
+            unsettled: VecDeque::new(),
+            effects: Vec::new(),
+            chain,
+        }
+    }
+
+    pub fn ledger(&self) -> &SharedLedger {
+        self.executor.ledger()
+    }
+
+    pub fn commit_state(&self) -> &CommitState {
+        &self.commit_state
+    }
+
+    pub fn handle_input(
+        &mut self,
+        input: EvaluatorInput,
+    ) -> Result<Vec<EvaluatorEffect>, FatalError> {
+        match input {
+            EvaluatorInput::Commit(commit, source) => self.evaluate_commit(&commit, &source)?,
+            EvaluatorInput::Snapshot(snapshot) => self.install_snapshot(&snapshot)?,
+            EvaluatorInput::Votes(votes) => {
+                for BlockVote { author, block_round, vote } in votes {
+                    self.certifier.add_vote(author, block_round, vote);
+                }
+            }
+        }
+        while let Some((certificate, certified_round)) = self.certifier.poll_certificate()? {
+            self.attach_certificate(&certificate, Some(certified_round));
+            self.send_report(EvaluatorReport::Certified(certificate));
+        }
+        Ok(std::mem::take(&mut self.effects))
+    }
+
+    fn send_report(&mut self, report: EvaluatorReport) {
+        self.effects.push(EvaluatorEffect::Report(report));
+    }
+
+    fn evaluate_commit(
+        &mut self,
+        commit: &Commit,
+        source: &CommitSource,
+    ) -> Result<(), FatalError> {
+        self.commit_state.apply_commit(&self.chain, commit);
+        let state = &self.commit_state;
+        let (closed_round, known_ignored) = match source {
+            CommitSource::Decided { closed_round } => (*closed_round, None),
+            CommitSource::Replayed { ignored_blocks } => {
+                (get_earliest_close(commit), Some(ignored_blocks.as_slice()))
+            }
+        };
+        let ordered = OrderedCommit {
+            index: state.index(),
+            digest: state.digest(),
+            leader_round: state.leader_round(),
+            time_ms: state.time_ms(),
+            blocks: commit
+                .blocks
+                .iter()
+                .map(|block| (block.author(), &block.payload()[..]))
+                .collect(),
+        };
+        let output = self.executor.execute_commit(&ordered, known_ignored, || encode(state))?;
+
+        if !output.new_challenges.is_empty() {
+            self.effects.push(EvaluatorEffect::PublishChallenges(output.new_challenges));
+        }
+        for certificate in output.ordered_certificates {
+            self.attach_certificate(&certificate, None);
+            self.certifier.discard_through(certificate.index);
+            self.unsettled.retain(|entry| entry.checkpoint.index > certificate.index);
+            self.send_report(EvaluatorReport::Settled(certificate.index));
+        }
+        for record in output.records {
+            self.vote_for_checkpoint(&record.checkpoint, closed_round);
+            self.effects.push(EvaluatorEffect::Archive(ArchiveCommand::AddRecord(record.into())));
+        }
+        if let Some(statuses) = output.status_view {
+            self.retain_state(statuses, output.snapshot);
+        }
+        let ignored_blocks = output.ignored_blocks;
+        self.send_report(EvaluatorReport::Evaluated { index: commit.index, ignored_blocks });
+        Ok(())
+    }
+
+    fn install_snapshot(&mut self, snapshot: &Snapshot) -> Result<(), FatalError> {
+        let Snapshot { certified, bytes } = snapshot;
+        let checkpoint = &certified.checkpoint;
+        let (consensus_state, statuses) = self.executor.install_snapshot(checkpoint, bytes)?;
+        self.commit_state = decode(&consensus_state)?;
+        self.unsettled.clear();
+        // The certificate of the next checkpoint settles this one, so it needs no vote.
+        self.certifier.discard_through(checkpoint.index);
+        let view = CertifiedView { certified: certified.clone(), statuses };
+        self.effects.push(EvaluatorEffect::PublishView(Arc::new(view)));
+        self.effects.push(EvaluatorEffect::ResetStreams);
+        self.send_report(EvaluatorReport::Settled(checkpoint.index));
+        let index = checkpoint.commit_index;
+        self.send_report(EvaluatorReport::Evaluated { index, ignored_blocks: Vec::new() });
+        Ok(())
+    }
+
+    fn vote_for_checkpoint(&mut self, checkpoint: &Checkpoint, closed_round: Round) {
+        let vote =
+            Vote::sign(&self.chain, &self.bls_key, checkpoint.index, checkpoint.compute_digest());
+        self.certifier.add_checkpoint(vote.index, vote.digest);
+        self.send_report(EvaluatorReport::Voted { vote, checkpoint_round: checkpoint.round });
+        let checkpoint = checkpoint.clone();
+        self.unsettled.push_back(Unsettled {
+            checkpoint,
+            closed_round,
+            statuses: None,
+            snapshot: None,
+        });
+    }
+
+    /// Keeps the state at the newest checkpoint until a certificate covers it.
+    fn retain_state(&mut self, statuses: Arc<StatusView>, snapshot: Option<Vec<u8>>) {
+        let newest = self.unsettled.back_mut().expect("a status view belongs to a checkpoint");
+        (newest.statuses, newest.snapshot) = (Some(statuses), snapshot);
+        let retained = self.unsettled.iter_mut().rev().filter(|entry| entry.statuses.is_some());
+        for entry in retained.skip(MAX_RETAINED_STATES) {
+            (entry.statuses, entry.snapshot) = (None, None);
+        }
+    }
+
+    /// Archives `certificate`, and releases the newest status view and snapshot that it covers.
+    fn attach_certificate(&mut self, certificate: &Certificate, certified_round: Option<Round>) {
+        let is_certified = |entry: &Unsettled| entry.checkpoint.index == certificate.index;
+        let Some(end) = self.unsettled.iter().position(is_certified) else { return };
+        let closed_round = self.unsettled[end].closed_round;
+        self.effects.push(EvaluatorEffect::Archive(ArchiveCommand::AddCertificate {
+            certificate: certificate.clone(),
+            timing: certified_round
+                .map(|certified_round| CertificateTiming { closed_round, certified_round }),
+        }));
+
+        let (mut newest_statuses, mut newest_snapshot) = (None, None);
+        for (position, entry) in self.unsettled.range_mut(..=end).enumerate() {
+            newest_statuses =
+                entry.statuses.take().map(|statuses| (position, statuses)).or(newest_statuses);
+            newest_snapshot =
+                entry.snapshot.take().map(|bytes| (position, bytes)).or(newest_snapshot);
+        }
+        let certify_entry = |position: usize| CertifiedCheckpoint {
+            checkpoint: self.unsettled[position].checkpoint.clone(),
+            successors: (position + 1..=end)
+                .map(|next| self.unsettled[next].checkpoint.clone())
+                .collect(),
+            certificate: certificate.clone(),
+        };
+        if let Some((position, statuses)) = newest_statuses {
+            let view = CertifiedView { certified: certify_entry(position), statuses };
+            self.effects.push(EvaluatorEffect::PublishView(Arc::new(view)));
+        }
+        if let Some((position, bytes)) = newest_snapshot {
+            let snapshot = Arc::new(Snapshot { certified: certify_entry(position), bytes });
+            self.effects.push(EvaluatorEffect::Archive(ArchiveCommand::SaveSnapshot(snapshot)));
+        }
+    }
+}
+
+/// Returns the lowest round at which any validator can have decided `commit`.
+pub(crate) fn get_earliest_close(commit: &Commit) -> Round {
+    commit.leader().round() + 2
+}

@@ -1,0 +1,40 @@
+//! The protocol logic of a validator. It has no clock, socket or thread, so the node and the
+//! simulator run the same code.
+//!
+//! A host calls [`restore`], then drives three parts, which may run on different threads:
+//!
+//! - [`Admission`] checks a client's request, turns it into batches, and builds the response from
+//!   their outcomes.
+//! - The [`Sequencer`] orders. After one or more `handle_*` calls, and at `get_next_timeout`, the
+//!   host calls `advance` and carries out every [`Effect`].
+//! - The [`Evaluator`] applies commits to the ledger, votes and builds certificates. The host
+//!   passes it each [`Effect::Evaluate`] and carries out the [`EvaluatorEffect`]s that it returns.
+//!
+//! Each queue between two parts may be slow, but must keep its order and lose nothing. Messages
+//! between validators may be lost when a connection ends, and never outlive their connection.
+
+mod admission;
+mod backlog;
+mod error;
+mod evaluator;
+mod mempool;
+mod message;
+mod recovery;
+mod sequencer;
+mod startup;
+mod store;
+mod sync;
+mod vote_outbox;
+
+pub use admission::{Admission, PendingRequest};
+pub use error::FatalError;
+pub use evaluator::{
+    BlockVote, CertifiedView, CommitSource, Evaluator, EvaluatorEffect, EvaluatorInput,
+    EvaluatorReport,
+};
+pub use mempool::{Batch, BatchOutcome};
+pub use message::*;
+pub use sequencer::{Effect, Sequencer};
+pub use startup::{Config, restore};
+pub use store::*;
+pub use sync::serve_request;

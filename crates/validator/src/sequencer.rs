@@ -1,0 +1,443 @@
+//! Joins consensus with admission, the log, the evaluator, catch-up and recovery.
+
+mod pacing;
+mod status;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use proofledger_consensus::{Block, BlockEnvelope, Commit, CommitState, Consensus, Event};
+use proofledger_ledger::split_payload;
+use proofledger_types::api::{NodePhase, Rejection};
+use proofledger_types::{Chain, Round, ValidatorIndex, encode};
+use tracing::{info, warn};
+
+use crate::backlog::{EvaluationBacklog, LogBacklog, Unevaluated};
+use crate::mempool::Mempool;
+use crate::recovery::Recovery;
+use crate::startup::Replay;
+use crate::sync::{Fetched, Synchronizer};
+use crate::vote_outbox::VoteOutbox;
+use crate::{
+    ArchiveCommand, Batch, BatchOutcome, BlockVote, CommitSource, CommitSummary, Config,
+    EvaluatorInput, EvaluatorReport, LogCommand, PeerMessage, RecoveryAnswer, Snapshot, Store,
+    StoreResult, SyncRequest,
+};
+use pacing::Pacing;
+
+/// The interval of the checks that no input triggers.
+const TICK_INTERVAL: Duration = Duration::from_millis(100);
+/// An unanswered recovery query is repeated at this interval.
+const QUERY_INTERVAL: Duration = Duration::from_secs(1);
+/// Catch-up pauses while this much awaits the evaluator or the disk.
+const MAX_CATCH_UP_BACKLOG_BYTES: usize = 48 << 20;
+/// Blocks are dropped while this much awaits the evaluator or the disk. Catch-up replaces them.
+const MAX_BACKLOG_BYTES: usize = 192 << 20;
+
+/// An action for the host. `Ticket` is the host's handle for a waiting client.
+#[derive(Debug)]
+pub enum Effect<Ticket> {
+    Send {
+        to: ValidatorIndex,
+        message: PeerMessage,
+    },
+    /// Send to every other validator.
+    Broadcast(PeerMessage),
+    Log(LogCommand),
+    Archive(ArchiveCommand),
+    Evaluate(EvaluatorInput),
+    /// Send `peer` the result of [`crate::serve_request`]. A busy host may drop the request.
+    Serve {
+        peer: ValidatorIndex,
+        request: SyncRequest,
+    },
+    Resolve(Ticket, BatchOutcome),
+}
+
+/// The ordering part of a validator. Every `now` is monotonic time.
+pub struct Sequencer<Ticket> {
+    chain: Arc<Chain>,
+    own_index: ValidatorIndex,
+    consensus: Consensus,
+    mempool: Mempool<Ticket>,
+    outbox: VoteOutbox,
+    synchronizer: Synchronizer,
+    /// `None` once the validator may sign blocks.
+    recovery: Option<Recovery>,
+    pacing: Pacing,
+    evaluation: EvaluationBacklog<Ticket>,
+    log: LogBacklog,
+    /// Votes for the evaluator. They are forwarded in groups, to wake its thread less often.
+    new_votes: Vec<BlockVote>,
+    /// The leader round of the last commit handed to the evaluator.
+    leader_round: Round,
+    is_connected: Vec<bool>,
+    phase: NodePhase,
+    next_tick_at: Duration,
+    next_query_at: Duration,
+    effects: VecDeque<Effect<Ticket>>,
+}
+
+impl<Ticket> Sequencer<Ticket> {
+    pub(crate) fn new(
+        config: Config,
+        state: CommitState,
+        blocks: Vec<BlockEnvelope>,
+        replay: Replay,
+        store: &impl Store,
+        now: Duration,
+    ) -> StoreResult<Self> {
+        let synchronizer = Synchronizer::new(&config, store.read_history_gaps()?, now);
+        let Config { chain, own_index, keys, leader_timeout, .. } = config;
+        let leader_round = state.leader_round();
+        let new_votes = blocks.iter().flat_map(|logged| extract_votes(&logged.block)).collect();
+        let signing_key = keys.signing_key;
+        let consensus_config = proofledger_consensus::Config {
+            chain: chain.clone(),
+            own_index,
+            signing_key,
+            leader_timeout,
+        };
+        let consensus = Consensus::new(consensus_config, state, blocks, now);
+        let signing_floor = store.read_signing_floor()?;
+        let known_round = consensus.own_round().max(leader_round).max(signing_floor.unwrap_or(0));
+        let mut sequencer = Self {
+            own_index,
+            consensus,
+            mempool: Mempool::new(chain.committee()),
+            outbox: replay.outbox,
+            synchronizer,
+            recovery: Some(Recovery::new(
+                chain.clone(),
+                own_index,
+                known_round,
+                signing_floor.is_none(),
+            )),
+            pacing: Pacing::new(leader_timeout),
+            evaluation: EvaluationBacklog::new(),
+            log: LogBacklog::default(),
+            new_votes,
+            leader_round,
+            is_connected: chain
+                .committee()
+                .iter_validators()
+                .map(|peer| peer == own_index)
+                .collect(),
+            phase: NodePhase::Starting,
+            next_tick_at: now,
+            next_query_at: now,
+            effects: VecDeque::new(),
+            chain,
+        };
+        for summary in replay.new_summaries {
+            sequencer.append_summary(summary);
+        }
+        Ok(sequencer)
+    }
+
+    /// Reports a new connection. It may replace one whose end was not reported.
+    pub fn handle_connected(&mut self, now: Duration, peer: ValidatorIndex) {
+        self.is_connected[peer.to_usize()] = true;
+        self.synchronizer.set_connected(peer, true);
+        if self.recovery.is_some() {
+            self.send_message(peer, PeerMessage::RecoveryQuery);
+        }
+        self.consensus.handle_connected(now, peer);
+        self.next_tick_at = now;
+    }
+
+    pub fn handle_disconnected(&mut self, now: Duration, peer: ValidatorIndex) {
+        self.is_connected[peer.to_usize()] = false;
+        self.synchronizer.set_connected(peer, false);
+        self.consensus.handle_disconnected(now, peer);
+        self.next_tick_at = now;
+    }
+
+    /// Handles a message from the authenticated validator `from`.
+    pub fn handle_message(&mut self, now: Duration, from: ValidatorIndex, message: PeerMessage) {
+        match message {
+            PeerMessage::Consensus(_) if self.count_backlog_bytes() > MAX_BACKLOG_BYTES => {}
+            PeerMessage::Consensus(message) => self.consensus.handle_message(now, from, message),
+            PeerMessage::RecoveryQuery => {
+                let round = self.consensus.highest_round().max(self.consensus.own_round());
+                let latest_block = self.consensus.get_latest_block(from).cloned();
+                self.send_message(
+                    from,
+                    PeerMessage::RecoveryAnswer(RecoveryAnswer { round, latest_block }),
+                );
+            }
+            PeerMessage::RecoveryAnswer(answer) => {
+                if self
+                    .recovery
+                    .as_mut()
+                    .is_some_and(|recovery| recovery.handle_answer(from, answer))
+                {
+                    self.effects.push_back(Effect::Log(LogCommand::SetSigningFloor(None)));
+                }
+            }
+            PeerMessage::SyncRequest(request) => {
+                self.effects.push_back(Effect::Serve { peer: from, request });
+            }
+            PeerMessage::SyncResponse(response) => {
+                self.synchronizer.handle_response(now, from, response);
+            }
+        }
+    }
+
+    /// Queues `batch`. Exactly one [`Effect::Resolve`] will carry `ticket`, unless commits stop.
+    pub fn handle_batch(&mut self, now: Duration, batch: Batch, ticket: Ticket) {
+        let reason = if self.phase != NodePhase::Ready {
+            Rejection::NotReady
+        } else if !self.mempool.has_capacity(&batch, self.is_congested(now)) {
+            Rejection::Overloaded
+        } else {
+            return self.mempool.add_batch(batch, ticket);
+        };
+        self.resolve_tickets([ticket], BatchOutcome::Refused(reason));
+    }
+
+    /// Reports that the oldest unreported [`LogCommand::Sync`] has completed.
+    pub fn handle_log_synced(&mut self, now: Duration) {
+        if self.log.finish_sync() {
+            self.consensus.handle_proposal_synced(now);
+        }
+    }
+
+    pub fn handle_report(&mut self, report: EvaluatorReport) {
+        let EvaluatorReport::Evaluated { index, ignored_blocks } = report else {
+            return self.outbox.handle_report(report);
+        };
+        let Unevaluated { commit_digest, byte_count, tickets, .. } = self.evaluation.pop(index);
+        if let Some(digest) = commit_digest {
+            let byte_count = byte_count as u64;
+            self.append_summary(CommitSummary { index, digest, byte_count, ignored_blocks });
+        }
+        self.resolve_tickets(tickets, BatchOutcome::Unsecured);
+    }
+
+    /// Acts on the inputs since the last call. `unix_time_ms` only labels an own block.
+    pub fn advance(&mut self, now: Duration, unix_time_ms: u64) {
+        self.advance_consensus(now);
+        let is_tick = now >= self.next_tick_at;
+        if is_tick || self.synchronizer.has_work() {
+            self.advance_catch_up(now);
+        }
+        let has_recovered = self.advance_recovery(now);
+        if let Some(round) = self.get_due_round(now) {
+            self.propose_block(now, unix_time_ms, round);
+        }
+        if self.log.is_sync_due(now) {
+            self.start_sync(now, false);
+        }
+        if is_tick || has_recovered {
+            self.next_tick_at = now + TICK_INTERVAL;
+            self.forward_votes();
+            self.update_phase(now);
+        }
+    }
+
+    pub fn poll_effect(&mut self) -> Option<Effect<Ticket>> {
+        self.effects.pop_front()
+    }
+
+    /// Returns when to call [`Self::advance`] if no input comes first.
+    pub fn get_next_timeout(&self, now: Duration) -> Duration {
+        [self.consensus.get_next_timeout(now), self.pacing.get_next_timeout(now)]
+            .into_iter()
+            .flatten()
+            .fold(self.next_tick_at, Duration::min)
+    }
+
+    fn advance_consensus(&mut self, now: Duration) {
+        self.consensus.advance(now);
+        // The marker must precede a fetched own block in the log, or after another restart that
+        // block would make the disk look current.
+        let own_round = self.consensus.own_round();
+        if self.recovery.as_mut().is_some_and(|recovery| recovery.observe_own_round(own_round)) {
+            self.effects.push_back(Effect::Log(LogCommand::SetSigningFloor(None)));
+        }
+        while let Some(event) = self.consensus.poll_event() {
+            match event {
+                Event::Accepted(envelope) => self.append_block(envelope),
+                Event::Committed(commit) => {
+                    let closed_round = self.consensus.highest_round();
+                    self.dispatch_commit(now, commit, CommitSource::Decided { closed_round });
+                }
+                Event::Secured { .. } => {}
+                Event::Send { to, message } => {
+                    self.send_message(to, PeerMessage::Consensus(message))
+                }
+                Event::Broadcast(message) => {
+                    self.effects.push_back(Effect::Broadcast(PeerMessage::Consensus(message)));
+                }
+                Event::Equivocation { author, round } => {
+                    warn!(%author, round, "a validator signed two blocks for one round");
+                }
+            }
+        }
+        self.pacing.observe_round(now, self.consensus.highest_round(), self.chain.parameters());
+    }
+
+    fn advance_catch_up(&mut self, now: Duration) {
+        let start_index = self.consensus.commit_state().index();
+        while self.count_backlog_bytes() < MAX_CATCH_UP_BACKLOG_BYTES
+            && let Some(fetched) =
+                self.synchronizer.poll_fetched(self.consensus.commit_state().index())
+        {
+            match fetched {
+                Fetched::Commit(commit, ignored_blocks) => {
+                    self.consensus.apply_commit(now, &commit);
+                    self.dispatch_commit(now, commit, CommitSource::Replayed { ignored_blocks });
+                }
+                Fetched::Snapshot(snapshot) => self.install_snapshot(now, snapshot),
+                Fetched::History(commands) => {
+                    self.effects.extend(commands.into_iter().map(Effect::Archive));
+                }
+            }
+        }
+        if self.consensus.commit_state().index() > start_index {
+            self.advance_consensus(now);
+        }
+        let (commit_index, is_behind) =
+            (self.consensus.commit_state().index(), self.is_dag_behind());
+        for (peer, request) in self.synchronizer.plan_requests(now, commit_index, is_behind) {
+            self.send_message(peer, PeerMessage::SyncRequest(request));
+        }
+    }
+
+    /// Returns whether recovery ended in this call.
+    fn advance_recovery(&mut self, now: Duration) -> bool {
+        let Some(mut recovery) = self.recovery.take() else { return false };
+        if now >= self.next_query_at {
+            self.next_query_at = now + QUERY_INTERVAL;
+            for peer in self.chain.committee().iter_validators() {
+                if self.is_connected[peer.to_usize()] && !recovery.has_answer(peer) {
+                    self.send_message(peer, PeerMessage::RecoveryQuery);
+                }
+            }
+        }
+        let floor =
+            recovery.poll_signing_floor(now, self.consensus.highest_round(), self.is_dag_behind());
+        match floor {
+            None => self.recovery = Some(recovery),
+            Some(floor) => {
+                self.consensus.set_signing_floor(floor);
+                if recovery.is_disk_lost() {
+                    self.effects.push_back(Effect::Log(LogCommand::SetSigningFloor(Some(floor))));
+                }
+            }
+        }
+        floor.is_some()
+    }
+
+    fn propose_block(&mut self, now: Duration, unix_time_ms: u64, round: Round) {
+        let mut payload = encode(&self.outbox.take_header(round));
+        self.mempool.fill_payload(round, &mut payload);
+        let envelope = self.consensus.propose(now, unix_time_ms, payload.into());
+        self.pacing.record_proposal(now);
+        self.append_block(envelope);
+        self.start_sync(now, true);
+    }
+
+    fn start_sync(&mut self, now: Duration, has_proposal: bool) {
+        self.log.start_sync(now, has_proposal);
+        self.effects.push_back(Effect::Log(LogCommand::Sync));
+    }
+
+    fn append_block(&mut self, envelope: BlockEnvelope) {
+        self.new_votes.extend(extract_votes(&envelope.block));
+        self.log.add_bytes(envelope.block.encoded_len());
+        self.effects.push_back(Effect::Log(LogCommand::AppendBlock(envelope)));
+    }
+
+    fn append_summary(&mut self, summary: CommitSummary) {
+        self.log.add_bytes(size_of::<CommitSummary>());
+        self.effects.push_back(Effect::Log(LogCommand::AppendSummary(summary)));
+    }
+
+    /// Hands a commit to the log and to the evaluator.
+    fn dispatch_commit(&mut self, now: Duration, commit: Arc<Commit>, source: CommitSource) {
+        let byte_count = borsh::object_length(&commit).expect("a commit has an encoding");
+        if let CommitSource::Replayed { .. } = source {
+            self.log.add_bytes(byte_count);
+        }
+        let own_blocks = commit.blocks.iter().filter(|block| block.author() == self.own_index);
+        let tickets =
+            own_blocks.flat_map(|block| self.mempool.take_committed(block.round())).collect();
+        let entry = Unevaluated {
+            index: commit.index,
+            commit_digest: Some(commit.compute_digest()),
+            byte_count,
+            queued_at: now,
+            checkpoint_round: None,
+            tickets,
+        };
+        self.track_evaluation(entry, commit.leader().round());
+        self.effects.push_back(Effect::Log(LogCommand::AppendCommit(commit.clone())));
+        self.forward_votes();
+        self.effects.push_back(Effect::Evaluate(EvaluatorInput::Commit(commit, source)));
+    }
+
+    fn install_snapshot(&mut self, now: Duration, (snapshot, state): (Arc<Snapshot>, CommitState)) {
+        info!(
+            commit_index = state.index(),
+            byte_count = snapshot.bytes.len(),
+            "installing a snapshot"
+        );
+        let entry = Unevaluated {
+            index: state.index(),
+            commit_digest: None,
+            byte_count: snapshot.bytes.len(),
+            queued_at: now,
+            checkpoint_round: None,
+            tickets: Vec::new(),
+        };
+        self.track_evaluation(entry, state.leader_round());
+        self.consensus.install_state(now, state);
+        self.synchronizer
+            .add_history_gap(self.outbox.certified_index() + 1, &snapshot.certified.checkpoint);
+        self.effects.push_back(Effect::Log(LogCommand::InstallSnapshot(snapshot.clone())));
+        self.effects.push_back(Effect::Evaluate(EvaluatorInput::Snapshot(snapshot)));
+    }
+
+    /// Adds `entry` to the backlog, with the consequences of its reaching `leader_round`.
+    fn track_evaluation(&mut self, mut entry: Unevaluated<Ticket>, leader_round: Round) {
+        let parameters = self.chain.parameters();
+        let next_checkpoint_round = parameters.round_up_to_checkpoint(self.leader_round + 1);
+        entry.checkpoint_round = Some(next_checkpoint_round).filter(|&round| round <= leader_round);
+        let floor = leader_round.saturating_sub(parameters.gc_depth);
+        entry.tickets.extend(self.mempool.requeue_collected(floor, leader_round));
+        self.evaluation.push(entry);
+        self.leader_round = leader_round;
+    }
+
+    fn forward_votes(&mut self) {
+        if !self.new_votes.is_empty() {
+            let votes = std::mem::take(&mut self.new_votes);
+            self.effects.push_back(Effect::Evaluate(EvaluatorInput::Votes(votes)));
+        }
+    }
+
+    fn count_backlog_bytes(&self) -> usize {
+        self.evaluation.byte_count().max(self.log.count_bytes())
+    }
+
+    fn send_message(&mut self, to: ValidatorIndex, message: PeerMessage) {
+        self.effects.push_back(Effect::Send { to, message });
+    }
+
+    fn resolve_tickets(
+        &mut self,
+        tickets: impl IntoIterator<Item = Ticket>,
+        outcome: BatchOutcome,
+    ) {
+        self.effects.extend(tickets.into_iter().map(|ticket| Effect::Resolve(ticket, outcome)));
+    }
+}
+
+fn extract_votes(block: &Block) -> impl Iterator<Item = BlockVote> {
+    let (author, block_round) = (block.author(), block.round());
+    let votes = split_payload(block.payload()).into_iter().flat_map(|(header, _)| header.votes);
+    votes.map(move |vote| BlockVote { author, block_round, vote })
+}

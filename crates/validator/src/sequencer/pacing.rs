@@ -1,0 +1,94 @@
+//! Reasons to delay an own block beyond the pacemaker. Deadlines are rounds, so slowing the rounds
+//! gives providers and signers more time.
+
+use std::time::Duration;
+
+use proofledger_types::{Parameters, Round};
+
+use super::Sequencer;
+
+/// A block this many rounds after a committed checkpoint round waits for the own vote, which
+/// leaves two rounds of slack in the promise of a certificate within ten.
+const VOTE_DUE_ROUNDS: u64 = 8;
+/// No block is proposed while this many commits await evaluation.
+const MAX_UNEVALUATED_COMMITS: usize = 12;
+/// Rounds have stalled when none begins for this long, plus one interval.
+const STALL_TIMEOUT: Duration = Duration::from_millis(1500);
+/// This many rounds after a stall are slow, so that clients can reconnect and resubmit.
+const SLOW_ROUNDS_AFTER_STALL: u64 = 8;
+/// New challenges are shed when evaluation or the own block is this late.
+const CONGESTION_DELAY: Duration = Duration::from_millis(600);
+
+pub(super) struct Pacing {
+    /// The interval between slow rounds.
+    slow_interval: Duration,
+    last_proposal_at: Duration,
+    /// The highest accepted round, and when it was reached.
+    progress: Option<(Round, Duration)>,
+    last_slow_round: Round,
+    is_delaying: bool,
+}
+
+impl Pacing {
+    pub fn new(slow_interval: Duration) -> Self {
+        Self {
+            slow_interval,
+            last_proposal_at: Duration::ZERO,
+            progress: None,
+            last_slow_round: 0,
+            is_delaying: false,
+        }
+    }
+
+    pub fn observe_round(&mut self, now: Duration, round: Round, parameters: &Parameters) {
+        if self.progress.is_none_or(|(last_round, _)| round > last_round) {
+            if self.is_stalled(now, parameters) {
+                self.last_slow_round = round + SLOW_ROUNDS_AFTER_STALL;
+            }
+            self.progress = Some((round, now));
+        }
+    }
+
+    pub fn is_stalled(&self, now: Duration, parameters: &Parameters) -> bool {
+        let timeout = STALL_TIMEOUT + parameters.min_round_interval();
+        self.progress.is_none_or(|(_, reached_at)| now >= reached_at + timeout)
+    }
+
+    pub fn record_proposal(&mut self, now: Duration) {
+        self.last_proposal_at = now;
+    }
+
+    pub fn get_next_timeout(&self, now: Duration) -> Option<Duration> {
+        Some(self.last_proposal_at + self.slow_interval)
+            .filter(|&due| self.is_delaying && due > now)
+    }
+}
+
+impl<Ticket> Sequencer<Ticket> {
+    /// Returns the round to propose now, if any.
+    pub(super) fn get_due_round(&mut self, now: Duration) -> Option<Round> {
+        self.pacing.is_delaying = false;
+        if self.recovery.is_some() || self.evaluation.len() >= MAX_UNEVALUATED_COMMITS {
+            return None;
+        }
+        let round = self.consensus.get_proposal_round(now)?;
+        let unvoted_round = self.evaluation.get_oldest_checkpoint_round();
+        if unvoted_round.is_some_and(|unvoted| round >= unvoted + VOTE_DUE_ROUNDS) {
+            return None;
+        }
+        let uncertified_round = self.outbox.get_oldest_uncertified_round();
+        let is_slow_round = round <= self.pacing.last_slow_round
+            || uncertified_round.is_some_and(|uncertified| round > uncertified + VOTE_DUE_ROUNDS);
+        // Once an honest validator has proposed the round, waiting would only make this one lag.
+        self.pacing.is_delaying = is_slow_round
+            && now < self.pacing.last_proposal_at + self.pacing.slow_interval
+            && !self.has_network_reached(round);
+        (!self.pacing.is_delaying).then_some(round)
+    }
+
+    pub(super) fn is_congested(&self, now: Duration) -> bool {
+        let proposal_due_at =
+            self.pacing.last_proposal_at + self.chain.parameters().min_round_interval();
+        self.evaluation.get_delay(now).max(now.saturating_sub(proposal_due_at)) > CONGESTION_DELAY
+    }
+}

@@ -1,0 +1,123 @@
+//! What a validator writes to its disk and reads back.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use proofledger_consensus::{BlockEnvelope, Commit};
+use proofledger_types::api::CertificateTiming;
+use proofledger_types::{
+    Certificate, CertifiedCheckpoint, Checkpoint, CheckpointIndex, CheckpointRecord, CommitIndex,
+    Digest, Round,
+};
+
+/// What validators attest about an evaluated commit. It is the same at every honest validator.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct CommitSummary {
+    pub index: CommitIndex,
+    pub digest: Digest,
+    /// The length of the commit's encoding.
+    pub byte_count: u64,
+    /// The positions of the blocks whose submissions the ledger ignored. With this list, a replay
+    /// needs no client signature checks.
+    pub ignored_blocks: Vec<u32>,
+}
+
+/// The ledger and consensus state after the commit of a certified checkpoint.
+#[derive(Clone, Debug)]
+pub struct Snapshot {
+    pub certified: CertifiedCheckpoint,
+    pub bytes: Vec<u8>,
+}
+
+/// A write to the block log. After a crash, a prefix of the commands must remain, which includes
+/// every command before the last completed [`LogCommand::Sync`].
+#[derive(Clone, Debug)]
+pub enum LogCommand {
+    /// A block may be appended again after a restart.
+    AppendBlock(BlockEnvelope),
+    /// Appends those of the commit's blocks that the log lacks, without parent digests, and then
+    /// the commit. Indexes ascend, and skip only commits that the latest snapshot covers.
+    AppendCommit(Arc<Commit>),
+    /// Follows the `AppendCommit` of the same index, possibly after later commits. Indexes ascend.
+    AppendSummary(CommitSummary),
+    /// Saves a snapshot from a peer. It must be durable before any later command is.
+    InstallSnapshot(Arc<Snapshot>),
+    /// Replaces the value of [`Store::read_signing_floor`]. Pruning must not lose it.
+    SetSigningFloor(Option<Round>),
+    /// Makes every earlier command durable. The host then calls `Sequencer::handle_log_synced`,
+    /// once for each `Sync`.
+    Sync,
+}
+
+/// A write to the permanent history. Commands are idempotent, because a replay repeats them.
+#[derive(Clone, Debug)]
+pub enum ArchiveCommand {
+    /// Records arrive in ascending order, except for those that fill a [`HistoryGap`].
+    AddRecord(Box<CheckpointRecord>),
+    /// Adds a verified certificate. The first certificate and the first timing of an index stay.
+    AddCertificate { certificate: Certificate, timing: Option<CertificateTiming> },
+    /// Makes every earlier command durable, then saves the snapshot unless a newer one is stored.
+    SaveSnapshot(Arc<Snapshot>),
+}
+
+/// Consecutive checkpoints, skipped by a snapshot install, whose records the history lacks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct HistoryGap {
+    pub first_index: CheckpointIndex,
+    pub last_index: CheckpointIndex,
+    /// The digest of checkpoint `last_index`, from the next record or from the snapshot.
+    pub last_digest: Digest,
+}
+
+/// The disk failed or holds corrupt data.
+#[derive(Debug, thiserror::Error)]
+#[error(transparent)]
+pub struct StoreError(pub Box<dyn std::error::Error + Send + Sync>);
+
+pub type StoreResult<T> = Result<T, StoreError>;
+
+/// Read access to a validator's disk. Absent or pruned data is `None` or empty, not an error.
+pub trait Store {
+    /// Returns the round at or below which the validator must not sign, whatever its log holds:
+    /// 0 for a new network, and `None` for a lost or stale disk.
+    fn read_signing_floor(&self) -> StoreResult<Option<Round>>;
+
+    /// Returns every logged block whose round is at least `min_round`, in log order.
+    fn read_blocks(&self, min_round: Round) -> StoreResult<Vec<BlockEnvelope>>;
+
+    /// Returns the encoding of the [`Commit`].
+    fn read_commit(&self, index: CommitIndex) -> StoreResult<Option<Vec<u8>>>;
+
+    /// Returns up to `max_count` consecutive summaries from `start`. Only synced ones qualify: a
+    /// peer that acts on an attestation must find its evidence here after a power loss.
+    fn read_summaries(
+        &self,
+        start: CommitIndex,
+        max_count: usize,
+    ) -> StoreResult<Vec<CommitSummary>>;
+
+    /// Returns the index of the last synced summary, or 0.
+    fn get_last_summary_index(&self) -> CommitIndex;
+
+    /// Returns the checkpoint of the latest snapshot.
+    fn read_snapshot_checkpoint(&self) -> StoreResult<Option<CertifiedCheckpoint>>;
+
+    /// Returns up to `max_bytes` of [`Snapshot::bytes`] from `offset`, which may be past the end.
+    fn read_snapshot_bytes(
+        &self,
+        index: CheckpointIndex,
+        offset: u64,
+        max_bytes: usize,
+    ) -> StoreResult<Option<Vec<u8>>>;
+
+    /// Returns the checkpoint of a record, and its own certificate if one is stored.
+    fn read_checkpoint(
+        &self,
+        index: CheckpointIndex,
+    ) -> StoreResult<Option<(Checkpoint, Option<Certificate>)>>;
+
+    fn read_record(&self, index: CheckpointIndex) -> StoreResult<Option<CheckpointRecord>>;
+
+    /// Returns the gaps among the records from 1 through the latest snapshot's checkpoint.
+    fn read_history_gaps(&self) -> StoreResult<Vec<HistoryGap>>;
+}

@@ -1,0 +1,261 @@
+//! Catch-up: fetches attested commits or a certified snapshot, and backfills the verdict history.
+
+mod backfill;
+mod commits;
+mod downloader;
+mod server;
+mod snapshot;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use borsh::BorshDeserialize;
+use proofledger_consensus::{Commit, CommitState};
+use proofledger_types::{Chain, Checkpoint, CheckpointIndex, CommitIndex, ValidatorIndex};
+use tracing::{debug, info};
+
+use crate::{
+    ArchiveCommand, BlobId, Config, HistoryGap, Inventory, Snapshot, SyncRequest, SyncResponse,
+};
+use backfill::Backfill;
+use commits::CommitFetch;
+use downloader::Downloader;
+pub use server::serve_request;
+use snapshot::SnapshotFetch;
+
+/// The interval between inventory requests for the same commits while the DAG is behind.
+const BEHIND_PROBE_INTERVAL: Duration = Duration::from_millis(300);
+/// Without a commit for this long, plus four round intervals, peers are asked whether they have any.
+const STALL_TIMEOUT: Duration = Duration::from_secs(1);
+const PROGRESS_LOG_INTERVAL: Duration = Duration::from_secs(2);
+
+/// Authenticated data that is ready to be applied.
+pub(crate) enum Fetched {
+    /// The next commit and its ignored blocks.
+    Commit(Arc<Commit>, Vec<u32>),
+    Snapshot((Arc<Snapshot>, CommitState)),
+    History(Vec<ArchiveCommand>),
+}
+
+/// A blob that is needed, and the most bytes that it can have.
+type BlobRequest = (BlobId, u64);
+
+/// The unverified claims of a peer's last inventory.
+#[derive(Clone, Copy, Default)]
+struct PeerClaims {
+    last_commit_index: CommitIndex,
+    snapshot_commit_index: CommitIndex,
+}
+
+pub(crate) struct Synchronizer {
+    chain: Arc<Chain>,
+    snapshot_threshold_commits: u64,
+    claims: Vec<PeerClaims>,
+    /// The highest values that more than 1/3 of stake claims, so at least one honest validator.
+    network: PeerClaims,
+    downloader: Downloader,
+    commits: CommitFetch,
+    snapshot: SnapshotFetch,
+    backfill: Backfill,
+    /// The local commit index, and when it was reached.
+    progress: (CommitIndex, Duration),
+    /// The first commit index of the last inventory request, and when it was sent.
+    last_probe: (CommitIndex, Duration),
+    next_log_at: Duration,
+    has_new_response: bool,
+}
+
+impl Synchronizer {
+    pub fn new(config: &Config, gaps: Vec<HistoryGap>, now: Duration) -> Self {
+        let validator_count = config.chain.committee().size();
+        Self {
+            chain: config.chain.clone(),
+            snapshot_threshold_commits: config.snapshot_threshold_commits,
+            claims: vec![PeerClaims::default(); validator_count],
+            network: PeerClaims::default(),
+            downloader: Downloader::new(validator_count),
+            commits: CommitFetch::new(config.chain.clone()),
+            snapshot: SnapshotFetch::default(),
+            backfill: Backfill::new(gaps),
+            progress: (0, now),
+            last_probe: (0, now),
+            next_log_at: now,
+            has_new_response: false,
+        }
+    }
+
+    pub fn network_commit_index(&self) -> CommitIndex {
+        self.network.last_commit_index
+    }
+
+    pub fn count_missing_records(&self) -> u64 {
+        self.backfill.count_missing_records()
+    }
+
+    /// Returns whether [`Self::poll_fetched`] or [`Self::plan_requests`] is due before the next tick.
+    pub fn has_work(&self) -> bool {
+        self.has_new_response || self.commits.has_downloaded_commit()
+    }
+
+    pub fn set_connected(&mut self, peer: ValidatorIndex, is_connected: bool) {
+        self.downloader.set_connected(peer, is_connected);
+    }
+
+    /// Schedules the backfill of the records from `first_index` through `last`.
+    pub fn add_history_gap(&mut self, first_index: CheckpointIndex, last: &Checkpoint) {
+        let last_digest = last.compute_digest();
+        self.backfill.add_gap(HistoryGap { first_index, last_index: last.index, last_digest });
+    }
+
+    pub fn handle_response(&mut self, now: Duration, peer: ValidatorIndex, response: SyncResponse) {
+        self.has_new_response = true;
+        let (blob, offset, chunk) = match response {
+            SyncResponse::Inventory(inventory) => {
+                return self.handle_inventory(now, peer, inventory);
+            }
+            SyncResponse::Chunk { blob, offset, bytes } => (blob, offset, bytes),
+        };
+        let Some(bytes) = self.downloader.handle_chunk(now, peer, blob, offset, chunk) else {
+            return;
+        };
+        let outcome = match blob {
+            BlobId::Commits { .. } => self.commits.handle_blob(blob, &bytes),
+            BlobId::SnapshotCheckpoint => {
+                self.snapshot.handle_checkpoint(&self.chain, &bytes, self.progress.0)
+            }
+            BlobId::Snapshot(_) => self.snapshot.handle_state(bytes),
+            BlobId::Checkpoints { .. } | BlobId::Records { .. } => {
+                self.backfill.handle_blob(&self.chain, blob, &bytes)
+            }
+        };
+        if outcome.is_none() {
+            debug!(%peer, ?blob, "a peer sent data that failed verification");
+            self.downloader.penalize_peer(now, peer);
+        }
+    }
+
+    fn handle_inventory(&mut self, now: Duration, peer: ValidatorIndex, inventory: Inventory) {
+        let Inventory { last_commit_index, snapshot_commit_index, summaries } = inventory;
+        self.claims[peer.to_usize()] = PeerClaims { last_commit_index, snapshot_commit_index };
+        self.network = PeerClaims {
+            last_commit_index: self.find_backed_claim(|claims| claims.last_commit_index),
+            snapshot_commit_index: self.find_backed_claim(|claims| claims.snapshot_commit_index),
+        };
+        self.downloader.set_initial_latency(peer, now - self.last_probe.1);
+        self.commits.add_attestation(peer, summaries);
+    }
+
+    /// Returns the highest value that more than 1/3 of stake claims to have reached.
+    fn find_backed_claim(&self, get_value: impl Fn(&PeerClaims) -> CommitIndex) -> CommitIndex {
+        let committee = self.chain.committee();
+        let mut values: Vec<_> =
+            self.claims.iter().map(get_value).zip(committee.iter_validators()).collect();
+        values.sort_unstable();
+        let mut stake = 0;
+        let backed = values.into_iter().rev().find(|&(_, validator)| {
+            stake += committee.get_stake(validator);
+            committee.exceeds_one_third(stake)
+        });
+        backed.map_or(0, |(value, _)| value)
+    }
+
+    /// Returns the next item to apply on top of the local `commit_index`.
+    pub fn poll_fetched(&mut self, commit_index: CommitIndex) -> Option<Fetched> {
+        self.snapshot
+            .take_snapshot(commit_index)
+            .map(Fetched::Snapshot)
+            .or_else(|| self.commits.take_commit(commit_index))
+            .or_else(|| self.backfill.take_commands().map(Fetched::History))
+    }
+
+    /// Returns the requests to send. `is_behind` says that honest blocks are far above the DAG.
+    pub fn plan_requests(
+        &mut self,
+        now: Duration,
+        commit_index: CommitIndex,
+        is_behind: bool,
+    ) -> Vec<(ValidatorIndex, SyncRequest)> {
+        self.has_new_response = false;
+        if commit_index != self.progress.0 {
+            self.progress = (commit_index, now);
+        }
+        self.commits.discard_through(commit_index);
+        if is_behind && self.network.last_commit_index > commit_index && now >= self.next_log_at {
+            self.next_log_at = now + PROGRESS_LOG_INTERVAL;
+            info!(
+                commit_index,
+                network_commit_index = self.network.last_commit_index,
+                "catching up"
+            );
+        }
+        let stall_timeout = STALL_TIMEOUT + 4 * self.chain.parameters().min_round_interval();
+        let is_stalled =
+            now >= self.progress.1 + stall_timeout && !self.commits.has_downloaded_commit();
+
+        // Commits that exist but do not arrive have been pruned, so a stall also calls for a snapshot.
+        let skipped_commits = self.network.snapshot_commit_index.saturating_sub(commit_index);
+        let prefers_snapshot = skipped_commits >= self.snapshot_threshold_commits.max(1);
+        let mut blobs =
+            Vec::from_iter(self.snapshot.plan_blob(commit_index, prefers_snapshot || is_stalled));
+        if !prefers_snapshot || is_stalled {
+            blobs.extend(self.commits.plan_blobs());
+        }
+        blobs.extend(self.backfill.plan_blob());
+        let claims = &self.claims;
+        let can_serve = |peer: ValidatorIndex, blob: BlobId| match blob {
+            BlobId::Commits { start, count } => {
+                claims[peer.to_usize()].last_commit_index >= start + u64::from(count) - 1
+            }
+            BlobId::SnapshotCheckpoint | BlobId::Snapshot(_) => {
+                claims[peer.to_usize()].snapshot_commit_index > commit_index
+            }
+            BlobId::Checkpoints { .. } | BlobId::Records { .. } => true,
+        };
+        let mut requests = self.downloader.plan_requests(now, &blobs, can_serve);
+        if self.downloader.take_snapshot_failure() {
+            self.snapshot.forget_checkpoint();
+        }
+        if is_behind || is_stalled {
+            let interval = if is_behind { BEHIND_PROBE_INTERVAL } else { STALL_TIMEOUT };
+            self.plan_probe(now, interval, &mut requests);
+        }
+        requests
+    }
+
+    /// Asks every peer to attest the commits after the attested ones.
+    fn plan_probe(
+        &mut self,
+        now: Duration,
+        interval: Duration,
+        requests: &mut Vec<(ValidatorIndex, SyncRequest)>,
+    ) {
+        let Some(start) = self.commits.get_probe_start() else { return };
+        let (last_start, last_probe_at) = self.last_probe;
+        let is_last_complete =
+            last_start == 0 || start >= last_start + crate::MAX_SYNC_ITEMS as u64;
+        if is_last_complete || now >= last_probe_at + interval {
+            self.last_probe = (start, now);
+            let peers = self.downloader.iter_connected_peers();
+            requests.extend(peers.map(|peer| (peer, SyncRequest::Inventory { start })));
+        }
+    }
+}
+
+/// Decodes exactly `count` concatenated items.
+fn decode_items<T: BorshDeserialize>(mut bytes: &[u8], count: usize) -> Option<Vec<T>> {
+    let items: Option<_> = (0..count).map(|_| T::deserialize(&mut bytes).ok()).collect();
+    items.filter(|_| bytes.is_empty())
+}
+
+/// Returns how many of the items with `byte_counts` form the next blob, and their total size: as
+/// many as fit in one chunk, and at least one.
+fn measure_blob(byte_counts: impl Iterator<Item = u64>) -> (u32, u64) {
+    let (mut count, mut total) = (0, 0);
+    for byte_count in byte_counts.take(crate::MAX_SYNC_ITEMS) {
+        if count > 0 && total + byte_count >= crate::BLOB_CHUNK_BYTES as u64 {
+            break;
+        }
+        (count, total) = (count + 1, total + byte_count);
+    }
+    (count, total)
+}

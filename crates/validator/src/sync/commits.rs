@@ -1,0 +1,133 @@
+//! Fetches the commits whose summaries more than 1/3 of stake attests.
+//!
+//! Attestation also works when certification is waiting for this very validator.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use proofledger_consensus::Commit;
+use proofledger_types::{Chain, CommitIndex, ValidatorIndex};
+
+use super::{BlobRequest, Fetched, decode_items, measure_blob};
+use crate::{BlobId, CommitSummary, MAX_SYNC_ITEMS};
+
+/// The most ranges that are being downloaded or await their turn.
+const MAX_RANGES: usize = 8;
+
+/// Consecutive commits that form one blob.
+struct CommitRange {
+    request: BlobRequest,
+    summaries: VecDeque<CommitSummary>,
+    /// Empty until downloaded, then in step with `summaries`.
+    commits: VecDeque<Commit>,
+}
+
+pub(super) struct CommitFetch {
+    chain: Arc<Chain>,
+    /// The summaries in the last inventory of each validator.
+    attestations: Vec<Vec<CommitSummary>>,
+    ranges: VecDeque<CommitRange>,
+    /// The attested summaries that follow `ranges`.
+    attested: VecDeque<CommitSummary>,
+    /// The first commit that is neither attested nor applied.
+    next_index: CommitIndex,
+}
+
+impl CommitFetch {
+    pub fn new(chain: Arc<Chain>) -> Self {
+        let attestations = vec![Vec::new(); chain.committee().size()];
+        Self {
+            chain,
+            attestations,
+            ranges: VecDeque::new(),
+            attested: VecDeque::new(),
+            next_index: 1,
+        }
+    }
+
+    /// Returns the first commit to ask about, or `None` while enough are attested.
+    pub fn get_probe_start(&self) -> Option<CommitIndex> {
+        (self.attested.len() <= MAX_SYNC_ITEMS).then_some(self.next_index)
+    }
+
+    pub fn add_attestation(&mut self, peer: ValidatorIndex, summaries: Vec<CommitSummary>) {
+        if summaries.len() > MAX_SYNC_ITEMS {
+            return;
+        }
+        self.attestations[peer.to_usize()] = summaries;
+        let committee = self.chain.committee();
+        while let Some(summary) = self.find_summary(peer) {
+            let attesters = committee
+                .iter_validators()
+                .filter(|&other| self.find_summary(other) == Some(summary));
+            if !committee.exceeds_one_third(attesters.map(|other| committee.get_stake(other)).sum())
+            {
+                break;
+            }
+            self.attested.push_back(summary.clone());
+            self.next_index += 1;
+        }
+    }
+
+    /// Returns what `validator` attests for commit `next_index`.
+    fn find_summary(&self, validator: ValidatorIndex) -> Option<&CommitSummary> {
+        let summaries = &self.attestations[validator.to_usize()];
+        let offset = self.next_index.checked_sub(summaries.first()?.index)?;
+        summaries.get(offset as usize).filter(|summary| summary.index == self.next_index)
+    }
+
+    /// Forgets the commits that the validator has obtained in any way.
+    pub fn discard_through(&mut self, commit_index: CommitIndex) {
+        let is_needed = |summary: &CommitSummary| summary.index > commit_index;
+        self.ranges.retain(|range| range.summaries.back().is_some_and(is_needed));
+        self.attested.drain(..self.attested.partition_point(|summary| !is_needed(summary)));
+        self.next_index = self.next_index.max(commit_index + 1);
+    }
+
+    pub fn plan_blobs(&mut self) -> impl Iterator<Item = BlobRequest> {
+        while self.ranges.len() < MAX_RANGES
+            && let Some(start) = self.attested.front().map(|summary| summary.index)
+        {
+            let (count, byte_count) =
+                measure_blob(self.attested.iter().map(|summary| summary.byte_count));
+            self.ranges.push_back(CommitRange {
+                request: (BlobId::Commits { start, count }, byte_count),
+                summaries: self.attested.drain(..count as usize).collect(),
+                commits: VecDeque::new(),
+            });
+        }
+        self.ranges.iter().filter(|range| range.commits.is_empty()).map(|range| range.request)
+    }
+
+    /// Returns `None` if `bytes` are not the attested commits.
+    pub fn handle_blob(&mut self, blob: BlobId, bytes: &[u8]) -> Option<()> {
+        let Some(range) = self.ranges.iter_mut().find(|range| range.request.0 == blob) else {
+            return Some(());
+        };
+        let commits: Vec<Commit> = decode_items(bytes, range.summaries.len())?;
+        let digests = range.summaries.iter().map(|summary| summary.digest);
+        commits
+            .iter()
+            .map(Commit::compute_digest)
+            .eq(digests)
+            .then(|| range.commits = commits.into())
+    }
+
+    pub fn has_downloaded_commit(&self) -> bool {
+        self.ranges.front().is_some_and(|range| !range.commits.is_empty())
+    }
+
+    /// Returns commit `commit_index + 1` if it has been downloaded.
+    pub fn take_commit(&mut self, commit_index: CommitIndex) -> Option<Fetched> {
+        loop {
+            let range = self.ranges.front_mut()?;
+            let (commit, summary) = (range.commits.pop_front()?, range.summaries.pop_front()?);
+            if range.summaries.is_empty() {
+                self.ranges.pop_front();
+            }
+            if summary.index > commit_index {
+                return Some(Fetched::Commit(Arc::new(commit), summary.ignored_blocks));
+            }
+        }
+    }
+}

@@ -1,0 +1,180 @@
+//! Downloads blobs in chunks, each from one peer, and prefers the peers that answer fastest.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use proofledger_types::ValidatorIndex;
+
+use super::BlobRequest;
+use crate::{BLOB_CHUNK_BYTES, BlobId, SyncRequest};
+
+/// A chunk is due within this time plus the peer's latency.
+const CHUNK_TIMEOUT: Duration = Duration::from_millis(1500);
+const MAX_CHUNK_TIMEOUT: Duration = Duration::from_secs(10);
+/// A peer that failed gets no request for this long.
+const RETRY_DELAY: Duration = Duration::from_millis(300);
+/// The latency assumed for a peer that has not answered anything.
+const UNKNOWN_LATENCY: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Default)]
+struct Peer {
+    is_connected: bool,
+    /// The duration of its last answer, plus a timeout for each failure since.
+    latency: Option<Duration>,
+    /// A timeout for each false answer. Later answers do not reset it.
+    penalty: Duration,
+    retry_at: Duration,
+}
+
+impl Peer {
+    fn get_latency(&self) -> Duration {
+        self.latency.unwrap_or(UNKNOWN_LATENCY)
+    }
+}
+
+struct Download {
+    peer: ValidatorIndex,
+    bytes: Vec<u8>,
+    max_bytes: u64,
+    /// When the outstanding chunk was requested; `None` if the next request is due.
+    requested_at: Option<Duration>,
+}
+
+pub(super) struct Downloader {
+    peers: Vec<Peer>,
+    downloads: BTreeMap<BlobId, Download>,
+    has_snapshot_failed: bool,
+}
+
+impl Downloader {
+    pub fn new(validator_count: usize) -> Self {
+        let peers = vec![Peer::default(); validator_count];
+        Self { peers, downloads: BTreeMap::new(), has_snapshot_failed: false }
+    }
+
+    /// Any change of a connection loses the requests that were in flight on it.
+    pub fn set_connected(&mut self, peer: ValidatorIndex, is_connected: bool) {
+        self.peers[peer.to_usize()].is_connected = is_connected;
+        let lost = self.downloads.iter().find(|(_, download)| download.peer == peer);
+        if let Some((&blob, _)) = lost {
+            self.fail_download(Duration::ZERO, blob);
+        }
+    }
+
+    pub fn iter_connected_peers(&self) -> impl Iterator<Item = ValidatorIndex> {
+        let peers = self.peers.iter().zip(0..).filter(|(peer, _)| peer.is_connected);
+        peers.map(|(_, index)| ValidatorIndex(index))
+    }
+
+    pub fn set_initial_latency(&mut self, peer: ValidatorIndex, latency: Duration) {
+        self.peers[peer.to_usize()].latency.get_or_insert(latency);
+    }
+
+    /// Records that a complete blob from `peer` failed verification.
+    pub fn penalize_peer(&mut self, now: Duration, peer: ValidatorIndex) {
+        let peer = &mut self.peers[peer.to_usize()];
+        peer.penalty += CHUNK_TIMEOUT;
+        peer.retry_at = now + RETRY_DELAY;
+    }
+
+    /// Returns whether a snapshot download has failed since the last call.
+    pub fn take_snapshot_failure(&mut self) -> bool {
+        std::mem::take(&mut self.has_snapshot_failed)
+    }
+
+    fn fail_download(&mut self, now: Duration, blob: BlobId) {
+        let download = self.downloads.remove(&blob).expect("the caller found the download");
+        let peer = &mut self.peers[download.peer.to_usize()];
+        peer.latency = Some(peer.get_latency() + CHUNK_TIMEOUT);
+        self.penalize_peer(now, download.peer);
+        self.has_snapshot_failed |= matches!(blob, BlobId::Snapshot(_));
+    }
+
+    /// Returns the whole blob when `chunk` is its last. A chunk that was not requested is ignored.
+    pub fn handle_chunk(
+        &mut self,
+        now: Duration,
+        peer: ValidatorIndex,
+        blob: BlobId,
+        offset: u64,
+        chunk: Option<Vec<u8>>,
+    ) -> Option<Vec<u8>> {
+        let download = self.downloads.get_mut(&blob)?;
+        if (download.peer, download.bytes.len() as u64) != (peer, offset) {
+            return None;
+        }
+        let requested_at = download.requested_at.take()?;
+        let max_length = (download.max_bytes - offset).min(BLOB_CHUNK_BYTES as u64);
+        let Some(chunk) = chunk.filter(|chunk| chunk.len() as u64 <= max_length) else {
+            self.fail_download(now, blob);
+            return None;
+        };
+        self.peers[peer.to_usize()].latency = Some(now - requested_at);
+        let is_last = chunk.len() < BLOB_CHUNK_BYTES;
+        match offset {
+            0 => download.bytes = chunk,
+            _ => download.bytes.extend(chunk),
+        }
+        is_last.then(|| self.downloads.remove(&blob))?.map(|download| download.bytes)
+    }
+
+    /// Makes the downloads match `blobs`, most urgent first, and returns the requests to send. A
+    /// peer serves one blob at a time.
+    pub fn plan_requests(
+        &mut self,
+        now: Duration,
+        blobs: &[BlobRequest],
+        can_serve: impl Fn(ValidatorIndex, BlobId) -> bool,
+    ) -> Vec<(ValidatorIndex, SyncRequest)> {
+        self.downloads.retain(|blob, _| blobs.iter().any(|(needed, _)| needed == blob));
+        let mut requests = Vec::new();
+        for &(blob, max_bytes) in blobs {
+            if self.downloads.get(&blob).is_some_and(|download| self.is_overdue(now, download)) {
+                self.fail_download(now, blob);
+            }
+            if !self.downloads.contains_key(&blob)
+                && let Some(peer) = self.choose_peer(now, |peer| can_serve(peer, blob))
+            {
+                self.downloads.insert(
+                    blob,
+                    Download { peer, bytes: Vec::new(), max_bytes, requested_at: None },
+                );
+            }
+            if let Some(download) = self.downloads.get_mut(&blob)
+                && download.requested_at.is_none()
+            {
+                download.requested_at = Some(now);
+                let offset = download.bytes.len() as u64;
+                requests.push((download.peer, SyncRequest::Chunk { blob, offset }));
+            }
+        }
+        requests
+    }
+
+    fn is_overdue(&self, now: Duration, download: &Download) -> bool {
+        let latency = self.peers[download.peer.to_usize()].get_latency();
+        let timeout = (CHUNK_TIMEOUT + latency).min(MAX_CHUNK_TIMEOUT);
+        download.requested_at.is_some_and(|requested_at| now >= requested_at + timeout)
+    }
+
+    /// Returns the best idle peer, unless waiting for a much better busy one is faster. Blobs are
+    /// applied in order, so one slow peer would otherwise hold back all the others.
+    fn choose_peer(
+        &self,
+        now: Duration,
+        can_serve: impl Fn(ValidatorIndex) -> bool,
+    ) -> Option<ValidatorIndex> {
+        let get_cost = |index: ValidatorIndex| {
+            let peer = &self.peers[index.to_usize()];
+            peer.get_latency() + peer.penalty
+        };
+        let iter_candidates = || self.iter_connected_peers().filter(|&peer| can_serve(peer));
+        let max_cost = iter_candidates().map(get_cost).min()? + UNKNOWN_LATENCY;
+        iter_candidates()
+            .filter(|&peer| {
+                get_cost(peer) <= max_cost && self.peers[peer.to_usize()].retry_at <= now
+            })
+            .filter(|&peer| self.downloads.values().all(|download| download.peer != peer))
+            .min_by_key(|&peer| get_cost(peer))
+    }
+}

@@ -1,0 +1,84 @@
+//! The votes and the certificate that own blocks carry.
+
+use std::collections::VecDeque;
+
+use proofledger_ledger::{MAX_VOTES_PER_BLOCK, PayloadHeader};
+use proofledger_types::{Certificate, CheckpointIndex, Round, Vote};
+
+use crate::EvaluatorReport;
+
+/// A certificate that is not ordered after this many rounds is sent again.
+const CERTIFICATE_RESEND_ROUNDS: u64 = 12;
+/// The most uncertified votes kept. The certificate of a later checkpoint covers dropped ones.
+const MAX_UNCERTIFIED_VOTES: usize = 1024;
+
+#[derive(Default)]
+pub(crate) struct VoteOutbox {
+    /// Votes that no own block has carried.
+    unsent: VecDeque<Vote>,
+    /// The own vote and the checkpoint round of each checkpoint that no certificate covers.
+    uncertified: VecDeque<(Vote, Round)>,
+    /// The newest certificate that is not ordered, and the round from which it is due.
+    certificate: Option<(Certificate, Round)>,
+    certified_index: CheckpointIndex,
+}
+
+fn push_bounded<T>(queue: &mut VecDeque<T>, item: T, max_length: usize) {
+    if queue.len() == max_length {
+        queue.pop_front();
+    }
+    queue.push_back(item);
+}
+
+impl VoteOutbox {
+    pub fn handle_report(&mut self, report: EvaluatorReport) {
+        match report {
+            EvaluatorReport::Voted { vote, checkpoint_round } => {
+                push_bounded(&mut self.unsent, vote, MAX_VOTES_PER_BLOCK);
+                push_bounded(
+                    &mut self.uncertified,
+                    (vote, checkpoint_round),
+                    MAX_UNCERTIFIED_VOTES,
+                );
+            }
+            EvaluatorReport::Certified(certificate) if certificate.index > self.certified_index => {
+                self.mark_certified(certificate.index);
+                self.certificate = Some((certificate, 0));
+            }
+            EvaluatorReport::Settled(index) => {
+                self.mark_certified(index);
+                self.unsent.retain(|vote| vote.index > index);
+                self.certificate.take_if(|(certificate, _)| certificate.index <= index);
+            }
+            EvaluatorReport::Certified(_) | EvaluatorReport::Evaluated { .. } => {}
+        }
+    }
+
+    pub fn certified_index(&self) -> CheckpointIndex {
+        self.certified_index
+    }
+
+    fn mark_certified(&mut self, index: CheckpointIndex) {
+        self.certified_index = self.certified_index.max(index);
+        self.uncertified.retain(|(vote, _)| vote.index > index);
+    }
+
+    pub fn get_oldest_uncertified_round(&self) -> Option<Round> {
+        self.uncertified.front().map(|&(_, round)| round)
+    }
+
+    /// Returns the header for the own block at `round`. The newest vote is repeated until it is
+    /// certified, because the block that first carried it may never reach a quorum.
+    pub fn take_header(&mut self, round: Round) -> PayloadHeader {
+        let mut votes: Vec<_> = self.unsent.drain(..).collect();
+        if votes.is_empty() {
+            votes.extend(self.uncertified.back().map(|&(vote, _)| vote));
+        }
+        let due = self.certificate.as_mut().filter(|(_, due_round)| round >= *due_round);
+        let certificate = due.map(|(certificate, due_round)| {
+            *due_round = round + CERTIFICATE_RESEND_ROUNDS;
+            certificate.clone()
+        });
+        PayloadHeader { votes, certificate }
+    }
+}
