@@ -1,6 +1,9 @@
 //! The errors of the disk layer.
 
-use proofledger_types::CheckpointIndex;
+use std::io;
+use std::path::{Path, PathBuf};
+
+use proofledger_types::{CheckpointIndex, Digest, ValidatorIndex};
 
 /// A history query or write failed.
 #[derive(Debug, thiserror::Error)]
@@ -18,4 +21,41 @@ impl<E: Into<redb::Error>> From<E> for HistoryError {
     fn from(error: E) -> Self {
         Self::Database(Box::new(error.into()))
     }
+}
+
+/// The data directory cannot be opened, read or written.
+#[derive(Debug, thiserror::Error)]
+pub enum StorageError {
+    #[error("{}: {cause}", path.display())]
+    Io { path: PathBuf, cause: io::Error },
+    #[error(
+        "{} is corrupt: {cause}; delete the data directory to recover from the other validators",
+        path.display()
+    )]
+    Corrupt { path: PathBuf, cause: String },
+    #[error("the data directory {} is in use by another process", .0.display())]
+    InUse(PathBuf),
+    #[error("{} already holds a validator's data, so it cannot be initialized", .0.display())]
+    AlreadyInitialized(PathBuf),
+    #[error("an earlier write to the block log failed")]
+    PreviousFailure,
+    #[error("{} has format version {actual}, but this build reads version {expected}", path.display())]
+    UnsupportedVersion { path: PathBuf, expected: u32, actual: u32 },
+    #[error("{} belongs to chain {actual}, but genesis describes chain {expected}", path.display())]
+    WrongChain { path: PathBuf, expected: Digest, actual: Digest },
+    #[error("{} belongs to validator {actual}, but this is validator {expected}", path.display())]
+    WrongValidator { path: PathBuf, expected: ValidatorIndex, actual: ValidatorIndex },
+    #[error(transparent)]
+    History(#[from] HistoryError),
+}
+
+pub(crate) type Result<T, E = StorageError> = std::result::Result<T, E>;
+
+/// Runs `access` and attributes its error to `path`.
+pub(crate) fn access_path<T>(path: &Path, access: impl FnOnce() -> io::Result<T>) -> Result<T> {
+    access().map_err(|cause| StorageError::Io { path: path.to_owned(), cause })
+}
+
+pub(crate) fn report_corruption(path: &Path, cause: impl ToString) -> StorageError {
+    StorageError::Corrupt { path: path.to_owned(), cause: cause.to_string() }
 }

@@ -1,15 +1,17 @@
 //! The permanent history: checkpoints, certificates, verdicts and slashes.
 
+mod records;
 mod schema;
 mod view;
 mod writer;
 
 use std::path::Path;
 
+use parking_lot::Mutex;
 use proofledger_types::api::{CheckpointInfo, Page, VerdictInfo};
 use proofledger_types::{
-    CertifiedCheckpoint, CheckpointIndex, MissedChallenge, Obligation, Period, ProviderId, Slash,
-    SlotId, VERDICT_CHUNK_SPAN, Verdict,
+    CertifiedCheckpoint, Checkpoint, CheckpointIndex, MissedChallenge, Obligation, Period,
+    ProviderId, Slash, SlotId, VERDICT_CHUNK_SPAN, Verdict,
 };
 use redb::{Database, ReadableDatabase};
 
@@ -30,13 +32,15 @@ type Result<T> = std::result::Result<T, HistoryError>;
 /// return, and `limit` is capped at `MAX_PAGE_ITEMS`.
 pub struct History {
     database: Database,
+    /// The checkpoint of the snapshot from which evaluation last started.
+    snapshot_checkpoint: Mutex<Option<Checkpoint>>,
 }
 
 impl History {
     /// Opens or creates the database file at `path`.
     pub fn open(path: &Path) -> Result<Self> {
         let database = Database::builder().set_cache_size(CACHE_BYTES).create(path)?;
-        let history = Self { database };
+        let history = Self { database, snapshot_checkpoint: Mutex::new(None) };
         let writer = history.begin_write()?;
         create_tables(&writer.0)?;
         writer.commit_durably()?;
@@ -149,6 +153,7 @@ impl History {
     }
 
     fn begin_read(&self) -> Result<View> {
-        View::new(self.database.begin_read()?)
+        let snapshot_checkpoint = self.snapshot_checkpoint.lock().clone();
+        View::new(self.database.begin_read()?, snapshot_checkpoint)
     }
 }

@@ -1,7 +1,17 @@
-//! The disk layer of a validator.
+//! The disk layer of a validator: a block log, state snapshots and the permanent verdict history.
+//!
+//! [`Storage::open`] returns a shared reader and the one [`LogWriter`]. Give the writer a thread of
+//! its own, since each own block waits for its sync, and call [`Storage::archive`] from another.
+//! `docs/storage.md` describes the formats and recovery.
 
+mod directory;
 mod error;
 mod history;
+mod log;
+mod record_file;
+mod snapshots;
+mod storage;
 
 pub use error::{HistoryError, StorageError};
 pub use history::{History, HistoryWriter};
+pub use storage::{LogWriter, Storage};

@@ -149,12 +149,17 @@ impl<T: ReadableTable<K, &'static [u8]>, K: Key, V: BorshDeserialize> Table<T, K
     }
 }
 
-impl<K: Key, V: BorshSerialize> WritableTable<'_, K, V> {
+impl<K: Key, V: BorshSerialize + BorshDeserialize> WritableTable<'_, K, V> {
     pub fn insert_row(&mut self, key: K, value: &V) -> Result<()> {
         let mut bytes = encode(value);
         bytes.extend(compute_checksum(key, &bytes));
         self.rows.insert(key, bytes.as_slice())?;
         Ok(())
+    }
+
+    /// Inserts a row unless `key` has one.
+    pub fn insert_new_row(&mut self, key: K, value: &V) -> Result<()> {
+        if self.find_value(key)?.is_none() { self.insert_row(key, value) } else { Ok(()) }
     }
 
     pub fn remove_row(&mut self, key: K) -> Result<()> {

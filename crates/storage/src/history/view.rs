@@ -5,8 +5,8 @@ use std::ops::Range;
 use proofledger_types::api::{MAX_PAGE_ITEMS, Page};
 use proofledger_types::merkle::{MerkleTree, hash_leaf};
 use proofledger_types::{
-    CertifiedCheckpoint, CheckpointIndex, Digest, MissingSet, Obligation, Period, ProviderId,
-    Slash, SlotId, VerdictChunk, VerdictProof,
+    CertifiedCheckpoint, Checkpoint, CheckpointIndex, Digest, MissingSet, Obligation, Period,
+    ProviderId, Slash, SlotId, VerdictChunk, VerdictProof,
 };
 use redb::ReadTransaction;
 
@@ -74,12 +74,16 @@ impl Coverage {
 
 pub struct View {
     pub transaction: ReadTransaction,
+    pub snapshot_checkpoint: Option<Checkpoint>,
     /// The first and last index of each run of stored records that a certificate covers.
     certified_runs: Vec<(CheckpointIndex, CheckpointIndex)>,
 }
 
 impl View {
-    pub fn new(transaction: ReadTransaction) -> Result<Self> {
+    pub fn new(
+        transaction: ReadTransaction,
+        snapshot_checkpoint: Option<Checkpoint>,
+    ) -> Result<Self> {
         let certificates = CERTIFICATES.open(&transaction)?;
         let mut certified_runs = Vec::new();
         for run in RUNS.open(&transaction)?.iter_rows(..)? {
@@ -88,7 +92,7 @@ impl View {
                 certified_runs.push((first, row?.0));
             }
         }
-        Ok(Self { transaction, certified_runs })
+        Ok(Self { transaction, snapshot_checkpoint, certified_runs })
     }
 
     pub fn get_certified_index(&self) -> Option<CheckpointIndex> {
@@ -98,20 +102,26 @@ impl View {
     /// Returns the coverage from `start` on, or the gap that holds `start`.
     pub fn get_coverage(&self, sequence: Sequence, start: u64) -> Result<Coverage> {
         let headers = HEADERS.open(&self.transaction)?;
-        let (mut end, mut next_index) = (0, 1);
+        let (mut gaps, mut end, mut next_index) = (Vec::new(), 0, 1);
         for &(first, last) in &self.certified_runs {
             if first > next_index {
                 let gap_end = sequence.get_range(headers.get_value(first)?).start;
-                let gap = HistoryError::Gap { first: next_index, last: first - 1 };
-                if (end..gap_end).contains(&start) {
-                    return Err(gap);
-                } else if start < end && end < gap_end {
-                    return Ok(Coverage { end, gap: Some(gap) });
-                }
+                gaps.push((end..gap_end, HistoryError::Gap { first: next_index, last: first - 1 }));
             }
             (end, next_index) = (sequence.get_range(headers.get_value(last)?).end, last + 1);
         }
-        Ok(Coverage { end, gap: None })
+        if let Some(checkpoint) = self.snapshot_checkpoint.clone()
+            && checkpoint.index >= next_index
+        {
+            let gap = HistoryError::Gap { first: next_index, last: checkpoint.index };
+            let header = Header { slashes: 0..checkpoint.slash_count, checkpoint };
+            gaps.push((end..sequence.get_range(header).end, gap));
+        }
+        match gaps.into_iter().find(|(range, _)| !range.is_empty() && start < range.end) {
+            Some((range, gap)) if range.contains(&start) => Err(gap),
+            Some((range, gap)) => Ok(Coverage { end: range.start, gap: Some(gap) }),
+            None => Ok(Coverage { end, gap: None }),
+        }
     }
 
     pub fn is_certified(&self, sequence: Sequence, identifier: u64) -> Result<bool> {

@@ -33,9 +33,9 @@ impl HistoryWriter {
         self.index_providers(&record.slashes)
     }
 
-    /// Stores a verified certificate. It takes effect once the record that it signs is stored.
+    /// Stores the first verified certificate of an index. It takes effect with the record it signs.
     pub fn insert_certificate(&mut self, certificate: &Certificate) -> Result<()> {
-        CERTIFICATES.open_mut(&self.0)?.insert_row(certificate.index, certificate)
+        CERTIFICATES.open_mut(&self.0)?.insert_new_row(certificate.index, certificate)
     }
 
     /// Stores the first timing of checkpoint `index`. A replay does not see the original rounds.
@@ -44,11 +44,7 @@ impl HistoryWriter {
         index: CheckpointIndex,
         timing: CertificateTiming,
     ) -> Result<()> {
-        let mut timings = TIMINGS.open_mut(&self.0)?;
-        match timings.find_value(index)? {
-            Some(_) => Ok(()),
-            None => timings.insert_row(index, &timing),
-        }
+        TIMINGS.open_mut(&self.0)?.insert_new_row(index, &timing)
     }
 
     /// Makes the update visible. A crash loses it unless [`Self::commit_durably`] follows.

@@ -1,0 +1,63 @@
+//! The reads that backfill needs. A peer verifies what it gets, so these need no certificate.
+
+use proofledger_types::{Certificate, Checkpoint, CheckpointIndex, CheckpointRecord};
+use proofledger_validator::HistoryGap;
+
+use super::schema::*;
+use super::view::{flatten_rows, join_chunks};
+use super::{History, Result};
+
+impl History {
+    /// Declares that the records through `checkpoint` are certified, whether or not they are stored.
+    pub(crate) fn set_snapshot_checkpoint(&self, checkpoint: Checkpoint) {
+        *self.snapshot_checkpoint.lock() = Some(checkpoint);
+    }
+
+    pub(crate) fn read_checkpoint(
+        &self,
+        index: CheckpointIndex,
+    ) -> Result<Option<(Checkpoint, Option<Certificate>)>> {
+        let transaction = self.begin_read()?.transaction;
+        let certificate = CERTIFICATES.open(&transaction)?.find_value(index)?;
+        let header = HEADERS.open(&transaction)?.find_value(index)?;
+        Ok(header.map(|header| (header.checkpoint, certificate)))
+    }
+
+    pub(crate) fn read_record(&self, index: CheckpointIndex) -> Result<Option<CheckpointRecord>> {
+        let transaction = self.begin_read()?.transaction;
+        let Some(header) = HEADERS.open(&transaction)?.find_value(index)? else { return Ok(None) };
+        let mut chunks = Vec::new();
+        for row in VERDICTS.open(&transaction)?.iter_rows((index, 0)..=(index, u64::MAX))? {
+            chunks.extend(row?.1.chunks);
+        }
+        let table = SLASHES.open(&transaction)?;
+        let slashes =
+            flatten_rows(table.iter_rows(header.slashes)?, |_| true).collect::<Result<_>>()?;
+        Ok(Some(CheckpointRecord {
+            checkpoint: header.checkpoint,
+            missing: join_chunks(chunks),
+            slashes,
+        }))
+    }
+
+    /// Returns the gaps among the records from 1 through the snapshot checkpoint.
+    pub(crate) fn read_gaps(&self) -> Result<Vec<HistoryGap>> {
+        let view = self.begin_read()?;
+        let Some(snapshot) = &view.snapshot_checkpoint else { return Ok(Vec::new()) };
+        let headers = HEADERS.open(&view.transaction)?;
+        let (mut gaps, mut first_index) = (Vec::new(), 1);
+        for run in RUNS.open(&view.transaction)?.iter_rows(..=snapshot.index)? {
+            let (run_start, run_end) = run?;
+            if first_index < run_start {
+                let last_digest = headers.get_value(run_start)?.checkpoint.previous_digest;
+                gaps.push(HistoryGap { first_index, last_index: run_start - 1, last_digest });
+            }
+            first_index = run_end + 1;
+        }
+        if first_index <= snapshot.index {
+            let (last_index, last_digest) = (snapshot.index, snapshot.compute_digest());
+            gaps.push(HistoryGap { first_index, last_index, last_digest });
+        }
+        Ok(gaps)
+    }
+}

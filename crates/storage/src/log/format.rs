@@ -1,0 +1,148 @@
+//! The records of a log segment, and the scan that tells a torn tail from corruption.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use proofledger_consensus::Block;
+use proofledger_types::{CommitIndex, Digest, Round, decode};
+use proofledger_validator::CommitSummary;
+
+use crate::error::Result;
+use crate::record_file::{HEADER_BYTES, RecordFile};
+
+/// Writes after a sync start at a multiple of this, so a torn write cannot damage a synced sector.
+pub const SECTOR_BYTES: u64 = 4096;
+
+/// The position of a record, including its header.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Location {
+    pub segment: u32,
+    pub offset: u32,
+    pub byte_count: u32,
+}
+
+impl Location {
+    pub fn new(segment: u32, start: u64, end: u64) -> Self {
+        let end = u32::try_from(end).expect("a segment is shorter than 4 GiB");
+        Self { segment, offset: start as u32, byte_count: end - start as u32 }
+    }
+
+    pub fn get_end(self) -> u32 {
+        self.offset + self.byte_count
+    }
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub enum Record {
+    /// The first record of a segment: the state at the end of the previous segment.
+    Start(LogState),
+    /// The second record of a segment: the index of the previous segment.
+    Index(SegmentIndex),
+    /// Written after a sync. It proves that the segment was durable up to offset `end`.
+    Synced {
+        end: u64,
+    },
+    Block {
+        parent_digests: Option<Vec<Digest>>,
+        block: Arc<Block>,
+    },
+    Commit {
+        index: CommitIndex,
+        previous_digest: Digest,
+        round: Round,
+        blocks: Vec<Location>,
+    },
+    Summary(CommitSummary),
+    SigningFloor(Option<Round>),
+}
+
+/// Returns the encoding of the block in the body of a [`Record::Block`]. Decoding would hash it.
+pub fn extract_block(mut body: &[u8]) -> Option<&[u8]> {
+    <(u8, Option<Vec<Digest>>)>::deserialize(&mut body).ok().map(|_| body)
+}
+
+/// The state of the whole log at the end of one segment. Rounds and indexes never decrease.
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+pub struct LogState {
+    /// Segments are numbered from 1.
+    pub segment: u32,
+    /// The end of the last record of the segment.
+    pub end_offset: u64,
+    pub max_block_round: Round,
+    pub commit_index: CommitIndex,
+    pub commit_round: Round,
+    pub summary_index: CommitIndex,
+    pub signing_floor: Option<Round>,
+}
+
+/// The commits and summaries of one segment, in ascending order.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct SegmentIndex {
+    /// The index and the offset of each commit.
+    pub commits: Vec<(CommitIndex, u32)>,
+    pub summaries: Vec<CommitSummary>,
+}
+
+/// The state and the index that the records of a segment imply.
+#[derive(Clone, Default)]
+pub struct SegmentContents {
+    pub state: LogState,
+    pub index: SegmentIndex,
+}
+
+impl SegmentContents {
+    pub fn add_record(&mut self, location: Location, record: Record) {
+        let state = &mut self.state;
+        match record {
+            Record::Start(previous) => *state = LogState { segment: location.segment, ..previous },
+            Record::Synced { .. } => return,
+            Record::Index(_) => {}
+            Record::Block { block, .. } => {
+                state.max_block_round = state.max_block_round.max(block.round());
+            }
+            Record::Commit { index, round, .. } => {
+                (state.commit_index, state.commit_round) = (index, round);
+                self.index.commits.push((index, location.offset));
+            }
+            Record::Summary(summary) => {
+                state.summary_index = summary.index;
+                self.index.summaries.push(summary);
+            }
+            Record::SigningFloor(floor) => state.signing_floor = floor,
+        }
+        state.end_offset = location.get_end().into();
+    }
+}
+
+/// Passes each record to `handle_record`, up to `synced_end` or, if that is unknown, up to the torn
+/// tail. An invalid record is corrupt, rather than torn, if a [`Record::Synced`] follows it.
+pub fn scan_segment(
+    file: &RecordFile,
+    segment: u32,
+    synced_end: Option<u64>,
+    mut handle_record: impl FnMut(Location, Record),
+) -> Result<()> {
+    let bytes = match synced_end {
+        Some(end) => file.read_range(0, end as usize)?,
+        None => file.read_contents()?,
+    };
+    let find_body = |offset: u64| file.find_body(offset, bytes.get(offset as usize..)?);
+    let find_marker = |offset| match decode(find_body(offset)?) {
+        Ok(Record::Synced { end }) => Some((offset, end)),
+        _ => None,
+    };
+    let mut offset = 0;
+    loop {
+        while let Some(body) = find_body(offset) {
+            let end = offset + (HEADER_BYTES + body.len()) as u64;
+            handle_record(Location::new(segment, offset, end), file.decode_body(offset, body)?);
+            offset = end;
+        }
+        let sectors = offset.next_multiple_of(SECTOR_BYTES)..bytes.len() as u64;
+        match sectors.step_by(SECTOR_BYTES as usize).find_map(find_marker) {
+            Some((marker_offset, end)) if end == offset => offset = marker_offset,
+            None if synced_end.is_none_or(|end| end == offset) => return Ok(()),
+            _ => return Err(file.report_corruption(offset)),
+        }
+    }
+}

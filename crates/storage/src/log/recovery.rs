@@ -1,0 +1,50 @@
+//! Finds the end of the log after a restart. It scans only the last segment.
+
+use super::Catalog;
+use super::format::{Record, SegmentContents, scan_segment};
+use crate::directory::{Directory, SEGMENT_EXTENSION};
+use crate::error::{Result, report_corruption};
+
+/// Returns the catalog of the log. Its active segment is 0 if the log has no segment.
+pub(super) fn read_catalog(directory: &Directory) -> Result<Catalog> {
+    let mut numbers = directory.list_files(SEGMENT_EXTENSION)?;
+    if let Some(pair) = numbers.windows(2).find(|pair| pair[0] + 1 != pair[1]) {
+        let cause = format!("log segment {} is missing", pair[0] + 1);
+        return Err(report_corruption(directory.path(), cause));
+    }
+    let Some(&last) = numbers.last() else { return Ok(Catalog::default()) };
+    let active = match scan_contents(directory, last)? {
+        Some(contents) => contents,
+        // A crash interrupted the creation of this segment, so the previous one is the last.
+        None => {
+            numbers.pop();
+            let previous = match numbers.last() {
+                Some(&previous) => scan_contents(directory, previous)?,
+                None => (last == 1).then(SegmentContents::default),
+            };
+            let cause = format!("neither log segment {last} nor its predecessor has a valid start");
+            let previous = previous.ok_or_else(|| report_corruption(directory.path(), cause))?;
+            directory.remove_file(last, SEGMENT_EXTENSION)?;
+            previous
+        }
+    };
+    let sealed = numbers.iter().skip(1).map(|&number| {
+        let file = directory.open_file(number, SEGMENT_EXTENSION)?;
+        match file.read_record(0)?.0 {
+            Record::Start(previous) => Ok(previous),
+            _ => Err(file.report_corruption(0)),
+        }
+    });
+    Ok(Catalog { sealed: sealed.collect::<Result<_>>()?, active, ..Catalog::default() })
+}
+
+/// Returns the contents of a segment, unless one of its first two records is torn.
+fn scan_contents(directory: &Directory, number: u64) -> Result<Option<SegmentContents>> {
+    let (mut contents, mut has_index) = (SegmentContents::default(), false);
+    let file = directory.open_file(number, SEGMENT_EXTENSION)?;
+    scan_segment(&file, number as u32, None, |location, record| {
+        has_index |= matches!(record, Record::Index(_));
+        contents.add_record(location, record);
+    })?;
+    Ok(has_index.then_some(contents))
+}

@@ -1,0 +1,165 @@
+//! Appends to the log. `journal/block-log.md` compares the ways to make an append durable.
+
+use std::collections::BTreeMap;
+use std::mem;
+use std::sync::Arc;
+
+use proofledger_consensus::{BlockEnvelope, BlockRef, Commit};
+use proofledger_types::{CommitIndex, Round};
+use proofledger_validator::CommitSummary;
+use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
+
+use super::Log;
+use super::format::{Location, Record, SECTOR_BYTES, SegmentContents};
+use crate::directory::SEGMENT_EXTENSION;
+use crate::error::{Result, report_corruption};
+use crate::record_file::RecordWriter;
+
+/// The only writer of a [`Log`]. It must not be used after an error.
+pub struct Appender {
+    log: Arc<Log>,
+    gc_depth: Round,
+    writer: RecordWriter,
+    /// The state after the last record, and the index entries since the last sync.
+    pending: SegmentContents,
+    /// The blocks that a later commit can contain.
+    uncommitted_blocks: BTreeMap<BlockRef, Location>,
+}
+
+impl Appender {
+    /// Discards the torn tail of `log`, and syncs the rest, which may be only in the page cache.
+    pub fn open(log: Arc<Log>, gc_depth: Round) -> Result<Self> {
+        let pending = mem::take(&mut log.catalog.lock().active);
+        let state = pending.state;
+        let writer = open_segment_writer(&log, state.segment.max(1), state.end_offset)?;
+        let mut appender =
+            Self { log, gc_depth, writer, pending, uncommitted_blocks: BTreeMap::new() };
+        if state.segment == 0 {
+            appender.start_segment()?;
+        }
+        appender.sync_segment()?;
+        appender.log.scan_blocks(appender.get_floor(), |location, envelope| {
+            appender.uncommitted_blocks.insert(envelope.block.reference(), location);
+        })?;
+        Ok(appender)
+    }
+
+    pub fn append_block(&mut self, envelope: BlockEnvelope) -> Result<()> {
+        let BlockEnvelope { block, parent_digests } = envelope;
+        let reference = block.reference();
+        let location = self.append_record(Record::Block { parent_digests, block })?;
+        self.uncommitted_blocks.insert(reference, location);
+        Ok(())
+    }
+
+    pub fn append_commit(&mut self, commit: &Commit) -> Result<()> {
+        let Commit { index, previous_digest, .. } = *commit;
+        self.check_order("commit", self.pending.state.commit_index, index)?;
+        let mut blocks = Vec::with_capacity(commit.blocks.len());
+        for block in commit.blocks.iter().cloned() {
+            blocks.push(match self.uncommitted_blocks.remove(&block.reference()) {
+                Some(location) => location,
+                None => self.append_record(Record::Block { parent_digests: None, block })?,
+            });
+        }
+        let round = commit.leader().round();
+        self.append_record(Record::Commit { index, previous_digest, round, blocks })?;
+        let floor = self.get_floor();
+        while let Some(entry) = self.uncommitted_blocks.first_entry()
+            && entry.key().round < floor
+        {
+            entry.remove();
+        }
+        Ok(())
+    }
+
+    pub fn append_summary(&mut self, summary: CommitSummary) -> Result<()> {
+        self.check_order("summary", self.pending.state.summary_index, summary.index)?;
+        self.append_record(Record::Summary(summary)).map(drop)
+    }
+
+    pub fn set_signing_floor(&mut self, floor: Option<Round>) -> Result<()> {
+        self.append_record(Record::SigningFloor(floor)).map(drop)
+    }
+
+    /// Makes the appended records durable and visible.
+    pub fn sync_records(&mut self) -> Result<()> {
+        self.sync_segment()?;
+        // A roll right after a sync needs no second sync of the old segment.
+        let is_nearly_full = self.writer.get_offset() >= self.log.segment_bytes / 32 * 31;
+        if is_nearly_full { self.roll_segment() } else { Ok(()) }
+    }
+
+    /// Returns a round below which no later commit has a block.
+    fn get_floor(&self) -> Round {
+        self.pending.state.commit_round.saturating_sub(self.gc_depth)
+    }
+
+    fn check_order(&self, kind: &str, last_index: CommitIndex, index: CommitIndex) -> Result<()> {
+        if index > last_index {
+            return Ok(());
+        }
+        let cause = format!(
+            "{kind} {index} cannot follow {kind} {last_index}, so a snapshot or segment is missing"
+        );
+        Err(report_corruption(self.log.directory.path(), cause))
+    }
+
+    fn append_record(&mut self, record: Record) -> Result<Location> {
+        if self.writer.get_offset() >= self.log.segment_bytes {
+            self.roll_segment()?;
+        }
+        self.write_record(record)
+    }
+
+    fn write_record(&mut self, record: Record) -> Result<Location> {
+        let start = self.writer.get_offset();
+        self.writer.append_record(&record)?;
+        let location = Location::new(self.pending.state.segment, start, self.writer.get_offset());
+        self.log.directory.add_written_bytes(location.byte_count.into());
+        self.pending.add_record(location, record);
+        Ok(location)
+    }
+
+    fn sync_segment(&mut self) -> Result<()> {
+        let (synced, state) = (self.log.catalog.lock().active.state, self.pending.state);
+        if (synced.segment, synced.end_offset) == (state.segment, state.end_offset) {
+            return Ok(());
+        }
+        self.writer.sync_records()?;
+        if synced.segment != state.segment {
+            self.log.directory.sync_entries()?;
+        }
+        self.log.catalog.lock().add_synced(&mut self.pending);
+        self.writer.align_offset(SECTOR_BYTES);
+        self.log.directory.add_written_bytes(self.writer.get_offset() - state.end_offset);
+        // The marker is flushed at once so that it survives a crash of the process.
+        self.write_record(Record::Synced { end: state.end_offset })?;
+        self.writer.flush_buffer()
+    }
+
+    fn roll_segment(&mut self) -> Result<()> {
+        self.sync_segment()?;
+        // Most segments are never read, and filling the page cache with them makes writes slower.
+        self.writer.file.access_file(|file| Ok(fadvise(file, 0, None, Advice::DontNeed)?))?;
+        self.writer = open_segment_writer(&self.log, self.pending.state.segment + 1, 0)?;
+        self.start_segment()
+    }
+
+    /// Writes the first records of the next segment, which describe the synced previous one.
+    fn start_segment(&mut self) -> Result<()> {
+        let SegmentContents { state, index } = self.log.catalog.lock().active.clone();
+        self.pending.state.segment = state.segment + 1;
+        self.write_record(Record::Start(state))?;
+        self.write_record(Record::Index(index)).map(drop)
+    }
+}
+
+fn open_segment_writer(log: &Log, segment: u32, offset: u64) -> Result<RecordWriter> {
+    let path = log.directory.get_file_path(segment.into(), SEGMENT_EXTENSION);
+    let writer = RecordWriter::open(path, log.directory.get_file_seed(segment.into()), offset)?;
+    // A sync that allocates no blocks has a much lower tail latency.
+    let flags = FallocateFlags::empty();
+    writer.file.access_file(|file| Ok(fallocate(file, flags, 0, log.segment_bytes)?))?;
+    Ok(writer)
+}

@@ -1,0 +1,128 @@
+//! Snapshot files: a header record, then the state in records of equal length.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::Mutex;
+use proofledger_types::{CertifiedCheckpoint, CheckpointIndex};
+use proofledger_validator::Snapshot;
+
+use crate::directory::{Directory, SNAPSHOT_EXTENSION};
+use crate::error::Result;
+use crate::record_file::{HEADER_BYTES, RecordWriter};
+
+/// The previous snapshot is kept too, so that a download in progress can finish.
+const RETAINED_COUNT: usize = 2;
+const CHUNK_BYTES: usize = 256 << 10;
+/// A chunk is encoded with its length.
+const CHUNK_RECORD_BYTES: usize = HEADER_BYTES + size_of::<u32>() + CHUNK_BYTES;
+/// A background write pauses after each chunk for this multiple of the time that its sync took.
+const PAUSE_RATIO: u32 = 8;
+const MAX_PAUSE: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Priority {
+    /// Write at full speed.
+    Foreground,
+    /// Leave the disk idle most of the time, so that log syncs do not queue behind the snapshot.
+    Background,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Header {
+    certified: CertifiedCheckpoint,
+    byte_count: u64,
+}
+
+pub struct Snapshots {
+    directory: Arc<Directory>,
+    /// The checkpoints of the stored snapshots, in ascending order.
+    stored: Mutex<Vec<CertifiedCheckpoint>>,
+}
+
+impl Snapshots {
+    pub fn open(directory: Arc<Directory>) -> Result<Self> {
+        let stored = directory.list_files(SNAPSHOT_EXTENSION)?.into_iter().map(|index| {
+            Ok(directory
+                .open_file(index, SNAPSHOT_EXTENSION)?
+                .read_record::<Header>(0)?
+                .0
+                .certified)
+        });
+        Ok(Self { stored: Mutex::new(stored.collect::<Result<_>>()?), directory })
+    }
+
+    pub fn get_latest_checkpoint(&self) -> Option<CertifiedCheckpoint> {
+        self.stored.lock().last().cloned()
+    }
+
+    /// Saves `snapshot` durably, unless it or a newer one is stored.
+    pub fn save_snapshot(&self, snapshot: &Snapshot, priority: Priority) -> Result<()> {
+        let index = snapshot.certified.checkpoint.index;
+        if self.stored.lock().last().is_some_and(|latest| latest.checkpoint.index >= index) {
+            return Ok(());
+        }
+        let path = self.directory.get_file_path(index, SNAPSHOT_EXTENSION);
+        self.directory.create_file(&path, |path| {
+            let mut writer = RecordWriter::open(path, self.directory.get_file_seed(index), 0)?;
+            write_records(&mut writer, snapshot, priority)?;
+            self.directory.add_written_bytes(writer.get_offset());
+            Ok(())
+        })?;
+        let obsolete: Vec<_> = {
+            let mut stored = self.stored.lock();
+            stored.push(snapshot.certified.clone());
+            // An install on the log thread can overtake a save on the archive thread.
+            stored.sort_by_key(|certified| certified.checkpoint.index);
+            let obsolete_count = stored.len().saturating_sub(RETAINED_COUNT);
+            stored.drain(..obsolete_count).map(|certified| certified.checkpoint.index).collect()
+        };
+        obsolete
+            .into_iter()
+            .try_for_each(|index| self.directory.remove_file(index, SNAPSHOT_EXTENSION))
+    }
+
+    pub fn read_bytes(
+        &self,
+        index: CheckpointIndex,
+        offset: u64,
+        max_bytes: usize,
+    ) -> Result<Option<Vec<u8>>> {
+        let stored = self.stored.lock();
+        if stored.iter().all(|certified| certified.checkpoint.index != index) {
+            return Ok(None);
+        }
+        // Once it is open, the file stays readable even if it is removed.
+        let file = self.directory.open_file(index, SNAPSHOT_EXTENSION)?;
+        drop(stored);
+
+        let (Header { byte_count, .. }, header_end) = file.read_record(0)?;
+        let mut position = offset.min(byte_count) as usize;
+        let end = position.saturating_add(max_bytes).min(byte_count as usize);
+        let mut bytes = Vec::with_capacity(end - position);
+        while position < end {
+            let record_offset = header_end + (position / CHUNK_BYTES * CHUNK_RECORD_BYTES) as u64;
+            let chunk: Vec<u8> = file.read_record(record_offset)?.0;
+            let rest = &chunk[position % CHUNK_BYTES..];
+            bytes.extend_from_slice(&rest[..rest.len().min(end - position)]);
+            position += rest.len();
+        }
+        Ok(Some(bytes))
+    }
+}
+
+fn write_records(writer: &mut RecordWriter, snapshot: &Snapshot, priority: Priority) -> Result<()> {
+    let Snapshot { certified, bytes } = snapshot;
+    writer
+        .append_record(&Header { certified: certified.clone(), byte_count: bytes.len() as u64 })?;
+    for (position, chunk) in bytes.chunks(CHUNK_BYTES).enumerate() {
+        if priority == Priority::Background && position > 0 {
+            let start = Instant::now();
+            writer.sync_records()?;
+            std::thread::sleep(MAX_PAUSE.min(start.elapsed() * PAUSE_RATIO));
+        }
+        writer.append_record(chunk)?;
+    }
+    writer.sync_records()
+}

@@ -1,0 +1,213 @@
+//! Joins the log, the snapshots and the history behind the validator's storage contract.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use proofledger_consensus::BlockEnvelope;
+use proofledger_types::{
+    Certificate, CertifiedCheckpoint, Chain, Checkpoint, CheckpointIndex, CheckpointRecord,
+    CommitIndex, Round, ValidatorIndex,
+};
+use proofledger_validator::{
+    ArchiveCommand, CommitSummary, HistoryGap, LogCommand, Store, StoreError, StoreResult,
+};
+
+use crate::directory::{Directory, HISTORY_FILE};
+use crate::error::Result;
+use crate::log::{Appender, Log};
+use crate::snapshots::{Priority, Snapshots};
+use crate::{History, HistoryError, StorageError};
+
+/// Pruning keeps this many rounds of blocks more than the `2 * gc_depth` that a restart reads.
+const RETENTION_MARGIN_ROUNDS: Round = 100;
+
+/// An open data directory. Any thread may read it.
+pub struct Storage {
+    gc_depth: Round,
+    history: Arc<History>,
+    log: Arc<Log>,
+    snapshots: Snapshots,
+    directory: Arc<Directory>,
+}
+
+impl Storage {
+    /// Prepares `directory` for a new network, whose validator has signed nothing.
+    pub fn initialize(directory: &Path, chain: &Chain, validator: ValidatorIndex) -> Result<()> {
+        let (locked, true) = Directory::open(directory, chain.id(), validator)? else {
+            return Err(StorageError::AlreadyInitialized(directory.to_owned()));
+        };
+        let log = Log::open(Arc::new(locked), 0)?;
+        let mut appender = Appender::open(Arc::new(log), chain.parameters().gc_depth)?;
+        appender.set_signing_floor(Some(0))?;
+        appender.sync_records()
+    }
+
+    /// Locks `directory` and recovers it from a crash. A missing or empty directory counts as lost.
+    pub fn open(
+        directory: &Path,
+        chain: &Chain,
+        validator: ValidatorIndex,
+        max_log_bytes: u64,
+    ) -> Result<(Arc<Self>, LogWriter)> {
+        let gc_depth = chain.parameters().gc_depth;
+        let directory = Arc::new(Directory::open(directory, chain.id(), validator)?.0);
+        let snapshots = Snapshots::open(directory.clone())?;
+        let log = Arc::new(Log::open(directory.clone(), max_log_bytes)?);
+        let appender = Some(Appender::open(log.clone(), gc_depth)?);
+
+        let history_path = directory.path().join(HISTORY_FILE);
+        if !directory.contains_file(HISTORY_FILE)? {
+            directory.create_file(&history_path, |path| Ok(History::open(&path).map(drop)?))?;
+        }
+        let history = Arc::new(History::open(&history_path)?);
+        if let Some(certified) = snapshots.get_latest_checkpoint() {
+            history.set_snapshot_checkpoint(certified.checkpoint);
+        }
+        let storage = Arc::new(Self { gc_depth, history, log, snapshots, directory });
+        Ok((storage.clone(), LogWriter { storage, appender }))
+    }
+
+    pub fn history(&self) -> &Arc<History> {
+        &self.history
+    }
+
+    /// Returns the bytes written to the log and to snapshots since the directory was opened.
+    pub fn get_written_bytes(&self) -> u64 {
+        self.directory.get_written_bytes()
+    }
+
+    /// Returns the total length of the files in the directory.
+    pub fn measure_used_bytes(&self) -> Result<u64> {
+        self.directory.measure_used_bytes()
+    }
+
+    /// Carries out `commands`, then prunes the log. With a snapshot, this can take seconds.
+    pub fn archive(&self, commands: Vec<ArchiveCommand>) -> Result<()> {
+        let mut writer = self.history.begin_write()?;
+        let mut snapshots = Vec::new();
+        for command in commands {
+            match command {
+                ArchiveCommand::AddRecord(record) => writer.insert_record(&record)?,
+                ArchiveCommand::AddCertificate { certificate, timing } => {
+                    writer.insert_certificate(&certificate)?;
+                    timing
+                        .map(|timing| writer.insert_timing(certificate.index, timing))
+                        .transpose()?;
+                }
+                ArchiveCommand::SaveSnapshot(snapshot) => snapshots.push(snapshot),
+            }
+        }
+        match snapshots.into_iter().max_by_key(|snapshot| snapshot.certified.checkpoint.index) {
+            None => writer.commit()?,
+            Some(newest) => {
+                writer.commit_durably()?;
+                self.snapshots.save_snapshot(&newest, Priority::Background)?;
+            }
+        }
+        // Deleting a segment can take tens of milliseconds, which the log thread cannot afford.
+        let Some(CertifiedCheckpoint { checkpoint, .. }) = self.snapshots.get_latest_checkpoint()
+        else {
+            return Ok(());
+        };
+        let retained_rounds = 2 * self.gc_depth + RETENTION_MARGIN_ROUNDS;
+        let min_round = checkpoint.commit_round.saturating_sub(retained_rounds);
+        self.log.prune_segments(checkpoint.commit_index, min_round)
+    }
+}
+
+/// The only writer of the block log.
+pub struct LogWriter {
+    storage: Arc<Storage>,
+    /// `None` after an error. A later sync could succeed although the kernel has dropped the data.
+    appender: Option<Appender>,
+}
+
+impl LogWriter {
+    /// Carries out `commands`. Those before a [`LogCommand::Sync`] are durable on return.
+    pub fn execute(&mut self, commands: impl IntoIterator<Item = LogCommand>) -> Result<()> {
+        let mut appender = self.appender.take().ok_or(StorageError::PreviousFailure)?;
+        for command in commands {
+            match command {
+                LogCommand::AppendBlock(envelope) => appender.append_block(envelope)?,
+                LogCommand::AppendCommit(commit) => appender.append_commit(&commit)?,
+                LogCommand::AppendSummary(summary) => appender.append_summary(summary)?,
+                LogCommand::SetSigningFloor(floor) => appender.set_signing_floor(floor)?,
+                LogCommand::Sync => appender.sync_records()?,
+                LogCommand::InstallSnapshot(snapshot) => {
+                    appender.sync_records()?;
+                    let Storage { snapshots, history, .. } = &*self.storage;
+                    snapshots.save_snapshot(&snapshot, Priority::Foreground)?;
+                    history.set_snapshot_checkpoint(snapshot.certified.checkpoint.clone());
+                }
+            }
+        }
+        self.appender = Some(appender);
+        Ok(())
+    }
+}
+
+impl From<StorageError> for StoreError {
+    fn from(error: StorageError) -> Self {
+        Self(error.into())
+    }
+}
+
+impl From<HistoryError> for StoreError {
+    fn from(error: HistoryError) -> Self {
+        Self(error.into())
+    }
+}
+
+impl Store for Storage {
+    fn read_signing_floor(&self) -> StoreResult<Option<Round>> {
+        Ok(self.log.get_signing_floor())
+    }
+
+    fn read_blocks(&self, min_round: Round) -> StoreResult<Vec<BlockEnvelope>> {
+        Ok(self.log.read_blocks(min_round)?)
+    }
+
+    fn read_commit(&self, index: CommitIndex) -> StoreResult<Option<Vec<u8>>> {
+        Ok(self.log.read_commit(index)?)
+    }
+
+    fn read_summaries(
+        &self,
+        start: CommitIndex,
+        max_count: usize,
+    ) -> StoreResult<Vec<CommitSummary>> {
+        Ok(self.log.read_summaries(start, max_count)?)
+    }
+
+    fn get_last_summary_index(&self) -> CommitIndex {
+        self.log.get_last_summary_index()
+    }
+
+    fn read_snapshot_checkpoint(&self) -> StoreResult<Option<CertifiedCheckpoint>> {
+        Ok(self.snapshots.get_latest_checkpoint())
+    }
+
+    fn read_snapshot_bytes(
+        &self,
+        index: CheckpointIndex,
+        offset: u64,
+        max_bytes: usize,
+    ) -> StoreResult<Option<Vec<u8>>> {
+        Ok(self.snapshots.read_bytes(index, offset, max_bytes)?)
+    }
+
+    fn read_checkpoint(
+        &self,
+        index: CheckpointIndex,
+    ) -> StoreResult<Option<(Checkpoint, Option<Certificate>)>> {
+        Ok(self.history.read_checkpoint(index)?)
+    }
+
+    fn read_record(&self, index: CheckpointIndex) -> StoreResult<Option<CheckpointRecord>> {
+        Ok(self.history.read_record(index)?)
+    }
+
+    fn read_history_gaps(&self) -> StoreResult<Vec<HistoryGap>> {
+        Ok(self.history.read_gaps()?)
+    }
+}
