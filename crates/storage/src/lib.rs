@@ -11,6 +11,8 @@ mod log;
 mod record_file;
 mod snapshots;
 mod storage;
+#[cfg(test)]
+mod tests;
 
 pub use error::{HistoryError, StorageError};
 pub use history::{History, HistoryWriter};

@@ -1,0 +1,8 @@
+//! These are unit tests so that the exhaustive ones can open the log without syncing it.
+
+mod directory;
+mod fixtures;
+mod history;
+mod latency;
+mod log;
+mod snapshots;

@@ -1,0 +1,71 @@
+//! Which directories can be initialized and opened.
+
+use std::fs;
+
+use proofledger_types::ValidatorIndex;
+use proofledger_types::testnet::TestnetSeed;
+use proofledger_validator::Store;
+
+use super::fixtures::*;
+use crate::record_file::RecordWriter;
+use crate::{Storage, StorageError};
+
+#[test]
+fn only_an_initialized_directory_may_sign_from_the_start() {
+    let (directory, missing) = (DataDirectory::new(), DataDirectory::new());
+    let read_floor = |directory: &DataDirectory| {
+        directory.open_storage().unwrap().0.read_signing_floor().unwrap()
+    };
+    fs::remove_dir(missing.path()).unwrap();
+    Storage::initialize(directory.path(), &CHAIN, VALIDATOR).unwrap();
+    assert_eq!((read_floor(&directory), read_floor(&missing)), (Some(0), None));
+
+    for used in [&directory, &missing] {
+        let outcome = Storage::initialize(used.path(), &CHAIN, VALIDATOR);
+        assert!(matches!(outcome, Err(StorageError::AlreadyInitialized(_))));
+    }
+    fs::remove_file(&directory.list_files("segment")[0]).unwrap();
+    assert_eq!(read_floor(&directory), None);
+}
+
+/// The lock belongs to an open file, so a second opener in this process acts as a second process.
+#[test]
+fn directory_in_use_is_refused() {
+    let directory = DataDirectory::new();
+    let opened = directory.open_storage().unwrap();
+    assert!(matches!(directory.open_storage(), Err(StorageError::InUse(_))));
+    assert!(matches!(
+        Storage::initialize(directory.path(), &CHAIN, VALIDATOR),
+        Err(StorageError::InUse(_))
+    ));
+    drop(opened);
+    assert!(directory.open_storage().is_ok());
+}
+
+#[test]
+fn another_chain_validator_or_version_is_refused() {
+    let directory = DataDirectory::new();
+    Storage::initialize(directory.path(), &CHAIN, ValidatorIndex(1)).unwrap();
+    assert!(matches!(directory.open_storage(), Err(StorageError::WrongValidator { .. })));
+    let outcome =
+        Storage::open(directory.path(), &build_chain(TestnetSeed(2)), ValidatorIndex(1), 0);
+    assert!(matches!(outcome, Err(StorageError::WrongChain { .. })));
+
+    let mut writer = RecordWriter::open(directory.path().join("identity"), 0, 0).unwrap();
+    writer.append_record(&2_u32).and_then(|()| writer.flush_buffer()).unwrap();
+    assert!(matches!(
+        directory.open_storage(),
+        Err(StorageError::UnsupportedVersion { actual: 2, .. })
+    ));
+}
+
+#[test]
+fn damaged_or_missing_identity_is_an_error() {
+    let directory = DataDirectory::new();
+    Storage::initialize(directory.path(), &CHAIN, VALIDATOR).unwrap();
+    let is_corrupt = || matches!(directory.open_storage(), Err(StorageError::Corrupt { .. }));
+    let path = directory.path().join("identity");
+    assert_damage_is_detected(&path, is_corrupt);
+    fs::remove_file(path).unwrap();
+    assert!(is_corrupt());
+}

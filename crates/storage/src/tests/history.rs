@@ -1,0 +1,298 @@
+//! History queries against the generated records, with and without gaps.
+
+use std::fs;
+use std::sync::{Arc, LazyLock};
+use std::time::Instant;
+
+use proofledger_types::api::{CertificateTiming, Page};
+use proofledger_types::*;
+use proofledger_validator::{ArchiveCommand, HistoryGap, LogCommand, Store};
+
+use super::fixtures::*;
+use crate::{History, HistoryError, Storage};
+
+/// Its missing trees have up to three groups, of which the last is short.
+const MARKET: Market = Market {
+    slot_count: 31_000,
+    provider_count: 3,
+    challenges_per_checkpoint: 2500,
+    miss_interval: 13,
+};
+static RECORDS: LazyLock<Vec<CheckpointRecord>> = LazyLock::new(|| MARKET.build_records(14));
+
+/// Archives each of `records`, and a certificate if its index is even.
+fn archive_records<'a>(storage: &Storage, records: impl IntoIterator<Item = &'a CheckpointRecord>) {
+    for record in records {
+        let mut commands = vec![build_record_command(record)];
+        commands
+            .extend((record.checkpoint.index % 2 == 0).then(|| build_certificate_command(record)));
+        storage.archive(commands).unwrap();
+    }
+}
+
+fn create_storage(records: &[CheckpointRecord]) -> (DataDirectory, Arc<Storage>) {
+    let directory = DataDirectory::new();
+    let storage = directory.open_storage().unwrap().0;
+    archive_records(&storage, records);
+    (directory, storage)
+}
+
+/// Follows the cursors from 0. Returns the items, and the gap at which they end, if any.
+fn collect_pages<T>(
+    get_page: impl Fn(u64) -> Result<Page<T>, HistoryError>,
+) -> (Vec<T>, Option<(u64, u64)>) {
+    let (mut items, mut next_cursor) = (Vec::new(), Some(0));
+    while let Some(cursor) = next_cursor {
+        match get_page(cursor) {
+            Ok(page) => {
+                items.extend(page.items);
+                next_cursor = page.next_cursor;
+            }
+            failure => return (items, Some(expect_gap(failure))),
+        }
+    }
+    (items, None)
+}
+
+fn expect_gap<T>(outcome: Result<T, HistoryError>) -> (u64, u64) {
+    match outcome.map(drop) {
+        Err(HistoryError::Gap { first, last }) => (first, last),
+        other => panic!("expected a gap, got {other:?}"),
+    }
+}
+
+/// Asserts that every list holds the contents of `records`, and then ends at `gap`.
+fn assert_lists(history: &History, records: &[CheckpointRecord], gap: Option<(u64, u64)>) {
+    let (infos, actual_gap) = collect_pages(|cursor| history.list_checkpoints(cursor, 5));
+    assert!(
+        infos
+            .iter()
+            .map(|info| &info.checkpoint)
+            .eq(records.iter().map(|record| &record.checkpoint))
+    );
+    assert_eq!(actual_gap, gap);
+    let misses = records.iter().flat_map(|record| record.missing.challenges.clone()).collect();
+    assert_eq!(collect_pages(|cursor| history.list_missed_challenges(cursor, 97)), (misses, gap));
+    for provider in [None, Some(ProviderId(1)), Some(ProviderId(99))] {
+        let mut slashes: Vec<_> =
+            records.iter().flat_map(|record| record.slashes.clone()).collect();
+        slashes.retain(|slash| provider.is_none_or(|provider| slash.provider == provider));
+        assert_eq!(
+            collect_pages(|cursor| history.list_slashes(provider, cursor, 97)),
+            (slashes, gap)
+        );
+    }
+}
+
+/// Asserts that `history` proves a sample of the verdicts of `record`, with their `slashes`.
+fn assert_verdicts(history: &History, record: &CheckpointRecord, slashes: &[Slash]) {
+    let assert_verdict = |obligation, is_missing, slash_key| {
+        let info = history.get_verdict(obligation).unwrap().unwrap();
+        let verdict = if is_missing { Verdict::Missing } else { Verdict::NotMissing };
+        let slash = slashes.iter().find(|slash| Some((slash.slot, slash.period)) == slash_key);
+        assert_eq!(
+            (info.proof.verify(&CHAIN), info.verdict),
+            (Ok(verdict), verdict),
+            "{obligation}"
+        );
+        assert_eq!((info.proof.obligation, info.slash.as_ref()), (obligation, slash));
+    };
+    let CheckpointRecord { checkpoint, missing, .. } = record;
+    if let Some(ClosedPeriod { period, slot_count, .. }) = checkpoint.closed_period {
+        assert_eq!(history.get_period_checkpoint(period).unwrap().unwrap().checkpoint, *checkpoint);
+        let get_page = |cursor| history.list_missing_slots(period, cursor, 970).map(Option::unwrap);
+        assert_eq!(collect_pages(get_page), (missing.slots.clone(), None));
+        for slot in (0..slot_count).rev().step_by(211).map(SlotId) {
+            assert_verdict(
+                Obligation::Proof { slot, period },
+                missing.slots.contains(&slot),
+                Some((slot, period)),
+            );
+        }
+        assert_eq!(
+            history.get_verdict(Obligation::Proof { slot: SlotId(slot_count), period }).unwrap(),
+            None
+        );
+    }
+    let challenges = checkpoint.closed_challenge_start.0..checkpoint.closed_challenge_end.0;
+    for challenge in challenges.step_by(49).map(ChallengeId) {
+        let miss = missing.challenges.iter().find(|miss| miss.challenge == challenge);
+        assert_verdict(
+            Obligation::Response { challenge },
+            miss.is_some(),
+            miss.map(|miss| (miss.slot, miss.period)),
+        );
+    }
+}
+
+/// Asserts that `storage` serves all of `records` and nothing after them.
+fn assert_history(storage: &Storage, records: &[CheckpointRecord]) {
+    let history = storage.history();
+    assert_lists(history, records, None);
+    let slashes: Vec<_> = records.iter().flat_map(|record| record.slashes.clone()).collect();
+    for record in records {
+        let index = record.checkpoint.index;
+        assert!(storage.read_record(index).unwrap().as_ref() == Some(record), "record {index}");
+        let certificate = (index % 2 == 0).then(|| sign_certificate(&record.checkpoint));
+        assert_eq!(
+            storage.read_checkpoint(index).unwrap(),
+            Some((record.checkpoint.clone(), certificate))
+        );
+        let certified = history.get_certified_checkpoint(index).unwrap().unwrap();
+        assert_eq!((certified.verify(&CHAIN), &certified.checkpoint), (Ok(()), &record.checkpoint));
+        assert_verdicts(history, record, &slashes);
+    }
+    let last = history.get_latest_checkpoint().unwrap().unwrap().checkpoint;
+    assert_eq!(last.index, records.len() as u64);
+    for index in [0, last.index + 1, u64::MAX] {
+        assert_eq!(history.get_certified_checkpoint(index).unwrap(), None);
+    }
+    assert_eq!(history.list_missing_slots(last.period, 0, 1).unwrap(), None);
+    assert_eq!(
+        history.get_verdict(Obligation::Response { challenge: last.closed_challenge_end }).unwrap(),
+        None
+    );
+    assert_eq!(history.list_slashes(None, u64::MAX, 1).unwrap().items, []);
+}
+
+#[test]
+fn only_certified_records_are_served() {
+    let (_directory, storage) = create_storage(&[]);
+    assert_eq!(storage.history().get_latest_checkpoint().unwrap(), None);
+    assert_lists(storage.history(), &[], None);
+    archive_records(&storage, &RECORDS[..9]);
+    storage.archive(vec![build_record_command(&RECORDS[9])]).unwrap();
+    assert_history(&storage, &RECORDS[..8]);
+}
+
+#[test]
+fn replay_changes_nothing() {
+    let (_directory, storage) = create_storage(&RECORDS[..10]);
+    archive_records(&storage, &RECORDS[3..]);
+    let first_timing = CertificateTiming { closed_round: 1, certified_round: 2 };
+    for timing in
+        [Some(first_timing), None, Some(CertificateTiming { closed_round: 0, ..first_timing })]
+    {
+        let certificate =
+            Certificate { signers: Bitmap(vec![3]), ..sign_certificate(&RECORDS[1].checkpoint) };
+        storage.archive(vec![ArchiveCommand::AddCertificate { certificate, timing }]).unwrap();
+    }
+    assert_eq!(
+        storage.history().list_checkpoints(2, 1).unwrap().items[0].timing,
+        Some(first_timing)
+    );
+    assert_history(&storage, &RECORDS);
+}
+
+#[test]
+fn crash_keeps_the_history_before_the_last_snapshot() {
+    let (directory, storage) = create_storage(&RECORDS[..6]);
+    storage
+        .archive(vec![ArchiveCommand::SaveSnapshot(build_snapshot(
+            RECORDS[5].checkpoint.clone(),
+            10,
+        ))])
+        .unwrap();
+    archive_records(&storage, &RECORDS[6..]);
+
+    let crashed = directory.copy_files();
+    let restarted = crashed.open_storage().unwrap().0;
+    assert_eq!(restarted.read_history_gaps().unwrap(), []);
+    assert_history(&restarted, &RECORDS[..6]);
+    archive_records(&restarted, &RECORDS[6..]);
+    assert_history(&restarted, &RECORDS);
+}
+
+#[test]
+fn gaps_are_errors_until_they_are_backfilled() {
+    let directory = DataDirectory::new();
+    let (storage, mut writer) = directory.open_storage().unwrap();
+    let history = storage.history();
+    let mut install_snapshot = |first_index, last: &CheckpointRecord| {
+        writer
+            .execute([LogCommand::InstallSnapshot(build_snapshot(last.checkpoint.clone(), 10))])
+            .unwrap();
+        HistoryGap {
+            first_index,
+            last_index: last.checkpoint.index,
+            last_digest: last.checkpoint.compute_digest(),
+        }
+    };
+    archive_records(&storage, &RECORDS[..2]);
+    let first_gap = install_snapshot(3, &RECORDS[5]);
+    assert_lists(history, &RECORDS[..2], Some((3, 6)));
+    archive_records(&storage, &RECORDS[6..10]);
+    assert_lists(history, &RECORDS[..2], Some((3, 6)));
+    assert_eq!(expect_gap(history.get_certified_checkpoint(6)), (3, 6));
+    assert_eq!(expect_gap(history.list_missing_slots(1, 0, 1)), (3, 6));
+    assert!(history.list_missing_slots(2, 0, 1).unwrap().is_some());
+    // Checkpoint 2 holds this verdict, but checkpoint 3 holds its slash.
+    let challenge = RECORDS[1].missing.challenges[0].challenge;
+    assert_eq!(expect_gap(history.get_verdict(Obligation::Response { challenge })), (3, 6));
+
+    let second_gap = install_snapshot(11, &RECORDS[11]);
+    assert_eq!(expect_gap(history.get_period_checkpoint(3)), (11, 12));
+    drop((storage, writer));
+    let storage = directory.open_storage().unwrap().0;
+    assert_eq!(storage.read_history_gaps().unwrap(), [first_gap, second_gap]);
+    assert!(storage.read_record(4).unwrap().is_none());
+
+    archive_records(&storage, RECORDS[2..6].iter().chain(&RECORDS[10..]).rev());
+    assert_eq!(storage.read_history_gaps().unwrap(), []);
+    assert_history(&storage, &RECORDS);
+}
+
+#[test]
+fn damaged_row_is_an_error() {
+    let (directory, _) = create_storage(&RECORDS[..4]);
+    let path = directory.path().join("history.redb");
+    let (mut bytes, slash) = (fs::read(&path).unwrap(), encode(&RECORDS[1].slashes[5]));
+    for offset in 0..bytes.len() {
+        if bytes[offset..].starts_with(&slash) {
+            bytes[offset + size_of::<u64>()] ^= 1;
+        }
+    }
+    fs::write(path, bytes).unwrap();
+    let outcome = directory.open_storage().unwrap().0.history().list_slashes(None, 0, 10);
+    assert!(matches!(outcome, Err(HistoryError::Corrupt { table: "slashes", .. })));
+}
+
+#[test]
+#[ignore = "prints timings; run it with --release --nocapture"]
+fn measure_two_million_misses_of_twenty_million_slots() {
+    let market =
+        Market { slot_count: 20_000_000, provider_count: 400_001, miss_interval: 10, ..MARKET };
+    let (directory, storage) = create_storage(&[]);
+    let measure_mean = |name: &str, count: u32, operation: &dyn Fn(u32)| {
+        let start = Instant::now();
+        (0..count).for_each(operation);
+        println!("{name}: {:.2?}", start.elapsed() / count);
+    };
+    let records = market.build_records(4);
+    archive_records(&storage, &records[..2]);
+    measure_mean("write the misses", 1, &|_| archive_records(&storage, &records[2..3]));
+    measure_mean("write the slashes", 1, &|_| archive_records(&storage, &records[3..]));
+    let history = storage.history();
+    measure_mean("sync", 1, &|_| history.begin_write().unwrap().commit_durably().unwrap());
+    measure_mean("verdict with proof and slash", 1000, &|index| {
+        let obligation = Obligation::Proof { slot: SlotId(index * 19_990), period: 0 };
+        assert!(history.get_verdict(obligation).unwrap().unwrap().slash.is_some());
+    });
+    measure_mean("slashes of one provider", 1000, &|index| {
+        assert!(
+            history.list_slashes(Some(ProviderId(index * 399)), 0, 100).unwrap().items.len() >= 4
+        );
+    });
+    measure_mean("10,000 missing slots", 100, &|index| {
+        let page = history.list_missing_slots(0, u64::from(index) * 190_000, 10_000);
+        assert_eq!(page.unwrap().unwrap().items.len(), 10_000);
+    });
+    measure_mean("10,000 slashes", 100, &|index| {
+        let page = history.list_slashes(None, u64::from(index) * 19_000, 10_000);
+        assert_eq!(page.unwrap().items.len(), 10_000);
+    });
+    let crashed = directory.copy_files();
+    fs::File::open(crashed.path().join("history.redb")).unwrap().sync_all().unwrap();
+    measure_mean("open after a crash", 1, &|_| drop(crashed.open_storage().unwrap()));
+    println!("size: {} MB", storage.measure_used_bytes().unwrap() / 1_000_000);
+}

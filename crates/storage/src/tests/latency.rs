@@ -1,0 +1,67 @@
+//! Measures the sync before an own block, with 100 validators at the peak rate on one disk.
+
+use std::thread;
+use std::time::{Duration, Instant};
+
+use proofledger_consensus::BlockEnvelope;
+use proofledger_validator::{ArchiveCommand, LogCommand};
+
+use super::fixtures::*;
+use crate::{LogWriter, Storage};
+
+const VALIDATOR_COUNT: u32 = 100;
+const ROUNDS_PER_SECOND: u32 = 15;
+/// Long enough for every validator to fill a segment.
+const DURATION_SECONDS: u32 = 20;
+const SNAPSHOT_BYTES: usize = 10 << 20;
+
+fn sleep_until(time: Instant) {
+    thread::sleep(time.saturating_duration_since(Instant::now()));
+}
+
+fn measure_rounds(writer: &mut LogWriter, start: Instant) -> Vec<Duration> {
+    let blocks = (0..100).map(|author| build_block(1, author, 1150));
+    let appends =
+        blocks.map(|block| LogCommand::AppendBlock(BlockEnvelope { block, parent_digests: None }));
+    let commands: Vec<_> = appends.chain([LogCommand::Sync]).collect();
+    let measure_round = |round| {
+        sleep_until(start + Duration::from_secs(1) * round / ROUNDS_PER_SECOND);
+        let round_start = Instant::now();
+        writer.execute(commands.clone()).unwrap();
+        round_start.elapsed()
+    };
+    (0..DURATION_SECONDS * ROUNDS_PER_SECOND).map(measure_round).collect()
+}
+
+/// All validators save a snapshot in second 4, and roll a segment in second 16.
+#[test]
+#[ignore = "prints timings and writes 5 GB; run it with --release --nocapture"]
+fn measure_sync_latency_of_a_hundred_validators() {
+    let directories: Vec<_> = (0..VALIDATOR_COUNT).map(|_| DataDirectory::new()).collect();
+    let open_storage = |directory: &DataDirectory| {
+        Storage::open(directory.path(), &CHAIN, VALIDATOR, 1 << 30).unwrap()
+    };
+    let mut validators: Vec<_> = directories.iter().map(open_storage).collect();
+    let (snapshot, start) = (&build_snapshot_at(1000, SNAPSHOT_BYTES), Instant::now());
+    let latencies: Vec<_> = thread::scope(|scope| {
+        let threads = validators.iter_mut().zip(0..).map(|((storage, writer), index)| {
+            scope.spawn(move || {
+                sleep_until(start + Duration::from_secs(4));
+                storage.archive(vec![ArchiveCommand::SaveSnapshot(snapshot.clone())]).unwrap();
+            });
+            let start =
+                start + Duration::from_secs(1) * index / ROUNDS_PER_SECOND / VALIDATOR_COUNT;
+            scope.spawn(move || measure_rounds(writer, start))
+        });
+        threads.collect::<Vec<_>>().into_iter().map(|thread| thread.join().unwrap()).collect()
+    });
+    for second in 0..DURATION_SECONDS as usize {
+        let rounds = second * ROUNDS_PER_SECOND as usize..(second + 1) * ROUNDS_PER_SECOND as usize;
+        let mut sorted: Vec<_> =
+            latencies.iter().flat_map(|validator| &validator[rounds.clone()]).collect();
+        sorted.sort();
+        let [p50, p99, max] =
+            [50, 99, 100].map(|percent| sorted[(sorted.len() - 1) * percent / 100]);
+        println!("second {second:2}: p50 {p50:9.2?} p99 {p99:9.2?} max {max:9.2?}");
+    }
+}
