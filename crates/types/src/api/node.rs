@@ -92,3 +92,15 @@ pub struct NodeStatus {
     /// The time to that deadline at the recent round rate.
     pub deadline_estimated_in_ms: u64,
 }
+
+/// `GET /v1/progress` gives a page of these, by `commit_time_ms`: one a second, for the last two
+/// hours since the validator's start.
+#[apply(wire_type)]
+#[derive(Copy)]
+pub struct ProgressSample {
+    pub commit_time_ms: u64,
+    pub commit_round: Round,
+    pub period: Period,
+    pub owed_count: u32,
+    pub proved_count: u32,
+}

@@ -86,7 +86,7 @@ impl Rejection {
 
 /// The result of one proof, response, challenge or market operation.
 #[apply(wire_type)]
-#[derive(Copy)]
+#[derive(Copy, Hash)]
 #[serde(tag = "status", rename_all = "snake_case")]
 pub enum ItemResult {
     /// The receipt lists the obligation of this proof or response.

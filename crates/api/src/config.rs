@@ -1,0 +1,70 @@
+//! The `[api]` table of the node's configuration file.
+
+use std::num::{NonZeroU32, NonZeroUsize};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+/// TLS and the limits of the client API.
+///
+/// A client is one IPv4 address or one IPv6 /64 prefix. The defaults let one client be the gateway
+/// of thousands of providers.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ApiConfig {
+    pub max_connections: NonZeroUsize,
+    pub max_connections_per_client: NonZeroUsize,
+    /// Open server-sent event streams.
+    pub max_streams: usize,
+    pub max_streams_per_client: usize,
+    /// Memory for the bodies of unanswered submissions and of large responses not yet sent.
+    pub max_buffered_bytes: usize,
+    pub max_buffered_bytes_per_client: usize,
+    /// The sustained request rate. A client may send two seconds' worth at once.
+    pub max_requests_per_second_per_client: NonZeroU32,
+    /// The time for a TLS handshake and for HTTP/1.1 headers. It runs between requests too, so it
+    /// closes idle HTTP/1.1 connections. An idle HTTP/2 connection gets a ping instead.
+    pub header_timeout_ms: NonZeroU32,
+    /// The time for a whole request body.
+    pub body_timeout_ms: NonZeroU32,
+    /// A connection whose client accepts no response bytes for this long is closed.
+    pub write_timeout_ms: NonZeroU32,
+    /// A submitted item without a result after this long is reported as `undecided`.
+    pub submit_timeout_ms: NonZeroU32,
+    /// Without it, the API is plain HTTP.
+    pub tls: Option<TlsConfig>,
+}
+
+/// The PEM files of the server's certificate chain and private key.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TlsConfig {
+    pub certificate_file: PathBuf,
+    pub key_file: PathBuf,
+}
+
+impl Default for ApiConfig {
+    fn default() -> Self {
+        const {
+            Self {
+                max_connections: NonZeroUsize::new(65_536).unwrap(),
+                max_connections_per_client: NonZeroUsize::new(16_384).unwrap(),
+                max_streams: 65_536,
+                max_streams_per_client: 16_384,
+                max_buffered_bytes: 256 << 20,
+                max_buffered_bytes_per_client: 96 << 20,
+                max_requests_per_second_per_client: NonZeroU32::new(50_000).unwrap(),
+                header_timeout_ms: NonZeroU32::new(60_000).unwrap(),
+                body_timeout_ms: NonZeroU32::new(10_000).unwrap(),
+                write_timeout_ms: NonZeroU32::new(60_000).unwrap(),
+                submit_timeout_ms: NonZeroU32::new(8_000).unwrap(),
+                tls: None,
+            }
+        }
+    }
+}
+
+pub fn to_duration(milliseconds: NonZeroU32) -> Duration {
+    Duration::from_millis(milliseconds.get().into())
+}

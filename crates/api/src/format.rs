@@ -1,0 +1,75 @@
+//! Chooses between JSON and the binary encoding.
+
+use std::convert::Infallible;
+
+use axum::Json;
+use axum::body::Body;
+use axum::extract::FromRequestParts;
+use axum::http::request::Parts;
+use axum::http::{HeaderMap, HeaderValue, header};
+use axum::response::{IntoResponse, Response};
+use borsh::{BorshDeserialize, BorshSerialize};
+use proofledger_types::api::BINARY_CONTENT_TYPE;
+use proofledger_types::{decode, encode};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::error::{ApiResult, ErrorCode};
+
+pub const JSON_CONTENT_TYPE: &str = "application/json";
+
+/// The encoding of a body. As an extractor, it is the first one that `Accept` lists, or JSON.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Format {
+    Json,
+    Binary,
+}
+
+impl Format {
+    fn from_media_type(text: &str) -> Option<Self> {
+        let media_type = text.split(';').next()?.trim();
+        [(BINARY_CONTENT_TYPE, Self::Binary), (JSON_CONTENT_TYPE, Self::Json)]
+            .into_iter()
+            .find_map(|(name, format)| media_type.eq_ignore_ascii_case(name).then_some(format))
+    }
+
+    pub fn from_content_type(headers: &HeaderMap) -> ApiResult<Self> {
+        let text = headers.get(header::CONTENT_TYPE).and_then(|value| value.to_str().ok());
+        text.and_then(Self::from_media_type).ok_or_else(|| {
+            ErrorCode::UnsupportedMediaType.with_message(format_args!(
+                "Content-Type is {:?}, expected {JSON_CONTENT_TYPE} or {BINARY_CONTENT_TYPE}",
+                text.unwrap_or_default()
+            ))
+        })
+    }
+
+    pub fn decode_body<T: BorshDeserialize + DeserializeOwned>(self, bytes: &[u8]) -> ApiResult<T> {
+        let decoded = match self {
+            Self::Json => {
+                Json::from_bytes(bytes).map(|Json(value)| value).map_err(|error| error.body_text())
+            }
+            Self::Binary => decode(bytes).map_err(|error| error.to_string()),
+        };
+        decoded.map_err(|message| ErrorCode::InvalidBody.with_message(message))
+    }
+
+    pub fn encode_response(self, value: &(impl BorshSerialize + Serialize)) -> Response {
+        match self {
+            Self::Json => Json(value).into_response(),
+            Self::Binary => {
+                let content_type = const { HeaderValue::from_static(BINARY_CONTENT_TYPE) };
+                ([(header::CONTENT_TYPE, content_type)], Body::from(encode(value))).into_response()
+            }
+        }
+    }
+}
+
+impl<S: Sync> FromRequestParts<S> for Format {
+    type Rejection = Infallible;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Infallible> {
+        let values = parts.headers.get_all(header::ACCEPT).into_iter();
+        let mut media_types = values.flat_map(HeaderValue::to_str).flat_map(|text| text.split(','));
+        Ok(media_types.find_map(Self::from_media_type).unwrap_or(Self::Json))
+    }
+}

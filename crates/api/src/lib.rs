@@ -1,0 +1,53 @@
+//! The client HTTP API of a validator, its metrics and its explorer page.
+//!
+//! The node fills an [`ApiContext`], turns it into a router with [`build_router`] and passes that
+//! to [`serve`]. Request and response bodies are defined in `proofledger_types::api`.
+
+mod config;
+mod error;
+mod extract;
+mod feeds;
+mod format;
+mod limits;
+mod metrics;
+mod progress;
+mod routes;
+mod server;
+mod state;
+mod tls;
+mod work_queue;
+
+use std::sync::Arc;
+
+use proofledger_ledger::SharedLedger;
+use proofledger_storage::History;
+use proofledger_types::api::{ConsensusStatus, PeerStatus};
+use proofledger_types::{Chain, ValidatorIndex};
+use proofledger_validator::{Admission, Batch, BatchOutcome};
+use tokio::sync::oneshot;
+
+pub use config::{ApiConfig, TlsConfig};
+pub use feeds::Feeds;
+pub use routes::build_router;
+pub use server::serve;
+
+/// The API's view of the sequencer. The methods run on the server's thread and must not block.
+pub trait Sequencing: Send + Sync {
+    /// Queues `batch` for a block. A dropped sender counts as [`BatchOutcome::Unsecured`].
+    fn submit_batch(&self, batch: Batch) -> oneshot::Receiver<BatchOutcome>;
+    fn get_consensus_status(&self) -> ConsensusStatus;
+    fn get_peer_statuses(&self) -> Vec<PeerStatus>;
+    /// Returns the first-ranked validator of each of the next rounds.
+    fn get_next_leaders(&self) -> Vec<ValidatorIndex>;
+}
+
+/// The parts of the node that the API reads or drives.
+pub struct ApiContext {
+    pub chain: Arc<Chain>,
+    pub validator: ValidatorIndex,
+    pub admission: Admission,
+    pub ledger: SharedLedger,
+    pub history: Arc<History>,
+    pub sequencing: Arc<dyn Sequencing>,
+    pub feeds: Arc<Feeds>,
+}

@@ -1,0 +1,175 @@
+//! Prometheus metrics.
+
+use std::fmt;
+use std::time::{Duration, Instant};
+
+use axum::extract::{MatchedPath, Request, State};
+use axum::middleware::Next;
+use axum::response::Response;
+use prometheus_client::encoding::text::{encode, encode_registry};
+use prometheus_client::encoding::{EncodeLabelSet, EncodeLabelValue, LabelValueEncoder};
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+use proofledger_types::StakeTally;
+use proofledger_types::api::{ItemResult, NodePhase, NodeStatus, SubmitResponse};
+use rustix::time::{ClockId, clock_gettime};
+
+use crate::state::{ApiState, SharedState};
+
+const RECEIPT_BUCKETS_SECONDS: [f64; 12] =
+    [0.05, 0.1, 0.15, 0.2, 0.3, 0.4, 0.6, 0.8, 1.0, 2.0, 4.0, 8.0];
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, EncodeLabelSet)]
+struct RequestLabels {
+    route: String,
+    status: u16,
+}
+
+/// The `reason` of a rejected item, or else its `status`, as the JSON encoding spells it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct ResultLabel(ItemResult);
+
+impl ResultLabel {
+    fn new(result: &ItemResult) -> Self {
+        Self(match *result {
+            ItemResult::Filed { .. } => ItemResult::Filed { challenge: Default::default() },
+            result => result,
+        })
+    }
+}
+
+impl EncodeLabelValue for ResultLabel {
+    fn encode(&self, encoder: &mut LabelValueEncoder) -> fmt::Result {
+        let json = serde_json::json!(self.0);
+        json["reason"].as_str().or(json["status"].as_str()).encode(encoder)
+    }
+}
+
+pub struct Metrics {
+    registry: Registry,
+    request_durations: Family<RequestLabels, Histogram>,
+    item_counts: Family<[(&'static str, ResultLabel); 1], Counter>,
+    receipt_latencies: Histogram,
+}
+
+impl Metrics {
+    pub fn new(mut registry: Registry) -> Self {
+        let request_durations: Family<_, _> =
+            Family::new_with_constructor(|| Histogram::new(exponential_buckets(0.000_625, 4.0, 8)));
+        let item_counts = Family::default();
+        let receipt_latencies = Histogram::new(RECEIPT_BUCKETS_SECONDS);
+        let prefixed = registry.sub_registry_with_prefix("proofledger");
+        prefixed.register(
+            "http_request_duration_seconds",
+            "Time from the request headers to the response headers",
+            request_durations.clone(),
+        );
+        prefixed.register("submitted_items", "Submitted items by result", item_counts.clone());
+        prefixed.register(
+            "receipt_latency_seconds",
+            "Time from the end of a request body to its signed receipt",
+            receipt_latencies.clone(),
+        );
+        Self { registry, request_durations, item_counts, receipt_latencies }
+    }
+
+    pub fn record_submission(&self, response: &SubmitResponse, latency: Duration) {
+        let have_same_label =
+            |left: &_, right: &_| ResultLabel::new(left) == ResultLabel::new(right);
+        for results in response.results.chunk_by(have_same_label) {
+            let labels = [("result", ResultLabel::new(&results[0]))];
+            self.item_counts.get_or_create(&labels).inc_by(results.len() as u64);
+        }
+        if response.receipt.is_some() {
+            self.receipt_latencies.observe(latency.as_secs_f64());
+        }
+    }
+}
+
+/// Middleware. The label is the route's pattern, so clients cannot create time series.
+pub async fn measure_request(
+    State(state): State<SharedState>,
+    request: Request,
+    next: Next,
+) -> Response {
+    let route = request.extensions().get().map_or("unknown", MatchedPath::as_str).to_owned();
+    let start = Instant::now();
+    let response = next.run(request).await;
+    let labels = RequestLabels { route, status: response.status().as_u16() };
+    state.metrics.request_durations.get_or_create(&labels).observe(start.elapsed().as_secs_f64());
+    response
+}
+
+/// Returns every metric in the OpenMetrics text format.
+pub fn render_metrics(state: &ApiState) -> String {
+    let mut readings = Registry::default();
+    register_process_usage(&mut readings);
+    register_status(readings.sub_registry_with_prefix("proofledger"), state);
+    let mut text = String::new();
+    encode_registry(&mut text, &state.metrics.registry)
+        .and_then(|()| encode(&mut text, &readings))
+        .expect("a String accepts every write");
+    text
+}
+
+fn register_status(registry: &mut Registry, state: &ApiState) {
+    let NodeStatus { validator, consensus, ledger, certified_checkpoint_index, .. } =
+        state.get_node_status();
+    let committee = state.context.chain.committee();
+    let peers = state.context.sequencing.get_peer_statuses();
+    let connected = peers.iter().filter(|peer| peer.is_connected).map(|peer| peer.validator);
+    let connected_stake =
+        StakeTally::from_validators(committee, connected.chain([validator])).stake();
+    let equivocator_count = peers.iter().filter(|peer| peer.has_equivocated).count() as u64;
+    for (name, help, value) in [
+        ("ready", "1 if submissions are accepted", (consensus.phase == NodePhase::Ready).into()),
+        ("round", "Highest round of an accepted block", consensus.round),
+        ("commit_index", "Last ordered commit", consensus.commit_index),
+        ("network_commit_index", "Target of a catch-up", consensus.network_commit_index),
+        ("evaluated_commit_index", "Last evaluated commit", ledger.commit_index),
+        ("checkpoint_index", "Last checkpoint", ledger.checkpoint_index),
+        ("certified_checkpoint_index", "Last certified checkpoint", certified_checkpoint_index),
+        ("settled_checkpoint_index", "Last settled checkpoint", ledger.settled_checkpoint_index),
+        ("backfill_checkpoints", "Checkpoints to backfill", consensus.backfill_checkpoint_count),
+        ("period", "Open period", ledger.period.into()),
+        ("deadline_round", "Deadline of the open period", ledger.deadline_round),
+        ("owed_proofs", "Proofs owed in the open period", ledger.owed_count.into()),
+        ("counted_proofs", "Proofs counted in the open period", ledger.proved_count.into()),
+        ("connected_stake", "Stake of this validator and its connected peers", connected_stake),
+        ("committee_stake", "Stake of all validators", committee.total_stake()),
+        ("equivocating_validators", "Validators with two blocks in one round", equivocator_count),
+    ] {
+        registry.register(name, help, ConstGauge::new(value));
+    }
+    registry.register(
+        "challenges",
+        "Committed challenges",
+        ConstCounter::new(ledger.challenge_count),
+    );
+    registry.register("slashes", "Executed slashes", ConstCounter::new(ledger.slash_count));
+}
+
+fn register_process_usage(registry: &mut Registry) {
+    let cpu_time = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
+    registry.register(
+        "process_cpu_seconds",
+        "User and system CPU time",
+        ConstCounter::new(cpu_time.as_secs_f64()),
+    );
+    if let Some(byte_count) = read_resident_bytes() {
+        registry.register(
+            "process_resident_memory_bytes",
+            "Resident memory",
+            ConstGauge::new(byte_count),
+        );
+    }
+}
+
+fn read_resident_bytes() -> Option<u64> {
+    let page_counts = std::fs::read_to_string("/proc/self/statm").ok()?;
+    let resident_page_count: u64 = page_counts.split(' ').nth(1)?.parse().ok()?;
+    Some(resident_page_count * rustix::param::page_size() as u64)
+}

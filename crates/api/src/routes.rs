@@ -1,0 +1,91 @@
+//! Assembles the router and, from the same handlers, the OpenAPI document.
+
+mod history;
+mod market;
+mod node;
+mod streams;
+mod submit;
+
+use std::sync::Arc;
+
+use axum::body::Bytes;
+use axum::http::{Method, Uri, header};
+use axum::routing::get;
+use axum::{Router, middleware};
+use prometheus_client::registry::Registry;
+use proofledger_types::api::{BINARY_CONTENT_TYPE, ErrorBody};
+use utoipa::OpenApi;
+use utoipa::openapi::path::Operation;
+use utoipa::openapi::{self, Content, Ref, RefOr, ResponseBuilder};
+use utoipa_axum::router::OpenApiRouter;
+
+use crate::error::{ApiError, ErrorCode};
+use crate::format::JSON_CONTENT_TYPE;
+use crate::metrics::measure_request;
+use crate::state::ApiState;
+use crate::{ApiConfig, ApiContext};
+
+#[derive(OpenApi)]
+#[openapi(
+    info(
+        title = "proofledger",
+        version = "1",
+        description = "The client API of a validator. Byte strings are hexadecimal in JSON."
+    ),
+    components(schemas(ErrorBody))
+)]
+struct BaseDocument;
+
+/// Builds the router for [`crate::serve`]. `/metrics` serves `metrics` beside the API's own.
+///
+/// It spawns tasks that live as long as the router, so call it inside a Tokio runtime.
+pub fn build_router(context: ApiContext, config: &ApiConfig, metrics: Registry) -> Router {
+    let state = Arc::new(ApiState::new(context, config.clone(), metrics));
+    let (router, document) = OpenApiRouter::with_openapi(BaseDocument::openapi())
+        .merge(submit::build_routes())
+        .merge(node::build_routes())
+        .merge(market::build_routes())
+        .merge(history::build_routes())
+        .merge(streams::build_routes())
+        .split_for_parts();
+    let document = ([(header::CONTENT_TYPE, JSON_CONTENT_TYPE)], render_document(document));
+    router
+        .route("/v1/openapi.json", get(document))
+        .fallback(reject_path)
+        .method_not_allowed_fallback(reject_method)
+        .layer(middleware::from_fn_with_state(state.clone(), measure_request))
+        .with_state(state)
+}
+
+async fn reject_path(uri: Uri) -> ApiError {
+    ErrorCode::NotFound
+        .with_message(format_args!("{} is not an endpoint; see /v1/openapi.json", uri.path()))
+}
+
+async fn reject_method(method: Method, uri: Uri) -> ApiError {
+    ErrorCode::MethodNotAllowed.with_message(format_args!("{} does not allow {method}", uri.path()))
+}
+
+fn render_document(mut document: openapi::OpenApi) -> Bytes {
+    // utoipa copies the package's license, even an empty one.
+    document.info.license = None;
+    for item in document.paths.paths.values_mut() {
+        item.get.iter_mut().chain(&mut item.post).for_each(add_common_content);
+    }
+    (document.to_pretty_json().expect("every key of the document is a string") + "\n").into()
+}
+
+/// Adds the error response, and the binary encoding beside each JSON body that has one.
+fn add_common_content(operation: &mut Operation) {
+    let responses = &mut operation.responses.responses;
+    if let Some(RefOr::T(response)) = responses.get_mut("200")
+        && response.content.contains_key(JSON_CONTENT_TYPE)
+        && operation.operation_id.as_deref() != Some("get_genesis")
+    {
+        response.content.insert(BINARY_CONTENT_TYPE.to_owned(), Content::default().into());
+    }
+    let error = ResponseBuilder::new()
+        .description("An error")
+        .content(JSON_CONTENT_TYPE, Content::new(Some(Ref::from_schema_name("ErrorBody"))));
+    responses.insert("default".to_owned(), error.into());
+}

@@ -1,0 +1,281 @@
+//! Certificates, verdicts and slashes.
+
+use axum::extract::State;
+use borsh::BorshSerialize;
+use proofledger_storage::{History, HistoryError};
+use proofledger_types::api::{CheckpointInfo, Explanation, Page, VerdictInfo};
+use proofledger_types::{
+    CertifiedCheckpoint, ChallengeId, CheckpointIndex, MissedChallenge, Obligation, Period,
+    ProviderId, Slash, SlotId,
+};
+use serde::{Deserialize, Serialize};
+use utoipa::IntoParams;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use crate::error::{ApiError, ApiResult, ErrorCode};
+use crate::extract::{PageLimit, PageQuery, Path, Query};
+use crate::format::Format;
+use crate::state::{ApiState, SharedState};
+use crate::work_queue::WorkQueue;
+
+pub fn build_routes() -> OpenApiRouter<SharedState> {
+    OpenApiRouter::new()
+        .routes(routes!(get_latest_certificate))
+        .routes(routes!(get_certificate))
+        .routes(routes!(get_period_certificate))
+        .routes(routes!(list_checkpoints))
+        .routes(routes!(list_missing_slots))
+        .routes(routes!(list_missed_challenges))
+        .routes(routes!(list_slashes))
+        .routes(routes!(get_proof_verdict))
+        .routes(routes!(get_challenge_verdict))
+        .routes(routes!(explain_proof_verdict))
+        .routes(routes!(explain_challenge_verdict))
+}
+
+/// Get the newest certified checkpoint.
+#[utoipa::path(
+    get, path = "/v1/certificates/latest", tag = "history",
+    responses((status = OK, body = CertifiedCheckpoint))
+)]
+async fn get_latest_certificate(State(state): State<SharedState>, format: Format) -> ApiResult {
+    state.check_caught_up()?;
+    let certified = query_history(&state, &state.point_queries, |history| {
+        history.get_latest_checkpoint()?.ok_or_else(|| report_uncertified("checkpoint", 1))
+    });
+    Ok(format.encode_response(&certified.await?))
+}
+
+/// Get a checkpoint with the certificate that covers it.
+#[utoipa::path(
+    get, path = "/v1/certificates/{index}", tag = "history",
+    params(("index" = u64, Path)), responses((status = OK, body = CertifiedCheckpoint))
+)]
+async fn get_certificate(
+    State(state): State<SharedState>,
+    Path(index): Path<CheckpointIndex>,
+    format: Format,
+) -> ApiResult {
+    if index == 0 {
+        return Err(ErrorCode::NotFound.with_message("the first checkpoint has index 1"));
+    }
+    let certified = query_history(&state, &state.point_queries, move |history| {
+        history
+            .get_certified_checkpoint(index)?
+            .ok_or_else(|| report_uncertified("checkpoint", index))
+    });
+    Ok(format.encode_response(&certified.await?))
+}
+
+/// Get the certified checkpoint that closes a period.
+#[utoipa::path(
+    get, path = "/v1/periods/{period}/certificate", tag = "history",
+    params(("period" = u32, Path)), responses((status = OK, body = CertifiedCheckpoint))
+)]
+async fn get_period_certificate(
+    State(state): State<SharedState>,
+    Path(period): Path<Period>,
+    format: Format,
+) -> ApiResult {
+    let certified = query_history(&state, &state.point_queries, move |history| {
+        find_period_checkpoint(history, period)
+    });
+    Ok(format.encode_response(&certified.await?))
+}
+
+/// List the certified checkpoints.
+#[utoipa::path(
+    get, path = "/v1/checkpoints", tag = "history",
+    params(PageQuery), responses((status = OK, body = Page<CheckpointInfo>))
+)]
+async fn list_checkpoints(
+    State(state): State<SharedState>,
+    Query(query): Query<PageQuery>,
+    format: Format,
+) -> ApiResult {
+    list_history(&state, format, move |history| {
+        history.list_checkpoints(query.cursor, query.limit.0)
+    })
+    .await
+}
+
+/// List the slots whose proof is missing in a certified period.
+#[utoipa::path(
+    get, path = "/v1/periods/{period}/missing", tag = "history",
+    params(("period" = u32, Path), PageQuery), responses((status = OK, body = Page<SlotId>))
+)]
+async fn list_missing_slots(
+    State(state): State<SharedState>,
+    Path(period): Path<Period>,
+    Query(query): Query<PageQuery>,
+    format: Format,
+) -> ApiResult {
+    let response = query_history(&state, &state.list_queries, move |history| {
+        let page = history.list_missing_slots(period, query.cursor, query.limit.0)?;
+        Ok(format
+            .encode_response(&page.ok_or_else(|| report_uncertified("period", period.into()))?))
+    });
+    response.await
+}
+
+/// List the challenges that are certified as unanswered.
+#[utoipa::path(
+    get, path = "/v1/missed-challenges", tag = "history",
+    params(PageQuery), responses((status = OK, body = Page<MissedChallenge>))
+)]
+async fn list_missed_challenges(
+    State(state): State<SharedState>,
+    Query(query): Query<PageQuery>,
+    format: Format,
+) -> ApiResult {
+    list_history(&state, format, move |history| {
+        history.list_missed_challenges(query.cursor, query.limit.0)
+    })
+    .await
+}
+
+#[derive(Default, Deserialize, IntoParams)]
+#[serde(default, deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+struct SlashQuery {
+    /// The lowest `sequence` to return.
+    cursor: u64,
+    #[param(inline)]
+    limit: PageLimit,
+    /// List only the slashes of this provider.
+    provider: Option<ProviderId>,
+}
+
+/// List the certified slashes.
+#[utoipa::path(
+    get, path = "/v1/slashes", tag = "history",
+    params(SlashQuery), responses((status = OK, body = Page<Slash>))
+)]
+async fn list_slashes(
+    State(state): State<SharedState>,
+    Query(query): Query<SlashQuery>,
+    format: Format,
+) -> ApiResult {
+    let SlashQuery { cursor, limit, provider } = query;
+    list_history(&state, format, move |history| history.list_slashes(provider, cursor, limit.0))
+        .await
+}
+
+/// Get the verdict on one proof, with evidence that can be checked offline.
+#[utoipa::path(
+    get, path = "/v1/periods/{period}/slots/{slot}/verdict", tag = "history",
+    params(("period" = u32, Path), ("slot" = SlotId, Path)),
+    responses((status = OK, body = VerdictInfo))
+)]
+async fn get_proof_verdict(
+    State(state): State<SharedState>,
+    Path((period, slot)): Path<(Period, SlotId)>,
+    format: Format,
+) -> ApiResult {
+    Ok(format.encode_response(&find_verdict(&state, Obligation::Proof { slot, period }).await?))
+}
+
+/// Get the verdict on one challenge, with evidence that can be checked offline.
+#[utoipa::path(
+    get, path = "/v1/challenges/{challenge}/verdict", tag = "history",
+    params(("challenge" = ChallengeId, Path)), responses((status = OK, body = VerdictInfo))
+)]
+async fn get_challenge_verdict(
+    State(state): State<SharedState>,
+    Path(challenge): Path<ChallengeId>,
+    format: Format,
+) -> ApiResult {
+    Ok(format.encode_response(&find_verdict(&state, Obligation::Response { challenge }).await?))
+}
+
+/// Get the verdict on one proof, with sentences that explain it.
+#[utoipa::path(
+    get, path = "/v1/periods/{period}/slots/{slot}/explanation", tag = "history",
+    params(("period" = u32, Path), ("slot" = SlotId, Path)),
+    responses((status = OK, body = Explanation))
+)]
+async fn explain_proof_verdict(
+    State(state): State<SharedState>,
+    Path((period, slot)): Path<(Period, SlotId)>,
+    format: Format,
+) -> ApiResult {
+    explain_verdict(&state, Obligation::Proof { slot, period }, format).await
+}
+
+/// Get the verdict on one challenge, with sentences that explain it.
+#[utoipa::path(
+    get, path = "/v1/challenges/{challenge}/explanation", tag = "history",
+    params(("challenge" = ChallengeId, Path)), responses((status = OK, body = Explanation))
+)]
+async fn explain_challenge_verdict(
+    State(state): State<SharedState>,
+    Path(challenge): Path<ChallengeId>,
+    format: Format,
+) -> ApiResult {
+    explain_verdict(&state, Obligation::Response { challenge }, format).await
+}
+
+async fn explain_verdict(state: &ApiState, obligation: Obligation, format: Format) -> ApiResult {
+    let info = find_verdict(state, obligation).await?;
+    let sentences = info.explain_verdict(&state.context.chain);
+    Ok(format.encode_response(&Explanation { sentences, info }))
+}
+
+async fn find_verdict(state: &ApiState, obligation: Obligation) -> ApiResult<VerdictInfo> {
+    let info = query_history(state, &state.point_queries, move |history| match obligation {
+        Obligation::Proof { slot, period } => {
+            find_period_checkpoint(history, period)?;
+            history.get_verdict(obligation)?.ok_or_else(|| {
+                ErrorCode::NotFound
+                    .with_message(format_args!("slot {slot} did not exist in period {period}"))
+            })
+        }
+        Obligation::Response { challenge } => history
+            .get_verdict(obligation)?
+            .ok_or_else(|| report_uncertified("challenge", challenge.0)),
+    });
+    info.await
+}
+
+fn find_period_checkpoint(history: &History, period: Period) -> ApiResult<CertifiedCheckpoint> {
+    history
+        .get_period_checkpoint(period)?
+        .ok_or_else(|| report_uncertified("period", period.into()))
+}
+
+fn report_uncertified(kind: &str, identifier: u64) -> ApiError {
+    ErrorCode::NotCertified
+        .with_message(format_args!("this validator has no certificate for {kind} {identifier} yet"))
+}
+
+/// Runs `query` on `queue`. What a certificate covers is true in every phase, but only a validator
+/// that has caught up may report that there is no certificate.
+async fn query_history<T: Send + 'static>(
+    state: &ApiState,
+    queue: &WorkQueue,
+    query: impl FnOnce(&History) -> ApiResult<T> + Send + 'static,
+) -> ApiResult<T> {
+    let (caught_up, history) = (state.check_caught_up(), state.context.history.clone());
+    match queue.run_job(move || query(&history)).await {
+        Err(error) if error.code == ErrorCode::NotCertified => caught_up.and(Err(error)),
+        result => result,
+    }
+}
+
+/// Serves a page of a list that grows. Only a validator that has caught up may report its end.
+async fn list_history<T: BorshSerialize + Serialize>(
+    state: &ApiState,
+    format: Format,
+    list: impl FnOnce(&History) -> Result<Page<T>, HistoryError> + Send + 'static,
+) -> ApiResult {
+    let caught_up = state.check_caught_up();
+    let response = query_history(state, &state.list_queries, move |history| {
+        let page = list(history)?;
+        if page.next_cursor.is_none() {
+            caught_up?;
+        }
+        Ok(format.encode_response(&page))
+    });
+    response.await
+}

@@ -1,0 +1,230 @@
+//! Server-sent events.
+
+use std::convert::Infallible;
+use std::io::Write;
+use std::time::Duration;
+
+use axum::Extension;
+use axum::body::{Body, Bytes};
+use axum::extract::State;
+use axum::http::{HeaderMap, header};
+use axum::response::IntoResponse;
+use futures::{StreamExt, stream};
+use itertools::Itertools;
+use proofledger_types::api::ChallengeInfo;
+use proofledger_types::{ChallengeId, Slash};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, timeout_at};
+use utoipa::IntoParams;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use crate::error::{ApiResult, ErrorCode};
+use crate::extract::{ProviderList, Query};
+use crate::feeds::Subscription;
+use crate::limits::{Reservation, Resource};
+use crate::server::ConnectionContext;
+use crate::state::SharedState;
+
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(4);
+const KEEP_ALIVE_COMMENT: &[u8] = b":\n\n";
+/// Bounds the time on the server's thread, and the memory that a stalled consumer holds.
+const MAX_EVENTS_PER_CHUNK: usize = 512;
+
+pub fn build_routes() -> OpenApiRouter<SharedState> {
+    OpenApiRouter::new().routes(routes!(stream_challenges)).routes(routes!(stream_slashes))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+struct ChallengeStreamQuery {
+    #[param(inline)]
+    providers: ProviderList,
+    /// The lowest challenge identifier to send.
+    #[serde(default)]
+    cursor: u64,
+}
+
+/// Stream the open challenges of some providers, then each new one. An event's `id` is `challenge`.
+#[utoipa::path(
+    get, path = "/v1/challenges/stream", tag = "streams",
+    params(ChallengeStreamQuery, ("Last-Event-ID" = Option<u64>, Header, nullable = false)),
+    responses((status = OK, body = ChallengeInfo, content_type = "text/event-stream"))
+)]
+async fn stream_challenges(
+    State(state): State<SharedState>,
+    Extension(connection): Extension<ConnectionContext>,
+    Query(query): Query<ChallengeStreamQuery>,
+    headers: HeaderMap,
+) -> ApiResult {
+    state.check_caught_up()?;
+    let subscription = state.context.feeds.subscribe_providers(query.providers.0);
+    let cursor = choose_cursor(&headers, query.cursor)?;
+    start_stream(connection, ChallengeSource { state, subscription }, cursor).await
+}
+
+#[derive(Default, Deserialize, IntoParams)]
+#[serde(default, deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+struct SlashStreamQuery {
+    /// The lowest `sequence` to send.
+    cursor: u64,
+}
+
+/// Stream the certified slashes. An event's `id` is `sequence`.
+#[utoipa::path(
+    get, path = "/v1/slashes/stream", tag = "streams",
+    params(SlashStreamQuery, ("Last-Event-ID" = Option<u64>, Header, nullable = false)),
+    responses((status = OK, body = Slash, content_type = "text/event-stream"))
+)]
+async fn stream_slashes(
+    State(state): State<SharedState>,
+    Extension(connection): Extension<ConnectionContext>,
+    Query(query): Query<SlashStreamQuery>,
+    headers: HeaderMap,
+) -> ApiResult {
+    state.check_caught_up()?;
+    start_stream(connection, SlashSource(state), choose_cursor(&headers, query.cursor)?).await
+}
+
+/// `Last-Event-ID` overrides `query_cursor`, because a browser reconnects with the original URL.
+fn choose_cursor(headers: &HeaderMap, query_cursor: u64) -> ApiResult<u64> {
+    let Some(value) = headers.get("last-event-id") else { return Ok(query_cursor) };
+    let last_id = value.to_str().ok().and_then(|text| text.parse::<u64>().ok());
+    last_id.and_then(|id| id.checked_add(1)).ok_or_else(|| {
+        ErrorCode::InvalidParameter
+            .with_message(format_args!("Last-Event-ID {value:?} is not an event id"))
+    })
+}
+
+/// A list that grows, with ascending identifiers.
+trait EventSource: Send + Sync + 'static {
+    type Event: Serialize;
+
+    fn get_id(event: &Self::Event) -> u64;
+    /// Returns the first [`MAX_EVENTS_PER_CHUNK`] events from `cursor` on.
+    fn read_events(&self, cursor: u64) -> impl Future<Output = ApiResult<Vec<Self::Event>>> + Send;
+    /// Completes when events from `cursor` on may have appeared since the last read.
+    fn wait_for_events(&self, cursor: u64) -> impl Future<Output = ()> + Send;
+}
+
+struct ChallengeSource {
+    state: SharedState,
+    subscription: Subscription,
+}
+
+impl EventSource for ChallengeSource {
+    type Event = ChallengeInfo;
+
+    fn get_id(info: &ChallengeInfo) -> u64 {
+        info.terms.challenge.0
+    }
+
+    async fn read_events(&self, cursor: u64) -> ApiResult<Vec<ChallengeInfo>> {
+        let ledger = self.state.context.ledger.read();
+        let providers = self.subscription.providers.iter();
+        let challenges = providers
+            .map(|&provider| ledger.iter_open_challenges(provider, ChallengeId(cursor)))
+            .kmerge_by(|left, right| Self::get_id(left) < Self::get_id(right));
+        Ok(challenges.take(MAX_EVENTS_PER_CHUNK).collect())
+    }
+
+    async fn wait_for_events(&self, _: u64) {
+        self.subscription.wakeup.notified().await;
+    }
+}
+
+struct SlashSource(SharedState);
+
+impl EventSource for SlashSource {
+    type Event = Slash;
+
+    fn get_id(slash: &Slash) -> u64 {
+        slash.sequence
+    }
+
+    async fn read_events(&self, cursor: u64) -> ApiResult<Vec<Slash>> {
+        let history = self.0.context.history.clone();
+        let list = move || Ok(history.list_slashes(None, cursor, MAX_EVENTS_PER_CHUNK)?.items);
+        self.0.list_queries.run_job(list).await
+    }
+
+    async fn wait_for_events(&self, cursor: u64) {
+        let mut history_head = self.0.history_head.clone();
+        if history_head.wait_for(|head| head.slash_count > cursor).await.is_err() {
+            std::future::pending().await
+        }
+    }
+}
+
+struct EventReader<Source> {
+    source: Source,
+    cursor: u64,
+    has_backlog: bool,
+    _reservation: Reservation,
+}
+
+impl<Source: EventSource> EventReader<Source> {
+    /// Returns the available events as one chunk, so that they cost one write.
+    async fn read_chunk(&mut self) -> ApiResult<Vec<u8>> {
+        let events = self.source.read_events(self.cursor).await?;
+        self.has_backlog = events.len() == MAX_EVENTS_PER_CHUNK;
+        let mut chunk = Vec::with_capacity(events.len() * 400);
+        for event in &events {
+            let id = Source::get_id(event);
+            write_event(&mut chunk, format_args!("id: {id}"), event);
+            self.cursor = id + 1;
+        }
+        Ok(chunk)
+    }
+
+    /// Returns the next events, or a comment if there are none within the keep-alive interval.
+    async fn wait_for_chunk(&mut self) -> ApiResult<Bytes> {
+        let deadline = Instant::now() + KEEP_ALIVE_INTERVAL;
+        loop {
+            if self.has_backlog {
+                tokio::task::yield_now().await;
+            } else if timeout_at(deadline, self.source.wait_for_events(self.cursor)).await.is_err()
+            {
+                return Ok(Bytes::from_static(KEEP_ALIVE_COMMENT));
+            }
+            let chunk = self.read_chunk().await?;
+            if !chunk.is_empty() {
+                return Ok(chunk.into());
+            }
+        }
+    }
+}
+
+async fn start_stream(
+    connection: ConnectionContext,
+    source: impl EventSource,
+    cursor: u64,
+) -> ApiResult {
+    let _reservation = connection.client.reserve_resource(Resource::Streams, 1)?;
+    let mut reader = EventReader { source, cursor, has_backlog: false, _reservation };
+    // The first read precedes the response headers, so that its error gets an HTTP status.
+    let first_chunk = Bytes::from([KEEP_ALIVE_COMMENT, &reader.read_chunk().await?].concat());
+    let later_chunks = stream::try_unfold(reader, |mut reader| async move {
+        ApiResult::Ok(Some((reader.wait_for_chunk().await?, reader)))
+    });
+    let later_chunks = later_chunks.map(|result| {
+        result.unwrap_or_else(|error| {
+            let mut chunk = Vec::new();
+            write_event(&mut chunk, format_args!("event: error"), &error.into_body());
+            chunk.into()
+        })
+    });
+    let chunks = stream::iter([first_chunk]).chain(later_chunks);
+    let chunks = chunks.take_until(connection.shutdown.cancelled_owned()).map(Ok::<_, Infallible>);
+    let headers =
+        [(header::CONTENT_TYPE, "text/event-stream"), (header::CACHE_CONTROL, "no-cache")];
+    Ok((headers, Body::from_stream(chunks)).into_response())
+}
+
+fn write_event(chunk: &mut Vec<u8>, first_line: std::fmt::Arguments, data: &impl Serialize) {
+    write!(chunk, "{first_line}\ndata: ").expect("a Vec accepts every write");
+    serde_json::to_writer(&mut *chunk, data).expect("every key of an event is a string");
+    chunk.extend_from_slice(b"\n\n");
+}

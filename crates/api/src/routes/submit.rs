@@ -1,0 +1,125 @@
+//! Takes submissions and waits for their results.
+
+use std::time::Duration;
+
+use axum::Extension;
+use axum::body::{Body, HttpBody};
+use axum::extract::{Request, State};
+use futures::StreamExt;
+use proofledger_types::api::{
+    MAX_SUBMIT_BYTES, MAX_SUBMIT_ITEMS, NodePhase, SubmitRequest, SubmitResponse,
+};
+use proofledger_validator::{BatchOutcome, PendingRequest};
+use tokio::sync::oneshot;
+use tokio::time::{Instant, timeout, timeout_at};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use crate::ApiContext;
+use crate::config::to_duration;
+use crate::error::{ApiResult, ErrorCode};
+use crate::format::Format;
+use crate::limits::{Reservation, Resource};
+use crate::server::ConnectionContext;
+use crate::state::SharedState;
+
+/// Hexadecimal, field names and indentation make JSON several times as large as the binary form.
+const MAX_JSON_BYTES: usize = 8 * MAX_SUBMIT_BYTES;
+/// A larger body can hold more than 256 signatures, whose check would stall the server's thread.
+const MAX_INLINE_BYTES: usize = 24 << 10;
+
+pub fn build_routes() -> OpenApiRouter<SharedState> {
+    OpenApiRouter::new().routes(routes!(post_submissions))
+}
+
+/// Submit proofs, responses, challenges and market operations.
+#[utoipa::path(
+    post, path = "/v1/submissions", tag = "submissions",
+    request_body(content((SubmitRequest = "application/json"), ("application/vnd.proofledger.v1+borsh"))),
+    responses((status = OK, body = SubmitResponse))
+)]
+async fn post_submissions(
+    State(state): State<SharedState>,
+    Extension(connection): Extension<ConnectionContext>,
+    response_format: Format,
+    request: Request,
+) -> ApiResult {
+    let format = Format::from_content_type(request.headers())?;
+    let max_bytes = if format == Format::Json { MAX_JSON_BYTES } else { MAX_SUBMIT_BYTES };
+    let mut reservation = connection.client.reserve_resource(Resource::BufferedBytes, 0)?;
+    let body_timeout = to_duration(state.config.body_timeout_ms);
+    let bytes = read_body(request.into_body(), max_bytes, body_timeout, &mut reservation).await?;
+
+    let start = Instant::now();
+    let (pending, receivers) = if bytes.len() <= MAX_INLINE_BYTES {
+        admit_body(&state.context, format, bytes)?
+    } else {
+        let job_state = state.clone();
+        state
+            .large_submissions
+            .run_job(move || admit_body(&job_state.context, format, bytes))
+            .await?
+    };
+    let deadline = start + to_duration(state.config.submit_timeout_ms);
+    let mut outcomes = Vec::with_capacity(receivers.len());
+    for receiver in receivers {
+        let outcome = timeout_at(deadline, receiver).await.ok().and_then(Result::ok);
+        outcomes.push(outcome.unwrap_or(BatchOutcome::Unsecured));
+    }
+    let response = state.context.admission.finish_request(pending, &outcomes);
+    state.metrics.record_submission(&response, start.elapsed());
+    Ok(response_format.encode_response(&response))
+}
+
+/// Reserves memory as bytes arrive, so that a `Content-Length` alone takes none from other clients.
+async fn read_body(
+    body: Body,
+    max_bytes: usize,
+    body_timeout: Duration,
+    reservation: &mut Reservation,
+) -> ApiResult<Vec<u8>> {
+    check_size(body.size_hint().lower() as usize, max_bytes, "bytes")?;
+    let read_chunks = async {
+        let (mut chunks, mut bytes) = (body.into_data_stream(), Vec::new());
+        while let Some(chunk) = chunks.next().await {
+            let chunk = chunk.map_err(|error| ErrorCode::InvalidBody.with_message(error))?;
+            check_size(bytes.len() + chunk.len(), max_bytes, "bytes or more")?;
+            reservation.add_amount(chunk.len())?;
+            bytes.extend_from_slice(&chunk);
+        }
+        Ok(bytes)
+    };
+    timeout(body_timeout, read_chunks).await.map_err(|_| {
+        ErrorCode::BodyTimeout.with_message(format_args!(
+            "the request body did not arrive within body_timeout_ms = {}",
+            body_timeout.as_millis()
+        ))
+    })?
+}
+
+fn admit_body(
+    context: &ApiContext,
+    format: Format,
+    bytes: Vec<u8>,
+) -> ApiResult<(PendingRequest, Vec<oneshot::Receiver<BatchOutcome>>)> {
+    let request: SubmitRequest = format.decode_body(&bytes)?;
+    let item_count =
+        request.submissions.iter().map(|submission| submission.body.count_items()).sum();
+    check_size(item_count, MAX_SUBMIT_ITEMS, "items")?;
+    if format == Format::Json {
+        let binary_length = borsh::object_length(&request).unwrap_or(usize::MAX);
+        check_size(binary_length, MAX_SUBMIT_BYTES, "bytes in the binary encoding")?;
+    }
+    let is_ready = context.sequencing.get_consensus_status().phase == NodePhase::Ready;
+    let (pending, batches) = context.admission.admit_request(request, is_ready);
+    Ok((pending, batches.into_iter().map(|batch| context.sequencing.submit_batch(batch)).collect()))
+}
+
+fn check_size(size: usize, limit: usize, unit: &str) -> ApiResult<()> {
+    if size > limit {
+        return Err(ErrorCode::BodyTooLarge.with_message(format_args!(
+            "the request has {size} {unit}, but the limit is {limit}"
+        )));
+    }
+    Ok(())
+}

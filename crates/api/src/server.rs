@@ -1,0 +1,223 @@
+//! Accepts connections and applies the limits that do not depend on the endpoint.
+
+use std::convert::Infallible;
+use std::io;
+use std::num::NonZeroUsize;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use axum::body::{Body, Bytes, HttpBody};
+use axum::http::{HeaderValue, Method, Request, Version, header};
+use axum::response::{IntoResponse, Response};
+use axum::serve::Listener;
+use axum::{BoxError, Router};
+use http_body_util::BodyExt;
+use hyper::body::Incoming;
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::server::conn::auto::Builder;
+use hyper_util::server::graceful::{GracefulShutdown, Watcher};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
+use tokio_rustls::TlsAcceptor;
+use tokio_util::either::Either;
+use tokio_util::sync::CancellationToken;
+use tower_service::Service;
+
+use crate::ApiConfig;
+use crate::config::to_duration;
+use crate::error::ApiResult;
+use crate::limits::{Client, ClientTable, Reservation, Resource};
+use crate::tls::load_acceptor;
+
+/// Connections over a limit that may wait for their JSON refusal. Further ones are closed at once.
+const MAX_REFUSED_CONNECTIONS: usize = 64;
+const REFUSAL_TIMEOUT: Duration = Duration::from_secs(5);
+/// File descriptors that clients can never take, because storage and peers need them.
+const RESERVED_FILE_COUNT: u64 = 640;
+/// The time that requests in progress get after the shutdown signal.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_HEADER_BYTES: u32 = 32 << 10;
+const MAX_HTTP2_STREAMS: u32 = 8192;
+/// The largest binary request fits in one stream window, so it never waits for a window update.
+const HTTP2_STREAM_WINDOW_BYTES: u32 = 1 << 20;
+const HTTP2_CONNECTION_WINDOW_BYTES: u32 = 8 << 20;
+/// Smaller responses are never refused, so that status queries work at `max_buffered_bytes`.
+const MIN_COUNTED_RESPONSE_BYTES: usize = 16 << 10;
+
+/// The request extension that tells a handler about its connection.
+#[derive(Clone)]
+pub struct ConnectionContext {
+    pub client: Arc<Client>,
+    pub shutdown: CancellationToken,
+}
+
+/// Serves `router` over HTTP/1.1 and HTTP/2 until `shutdown` completes, then ends the event streams
+/// and waits briefly for other requests.
+///
+/// # Errors
+///
+/// Fails at once if the TLS files cannot be used.
+pub async fn serve(
+    mut listener: TcpListener,
+    router: Router,
+    config: &ApiConfig,
+    shutdown: impl Future<Output = ()>,
+) -> io::Result<()> {
+    let server = Arc::new(Server::new(router, config)?);
+    let mut clients = ClientTable::new(fit_to_file_limit(config.clone()));
+    let refusal_permits = Arc::new(Semaphore::new(MAX_REFUSED_CONNECTIONS));
+    let connections = GracefulShutdown::new();
+    let mut shutdown = pin!(shutdown);
+    loop {
+        let (stream, address) = tokio::select! {
+            accepted = Listener::accept(&mut listener) => accepted,
+            () = &mut shutdown => break,
+        };
+        let client = clients.get_client(address.ip(), Instant::now());
+        let reservation = client.reserve_resource(Resource::Connections, 1);
+        let is_admitted = reservation.is_ok();
+        let (server, watcher) = (server.clone(), connections.watcher());
+        let connection = async move {
+            if let Err(error) = server.serve_connection(stream, reservation, watcher).await {
+                tracing::debug!(%address, error, "a client connection failed");
+            }
+        };
+        if is_admitted {
+            tokio::spawn(connection);
+        } else if let Ok(permit) = refusal_permits.clone().try_acquire_owned() {
+            tokio::spawn(async move { (timeout(REFUSAL_TIMEOUT, connection).await, permit) });
+        }
+    }
+    drop(listener);
+    server.shutdown.cancel();
+    if timeout(SHUTDOWN_TIMEOUT, connections.shutdown()).await.is_err() {
+        tracing::debug!("client connections were still open at shutdown");
+    }
+    Ok(())
+}
+
+/// Lowers `max_connections` to what the limit on open files leaves for clients.
+fn fit_to_file_limit(mut config: ApiConfig) -> ApiConfig {
+    let file_limit =
+        rustix::process::getrlimit(rustix::process::Resource::Nofile).current.unwrap_or(u64::MAX);
+    let available_count = file_limit.saturating_sub(RESERVED_FILE_COUNT).max(file_limit / 4);
+    let max_connections = NonZeroUsize::new(available_count as usize).unwrap_or(NonZeroUsize::MIN);
+    if max_connections < config.max_connections {
+        tracing::info!(file_limit, max_connections, "the open file limit lowers max_connections");
+        config.max_connections = max_connections;
+    }
+    config
+}
+
+struct Server {
+    router: Router,
+    http: Builder<TokioExecutor>,
+    tls: Option<TlsAcceptor>,
+    config: ApiConfig,
+    shutdown: CancellationToken,
+}
+
+impl Server {
+    fn new(router: Router, config: &ApiConfig) -> io::Result<Self> {
+        let header_timeout = to_duration(config.header_timeout_ms);
+        let mut http = Builder::new(TokioExecutor::new());
+        http.http1()
+            .timer(TokioTimer::new())
+            .header_read_timeout(header_timeout)
+            .max_buf_size(MAX_HEADER_BYTES as usize);
+        http.http2()
+            .timer(TokioTimer::new())
+            .keep_alive_interval(header_timeout)
+            .keep_alive_timeout(header_timeout)
+            .max_header_list_size(MAX_HEADER_BYTES)
+            .max_concurrent_streams(MAX_HTTP2_STREAMS)
+            // After a pause of this process, a gateway has cancelled all its requests at once.
+            .max_pending_accept_reset_streams(MAX_HTTP2_STREAMS as usize)
+            .initial_stream_window_size(HTTP2_STREAM_WINDOW_BYTES)
+            .initial_connection_window_size(HTTP2_CONNECTION_WINDOW_BYTES);
+        let tls = config.tls.as_ref().map(load_acceptor).transpose()?;
+        Ok(Self { router, http, tls, config: config.clone(), shutdown: CancellationToken::new() })
+    }
+
+    async fn serve_connection(
+        &self,
+        stream: TcpStream,
+        reservation: ApiResult<Reservation>,
+        watcher: Watcher,
+    ) -> Result<(), BoxError> {
+        stream.set_nodelay(true)?;
+        #[cfg(target_os = "linux")]
+        rustix::net::sockopt::set_tcp_user_timeout(&stream, self.config.write_timeout_ms.get())?;
+        let stream = match &self.tls {
+            None => Either::Left(stream),
+            Some(acceptor) => {
+                // Boxed, so that the task of a plain connection does not carry the TLS state.
+                let handshake = Box::pin(acceptor.accept(stream));
+                let handshake_timeout = to_duration(self.config.header_timeout_ms);
+                Either::Right(Box::new(timeout(handshake_timeout, handshake).await??))
+            }
+        };
+        let context =
+            reservation.as_ref().map_err(Clone::clone).map(|reservation| ConnectionContext {
+                client: reservation.client().clone(),
+                shutdown: self.shutdown.clone(),
+            });
+        let router = self.router.clone();
+        let service =
+            service_fn(move |request| answer_request(router.clone(), context.clone(), request));
+        watcher.watch(self.http.serve_connection(TokioIo::new(stream), service)).await
+    }
+}
+
+async fn answer_request(
+    router: Router,
+    context: ApiResult<ConnectionContext>,
+    request: Request<Incoming>,
+) -> Result<Response, Infallible> {
+    Ok(match context {
+        Ok(context) => route_request(router, context, request).await.into_response(),
+        Err(refusal) => {
+            let close = [(header::CONNECTION, HeaderValue::from_static("close"))];
+            ((request.version() < Version::HTTP_2).then_some(close), refusal).into_response()
+        }
+    })
+}
+
+async fn route_request(
+    mut router: Router,
+    context: ConnectionContext,
+    mut request: Request<Incoming>,
+) -> ApiResult {
+    let client = context.client.clone();
+    client.admit_request(Instant::now())?;
+    // A query can be repeated, so its response may be refused. A receipt is always sent.
+    let is_query = request.method() == Method::GET;
+    request.extensions_mut().insert(context);
+    let Ok(response) = router.call(request).await;
+    let byte_count = response.body().size_hint().lower() as usize;
+    if !is_query || byte_count < MIN_COUNTED_RESPONSE_BYTES {
+        return Ok(response);
+    }
+    let reservation = Arc::new(client.reserve_resource(Resource::BufferedBytes, byte_count)?);
+    Ok(response.map(|body| {
+        Body::new(body.map_frame(move |frame| {
+            let _reservation = reservation.clone();
+            frame.map_data(|bytes| Bytes::from_owner(ReservedBytes { bytes, _reservation }))
+        }))
+    }))
+}
+
+/// Holds a reservation until the last byte is written, which is long after hyper drops the body.
+struct ReservedBytes {
+    bytes: Bytes,
+    _reservation: Arc<Reservation>,
+}
+
+impl AsRef<[u8]> for ReservedBytes {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}

@@ -1,0 +1,136 @@
+//! What the handlers share.
+
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+
+use borsh::BorshSerialize;
+use prometheus_client::registry::Registry;
+use proofledger_storage::History;
+use proofledger_types::Checkpoint;
+use proofledger_types::api::{NodePhase, NodeStatus};
+use serde::Serialize;
+use tokio::sync::watch;
+use tokio::task::{JoinSet, spawn_blocking};
+
+use crate::error::{ApiResult, ErrorCode};
+use crate::format::Format;
+use crate::metrics::Metrics;
+use crate::progress::ProgressLog;
+use crate::work_queue::WorkQueue;
+use crate::{ApiConfig, ApiContext};
+
+/// The largest value, by the length of its binary encoding, that the server's thread turns into JSON.
+const MAX_INLINE_JSON_SOURCE_BYTES: usize = 16 << 10;
+
+pub type SharedState = Arc<ApiState>;
+
+pub struct ApiState {
+    pub context: ApiContext,
+    pub config: ApiConfig,
+    pub metrics: Metrics,
+    pub progress: Arc<ProgressLog>,
+    /// The last checkpoint that the history serves.
+    pub history_head: watch::Receiver<Checkpoint>,
+    pub point_queries: WorkQueue,
+    pub list_queries: WorkQueue,
+    pub large_submissions: WorkQueue,
+    /// Dropping the set aborts its tasks.
+    _tasks: JoinSet<()>,
+}
+
+impl ApiState {
+    pub fn new(context: ApiContext, config: ApiConfig, registry: Registry) -> Self {
+        let progress = Arc::new(ProgressLog::default());
+        let (head_sender, history_head) = watch::channel(Checkpoint::default());
+        let history_changes = context.feeds.watch_history();
+        let mut tasks = JoinSet::new();
+        tasks.spawn(context.feeds.clone().relay_wakeups());
+        tasks.spawn(progress.clone().sample_ledger(context.ledger.clone()));
+        tasks.spawn(track_history_head(context.history.clone(), history_changes, head_sender));
+        let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+        Self {
+            context,
+            config,
+            metrics: Metrics::new(registry),
+            progress,
+            history_head,
+            point_queries: WorkQueue::new("point queries", 2),
+            list_queries: WorkQueue::new("list queries", 1),
+            large_submissions: WorkQueue::new("large submissions", core_count.min(8)),
+            _tasks: tasks,
+        }
+    }
+
+    pub fn get_node_status(&self) -> NodeStatus {
+        let ApiContext { chain, validator, ledger, sequencing, .. } = &self.context;
+        let ledger = ledger.read().get_status();
+        let consensus = sequencing.get_consensus_status();
+        let remaining_rounds = ledger.deadline_round.saturating_sub(consensus.round);
+        let paced_ms = remaining_rounds.saturating_mul(chain.parameters().min_round_interval_ms);
+        NodeStatus {
+            chain_id: chain.id(),
+            validator: *validator,
+            consensus,
+            ledger,
+            certified_checkpoint_index: self.history_head.borrow().index,
+            // A validator that is not ready cannot know how far ahead the others are.
+            deadline_earliest_in_ms: if consensus.phase == NodePhase::Ready { paced_ms } else { 0 },
+            deadline_estimated_in_ms: self
+                .progress
+                .estimate_duration_ms(remaining_rounds)
+                .max(paced_ms),
+        }
+    }
+
+    /// Fails unless the validator is ready or its phase is one of `accepted_phases`.
+    pub fn check_phase(&self, accepted_phases: &[NodePhase]) -> ApiResult<()> {
+        let status = self.context.sequencing.get_consensus_status();
+        let cause = match status.phase {
+            NodePhase::Ready => return Ok(()),
+            phase if accepted_phases.contains(&phase) => return Ok(()),
+            NodePhase::Starting => "is asking its peers whether its data directory is current",
+            NodePhase::CatchingUp => "is catching up",
+            NodePhase::Recovering => "is recovering from an empty or stale data directory",
+            NodePhase::Isolated => "has no connected quorum",
+        };
+        Err(ErrorCode::NotReady.with_message(format_args!(
+            "validator {} {cause} (commit_index {}, network_commit_index {})",
+            self.context.validator, status.commit_index, status.network_commit_index
+        )))
+    }
+
+    /// Fails if the ledger and the end of the history may be those of an old or empty disk.
+    pub fn check_caught_up(&self) -> ApiResult<()> {
+        self.check_phase(&[NodePhase::Isolated])
+    }
+
+    /// Encodes `value`, on another thread if it is large and `format` is JSON.
+    pub async fn encode_large_response(
+        &self,
+        format: Format,
+        value: impl BorshSerialize + Serialize + Send + 'static,
+    ) -> ApiResult {
+        let is_fast = format == Format::Binary
+            || borsh::object_length(&value)
+                .is_ok_and(|length| length <= MAX_INLINE_JSON_SOURCE_BYTES);
+        let encode = move || Ok(format.encode_response(&value));
+        if is_fast { encode() } else { self.list_queries.run_job(encode).await }
+    }
+}
+
+async fn track_history_head(
+    history: Arc<History>,
+    mut changes: watch::Receiver<()>,
+    head: watch::Sender<Checkpoint>,
+) {
+    changes.mark_changed();
+    while changes.changed().await.is_ok() {
+        let history = history.clone();
+        match spawn_blocking(move || history.get_latest_checkpoint()).await {
+            Ok(Ok(Some(latest))) => head.send_modify(|head| *head = latest.checkpoint),
+            Ok(Ok(None)) => {}
+            Ok(Err(error)) => tracing::error!(%error, "cannot read the latest certificate"),
+            Err(_) => return,
+        }
+    }
+}

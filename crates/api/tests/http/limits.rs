@@ -1,0 +1,119 @@
+use proofledger_api::ApiConfig;
+use proofledger_types::api::BINARY_CONTENT_TYPE;
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
+
+use crate::connection::{exchange_text, wait_until};
+use crate::node::TestNode;
+
+const LIMIT_SCOPES: [(&str, u16, &str); 2] =
+    [("", 503, "overloaded"), ("_per_client", 429, "client_limit")];
+const LARGE_PAGE: &str = "/v1/providers/0/slots";
+
+async fn wait_for_success(node: &TestNode, path: &str) {
+    wait_until(async || node.connect().await.send_get(path).await.0.status() == 200).await;
+}
+
+#[tokio::test]
+async fn a_connection_over_the_limit_is_refused_until_another_closes() {
+    for (suffix, status, code) in LIMIT_SCOPES {
+        let setting = format!("max_connections{suffix} = 1");
+        let node = TestNode::start(&setting).await;
+        let first = node.connect().await;
+        first.send_get("/health/live").await.read_text().await;
+        node.connect()
+            .await
+            .send_get("/health/live")
+            .await
+            .assert_error(status, code, &setting)
+            .await;
+        let stream = TcpStream::connect(node.address).await.unwrap();
+        let response = exchange_text(stream, "GET /health/live HTTP/1.1\r\n\r\n").await;
+        assert!(
+            response.contains("connection: close") && response.contains(&setting),
+            "{response}"
+        );
+        drop(first);
+        wait_for_success(&node, "/health/live").await;
+    }
+}
+
+#[tokio::test]
+async fn a_stream_or_large_response_over_the_limit_is_refused_until_another_ends() {
+    for (suffix, status, code) in LIMIT_SCOPES {
+        for (setting, path) in [
+            (format!("max_streams{suffix} = 1"), "/v1/slashes/stream"),
+            (format!("max_buffered_bytes{suffix} = 300000"), LARGE_PAGE),
+        ] {
+            let node = TestNode::start(&setting).await;
+            let connection = node.connect().await;
+            let unread_reply = connection.send_get(path).await;
+            connection.send_get(path).await.assert_error(status, code, &setting).await;
+            connection.send_get("/v1/status").await.read_text().await;
+            drop(unread_reply);
+            wait_for_success(&node, path).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_request_body_counts_as_buffered_bytes() {
+    let setting = "max_buffered_bytes_per_client = 100";
+    let node = TestNode::start(setting).await;
+    let reply = node.connect().await.post_body(BINARY_CONTENT_TYPE, vec![0; 101]).await;
+    reply.assert_error(429, "client_limit", setting).await;
+}
+
+#[tokio::test]
+async fn requests_over_the_rate_are_refused() {
+    let setting = "max_requests_per_second_per_client = 1";
+    let node = TestNode::start(setting).await;
+    let connection = node.connect().await;
+    let replies =
+        futures::future::join_all((0..200).map(|_| connection.send_get("/health/live"))).await;
+    let (served, mut refused): (Vec<_>, _) =
+        replies.into_iter().partition(|reply| reply.0.status() == 200);
+    assert!(served.len() >= 2);
+    let refusal = refused.pop().unwrap();
+    assert_eq!(refusal.0.headers()["retry-after"], "1");
+    refusal.assert_error(429, "client_limit", setting).await;
+}
+
+#[tokio::test]
+async fn incomplete_headers_and_bodies_time_out() {
+    let node = TestNode::start("header_timeout_ms = 50").await;
+    for request in ["", "GET /v1/status HTTP/1.1\r\nHost:"] {
+        assert_eq!(
+            exchange_text(TcpStream::connect(node.address).await.unwrap(), request).await,
+            ""
+        );
+    }
+
+    let node = TestNode::start("body_timeout_ms = 50").await;
+    let request = "POST /v1/submissions HTTP/1.1\r\ncontent-type: application/json\r\n\
+        content-length: 9\r\n\r\n{";
+    let response = exchange_text(TcpStream::connect(node.address).await.unwrap(), request).await;
+    assert!(
+        response.starts_with("HTTP/1.1 408") && response.contains("body_timeout_ms = 50"),
+        "{response}"
+    );
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_client_that_reads_nothing_is_disconnected() {
+    let node = TestNode::start("write_timeout_ms = 100").await;
+    let mut stream = TcpStream::connect(node.address).await.unwrap();
+    let request = format!("GET {LARGE_PAGE} HTTP/1.1\r\n\r\n");
+    wait_until(async || stream.write_all(request.as_bytes()).await.is_err()).await;
+}
+
+#[test]
+fn an_unknown_or_zero_setting_is_refused() {
+    for (setting, cause) in
+        [("max_conections = 1", "unknown field"), ("body_timeout_ms = 0", "nonzero")]
+    {
+        let error = toml::from_str::<ApiConfig>(setting).unwrap_err().to_string();
+        assert!(error.contains(cause), "{error}");
+    }
+}

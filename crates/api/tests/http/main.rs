@@ -1,0 +1,10 @@
+//! Drives the server over loopback sockets, with a real ledger, history and admission.
+
+mod connection;
+mod history;
+mod limits;
+mod node;
+mod queries;
+mod streams;
+mod submissions;
+mod transport;

@@ -1,0 +1,261 @@
+//! A server whose commits the test decides.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use proofledger_api::{ApiConfig, ApiContext, Feeds, Sequencing, build_router, serve};
+use proofledger_ledger::{Executor, OrderedCommit, PayloadHeader, SharedLedger};
+use proofledger_storage::History;
+use proofledger_types::api::{
+    ConsensusStatus, NodePhase, PeerStatus, SubmitRequest, SubmitResponse,
+};
+use proofledger_types::testnet::TestnetSeed;
+use proofledger_types::*;
+use proofledger_validator::{Admission, Batch, BatchOutcome, CertifiedView};
+use tokio::net::TcpListener;
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::JoinHandle;
+use tokio_util::sync::CancellationToken;
+
+use crate::connection::Connection;
+
+const SEED: TestnetSeed = TestnetSeed(7);
+const VALIDATOR: ValidatorIndex = ValidatorIndex(0);
+/// Slot `i` belongs to provider `i % PROVIDER_COUNT`.
+pub const PROVIDER_COUNT: u32 = 3;
+pub const SLOT_COUNT: u32 = 3600;
+pub const PERIOD_ROUNDS: u64 = 100;
+
+struct TestSequencer {
+    status: Mutex<ConsensusStatus>,
+    tickets: mpsc::UnboundedSender<oneshot::Sender<BatchOutcome>>,
+}
+
+impl Sequencing for TestSequencer {
+    fn submit_batch(&self, _: Batch) -> oneshot::Receiver<BatchOutcome> {
+        let (sender, receiver) = oneshot::channel();
+        self.tickets.send(sender).unwrap();
+        receiver
+    }
+
+    fn get_consensus_status(&self) -> ConsensusStatus {
+        *self.status.lock()
+    }
+
+    fn get_peer_statuses(&self) -> Vec<PeerStatus> {
+        let round = self.status.lock().round;
+        vec![PeerStatus { validator: VALIDATOR, is_connected: true, round, has_equivocated: false }]
+    }
+
+    fn get_next_leaders(&self) -> Vec<ValidatorIndex> {
+        vec![VALIDATOR; 256]
+    }
+}
+
+/// The only validator of its chain.
+pub struct TestNode {
+    pub chain: Arc<Chain>,
+    pub address: SocketAddr,
+    pub feeds: Arc<Feeds>,
+    /// The outcome channel of each submitted batch.
+    pub tickets: mpsc::UnboundedReceiver<oneshot::Sender<BatchOutcome>>,
+    pub shutdown: CancellationToken,
+    pub server: JoinHandle<std::io::Result<()>>,
+    /// While it is `Some`, commits are not published and their records collect here, as when a
+    /// snapshot skips them.
+    pub skipped_records: Option<Vec<CheckpointRecord>>,
+    executor: Executor,
+    ledger: SharedLedger,
+    history: Arc<History>,
+    sequencer: Arc<TestSequencer>,
+    unordered_certificate: Option<Certificate>,
+    _directory: tempfile::TempDir,
+}
+
+impl TestNode {
+    /// `settings` is the content of the `[api]` table.
+    pub async fn start(settings: &str) -> Self {
+        let parameters = Parameters {
+            period_rounds: PERIOD_ROUNDS,
+            response_window_rounds: 10,
+            ..Parameters::default()
+        };
+        let slot_providers = (0..SLOT_COUNT).map(|slot| ProviderId(slot % PROVIDER_COUNT));
+        let registry = SEED.build_registry(PROVIDER_COUNT, 1, slot_providers);
+        let chain = Arc::new(Chain::new(SEED.build_genesis(parameters, &[5], &registry)).unwrap());
+        let executor = Executor::new(chain.clone(), Arc::new(registry));
+        let ledger = executor.ledger().clone();
+        let directory = tempfile::tempdir().unwrap();
+        let history = Arc::new(History::open(&directory.path().join("history")).unwrap());
+        let (ticket_sender, tickets) = mpsc::unbounded_channel();
+        let status = ConsensusStatus { phase: NodePhase::Ready, ..Default::default() };
+        let sequencer = Arc::new(TestSequencer { status: status.into(), tickets: ticket_sender });
+        let feeds = Arc::new(Feeds::default());
+        let context = ApiContext {
+            chain: chain.clone(),
+            validator: VALIDATOR,
+            admission: Admission::new(
+                chain.clone(),
+                VALIDATOR,
+                derive_keys().signing_key,
+                ledger.clone(),
+            ),
+            ledger: ledger.clone(),
+            history: history.clone(),
+            sequencing: sequencer.clone(),
+            feeds: feeds.clone(),
+        };
+        let config: ApiConfig = toml::from_str(settings).unwrap();
+        let router = build_router(context, &config, Default::default());
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (address, shutdown) = (listener.local_addr().unwrap(), CancellationToken::new());
+        let signal = shutdown.clone().cancelled_owned();
+        let server = tokio::spawn(async move { serve(listener, router, &config, signal).await });
+        Self {
+            chain,
+            address,
+            feeds,
+            tickets,
+            shutdown,
+            server,
+            skipped_records: None,
+            executor,
+            ledger,
+            history,
+            sequencer,
+            unordered_certificate: None,
+            _directory: directory,
+        }
+    }
+
+    pub async fn connect(&self) -> Connection {
+        Connection::open(tokio::net::TcpStream::connect(self.address).await.unwrap()).await
+    }
+
+    pub fn set_phase(&self, phase: NodePhase) {
+        self.sequencer.status.lock().phase = phase;
+    }
+
+    /// Commits the next round, and certifies its checkpoint if it has one.
+    pub fn commit_submissions(&mut self, submissions: &[Submission]) {
+        let round = self.ledger.read().get_status().commit_round + 1;
+        let header =
+            PayloadHeader { votes: Vec::new(), certificate: self.unordered_certificate.take() };
+        let mut payload = encode(&header);
+        payload.extend(submissions.iter().flat_map(encode));
+        let commit = OrderedCommit {
+            index: round,
+            digest: Digest::hash_value("commit", &round),
+            leader_round: round,
+            time_ms: round * 100,
+            blocks: vec![(VALIDATOR, &payload)],
+        };
+        let output = self.executor.execute_commit(&commit, None, Vec::new).unwrap();
+        assert!(output.ignored_blocks.is_empty());
+        self.sequencer.status.lock().round = round;
+        self.unordered_certificate =
+            output.records.last().map(|record| self.sign_certificate(&record.checkpoint));
+        if let Some(records) = &mut self.skipped_records {
+            return records.extend(output.records);
+        }
+        self.feeds.publish_challenges(&output.new_challenges);
+        if let Some(certificate) = self.unordered_certificate.clone() {
+            self.store_history(&output.records, Some(&certificate));
+            let checkpoint = output.records[0].checkpoint.clone();
+            let certified = CertifiedCheckpoint { checkpoint, successors: Vec::new(), certificate };
+            let statuses = output.status_view.unwrap();
+            self.feeds.publish_certified_view(Arc::new(CertifiedView { certified, statuses }));
+        }
+    }
+
+    pub fn advance_to_round(&mut self, round: Round) {
+        while self.ledger.read().get_status().commit_round < round {
+            self.commit_submissions(&[]);
+        }
+    }
+
+    pub fn store_history(&self, records: &[CheckpointRecord], certificate: Option<&Certificate>) {
+        let mut writer = self.history.begin_write().unwrap();
+        records.iter().for_each(|record| writer.insert_record(record).unwrap());
+        certificate
+            .into_iter()
+            .for_each(|certificate| writer.insert_certificate(certificate).unwrap());
+        writer.commit().unwrap();
+        self.feeds.notify_history();
+    }
+
+    /// Posts `submissions`, which form one batch, and gives that batch `outcome`.
+    pub async fn submit_with_outcome(
+        &mut self,
+        submissions: Vec<Submission>,
+        outcome: BatchOutcome,
+    ) -> SubmitResponse {
+        let request = SubmitRequest { submissions, wait_for_commit: false };
+        let connection = self.connect().await;
+        let decide_batch = async {
+            let ticket = self.tickets.recv().await.unwrap();
+            if outcome == BatchOutcome::Unsecured {
+                self.commit_submissions(&request.submissions);
+            }
+            ticket.send(outcome).unwrap();
+        };
+        tokio::join!(connection.submit_request(&request), decide_batch).0
+    }
+
+    fn sign_certificate(&self, checkpoint: &Checkpoint) -> Certificate {
+        let (index, digest) = (checkpoint.index, checkpoint.compute_digest());
+        let vote = Vote::sign(&self.chain, &derive_keys().bls_key, index, digest);
+        Certificate { index, digest, signers: Bitmap(vec![1]), signature: vote.share }
+    }
+
+    /// Signs valid proofs for `slots`, which belong to one provider.
+    pub fn sign_proofs(&self, slots: impl IntoIterator<Item = u32>) -> Submission {
+        let status = self.ledger.read().get_status();
+        let (period, seed) = (status.period, status.period_seed);
+        let proofs: Vec<_> = slots
+            .into_iter()
+            .map(SlotId)
+            .map(|slot| SlotProof {
+                slot,
+                evidence: build_evidence(Obligation::Proof { slot, period }, seed, slot),
+            })
+            .collect();
+        let provider = ProviderId(proofs[0].slot.0 % PROVIDER_COUNT);
+        self.sign_as_provider(provider, SubmissionBody::Proofs { provider, period, proofs })
+    }
+
+    pub fn sign_challenge(&self, slot: u32) -> Submission {
+        let expiry_round = self.ledger.read().get_status().commit_round + 5;
+        let body = SubmissionBody::Challenge {
+            customer: CustomerId(0),
+            slot: SlotId(slot),
+            nonce: slot.into(),
+            expiry_round,
+        };
+        body.sign(&self.chain, &SEED.derive_customer_seed(CustomerId(0)).to_signing_key())
+    }
+
+    pub fn sign_response(&self, challenge: u64) -> Submission {
+        let challenge = ChallengeId(challenge);
+        let info = self.ledger.read().get_challenge(challenge).unwrap();
+        let evidence =
+            build_evidence(Obligation::Response { challenge }, info.terms.seed, info.terms.slot);
+        let provider = info.provider;
+        self.sign_as_provider(provider, SubmissionBody::Response { provider, challenge, evidence })
+    }
+
+    fn sign_as_provider(&self, provider: ProviderId, body: SubmissionBody) -> Submission {
+        body.sign(&self.chain, &SEED.derive_provider_seed(provider).to_signing_key())
+    }
+}
+
+fn derive_keys() -> ValidatorKeys {
+    ValidatorKeys::from_seed(&SEED.derive_validator_seed(VALIDATOR))
+}
+
+fn build_evidence(obligation: Obligation, seed: Digest, slot: SlotId) -> Evidence {
+    Evidence::Token(
+        Statement { obligation, seed, content: SEED.derive_slot_content(slot) }.compute_token(),
+    )
+}

@@ -1,0 +1,144 @@
+use axum::body::Body;
+use proofledger_types::api::*;
+use proofledger_types::*;
+use proofledger_validator::BatchOutcome;
+
+use crate::node::TestNode;
+
+const JSON: &str = "application/json";
+
+fn build_rejection(reason: Rejection) -> ItemResult {
+    ItemResult::Rejected { reason }
+}
+
+fn build_submit_request(submissions: Vec<Submission>) -> SubmitRequest {
+    SubmitRequest { submissions, wait_for_commit: false }
+}
+
+#[tokio::test]
+async fn a_receipt_lists_only_the_valid_items_and_metrics_count_them() {
+    let mut node = TestNode::start("").await;
+    let submissions = vec![node.sign_proofs([0, 1, 3])];
+    let response = node.submit_with_outcome(submissions, BatchOutcome::Secured).await;
+
+    let wrong_provider = build_rejection(Rejection::WrongProvider);
+    assert_eq!(response.results, [ItemResult::Receipted, wrong_provider, ItemResult::Receipted]);
+    let receipt = response.receipt.unwrap();
+    receipt.verify(&node.chain).unwrap();
+    assert_eq!(
+        receipt.obligations,
+        [0, 3].map(|slot| Obligation::Proof { slot: SlotId(slot), period: 0 })
+    );
+
+    let metrics = node.connect().await.send_get("/metrics").await.read_text().await;
+    for line in [
+        "\nproofledger_submitted_items_total{result=\"receipted\"} 2\n",
+        "\nproofledger_submitted_items_total{result=\"wrong_provider\"} 1\n",
+        "\nproofledger_receipt_latency_seconds_count 1\n",
+        "_duration_seconds_count{route=\"/v1/submissions\",status=\"200\"} 1\n",
+        "\nproofledger_owed_proofs 3600\n",
+        "\nproofledger_connected_stake 5\n",
+        "\nprocess_cpu_seconds_total ",
+        "\nprocess_resident_memory_bytes ",
+    ] {
+        assert!(metrics.contains(line), "{line} is not in {metrics}");
+    }
+}
+
+#[tokio::test]
+async fn a_large_request_is_receipted() {
+    let mut node = TestNode::start("").await;
+    let submissions = (0..2000).map(|slot| node.sign_proofs([slot])).collect();
+    let response = node.submit_with_outcome(submissions, BatchOutcome::Secured).await;
+    assert_eq!(response.results, [ItemResult::Receipted; 2000]);
+}
+
+#[tokio::test]
+async fn a_challenge_gets_its_identifier_at_commit() {
+    let mut node = TestNode::start("").await;
+    let submissions = vec![node.sign_challenge(4), node.sign_challenge(5)];
+    let response = node.submit_with_outcome(submissions, BatchOutcome::Unsecured).await;
+    assert_eq!(response.results, [0, 1].map(|id| ItemResult::Filed { challenge: ChallengeId(id) }));
+}
+
+#[tokio::test]
+async fn a_counted_proof_is_receipted_again_in_json() {
+    let mut node = TestNode::start("").await;
+    let submissions = [node.sign_proofs([0])];
+    node.commit_submissions(&submissions);
+    let body = serde_json::json!({ "submissions": submissions }).to_string();
+    let reply = node.connect().await.post_body("Application/JSON; charset=utf-8", body).await;
+    assert_eq!(reply.read_json::<SubmitResponse>().await.results, [ItemResult::Receipted]);
+}
+
+#[tokio::test]
+async fn a_refusal_a_timeout_and_a_catch_up_give_no_receipt() {
+    let expect_rejection =
+        |reason| SubmitResponse { results: vec![build_rejection(reason)], receipt: None };
+    let mut node = TestNode::start("").await;
+    let request = build_submit_request(vec![node.sign_proofs([0])]);
+    let outcome = BatchOutcome::Refused(Rejection::Overloaded);
+    let response = node.submit_with_outcome(request.submissions.clone(), outcome).await;
+    assert_eq!(response, expect_rejection(Rejection::Overloaded));
+
+    let node = TestNode::start("submit_timeout_ms = 20").await;
+    let connection = node.connect().await;
+    assert_eq!(connection.submit_request(&request).await, expect_rejection(Rejection::Undecided));
+    node.set_phase(NodePhase::CatchingUp);
+    assert_eq!(connection.submit_request(&request).await, expect_rejection(Rejection::NotReady));
+}
+
+#[tokio::test]
+async fn a_malformed_body_is_refused_with_its_cause() {
+    let node = TestNode::start("").await;
+    let connection = node.connect().await;
+    let bad_signature = br#"{"submissions": [{"signature": "zz"}]}"#;
+    let cases: [(&str, &[u8], &str); 6] = [
+        (JSON, b"", "EOF"),
+        (JSON, br#"{"submissions": [], "wait": true}"#, "unknown field `wait`"),
+        (JSON, bad_signature, "submissions[0].signature"),
+        (BINARY_CONTENT_TYPE, b"", "malformed binary encoding"),
+        (BINARY_CONTENT_TYPE, &[255; 4], "malformed binary encoding"),
+        (BINARY_CONTENT_TYPE, &[0; 6], "malformed binary encoding"),
+    ];
+    for (content_type, body, cause) in cases {
+        connection
+            .post_body(content_type, body)
+            .await
+            .assert_error(400, "invalid_body", cause)
+            .await;
+    }
+    let reply = connection.post_body("text/plain", "{}").await;
+    reply.assert_error(415, "unsupported_media_type", "text/plain").await;
+}
+
+#[tokio::test]
+async fn an_oversized_request_never_reaches_the_sequencer() {
+    let node = TestNode::start("").await;
+    let connection = node.connect().await;
+    let many_items =
+        build_submit_request(vec![node.sign_proofs([0; MAX_SUBMIT_ITEMS]), node.sign_proofs([0])]);
+    let evidence = Evidence::Merkle(vec![ChunkOpening(vec![0; MAX_SUBMIT_BYTES])]);
+    let body =
+        SubmissionBody::Response { provider: ProviderId(0), challenge: ChallengeId(0), evidence };
+    let large_item = build_submit_request(vec![Submission { body, signature: Signature([0; 64]) }]);
+    let endless_chunks = futures::stream::repeat_with(|| std::io::Result::Ok(vec![0; 4096]));
+    let cases: [(&str, Body, &str); 4] = [
+        (
+            BINARY_CONTENT_TYPE,
+            vec![0; MAX_SUBMIT_BYTES + 1].into(),
+            "524289 bytes, but the limit is 524288",
+        ),
+        (BINARY_CONTENT_TYPE, Body::from_stream(endless_chunks), "bytes or more"),
+        (BINARY_CONTENT_TYPE, encode(&many_items).into(), "4097 items"),
+        (JSON, serde_json::to_vec(&large_item).unwrap().into(), "in the binary encoding"),
+    ];
+    for (content_type, body, cause) in cases {
+        connection
+            .post_body(content_type, body)
+            .await
+            .assert_error(413, "body_too_large", cause)
+            .await;
+    }
+    assert!(node.tickets.is_empty());
+}
