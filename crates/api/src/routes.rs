@@ -1,5 +1,6 @@
 //! Assembles the router and, from the same handlers, the OpenAPI document.
 
+mod explorer;
 mod history;
 mod market;
 mod node;
@@ -51,6 +52,7 @@ pub fn build_router(context: ApiContext, config: &ApiConfig, metrics: Registry) 
     let document = ([(header::CONTENT_TYPE, JSON_CONTENT_TYPE)], render_document(document));
     router
         .route("/v1/openapi.json", get(document))
+        .merge(explorer::build_routes())
         .fallback(reject_path)
         .method_not_allowed_fallback(reject_method)
         .layer(middleware::from_fn_with_state(state.clone(), measure_request))

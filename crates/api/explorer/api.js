@@ -1,0 +1,49 @@
+// Reads the validator's HTTP API.
+
+/** @import { ErrorBody } from "openapi-schema" */
+
+/** Amounts of collateral can exceed 2^53, so they are parsed exactly. They are only displayed. */
+const AMOUNT_KEYS = new Set(["amount", "collateral"]);
+const REQUEST_TIMEOUT_MS = 5000;
+
+export class ApiError extends Error {
+  /** @param {ErrorBody} body */
+  constructor(body) {
+    super(body.message);
+    this.code = body.code;
+  }
+}
+
+/**
+ * @param {string} path relative to `/v1/`
+ * @returns {Promise<any>} the body, whose type the caller declares
+ */
+export async function fetchJson(path) {
+  const response = await fetch(`v1/${path}`, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+  const body = JSON.parse(await response.text(), reviveAmount);
+  if (!response.ok) throw new ApiError(body);
+  return body;
+}
+
+/**
+ * Like `fetchJson`, but gives `null` for the error `absenceCode`.
+ * @param {string} path
+ * @param {"not_found" | "not_certified"} absenceCode
+ */
+export async function fetchOptionalJson(path, absenceCode) {
+  try {
+    return await fetchJson(path);
+  } catch (error) {
+    if (error instanceof ApiError && error.code === absenceCode) return null;
+    throw error;
+  }
+}
+
+/**
+ * @param {string} key
+ * @param {unknown} value
+ * @param {{ source: string }} [context]
+ */
+function reviveAmount(key, value, context) {
+  return context && AMOUNT_KEYS.has(key) ? BigInt(context.source) : value;
+}

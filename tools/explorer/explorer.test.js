@@ -1,0 +1,234 @@
+// Drives the explorer in headless Chromium, on a network that `proofledger bench` runs.
+//
+// PROOFLEDGER and CHROMIUM are the paths of the two programs. If SCREENSHOT_DIRECTORY is set, each
+// test saves its last view there.
+
+/** @import { Browser, Page } from "playwright-core" */
+
+import assert from "node:assert/strict";
+import { execFileSync, spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdtempSync, readFileSync, readdirSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { after, afterEach, before, beforeEach, describe, test } from "node:test";
+import { setTimeout } from "node:timers/promises";
+import { chromium } from "playwright-core";
+
+const { PROOFLEDGER = "proofledger", CHROMIUM, SCREENSHOT_DIRECTORY } = process.env;
+const NETWORK_TIMEOUT_MS = 600_000;
+
+const dataDirectory = mkdtempSync(join(tmpdir(), "proofledger-explorer-"));
+const workloadFile = join(import.meta.dirname, "outage.toml");
+const bench = spawn(PROOFLEDGER, ["bench", workloadFile, "--data-dir", dataDirectory], {
+  stdio: ["ignore", "ignore", "inherit"],
+});
+const benchExit = once(bench, "exit");
+
+let genesisFile = "";
+let baseUrl = "";
+/** @type {Browser} */
+let browser;
+/** @type {Page} */
+let page;
+/** @type {string[]} exceptions, policy violations and requests to other origins */
+let pageFailures;
+
+/**
+ * @template T
+ * @param {() => Promise<T>} attempt
+ */
+async function retryUntilSuccess(attempt) {
+  for (const deadline = Date.now() + NETWORK_TIMEOUT_MS; ; await setTimeout(250)) {
+    try {
+      return await attempt();
+    } catch (error) {
+      if (Date.now() > deadline || bench.exitCode !== null) throw error;
+    }
+  }
+}
+
+/** @param {string} path */
+function waitForJson(path) {
+  return retryUntilSuccess(async () => {
+    const response = await fetch(`${baseUrl}/v1/${path}`);
+    const body = await response.json();
+    assert.ok(response.ok, body.message);
+    return body;
+  });
+}
+
+/** Returns the slash of the first slot whose proof is missing in period 0. */
+function waitForOutageSlash() {
+  return retryUntilSuccess(async () => {
+    const [slot] = (await waitForJson("periods/0/missing?limit=1")).items;
+    return (await waitForJson(`periods/0/slots/${slot}/verdict`)).slash ?? assert.fail("no slash");
+  });
+}
+
+/** @param {string} name */
+function getPanel(name) {
+  return page.getByRole("region", { name, exact: true });
+}
+
+/**
+ * @param {string} kind
+ * @param {string | number} identifier
+ */
+async function submitSearch(kind, identifier) {
+  await page.getByLabel("Kind").selectOption(kind);
+  await page.getByLabel("Identifier").fill(String(identifier));
+  await page.keyboard.press("Enter");
+}
+
+describe("the explorer", () => {
+  before(async () => {
+    browser = await chromium.launch({ executablePath: CHROMIUM });
+    await retryUntilSuccess(async () => {
+      genesisFile = join(dataDirectory, readdirSync(dataDirectory)[0], "genesis.json");
+      baseUrl = JSON.parse(readFileSync(genesisFile, "utf8")).validators[0].api_url;
+    });
+    await waitForOutageSlash();
+  });
+
+  after(async () => {
+    bench.kill("SIGINT");
+    await Promise.all([benchExit, browser?.close()]);
+    rmSync(dataDirectory, { recursive: true });
+  });
+
+  beforeEach(async () => {
+    page = await browser.newPage({ viewport: { width: 1320, height: 900 } });
+    pageFailures = [];
+    page.on("pageerror", (error) => pageFailures.push(error.message));
+    page.on("console", (message) => {
+      if (/Content Security Policy|Trusted/.test(message.text())) pageFailures.push(message.text());
+    });
+    page.on("request", (request) => {
+      if (!request.url().startsWith(`${baseUrl}/`)) pageFailures.push(request.url());
+    });
+    const response = await page.goto(baseUrl);
+    assert.match(response?.headers()["content-security-policy"] ?? "", /^default-src 'none';/);
+  });
+
+  afterEach(async (context) => {
+    if (SCREENSHOT_DIRECTORY) {
+      const path = join(SCREENSHOT_DIRECTORY, `${context.name.replace(/\W+/g, "-")}.png`);
+      await page.screenshot({ path, fullPage: true });
+    }
+    await page.close();
+    assert.deepEqual(pageFailures, []);
+  });
+
+  test("shows progress, health and the outage", async () => {
+    await getPanel("Proofs counted").getByText("of 2,000,000 owed").waitFor();
+    await getPanel("Proofs received").getByRole("img").getByText("2M").waitFor();
+    await getPanel("Validators")
+      .getByRole("row", { name: /validator-3 10 \(10%\).* disconnected/ })
+      .waitFor();
+    await getPanel("Validators").getByText("90% of stake is healthy").waitFor();
+    await getPanel("Certified periods")
+      .getByRole("row", { name: /^0 .* 90% 60,000$/ })
+      .waitFor();
+    await getPanel("Latest certificates").getByRole("row").nth(8).waitFor();
+    await getPanel("Latest slashes").getByRole("row").nth(8).waitFor();
+    const round = getPanel("Round").locator(".value");
+    await round.filter({ hasNotText: await round.innerText() }).waitFor();
+  });
+
+  test("pages through the missing proofs of a period", async () => {
+    const { items: slots } = await waitForJson("periods/0/missing?limit=16");
+    await submitSearch("Period", 0);
+    await page.getByText("60,000 of 2,000,000 slots").waitFor();
+    const panel = getPanel("Missing proofs");
+    for (const [name, slot] of [
+      ["Next", slots[15]],
+      ["Previous", slots[0]],
+    ]) {
+      await panel.getByRole("button", { name }).click();
+      await panel.getByRole("link", { name: String(slot), exact: true }).waitFor();
+    }
+  });
+
+  test("explains a slashed slot with evidence that verifies", async () => {
+    const { slot, provider } = await waitForOutageSlash();
+    await page.goto(`${baseUrl}/#/slot/${slot}/0`);
+    const panel = getPanel("Verdict for period 0");
+    await panel.getByText(`The proof for slot ${slot} in period 0 is missing`).waitFor();
+    await panel.getByText(`burned 100 of the collateral of provider ${provider}`).waitFor();
+    const download = page.waitForEvent("download");
+    await panel.getByRole("link", { name: "Download evidence" }).click();
+    const verifyArguments = ["verify", await (await download).path(), "--genesis", genesisFile];
+    assert.match(
+      execFileSync(PROOFLEDGER, verifyArguments).toString(),
+      new RegExp(`slot ${slot} `),
+    );
+  });
+
+  test("finds the last slot", async () => {
+    await submitSearch("Slot", " 1,999,999");
+    await page.getByText("The proof for slot 1999999 in period").first().waitFor();
+  });
+
+  test("lists the slots and slashes of a provider", async () => {
+    const { slot, provider } = await waitForOutageSlash();
+    await submitSearch("Provider", provider);
+    await getPanel("Proofs counted").getByText("0 of 1,000", { exact: true }).waitFor();
+    await getPanel("Slashes").getByRole("row").nth(15).waitFor();
+    await page.getByRole("row", { name: `${slot} 1,073,741,824 due`, exact: true }).waitFor();
+  });
+
+  test("explains an answered and a missed challenge", async () => {
+    /** @type {{ items: { challenge: number }[] }} */
+    const { items: misses } = await waitForJson("missed-challenges");
+    const answered = misses.findIndex((miss, index) => miss.challenge !== index);
+    await submitSearch("Challenge", answered);
+    await page.getByText(`The response to challenge ${answered} is not missing`).waitFor();
+    await submitSearch("Challenge", misses[0].challenge);
+    await page.getByText(`The response to challenge ${misses[0].challenge} is missing`).waitFor();
+  });
+
+  test("names the cause of a failed search", async () => {
+    for (const [kind, identifier, cause] of [
+      ["Slot", "2000000", "slot 2000000 does not exist"],
+      ["Slot", "<b>7</b>", "an identifier is a whole number"],
+      ["Provider", "2000", "provider 2000 is not registered"],
+      ["Challenge", "999999999", "challenge 999999999 has not been committed"],
+      ["Period", "99", "no certificate for period 99 yet"],
+    ]) {
+      await submitSearch(kind, identifier);
+      await page.getByText(cause).waitFor();
+    }
+  });
+
+  test("shows markup as text and large amounts exactly", async () => {
+    const genesis = await waitForJson("genesis");
+    genesis.validators[1].name = "<img src=x onerror=alert(1)>";
+    await page.route("**/v1/genesis", (route) => route.fulfill({ json: genesis }));
+    await page.reload();
+    await page.getByRole("cell", { name: genesis.validators[1].name }).waitFor();
+
+    const account = JSON.stringify(await waitForJson("providers/0"));
+    const body = account.replace(/"collateral":\d+/, '"collateral":18446744073709551615');
+    await page.route("**/v1/providers/0", (route) => route.fulfill({ body }));
+    await submitSearch("Provider", 0);
+    await getPanel("Collateral").getByText("18,446,744,073,709,551,615").waitFor();
+  });
+
+  test("reports an unreachable validator and recovers", async () => {
+    await page.getByText("ready", { exact: true }).waitFor();
+    await page.context().setOffline(true);
+    await page.getByRole("alert").getByText("the request to the validator failed").waitFor();
+    await page.context().setOffline(false);
+    await page.getByText("ready", { exact: true }).waitFor();
+    assert.equal(await page.locator("#alert").innerText(), "");
+  });
+
+  test("fits a narrow dark screen", async () => {
+    await page.setViewportSize({ width: 390, height: 800 });
+    await page.emulateMedia({ colorScheme: "dark" });
+    await page.reload();
+    await getPanel("Latest slashes").getByRole("row").nth(8).waitFor();
+    assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 390);
+  });
+});
