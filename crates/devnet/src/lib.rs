@@ -11,8 +11,11 @@ mod process;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use proofledger_client::{Client, ClientConfig};
+use proofledger_types::api::NodePhase;
 use proofledger_types::testnet::TestnetSeed;
 use proofledger_types::{Chain, Parameters, Registry, Stake, ValidatorIndex, files};
 use rayon::prelude::*;
@@ -25,6 +28,7 @@ pub use process::ValidatorProcess;
 pub const GENESIS_FILE_NAME: &str = "genesis.json";
 pub const REGISTRY_FILE_NAME: &str = "registry.bin";
 pub const MARKET_KEY_FILE_NAME: &str = "market.key";
+const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Describes a new network.
 #[derive(Clone, Debug)]
@@ -124,6 +128,35 @@ impl Devnet {
     /// Starts every local validator that is not running.
     pub fn start_all(&mut self) -> Result<()> {
         self.validators.par_iter_mut().try_for_each(ValidatorProcess::start)
+    }
+
+    /// Waits until every local validator that runs accepts submissions and has a certificate.
+    pub async fn wait_until_ready(&mut self, timeout: Duration) -> Result<()> {
+        let client = Client::new(self.chain.clone(), ClientConfig::default())?;
+        let deadline = Instant::now() + timeout;
+        for local_index in 0..self.validators.len() {
+            let validator = self.validators[local_index].index();
+            while self.validators[local_index].get_pid().is_some() {
+                let state = match client.with_validator(validator).get_status().await {
+                    Ok(status)
+                        if status.consensus.phase == NodePhase::Ready
+                            && status.certified_checkpoint_index > 0 =>
+                    {
+                        break;
+                    }
+                    Ok(status) => format!("{:?}", status.consensus),
+                    Err(error) => error.to_string(),
+                };
+                self.check_processes()?;
+                ensure!(
+                    Instant::now() < deadline,
+                    "validator {validator} is not ready after {timeout:?} ({state}); its log ends:\n{}",
+                    self.validators[local_index].read_log_tail()
+                );
+                tokio::time::sleep(READINESS_POLL_INTERVAL).await;
+            }
+        }
+        Ok(())
     }
 
     /// Fails, with the end of its log, if a validator has exited without being killed.

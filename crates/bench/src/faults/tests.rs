@@ -1,0 +1,65 @@
+use proofledger_types::{Committee, ValidatorIndex};
+
+use super::conditions::Conditions;
+use super::victims::{Victims, select_fixed_victims};
+use crate::scenario::Scenario;
+use crate::workload::Workload;
+
+fn select_victims(text: &str) -> (Scenario, Committee, Vec<Victims>) {
+    let text = format!("committee.stake = [30, 29, 20, 10, 8, 3]\n{text}");
+    let scenario = Scenario::new(Workload::parse(&text).unwrap());
+    let committee = Committee::new(scenario.workload.derive_stakes());
+    let indexes = 0..scenario.workload.faults.len();
+    let victims =
+        indexes.map(|index| select_fixed_victims(&scenario, &committee, index).unwrap()).collect();
+    (scenario, committee, victims)
+}
+
+#[test]
+fn victims_are_as_many_as_fit_and_never_more() {
+    let (scenario, _, victims) = select_victims(
+        "market.slots_per_provider = 'zipf:1.0'
+        fault = [
+            { kind = 'kill', stake_fraction = 0.33, select = 'largest' },
+            { kind = 'kill', stake_fraction = 0.29, select = 'largest' },
+            { kind = 'kill', stake_fraction = 0.33, select = 'smallest' },
+            { kind = 'kill', stake_fraction = 1.0 },
+            { kind = 'provider_outage', slots = 600 },
+        ]",
+    );
+    assert_eq!(victims[0].validators, [0, 5].map(ValidatorIndex));
+    assert_eq!(victims[1].validators, [1].map(ValidatorIndex));
+    assert_eq!(victims[2].validators, [5, 4, 3].map(ValidatorIndex));
+    assert_eq!(victims[3].validators.len(), 6);
+    let slot_counts =
+        victims[4].providers.iter().map(|&provider| scenario.market.get_slots(provider).len());
+    assert!((590..=600).contains(&slot_counts.sum::<usize>()));
+}
+
+#[test]
+fn overlapping_faults_combine() {
+    let (scenario, committee, victims) = select_victims(
+        "network = { regions = 2, round_trip_ms = 80, jitter_ms = 8 }
+        fault = [
+            { kind = 'partition', validators = [4, 5] },
+            { kind = 'partition', validators = [3], one_way = true },
+            { kind = 'slow', validators = [0, 1], delay_ms = 5 },
+            { kind = 'slow', validators = [0], delay_ms = 2 },
+            { kind = 'pause', validators = [2] },
+        ]",
+    );
+    let conditions = Conditions(scenario.workload.faults.iter().zip(&victims).collect());
+    let get_links = |sender| {
+        conditions
+            .build_control(&scenario.workload.network, &committee, ValidatorIndex(sender))
+            .links
+    };
+    let list_cut_peers =
+        |sender| (0..6).filter(|&peer| get_links(sender)[peer].is_cut).collect::<Vec<usize>>();
+    assert_eq!(list_cut_peers(0), [4, 5]);
+    assert_eq!(list_cut_peers(3), [0, 1, 2, 4, 5]);
+    assert_eq!(list_cut_peers(4), [0, 1, 2, 3]);
+    assert_eq!((get_links(0)[1].delay_us, get_links(0)[2].delay_us), (47_000, 7000));
+    assert_eq!(get_links(0)[1].jitter_us, 4000);
+    assert_eq!(conditions.find_largest_component(&committee, |_| true), [0, 1].map(ValidatorIndex));
+}

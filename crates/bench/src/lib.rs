@@ -1,0 +1,30 @@
+//! Runs a workload against real validator processes: offers an open-loop load through the client
+//! SDK, injects faults, records the history and checks it against every promise.
+//!
+//! `run` drives the phases. `load`, `faults`, `monitor` and `collect` fill a `history`, of which
+//! `check` and `report` are pure functions. docs/benchmarking.md is the user's manual.
+
+mod arguments;
+mod check;
+mod collect;
+mod faults;
+mod history;
+mod latency;
+mod load;
+mod market;
+mod measurements;
+mod monitor;
+mod random;
+mod report;
+mod resources;
+mod run;
+mod scenario;
+mod supervisor;
+mod workload;
+
+pub use arguments::BenchArguments;
+pub use check::{SlashCause, Violations};
+pub use report::{Outcome, Report};
+pub use run::{RunOptions, run_workload};
+pub use supervisor::Progress;
+pub use workload::Workload;

@@ -1,0 +1,227 @@
+//! The open-loop load generator.
+//!
+//! Each thread has a single-threaded runtime, an SDK client and a share of the providers. It also
+//! files the challenges to the slots of those providers, so that one clock times both ends.
+
+mod challenges;
+mod extras;
+mod proofs;
+mod recorder;
+#[cfg(test)]
+mod tests;
+mod worker;
+
+use std::str::FromStr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread::JoinHandle;
+use std::time::Instant;
+
+use anyhow::Result;
+use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::Mutex;
+use proofledger_types::{CustomerId, ProviderId, SigningKey};
+use rayon::prelude::*;
+use rustix::time::{ClockId, clock_gettime};
+use tokio::sync::SetOnce;
+use tokio_util::sync::CancellationToken;
+
+use crate::history::ObligationRecord;
+use crate::measurements::Measurements;
+use crate::monitor::{Monitor, wait_until};
+use crate::scenario::Scenario;
+use worker::Worker;
+
+/// A thread is added for each such rate, up to half of the cores.
+const SUBMISSIONS_PER_THREAD_SECOND: f64 = 2500.0;
+
+/// The providers whose identifier is `index` modulo `count`.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, derive_more::Display,
+)]
+#[display("{index}/{count}")]
+pub(crate) struct Shard {
+    pub index: usize,
+    pub count: usize,
+}
+
+impl Shard {
+    pub const WHOLE: Self = Self { index: 0, count: 1 };
+
+    fn contains(self, provider: ProviderId) -> bool {
+        provider.to_usize() % self.count == self.index
+    }
+
+    /// Returns the index of `provider` among the providers of the shard.
+    fn get_local_index(self, provider: ProviderId) -> usize {
+        provider.to_usize() / self.count
+    }
+
+    fn split(self, part_count: usize) -> impl Iterator<Item = Self> {
+        (0..part_count).map(move |part| Self {
+            index: self.index + part * self.count,
+            count: self.count * part_count,
+        })
+    }
+}
+
+impl FromStr for Shard {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        match text.split_once('/').map(|(index, count)| (index.parse(), count.parse())) {
+            Some((Ok(index), Ok(count @ ..=1024))) if index < count => Ok(Self { index, count }),
+            _ => Err("expected K/N, with K from 0 to N - 1 and N at most 1024".to_owned()),
+        }
+    }
+}
+
+/// What all threads of one generator share.
+struct LoadContext {
+    scenario: Arc<Scenario>,
+    monitor: Arc<Monitor>,
+    customer_keys: Vec<SigningKey>,
+    load_start: SetOnce<Instant>,
+    /// By period.
+    stampede_starts: Vec<SetOnce<Instant>>,
+    is_stampede_active: AtomicBool,
+    /// Holds the timeline and the CPU time until the threads' measurements are merged into it.
+    measurements: Mutex<Measurements>,
+    shutdown: CancellationToken,
+}
+
+pub(crate) struct Generator {
+    context: Arc<LoadContext>,
+    workers: Vec<Arc<Worker>>,
+    threads: Vec<JoinHandle<()>>,
+}
+
+impl Generator {
+    /// Starts the threads and their provider sessions. Nothing is submitted before `start_load`.
+    pub fn start(
+        scenario: Arc<Scenario>,
+        monitor: Arc<Monitor>,
+        shard: Shard,
+        thread_count: Option<usize>,
+    ) -> Result<Self> {
+        let workload = &scenario.workload;
+        let thread_demand =
+            workload.get_peak_rate() / shard.count as f64 / SUBMISSIONS_PER_THREAD_SECOND;
+        let thread_limit = std::thread::available_parallelism()?.get().div_ceil(2);
+        let thread_count =
+            thread_count.unwrap_or((thread_demand.ceil() as usize).min(thread_limit)).max(1);
+        let context = Arc::new(LoadContext::new(scenario, monitor));
+        let started = shard.split(thread_count).map(|part| Worker::start(context.clone(), part));
+        let (workers, threads) = started.collect::<Result<_>>()?;
+        Ok(Self { context, workers, threads })
+    }
+
+    /// Returns whether every session has learned what it owes.
+    pub fn is_ready(&self) -> bool {
+        self.workers.iter().all(|worker| worker.have_sessions_opened(0))
+    }
+
+    pub fn start_load(&self) -> Instant {
+        let load_start = Instant::now();
+        self.context.load_start.set(load_start).expect("the load starts once");
+        tokio::spawn(self.context.clone().schedule_stampedes(load_start));
+        tokio::spawn(self.context.clone().record_round_rate(load_start));
+        load_start
+    }
+
+    /// Returns whether every proof has been started, and every challenge has been filed or refused.
+    pub fn is_load_offered(&self) -> bool {
+        self.workers.iter().all(|worker| worker.tasks.is_empty())
+    }
+
+    /// Returns whether every started proof and response has its certified outcome.
+    pub fn is_drained(&self) -> bool {
+        self.workers.iter().all(|worker| worker.recorder.lock().is_drained())
+    }
+
+    /// Stops the threads. What is still unanswered counts as infinitely slow.
+    pub fn finish(self) -> (ObligationRecord, Measurements) {
+        self.context.shutdown.cancel();
+        for thread in self.threads {
+            thread.join().expect("a generator thread panicked");
+        }
+        let mut obligations = ObligationRecord::default();
+        let mut measurements = self.context.measurements.lock().clone();
+        for worker in self.workers {
+            let (worker_obligations, worker_measurements) = worker.recorder.lock().finish();
+            obligations.merge(worker_obligations);
+            measurements.merge(&worker_measurements);
+            let statistics = worker.client.get_statistics();
+            measurements.counts.submissions += statistics.submission_count;
+            measurements.counts.sends += statistics.send_count;
+        }
+        (obligations, measurements)
+    }
+}
+
+impl LoadContext {
+    fn new(scenario: Arc<Scenario>, monitor: Arc<Monitor>) -> Self {
+        let workload = &scenario.workload;
+        let derive_key =
+            |index| scenario.seed.derive_customer_seed(CustomerId(index)).to_signing_key();
+        Self {
+            customer_keys: (0..workload.market.customers).into_par_iter().map(derive_key).collect(),
+            load_start: SetOnce::new(),
+            stampede_starts: (0..workload.load.periods).map(|_| SetOnce::new()).collect(),
+            is_stampede_active: false.into(),
+            measurements: Mutex::default(),
+            shutdown: CancellationToken::new(),
+            scenario,
+            monitor,
+        }
+    }
+
+    async fn schedule_stampedes(self: Arc<Self>, load_start: Instant) {
+        let (monitor, workload) = (&self.monitor, &self.scenario.workload);
+        for (stampede_start, period) in self.stampede_starts.iter().zip(0..) {
+            // No proof exists before the seed of its period does.
+            let start_round = workload.get_stampede_round(period);
+            wait_until(|| monitor.get_round() >= start_round && monitor.has_period_opened(period))
+                .await;
+            let (start, cpu_seconds_before) = (Instant::now(), read_cpu_seconds());
+            let end = start + workload.get_stampede_duration();
+            let window = ((start - load_start).as_secs_f64(), (end - load_start).as_secs_f64());
+            self.measurements.lock().timeline.stampedes.push(window);
+            self.is_stampede_active.store(true, Relaxed);
+            stampede_start.set(start).expect("each stampede starts once");
+            tokio::time::sleep_until(end.into()).await;
+            self.is_stampede_active.store(false, Relaxed);
+            self.measurements.lock().counts.generator_cpu_seconds +=
+                read_cpu_seconds() - cpu_seconds_before;
+        }
+    }
+
+    async fn record_round_rate(self: Arc<Self>, load_start: Instant) {
+        self.measurements.lock().timeline.start_round = self.monitor.get_round();
+        wait_until(|| {
+            let timeline = &mut self.measurements.lock().timeline;
+            timeline.end_round = self.monitor.get_round();
+            timeline.end_seconds = load_start.elapsed().as_secs_f64();
+            self.has_last_deadline_passed()
+        })
+        .await;
+    }
+
+    fn has_last_deadline_passed(&self) -> bool {
+        self.monitor.get_round() >= self.scenario.workload.get_last_deadline_round()
+    }
+}
+
+fn read_cpu_seconds() -> f64 {
+    let time = clock_gettime(ClockId::ProcessCPUTime);
+    time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
+}
+
+/// Waits until `due`. A task that is behind still yields regularly, so that its requests are sent.
+async fn wait_for_arrival(due: Instant) {
+    if Instant::now() < due {
+        tokio::time::sleep_until(due.into()).await;
+    } else {
+        tokio::task::coop::consume_budget().await;
+    }
+}

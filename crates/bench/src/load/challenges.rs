@@ -1,0 +1,111 @@
+//! The customers' challenges.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use proofledger_client::ClientError;
+use proofledger_types::api::ItemResult;
+use proofledger_types::{ChallengeId, CustomerId, SlotId, SubmissionBody};
+use rand::RngExt;
+use rand_distr::Exp1;
+
+use super::wait_for_arrival;
+use super::worker::{ClientRole, Worker};
+use crate::monitor::wait_until;
+
+/// How far a thread draws other threads' challenges before it waits for the clock.
+const MAX_LOOKAHEAD: Duration = Duration::from_millis(10);
+
+impl Worker {
+    pub(super) async fn offer_challenges(self: Arc<Self>) {
+        let load_start = *self.context.load_start.wait().await;
+        tokio::select! {
+            () = wait_until(|| self.context.has_last_deadline_passed()) => {}
+            () = self.draw_challenges(load_start) => {}
+        }
+    }
+
+    /// Every thread draws the same Poisson process, and keeps the challenges to its own slots.
+    async fn draw_challenges(self: &Arc<Self>, mut due: Instant) {
+        let scenario = self.scenario();
+        let (load, market) = (&scenario.workload.load, &scenario.workload.market);
+        let slot_sampler = load.challenge_distribution.build_sampler(market.slots as usize);
+        let mut rng = scenario.get_random_source("challenges").create_rng(0);
+        let mut last_awaited = due;
+        // At a rate of zero the gap is infinite, and the conversion fails.
+        while let Ok(gap) =
+            Duration::try_from_secs_f64(rng.sample::<f64, _>(Exp1) / load.challenges_per_second)
+        {
+            due += gap;
+            let slot = SlotId(slot_sampler.draw_index(&mut rng) as u32);
+            let customer = CustomerId(rng.random_range(0..market.customers));
+            let is_duplicated = rng.random_bool(load.duplicate_fraction);
+            let is_own = self.shard.contains(scenario.market.get_provider(slot));
+            if is_own || due > last_awaited + MAX_LOOKAHEAD {
+                wait_for_arrival(due).await;
+                last_awaited = due;
+            }
+            if is_own {
+                self.tasks.spawn(self.clone().file_challenge(customer, slot, is_duplicated, due));
+            }
+        }
+    }
+
+    async fn file_challenge(
+        self: Arc<Self>,
+        customer: CustomerId,
+        slot: SlotId,
+        is_duplicated: bool,
+        due: Instant,
+    ) {
+        let filing = self.recorder.lock().record_filing(slot, due);
+        let result = if is_duplicated {
+            Box::pin(self.file_duplicated_challenge(customer, slot)).await
+        } else {
+            let client = self
+                .client
+                .with_first_choice(self.get_first_choice(ClientRole::Customer, customer.0));
+            client
+                .file_challenge(customer, &self.context.customer_keys[customer.to_usize()], slot)
+                .await
+        };
+        self.recorder.lock().record_filing_result(filing, result);
+    }
+
+    /// Sends one signed challenge to three validators. It must get one identifier.
+    async fn file_duplicated_challenge(
+        &self,
+        customer: CustomerId,
+        slot: SlotId,
+    ) -> Result<ChallengeId, ClientError> {
+        let (chain, monitor) = (self.client.chain(), &self.context.monitor);
+        let expiry_round = monitor.get_round() + chain.parameters().challenge_lifetime_rounds / 2;
+        let submission =
+            SubmissionBody::Challenge { customer, slot, nonce: rand::random(), expiry_round }
+                .sign(chain, &self.context.customer_keys[customer.to_usize()]);
+        let first_choice = self.get_first_choice(ClientRole::Customer, customer.0);
+        let client = self.client.with_first_choice(first_choice);
+        let (original, copies) = tokio::join!(
+            client.submit(vec![submission.clone()]),
+            self.send_duplicates(first_choice, submission)
+        );
+        let original = original?;
+        let honest_outcomes = original
+            .iter()
+            .chain(&copies)
+            .filter(|outcome| monitor.faults.is_honest(outcome.validator));
+        let mut identifiers = BTreeSet::new();
+        let mut rejection = proofledger_types::api::Rejection::Undecided;
+        for outcome in honest_outcomes {
+            match outcome.result {
+                ItemResult::Filed { challenge } => identifiers.extend([challenge]),
+                ItemResult::Rejected { reason } => rejection = reason,
+                ItemResult::Receipted | ItemResult::Applied => {}
+            }
+        }
+        self.recorder.lock().measurements.counts.replayed_challenges +=
+            u64::from(identifiers.len() > 1);
+        identifiers.pop_first().ok_or(ClientError::Rejected(rejection))
+    }
+}

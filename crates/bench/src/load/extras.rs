@@ -1,0 +1,230 @@
+//! Traffic beside the sessions: duplicates, invalid submissions and the commit latency sample.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use anyhow::Result;
+use futures::future::join_all;
+use parking_lot::Mutex;
+use proofledger_client::{Client, ClientConfig, ClientError, ItemOutcome};
+use proofledger_types::api::{ItemResult, SubmitRequest};
+use proofledger_types::{
+    Chain, ChallengeId, Evidence, Obligation, Period, ProviderId, SlotId, SlotProof, Statement,
+    Submission, SubmissionBody, ValidatorIndex, encode,
+};
+use rand::RngExt;
+use rand::seq::{IndexedRandom, IteratorRandom};
+
+use super::Shard;
+use super::worker::{ClientRole, Worker};
+use crate::random::SeededRng;
+use crate::scenario::Scenario;
+
+const COMMIT_SAMPLES_PER_SECOND: f64 = 100.0;
+const MAX_COMMIT_SAMPLE_FRACTION: f64 = 0.05;
+
+pub(super) struct ExtraTraffic {
+    /// Separate from the sessions' client, whose statistics and health estimates it would distort.
+    client: Client,
+    commit_sample_fraction: f64,
+    rng: Mutex<SeededRng>,
+}
+
+#[derive(Clone, Copy)]
+enum Defect {
+    BadSignature,
+    /// Signed by a provider that does not hold the slot.
+    WrongSlot,
+    StalePeriod,
+    MalformedBody,
+}
+
+impl ExtraTraffic {
+    pub fn new(scenario: &Scenario, chain: &Arc<Chain>, shard: Shard) -> Result<Self> {
+        let commit_sample_fraction = COMMIT_SAMPLES_PER_SECOND / scenario.workload.get_peak_rate();
+        Ok(Self {
+            client: Client::new(chain.clone(), ClientConfig::default())?,
+            commit_sample_fraction: commit_sample_fraction.min(MAX_COMMIT_SAMPLE_FRACTION),
+            rng: Mutex::new(scenario.get_random_source("extras").create_rng(shard.index as u64)),
+        })
+    }
+}
+
+impl Worker {
+    pub(super) fn send_proof_extras(
+        self: &Arc<Self>,
+        provider: ProviderId,
+        period: Period,
+        slots: &[SlotId],
+        due: Instant,
+    ) {
+        self.send_extras(provider, due, || {
+            let seed = self.context.monitor.get_period_seed(period)?;
+            let proofs = slots.iter().map(|&slot| {
+                let (obligation, content) = (
+                    Obligation::Proof { slot, period },
+                    self.scenario().seed.derive_slot_content(slot),
+                );
+                SlotProof {
+                    slot,
+                    evidence: self.build_token(&Statement { obligation, seed, content }),
+                }
+            });
+            Some(SubmissionBody::Proofs { provider, period, proofs: proofs.collect() })
+        });
+    }
+
+    pub(super) fn send_response_extras(
+        self: &Arc<Self>,
+        provider: ProviderId,
+        challenge: ChallengeId,
+        evidence: &Evidence,
+        due: Instant,
+    ) {
+        self.send_extras(provider, due, || {
+            Some(SubmissionBody::Response { provider, challenge, evidence: evidence.clone() })
+        });
+    }
+
+    fn send_extras(
+        self: &Arc<Self>,
+        provider: ProviderId,
+        due: Instant,
+        build_body: impl FnOnce() -> Option<SubmissionBody>,
+    ) {
+        let load = &self.scenario().workload.load;
+        let [is_sampled, is_duplicated, is_corrupted] = {
+            let mut rng = self.extras.rng.lock();
+            [self.extras.commit_sample_fraction, load.duplicate_fraction, load.invalid_fraction]
+                .map(|fraction| rng.random_bool(fraction))
+        };
+        let Some(body) = (is_sampled || is_duplicated || is_corrupted).then(build_body).flatten()
+        else {
+            return;
+        };
+        let submission = self.sign_as_provider(provider, body);
+        let first_choice = self.get_first_choice(ClientRole::Provider, provider.0);
+        if is_sampled {
+            tokio::spawn(self.clone().sample_commit_latency(first_choice, submission.clone(), due));
+        }
+        if is_corrupted {
+            tokio::spawn(self.clone().send_invalid_copy(first_choice, submission.clone()));
+        }
+        if is_duplicated {
+            let worker = self.clone();
+            tokio::spawn(async move { worker.send_duplicates(first_choice, submission).await });
+        }
+    }
+
+    fn sign_as_provider(&self, provider: ProviderId, body: SubmissionBody) -> Submission {
+        body.sign(
+            self.client.chain(),
+            &self.scenario().seed.derive_provider_seed(provider).to_signing_key(),
+        )
+    }
+
+    async fn sample_commit_latency(
+        self: Arc<Self>,
+        first_choice: ValidatorIndex,
+        submission: Submission,
+        due: Instant,
+    ) {
+        let client = self.extras.client.with_first_choice(first_choice);
+        let is_honest =
+            |outcome: &ItemOutcome| self.context.monitor.faults.is_honest(outcome.validator);
+        let latency = match client.submit_and_wait_for_commit(vec![submission]).await {
+            Ok(outcomes)
+                if outcomes
+                    .iter()
+                    .any(|outcome| outcome.receipt.is_some() && is_honest(outcome)) =>
+            {
+                Some(due.elapsed())
+            }
+            // Forged and late submissions have no place in the order, and a censor's answer shows none.
+            Ok(_) => return,
+            Err(_) => None,
+        };
+        self.recorder.lock().measurements.commit.record_latency(latency);
+    }
+
+    /// Sends `submission` to two validators other than `first_choice`, and returns their answers.
+    pub(super) async fn send_duplicates(
+        &self,
+        first_choice: ValidatorIndex,
+        submission: Submission,
+    ) -> Vec<ItemOutcome> {
+        let others = self
+            .client
+            .chain()
+            .committee()
+            .iter_validators()
+            .filter(|&validator| validator != first_choice);
+        let validators = others.sample(&mut *self.extras.rng.lock(), 2);
+        self.recorder.lock().measurements.counts.duplicates_sent += validators.len() as u64;
+        let submission = &submission;
+        let requests = validators.into_iter().map(|validator| async move {
+            let client = self.extras.client.with_validator(validator);
+            let outcomes = client.submit(vec![submission.clone()]).await.unwrap_or_default();
+            self.record_extra_receipts(
+                validator,
+                &submission.body,
+                outcomes.iter().map(|outcome| outcome.result),
+            );
+            outcomes
+        });
+        join_all(requests).await.into_iter().flatten().collect()
+    }
+
+    async fn send_invalid_copy(self: Arc<Self>, validator: ValidatorIndex, submission: Submission) {
+        use Defect::*;
+        let defect = *[BadSignature, WrongSlot, StalePeriod, MalformedBody]
+            .choose(&mut *self.extras.rng.lock())
+            .expect("the list is not empty");
+        let request = SubmitRequest {
+            submissions: vec![self.corrupt_submission(submission, defect)],
+            wait_for_commit: false,
+        };
+        let mut bytes = encode(&request);
+        if matches!(defect, MalformedBody) {
+            bytes.truncate(bytes.len() / 2);
+        }
+        self.recorder.lock().measurements.counts.invalid_sent += 1;
+        let is_refused =
+            match self.extras.client.with_validator(validator).submit_encoded(bytes).await {
+                Ok(response) => response.receipt.is_none(),
+                Err(error) => matches!(error, ClientError::Api { .. } | ClientError::Rejected(_)),
+            };
+        self.recorder.lock().measurements.counts.invalid_refused += u64::from(is_refused);
+    }
+
+    fn corrupt_submission(&self, mut submission: Submission, defect: Defect) -> Submission {
+        use SubmissionBody::{Proofs, Response};
+        let signer = match (defect, &mut submission.body) {
+            (Defect::WrongSlot, Proofs { provider, .. } | Response { provider, .. }) => {
+                provider.0 += 1;
+                *provider
+            }
+            (Defect::StalePeriod, Proofs { provider, period, .. }) => {
+                *period = period.wrapping_sub(1);
+                *provider
+            }
+            _ => {
+                submission.signature.0[0] ^= 1;
+                return submission;
+            }
+        };
+        self.sign_as_provider(signer, submission.body)
+    }
+
+    fn record_extra_receipts(
+        &self,
+        signer: ValidatorIndex,
+        body: &SubmissionBody,
+        results: impl Iterator<Item = ItemResult>,
+    ) {
+        let receipted = results.enumerate().filter(|&(_, result)| result == ItemResult::Receipted);
+        for obligation in receipted.filter_map(|(item_index, _)| body.get_obligation(item_index)) {
+            self.recorder.lock().record_extra_receipt(obligation, signer);
+        }
+    }
+}

@@ -1,0 +1,148 @@
+//! The arrivals of the proofs of one period.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use proofledger_client::ProviderSession;
+use proofledger_types::{Obligation, Period, ProviderId, Round, SlotId};
+use rand::seq::SliceRandom;
+
+use super::wait_for_arrival;
+use super::worker::Worker;
+use crate::history::ObligationFlags as Flags;
+use crate::monitor::wait_until;
+use crate::random::{SeededRng, iter_arrival_times};
+
+/// A proof that starts this many rounds before its deadline must not be missing.
+const PROTECTED_MARGIN_ROUNDS: Round = 20;
+/// The same margin while a Byzantine fault is active.
+const BYZANTINE_MARGIN_ROUNDS: Round = 100;
+
+/// Up to `proofs_per_submission` slots of `provider`, from index `offset` of its slots.
+#[derive(Clone, Copy)]
+struct Batch {
+    provider: ProviderId,
+    offset: u32,
+}
+
+impl Worker {
+    pub(super) async fn offer_proofs(
+        self: Arc<Self>,
+        sessions: Arc<[ProviderSession]>,
+        period: Period,
+    ) {
+        let (context, workload) = (&self.context, &self.scenario().workload);
+        if let Some(previous_period) = period.checked_sub(1) {
+            context.stampede_starts[previous_period as usize].wait().await;
+        }
+        let worker = self.clone();
+        let planning = tokio::task::spawn_blocking(move || worker.plan_batches(period));
+        let batches = planning.await.expect("planning does not panic");
+        let stampede_count = (batches.len() as f64 * workload.load.stampede_fraction).round();
+        let (stampede_batches, early_batches) = batches.split_at(stampede_count as usize);
+
+        // Early proofs start once the sessions know the seed, but no later than halfway to the
+        // stampede, so that a slow session cannot hold back the load.
+        context.load_start.wait().await;
+        let (monitor, stampede_round) = (&context.monitor, workload.get_stampede_round(period));
+        let halfway_round = workload.get_opening_round(period).midpoint(stampede_round);
+        wait_until(|| monitor.has_period_opened(period)).await;
+        wait_until(|| monitor.get_round() >= halfway_round || self.have_sessions_opened(period))
+            .await;
+        let early_duration =
+            workload.get_min_duration(stampede_round.saturating_sub(monitor.get_round()));
+        let early =
+            self.offer_batches(&sessions, period, early_batches, Instant::now(), early_duration);
+        tokio::join!(early, async {
+            let start = *context.stampede_starts[period as usize].wait().await;
+            self.offer_batches(
+                &sessions,
+                period,
+                stampede_batches,
+                start,
+                workload.get_stampede_duration(),
+            )
+            .await;
+        });
+    }
+
+    fn create_period_rng(&self, purpose: &str, period: Period) -> SeededRng {
+        self.scenario()
+            .get_random_source(purpose)
+            .create_rng(u64::from(period) << 32 | self.shard.index as u64)
+    }
+
+    fn plan_batches(&self, period: Period) -> Vec<Batch> {
+        let (market, load) = (&self.scenario().market, &self.scenario().workload.load);
+        let mut batches = Vec::new();
+        for provider in market.iter_providers().filter(|&provider| self.shard.contains(provider)) {
+            let offsets =
+                (0..market.get_slots(provider).len() as u32).step_by(load.proofs_per_submission);
+            batches.extend(offsets.map(|offset| Batch { provider, offset }));
+        }
+        batches.shuffle(&mut self.create_period_rng("proof order", period));
+        batches
+    }
+
+    async fn offer_batches(
+        self: &Arc<Self>,
+        sessions: &[ProviderSession],
+        period: Period,
+        batches: &[Batch],
+        start: Instant,
+        duration: Duration,
+    ) {
+        let (market, load) = (&self.scenario().market, &self.scenario().workload.load);
+        let arrival_times = iter_arrival_times(
+            batches.len(),
+            duration,
+            self.create_period_rng("proof arrivals", period),
+        );
+        let mut slots = Vec::new();
+        for (&Batch { provider, offset }, arrival_time) in batches.iter().zip(arrival_times) {
+            let due = start + arrival_time;
+            wait_for_arrival(due).await;
+            slots.clear();
+            slots.extend(
+                market.get_slots(provider)[offset as usize..]
+                    .iter()
+                    .take(load.proofs_per_submission),
+            );
+            self.record_starts(provider, period, &mut slots, due);
+            if !slots.is_empty() {
+                sessions[self.shard.get_local_index(provider)].submit_proofs(period, &slots);
+                self.send_proof_extras(provider, period, &slots, due);
+            }
+        }
+    }
+
+    /// Records what the provider does about each of `slots`, and keeps those that it sends.
+    fn record_starts(
+        &self,
+        provider: ProviderId,
+        period: Period,
+        slots: &mut Vec<SlotId>,
+        due: Instant,
+    ) {
+        let monitor = &self.context.monitor;
+        let is_byzantine = monitor.faults.is_byzantine_fault_active();
+        let margin = if is_byzantine { BYZANTINE_MARGIN_ROUNDS } else { PROTECTED_MARGIN_ROUNDS };
+        let deadline_round = self.client.chain().parameters().get_deadline_round(period);
+        let timing = if monitor.get_round() + margin <= deadline_round {
+            Flags::ON_TIME
+        } else {
+            Flags::LATE
+        };
+        let outage = monitor.faults.is_offline(provider).then_some(Flags::OFFLINE);
+        let region = self.get_region(provider);
+
+        let mut recorder = self.recorder.lock();
+        recorder.measurements.generator_lag.record_latency(Some(due.elapsed()));
+        slots.retain(|&slot| {
+            let flags =
+                outage.or_else(|| self.scenario().get_proof_cheat(slot, period)).unwrap_or(timing);
+            recorder.record_start(Obligation::Proof { slot, period }, flags, region, due);
+            !flags.intersects(Flags::SILENT | Flags::OFFLINE)
+        });
+    }
+}

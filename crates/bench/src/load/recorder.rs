@@ -1,0 +1,235 @@
+//! Records what one thread's clients send and get back.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
+
+use foldhash::HashMap;
+use proofledger_client::ClientError;
+use proofledger_types::{ChallengeId, Obligation, SlotId, ValidatorIndex};
+
+use super::LoadContext;
+use crate::history::{IgnoredChallenge, ObligationFlags as Flags, ObligationRecord, get_or_extend};
+use crate::measurements::{Measurements, WINDOW_SECONDS};
+
+pub(super) struct Recorder {
+    context: Arc<LoadContext>,
+    obligations: ObligationRecord,
+    pub measurements: Measurements,
+    /// Valid proofs and responses that lack an honest receipt or a certified outcome.
+    pending: HashMap<Obligation, PendingSubmission>,
+    /// Challenges of which the customer knows the identifier, but not yet the provider.
+    unnotified: HashMap<ChallengeId, Filing>,
+    /// Challenges of which the provider learned first, and when.
+    unacknowledged: HashMap<ChallengeId, Instant>,
+    open_filing_count: u64,
+}
+
+#[derive(Clone, Copy)]
+struct PendingSubmission {
+    due: Instant,
+    confirmed_at: Option<Instant>,
+    region: u8,
+    is_receipted: bool,
+}
+
+/// A challenge as its customer knows it.
+#[derive(Clone, Copy)]
+pub(super) struct Filing {
+    slot: SlotId,
+    due: Instant,
+    was_provider_offline: bool,
+}
+
+impl Recorder {
+    pub fn new(context: Arc<LoadContext>) -> Self {
+        Self {
+            context,
+            obligations: ObligationRecord::default(),
+            measurements: Measurements::default(),
+            pending: HashMap::default(),
+            unnotified: HashMap::default(),
+            unacknowledged: HashMap::default(),
+            open_filing_count: 0,
+        }
+    }
+
+    /// Records what the provider does about an obligation whose submission is `due`.
+    pub fn record_start(
+        &mut self,
+        obligation: Obligation,
+        flags: Flags,
+        region: usize,
+        due: Instant,
+    ) {
+        self.obligations.add_flags(obligation, flags);
+        if !flags.intersects(Flags::UNFULFILLED) {
+            self.measurements.counts.offered_in_stampede += self.count_if_stampede();
+            let pending = PendingSubmission {
+                due,
+                confirmed_at: None,
+                region: region as u8,
+                is_receipted: false,
+            };
+            self.pending.insert(obligation, pending);
+        }
+    }
+
+    /// Records a receipt for a copy that was sent outside the session. It does not end a latency.
+    pub fn record_extra_receipt(&mut self, obligation: Obligation, signer: ValidatorIndex) {
+        if self.context.monitor.faults.is_honest(signer) {
+            self.obligations.add_flags(obligation, Flags::RECEIPTED);
+        }
+    }
+
+    pub fn record_receipt(&mut self, obligation: Obligation, signer: ValidatorIndex, now: Instant) {
+        if !self.context.monitor.faults.is_honest(signer) {
+            return;
+        }
+        self.obligations.add_flags(obligation, Flags::RECEIPTED);
+        let Some(pending) =
+            self.pending.get_mut(&obligation).filter(|pending| !pending.is_receipted)
+        else {
+            return;
+        };
+        pending.is_receipted = true;
+        let pending = *pending;
+        if pending.confirmed_at.is_some() {
+            self.pending.remove(&obligation);
+        }
+        self.measurements.counts.receipted_in_stampede += self.count_if_stampede();
+        self.record_receipt_latency(pending, Some(now));
+    }
+
+    /// Records a certified `outcome`: `CONFIRMED` or `TOO_LATE`.
+    pub fn record_outcome(&mut self, obligation: Obligation, outcome: Flags, now: Instant) {
+        self.obligations.add_flags(obligation, outcome);
+        let Some(pending) = self.pending.remove(&obligation) else { return };
+        if outcome == Flags::CONFIRMED {
+            self.measurements.confirmation.record_latency(Some(now - pending.due));
+            if !pending.is_receipted {
+                self.pending
+                    .insert(obligation, PendingSubmission { confirmed_at: Some(now), ..pending });
+            }
+        } else if !pending.is_receipted {
+            self.record_receipt_latency(pending, Some(now));
+        }
+    }
+
+    pub fn record_filing(&mut self, slot: SlotId, due: Instant) -> Filing {
+        self.open_filing_count += 1;
+        self.measurements.generator_lag.record_latency(Some(due.elapsed()));
+        self.measurements.counts.offered_in_stampede += self.count_if_stampede();
+        Filing { slot, due, was_provider_offline: self.is_provider_offline(slot) }
+    }
+
+    pub fn record_filing_result(
+        &mut self,
+        filing: Filing,
+        result: Result<ChallengeId, ClientError>,
+    ) {
+        match result {
+            Ok(challenge) => {
+                self.measurements.counts.receipted_in_stampede += self.count_if_stampede();
+                match self.unacknowledged.remove(&challenge) {
+                    Some(notified_at) => {
+                        self.measurements.challenge.record_latency(Some(notified_at - filing.due))
+                    }
+                    None => self.unnotified.extend([(challenge, filing)]),
+                }
+            }
+            Err(ClientError::Rejected(_)) => {
+                self.measurements.counts.refused_challenges += 1;
+                self.measurements.challenge.record_latency(None);
+            }
+            // The filing stays open, so `finish` counts it as unanswered.
+            Err(_) => return,
+        }
+        self.open_filing_count -= 1;
+    }
+
+    /// Records that the provider has learned of `challenge`, unless it already had, and returns
+    /// whether the provider answers it.
+    pub fn record_notification(
+        &mut self,
+        challenge: ChallengeId,
+        slot: SlotId,
+        region: usize,
+        now: Instant,
+    ) -> bool {
+        let obligation = Obligation::Response { challenge };
+        if self.obligations.get_flags(obligation).is_empty() {
+            self.decide_response(
+                challenge,
+                Filing { slot, due: now, was_provider_offline: self.is_provider_offline(slot) },
+                region,
+            );
+            match self.unnotified.remove(&challenge) {
+                Some(filing) => self.measurements.challenge.record_latency(Some(now - filing.due)),
+                None => self.unacknowledged.extend([(challenge, now)]),
+            }
+        }
+        self.obligations.get_flags(obligation).contains(Flags::ON_TIME)
+    }
+
+    pub fn is_drained(&self) -> bool {
+        self.pending.values().all(|pending| pending.confirmed_at.is_some())
+    }
+
+    pub fn finish(&mut self) -> (ObligationRecord, Measurements) {
+        for (challenge, filing) in std::mem::take(&mut self.unnotified) {
+            self.measurements.challenge.record_latency(None);
+            self.decide_response(challenge, filing, 0);
+        }
+        for _ in 0..self.open_filing_count {
+            self.measurements.challenge.record_latency(None);
+            self.measurements.counts.unanswered += 1;
+        }
+        for pending in std::mem::take(&mut self.pending).into_values() {
+            let is_confirmed = pending.confirmed_at.is_some();
+            if !is_confirmed {
+                self.measurements.confirmation.record_latency(None);
+            }
+            if !pending.is_receipted {
+                // The certificate is the first honest statement that this provider got.
+                self.record_receipt_latency(pending, pending.confirmed_at);
+                self.measurements.counts.confirmed_without_receipt += u64::from(is_confirmed);
+                self.measurements.counts.unanswered += u64::from(!is_confirmed);
+            }
+        }
+        (std::mem::take(&mut self.obligations), std::mem::take(&mut self.measurements))
+    }
+
+    fn decide_response(&mut self, challenge: ChallengeId, filing: Filing, region: usize) {
+        let flags = if filing.was_provider_offline {
+            Flags::OFFLINE
+        } else if self.context.scenario.is_challenge_ignored(challenge) {
+            Flags::SILENT
+        } else {
+            Flags::ON_TIME
+        };
+        if flags != Flags::ON_TIME {
+            self.obligations
+                .ignored_challenges
+                .push(IgnoredChallenge { challenge, slot: filing.slot });
+        }
+        self.record_start(Obligation::Response { challenge }, flags, region, filing.due);
+    }
+
+    fn record_receipt_latency(&mut self, pending: PendingSubmission, answered_at: Option<Instant>) {
+        let latency = answered_at.map(|answered_at| answered_at - pending.due);
+        let load_start = self.context.load_start.get().copied().unwrap_or(pending.due);
+        let window = ((pending.due - load_start).as_secs() / WINDOW_SECONDS) as usize;
+        get_or_extend(&mut self.measurements.receipt_by_window, window).record_latency(latency);
+        get_or_extend(&mut self.measurements.receipt_by_region, pending.region.into())
+            .record_latency(latency);
+    }
+
+    fn is_provider_offline(&self, slot: SlotId) -> bool {
+        self.context.monitor.faults.is_offline(self.context.scenario.market.get_provider(slot))
+    }
+
+    fn count_if_stampede(&self) -> u64 {
+        self.context.is_stampede_active.load(Relaxed).into()
+    }
+}

@@ -1,0 +1,90 @@
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use proofledger_client::{Client, ClientConfig};
+use proofledger_types::{Chain, ChallengeId, Obligation, SlotId, ValidatorIndex};
+
+use super::LoadContext;
+use super::recorder::Recorder;
+use crate::faults::{FaultInjector, FaultState, LeaderSource};
+use crate::history::ObligationFlags as Flags;
+use crate::latency::INFINITE_MS;
+use crate::monitor::Monitor;
+use crate::random::{RandomSource, iter_arrival_times};
+use crate::scenario::Scenario;
+use crate::workload::Workload;
+
+const CENSOR: ValidatorIndex = ValidatorIndex(0);
+const HONEST_VALIDATOR: ValidatorIndex = ValidatorIndex(1);
+
+/// The test's runtime never polls the monitor's tasks, so no connection is made.
+fn create_recorder() -> Recorder {
+    let text = "cheaters.unanswered_challenge_fraction = 0\nfault = [{ kind = 'censor', validators = [0] }]";
+    let scenario = Arc::new(Scenario::new(Workload::parse(text).unwrap()));
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut genesis = scenario.build_genesis();
+    for entry in &mut genesis.validators {
+        entry.api_url = format!("http://{}", listener.local_addr().unwrap());
+    }
+    let client =
+        Client::new(Arc::new(Chain::new(genesis).unwrap()), ClientConfig::default()).unwrap();
+    let monitor = Monitor::start(client, FaultState::new(4, 400), Duration::from_secs(1));
+    FaultInjector::start(
+        scenario.clone(),
+        monitor.clone(),
+        None,
+        "".as_ref(),
+        LeaderSource::Genesis,
+    )
+    .unwrap();
+    Recorder::new(Arc::new(LoadContext::new(scenario, monitor)))
+}
+
+#[tokio::test]
+async fn only_an_honest_receipt_or_a_certificate_ends_the_receipt_latency() {
+    let (mut recorder, due) = (create_recorder(), Instant::now());
+    let proofs = [0, 1, 2].map(|slot| Obligation::Proof { slot: SlotId(slot), period: 0 });
+    for proof in proofs {
+        recorder.record_start(proof, Flags::ON_TIME, 0, due);
+        recorder.record_receipt(proof, CENSOR, due);
+    }
+    recorder.record_receipt(proofs[0], HONEST_VALIDATOR, due + Duration::from_millis(1));
+    recorder.record_receipt(proofs[0], HONEST_VALIDATOR, due + Duration::from_millis(9));
+    recorder.record_outcome(proofs[1], Flags::CONFIRMED, due + Duration::from_millis(2));
+
+    let (obligations, measurements) = recorder.finish();
+    let latencies =
+        [0.3, 0.6, 1.0].map(|quantile| measurements.receipt_by_region[0].get_quantile_ms(quantile));
+    assert_eq!(latencies, [1.0, 2.0, INFINITE_MS]);
+    assert_eq!(
+        (measurements.counts.unanswered, measurements.counts.confirmed_without_receipt),
+        (1, 1)
+    );
+    assert_eq!(
+        proofs.map(|proof| obligations.get_flags(proof).contains(Flags::RECEIPTED)),
+        [true, false, false]
+    );
+}
+
+#[tokio::test]
+async fn hidden_challenge_is_unanswered_and_its_provider_is_protected() {
+    let (mut recorder, challenge) = (create_recorder(), ChallengeId(7));
+    let filing = recorder.record_filing(SlotId(0), Instant::now());
+    recorder.record_filing_result(filing, Ok(challenge));
+
+    let (obligations, measurements) = recorder.finish();
+    assert_eq!(obligations.get_flags(Obligation::Response { challenge }), Flags::ON_TIME);
+    assert_eq!(measurements.challenge.get_quantile_ms(0.5), INFINITE_MS);
+    assert_eq!(measurements.counts.unanswered, 1);
+}
+
+#[test]
+fn arrivals_fill_the_window_with_exponential_gaps() {
+    let rng = RandomSource::new(1, "test").create_rng(0);
+    let times: Vec<_> = iter_arrival_times(100_000, Duration::from_secs(100), rng).collect();
+    assert!(times.is_sorted() && times[99_999] <= Duration::from_secs(100));
+    assert!((times[50_000].as_secs_f64() - 50.0).abs() < 1.0);
+    let long_gap_count =
+        times.windows(2).filter(|pair| pair[1] - pair[0] > Duration::from_millis(1)).count();
+    assert!((long_gap_count as f64 / 1e5 - (-1.0_f64).exp()).abs() < 0.01);
+}

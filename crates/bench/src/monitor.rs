@@ -1,0 +1,110 @@
+//! Follows the progress of the network by polling the status of every validator.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use proofledger_client::Client;
+use proofledger_types::api::NodeStatus;
+use proofledger_types::{Digest, Period, Round, ValidatorIndex};
+use tokio::time::{Interval, MissedTickBehavior};
+
+use crate::faults::FaultState;
+
+/// How often a condition on the polled state is evaluated.
+pub(crate) const CONDITION_INTERVAL: Duration = Duration::from_millis(5);
+
+pub(crate) struct Monitor {
+    pub client: Client,
+    pub faults: FaultState,
+    round: AtomicU64,
+    state: Mutex<PolledState>,
+}
+
+#[derive(Default)]
+struct PolledState {
+    /// Each status is stored with the time of its request.
+    statuses: BTreeMap<ValidatorIndex, (Instant, NodeStatus)>,
+    head: Option<NodeStatus>,
+    period_seeds: BTreeMap<Period, Digest>,
+}
+
+impl Monitor {
+    /// Starts to poll one validator per `poll_gap`, in rotation, until the runtime ends.
+    pub fn start(client: Client, faults: FaultState, poll_gap: Duration) -> Arc<Self> {
+        let committee = client.chain().committee().clone();
+        let monitor = Arc::new(Self { client, faults, round: 0.into(), state: Mutex::default() });
+        for validator in committee.iter_validators() {
+            let timer = create_staggered_timer(validator, committee.size(), poll_gap);
+            tokio::spawn(monitor.clone().poll_status(validator, timer));
+        }
+        monitor
+    }
+
+    /// Returns the highest round that an honest validator has reported.
+    pub fn get_round(&self) -> Round {
+        self.round.load(Relaxed)
+    }
+
+    /// Returns the newest status among the honest ones with the most evaluated commits.
+    pub fn get_head(&self) -> Option<NodeStatus> {
+        self.state.lock().head.clone()
+    }
+
+    /// Returns the last status of `validator`, unless it was requested before `since`.
+    pub fn get_status(&self, validator: ValidatorIndex, since: Instant) -> Option<NodeStatus> {
+        let (requested_at, status) = self.state.lock().statuses.get(&validator)?.clone();
+        (requested_at >= since).then_some(status)
+    }
+
+    pub fn get_period_seed(&self, period: Period) -> Option<Digest> {
+        self.state.lock().period_seeds.get(&period).copied()
+    }
+
+    pub fn has_period_opened(&self, period: Period) -> bool {
+        self.get_head().is_some_and(|head| head.ledger.period >= period)
+    }
+
+    async fn poll_status(self: Arc<Self>, validator: ValidatorIndex, mut timer: Interval) {
+        let client = self.client.with_validator(validator);
+        loop {
+            timer.tick().await;
+            let requested_at = Instant::now();
+            let Ok(status) = client.get_status().await else { continue };
+            let mut state = self.state.lock();
+            if self.faults.is_honest(validator) {
+                self.round.fetch_max(status.consensus.round, Relaxed);
+                let ledger = status.ledger;
+                if state
+                    .head
+                    .as_ref()
+                    .is_none_or(|head| head.ledger.commit_index <= ledger.commit_index)
+                {
+                    state.period_seeds.insert(ledger.period, ledger.period_seed);
+                    state.head = Some(status.clone());
+                }
+            }
+            state.statuses.insert(validator, (requested_at, status));
+        }
+    }
+}
+
+/// Creates the timer of one of `validator_count` tasks that together tick once per `gap`.
+pub(crate) fn create_staggered_timer(
+    validator: ValidatorIndex,
+    validator_count: usize,
+    gap: Duration,
+) -> Interval {
+    let start = tokio::time::Instant::now() + gap * validator.0.into();
+    let mut timer = tokio::time::interval_at(start, gap * validator_count as u32);
+    timer.set_missed_tick_behavior(MissedTickBehavior::Skip);
+    timer
+}
+
+pub(crate) async fn wait_until(mut condition: impl FnMut() -> bool) {
+    while !condition() {
+        tokio::time::sleep(CONDITION_INTERVAL).await;
+    }
+}

@@ -1,0 +1,196 @@
+//! The report of a run. docs/benchmarking.md defines every field.
+
+mod resources;
+mod summary;
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use proofledger_types::{CertifiedCheckpoint, Chain, ProofScheme, Round, SignatureMode, Slash};
+use serde::Serialize;
+
+use crate::check::{CertificateLag, Findings, SlashCause, Violations, check_history};
+use crate::history::History;
+use crate::latency::LatencyHistogram;
+use crate::measurements::Measurements;
+use crate::scenario::Scenario;
+use resources::ValidatorResources;
+
+/// The result of a run.
+pub struct Outcome {
+    pub report: Report,
+    pub chain: Arc<Chain>,
+    /// The slashes of the periods of the load.
+    pub slashes: Vec<(Slash, SlashCause)>,
+    /// The checkpoint that closes each period of the load.
+    pub certificates: Vec<CertifiedCheckpoint>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Report {
+    pub passed: bool,
+    pub name: String,
+    pub signatures: SignatureMode,
+    pub proof_scheme: ProofScheme,
+    #[serde(flatten)]
+    pub load: LoadFigures,
+    pub certificate_lag_rounds: CertificateLagSummary,
+    pub slashes: SlashCounts,
+    pub late_starts: u64,
+    pub void_periods: u64,
+    pub faults_fired: u64,
+    pub fault_events: Vec<String>,
+    pub catch_up_seconds_max: f64,
+    pub validator: ValidatorResources,
+    pub validators_compared: usize,
+    pub certificates_verified: usize,
+    pub violations: Violations,
+    pub violation_examples: Vec<String>,
+    pub errors: Vec<String>,
+}
+
+/// The fields that the load generators measure.
+#[derive(Clone, Debug, Serialize)]
+pub struct LoadFigures {
+    pub offered_per_second: f64,
+    pub receipted_per_second: f64,
+    pub receipt_latency_ms: LatencySummary,
+    pub receipt_p99_worst_5s_ms: f64,
+    pub receipt_p99_by_5s_ms: Vec<f64>,
+    pub receipt_p99_by_region_ms: Vec<f64>,
+    pub confirmation_latency_ms: LatencySummary,
+    pub challenge_latency_ms: LatencySummary,
+    pub commit_latency_ms: LatencySummary,
+    pub rounds_per_second: f64,
+    pub load_start_round: Round,
+    pub unanswered: u64,
+    pub confirmed_without_receipt: u64,
+    pub refused_challenges: u64,
+    pub duplicates_sent: u64,
+    pub invalid_sent: u64,
+    pub invalid_refused: u64,
+    pub sends_per_submission: f64,
+    pub generator_lag_p99_ms: f64,
+    pub generator_cpu_cores: f64,
+}
+
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct LatencySummary {
+    pub p50: f64,
+    pub p99: f64,
+    pub p999: f64,
+    pub max: f64,
+    pub count: u64,
+}
+
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct CertificateLagSummary {
+    pub p50: u64,
+    pub max: u64,
+    pub max_from_close: u64,
+    /// The maximum over the checkpoints that close a period.
+    pub max_at_period_deadline: u64,
+}
+
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct SlashCounts {
+    pub expected: u64,
+    pub observed: u64,
+}
+
+pub(crate) fn evaluate_history(scenario: &Scenario, history: &History) -> Result<Outcome> {
+    let chain = Arc::new(Chain::new(history.genesis.clone())?);
+    let findings = check_history(scenario, &chain, history);
+    Ok(Outcome {
+        report: build_report(scenario, history, &findings),
+        chain,
+        slashes: findings.slashes,
+        certificates: history.ledger.certified_checkpoints.iter().skip(1).cloned().collect(),
+    })
+}
+
+fn build_report(scenario: &Scenario, history: &History, findings: &Findings) -> Report {
+    let errors = [history.errors.as_slice(), &findings.errors].concat();
+    Report {
+        passed: errors.is_empty() && findings.violations == Violations::default(),
+        name: scenario.workload.name.clone(),
+        signatures: history.genesis.parameters.signatures,
+        proof_scheme: history.genesis.parameters.proof_scheme,
+        load: summarize_load(&history.measurements),
+        certificate_lag_rounds: summarize_lags(&findings.certificate_lags),
+        slashes: SlashCounts {
+            expected: findings.expected_slash_count,
+            observed: findings.slashes.len() as u64,
+        },
+        late_starts: findings.late_start_count,
+        void_periods: findings.void_period_count,
+        faults_fired: history.faults.fired_count,
+        fault_events: history.faults.events.clone(),
+        catch_up_seconds_max: compute_ratio(history.faults.catch_up_seconds_max, 1.0),
+        validator: resources::summarize_resources(
+            &history.resource_samples,
+            &history.measurements.timeline.stampedes,
+        ),
+        validators_compared: history.ledger.versions.iter().map(|(_, holders)| holders.len()).sum(),
+        certificates_verified: history.ledger.certificates.len(),
+        violations: findings.violations.clone(),
+        violation_examples: findings.examples.clone(),
+        errors,
+    }
+}
+
+fn summarize_load(measurements: &Measurements) -> LoadFigures {
+    let Measurements { counts, timeline, receipt_by_window, receipt_by_region, .. } = measurements;
+    let stampede_seconds = timeline.stampedes.iter().map(|(start, end)| end - start).sum();
+    let list_p99s = |histograms: &[LatencyHistogram]| -> Vec<_> {
+        histograms.iter().map(|histogram| histogram.get_quantile_ms(0.99)).collect()
+    };
+    let mut receipt = LatencyHistogram::default();
+    receipt_by_region.iter().for_each(|histogram| receipt.merge(histogram));
+    let round_count = timeline.end_round.saturating_sub(timeline.start_round);
+    LoadFigures {
+        offered_per_second: compute_ratio(counts.offered_in_stampede as f64, stampede_seconds),
+        receipted_per_second: compute_ratio(counts.receipted_in_stampede as f64, stampede_seconds),
+        receipt_latency_ms: summarize_latency(&receipt),
+        receipt_p99_worst_5s_ms: list_p99s(receipt_by_window).into_iter().fold(0.0, f64::max),
+        receipt_p99_by_5s_ms: list_p99s(receipt_by_window),
+        receipt_p99_by_region_ms: list_p99s(receipt_by_region),
+        confirmation_latency_ms: summarize_latency(&measurements.confirmation),
+        challenge_latency_ms: summarize_latency(&measurements.challenge),
+        commit_latency_ms: summarize_latency(&measurements.commit),
+        rounds_per_second: compute_ratio(round_count as f64, timeline.end_seconds),
+        load_start_round: timeline.start_round,
+        unanswered: counts.unanswered,
+        confirmed_without_receipt: counts.confirmed_without_receipt,
+        refused_challenges: counts.refused_challenges,
+        duplicates_sent: counts.duplicates_sent,
+        invalid_sent: counts.invalid_sent,
+        invalid_refused: counts.invalid_refused,
+        sends_per_submission: compute_ratio(counts.sends as f64, counts.submissions as f64),
+        generator_lag_p99_ms: measurements.generator_lag.get_quantile_ms(0.99),
+        generator_cpu_cores: compute_ratio(counts.generator_cpu_seconds, stampede_seconds),
+    }
+}
+
+fn summarize_latency(histogram: &LatencyHistogram) -> LatencySummary {
+    let [p50, p99, p999, max] =
+        [0.5, 0.99, 0.999, 1.0].map(|quantile| histogram.get_quantile_ms(quantile));
+    LatencySummary { p50, p99, p999, max, count: histogram.count_samples() }
+}
+
+fn summarize_lags(lags: &[CertificateLag]) -> CertificateLagSummary {
+    let mut sorted: Vec<_> = lags.iter().map(|lag| lag.from_deadline).collect();
+    sorted.sort_unstable();
+    let period_lags = lags.iter().filter(|lag| lag.closes_period).map(|lag| lag.from_deadline);
+    CertificateLagSummary {
+        p50: sorted.get(sorted.len() / 2).copied().unwrap_or(0),
+        max: sorted.last().copied().unwrap_or(0),
+        max_from_close: lags.iter().map(|lag| lag.from_close).max().unwrap_or(0),
+        max_at_period_deadline: period_lags.max().unwrap_or(0),
+    }
+}
+
+/// Divides, and rounds to three decimal places. Returns 0 for a `denominator` of 0.
+fn compute_ratio(numerator: f64, denominator: f64) -> f64 {
+    if denominator == 0.0 { 0.0 } else { (numerator / denominator * 1e3).round() / 1e3 }
+}

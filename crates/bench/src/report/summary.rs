@@ -1,0 +1,83 @@
+//! The short text form of a report.
+
+use std::fmt::{self, Display, Formatter};
+
+use super::{LatencySummary, Report};
+use crate::latency::INFINITE_MS;
+
+impl Display for LatencySummary {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        let [p50, p99, max] = [self.p50, self.p99, self.max]
+            .map(|latency| if latency == INFINITE_MS { f64::INFINITY } else { latency });
+        write!(formatter, "p50 {p50:.0} ms, p99 {p99:.0} ms, max {max:.0} ms")
+    }
+}
+
+impl Display for Report {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        let Self { load, certificate_lag_rounds: lag, slashes, validator, .. } = self;
+        let rows = [
+            (
+                "load",
+                format!(
+                    "{:.0}/s offered, {:.0}/s receipted, {} unanswered, {} challenges refused, {:.2} sends each",
+                    load.offered_per_second,
+                    load.receipted_per_second,
+                    load.unanswered,
+                    load.refused_challenges,
+                    load.sends_per_submission
+                ),
+            ),
+            ("receipt", load.receipt_latency_ms.to_string()),
+            ("commit", load.commit_latency_ms.to_string()),
+            ("confirmation", load.confirmation_latency_ms.to_string()),
+            ("challenge", load.challenge_latency_ms.to_string()),
+            (
+                "rounds",
+                format!(
+                    "{:.1}/s, certificate lag p50 {}, max {}",
+                    load.rounds_per_second, lag.p50, lag.max
+                ),
+            ),
+            (
+                "slashes",
+                format!(
+                    "{} expected, {} observed, {} late starts",
+                    slashes.expected, slashes.observed, self.late_starts
+                ),
+            ),
+            (
+                "validator",
+                format!(
+                    "{:.2} cores, {:.0} MiB, {:.2} MB/s sent, {:.1} s to catch up",
+                    validator.cpu_cores_mean,
+                    validator.rss_mib_max,
+                    validator.sent_bytes_per_second / 1e6,
+                    self.catch_up_seconds_max
+                ),
+            ),
+            (
+                "generator",
+                format!(
+                    "{:.2} cores, lag p99 {:.1} ms",
+                    load.generator_cpu_cores, load.generator_lag_p99_ms
+                ),
+            ),
+        ];
+        for (label, text) in rows {
+            writeln!(formatter, "{label:13} {text}")?;
+        }
+        for example in &self.violation_examples {
+            writeln!(formatter, "violation     {example}")?;
+        }
+        for error in &self.errors {
+            writeln!(formatter, "error         {error}")?;
+        }
+        write!(
+            formatter,
+            "workload {:?} {}",
+            self.name,
+            if self.passed { "passed" } else { "FAILED" }
+        )
+    }
+}

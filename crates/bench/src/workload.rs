@@ -1,0 +1,385 @@
+//! The workload file: its keys, their defaults and their valid ranges.
+
+mod distribution;
+mod fault;
+#[cfg(test)]
+mod tests;
+
+use std::fmt::Display;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use proofledger_types::{
+    MAX_PROOFS_PER_SUBMISSION, MAX_VALIDATORS, Parameters, Period, Round, SignatureMode, Stake,
+    ValidatorIndex,
+};
+use serde::{Deserialize, Serialize};
+
+pub(crate) use distribution::{Distribution, IndexSampler};
+pub(crate) use fault::{Fault, FaultKind, Selection};
+
+const DEFAULT_VALIDATOR_COUNT: usize = 4;
+/// The stake of validator 0 under a distribution.
+const LARGEST_STAKE: f64 = 1e6;
+/// The largest value of any key in seconds or milliseconds.
+const MAX_TIME_VALUE: f64 = 1e6;
+
+/// A validated workload file. docs/benchmarking.md describes every key.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Workload {
+    pub(crate) name: String,
+    pub(crate) seed: u64,
+    pub(crate) committee: CommitteeSection,
+    pub(crate) protocol: ProtocolSection,
+    pub(crate) market: MarketSection,
+    pub(crate) load: LoadSection,
+    pub(crate) cheaters: CheaterSection,
+    pub(crate) network: NetworkSection,
+    /// Keys of the node configuration file.
+    pub(crate) node: toml::Table,
+    #[serde(rename = "fault")]
+    pub(crate) faults: Vec<Fault>,
+}
+
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+#[serde(default, deny_unknown_fields)]
+pub(crate) struct CommitteeSection {
+    validators: Option<usize>,
+    stake: Option<StakeSetting>,
+    pub signatures: SignatureMode,
+}
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+#[serde(untagged, expecting = "stake must be \"equal\", \"zipf:EXPONENT\" or a list of integers")]
+enum StakeSetting {
+    Distribution(Distribution),
+    List(Vec<Stake>),
+}
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+#[serde(default, deny_unknown_fields)]
+pub(crate) struct ProtocolSection {
+    min_round_interval_ms: u64,
+    period_rounds: u64,
+    response_window_rounds: u64,
+    checkpoint_interval_rounds: Option<u64>,
+    snapshot_interval_checkpoints: Option<u64>,
+    gc_depth: Option<u64>,
+}
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+#[serde(default, deny_unknown_fields)]
+pub(crate) struct MarketSection {
+    pub providers: u32,
+    pub slots: u32,
+    pub slots_per_provider: Distribution,
+    pub customers: u32,
+}
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+#[serde(default, deny_unknown_fields)]
+pub(crate) struct LoadSection {
+    pub periods: Period,
+    pub stampede_fraction: f64,
+    stampede_rounds: u32,
+    deadline_margin_rounds: i32,
+    pub proofs_per_submission: usize,
+    pub challenges_per_second: f64,
+    pub challenge_distribution: Distribution,
+    pub validator_distribution: Distribution,
+    pub duplicate_fraction: f64,
+    pub invalid_fraction: f64,
+    timeout_seconds: Option<f64>,
+}
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+#[serde(default, deny_unknown_fields)]
+pub(crate) struct CheaterSection {
+    pub silent_slot_fraction: f64,
+    pub forged_proof_fraction: f64,
+    pub unanswered_challenge_fraction: f64,
+}
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+#[serde(default, deny_unknown_fields)]
+pub(crate) struct NetworkSection {
+    pub regions: usize,
+    round_trip_ms: RoundTripSetting,
+    pub jitter_ms: f64,
+}
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+#[serde(untagged, expecting = "round_trip_ms must be a number or a matrix of numbers")]
+enum RoundTripSetting {
+    Constant(f64),
+    Matrix(Vec<Vec<f64>>),
+}
+
+impl Default for Workload {
+    fn default() -> Self {
+        Self {
+            name: "example".to_owned(),
+            seed: 1,
+            committee: CommitteeSection::default(),
+            protocol: ProtocolSection::default(),
+            market: MarketSection::default(),
+            load: LoadSection::default(),
+            cheaters: CheaterSection::default(),
+            network: NetworkSection::default(),
+            node: toml::Table::new(),
+            faults: Vec::new(),
+        }
+    }
+}
+
+impl Default for ProtocolSection {
+    fn default() -> Self {
+        Self {
+            min_round_interval_ms: 100,
+            period_rounds: 600,
+            response_window_rounds: 300,
+            checkpoint_interval_rounds: None,
+            snapshot_interval_checkpoints: None,
+            gc_depth: None,
+        }
+    }
+}
+
+impl Default for MarketSection {
+    fn default() -> Self {
+        let slots_per_provider = Distribution::UNIFORM;
+        Self { providers: 400, slots: 20_000, slots_per_provider, customers: 100 }
+    }
+}
+
+impl Default for LoadSection {
+    fn default() -> Self {
+        Self {
+            periods: 2,
+            stampede_fraction: 0.9,
+            stampede_rounds: 300,
+            deadline_margin_rounds: 20,
+            proofs_per_submission: 1,
+            challenges_per_second: 100.0,
+            challenge_distribution: Distribution { exponent: 1.0 },
+            validator_distribution: Distribution::UNIFORM,
+            duplicate_fraction: 0.0,
+            invalid_fraction: 0.0,
+            timeout_seconds: None,
+        }
+    }
+}
+
+impl Default for CheaterSection {
+    fn default() -> Self {
+        Self {
+            silent_slot_fraction: 0.001,
+            forged_proof_fraction: 0.0,
+            unanswered_challenge_fraction: 0.001,
+        }
+    }
+}
+
+impl Default for NetworkSection {
+    fn default() -> Self {
+        Self { regions: 1, round_trip_ms: RoundTripSetting::Constant(0.0), jitter_ms: 0.0 }
+    }
+}
+
+impl NetworkSection {
+    pub fn get_region(&self, validator: ValidatorIndex) -> usize {
+        validator.to_usize() % self.regions
+    }
+
+    pub fn get_round_trip_ms(&self, from_region: usize, to_region: usize) -> f64 {
+        match &self.round_trip_ms {
+            RoundTripSetting::Constant(_) if from_region == to_region => 0.0,
+            RoundTripSetting::Constant(round_trip_ms) => *round_trip_ms,
+            RoundTripSetting::Matrix(rows) => rows[from_region][to_region],
+        }
+    }
+
+    fn iter_round_trips_ms(&self) -> impl Iterator<Item = f64> {
+        let pairs = 0..self.regions * self.regions;
+        pairs.map(|pair| self.get_round_trip_ms(pair / self.regions, pair % self.regions))
+    }
+
+    fn validate(&self) -> Result<()> {
+        let regions = self.regions;
+        check_range("network.regions", regions, 1..=MAX_VALIDATORS)?;
+        if let RoundTripSetting::Matrix(rows) = &self.round_trip_ms {
+            ensure!(
+                rows.len() == regions && rows.iter().all(|row| row.len() == regions),
+                "network.round_trip_ms must be a {regions} x {regions} matrix"
+            );
+        }
+        for round_trip_ms in self.iter_round_trips_ms() {
+            check_time("network.round_trip_ms", Some(round_trip_ms))?;
+        }
+        check_time("network.jitter_ms", Some(self.jitter_ms))
+    }
+}
+
+impl Workload {
+    /// Parses and validates the text of a workload file. An error names the key.
+    pub fn parse(text: &str) -> Result<Self> {
+        let workload: Self = toml::from_str(text)?;
+        workload.validate_committee()?;
+        workload.derive_parameters().validate().context("[protocol]")?;
+        workload.validate_load()?;
+        workload.network.validate()?;
+        for (index, fault) in workload.faults.iter().enumerate() {
+            let result = fault.validate(workload.count_validators());
+            result.with_context(|| format!("[[fault]] number {}", index + 1))?;
+        }
+        Ok(workload)
+    }
+
+    fn validate_committee(&self) -> Result<()> {
+        let validator_count = self.count_validators();
+        check_range("committee.validators", validator_count, 1..=MAX_VALIDATORS)?;
+        let stakes = self.derive_stakes();
+        ensure!(
+            stakes.len() == validator_count,
+            "committee.stake has {} entries, but committee.validators is {validator_count}",
+            stakes.len()
+        );
+        stakes.into_iter().try_for_each(|stake| check_range("committee.stake", stake, 1..=1 << 53))
+    }
+
+    fn validate_load(&self) -> Result<()> {
+        let Self { market, load, cheaters, .. } = self;
+        check_range("market.providers", market.providers, 1..=10_000_000)?;
+        check_range("market.slots", market.slots, market.providers..=200_000_000)?;
+        let min_customers = u32::from(load.challenges_per_second > 0.0);
+        check_range("market.customers", market.customers, min_customers..=1_000_000)?;
+        check_range("load.periods", load.periods, 1..=10_000)?;
+        let proof_counts = 1..=MAX_PROOFS_PER_SUBMISSION;
+        check_range("load.proofs_per_submission", load.proofs_per_submission, proof_counts)?;
+        check_range("load.challenges_per_second", load.challenges_per_second, 0.0..=1e7)?;
+        let period_rounds = self.protocol.period_rounds as i64;
+        let margins = -period_rounds..=period_rounds - 1;
+        check_range("load.deadline_margin_rounds", load.deadline_margin_rounds.into(), margins)?;
+        check_range("load.stampede_rounds", load.stampede_rounds, 1..=u32::MAX)?;
+        check_time("load.timeout_seconds", load.timeout_seconds)?;
+        [
+            ("load.stampede_fraction", load.stampede_fraction),
+            ("load.duplicate_fraction", load.duplicate_fraction),
+            ("load.invalid_fraction", load.invalid_fraction),
+            ("cheaters.silent_slot_fraction", cheaters.silent_slot_fraction),
+            ("cheaters.forged_proof_fraction", cheaters.forged_proof_fraction),
+            ("cheaters.unanswered_challenge_fraction", cheaters.unanswered_challenge_fraction),
+        ]
+        .into_iter()
+        .try_for_each(|(key, fraction)| check_range(key, fraction, 0.0..=1.0))
+    }
+
+    fn count_validators(&self) -> usize {
+        self.committee.validators.unwrap_or(match &self.committee.stake {
+            Some(StakeSetting::List(stakes)) => stakes.len(),
+            _ => DEFAULT_VALIDATOR_COUNT,
+        })
+    }
+
+    pub(crate) fn derive_stakes(&self) -> Vec<Stake> {
+        let distribution = match &self.committee.stake {
+            Some(StakeSetting::List(stakes)) => return stakes.clone(),
+            Some(StakeSetting::Distribution(distribution)) => *distribution,
+            None => Distribution::UNIFORM,
+        };
+        let weights = distribution.iter_weights(self.count_validators());
+        weights.map(|weight| (weight * LARGEST_STAKE).round().max(1.0) as Stake).collect()
+    }
+
+    pub(crate) fn derive_parameters(&self) -> Parameters {
+        let ProtocolSection {
+            min_round_interval_ms, period_rounds, response_window_rounds, ..
+        } = self.protocol;
+        // A client needs several certificates in each window to detect a censor and go elsewhere.
+        let checkpoint_interval_rounds = (750 / min_round_interval_ms.max(1))
+            .min(response_window_rounds.min(period_rounds) / 8)
+            .max(1);
+        let (protocol, defaults) = (&self.protocol, Parameters::default());
+        Parameters {
+            signatures: self.committee.signatures,
+            min_round_interval_ms,
+            period_rounds,
+            response_window_rounds,
+            checkpoint_interval_rounds: protocol
+                .checkpoint_interval_rounds
+                .unwrap_or(checkpoint_interval_rounds),
+            snapshot_interval_checkpoints: protocol
+                .snapshot_interval_checkpoints
+                .unwrap_or(defaults.snapshot_interval_checkpoints),
+            gc_depth: protocol.gc_depth.unwrap_or(defaults.gc_depth),
+            ..defaults
+        }
+    }
+
+    /// Returns the shortest time that `round_count` rounds can take.
+    pub(crate) fn get_min_duration(&self, round_count: u64) -> Duration {
+        Duration::from_millis(round_count.saturating_mul(self.protocol.min_round_interval_ms))
+    }
+
+    /// Returns the rounds from the start of a period to the start and the end of its stampede.
+    fn get_stampede_offsets(&self) -> (u64, u64) {
+        let margin = i64::from(self.load.deadline_margin_rounds);
+        let end = self.protocol.period_rounds.saturating_add_signed(-margin);
+        (end.saturating_sub(self.load.stampede_rounds.into()), end)
+    }
+
+    pub(crate) fn get_opening_round(&self, period: Period) -> Round {
+        Round::from(period) * self.protocol.period_rounds
+    }
+
+    pub(crate) fn get_stampede_round(&self, period: Period) -> Round {
+        self.get_opening_round(period) + self.get_stampede_offsets().0
+    }
+
+    pub(crate) fn get_stampede_duration(&self) -> Duration {
+        let (start, end) = self.get_stampede_offsets();
+        self.get_min_duration(end - start)
+    }
+
+    pub(crate) fn get_last_deadline_round(&self) -> Round {
+        self.get_opening_round(self.load.periods)
+    }
+
+    /// Returns the signed submissions per second during a stampede.
+    pub(crate) fn get_peak_rate(&self) -> f64 {
+        let proof_count = f64::from(self.market.slots) * self.load.stampede_fraction;
+        let submission_count = proof_count / self.load.proofs_per_submission as f64;
+        submission_count / self.get_stampede_duration().as_secs_f64()
+            + 2.0 * self.load.challenges_per_second
+    }
+
+    /// Returns the time after which a run fails. The default allows three times the rounds of the
+    /// load at the pace of the slowest link, a stall for every fault, start-up and catch-up.
+    pub(crate) fn get_timeout(&self) -> Duration {
+        let round_ms = self.protocol.min_round_interval_ms.max(50) as f64
+            + self.network.iter_round_trips_ms().fold(0.0, f64::max) / 2.0
+            + self.network.jitter_ms
+            + self.faults.iter().filter_map(|fault| fault.delay_ms).sum::<f64>();
+        let round_count = self.get_last_deadline_round() + self.protocol.response_window_rounds;
+        let default_seconds = 3.0 * round_count as f64 * round_ms / 1e3
+            + self.faults.iter().filter_map(|fault| fault.duration_seconds).sum::<f64>()
+            + 150.0;
+        Duration::from_secs_f64(self.load.timeout_seconds.unwrap_or(default_seconds))
+    }
+}
+
+fn check_range<T: PartialOrd + Display>(
+    key: &str,
+    value: T,
+    range: RangeInclusive<T>,
+) -> Result<()> {
+    let (start, end) = (range.start(), range.end());
+    ensure!(range.contains(&value), "{key} is {value}, but must be from {start} to {end}");
+    Ok(())
+}
+
+fn check_time(key: &str, value: Option<f64>) -> Result<()> {
+    check_range(key, value.unwrap_or(0.0), 0.0..=MAX_TIME_VALUE)
+}

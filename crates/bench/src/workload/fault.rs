@@ -1,0 +1,124 @@
+//! The `[[fault]]` tables.
+
+use anyhow::{Result, ensure};
+use proofledger_devnet::Behavior;
+use proofledger_types::{Round, ValidatorIndex};
+use serde::{Deserialize, Serialize};
+
+use super::{check_range, check_time};
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Fault {
+    pub kind: FaultKind,
+    pub at_round: Option<Round>,
+    pub at_second: Option<f64>,
+    pub duration_seconds: Option<f64>,
+    pub validators: Option<Vec<ValidatorIndex>>,
+    pub stake_fraction: Option<f64>,
+    pub select: Option<Selection>,
+    pub one_way: Option<bool>,
+    pub delay_ms: Option<f64>,
+    pub age_seconds: Option<f64>,
+    pub slots: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum FaultKind {
+    Kill,
+    Wipe,
+    Rollback,
+    Pause,
+    Partition,
+    Slow,
+    Censor,
+    Equivocate,
+    Withhold,
+    BadVotes,
+    ProviderOutage,
+}
+
+/// The order in which validators are considered for a `stake_fraction`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Selection {
+    #[default]
+    Random,
+    Largest,
+    Smallest,
+    NextLeaders,
+}
+
+impl FaultKind {
+    /// Returns the behavior of the test binary, if the fault is Byzantine.
+    pub fn to_behavior(self) -> Option<Behavior> {
+        match self {
+            Self::Censor => Some(Behavior::Censor),
+            Self::Equivocate => Some(Behavior::Equivocate),
+            Self::Withhold => Some(Behavior::Withhold),
+            Self::BadVotes => Some(Behavior::BadVotes),
+            _ => None,
+        }
+    }
+
+    pub fn is_byzantine(self) -> bool {
+        self.to_behavior().is_some()
+    }
+
+    pub fn kills_process(self) -> bool {
+        matches!(self, Self::Kill | Self::Wipe | Self::Rollback)
+    }
+
+    /// Returns whether a victim falls behind the other validators.
+    pub fn disconnects_victims(self) -> bool {
+        self.kills_process() || matches!(self, Self::Pause | Self::Partition)
+    }
+}
+
+impl std::fmt::Display for FaultKind {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.serialize(formatter)
+    }
+}
+
+impl Fault {
+    pub(super) fn validate(&self, validator_count: usize) -> Result<()> {
+        let kind = self.kind;
+        ensure!(
+            self.at_round.is_none() || self.at_second.is_none(),
+            "at_round and at_second are mutually exclusive"
+        );
+        for (key, is_present, owner, is_required) in [
+            ("one_way", self.one_way.is_some(), FaultKind::Partition, false),
+            ("delay_ms", self.delay_ms.is_some(), FaultKind::Slow, true),
+            ("age_seconds", self.age_seconds.is_some(), FaultKind::Rollback, true),
+            ("slots", self.slots.is_some(), FaultKind::ProviderOutage, true),
+        ] {
+            ensure!(kind == owner || !is_present, "{key} does not apply to kind \"{kind}\"");
+            ensure!(kind != owner || is_present || !is_required, "kind \"{kind}\" needs {key}");
+        }
+        let victim_key_count =
+            usize::from(self.validators.is_some()) + usize::from(self.stake_fraction.is_some());
+        if kind == FaultKind::ProviderOutage {
+            ensure!(victim_key_count == 0, "kind \"{kind}\" takes no validators or stake_fraction");
+        } else {
+            ensure!(
+                victim_key_count == 1,
+                "kind \"{kind}\" needs either validators or stake_fraction"
+            );
+        }
+        ensure!(
+            self.select.is_none() || self.stake_fraction.is_some(),
+            "select needs stake_fraction"
+        );
+        check_range("stake_fraction", self.stake_fraction.unwrap_or(0.0), 0.0..=1.0)?;
+        for validator in self.validators.iter().flatten() {
+            check_range("an entry of validators", validator.to_usize(), 0..=validator_count - 1)?;
+        }
+        check_time("at_second", self.at_second)?;
+        check_time("duration_seconds", self.duration_seconds)?;
+        check_time("delay_ms", self.delay_ms)?;
+        check_time("age_seconds", self.age_seconds)
+    }
+}

@@ -1,0 +1,76 @@
+use std::time::Duration;
+
+use proofledger_types::ProviderId;
+use proptest::prelude::*;
+
+use super::Workload;
+use crate::scenario::Scenario;
+
+#[test]
+fn empty_file_gives_the_defaults() {
+    let workload = Workload::parse("").unwrap();
+    assert_eq!(workload.derive_stakes(), [1_000_000; 4]);
+    assert_eq!(workload.get_stampede_round(1), 1200 - 20 - 300);
+    assert_eq!(workload.get_stampede_duration(), Duration::from_secs(30));
+    assert_eq!(workload.get_last_deadline_round(), 1200);
+    assert_eq!(workload.get_peak_rate(), 600.0 + 200.0);
+    assert_eq!(workload.derive_parameters().checkpoint_interval_rounds, 7);
+}
+
+#[test]
+fn error_names_the_key() {
+    for (text, expected) in [
+        ("sead = 1", "sead"),
+        ("load.period = 1", "`period`"),
+        ("load.stampede_fraction = nan", "load.stampede_fraction"),
+        ("load.challenge_distribution = 'zipf:-1'", "challenge_distribution"),
+        ("market = { providers = 5, slots = 4 }", "market.slots"),
+        ("committee = { validators = 4, stake = [1, 2] }", "committee.stake"),
+        ("committee.stake = 'even'", "stake must be"),
+        ("protocol.gc_depth = 1", "gc_depth"),
+        ("network = { regions = 2, round_trip_ms = [[0, 1]] }", "network.round_trip_ms"),
+        ("fault = [{ kind = 'kill', validators = [0], at_rund = 1 }]", "at_rund"),
+        ("fault = [{ kind = 'kill', validators = [4] }]", "validators is 4"),
+        ("fault = [{ kind = 'kill' }]", "validators or stake_fraction"),
+        ("fault = [{ kind = 'slow', validators = [0] }]", "needs delay_ms"),
+        ("fault = [{ kind = 'pause', validators = [0], one_way = true }]", "one_way"),
+    ] {
+        let message = format!("{:#}", Workload::parse(text).unwrap_err());
+        assert!(message.contains(expected), "{text}: {message}");
+    }
+}
+
+#[test]
+fn workloads_of_the_repository_are_valid() {
+    let entries =
+        std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads")).unwrap();
+    for path in entries.map(|entry| entry.unwrap().path()) {
+        let workload = Workload::parse(&std::fs::read_to_string(&path).unwrap()).unwrap();
+        assert_eq!(path.file_stem().unwrap(), workload.name.as_str());
+    }
+}
+
+#[test]
+fn stampede_may_cross_the_deadline_but_never_precedes_its_period() {
+    let crossing =
+        Workload::parse("load = { stampede_rounds = 50, deadline_margin_rounds = -10 }").unwrap();
+    assert_eq!(crossing.get_stampede_round(0), 560);
+    let too_long = Workload::parse("protocol.period_rounds = 80").unwrap();
+    assert_eq!(too_long.get_stampede_round(1), 80);
+    assert_eq!(too_long.get_stampede_duration(), Duration::from_secs(6));
+}
+
+proptest! {
+    #[test]
+    fn every_slot_has_one_provider(providers in 1..200_u32, surplus in 0..2000_u32, exponent in 0..30_u8) {
+        let (slots, exponent) = (providers + surplus, f64::from(exponent) / 10.0);
+        let text = format!("[market]\nproviders = {providers}\nslots = {slots}\nslots_per_provider = 'zipf:{exponent}'");
+        let market = Scenario::new(Workload::parse(&text).unwrap()).market;
+        let counts: Vec<_> = market.iter_providers().map(|provider| market.get_slots(provider).len()).collect();
+        prop_assert!(counts.is_sorted_by(|larger, smaller| larger >= smaller) && !counts.contains(&0));
+        prop_assert_eq!(counts.iter().sum::<usize>(), slots as usize);
+        for provider in (0..providers).map(ProviderId) {
+            prop_assert!(market.get_slots(provider).iter().all(|&slot| market.get_provider(slot) == provider));
+        }
+    }
+}
