@@ -1,13 +1,23 @@
 //! Challenges and market operations.
 
-use proofledger_types::api::{ItemResult, NodeStatus, Rejection};
+use proofledger_types::api::{ItemResult, LedgerStatus, NodeStatus, Rejection};
 use proofledger_types::{
     ChallengeId, Committee, CustomerId, MarketOperation, Round, SigningKey, SlotId, SubmissionBody,
 };
 use tokio::time::{Instant, sleep};
 
 use crate::submit::Trust;
+use crate::submit_queue::Group;
 use crate::{Client, ClientError};
+
+/// What the next market operation depends on. Each count is also the next unused identifier.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct MarketStatus {
+    pub provider_count: u32,
+    pub customer_count: u32,
+    pub slot_count: u32,
+    pub market_sequence: u64,
+}
 
 impl Client {
     /// Files a challenge against `slot`, and returns its identifier once it is committed. Pass
@@ -75,7 +85,7 @@ impl Client {
         let mut next_sequence = self.shared.next_market_sequence.lock().await;
         let deadline = Instant::now() + self.shared.config.retry_timeout;
         loop {
-            let sequence = self.fetch_market_sequence(deadline).await?.max(*next_sequence);
+            let sequence = self.get_market_status().await?.market_sequence.max(*next_sequence);
             let body = SubmissionBody::Market { sequence, operation: operation.clone() };
             let result = self.deliver_agreed(body, key).await;
             let is_taken = matches!(result, Err(ClientError::Rejected(Rejection::SequenceUsed)));
@@ -88,13 +98,22 @@ impl Client {
         }
     }
 
-    /// Needs a quorum: an operation signed with an inflated number could be replayed later, and one
-    /// with an old number could pass for a duplicate of its identical predecessor.
-    async fn fetch_market_sequence(&self, deadline: Instant) -> Result<u64, ClientError> {
+    /// Returns the registry counts and the next sequence number that a quorum reports. An operation
+    /// signed with an inflated number could be replayed later, and one with an old number could
+    /// pass for a duplicate of an identical predecessor.
+    pub async fn get_market_status(&self) -> Result<MarketStatus, ClientError> {
+        let deadline = Instant::now() + self.shared.config.request_timeout;
         loop {
             let agreed = self.fetch_agreed(Committee::is_quorum, |endpoint| async move {
                 let status: NodeStatus = endpoint.fetch_value("/v1/status", None).await?;
-                Ok(status.ledger.market_sequence)
+                let LedgerStatus {
+                    provider_count,
+                    customer_count,
+                    slot_count,
+                    market_sequence,
+                    ..
+                } = status.ledger;
+                Ok(MarketStatus { provider_count, customer_count, slot_count, market_sequence })
             });
             match agreed.await {
                 Err(_) if Instant::now() < deadline => {
@@ -110,8 +129,8 @@ impl Client {
         body: SubmissionBody,
         key: &SigningKey,
     ) -> Result<ItemResult, ClientError> {
-        let submission = body.sign(self.chain(), key);
-        match self.deliver_submission(submission, false, Trust::OneThirdOfStake).await?[0].result {
+        let group = Group::new(body.sign(self.chain(), key), false)?;
+        match self.deliver_group(group, Trust::OneThirdOfStake).await?[0].result {
             ItemResult::Rejected { reason } => Err(ClientError::Rejected(reason)),
             result => Ok(result),
         }

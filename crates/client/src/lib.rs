@@ -23,6 +23,7 @@ mod submit;
 mod submit_queue;
 
 pub use client::{Client, ClientConfig, ClientStatistics};
+pub use customer::MarketStatus;
 pub use error::ClientError;
 pub use event_stream::EventStream;
 pub use pager::Pager;

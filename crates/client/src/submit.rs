@@ -10,13 +10,11 @@ use tokio::sync::mpsc;
 use tokio::time::timeout;
 
 use crate::policy::{Context, Delivery, Route, Wave};
-use crate::submit_queue::{
-    MAX_SUBMISSION_BYTES, Outgoing, Recipient, Reply, SUBMIT_PATH, to_rejection,
-};
+use crate::submit_queue::{Group, Outgoing, Recipient, Reply, SUBMIT_PATH, to_rejection};
 use crate::{Client, ClientError};
 
-/// The most submissions of one call that are in flight together.
-const MAX_CONCURRENT_SUBMISSIONS: usize = 16_384;
+/// The most groups of one call that are in flight together.
+const MAX_CONCURRENT_GROUPS: usize = 8;
 /// Validators shed challenges first, so a challenge is given up after this many `overloaded`.
 const MAX_CHALLENGE_OVERLOADS: usize = 3;
 
@@ -41,7 +39,7 @@ fn is_final(result: ItemResult) -> bool {
     !matches!(result, ItemResult::Rejected { reason } if reason.is_retryable())
 }
 
-/// The delivery of one submission outside a session.
+/// The delivery of one group outside a session.
 struct Call<'a> {
     client: &'a Client,
     trust: Trust,
@@ -80,7 +78,11 @@ impl Call<'_> {
                         answer.receipt.clone().filter(|_| result == ItemResult::Receipted);
                     ItemOutcome { validator, result, receipt }
                 }));
-                *answer.results.iter().min_by_key(|&&result| is_final(result)).expect("an item")
+                // The worst item stands for the group.
+                let get_rank = |result: &ItemResult| {
+                    (is_final(*result), !matches!(result, ItemResult::Rejected { .. }))
+                };
+                answer.results.into_iter().min_by_key(get_rank).expect("a group has an item")
             }
             Err(error) => {
                 let result = to_rejection(&error);
@@ -144,7 +146,9 @@ impl Client {
     /// is split. A submission is retried until one validator gives a result that is not retryable
     /// or `retry_timeout` passes. The call fails only if a submission got no result at all.
     ///
-    /// The result may come from a Byzantine validator. Use [`Self::start_session`] to be safe.
+    /// Up to 2,048 consecutive market operations stay in order in one request, and their result
+    /// needs more than 1/3 of stake. Any other result may come from a Byzantine validator, so a
+    /// provider should use [`Self::start_session`].
     pub async fn submit(
         &self,
         submissions: Vec<Submission>,
@@ -171,30 +175,27 @@ impl Client {
         submissions: Vec<Submission>,
         wait_for_commit: bool,
     ) -> Result<Vec<ItemOutcome>, ClientError> {
-        stream::iter(submissions)
-            .map(|entry| self.deliver_submission(entry, wait_for_commit, Trust::AnyValidator))
-            .buffered(MAX_CONCURRENT_SUBMISSIONS)
-            .try_concat()
-            .await
+        let deliver = |group: Group| {
+            let is_market = matches!(group.submissions[0].body, SubmissionBody::Market { .. });
+            self.deliver_group(
+                group,
+                if is_market { Trust::OneThirdOfStake } else { Trust::AnyValidator },
+            )
+        };
+        let groups = stream::iter(Group::split_batch(submissions, wait_for_commit)?);
+        groups.map(deliver).buffered(MAX_CONCURRENT_GROUPS).try_concat().await
     }
 
-    pub(crate) async fn deliver_submission(
+    pub(crate) async fn deliver_group(
         &self,
-        submission: Submission,
-        wait_for_commit: bool,
+        group: Group,
         trust: Trust,
     ) -> Result<Vec<ItemOutcome>, ClientError> {
         let (shared, retry_timeout) = (&self.shared, self.shared.config.retry_timeout);
-        let is_challenge = matches!(submission.body, SubmissionBody::Challenge { .. });
+        let is_challenge = matches!(group.submissions[0].body, SubmissionBody::Challenge { .. });
+        shared.submission_count.fetch_add(group.submissions.len() as u64, Relaxed);
         let (sender, mut replies) = mpsc::unbounded_channel();
-        let outgoing = Outgoing::new(submission, wait_for_commit, Recipient::Channel(sender));
-        if outgoing.byte_count > MAX_SUBMISSION_BYTES {
-            return Err(ClientError::InvalidArgument(format!(
-                "a submission has {} bytes, but the limit is {MAX_SUBMISSION_BYTES}",
-                outgoing.byte_count
-            )));
-        }
-        shared.submission_count.fetch_add(1, Relaxed);
+        let outgoing = Arc::new(Outgoing { group, recipient: Recipient::Channel(sender) });
         let timeout_error =
             ClientError::Timeout { subject: "final result", timeout: retry_timeout };
         let mut call = Call {

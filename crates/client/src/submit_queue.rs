@@ -33,7 +33,7 @@ pub(crate) enum Lane {
 
 pub(crate) type SubmitQueues = [BatchQueue<Arc<Outgoing>>; 3];
 
-/// The results of one submission, with the verified receipt of its request.
+/// The results of one group, with the verified receipt of its request.
 #[derive(Debug)]
 pub(crate) struct Answer {
     pub results: Vec<ItemResult>,
@@ -48,25 +48,63 @@ pub(crate) enum Recipient {
     Channel(UnboundedSender<Reply>),
 }
 
-/// A submission on its way to one or more validators.
-pub(crate) struct Outgoing {
-    submission: Submission,
+/// Submissions of one lane that stay together, in order, in one request.
+pub(crate) struct Group {
+    pub submissions: Vec<Submission>,
     lane: Lane,
-    pub byte_count: usize,
-    recipient: Recipient,
+    weight: usize,
 }
 
-impl Outgoing {
-    pub fn new(submission: Submission, wait_for_commit: bool, recipient: Recipient) -> Arc<Self> {
+impl Group {
+    pub fn new(submission: Submission, wait_for_commit: bool) -> Result<Self, ClientError> {
         let lane = match submission.body {
             SubmissionBody::Challenge { .. } | SubmissionBody::Market { .. } => Lane::Commit,
             _ if wait_for_commit => Lane::CommittedReceipt,
             _ => Lane::Receipt,
         };
         let byte_count = borsh::object_length(&submission).expect("lengths fit in 32 bits");
-        Arc::new(Self { submission, lane, byte_count, recipient })
+        let item_count = submission.body.count_items();
+        if byte_count > MAX_SUBMISSION_BYTES || item_count > MAX_SUBMIT_ITEMS {
+            return Err(ClientError::InvalidArgument(format!(
+                "a submission has {byte_count} bytes and {item_count} items, \
+                 but the limits are {MAX_SUBMISSION_BYTES} and {MAX_SUBMIT_ITEMS}"
+            )));
+        }
+        let weight = byte_count.max(item_count * MIN_ITEM_WEIGHT);
+        Ok(Self { submissions: vec![submission], lane, weight })
     }
 
+    /// Groups consecutive submissions of the same kind, up to the limits of a request.
+    pub fn split_batch(
+        submissions: Vec<Submission>,
+        wait_for_commit: bool,
+    ) -> Result<Vec<Self>, ClientError> {
+        let get_kind = |group: &Self| std::mem::discriminant(&group.submissions[0].body);
+        let mut groups: Vec<Self> = Vec::new();
+        for submission in submissions {
+            let next = Self::new(submission, wait_for_commit)?;
+            match groups.last_mut() {
+                Some(last)
+                    if get_kind(last) == get_kind(&next)
+                        && last.weight + next.weight <= MAX_SUBMISSION_BYTES =>
+                {
+                    last.weight += next.weight;
+                    last.submissions.extend(next.submissions);
+                }
+                _ => groups.push(next),
+            }
+        }
+        Ok(groups)
+    }
+}
+
+/// A group on its way to one or more validators.
+pub(crate) struct Outgoing {
+    pub group: Group,
+    pub recipient: Recipient,
+}
+
+impl Outgoing {
     fn deliver_reply(&self, reply: Reply) {
         match &self.recipient {
             Recipient::Session(driver, jobs) => {
@@ -85,7 +123,7 @@ impl BatchEntry for Arc<Outgoing> {
     const QUEUE_WEIGHT: usize = 64 << 20;
 
     fn get_weight(&self) -> usize {
-        self.byte_count.max(self.submission.body.count_items() * MIN_ITEM_WEIGHT)
+        self.group.weight
     }
 }
 
@@ -104,7 +142,7 @@ impl Shared {
         validator: ValidatorIndex,
         outgoing: Arc<Outgoing>,
     ) {
-        let lane = outgoing.lane;
+        let lane = outgoing.group.lane;
         match self.get_link(validator).submit_queues[lane as usize].push_entry(outgoing) {
             Ok(false) => {}
             Ok(true) => self.spawn_task(self.clone().drain_submissions(validator, lane)),
@@ -127,7 +165,8 @@ impl Shared {
         lane: Lane,
         batch: Vec<Arc<Outgoing>>,
     ) {
-        let submissions: Vec<_> = batch.iter().map(|outgoing| &outgoing.submission).collect();
+        let submissions: Vec<_> =
+            batch.iter().flat_map(|outgoing| &outgoing.group.submissions).collect();
         let response = match self.post_submissions(validator, lane, &submissions).await {
             Ok(response) => response,
             Err(error) => {
@@ -142,7 +181,7 @@ impl Shared {
         }
         let (mut results, receipt) = (response.results.into_iter(), response.receipt.map(Arc::new));
         for outgoing in &batch {
-            let results = results.by_ref().take(outgoing.submission.body.count_items()).collect();
+            let results = results.by_ref().take(count_items(&outgoing.group.submissions)).collect();
             outgoing.deliver_reply((validator, Ok(Answer { results, receipt: receipt.clone() })));
         }
     }
@@ -191,12 +230,16 @@ impl Shared {
     }
 }
 
+fn count_items<'a>(submissions: impl IntoIterator<Item = &'a Submission>) -> usize {
+    submissions.into_iter().map(|entry| entry.body.count_items()).sum()
+}
+
 /// Checks that each item has one result of the right kind, and returns the receipted obligations.
 fn list_receipted(
     submissions: &[&Submission],
     results: &[ItemResult],
 ) -> Result<Vec<Obligation>, String> {
-    let item_count: usize = submissions.iter().map(|entry| entry.body.count_items()).sum();
+    let item_count = count_items(submissions.iter().copied());
     if results.len() != item_count {
         return Err(format!("{} results for {item_count} items", results.len()));
     }

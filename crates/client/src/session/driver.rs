@@ -14,7 +14,7 @@ use super::status_queue::StatusQuery;
 use super::timers::{Tick, get_next_tick};
 use super::{EvidenceError, SessionConfig};
 use crate::policy::{Action, BuildOutcome, Context, Job, Session};
-use crate::submit_queue::{MAX_SUBMISSION_BYTES, Outgoing, Recipient, Reply, to_rejection};
+use crate::submit_queue::{Group, MAX_SUBMISSION_BYTES, Outgoing, Recipient, Reply, to_rejection};
 use crate::{Client, ClientError, SessionEvent};
 
 /// Leaves room for the other fields of a submission.
@@ -204,10 +204,15 @@ impl Driver {
             },
         };
         shared.submission_count.fetch_add((!first.is_resend).into(), Relaxed);
-        let submission = body.sign(&shared.chain, &self.config.key);
+        let group = match Group::new(body.sign(&shared.chain, &self.config.key), false) {
+            Ok(group) => group,
+            Err(error) => {
+                return self.handle_evidence_error(first, EvidenceError::Failed(error.to_string()));
+            }
+        };
         let targets = self.update_session(|session, context| session.handle_built(context, &jobs));
-        let outgoing =
-            Outgoing::new(submission, false, Recipient::Session(Arc::downgrade(self), jobs));
+        let recipient = Recipient::Session(Arc::downgrade(self), jobs);
+        let outgoing = Arc::new(Outgoing { group, recipient });
         for validator in targets {
             shared.enqueue_submission(validator, outgoing.clone());
         }
