@@ -1,0 +1,38 @@
+//! The registry and key files.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+
+use proofledger_types::SignatureMode;
+use proofledger_types::files::*;
+
+use crate::fixtures::*;
+
+#[test]
+fn registry_file_must_match_genesis() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("registry.bin");
+    let (chain, mut registry) = (build_chain(SignatureMode::Simulated, &[1]), build_registry());
+    write_registry(&path, &registry).unwrap();
+    assert_eq!(read_registry(&path, &chain).unwrap(), registry);
+
+    let bytes = fs::read(&path).unwrap();
+    fs::write(&path, &bytes[..bytes.len() - 1]).unwrap();
+    assert!(read_registry(&path, &chain).is_err());
+
+    registry.providers[0].collateral += 1;
+    write_registry(&path, &registry).unwrap();
+    assert!(read_registry(&path, &chain).unwrap_err().to_string().contains("genesis names"));
+}
+
+#[test]
+fn key_file_is_private_and_never_overwritten() {
+    let directory = tempfile::tempdir().unwrap();
+    let (path, seed) = (directory.path().join("key.json"), SEED.derive_market_seed());
+    write_key_file(&path, &seed).unwrap();
+    assert!(write_key_file(&path, &derive_keys(0).transport_seed).is_err());
+    assert_eq!(read_key_file(&path).unwrap().0, seed.0);
+
+    fs::set_permissions(&path, fs::Permissions::from_mode(0o640)).unwrap();
+    assert!(read_key_file(&path).err().unwrap().to_string().contains("chmod 600"));
+}

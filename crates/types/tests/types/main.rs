@@ -1,0 +1,11 @@
+//! Tests of the signed formats and of offline verification.
+
+mod certificates;
+mod decoders;
+mod evidence;
+mod files;
+mod fixtures;
+mod genesis;
+mod signatures;
+mod trees;
+mod vectors;

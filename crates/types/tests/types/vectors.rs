@@ -1,0 +1,80 @@
+//! Pins the formats to `docs/test-vectors.json`.
+
+use std::path::Path;
+
+use borsh::BorshSerialize;
+use proofledger_types::*;
+use serde_json::{Value, json};
+
+use crate::fixtures::*;
+
+fn describe_value(value: &(impl BorshSerialize + serde::Serialize)) -> Value {
+    json!({ "json": value, "binary": hex::encode(encode(value)) })
+}
+
+fn describe_evidence(size_bytes: usize) -> Value {
+    let (file, parameters) = (build_file(size_bytes), build_merkle_parameters(2));
+    let statement = build_statement(&file);
+    json!({
+        "file": "byte i of the file is i % 251",
+        "obligation": describe_value(&statement.obligation),
+        "seed": statement.seed,
+        "content": statement.content,
+        "token": statement.compute_token(),
+        "merkle_sample_count": parameters.merkle_sample_count,
+        "merkle_evidence": open_file(&statement, &parameters, &file),
+    })
+}
+
+fn build_vectors() -> Value {
+    let chain = build_chain(SignatureMode::Real, &[4, 3, 2, 1]);
+    let record = build_record(&chain);
+    let certified = certify_checkpoint(&chain, &record.checkpoint, &[0, 1, 3]);
+    let Certificate { index, digest, .. } = certified.certificate;
+    let obligations = [
+        Obligation::Proof { slot: SlotId(1024), period: 1 },
+        Obligation::Response { challenge: ChallengeId(1125) },
+    ];
+    let submissions = build_bodies().into_iter().map(|(body, seed)| {
+        let key = seed.to_signing_key();
+        let submission = describe_value(&body.sign(&chain, &key));
+        json!({ "secret_seed": seed, "public_key": key.public_key(), "submission": submission })
+    });
+    let verdicts = obligations.map(|obligation| {
+        let proof = prove_verdict(&record, &certified, obligation);
+        let (leaf, verdict) = (merkle::hash_leaf(&proof.chunk), proof.verify(&chain).unwrap());
+        json!({ "proof": describe_value(&proof), "leaf": leaf, "verdict": verdict })
+    });
+    let receipt =
+        Receipt::sign(&chain, ValidatorIndex(1), &derive_keys(1).signing_key, obligations.into());
+    let status_proof = prove_status(ProviderId(2));
+    json!({
+        "genesis": describe_value(chain.genesis()),
+        "registry": describe_value(&build_registry()),
+        "chain_id": chain.id(),
+        "evidence": ([0, 10, 2500].map(describe_evidence)),
+        "submissions": submissions.collect::<Vec<_>>(),
+        "receipt": describe_value(&receipt),
+        "certified_checkpoint": describe_value(&certified),
+        "checkpoint_digest": digest,
+        "vote_message": hash_vote(&chain, index, digest),
+        "slashes": describe_value(&record.slashes),
+        "verdicts": verdicts,
+        "owed_slots": describe_value(&list_owed_slots(ProviderId(2))),
+        "status_leaf": merkle::hash_leaf(&status_proof.status),
+        "status_proof": describe_value(&status_proof),
+    })
+}
+
+#[test]
+fn formats_match_the_published_vectors() {
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../docs/test-vectors.json");
+    let vectors = build_vectors();
+    if std::env::var_os("UPDATE_TEST_VECTORS").is_some() {
+        files::write_json(&path, &vectors).unwrap();
+    }
+    let published: Value = files::read_json(&path).unwrap();
+    for (name, vector) in vectors.as_object().unwrap() {
+        assert_eq!(*vector, published[name], "{name} changed; also update docs/formats.md");
+    }
+}
