@@ -1,0 +1,59 @@
+//! What a censor does to its clients.
+
+use std::sync::Arc;
+
+use axum::extract::{Request, State};
+use proofledger_api::Sequencing;
+use proofledger_types::ValidatorIndex;
+use proofledger_types::api::{ConsensusStatus, PeerStatus};
+use proofledger_validator::{Batch, BatchOutcome};
+use tokio::sync::oneshot;
+
+use crate::Byzantine;
+
+pub struct CensoringSequencer {
+    pub byzantine: Arc<Byzantine>,
+    pub inner: Arc<dyn Sequencing>,
+}
+
+impl Sequencing for CensoringSequencer {
+    /// Drops the batch and reports it as secured, so that admission signs a receipt for it.
+    fn submit_batch(&self, batch: Batch) -> oneshot::Receiver<BatchOutcome> {
+        if !self.byzantine.get_behaviors().censor {
+            return self.inner.submit_batch(batch);
+        }
+        let (ticket, outcome) = oneshot::channel();
+        ticket.send(BatchOutcome::Secured).expect("the receiver is alive");
+        outcome
+    }
+
+    fn get_consensus_status(&self) -> ConsensusStatus {
+        self.inner.get_consensus_status()
+    }
+
+    fn get_peer_statuses(&self) -> Vec<PeerStatus> {
+        self.inner.get_peer_statuses()
+    }
+
+    fn get_next_leaders(&self) -> Vec<ValidatorIndex> {
+        self.inner.get_next_leaders()
+    }
+}
+
+/// Moves the cursor of every challenge list and stream past all challenges.
+pub async fn hide_open_challenges(
+    State(byzantine): State<Arc<Byzantine>>,
+    mut request: Request,
+) -> Request {
+    let path = request.uri().path();
+    if (path.ends_with("/challenges") || path.ends_with("/challenges/stream"))
+        && byzantine.get_behaviors().censor
+    {
+        let mut pairs = request.uri().query().unwrap_or_default().split('&');
+        let providers = pairs.find(|pair| pair.starts_with("providers=")).unwrap_or_default();
+        let uri = format!("{path}?cursor={}&{providers}", u64::MAX / 2);
+        *request.uri_mut() = uri.parse().expect("every part comes from a valid URI");
+        request.headers_mut().remove("last-event-id");
+    }
+    request
+}

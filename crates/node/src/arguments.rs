@@ -1,0 +1,39 @@
+//! The command line of a node.
+
+use std::io::IsTerminal;
+use std::path::PathBuf;
+
+use tracing_subscriber::EnvFilter;
+use tracing_subscriber::filter::LevelFilter;
+
+use crate::{Extension, LogFormat, NoExtension, NodeConfig, node};
+
+#[derive(Debug, clap::Args)]
+pub struct NodeArguments {
+    /// The node configuration file
+    #[arg(long, value_name = "FILE", default_value = "node.toml")]
+    pub config: PathBuf,
+    /// Read emulated link conditions from standard input, and exit at its end (for test clusters)
+    #[arg(long)]
+    pub control_stdin: bool,
+}
+
+impl NodeArguments {
+    /// Runs a validator until SIGINT, SIGTERM or a fatal error.
+    pub fn run(self) -> anyhow::Result<()> {
+        self.run_extended::<NoExtension>()
+    }
+
+    pub fn run_extended<E: Extension>(self) -> anyhow::Result<()> {
+        let config = NodeConfig::read_file(&self.config)?;
+        let filter =
+            EnvFilter::builder().with_default_directive(LevelFilter::INFO.into()).from_env()?;
+        let subscriber =
+            tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+        match config.log_format {
+            LogFormat::Text => subscriber.with_ansi(std::io::stderr().is_terminal()).init(),
+            LogFormat::Json => subscriber.json().init(),
+        }
+        node::run::<E>(&config, self.control_stdin)
+    }
+}

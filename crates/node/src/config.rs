@@ -1,0 +1,91 @@
+//! The settings of one node. None of them can affect a verdict.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::num::{NonZeroU64, NonZeroUsize};
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use proofledger_api::ApiConfig;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LogFormat {
+    Text,
+    /// One JSON object per line.
+    Json,
+}
+
+/// The contents of `node.toml`. Relative paths are relative to that file.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct NodeConfig {
+    pub genesis_file: PathBuf,
+    pub registry_file: PathBuf,
+    pub key_file: PathBuf,
+    pub data_directory: PathBuf,
+    pub peer_listen_address: SocketAddr,
+    pub api_listen_address: SocketAddr,
+    /// The block log is pruned to this size, except for what a restart needs.
+    pub max_log_bytes: u64,
+    /// How long a proposer waits for the leader's block.
+    pub leader_timeout_ms: NonZeroU64,
+    /// Catch-up prefers a snapshot that skips at least this many commits.
+    pub snapshot_threshold_commits: u64,
+    /// Threads for the client API and admission. The default is a quarter of the cores.
+    pub api_thread_count: NonZeroUsize,
+    /// Threads for the client signatures in commits. The default is the number of cores.
+    pub verifier_thread_count: NonZeroUsize,
+    pub log_format: LogFormat,
+    pub api: ApiConfig,
+}
+
+impl Default for NodeConfig {
+    fn default() -> Self {
+        let config = Self {
+            genesis_file: "genesis.json".into(),
+            registry_file: "registry.bin".into(),
+            key_file: "validator.key".into(),
+            data_directory: "data".into(),
+            peer_listen_address: (Ipv4Addr::LOCALHOST, 7100).into(),
+            api_listen_address: (Ipv4Addr::LOCALHOST, 7200).into(),
+            max_log_bytes: 16 << 30,
+            leader_timeout_ms: NonZeroU64::new(250).expect("250 is not zero"),
+            snapshot_threshold_commits: 2000,
+            api_thread_count: NonZeroUsize::MIN,
+            verifier_thread_count: NonZeroUsize::MIN,
+            log_format: LogFormat::Text,
+            api: ApiConfig::default(),
+        };
+        config.share_cores(1)
+    }
+}
+
+impl NodeConfig {
+    /// Sizes the thread pools for a machine that runs `node_count` nodes.
+    pub fn share_cores(self, node_count: usize) -> Self {
+        let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+        let divide_cores =
+            |divisor| NonZeroUsize::new(core_count / divisor).unwrap_or(NonZeroUsize::MIN);
+        Self {
+            api_thread_count: divide_cores(node_count.max(4)),
+            verifier_thread_count: divide_cores(node_count),
+            ..self
+        }
+    }
+
+    pub fn read_file(path: &Path) -> anyhow::Result<Self> {
+        let describe_failure = || format!("cannot read the node configuration {}", path.display());
+        let text = std::fs::read_to_string(path).with_context(describe_failure)?;
+        let mut config: Self = toml::from_str(&text).with_context(describe_failure)?;
+        let Self { genesis_file, registry_file, key_file, data_directory, api, .. } = &mut config;
+        let tls_files =
+            api.tls.iter_mut().flat_map(|tls| [&mut tls.certificate_file, &mut tls.key_file]);
+        for file in
+            [genesis_file, registry_file, key_file, data_directory].into_iter().chain(tls_files)
+        {
+            *file = path.with_file_name(&file);
+        }
+        Ok(config)
+    }
+}

@@ -1,0 +1,55 @@
+//! The points at which a test binary can alter a node.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use proofledger_api::Sequencing;
+use proofledger_types::ValidatorIndex;
+use proofledger_validator::{Config, EvaluatorEffect, PeerMessage};
+
+/// Every default leaves the node unchanged.
+pub trait Extension: Send + Sync + 'static {
+    fn new(config: &Config) -> Self;
+
+    fn set_behaviors(&self, behaviors: &[String]) -> anyhow::Result<()> {
+        anyhow::ensure!(
+            behaviors.is_empty(),
+            "this binary does not implement the behaviors {behaviors:?}"
+        );
+        Ok(())
+    }
+
+    /// Returns whether outgoing messages pass through [`Self::rewrite_message`].
+    fn rewrites_messages(&self) -> bool {
+        false
+    }
+
+    /// Returns what to send to `peer` instead of `message`, and after what extra delay.
+    fn rewrite_message(
+        &self,
+        _peer: ValidatorIndex,
+        message: &PeerMessage,
+    ) -> Option<(PeerMessage, Duration)> {
+        Some((message.clone(), Duration::ZERO))
+    }
+
+    fn rewrite_effects(&self, _effects: &mut Vec<EvaluatorEffect>) {}
+
+    fn wrap_sequencing(self: Arc<Self>, sequencing: Arc<dyn Sequencing>) -> Arc<dyn Sequencing> {
+        sequencing
+    }
+
+    fn wrap_router(self: Arc<Self>, router: Router) -> Router {
+        router
+    }
+}
+
+/// The product.
+pub struct NoExtension;
+
+impl Extension for NoExtension {
+    fn new(_: &Config) -> Self {
+        Self
+    }
+}

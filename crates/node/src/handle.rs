@@ -1,0 +1,94 @@
+//! How other threads reach the sequencer.
+
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, Sender, SyncSender, TrySendError};
+
+use parking_lot::RwLock;
+use proofledger_api::Sequencing;
+use proofledger_transport::{Frame, LinkConditions, Waker};
+use proofledger_types::ValidatorIndex;
+use proofledger_types::api::{ConsensusStatus, PeerStatus, Rejection};
+use proofledger_validator::{Batch, BatchOutcome, EvaluatorReport};
+use tokio::sync::oneshot;
+
+/// Past this many batches that the sequencer has not seen, new ones are refused.
+const MAX_QUEUED_BATCHES: usize = 4096;
+
+pub(crate) type Ticket = oneshot::Sender<BatchOutcome>;
+
+/// The result of work that the sequencer handed out, which bounds the queue of these.
+pub(crate) enum Completion {
+    LogSynced,
+    Reports(Vec<EvaluatorReport>),
+    Served(ValidatorIndex, Frame),
+    Links(Vec<LinkConditions>),
+}
+
+/// What the sequencer publishes for the API.
+#[derive(Default)]
+pub(crate) struct PublishedStatus {
+    pub consensus: ConsensusStatus,
+    pub peers: Vec<PeerStatus>,
+    pub leaders: Vec<ValidatorIndex>,
+}
+
+pub(crate) struct SequencerHandle {
+    completions: Sender<Completion>,
+    batches: SyncSender<(Batch, Ticket)>,
+    waker: Arc<Waker>,
+    pub status: RwLock<PublishedStatus>,
+}
+
+pub(crate) struct SequencerInbox {
+    pub completions: Receiver<Completion>,
+    pub batches: Receiver<(Batch, Ticket)>,
+}
+
+impl SequencerHandle {
+    pub fn new(waker: Arc<Waker>) -> (Arc<Self>, SequencerInbox) {
+        let (completion_sender, completions) = mpsc::channel();
+        let (batch_sender, batches) = mpsc::sync_channel(MAX_QUEUED_BATCHES);
+        let handle = Self {
+            completions: completion_sender,
+            batches: batch_sender,
+            waker,
+            status: RwLock::default(),
+        };
+        (Arc::new(handle), SequencerInbox { completions, batches })
+    }
+
+    pub fn send_completion(&self, completion: Completion) {
+        // The queue closes only when the sequencer has stopped, which ends the process.
+        let _ = self.completions.send(completion);
+        self.wake_sequencer();
+    }
+
+    fn wake_sequencer(&self) {
+        self.waker.wake().expect("an eventfd accepts every write");
+    }
+}
+
+impl Sequencing for SequencerHandle {
+    fn submit_batch(&self, batch: Batch) -> oneshot::Receiver<BatchOutcome> {
+        let (ticket, outcome) = oneshot::channel();
+        match self.batches.try_send((batch, ticket)) {
+            Ok(()) => self.wake_sequencer(),
+            Err(TrySendError::Full((_, ticket)) | TrySendError::Disconnected((_, ticket))) => {
+                let _ = ticket.send(BatchOutcome::Refused(Rejection::Overloaded));
+            }
+        }
+        outcome
+    }
+
+    fn get_consensus_status(&self) -> ConsensusStatus {
+        self.status.read().consensus
+    }
+
+    fn get_peer_statuses(&self) -> Vec<PeerStatus> {
+        self.status.read().peers.clone()
+    }
+
+    fn get_next_leaders(&self) -> Vec<ValidatorIndex> {
+        self.status.read().leaders.clone()
+    }
+}

@@ -1,0 +1,28 @@
+//! One validator process: the threads, sockets and files around `proofledger-validator`.
+//!
+//! | Thread | Job |
+//! | --- | --- |
+//! | `sequencer` | peer connections and ordering |
+//! | `log` | appends to the block log and syncs it |
+//! | `evaluator`, `verifier` | the ledger and certificates; client signature checks |
+//! | `archive` | verdict history and snapshots |
+//! | `server` | answers peers' catch-up requests from disk |
+//! | main, `api` | the client API and admission |
+
+mod arguments;
+mod config;
+mod control;
+mod extension;
+mod handle;
+mod metrics;
+mod node;
+mod sequencer_loop;
+mod supervisor;
+mod workers;
+
+pub use arguments::NodeArguments;
+pub use config::{LogFormat, NodeConfig};
+pub use control::Control;
+pub use extension::{Extension, NoExtension};
+pub use node::initialize;
+pub use proofledger_transport::LinkConditions;

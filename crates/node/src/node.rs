@@ -1,0 +1,186 @@
+//! Assembles a node and runs it.
+
+use std::mem::take;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use prometheus_client::metrics::counter::Counter;
+use proofledger_api::{ApiContext, Feeds};
+use proofledger_storage::Storage;
+use proofledger_transport::{Transport, TransportConfig};
+use proofledger_types::{ValidatorKeys, files};
+use proofledger_validator::{
+    Admission, Config, Evaluator, MAX_PEER_MESSAGE_BYTES, PEER_PROTOCOL_VERSION, Sequencer, restore,
+};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tracing::info;
+
+use crate::control::read_control;
+use crate::handle::{Completion, SequencerHandle, Ticket};
+use crate::metrics::build_registry;
+use crate::sequencer_loop::SequencerLoop;
+use crate::supervisor::Supervisor;
+use crate::workers::{RoutedEffects, WorkerContext};
+use crate::{Extension, NodeConfig};
+
+/// The replay at start-up writes to the archive in groups of this many commands.
+const REPLAY_ARCHIVE_GROUP_SIZE: usize = 64;
+
+/// Creates the data directory of a validator of a new network. Without this step the node treats
+/// an empty directory as a lost disk.
+pub fn initialize(config: &NodeConfig) -> anyhow::Result<()> {
+    let Config { chain, own_index, .. } = load_identity(config)?;
+    Ok(Storage::initialize(&config.data_directory, &chain, own_index)?)
+}
+
+pub(crate) fn run<E: Extension>(config: &NodeConfig, control_stdin: bool) -> anyhow::Result<()> {
+    // Each provider may hold a connection.
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
+    rayon::ThreadPoolBuilder::new()
+        .num_threads(config.verifier_thread_count.get())
+        .thread_name(|_| "verifier".into())
+        .build_global()?;
+
+    let identity = load_identity(config)?;
+    let Config { chain, own_index, .. } = identity.clone();
+    let extension = Arc::new(E::new(&identity));
+    let (storage, log_writer) =
+        Storage::open(&config.data_directory, &chain, own_index, config.max_log_bytes)?;
+    let feeds = Arc::new(Feeds::default());
+    let (sequencer, evaluator) = restore_state(config, identity.clone(), &storage, &feeds)?;
+    let mut transport = bind_transport(config, &identity)?;
+    let (handle, inbox) = SequencerHandle::new(transport.get_waker());
+
+    let supervisor = Supervisor::new();
+    if control_stdin {
+        transport.set_links(&read_control(&*extension)?.unwrap_or_default());
+        let (extension, handle) = (extension.clone(), handle.clone());
+        supervisor.spawn_thread("control", move || {
+            while let Some(links) = read_control(&*extension)? {
+                handle.send_completion(Completion::Links(links));
+            }
+            Ok(())
+        })?;
+    }
+
+    let ledger = evaluator.ledger().clone();
+    let api_context = ApiContext {
+        chain: chain.clone(),
+        validator: own_index,
+        admission: Admission::new(
+            chain.clone(),
+            own_index,
+            identity.keys.signing_key,
+            ledger.clone(),
+        ),
+        ledger,
+        history: storage.history().clone(),
+        sequencing: extension.clone().wrap_sequencing(handle.clone()),
+        feeds: feeds.clone(),
+    };
+    let sent_bytes = Counter::default();
+    let metrics = build_registry(sent_bytes.clone(), storage.clone());
+    let runtime = build_runtime(config)?;
+    let router = runtime
+        .block_on(async { proofledger_api::build_router(api_context, &config.api, metrics) });
+    let router = extension.clone().wrap_router(router);
+
+    let context = WorkerContext { storage, feeds, sequencer: handle.clone() };
+    let mut sequencer_loop = SequencerLoop {
+        workers: context.spawn_workers(&supervisor, log_writer, evaluator, extension.clone())?,
+        log_commands: Vec::new(),
+        request_counts: vec![0; chain.committee().size()],
+        chain,
+        sequencer,
+        transport,
+        inbox,
+        handle,
+        extension,
+        sent_bytes,
+    };
+    supervisor.spawn_thread("sequencer", move || sequencer_loop.run())?;
+    runtime.block_on(serve_api(config, router, supervisor))
+}
+
+fn load_identity(config: &NodeConfig) -> anyhow::Result<Config> {
+    let chain = Arc::new(files::read_chain(&config.genesis_file)?);
+    let keys = ValidatorKeys::from_seed(&files::read_key_file(&config.key_file)?);
+    let own_index = chain.find_validator(&keys.signing_key.public_key()).with_context(|| {
+        let (key_file, genesis_file) = (config.key_file.display(), config.genesis_file.display());
+        format!("the key in {key_file} belongs to no validator in {genesis_file}")
+    })?;
+    Ok(Config {
+        chain,
+        own_index,
+        keys,
+        leader_timeout: Duration::from_millis(config.leader_timeout_ms.get()),
+        snapshot_threshold_commits: config.snapshot_threshold_commits,
+    })
+}
+
+fn restore_state(
+    config: &NodeConfig,
+    identity: Config,
+    storage: &Storage,
+    feeds: &Feeds,
+) -> anyhow::Result<(Sequencer<Ticket>, Evaluator)> {
+    let started_at = Instant::now();
+    info!(validator = %identity.own_index, chain_id = %identity.chain.id(), "restoring the state from disk");
+    let registry = Arc::new(files::read_registry(&config.registry_file, &identity.chain)?);
+    let mut routed = RoutedEffects::default();
+    let (sequencer, evaluator) = restore(identity, registry, storage, Duration::ZERO, |effect| {
+        routed.route_effect(feeds, effect);
+        if routed.archive_commands.len() >= REPLAY_ARCHIVE_GROUP_SIZE {
+            storage.archive(take(&mut routed.archive_commands))?;
+        }
+        Ok(())
+    })?;
+    storage.archive(routed.archive_commands)?;
+    let (commit_index, elapsed) = (evaluator.commit_state().index(), started_at.elapsed());
+    info!(commit_index, ?elapsed, "restored the state");
+    Ok((sequencer, evaluator))
+}
+
+fn bind_transport(config: &NodeConfig, identity: &Config) -> anyhow::Result<Transport> {
+    let listen_address = config.peer_listen_address;
+    Transport::bind(TransportConfig {
+        chain: identity.chain.clone(),
+        own_index: identity.own_index,
+        transport_seed: identity.keys.transport_seed.clone(),
+        listen_address,
+        protocol_version: PEER_PROTOCOL_VERSION,
+        max_message_bytes: MAX_PEER_MESSAGE_BYTES,
+    })
+    .with_context(|| format!("cannot listen on peer_listen_address {listen_address}"))
+}
+
+fn build_runtime(config: &NodeConfig) -> std::io::Result<tokio::runtime::Runtime> {
+    let thread_count = config.api_thread_count.get();
+    let mut builder = match thread_count {
+        1 => tokio::runtime::Builder::new_current_thread(),
+        _ => tokio::runtime::Builder::new_multi_thread(),
+    };
+    builder.worker_threads(thread_count).thread_name("api").enable_all().build()
+}
+
+/// Serves until the supervisor ends the node. Consensus keeps running while open requests finish.
+async fn serve_api(
+    config: &NodeConfig,
+    router: axum::Router,
+    mut supervisor: Supervisor,
+) -> anyhow::Result<()> {
+    let address = config.api_listen_address;
+    let listener = tokio::net::TcpListener::bind(address)
+        .await
+        .with_context(|| format!("cannot listen on api_listen_address {address}"))?;
+    info!(%address, "serving the client API");
+    let mut exit_result = Ok(());
+    let shutdown = async {
+        exit_result = supervisor.wait_for_exit().await;
+        info!("shutting down");
+    };
+    proofledger_api::serve(listener, router, &config.api, shutdown).await?;
+    exit_result
+}

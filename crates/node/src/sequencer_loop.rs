@@ -1,0 +1,154 @@
+//! The thread that drives the sequencer and the peer connections.
+
+use std::mem::take;
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use prometheus_client::metrics::counter::Counter;
+use proofledger_transport::{Frame, Transport, TransportEvent};
+use proofledger_types::{Chain, ValidatorIndex, decode, encode};
+use proofledger_validator::{Effect, LogCommand, PeerMessage, Sequencer};
+use tracing::debug;
+
+use crate::Extension;
+use crate::handle::{Completion, PublishedStatus, SequencerHandle, SequencerInbox, Ticket};
+use crate::workers::Workers;
+
+/// A peer's further catch-up requests are dropped while this many are being served.
+const MAX_REQUESTS_PER_PEER: u8 = 3;
+/// The number of upcoming rounds whose leaders the API lists.
+const PUBLISHED_LEADER_COUNT: usize = 256;
+const PUBLISH_INTERVAL: Duration = Duration::from_millis(250);
+
+pub(crate) struct SequencerLoop<E> {
+    pub chain: Arc<Chain>,
+    pub sequencer: Sequencer<Ticket>,
+    pub transport: Transport,
+    pub inbox: SequencerInbox,
+    pub handle: Arc<SequencerHandle>,
+    pub workers: Workers,
+    pub extension: Arc<E>,
+    pub sent_bytes: Counter,
+    /// Commands wait here for the next sync, so the log thread wakes once a round.
+    pub log_commands: Vec<LogCommand>,
+    /// The number of each peer's requests that are being served.
+    pub request_counts: Vec<u8>,
+}
+
+impl<E: Extension> SequencerLoop<E> {
+    /// Returns only on an error. The sequencer's clock starts at zero with this call.
+    pub fn run(&mut self) -> anyhow::Result<()> {
+        let started_at = Instant::now();
+        let mut next_publish_at = Duration::ZERO;
+        loop {
+            let now = started_at.elapsed();
+            self.drain_inbox(now);
+            let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+            self.sequencer.advance(now, unix_time.as_millis() as u64);
+            self.execute_effects()?;
+
+            let status = self.sequencer.get_status();
+            if now >= next_publish_at {
+                next_publish_at = now + PUBLISH_INTERVAL;
+                self.publish_status();
+            } else if status != self.handle.status.read().consensus {
+                self.handle.status.write().consensus = status;
+            }
+
+            let timeout = self.sequencer.get_next_timeout(now).saturating_sub(started_at.elapsed());
+            let sequencer = &mut self.sequencer;
+            self.transport
+                .poll(timeout, |event| handle_event(sequencer, started_at.elapsed(), event))?;
+            self.sent_bytes.inc_by(self.transport.take_sent_bytes());
+        }
+    }
+
+    fn drain_inbox(&mut self, now: Duration) {
+        for completion in self.inbox.completions.try_iter() {
+            match completion {
+                Completion::LogSynced => self.sequencer.handle_log_synced(now),
+                Completion::Reports(reports) => {
+                    reports.into_iter().for_each(|report| self.sequencer.handle_report(report));
+                }
+                Completion::Served(peer, frame) => {
+                    self.request_counts[peer.to_usize()] -= 1;
+                    self.transport.send_frame(peer, frame, Duration::ZERO);
+                }
+                Completion::Links(links) => self.transport.set_links(&links),
+            }
+        }
+        for (batch, ticket) in self.inbox.batches.try_iter() {
+            self.sequencer.handle_batch(now, batch, ticket);
+        }
+    }
+
+    fn execute_effects(&mut self) -> anyhow::Result<()> {
+        let mut evaluator_inputs = Vec::new();
+        while let Some(effect) = self.sequencer.poll_effect() {
+            match effect {
+                Effect::Send { to, message } => self.send_message([to], &message),
+                Effect::Broadcast(message) => {
+                    self.send_message(self.chain.committee().iter_validators(), &message);
+                }
+                Effect::Log(command) => {
+                    self.log_commands.push(command);
+                    if let Some(LogCommand::Sync) = self.log_commands.last() {
+                        self.workers.log.send(take(&mut self.log_commands))?;
+                    }
+                }
+                Effect::Archive(command) => self.workers.archive.send(vec![command])?,
+                Effect::Evaluate(input) => evaluator_inputs.push(input),
+                Effect::Serve { peer, request } => {
+                    let request_count = &mut self.request_counts[peer.to_usize()];
+                    if *request_count < MAX_REQUESTS_PER_PEER {
+                        *request_count += 1;
+                        self.workers.server.send((peer, request))?;
+                    }
+                }
+                Effect::Resolve(ticket, outcome) => {
+                    // The client may have stopped waiting.
+                    let _ = ticket.send(outcome);
+                }
+            }
+        }
+        if !evaluator_inputs.is_empty() {
+            self.workers.evaluator.send(evaluator_inputs)?;
+        }
+        Ok(())
+    }
+
+    fn send_message(
+        &mut self,
+        peers: impl IntoIterator<Item = ValidatorIndex>,
+        message: &PeerMessage,
+    ) {
+        let frame = Frame::new(&encode(message));
+        for peer in peers {
+            if !self.extension.rewrites_messages() {
+                self.transport.send_frame(peer, frame.clone(), Duration::ZERO);
+            } else if let Some((message, delay)) = self.extension.rewrite_message(peer, message) {
+                self.transport.send_frame(peer, Frame::new(&encode(&message)), delay);
+            }
+        }
+    }
+
+    fn publish_status(&self) {
+        let consensus = self.sequencer.get_status();
+        let state = self.sequencer.consensus().commit_state();
+        let rounds = (consensus.round + 1..).take(PUBLISHED_LEADER_COUNT);
+        let leaders = rounds.map(|round| state.get_first_leader(&self.chain, round)).collect();
+        let peers = self.sequencer.get_peer_statuses();
+        *self.handle.status.write() = PublishedStatus { consensus, peers, leaders };
+    }
+}
+
+fn handle_event(sequencer: &mut Sequencer<Ticket>, now: Duration, event: TransportEvent) {
+    match event {
+        TransportEvent::Connected(peer) => sequencer.handle_connected(now, peer),
+        TransportEvent::Disconnected(peer) => sequencer.handle_disconnected(now, peer),
+        TransportEvent::Message(peer, bytes) => match decode(bytes) {
+            Ok(message) => sequencer.handle_message(now, peer, message),
+            Err(error) => debug!(%peer, %error, "ignoring a malformed message"),
+        },
+    }
+}

@@ -1,0 +1,138 @@
+//! The threads that do the sequencer's disk and ledger work.
+
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
+
+use proofledger_api::Feeds;
+use proofledger_storage::{LogWriter, Storage};
+use proofledger_transport::Frame;
+use proofledger_types::{ValidatorIndex, encode};
+use proofledger_validator::{
+    ArchiveCommand, Evaluator, EvaluatorEffect, EvaluatorInput, EvaluatorReport, LogCommand,
+    SyncRequest, serve_request,
+};
+
+use crate::Extension;
+use crate::handle::{Completion, SequencerHandle};
+use crate::supervisor::Supervisor;
+
+/// The evaluator waits while this many groups of commands await the archive.
+const MAX_QUEUED_ARCHIVE_GROUPS: usize = 256;
+
+/// The queues to the worker threads. The sequencer's backlog limits bound `log` and `evaluator`.
+pub(crate) struct Workers {
+    pub log: Sender<Vec<LogCommand>>,
+    pub evaluator: Sender<Vec<EvaluatorInput>>,
+    pub archive: SyncSender<Vec<ArchiveCommand>>,
+    pub server: Sender<(ValidatorIndex, SyncRequest)>,
+}
+
+/// What the worker threads share.
+#[derive(Clone)]
+pub(crate) struct WorkerContext {
+    pub storage: Arc<Storage>,
+    pub feeds: Arc<Feeds>,
+    pub sequencer: Arc<SequencerHandle>,
+}
+
+/// The evaluator's effects that are meant for other threads.
+#[derive(Default)]
+pub(crate) struct RoutedEffects {
+    pub reports: Vec<EvaluatorReport>,
+    pub archive_commands: Vec<ArchiveCommand>,
+}
+
+impl RoutedEffects {
+    pub fn route_effect(&mut self, feeds: &Feeds, effect: EvaluatorEffect) {
+        match effect {
+            EvaluatorEffect::Report(report) => self.reports.push(report),
+            EvaluatorEffect::Archive(command) => self.archive_commands.push(command),
+            EvaluatorEffect::PublishChallenges(challenges) => feeds.publish_challenges(&challenges),
+            EvaluatorEffect::PublishView(view) => feeds.publish_certified_view(view),
+            EvaluatorEffect::ResetStreams => feeds.reset_streams(),
+        }
+    }
+}
+
+impl WorkerContext {
+    pub fn spawn_workers(
+        &self,
+        supervisor: &Supervisor,
+        mut log_writer: LogWriter,
+        mut evaluator: Evaluator,
+        extension: Arc<impl Extension>,
+    ) -> anyhow::Result<Workers> {
+        let ((log, commands), context) = (mpsc::channel(), self.clone());
+        supervisor.spawn_thread("log", move || context.run_log(&mut log_writer, &commands))?;
+
+        let ((server, requests), context) = (mpsc::channel(), self.clone());
+        supervisor.spawn_thread("server", move || context.run_server(&requests))?;
+
+        let ((archive, commands), context) =
+            (mpsc::sync_channel(MAX_QUEUED_ARCHIVE_GROUPS), self.clone());
+        supervisor.spawn_thread("archive", move || context.run_archive(&commands))?;
+
+        let ((input_sender, inputs), context) = (mpsc::channel(), self.clone());
+        let workers = Workers { log, evaluator: input_sender, archive: archive.clone(), server };
+        supervisor.spawn_thread("evaluator", move || {
+            context.run_evaluator(&mut evaluator, &inputs, &archive, &*extension)
+        })?;
+        Ok(workers)
+    }
+
+    fn run_log(
+        &self,
+        writer: &mut LogWriter,
+        groups: &Receiver<Vec<LogCommand>>,
+    ) -> anyhow::Result<()> {
+        for commands in groups {
+            let sync_count =
+                commands.iter().filter(|command| matches!(command, LogCommand::Sync)).count();
+            writer.execute(commands)?;
+            for _ in 0..sync_count {
+                self.sequencer.send_completion(Completion::LogSynced);
+            }
+        }
+        Ok(())
+    }
+
+    fn run_server(&self, requests: &Receiver<(ValidatorIndex, SyncRequest)>) -> anyhow::Result<()> {
+        for (peer, request) in requests {
+            let response = serve_request(&*self.storage, request)?;
+            self.sequencer
+                .send_completion(Completion::Served(peer, Frame::new(&encode(&response))));
+        }
+        Ok(())
+    }
+
+    fn run_archive(&self, groups: &Receiver<Vec<ArchiveCommand>>) -> anyhow::Result<()> {
+        for mut commands in groups {
+            commands.extend(groups.try_iter().take(MAX_QUEUED_ARCHIVE_GROUPS).flatten());
+            self.storage.archive(commands)?;
+            self.feeds.notify_history();
+        }
+        Ok(())
+    }
+
+    fn run_evaluator(
+        &self,
+        evaluator: &mut Evaluator,
+        groups: &Receiver<Vec<EvaluatorInput>>,
+        archive: &SyncSender<Vec<ArchiveCommand>>,
+        extension: &impl Extension,
+    ) -> anyhow::Result<()> {
+        for input in groups.iter().flatten() {
+            let mut effects = evaluator.handle_input(input)?;
+            extension.rewrite_effects(&mut effects);
+            let mut routed = RoutedEffects::default();
+            effects.into_iter().for_each(|effect| routed.route_effect(&self.feeds, effect));
+            if !routed.reports.is_empty() {
+                self.sequencer.send_completion(Completion::Reports(routed.reports));
+            }
+            if !routed.archive_commands.is_empty() {
+                archive.send(routed.archive_commands)?;
+            }
+        }
+        Ok(())
+    }
+}
