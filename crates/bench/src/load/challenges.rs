@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use proofledger_client::ClientError;
-use proofledger_types::api::ItemResult;
+use proofledger_types::api::{ItemResult, Rejection};
 use proofledger_types::{ChallengeId, CustomerId, SlotId, SubmissionBody};
 use rand::RngExt;
 use rand_distr::Exp1;
@@ -59,7 +59,7 @@ impl Worker {
         is_duplicated: bool,
         due: Instant,
     ) {
-        let filing = self.recorder.lock().record_filing(slot, due);
+        self.recorder.lock().record_filing(due);
         let result = if is_duplicated {
             Box::pin(self.file_duplicated_challenge(customer, slot)).await
         } else {
@@ -70,7 +70,7 @@ impl Worker {
                 .file_challenge(customer, &self.context.customer_keys[customer.to_usize()], slot)
                 .await
         };
-        self.recorder.lock().record_filing_result(filing, result);
+        self.recorder.lock().record_filing_result(slot, due, result);
     }
 
     /// Sends one signed challenge to three validators. It must get one identifier.
@@ -96,7 +96,7 @@ impl Worker {
             .chain(&copies)
             .filter(|outcome| monitor.faults.is_honest(outcome.validator));
         let mut identifiers = BTreeSet::new();
-        let mut rejection = proofledger_types::api::Rejection::Undecided;
+        let mut rejection = Rejection::Undecided;
         for outcome in honest_outcomes {
             match outcome.result {
                 ItemResult::Filed { challenge } => identifiers.extend([challenge]),

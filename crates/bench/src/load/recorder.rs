@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use proofledger_client::ClientError;
+use proofledger_types::api::Rejection;
 use proofledger_types::{ChallengeId, Obligation, SlotId, ValidatorIndex};
 
 use super::LoadContext;
@@ -18,10 +19,12 @@ pub(super) struct Recorder {
     pub measurements: Measurements,
     /// Valid proofs and responses that lack an honest receipt or a certified outcome.
     pending: HashMap<Obligation, PendingSubmission>,
-    /// Challenges of which the customer knows the identifier, but not yet the provider.
-    unnotified: HashMap<ChallengeId, Filing>,
+    /// Challenges of which the customer knows, but not yet the provider, and when they were due.
+    /// A Byzantine validator can invent the identifier, so only a notification creates a record.
+    unnotified: HashMap<(ChallengeId, SlotId), Instant>,
     /// Challenges of which the provider learned first, and when.
-    unacknowledged: HashMap<ChallengeId, Instant>,
+    unacknowledged: HashMap<(ChallengeId, SlotId), Instant>,
+    /// Challenges that were neither refused nor matched with a notification.
     open_filing_count: u64,
 }
 
@@ -31,14 +34,6 @@ struct PendingSubmission {
     confirmed_at: Option<Instant>,
     region: u8,
     is_receipted: bool,
-}
-
-/// A challenge as its customer knows it.
-#[derive(Clone, Copy)]
-pub(super) struct Filing {
-    slot: SlotId,
-    due: Instant,
-    was_provider_offline: bool,
 }
 
 impl Recorder {
@@ -116,36 +111,32 @@ impl Recorder {
         }
     }
 
-    pub fn record_filing(&mut self, slot: SlotId, due: Instant) -> Filing {
+    pub fn record_filing(&mut self, due: Instant) {
         self.open_filing_count += 1;
         self.measurements.generator_lag.record_latency(Some(due.elapsed()));
         self.measurements.counts.offered_in_stampede += self.count_if_stampede();
-        Filing { slot, due, was_provider_offline: self.is_provider_offline(slot) }
     }
 
     pub fn record_filing_result(
         &mut self,
-        filing: Filing,
+        slot: SlotId,
+        due: Instant,
         result: Result<ChallengeId, ClientError>,
     ) {
         match result {
             Ok(challenge) => {
                 self.measurements.counts.receipted_in_stampede += self.count_if_stampede();
-                match self.unacknowledged.remove(&challenge) {
-                    Some(notified_at) => {
-                        self.measurements.challenge.record_latency(Some(notified_at - filing.due))
-                    }
-                    None => self.unnotified.extend([(challenge, filing)]),
+                match self.unacknowledged.remove(&(challenge, slot)) {
+                    Some(notified_at) => self.close_filing(Some(notified_at - due)),
+                    None => self.unnotified.extend([((challenge, slot), due)]),
                 }
             }
-            Err(ClientError::Rejected(_)) => {
+            Err(ClientError::Rejected(reason)) if reason != Rejection::Undecided => {
                 self.measurements.counts.refused_challenges += 1;
-                self.measurements.challenge.record_latency(None);
+                self.close_filing(None);
             }
-            // The filing stays open, so `finish` counts it as unanswered.
-            Err(_) => return,
+            Err(_) => {}
         }
-        self.open_filing_count -= 1;
     }
 
     /// Records that the provider has learned of `challenge`, unless it already had, and returns
@@ -159,14 +150,11 @@ impl Recorder {
     ) -> bool {
         let obligation = Obligation::Response { challenge };
         if self.obligations.get_flags(obligation).is_empty() {
-            self.decide_response(
-                challenge,
-                Filing { slot, due: now, was_provider_offline: self.is_provider_offline(slot) },
-                region,
-            );
-            match self.unnotified.remove(&challenge) {
-                Some(filing) => self.measurements.challenge.record_latency(Some(now - filing.due)),
-                None => self.unacknowledged.extend([(challenge, now)]),
+            let flags = self.decide_response(challenge, slot);
+            self.record_start(obligation, flags, region, now);
+            match self.unnotified.remove(&(challenge, slot)) {
+                Some(due) => self.close_filing(Some(now - due)),
+                None => self.unacknowledged.extend([((challenge, slot), now)]),
             }
         }
         self.obligations.get_flags(obligation).contains(Flags::ON_TIME)
@@ -177,14 +165,8 @@ impl Recorder {
     }
 
     pub fn finish(&mut self) -> (ObligationRecord, Measurements) {
-        for (challenge, filing) in std::mem::take(&mut self.unnotified) {
-            self.measurements.challenge.record_latency(None);
-            self.decide_response(challenge, filing, 0);
-        }
-        for _ in 0..self.open_filing_count {
-            self.measurements.challenge.record_latency(None);
-            self.measurements.counts.unanswered += 1;
-        }
+        self.measurements.counts.unanswered += self.open_filing_count;
+        (0..self.open_filing_count).for_each(|_| self.close_filing(None));
         for pending in std::mem::take(&mut self.pending).into_values() {
             let is_confirmed = pending.confirmed_at.is_some();
             if !is_confirmed {
@@ -200,20 +182,22 @@ impl Recorder {
         (std::mem::take(&mut self.obligations), std::mem::take(&mut self.measurements))
     }
 
-    fn decide_response(&mut self, challenge: ChallengeId, filing: Filing, region: usize) {
-        let flags = if filing.was_provider_offline {
+    fn close_filing(&mut self, latency: Option<Duration>) {
+        self.open_filing_count -= 1;
+        self.measurements.challenge.record_latency(latency);
+    }
+
+    fn decide_response(&mut self, challenge: ChallengeId, slot: SlotId) -> Flags {
+        let LoadContext { scenario, monitor, .. } = &*self.context;
+        let flags = if monitor.faults.is_offline(scenario.market.get_provider(slot)) {
             Flags::OFFLINE
-        } else if self.context.scenario.is_challenge_ignored(challenge) {
+        } else if scenario.is_challenge_ignored(challenge) {
             Flags::SILENT
         } else {
-            Flags::ON_TIME
+            return Flags::ON_TIME;
         };
-        if flags != Flags::ON_TIME {
-            self.obligations
-                .ignored_challenges
-                .push(IgnoredChallenge { challenge, slot: filing.slot });
-        }
-        self.record_start(Obligation::Response { challenge }, flags, region, filing.due);
+        self.obligations.ignored_challenges.push(IgnoredChallenge { challenge, slot });
+        flags
     }
 
     fn record_receipt_latency(&mut self, pending: PendingSubmission, answered_at: Option<Instant>) {
@@ -223,10 +207,6 @@ impl Recorder {
         get_or_extend(&mut self.measurements.receipt_by_window, window).record_latency(latency);
         get_or_extend(&mut self.measurements.receipt_by_region, pending.region.into())
             .record_latency(latency);
-    }
-
-    fn is_provider_offline(&self, slot: SlotId) -> bool {
-        self.context.monitor.faults.is_offline(self.context.scenario.market.get_provider(slot))
     }
 
     fn count_if_stampede(&self) -> u64 {

@@ -67,15 +67,21 @@ async fn only_an_honest_receipt_or_a_certificate_ends_the_receipt_latency() {
 }
 
 #[tokio::test]
-async fn hidden_challenge_is_unanswered_and_its_provider_is_protected() {
-    let (mut recorder, challenge) = (create_recorder(), ChallengeId(7));
-    let filing = recorder.record_filing(SlotId(0), Instant::now());
-    recorder.record_filing_result(filing, Ok(challenge));
+async fn acknowledged_challenge_is_unanswered_until_its_provider_learns_of_it() {
+    let (mut recorder, due) = (create_recorder(), Instant::now());
+    let notified_at = due + Duration::from_millis(1);
+    recorder.record_notification(ChallengeId(0), SlotId(0), 0, notified_at);
+    for challenge in [0, 1, u64::MAX].map(ChallengeId) {
+        recorder.record_filing(due);
+        recorder.record_filing_result(SlotId(0), due, Ok(challenge));
+    }
+    recorder.record_notification(ChallengeId(1), SlotId(0), 0, notified_at);
 
     let (obligations, measurements) = recorder.finish();
-    assert_eq!(obligations.get_flags(Obligation::Response { challenge }), Flags::ON_TIME);
-    assert_eq!(measurements.challenge.get_quantile_ms(0.5), INFINITE_MS);
-    assert_eq!(measurements.counts.unanswered, 1);
+    assert_eq!(obligations.iter_obligations().count(), 2);
+    let latencies =
+        [0.3, 0.6, 1.0].map(|quantile| measurements.challenge.get_quantile_ms(quantile));
+    assert_eq!(latencies, [1.0, 1.0, INFINITE_MS]);
 }
 
 #[test]
