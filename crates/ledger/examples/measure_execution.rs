@@ -1,0 +1,218 @@
+//! Times the executor on a synthetic market. Building and signing the commits is not timed.
+//!
+//! `RAYON_NUM_THREADS=1 cargo run --release -p proofledger-ledger --example measure_execution`
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use clap::Parser;
+use proofledger_ledger::{CommitOutput, Executor, OrderedCommit, PayloadHeader};
+use proofledger_types::testnet::TestnetSeed;
+use proofledger_types::*;
+use rand::prelude::*;
+use rand_distr::Zipf;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const SEED: TestnetSeed = TestnetSeed(1);
+const CUSTOMER_COUNT: u32 = 2000;
+/// A prime, so that its multiples visit every slot once, in an order that defeats the caches.
+const SLOT_STRIDE: u64 = 2_654_435_761;
+
+/// The defaults are the production market in its stampede: 16,700 submissions per checkpoint.
+#[derive(Parser)]
+struct Arguments {
+    #[arg(long, default_value_t = 40_000)]
+    providers: u32,
+    #[arg(long, default_value_t = 2_000_000)]
+    slots: u32,
+    /// The length of the one period that is measured. Each round has one commit.
+    #[arg(long, default_value_t = 3000)]
+    rounds: u64,
+    #[arg(long, default_value_t = 500)]
+    challenges_per_commit: u32,
+    #[arg(long, default_value_t = 100)]
+    blocks_per_commit: usize,
+    /// Verify the simulated signatures, as a live validator does, instead of replaying.
+    #[arg(long)]
+    verify_signatures: bool,
+}
+
+struct Generator {
+    arguments: Arguments,
+    chain: Arc<Chain>,
+    registry: Arc<Registry>,
+    provider_keys: Vec<SigningKey>,
+    customer_keys: Vec<SigningKey>,
+    rng: StdRng,
+}
+
+impl Generator {
+    fn new(arguments: Arguments) -> Self {
+        let mut rng = StdRng::seed_from_u64(1);
+        let owners = (0..arguments.slots).map(|slot| match slot < arguments.providers {
+            true => ProviderId(slot),
+            false => ProviderId(sample_zipf(&mut rng, arguments.providers, 0.9)),
+        });
+        let registry = Arc::new(SEED.build_registry(arguments.providers, CUSTOMER_COUNT, owners));
+        let parameters = Parameters {
+            signatures: SignatureMode::Simulated,
+            period_rounds: arguments.rounds,
+            ..Parameters::default()
+        };
+        let chain = Chain::new(SEED.build_genesis(parameters, &[1], &registry)).unwrap().into();
+        let provider_seeds =
+            (0..arguments.providers).map(|id| SEED.derive_provider_seed(ProviderId(id)));
+        let customer_seeds =
+            (0..CUSTOMER_COUNT).map(|id| SEED.derive_customer_seed(CustomerId(id)));
+        let provider_keys = provider_seeds.map(|seed| seed.to_signing_key()).collect();
+        let customer_keys = customer_seeds.map(|seed| seed.to_signing_key()).collect();
+        Self { arguments, chain, registry, provider_keys, customer_keys, rng }
+    }
+
+    /// Returns the proofs and challenges of `round`, and responses to the `previous` challenges.
+    /// One obligation in 1,000 is left unfulfilled.
+    fn build_submissions(&mut self, round: Round, previous: &CommitOutput) -> Vec<Submission> {
+        let (chain, slot_count) = (&self.chain, u64::from(self.arguments.slots));
+        let count_proofs = |round| round * slot_count / self.arguments.rounds;
+        let mut submissions = Vec::new();
+        for index in (count_proofs(round - 1)..count_proofs(round)).filter(|index| index % 1000 > 0)
+        {
+            let slot = SlotId((index * SLOT_STRIDE % slot_count) as u32);
+            let SlotRecord { provider, content } = self.registry.slots[slot.to_usize()];
+            let evidence = build_token(Obligation::Proof { slot, period: 0 }, chain.id(), content);
+            let proofs = vec![SlotProof { slot, evidence }];
+            let body = SubmissionBody::Proofs { provider, period: 0, proofs };
+            submissions.push(body.sign(chain, &self.provider_keys[provider.to_usize()]));
+        }
+        for nonce in 0..self.arguments.challenges_per_commit.into() {
+            let customer = CustomerId(self.rng.random_range(0..CUSTOMER_COUNT));
+            let rank = sample_zipf(&mut self.rng, self.arguments.slots, 1.0);
+            let slot = SlotId((u64::from(rank) * SLOT_STRIDE % slot_count) as u32);
+            let expiry_round = round + self.rng.random_range(140..150);
+            let body = SubmissionBody::Challenge { customer, slot, nonce, expiry_round };
+            submissions.push(body.sign(chain, &self.customer_keys[customer.to_usize()]));
+        }
+        for info in previous.new_challenges.iter().filter(|info| info.terms.challenge.0 % 1000 > 0)
+        {
+            let (provider, OpenChallenge { challenge, seed, .. }) = (info.provider, info.terms);
+            let evidence = build_token(Obligation::Response { challenge }, seed, info.content);
+            let body = SubmissionBody::Response { provider, challenge, evidence };
+            submissions.push(body.sign(chain, &self.provider_keys[provider.to_usize()]));
+        }
+        submissions.shuffle(&mut self.rng);
+        submissions
+    }
+
+    fn build_payloads(&self, submissions: &[Submission], previous: &CommitOutput) -> Vec<Vec<u8>> {
+        let certificate = previous.records.last().map(|CheckpointRecord { checkpoint, .. }| {
+            let key = ValidatorKeys::from_seed(&SEED.derive_validator_seed(ValidatorIndex(0)));
+            let Vote { index, digest, share } = Vote::sign(
+                &self.chain,
+                &key.bls_key,
+                checkpoint.index,
+                checkpoint.compute_digest(),
+            );
+            Certificate { index, digest, signers: Bitmap(vec![1]), signature: share }
+        });
+        let header = encode(&PayloadHeader { votes: Vec::new(), certificate });
+        let block_size = submissions.len().div_ceil(self.arguments.blocks_per_commit).max(1);
+        let encode_block = |block: &[Submission]| {
+            std::iter::once(header.clone())
+                .chain(block.iter().map(encode))
+                .collect::<Vec<_>>()
+                .concat()
+        };
+        submissions.chunks(block_size).map(encode_block).collect()
+    }
+}
+
+fn sample_zipf(rng: &mut StdRng, count: u32, exponent: f64) -> u32 {
+    Zipf::new(count.into(), exponent).unwrap().sample(rng) as u32 - 1
+}
+
+fn build_token(obligation: Obligation, seed: Digest, content: SlotContent) -> Evidence {
+    Evidence::Token(Statement { obligation, seed, content }.compute_token())
+}
+
+fn time_call<T>(call: impl FnOnce() -> T) -> (T, Duration) {
+    let start = Instant::now();
+    (call(), start.elapsed())
+}
+
+fn compute_percentile(durations: &mut [Duration], percentile: usize) -> Duration {
+    durations.sort();
+    durations.get(durations.len() * percentile / 100).copied().unwrap_or_default()
+}
+
+fn print_resident_memory(label: &str) {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap();
+    let lines =
+        status.lines().filter(|line| line.starts_with("VmRSS") || line.starts_with("VmHWM"));
+    println!("{label}: {}", lines.flat_map(str::split_whitespace).collect::<Vec<_>>().join(" "));
+}
+
+/// Executes one period, prints its timings and returns the last snapshot.
+fn run_period(generator: &mut Generator, executor: &mut Executor) -> Option<(Checkpoint, Vec<u8>)> {
+    let (mut output, mut last_snapshot) = (CommitOutput::default(), None);
+    let (mut total_time, mut submission_count) = (Duration::ZERO, 0);
+    let mut durations: [Vec<Duration>; 4] = Default::default();
+    let known_ignored = (!generator.arguments.verify_signatures).then_some(&[][..]);
+    for round in 1..=generator.arguments.rounds {
+        let submissions = generator.build_submissions(round, &output);
+        let payloads = generator.build_payloads(&submissions, &output);
+        let blocks = payloads.iter().map(|payload| (ValidatorIndex(0), &payload[..])).collect();
+        let digest = Digest::hash_value("commit", &round);
+        let commit =
+            OrderedCommit { index: round, digest, leader_round: round, time_ms: 0, blocks };
+        let duration;
+        (output, duration) =
+            time_call(|| executor.execute_commit(&commit, known_ignored, Vec::new).unwrap());
+        assert!(output.ignored_blocks.is_empty());
+        let [plain, checkpoints, snapshots, closes] = &mut durations;
+        match output.records.last().map(|record| &record.checkpoint) {
+            None => plain.push(duration),
+            Some(checkpoint) if checkpoint.closed_period.is_some() => closes.push(duration),
+            Some(checkpoint) if checkpoint.snapshot.is_some() => {
+                snapshots.push(duration);
+                last_snapshot = Some(checkpoint.clone()).zip(output.snapshot.take());
+            }
+            Some(_) => checkpoints.push(duration),
+        }
+        total_time += duration;
+        submission_count += submissions.len() as u32;
+    }
+    println!("{submission_count} submissions in {total_time:.2?}");
+    // On a loaded machine, the 5th percentile is more repeatable than the median.
+    for percentile in [5, 50] {
+        let [plain, checkpoint, snapshot, close] =
+            durations.each_mut().map(|durations| compute_percentile(durations, percentile));
+        println!(
+            "p{percentile}: submission {:.0?}, checkpoint {:.2?}, snapshot {:.1?}, close {close:.1?}",
+            plain / (submission_count / generator.arguments.rounds as u32),
+            checkpoint.saturating_sub(plain),
+            snapshot.saturating_sub(checkpoint),
+        );
+    }
+    last_snapshot
+}
+
+fn main() {
+    let mut generator = Generator::new(Arguments::parse());
+    print_resident_memory("registry and generator");
+    let (mut executor, duration) =
+        time_call(|| Executor::new(generator.chain.clone(), generator.registry.clone()));
+    print_resident_memory(&format!("genesis state in {duration:.2?}"));
+    let snapshot = run_period(&mut generator, &mut executor);
+    print_resident_memory("after the period");
+    if let Some((checkpoint, bytes)) = snapshot {
+        let ((_, view), duration) =
+            time_call(|| executor.install_snapshot(&checkpoint, &bytes).unwrap());
+        println!("installed a snapshot of {} bytes in {duration:.2?}", bytes.len());
+        let providers = (0..generator.arguments.providers).map(ProviderId);
+        let (count, duration) =
+            time_call(|| providers.filter_map(|id| view.prove_status(id)).count());
+        println!("mean per status proof: {:.2?}", duration / count as u32);
+    }
+}
