@@ -35,14 +35,28 @@ struct Arguments {
 enum Command {
     Keygen(keygen::KeygenArguments),
     Genesis(genesis::GenesisArguments),
+    /// Create the data directory of a validator of a new network
+    Init {
+        /// The node configuration file
+        #[arg(long, value_name = "FILE", default_value = "node.toml")]
+        config: std::path::PathBuf,
+    },
+    /// Run a validator
+    Node(proofledger_node::NodeArguments),
     Verify(verify::VerifyArguments),
+    Bench(proofledger_bench::BenchArguments),
 }
 
 fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Keygen(arguments) => arguments.run()?,
         Command::Genesis(arguments) => arguments.run()?,
+        Command::Init { config } => {
+            proofledger_node::initialize(&proofledger_node::NodeConfig::read_file(&config)?)?
+        }
+        Command::Node(arguments) => arguments.run()?,
         Command::Verify(arguments) => arguments.run()?,
+        Command::Bench(arguments) => return Ok(arguments.run()),
     }
     Ok(ExitCode::SUCCESS)
 }
