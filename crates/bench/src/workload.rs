@@ -10,6 +10,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use proofledger_node::NodeConfig;
 use proofledger_types::{
     MAX_PROOFS_PER_SUBMISSION, MAX_VALIDATORS, Parameters, Period, Round, SignatureMode, Stake,
     ValidatorIndex,
@@ -230,6 +231,7 @@ impl Workload {
         workload.derive_parameters().validate().context("[protocol]")?;
         workload.validate_load()?;
         workload.network.validate()?;
+        workload.node.clone().try_into::<NodeConfig>().context("[node]")?;
         for (index, fault) in workload.faults.iter().enumerate() {
             let result = fault.validate(workload.count_validators());
             result.with_context(|| format!("[[fault]] number {}", index + 1))?;

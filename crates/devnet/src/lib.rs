@@ -4,7 +4,6 @@
 //! directory per local validator, with `validator.key`, `node.toml`, `node.log` and `data`.
 //! Dropping a [`Devnet`] kills its processes and keeps the directory.
 
-mod control;
 mod placement;
 mod process;
 
@@ -20,10 +19,9 @@ use proofledger_types::testnet::TestnetSeed;
 use proofledger_types::{Chain, Parameters, Registry, Stake, ValidatorIndex, files};
 use rayon::prelude::*;
 
-pub use control::{Behavior, Control, LinkCondition};
-use placement::Listeners;
 pub use placement::{HostLayout, Placement};
 pub use process::ValidatorProcess;
+pub use proofledger_node::{Control, LinkConditions};
 
 pub const GENESIS_FILE_NAME: &str = "genesis.json";
 pub const REGISTRY_FILE_NAME: &str = "registry.bin";
@@ -94,9 +92,10 @@ impl Devnet {
         let market_seed = config.seed.derive_market_seed();
         files::write_key_file(&directory.join(MARKET_KEY_FILE_NAME), &market_seed)?;
 
+        let local_count = local_listeners.len();
         let validators = local_listeners
             .into_par_iter()
-            .map(|listeners: Listeners| ValidatorProcess::create(&config, listeners))
+            .map(|listeners| ValidatorProcess::create(&config, listeners, local_count))
             .collect::<Result<_>>()?;
         Ok(Self { directory: config.directory, chain, validators })
     }

@@ -7,11 +7,12 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
 use anyhow::{Context, Result, bail, ensure};
+use proofledger_node::NodeConfig;
 use proofledger_types::{ValidatorIndex, files};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 
 use crate::placement::Listeners;
-use crate::{Control, DevnetConfig, GENESIS_FILE_NAME, LinkCondition, REGISTRY_FILE_NAME};
+use crate::{Control, DevnetConfig, GENESIS_FILE_NAME, LinkConditions, REGISTRY_FILE_NAME};
 
 const CONFIG_FILE_NAME: &str = "node.toml";
 const LOG_TAIL_LINE_COUNT: usize = 20;
@@ -33,9 +34,14 @@ struct RunningProcess {
 }
 
 impl ValidatorProcess {
-    pub(crate) fn create(config: &DevnetConfig, listeners: Listeners) -> Result<Self> {
+    /// Creates one of `local_count` validators, which share the cores and the disk of this machine.
+    pub(crate) fn create(
+        config: &DevnetConfig,
+        listeners: Listeners,
+        local_count: usize,
+    ) -> Result<Self> {
         let index = listeners.validator;
-        let links = vec![LinkCondition::default(); config.stakes.len()];
+        let links = vec![LinkConditions::default(); config.stakes.len()];
         let process = Self {
             directory: config.directory.join(format!("validator-{index}")),
             binary: config.binary.clone(),
@@ -47,14 +53,17 @@ impl ValidatorProcess {
         let key_file = process.directory.join("validator.key");
         files::write_key_file(&key_file, &config.seed.derive_validator_seed(index))?;
 
-        let mut settings = toml::Table::try_from(serde_json::json!({
-            "genesis_file": config.directory.join(GENESIS_FILE_NAME),
-            "registry_file": config.directory.join(REGISTRY_FILE_NAME),
-            "key_file": key_file,
-            "data_directory": process.get_data_directory(),
-            "peer_listen_address": process.listeners.peer.address,
-            "api_listen_address": process.listeners.api.address,
-        }))?;
+        let defaults = NodeConfig::default().share_cores(local_count);
+        let mut settings = toml::Table::try_from(NodeConfig {
+            genesis_file: config.directory.join(GENESIS_FILE_NAME),
+            registry_file: config.directory.join(REGISTRY_FILE_NAME),
+            key_file,
+            data_directory: process.get_data_directory(),
+            peer_listen_address: process.listeners.peer.address,
+            api_listen_address: process.listeners.api.address,
+            max_log_bytes: defaults.max_log_bytes / local_count as u64,
+            ..defaults
+        })?;
         settings.extend(config.node_settings.clone());
         fs::write(process.get_config_file(), settings.to_string())?;
 

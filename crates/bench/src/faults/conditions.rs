@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use proofledger_devnet::{Control, LinkCondition};
+use proofledger_devnet::{Control, LinkConditions};
 use proofledger_types::{Committee, ProviderId, Stake, ValidatorIndex};
 
 use super::victims::Victims;
@@ -38,7 +38,7 @@ impl Conditions<'_> {
         let links = committee.iter_validators().map(|receiver| {
             let round_trip_ms =
                 network.get_round_trip_ms(network.get_region(sender), network.get_region(receiver));
-            LinkCondition {
+            LinkConditions {
                 delay_us: ((round_trip_ms / 2.0 + added_delay_ms) * 1e3) as u64,
                 jitter_us: (network.jitter_ms / 2.0 * 1e3) as u64,
                 is_cut: self.iter_partitions().any(|(fault, victims)| {
@@ -47,7 +47,8 @@ impl Conditions<'_> {
                 }),
             }
         });
-        let behaviors = self.iter_faults(sender).filter_map(|(fault, _)| fault.kind.to_behavior());
+        let kinds = self.iter_faults(sender).map(|(fault, _)| fault.kind);
+        let behaviors = kinds.filter(|kind| kind.is_byzantine()).map(|kind| kind.to_string());
         Control { links: links.collect(), behaviors: behaviors.collect() }
     }
 

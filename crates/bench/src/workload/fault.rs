@@ -1,7 +1,6 @@
 //! The `[[fault]]` tables.
 
 use anyhow::{Result, ensure};
-use proofledger_devnet::Behavior;
 use proofledger_types::{Round, ValidatorIndex};
 use serde::{Deserialize, Serialize};
 
@@ -51,19 +50,8 @@ pub(crate) enum Selection {
 }
 
 impl FaultKind {
-    /// Returns the behavior of the test binary, if the fault is Byzantine.
-    pub fn to_behavior(self) -> Option<Behavior> {
-        match self {
-            Self::Censor => Some(Behavior::Censor),
-            Self::Equivocate => Some(Behavior::Equivocate),
-            Self::Withhold => Some(Behavior::Withhold),
-            Self::BadVotes => Some(Behavior::BadVotes),
-            _ => None,
-        }
-    }
-
     pub fn is_byzantine(self) -> bool {
-        self.to_behavior().is_some()
+        matches!(self, Self::Censor | Self::Equivocate | Self::Withhold | Self::BadVotes)
     }
 
     pub fn kills_process(self) -> bool {

@@ -22,6 +22,7 @@ fn error_names_the_key() {
     for (text, expected) in [
         ("sead = 1", "sead"),
         ("load.period = 1", "`period`"),
+        ("node.max_logs = 1", "max_logs"),
         ("load.stampede_fraction = nan", "load.stampede_fraction"),
         ("load.challenge_distribution = 'zipf:-1'", "challenge_distribution"),
         ("market = { providers = 5, slots = 4 }", "market.slots"),
