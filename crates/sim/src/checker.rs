@@ -1,0 +1,193 @@
+//! Observes what validators send, store and answer, and checks it against the promises.
+
+mod announcements;
+mod blocks;
+mod lag;
+mod penalties;
+mod reference;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use proofledger_consensus::Commit;
+use proofledger_types::api::{ItemResult, Rejection, SubmitResponse};
+use proofledger_types::*;
+use proofledger_validator::{ArchiveCommand, CommitSummary};
+
+use crate::disk::ArchiveWrite;
+use crate::violation::Checked;
+use crate::{Counter, Report, Schedule};
+use blocks::BlockChecker;
+pub use lag::Health;
+use lag::LagChecker;
+use penalties::PenaltyChecker;
+pub use reference::ReferenceLedger;
+
+pub struct Checker<'a> {
+    schedule: &'a Schedule,
+    chain: Arc<Chain>,
+    commit_digests: BTreeMap<CommitIndex, Digest>,
+    summaries: BTreeMap<CommitIndex, CommitSummary>,
+    ordered_positions: BTreeSet<(Round, ValidatorIndex)>,
+    /// The encodings of the certificates that have passed verification.
+    valid_certificates: BTreeSet<Vec<u8>>,
+    penalties: PenaltyChecker,
+    /// The round of the last leader that any validator has committed.
+    pub leader_round: Round,
+    pub ledger: ReferenceLedger,
+    pub blocks: BlockChecker,
+    pub lag: LagChecker,
+    pub report: Report,
+}
+
+impl<'a> Checker<'a> {
+    pub fn new(schedule: &'a Schedule, chain: Arc<Chain>, registry: &Registry) -> Self {
+        let is_honest =
+            chain.committee().iter_validators().map(|validator| schedule.is_honest(validator));
+        Self {
+            schedule,
+            commit_digests: BTreeMap::new(),
+            summaries: BTreeMap::new(),
+            ordered_positions: BTreeSet::new(),
+            valid_certificates: BTreeSet::new(),
+            penalties: PenaltyChecker::default(),
+            leader_round: 0,
+            ledger: ReferenceLedger::new(chain.clone(), registry, is_honest.collect()),
+            blocks: BlockChecker::default(),
+            lag: LagChecker::default(),
+            report: Report::default(),
+            chain,
+        }
+    }
+
+    /// Byzantine validators falsify only what they send, so their commits are checked too.
+    pub fn check_commit(&mut self, validator: ValidatorIndex, commit: &Arc<Commit>) -> Checked {
+        let (index, digest) = (commit.index, commit.compute_digest());
+        let expected = *self.commit_digests.entry(index).or_insert_with(|| {
+            self.leader_round = commit.leader().round();
+            self.ledger.unapplied_commits.push_back(commit.clone());
+            for block in &commit.blocks {
+                let is_twin = !self.ordered_positions.insert((block.round(), block.author()));
+                self.report.counters.add(Counter::OrderedTwins, is_twin.into());
+            }
+            digest
+        });
+        ensure!(
+            Agreement,
+            digest == expected,
+            "validator {validator} has digest {digest} for commit {index}, expected {expected}"
+        );
+        if self.schedule.is_honest(validator) {
+            self.lag.record_commit(
+                self.chain.committee(),
+                validator,
+                index,
+                self.blocks.get_round(),
+            );
+        }
+        Ok(())
+    }
+
+    pub fn check_summary(&mut self, summary: &CommitSummary) -> Checked {
+        let expected = self.summaries.entry(summary.index).or_insert_with(|| {
+            self.report.counters.add(Counter::IgnoredBlocks, summary.ignored_blocks.len() as u64);
+            summary.clone()
+        });
+        ensure!(
+            Agreement,
+            summary == expected,
+            "a validator has {summary:?}, expected {expected:?}"
+        );
+        Ok(())
+    }
+
+    pub fn check_archive_command(&mut self, command: ArchiveCommand) -> Checked<ArchiveWrite> {
+        Ok(match command {
+            ArchiveCommand::AddRecord(record) => ArchiveWrite::Record(self.check_record(*record)?),
+            ArchiveCommand::AddCertificate { certificate, timing } => {
+                self.check_certificate(&certificate)?;
+                if let Some(timing) = timing {
+                    self.lag.record_certificate(certificate.index, timing.certified_round);
+                }
+                ArchiveWrite::Certificate(certificate)
+            }
+            ArchiveCommand::SaveSnapshot(snapshot) => ArchiveWrite::Snapshot(snapshot),
+        })
+    }
+
+    /// Returns the agreed record, which equals `record`.
+    fn check_record(&mut self, record: CheckpointRecord) -> Checked<Arc<CheckpointRecord>> {
+        let index = record.checkpoint.index;
+        if let Some(expected) = self.report.records.get(index as usize - 1) {
+            ensure!(
+                Agreement,
+                record == **expected,
+                "a validator has {record:?}, expected {expected:?}"
+            );
+            return Ok(expected.clone());
+        }
+        let uncounted = self.ledger.check_record(&record)?;
+        self.penalties
+            .check_slashes(&record, self.ledger.announcements.bound_announced_index(Round::MAX))?;
+        self.penalties.add_misses(&record, uncounted, self.chain.parameters().slash_amount)?;
+        let is_void = record.checkpoint.closed_period.is_some_and(|closed| closed.is_void);
+        self.report.counters.add(Counter::VoidPeriods, is_void.into());
+        self.report.counters.add(Counter::Slashes, record.slashes.len() as u64);
+        let record = Arc::new(record);
+        self.report.records.push(record.clone());
+        Ok(record)
+    }
+
+    pub fn check_certificate(&mut self, certificate: &Certificate) -> Checked {
+        if self.valid_certificates.insert(encode(certificate)) {
+            let result = certificate.verify(&self.chain);
+            ensure!(
+                Certificate,
+                result.is_ok(),
+                "a validator accepted {certificate:?}: {result:?}"
+            );
+        }
+        Ok(())
+    }
+
+    /// `has_only_proofs` says that the request has one deadline. Otherwise a batch can expire, and
+    /// leave an item undecided, before that item's own deadline.
+    pub fn check_response(
+        &mut self,
+        validator: ValidatorIndex,
+        response: &SubmitResponse,
+        has_only_proofs: bool,
+    ) -> Checked {
+        if !self.schedule.is_honest(validator) {
+            return Ok(());
+        }
+        let is_undecided =
+            response.results.contains(&ItemResult::Rejected { reason: Rejection::Undecided });
+        ensure!(
+            Resubmission,
+            !(is_undecided && has_only_proofs) || self.schedule.loses_disk(validator),
+            "validator {validator} dropped an admitted proof before its deadline"
+        );
+        let Some(receipt) = &response.receipt else { return Ok(()) };
+        ensure!(
+            Receipt,
+            receipt.verify(&self.chain).is_ok(),
+            "{receipt:?} has an invalid signature"
+        );
+        self.report.counters.add(Counter::ReceiptedObligations, receipt.obligations.len() as u64);
+        self.penalties.check_receipt(receipt)
+    }
+
+    pub fn check_heap(&mut self, validator: ValidatorIndex, heap_bytes: u64) -> Checked {
+        if self.schedule.is_honest(validator) {
+            let limit = self.schedule.max_heap_bytes;
+            ensure!(
+                Memory,
+                heap_bytes <= limit,
+                "validator {validator} holds {heap_bytes} bytes, but max_heap_bytes is {limit}"
+            );
+            self.report.max_heap_bytes = self.report.max_heap_bytes.max(heap_bytes);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,95 @@
+//! Checks the blocks of honest validators for pacing and equivocation.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use proofledger_consensus::{Block, BlockRef};
+use proofledger_types::{Committee, Digest, Round, StakeTally, ValidatorIndex};
+
+use crate::violation::Checked;
+use crate::{Counter, Counters, Schedule};
+
+struct SentBlock {
+    digest: Digest,
+    /// The authors of the sent blocks that have this position as a parent.
+    citing_authors: StakeTally,
+    /// The author lost its disk before a quorum had cited the block. Recovery cannot be sure to
+    /// find such a block, which is why the fault model counts the author as faulty.
+    is_unrecoverable: bool,
+}
+
+#[derive(Default)]
+pub struct BlockChecker {
+    /// The time of the first honest proposal of each round.
+    round_starts: BTreeMap<Round, Duration>,
+    sent_blocks: BTreeMap<(ValidatorIndex, Round), SentBlock>,
+}
+
+impl BlockChecker {
+    /// Returns the highest round that an honest validator has proposed.
+    pub fn get_round(&self) -> Round {
+        self.round_starts.last_key_value().map_or(0, |(&round, _)| round)
+    }
+
+    /// Checks the first honest proposal of `round`.
+    pub fn check_round_start(
+        &mut self,
+        now: Duration,
+        round: Round,
+        interval: Duration,
+    ) -> Checked {
+        let elapsed = self.round_starts.get(&(round - 1)).map(|&start| now - start);
+        ensure!(
+            Pacing,
+            round == 1 || elapsed >= Some(interval),
+            "round {round} started {elapsed:?} after the previous one, expected at least {interval:?}"
+        );
+        self.round_starts.insert(round, now);
+        Ok(())
+    }
+
+    /// Checks a block that its author sends.
+    pub fn check_sent_block(
+        &mut self,
+        schedule: &Schedule,
+        committee: &Committee,
+        block: &Block,
+        counters: &mut Counters,
+    ) -> Checked {
+        let BlockRef { round, author, digest } = block.reference();
+        match self.sent_blocks.get(&(author, round)) {
+            Some(earlier) if earlier.digest == digest || !schedule.is_honest(author) => {
+                return Ok(());
+            }
+            Some(earlier) => {
+                ensure!(
+                    Equivocation,
+                    earlier.is_unrecoverable,
+                    "validator {author} sent two blocks for round {round}"
+                );
+                counters.add(Counter::ExcusedEquivocations, 1);
+            }
+            None => {}
+        }
+        let citing_authors = StakeTally::from_validators(committee, [author]);
+        self.sent_blocks.entry((author, round)).or_insert(SentBlock {
+            digest,
+            citing_authors,
+            is_unrecoverable: false,
+        });
+        for (parent_round, parent_author) in block.iter_parent_positions() {
+            if let Some(parent) = self.sent_blocks.get_mut(&(parent_author, parent_round)) {
+                parent.citing_authors.insert(committee, author);
+            }
+        }
+        Ok(())
+    }
+
+    pub fn record_disk_loss(&mut self, committee: &Committee, validator: ValidatorIndex) {
+        let newest_first =
+            self.sent_blocks.range_mut((validator, 0)..=(validator, Round::MAX)).rev();
+        newest_first
+            .take_while(|(_, block)| !committee.is_quorum(block.citing_authors.stake()))
+            .for_each(|(_, block)| block.is_unrecoverable = true);
+    }
+}

@@ -1,0 +1,90 @@
+//! Checks that certificates complete within ten rounds.
+
+use std::collections::BTreeMap;
+
+use proofledger_types::{
+    CheckpointIndex, CommitIndex, Committee, Round, StakeTally, ValidatorIndex,
+};
+
+use crate::violation::Checked;
+use crate::{Counter, Report};
+
+const MAX_LAG_ROUNDS: Round = 10;
+
+/// The state of the cluster, from the best to the worst.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Health {
+    /// An honest quorum is connected and nothing splits votes: lag counts from the deadline.
+    Synchronous,
+    /// An honest quorum is connected: lag counts from the close.
+    Adversarial,
+    /// Nothing is promised.
+    NoQuorum,
+}
+
+#[derive(Default)]
+pub struct LagChecker {
+    /// The worst health during each round.
+    health: BTreeMap<Round, Health>,
+    /// The honest validators that have each commit, and the round when they became a quorum.
+    closes: BTreeMap<CommitIndex, (StakeTally, Option<Round>)>,
+    certified_rounds: BTreeMap<CheckpointIndex, Round>,
+}
+
+impl LagChecker {
+    pub fn record_health(&mut self, round: Round, health: Health) {
+        let worst = self.health.entry(round).or_insert(health);
+        *worst = health.max(*worst);
+    }
+
+    pub fn record_commit(
+        &mut self,
+        committee: &Committee,
+        validator: ValidatorIndex,
+        index: CommitIndex,
+        round: Round,
+    ) {
+        let (tally, closed_round) =
+            self.closes.entry(index).or_insert_with(|| (StakeTally::new(committee), None));
+        tally.insert(committee, validator);
+        if committee.is_quorum(tally.stake()) {
+            closed_round.get_or_insert(round);
+        }
+    }
+
+    pub fn record_certificate(&mut self, index: CheckpointIndex, certified_round: Round) {
+        let earliest = self.certified_rounds.entry(index).or_insert(certified_round);
+        *earliest = certified_round.min(*earliest);
+    }
+
+    /// Checks every checkpoint of a run that ended in `last_round`.
+    pub fn check_records(&self, report: &mut Report, last_round: Round) -> Checked {
+        for checkpoint in report.records.iter().map(|record| &record.checkpoint) {
+            let covering_rounds =
+                self.certified_rounds.range(checkpoint.index..).map(|(_, &round)| round);
+            let certified_round = covering_rounds.min();
+            report.certified_rounds.extend(certified_round.map(|round| (checkpoint.round, round)));
+            let end_round = certified_round.unwrap_or(last_round);
+            let health =
+                self.health.range(checkpoint.round..=end_round).map(|(_, &health)| health).max();
+            let (counter, start_round) = match (health, self.closes.get(&checkpoint.commit_index)) {
+                (Some(Health::Synchronous), _) => {
+                    (Counter::LagChecksFromDeadline, checkpoint.round)
+                }
+                (Some(Health::Adversarial), Some(&(_, Some(round)))) => {
+                    (Counter::LagChecksFromClose, round)
+                }
+                _ => (Counter::LagExemptions, end_round),
+            };
+            report.counters.add(counter, 1);
+            ensure!(
+                CertificateLag,
+                end_round <= start_round + MAX_LAG_ROUNDS,
+                "the checkpoint of round {} was uncertified until round {end_round}, expected at most \
+                 {MAX_LAG_ROUNDS} rounds after round {start_round} under health {health:?}",
+                checkpoint.round
+            );
+        }
+        Ok(())
+    }
+}

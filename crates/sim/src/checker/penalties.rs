@@ -1,0 +1,91 @@
+//! Compares receipts and slashes with the obligations that the reference ledger did not count.
+
+use std::collections::{HashMap, HashSet, VecDeque};
+
+use proofledger_types::{
+    Amount, CheckpointIndex, CheckpointRecord, Obligation, Period, Receipt, Slash, SlotId,
+    ValidatorIndex,
+};
+
+use super::reference::Uncounted;
+use crate::violation::Checked;
+
+#[derive(Default)]
+pub struct PenaltyChecker {
+    receipt_signers: HashMap<Obligation, ValidatorIndex>,
+    uncounted_obligations: HashSet<Obligation>,
+    penalized: HashSet<(SlotId, Period)>,
+    /// The slashes that later records must list, in order.
+    expected_slashes: VecDeque<Slash>,
+}
+
+impl PenaltyChecker {
+    pub fn check_receipt(&mut self, receipt: &Receipt) -> Checked {
+        receipt.obligations.iter().try_for_each(|&obligation| {
+            self.receipt_signers.insert(obligation, receipt.validator);
+            self.check_obligation(obligation)
+        })
+    }
+
+    fn check_obligation(&self, obligation: Obligation) -> Checked {
+        ensure!(
+            Receipt,
+            !(self.uncounted_obligations.contains(&obligation)
+                && self.receipt_signers.contains_key(&obligation)),
+            "validator {} receipted {obligation}, which was not counted",
+            self.receipt_signers[&obligation]
+        );
+        Ok(())
+    }
+
+    /// Checks `uncounted` against the receipts, and derives the slashes that must follow.
+    pub fn add_misses(
+        &mut self,
+        record: &CheckpointRecord,
+        uncounted: Uncounted,
+        amount: Amount,
+    ) -> Checked {
+        let checkpoint = record.checkpoint.index;
+        let is_void = record.checkpoint.closed_period.is_some_and(|closed| closed.is_void);
+        let proofs = uncounted.proofs.into_iter().map(|miss| (miss, None));
+        let challenges = uncounted.challenges.into_iter();
+        let challenges =
+            challenges.map(|miss| ((miss.slot, miss.period, miss.provider), Some(miss.challenge)));
+        for ((slot, period, provider), challenge) in proofs.chain(challenges) {
+            let obligation = match challenge {
+                Some(challenge) => Obligation::Response { challenge },
+                None => Obligation::Proof { slot, period },
+            };
+            self.uncounted_obligations.insert(obligation);
+            self.check_obligation(obligation)?;
+            let sequence = self.penalized.len() as u64;
+            if (challenge.is_some() || !is_void) && self.penalized.insert((slot, period)) {
+                let slash =
+                    Slash { sequence, slot, period, provider, amount, challenge, checkpoint };
+                self.expected_slashes.push_back(slash);
+            }
+        }
+        Ok(())
+    }
+
+    /// The misses up to `min_settled` must be slashed by `record`, and none after `max_settled`.
+    pub fn check_slashes(
+        &mut self,
+        record: &CheckpointRecord,
+        [min_settled, max_settled]: [CheckpointIndex; 2],
+    ) -> Checked {
+        let index = record.checkpoint.index;
+        for &slash in &record.slashes {
+            let expected =
+                self.expected_slashes.pop_front_if(|slash| slash.checkpoint <= max_settled);
+            ensure!(
+                Slash,
+                Some(slash) == expected,
+                "checkpoint {index} has {slash:?}, expected {expected:?}"
+            );
+        }
+        let omitted = self.expected_slashes.front().filter(|slash| slash.checkpoint <= min_settled);
+        ensure!(Slash, omitted.is_none(), "checkpoint {index} lacks {omitted:?}");
+        Ok(())
+    }
+}

@@ -1,0 +1,303 @@
+//! Providers, customers and the market operator.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use proofledger_types::api::{ChallengeInfo, MAX_SUBMIT_ITEMS, SubmitRequest};
+use proofledger_types::testnet::{INITIAL_COLLATERAL, TestnetSeed};
+use proofledger_types::*;
+use proofledger_validator::CertifiedView;
+use rand::RngExt;
+
+use crate::checker::ReferenceLedger;
+use crate::{Load, Random};
+
+/// An unconfirmed submission goes to the next validator after this many rounds.
+const RETRY_ROUNDS: Round = 6;
+/// A late submission starts from this many rounds before its deadline to one round after it.
+const LATE_ROUNDS: Round = 8;
+const CUSTOMER: CustomerId = CustomerId(0);
+
+/// A submission with its remaining attempts.
+struct Task {
+    submission: Submission,
+    target: ValidatorIndex,
+    attempt_count: usize,
+    /// The positions of the valid proofs in `ProviderStatus::proved`.
+    status_bits: Vec<usize>,
+}
+
+pub struct Clients {
+    chain: Arc<Chain>,
+    seed: TestnetSeed,
+    load: Load,
+    random: Random,
+    /// The last key belongs to a provider that the first market operation registers.
+    provider_keys: Vec<SigningKey>,
+    customer_key: SigningKey,
+    market_key: SigningKey,
+    tasks: BTreeMap<Round, Vec<Task>>,
+    round: Round,
+    next_challenge: ChallengeId,
+    pub cheated_obligations: BTreeSet<Obligation>,
+    /// A valid proof that its provider never sent, signed with the wrong key.
+    pub unauthorized_proof: Option<Submission>,
+}
+
+impl Clients {
+    pub fn new(chain: Arc<Chain>, seed: TestnetSeed, load: Load, random: Random) -> Self {
+        let derive_key = |index| seed.derive_provider_seed(ProviderId(index)).to_signing_key();
+        Self {
+            chain,
+            seed,
+            load,
+            random,
+            provider_keys: (0..=load.provider_count).map(derive_key).collect(),
+            customer_key: seed.derive_customer_seed(CUSTOMER).to_signing_key(),
+            market_key: seed.derive_market_seed().to_signing_key(),
+            tasks: BTreeMap::new(),
+            round: 0,
+            next_challenge: ChallengeId(0),
+            cheated_obligations: BTreeSet::new(),
+            unauthorized_proof: None,
+        }
+    }
+
+    /// Plans the proofs of the period that `ledger` has just opened.
+    pub fn plan_proofs(&mut self, ledger: &ReferenceLedger) {
+        if ledger.period >= self.load.period_count {
+            return;
+        }
+        let mut owed_slots = BTreeMap::<_, Vec<_>>::new();
+        for (slot, provider) in ledger.iter_owed_slots() {
+            let slots = owed_slots.entry(provider).or_default();
+            slots.push((slots.len(), slot));
+        }
+        for (provider, slots) in owed_slots {
+            for batch in slots.chunks(self.load.proofs_per_submission) {
+                self.plan_proof_batch(ledger, provider, batch);
+            }
+        }
+    }
+
+    fn plan_proof_batch(
+        &mut self,
+        ledger: &ReferenceLedger,
+        provider: ProviderId,
+        slots: &[(usize, SlotId)],
+    ) {
+        let period = ledger.period;
+        let (mut proofs, mut status_bits) = (Vec::new(), Vec::new());
+        for &(status_bit, slot) in slots {
+            let obligation = Obligation::Proof { slot, period };
+            let valid = ledger.build_evidence(obligation, slot, ledger.period_seed);
+            let evidence =
+                self.draw_evidence(obligation, &valid, slot.0 < self.load.dark_slot_count);
+            if evidence.as_ref() == Some(&valid) {
+                status_bits.push(status_bit);
+            } else {
+                let proofs = vec![SlotProof { slot, evidence: valid }];
+                let body = SubmissionBody::Proofs { provider, period, proofs };
+                self.unauthorized_proof = Some(body.sign(&self.chain, &self.customer_key));
+            }
+            proofs.extend(evidence.map(|evidence| SlotProof { slot, evidence }));
+        }
+        if !proofs.is_empty() {
+            let deadline_round = self.chain.parameters().get_deadline_round(period);
+            let body = SubmissionBody::Proofs { provider, period, proofs };
+            self.plan_obligation(body, deadline_round, status_bits);
+        }
+    }
+
+    /// Plans a response to each challenge that no validator has published before.
+    pub fn plan_responses(&mut self, ledger: &ReferenceLedger, challenges: Vec<ChallengeInfo>) {
+        for ChallengeInfo { terms, provider, .. } in challenges {
+            let OpenChallenge { challenge, slot, seed, earliest_deadline_round } = terms;
+            if challenge < self.next_challenge {
+                continue;
+            }
+            self.next_challenge = ChallengeId(challenge.0 + 1);
+            let obligation = Obligation::Response { challenge };
+            let valid = ledger.build_evidence(obligation, slot, seed);
+            if let Some(evidence) = self.draw_evidence(obligation, &valid, false) {
+                // The announcement typically moves the deadline by about this much.
+                let deadline_round = earliest_deadline_round + LATE_ROUNDS;
+                let body = SubmissionBody::Response { provider, challenge, evidence };
+                self.plan_obligation(body, deadline_round, Vec::new());
+            }
+        }
+    }
+
+    /// Returns `valid`, or for a cheater a wrong token or nothing.
+    fn draw_evidence(
+        &mut self,
+        obligation: Obligation,
+        valid: &Evidence,
+        is_dark: bool,
+    ) -> Option<Evidence> {
+        if !is_dark && !self.random.random_bool(self.load.cheating_probability) {
+            return Some(valid.clone());
+        }
+        self.cheated_obligations.insert(obligation);
+        (!is_dark && self.random.random()).then_some(Evidence::Token(Digest::default()))
+    }
+
+    fn plan_obligation(
+        &mut self,
+        body: SubmissionBody,
+        deadline_round: Round,
+        status_bits: Vec<usize>,
+    ) {
+        let offset = self.random.random_range(0..=LATE_ROUNDS + 1);
+        // A second attempt would hide a broken receipt for the first.
+        let (round, attempt_count) = match self.random.random_bool(self.load.late_probability) {
+            true => (deadline_round + 1 - offset, 1),
+            false => (self.round + offset, self.chain.committee().size() + 1),
+        };
+        self.add_task(round, body, attempt_count, status_bits);
+    }
+
+    fn add_task(
+        &mut self,
+        round: Round,
+        body: SubmissionBody,
+        attempt_count: usize,
+        status_bits: Vec<usize>,
+    ) {
+        let key = match body {
+            SubmissionBody::Proofs { provider, .. } | SubmissionBody::Response { provider, .. } => {
+                &self.provider_keys[provider.to_usize()]
+            }
+            SubmissionBody::Challenge { .. } => &self.customer_key,
+            SubmissionBody::Market { .. } => &self.market_key,
+        };
+        let submission = body.sign(&self.chain, key);
+        let target =
+            ValidatorIndex(self.random.random_range(0..self.chain.committee().size() as u16));
+        self.tasks.entry(round).or_default().push(Task {
+            submission,
+            target,
+            attempt_count,
+            status_bits,
+        });
+    }
+
+    /// Returns the requests to send during `round`. `get_view` gives a validator's certified view.
+    pub fn take_requests<'a>(
+        &mut self,
+        round: Round,
+        ledger: &ReferenceLedger,
+        get_view: impl Fn(ValidatorIndex) -> Option<&'a CertifiedView>,
+    ) -> Vec<(ValidatorIndex, SubmitRequest)> {
+        self.round = round;
+        self.plan_challenges(ledger);
+        if self.load.has_market_operations && self.random.random_bool(0.3) {
+            self.plan_market_operation(ledger);
+        }
+        let later_tasks = self.tasks.split_off(&(round + 1));
+        let mut requests = Vec::new();
+        for mut task in std::mem::replace(&mut self.tasks, later_tasks).into_values().flatten() {
+            if get_view(task.target).is_some_and(|view| task.is_confirmed(view)) {
+                continue;
+            }
+            self.append_submission(&mut requests, task.target, task.submission.clone());
+            task.attempt_count -= 1;
+            task.target.0 = (task.target.0 + 1) % self.chain.committee().size() as u16;
+            if task.attempt_count > 0 {
+                self.tasks.entry(round + RETRY_ROUNDS).or_default().push(task);
+            }
+        }
+        requests
+    }
+
+    /// Sometimes joins `submission` to another request, so that batches mix kinds and deadlines.
+    fn append_submission(
+        &mut self,
+        requests: &mut Vec<(ValidatorIndex, SubmitRequest)>,
+        target: ValidatorIndex,
+        submission: Submission,
+    ) {
+        let joinable = requests.iter_mut().find(|(validator, request)| {
+            let submissions = request.submissions.iter().chain([&submission]);
+            *validator == target
+                && submissions.map(|each| each.body.count_items()).sum::<usize>()
+                    <= MAX_SUBMIT_ITEMS
+        });
+        match joinable.filter(|_| self.random.random()) {
+            Some((_, request)) => request.submissions.push(submission),
+            None => {
+                let wait_for_commit = self.random.random_bool(0.05);
+                requests.push((
+                    target,
+                    SubmitRequest { submissions: vec![submission], wait_for_commit },
+                ));
+            }
+        }
+    }
+
+    fn plan_challenges(&mut self, ledger: &ReferenceLedger) {
+        let lifetime_rounds = self.chain.parameters().challenge_lifetime_rounds;
+        for _ in 0..self.load.challenges_per_round {
+            let body = SubmissionBody::Challenge {
+                customer: CUSTOMER,
+                slot: SlotId(self.random.random_range(0..ledger.count_slots())),
+                nonce: self.random.random(),
+                expiry_round: self.round + self.random.random_range(0..lifetime_rounds),
+            };
+            let attempt_count = self.random.random_range(1..=2);
+            self.add_task(self.round, body, attempt_count, Vec::new());
+        }
+    }
+
+    /// Plans an operation that is valid if no other takes its sequence number first.
+    fn plan_market_operation(&mut self, ledger: &ReferenceLedger) {
+        let (sequence, new_provider) =
+            (ledger.market_sequence, ProviderId(self.load.provider_count));
+        let provider = ProviderId(self.random.random_range(0..=new_provider.0));
+        let slot = SlotId(self.random.random_range(0..ledger.count_slots()));
+        let operation = match self.random.random_range(0..4) {
+            _ if sequence == 0 => {
+                let public_key = self.provider_keys[new_provider.to_usize()].public_key();
+                let record = ProviderRecord { public_key, collateral: INITIAL_COLLATERAL };
+                MarketOperation::RegisterProvider { provider: new_provider, record }
+            }
+            0 => MarketOperation::AddCollateral { provider, amount: 7 },
+            1 => MarketOperation::MoveSlot { slot, provider },
+            2 => MarketOperation::ReleaseSlot { slot },
+            _ => {
+                let slot = SlotId(ledger.count_slots());
+                let record = SlotRecord { provider, content: self.seed.derive_slot_content(slot) };
+                MarketOperation::AssignSlot { slot, record }
+            }
+        };
+        self.add_task(self.round, SubmissionBody::Market { sequence, operation }, 2, Vec::new());
+    }
+}
+
+impl Task {
+    /// Returns whether `view` shows that another attempt cannot change the outcome.
+    fn is_confirmed(&self, view: &CertifiedView) -> bool {
+        let checkpoint = &view.certified.checkpoint;
+        let get_status = |provider| {
+            let proof = view.statuses.prove_status(provider).expect("the provider is registered");
+            proof.verify(checkpoint).expect("a published status matches its checkpoint");
+            proof.status
+        };
+        match self.submission.body {
+            SubmissionBody::Proofs { provider, period, .. } if period == checkpoint.period => {
+                let proved = get_status(provider).proved;
+                !self.status_bits.is_empty()
+                    && self.status_bits.iter().all(|&bit| proved.contains(bit))
+            }
+            SubmissionBody::Proofs { period, .. } => period < checkpoint.period,
+            SubmissionBody::Response { provider, challenge, .. } => {
+                challenge.0 < checkpoint.challenge_count
+                    && get_status(provider)
+                        .open_challenges
+                        .iter()
+                        .all(|open| open.challenge != challenge)
+            }
+            SubmissionBody::Challenge { .. } | SubmissionBody::Market { .. } => false,
+        }
+    }
+}

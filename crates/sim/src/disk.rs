@@ -1,0 +1,295 @@
+//! An in-memory [`Store`] that loses as much in a power cut as its contract allows.
+
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
+use std::sync::Arc;
+
+use proofledger_consensus::{Block, BlockEnvelope, Commit};
+use proofledger_types::{
+    Certificate, CertifiedCheckpoint, Checkpoint, CheckpointIndex, CheckpointRecord, CommitIndex,
+    Digest, Round, decode, encode,
+};
+use proofledger_validator::{CommitSummary, HistoryGap, LogCommand, Snapshot, Store, StoreResult};
+use rand::RngExt;
+
+use crate::Random;
+use crate::violation::Checked;
+
+/// One deep copy of each logged block, shared by all disks. A disk that held a validator's own
+/// allocation would hide it from the heap measurement.
+#[derive(Default)]
+pub struct BlockPool(HashMap<Digest, Arc<Block>>);
+
+impl BlockPool {
+    pub fn intern_blocks(&mut self, command: &mut LogCommand) {
+        let blocks = match command {
+            LogCommand::AppendBlock(envelope) => std::slice::from_mut(&mut envelope.block),
+            LogCommand::AppendCommit(commit) => &mut Arc::make_mut(commit).blocks[..],
+            _ => return,
+        };
+        for block in blocks {
+            let copy_block = || decode(&encode(block)).expect("an encoded block decodes");
+            *block = self.0.entry(block.digest()).or_insert_with(copy_block).clone();
+        }
+    }
+}
+
+/// An `ArchiveCommand` whose record is shared by all disks.
+pub enum ArchiveWrite {
+    Record(Arc<CheckpointRecord>),
+    Certificate(Certificate),
+    Snapshot(Arc<Snapshot>),
+}
+
+#[derive(Clone)]
+enum LogEntry {
+    Block(BlockEnvelope),
+    Commit(CommitIndex),
+    Summary(CommitIndex),
+}
+
+#[derive(Clone)]
+enum ArchiveKey {
+    Record(CheckpointIndex),
+    Certificate(CheckpointIndex),
+}
+
+/// The default is a wiped disk.
+#[derive(Clone, Default)]
+pub struct Disk {
+    unsynced_log: VecDeque<LogCommand>,
+    log: VecDeque<LogEntry>,
+    logged_digests: HashSet<Digest>,
+    commits: BTreeMap<CommitIndex, Arc<Commit>>,
+    summaries: BTreeMap<CommitIndex, CommitSummary>,
+    last_commit_index: CommitIndex,
+    last_summary_index: CommitIndex,
+    signing_floor: Option<Round>,
+    snapshot: Option<Arc<Snapshot>>,
+    records: BTreeMap<CheckpointIndex, Arc<CheckpointRecord>>,
+    certificates: BTreeMap<CheckpointIndex, Certificate>,
+    /// Archive entries that are readable but not durable, in write order.
+    unsynced_archive: Vec<ArchiveKey>,
+}
+
+impl Disk {
+    /// Returns the disk of a validator in a new network.
+    pub fn new_initialized() -> Self {
+        Self { signing_floor: Some(0), ..Self::default() }
+    }
+
+    pub fn write_log(&mut self, command: LogCommand) {
+        self.unsynced_log.push_back(command);
+    }
+
+    /// Makes the commands before the oldest pending `Sync` durable.
+    pub fn complete_sync(&mut self) -> Checked {
+        let position =
+            self.unsynced_log.iter().position(|command| matches!(command, LogCommand::Sync));
+        self.persist_commands(position.expect("a sync is pending") + 1)
+    }
+
+    /// Drops a random suffix of the unsynced writes, independently for the log and the archive.
+    pub fn cut_power(&mut self, random: &mut Random) -> Checked {
+        let kept_count = random.random_range(0..=self.unsynced_archive.len());
+        for key in self.unsynced_archive.drain(..).skip(kept_count) {
+            match key {
+                ArchiveKey::Record(index) => drop(self.records.remove(&index)),
+                ArchiveKey::Certificate(index) => drop(self.certificates.remove(&index)),
+            }
+        }
+        self.unsynced_log.truncate(random.random_range(0..=self.unsynced_log.len()));
+        self.persist_commands(self.unsynced_log.len())
+    }
+
+    fn persist_commands(&mut self, command_count: usize) -> Checked {
+        for _ in 0..command_count {
+            match self.unsynced_log.pop_front().expect("command_count commands are pending") {
+                LogCommand::AppendBlock(envelope) => self.append_block(envelope),
+                LogCommand::AppendCommit(commit) => self.append_commit(commit)?,
+                LogCommand::AppendSummary(summary) => self.append_summary(summary)?,
+                LogCommand::InstallSnapshot(snapshot) => self.save_snapshot(snapshot),
+                LogCommand::SetSigningFloor(floor) => self.signing_floor = floor,
+                LogCommand::Sync => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn append_block(&mut self, envelope: BlockEnvelope) {
+        self.logged_digests.insert(envelope.block.digest());
+        self.log.push_back(LogEntry::Block(envelope));
+    }
+
+    fn append_commit(&mut self, commit: Arc<Commit>) -> Checked {
+        let (index, last_index) = (commit.index, self.last_commit_index);
+        let snapshot_index =
+            self.get_snapshot_checkpoint().map_or(0, |checkpoint| checkpoint.commit_index);
+        ensure!(
+            Crash,
+            last_index < index && index <= last_index.max(snapshot_index) + 1,
+            "the log got commit {index} after commit {last_index} and snapshot {snapshot_index}"
+        );
+        for block in &commit.blocks {
+            if !self.logged_digests.contains(&block.digest()) {
+                self.append_block(block.clone().into());
+            }
+        }
+        self.last_commit_index = index;
+        self.log.push_back(LogEntry::Commit(index));
+        self.commits.insert(index, commit);
+        Ok(())
+    }
+
+    fn append_summary(&mut self, summary: CommitSummary) -> Checked {
+        let (index, last_index) = (summary.index, self.last_summary_index);
+        ensure!(Crash, last_index < index, "the log got summary {index} after {last_index}");
+        self.last_summary_index = index;
+        self.log.push_back(LogEntry::Summary(index));
+        self.summaries.insert(index, summary);
+        Ok(())
+    }
+
+    fn get_snapshot_checkpoint(&self) -> Option<&Checkpoint> {
+        self.snapshot.as_ref().map(|snapshot| &snapshot.certified.checkpoint)
+    }
+
+    fn save_snapshot(&mut self, snapshot: Arc<Snapshot>) {
+        let index = snapshot.certified.checkpoint.index;
+        if self.get_snapshot_checkpoint().is_none_or(|stored| stored.index < index) {
+            self.snapshot = Some(snapshot);
+        }
+    }
+
+    pub fn write_archive(&mut self, write: ArchiveWrite) {
+        match write {
+            ArchiveWrite::Record(record) => {
+                let index = record.checkpoint.index;
+                if self.records.insert(index, record).is_none() {
+                    self.unsynced_archive.push(ArchiveKey::Record(index));
+                }
+            }
+            ArchiveWrite::Certificate(certificate) => {
+                self.certificates.entry(certificate.index).or_insert_with(|| {
+                    self.unsynced_archive.push(ArchiveKey::Certificate(certificate.index));
+                    certificate
+                });
+            }
+            ArchiveWrite::Snapshot(snapshot) => {
+                self.unsynced_archive.clear();
+                self.save_snapshot(snapshot);
+            }
+        }
+    }
+
+    /// Removes the longest prefix of the log that ends `round_count` rounds before the snapshot.
+    pub fn prune_log(&mut self, round_count: Round) {
+        let Some(&Checkpoint { commit_index, commit_round, .. }) = self.get_snapshot_checkpoint()
+        else {
+            return;
+        };
+        let is_prunable = |entry: &mut LogEntry| match entry {
+            LogEntry::Block(envelope) => {
+                envelope.block.round() < commit_round.saturating_sub(round_count)
+            }
+            LogEntry::Commit(index) | LogEntry::Summary(index) => *index <= commit_index,
+        };
+        while let Some(entry) = self.log.pop_front_if(is_prunable) {
+            match entry {
+                LogEntry::Block(envelope) => {
+                    _ = self.logged_digests.remove(&envelope.block.digest())
+                }
+                LogEntry::Commit(index) => drop(self.commits.remove(&index)),
+                LogEntry::Summary(index) => drop(self.summaries.remove(&index)),
+            }
+        }
+    }
+
+    /// Returns whether every record up to a certificate at or after `index` is stored.
+    pub fn has_certified_history(&self, index: CheckpointIndex) -> bool {
+        let certified = self.certificates.range(index..).next();
+        certified.is_some_and(|(&end, _)| self.records.range(..=end).count() as u64 == end)
+    }
+}
+
+impl Store for Disk {
+    fn read_signing_floor(&self) -> StoreResult<Option<Round>> {
+        Ok(self.signing_floor)
+    }
+
+    fn read_blocks(&self, min_round: Round) -> StoreResult<Vec<BlockEnvelope>> {
+        let envelopes = self.log.iter().filter_map(|entry| match entry {
+            LogEntry::Block(envelope) if envelope.block.round() >= min_round => Some(envelope),
+            _ => None,
+        });
+        Ok(envelopes.cloned().collect())
+    }
+
+    fn read_commit(&self, index: CommitIndex) -> StoreResult<Option<Vec<u8>>> {
+        let is_logged = |block: &Arc<Block>| self.logged_digests.contains(&block.digest());
+        Ok(self
+            .commits
+            .get(&index)
+            .filter(|commit| commit.blocks.iter().all(is_logged))
+            .map(encode))
+    }
+
+    fn read_summaries(
+        &self,
+        start: CommitIndex,
+        max_count: usize,
+    ) -> StoreResult<Vec<CommitSummary>> {
+        let indexes = (start..CommitIndex::MAX).take(max_count);
+        Ok(indexes.map_while(|index| self.summaries.get(&index).cloned()).collect())
+    }
+
+    fn get_last_summary_index(&self) -> CommitIndex {
+        self.last_summary_index
+    }
+
+    fn read_snapshot_checkpoint(&self) -> StoreResult<Option<CertifiedCheckpoint>> {
+        Ok(self.snapshot.as_ref().map(|snapshot| snapshot.certified.clone()))
+    }
+
+    fn read_snapshot_bytes(
+        &self,
+        index: CheckpointIndex,
+        offset: u64,
+        max_bytes: usize,
+    ) -> StoreResult<Option<Vec<u8>>> {
+        let snapshot =
+            self.snapshot.as_ref().filter(|stored| stored.certified.checkpoint.index == index);
+        Ok(snapshot.map(|stored| {
+            stored.bytes.iter().skip(offset as usize).take(max_bytes).copied().collect()
+        }))
+    }
+
+    fn read_checkpoint(
+        &self,
+        index: CheckpointIndex,
+    ) -> StoreResult<Option<(Checkpoint, Option<Certificate>)>> {
+        let certificate = self.certificates.get(&index).cloned();
+        Ok(self.records.get(&index).map(|record| (record.checkpoint.clone(), certificate)))
+    }
+
+    fn read_record(&self, index: CheckpointIndex) -> StoreResult<Option<CheckpointRecord>> {
+        Ok(self.records.get(&index).map(|record| CheckpointRecord::clone(record)))
+    }
+
+    fn read_history_gaps(&self) -> StoreResult<Vec<HistoryGap>> {
+        let Some(snapshot) = self.get_snapshot_checkpoint() else { return Ok(Vec::new()) };
+        let stored = self.records.range(..=snapshot.index);
+        let successors = stored
+            .map(|(&index, record)| (index, record.checkpoint.previous_digest))
+            .chain([(snapshot.index + 1, snapshot.compute_digest())]);
+        let mut next_index = 1;
+        let gaps = successors.filter_map(|(index, last_digest)| {
+            let first_index = std::mem::replace(&mut next_index, index + 1);
+            (first_index < index).then_some(HistoryGap {
+                first_index,
+                last_index: index - 1,
+                last_digest,
+            })
+        });
+        Ok(gaps.collect())
+    }
+}

@@ -1,0 +1,231 @@
+//! Draws random schedules within the fault model.
+
+use std::time::Duration;
+
+use proofledger_types::{Committee, Parameters, Round, SignatureMode, Stake, ValidatorIndex};
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{RngExt, SeedableRng};
+
+use crate::Random;
+use crate::schedule::*;
+use crate::time::draw_delay;
+
+/// One seed in this many uses real signatures, which cost about twenty ordinary runs.
+const REAL_SIGNATURE_SEED_INTERVAL: u64 = 500;
+
+/// Returns the schedule of `seed`.
+pub fn generate_schedule(seed: u64) -> Schedule {
+    // The run seeds its own generator with `seed`, and must not repeat this sequence.
+    let mut generator = Generator(Random::seed_from_u64(!seed));
+    let stakes = generator.draw_stakes();
+    let parameters = generator.draw_parameters(seed);
+    let delays = generator.draw_delays(parameters.min_round_interval());
+    let defaults = Schedule::new(seed, stakes.len());
+    let mut schedule = Schedule {
+        leader_timeout: delays.compute_block_delay() * generator.choose_value([1, 8, 24, 24, 32])
+            / 8,
+        snapshot_threshold_commits: generator.choose_value([1, 10, 30, u64::MAX]),
+        retained_rounds: generator.choose_value([0, 5, 30, Round::MAX]),
+        load: generator.draw_load(stakes.len()),
+        stakes,
+        parameters,
+        delays,
+        ..defaults
+    };
+    schedule.faults = generator.draw_faults(&schedule);
+    schedule
+}
+
+struct Generator(Random);
+
+impl Generator {
+    fn choose_value<T: Clone, const COUNT: usize>(&mut self, values: [T; COUNT]) -> T {
+        values.choose(&mut self.0).expect("values is not empty").clone()
+    }
+
+    fn draw_stakes(&mut self) -> Vec<Stake> {
+        let size_range = match self.0.random_range(0..100) {
+            0 => 11..=25,
+            1..5 => 1..=3,
+            5..20 => 8..=10,
+            20..50 => 4..=4,
+            _ => 4..=7,
+        };
+        let stake_range = self.choose_value([1..=1, 1..=1, 2..=4, 1..=100]);
+        let validator_count = self.0.random_range(size_range);
+        (0..validator_count).map(|_| self.0.random_range(stake_range.clone())).collect()
+    }
+
+    fn draw_parameters(&mut self, seed: u64) -> Parameters {
+        let is_real = seed.is_multiple_of(REAL_SIGNATURE_SEED_INTERVAL);
+        Parameters {
+            signatures: if is_real { SignatureMode::Real } else { SignatureMode::Simulated },
+            min_round_interval_ms: self.choose_value([50, 100, 100, 200]),
+            period_rounds: self.0.random_range(12..=30),
+            response_window_rounds: self.0.random_range(4..=16),
+            checkpoint_interval_rounds: self.choose_value([1, 3, 4, 5, 7, 10]),
+            snapshot_interval_checkpoints: self.0.random_range(1..=6),
+            gc_depth: self.choose_value([3, 3, 3, 4, 5, 6, 12, 60]),
+            reputation_interval_commits: self.choose_value([1, 2, 3, 7, 20]),
+            challenge_lifetime_rounds: self.0.random_range(8..=16),
+            eviction_miss_count: self.choose_value([0, 0, 2]),
+            ..Parameters::default()
+        }
+    }
+
+    fn draw_delays(&mut self, interval: Duration) -> Delays {
+        Delays {
+            latency: interval * self.choose_value([1, 30, 80, 150]) / 100,
+            jitter: interval * self.choose_value([1, 10, 50, 120]) / 100,
+            disk_sync: interval * self.choose_value([2, 10, 40]) / 100,
+            evaluation: interval * self.choose_value([1, 20, 80]) / 100,
+            wake_up: interval * self.choose_value([0, 5, 20]) / 100,
+        }
+    }
+
+    fn draw_load(&mut self, validator_count: usize) -> Load {
+        Load {
+            period_count: self.0.random_range(2..=4),
+            provider_count: self.0.random_range(1..=5),
+            // Enough for a distinct proof in most blocks near a deadline.
+            slot_count: 16 * validator_count.min(8) as u32,
+            dark_slot_count: self.0.random_range(0..=3),
+            proofs_per_submission: self.choose_value([1, 1, 1, 3]),
+            challenges_per_round: self.choose_value([0, 1, 1, 2]),
+            has_market_operations: self.0.random(),
+            cheating_probability: 0.1,
+            late_probability: 0.85,
+        }
+    }
+
+    fn draw_faults(&mut self, schedule: &Schedule) -> Vec<Fault> {
+        let committee = Committee::new(schedule.stakes.clone());
+        let everyone: Vec<_> = committee.iter_validators().collect();
+        let faulty = self.draw_minority(&committee);
+        let byzantine_count = self.choose_value([0, faulty.len() / 2, faulty.len()]);
+        let (byzantine, disk_losers) = faulty.split_at(byzantine_count);
+        let interval = schedule.parameters.min_round_interval();
+        let mut faults = Vec::new();
+        for _ in 0..self.0.random_range(1..=8) {
+            let (kind, validators) = match self.0.random_range(0..10) {
+                0..4 if !byzantine.is_empty() => {
+                    (FaultKind::Byzantine(self.draw_attack(&everyone)), byzantine.to_vec())
+                }
+                4..6 if !disk_losers.is_empty() => {
+                    let rollback = DiskFault::Rollback { age_rounds: self.0.random_range(0..30) };
+                    let disk_fault = self.choose_value([DiskFault::Wipe, rollback]);
+                    (FaultKind::Crash(disk_fault), self.draw_subset(disk_losers))
+                }
+                _ => {
+                    let (minority, subset) =
+                        (self.draw_minority(&committee), self.draw_subset(&everyone));
+                    (self.draw_benign_kind(interval), self.choose_value([minority, subset]))
+                }
+            };
+            faults.push(self.draw_timing(schedule, kind, validators));
+        }
+        faults
+    }
+
+    /// Draws a maximal set with less than 1/3 of stake.
+    fn draw_minority(&mut self, committee: &Committee) -> Vec<ValidatorIndex> {
+        let mut validators: Vec<_> = committee.iter_validators().collect();
+        validators.shuffle(&mut self.0);
+        let mut remaining_stake = committee.total_stake();
+        validators.retain(|&validator| {
+            let stake = committee.get_stake(validator);
+            let is_member = committee.is_quorum(remaining_stake - stake);
+            remaining_stake -= if is_member { stake } else { 0 };
+            is_member
+        });
+        validators
+    }
+
+    /// Draws a non-empty subset. The extreme sizes are the most likely.
+    fn draw_subset(&mut self, validators: &[ValidatorIndex]) -> Vec<ValidatorIndex> {
+        let size = self.0.random_range(1..=validators.len());
+        let size = self.choose_value([1, size, size, validators.len()]);
+        validators.sample(&mut self.0, size).copied().collect()
+    }
+
+    fn draw_benign_kind(&mut self, interval: Duration) -> FaultKind {
+        let delay = interval + draw_delay(&mut self.0, 5 * interval);
+        let directions = [Direction::Both, Direction::Outbound, Direction::Inbound];
+        match self.0.random_range(0..16) {
+            0..5 => FaultKind::Crash(DiskFault::PowerCut),
+            5..9 => FaultKind::Partition {
+                direction: self.choose_value(directions),
+                is_detected: self.0.random_bool(0.3),
+            },
+            9..11 => FaultKind::SlowLinks(delay),
+            11 => FaultKind::SlowDisk(delay),
+            12 => FaultKind::SlowEvaluator(delay),
+            13 => FaultKind::Pause,
+            14 => FaultKind::Reconnect,
+            _ => FaultKind::SplitVotes,
+        }
+    }
+
+    fn draw_attack(&mut self, everyone: &[ValidatorIndex]) -> Attack {
+        match self.0.random_range(0..15) {
+            0 => Attack::Censor,
+            1 => Attack::Equivocate,
+            2 => Attack::Withhold,
+            3 => Attack::BadVotes,
+            4 => Attack::Flood { payload_bytes: 64 },
+            5 => Attack::FastClock,
+            6..9 => {
+                Attack::Fork { audience: self.draw_subset(everyone), is_isolated: self.0.random() }
+            }
+            9..11 => Attack::InvalidPayload(self.choose_value([
+                PayloadDefect::BadClientSignature,
+                PayloadDefect::Malformed { byte_count: 7 },
+                PayloadDefect::ForgedCertificate,
+            ])),
+            _ => Attack::FalseAnswers(self.choose_value([
+                AnswerDefect::ForgedCommits,
+                AnswerDefect::FalseIgnoredBlocks,
+                AnswerDefect::FlippedBit,
+                AnswerDefect::InflatedClaims,
+                AnswerDefect::Empty,
+                AnswerDefect::Slow,
+            ])),
+        }
+    }
+
+    /// Most faults start just before a deadline.
+    fn draw_timing(
+        &mut self,
+        schedule: &Schedule,
+        kind: FaultKind,
+        validators: Vec<ValidatorIndex>,
+    ) -> Fault {
+        // False answers matter only during another fault's recovery, so they last the whole run.
+        if let FaultKind::Byzantine(Attack::FalseAnswers(_)) = kind {
+            return Fault { validators, ..Fault::new(kind, [], 1) };
+        }
+        let parameters = &schedule.parameters;
+        let period = self.0.random_range(0..schedule.load.period_count);
+        let max_lead_rounds = self.choose_value([5, 10, parameters.period_rounds]);
+        let lead_rounds = self.0.random_range(0..=max_lead_rounds);
+        let round_time =
+            parameters.min_round_interval().max(schedule.delays.compute_block_delay() / 2);
+        let max_delay = round_time * self.choose_value([0, 0, 1, 10]);
+        let max_duration = round_time * self.choose_value([1, 10, 20, 50]);
+        let is_permanent = match kind {
+            FaultKind::Byzantine(Attack::Fork { is_isolated: true, .. }) => false,
+            FaultKind::Byzantine(_) => self.0.random(),
+            _ => false,
+        };
+        use Trigger::*;
+        Fault {
+            kind,
+            validators,
+            round: parameters.get_deadline_round(period) + 1 - lead_rounds,
+            trigger: self
+                .choose_value([RoundStart, RoundStart, Proposal, Broadcast, Receipt, CatchUp]),
+            delay: draw_delay(&mut self.0, max_delay),
+            duration: (!is_permanent).then(|| draw_delay(&mut self.0, max_duration)),
+        }
+    }
+}

@@ -1,0 +1,27 @@
+//! A seeded deterministic simulator. It runs the validator's protocol code on virtual time, a
+//! virtual network and in-memory disks, and checks every promise. See `docs/testing.md`.
+//!
+//! A [`Schedule`] describes one run completely, and [`run_schedule`] executes it.
+
+#[macro_use]
+mod violation;
+
+mod byzantine;
+mod checker;
+mod clients;
+mod disk;
+mod generator;
+mod network;
+mod report;
+mod schedule;
+mod simulation;
+mod time;
+
+pub use generator::generate_schedule;
+pub use report::{Counter, Counters, Report};
+pub use schedule::*;
+pub use simulation::run_schedule;
+pub use violation::{Property, Violation};
+
+/// A generator whose output is the same on every platform.
+type Random = rand::rngs::Xoshiro256PlusPlus;

@@ -1,0 +1,62 @@
+//! What a run without a violation observed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use proofledger_types::{CheckpointRecord, Obligation, Round};
+
+/// An occurrence whose count shows that the schedules reach a code path.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Counter {
+    Rounds,
+    Faults,
+    ReceiptedObligations,
+    /// Batches that were receipted before their commit.
+    SecuredBatches,
+    CensoredRequests,
+    Slashes,
+    VoidPeriods,
+    /// Blocks with an invalid payload in the agreed order.
+    IgnoredBlocks,
+    /// Blocks in the agreed order whose round and author had been ordered before.
+    OrderedTwins,
+    /// Second blocks by validators that lost the disk with a block that no quorum had cited.
+    ExcusedEquivocations,
+    FetchedCommits,
+    InstalledSnapshots,
+    /// Checkpoints that had to be certified within 10 rounds of their own round.
+    LagChecksFromDeadline,
+    /// Checkpoints that had to be certified within 10 rounds of their close.
+    LagChecksFromClose,
+    LagExemptions,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Counters(pub BTreeMap<Counter, u64>);
+
+impl Counters {
+    pub fn add(&mut self, counter: Counter, count: u64) {
+        *self.0.entry(counter).or_default() += count;
+    }
+
+    pub fn get(&self, counter: Counter) -> u64 {
+        self.0.get(&counter).copied().unwrap_or(0)
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Report {
+    /// A hash of the time and the bytes of every sent message.
+    pub trace_hash: u64,
+    pub counters: Counters,
+    /// The agreed history, from checkpoint 1.
+    pub records: Vec<Arc<CheckpointRecord>>,
+    /// The obligations for which the clients chose to send no valid evidence.
+    pub cheated_obligations: BTreeSet<Obligation>,
+    /// For each checkpoint round, the round of the block that completed its first certificate.
+    pub certified_rounds: BTreeMap<Round, Round>,
+    /// The largest distance between the highest round and the last committed leader.
+    pub max_uncommitted_rounds: Round,
+    /// The largest heap of an honest validator, measured at each crash and at the end.
+    pub max_heap_bytes: u64,
+}

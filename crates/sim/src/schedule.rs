@@ -1,0 +1,260 @@
+//! The complete description of one run.
+
+use std::time::Duration;
+
+use proofledger_types::{Parameters, Period, Round, SignatureMode, Stake, ValidatorIndex};
+
+/// The inputs of a run. Equal schedules give equal traces.
+#[derive(Clone, Debug)]
+pub struct Schedule {
+    /// Determines the keys and every random choice during the run.
+    pub seed: u64,
+    pub stakes: Vec<Stake>,
+    pub parameters: Parameters,
+    pub leader_timeout: Duration,
+    pub snapshot_threshold_commits: u64,
+    /// The rounds that a pruned log keeps in addition to those that a restart reads.
+    pub retained_rounds: Round,
+    /// The limit on the heap of one honest validator.
+    pub max_heap_bytes: u64,
+    pub delays: Delays,
+    pub load: Load,
+    pub faults: Vec<Fault>,
+}
+
+/// The upper bounds of uniformly distributed delays.
+#[derive(Clone, Copy, Debug)]
+pub struct Delays {
+    /// One-way latency, drawn once per link.
+    pub latency: Duration,
+    /// Additional latency, drawn per message.
+    pub jitter: Duration,
+    pub disk_sync: Duration,
+    /// The evaluation of one commit.
+    pub evaluation: Duration,
+    /// The time for a thread to wake, during which more inputs can arrive.
+    pub wake_up: Duration,
+}
+
+impl Delays {
+    /// Returns the longest time from the proposal of a block to its acceptance by a peer.
+    pub fn compute_block_delay(&self) -> Duration {
+        self.disk_sync + self.latency + self.jitter + self.wake_up
+    }
+}
+
+/// What the clients submit.
+#[derive(Clone, Copy, Debug)]
+pub struct Load {
+    /// Proofs are sent for this many periods, and the run lasts at least that long.
+    pub period_count: Period,
+    pub provider_count: u32,
+    pub slot_count: u32,
+    /// The slots with the lowest identifiers, for which no proof is ever sent.
+    pub dark_slot_count: u32,
+    pub proofs_per_submission: usize,
+    pub challenges_per_round: u32,
+    pub has_market_operations: bool,
+    /// The probability that a proof or response is omitted or has a wrong token.
+    pub cheating_probability: f64,
+    /// The probability that a submission is sent only once, within a few rounds of its deadline.
+    /// The others start early and repeat until a certified status confirms them.
+    pub late_probability: f64,
+}
+
+/// One fault. It starts `delay` after the first `trigger` at or after `round`.
+#[derive(Clone, Debug)]
+pub struct Fault {
+    pub kind: FaultKind,
+    pub validators: Vec<ValidatorIndex>,
+    pub round: Round,
+    pub trigger: Trigger,
+    pub delay: Duration,
+    /// `None` lasts until the end of the run.
+    pub duration: Option<Duration>,
+}
+
+/// An action of one of the fault's validators. A fault whose trigger does not occur starts a few
+/// rounds late.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Trigger {
+    /// The first honest proposal of the round, by any validator.
+    RoundStart,
+    /// An own block is written but not synced.
+    Proposal,
+    /// An own block has been sent.
+    Broadcast,
+    Receipt,
+    /// A commit or a snapshot from catch-up is being applied.
+    CatchUp,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum FaultKind {
+    /// A power cut. The validators restart when the fault ends.
+    Crash(DiskFault),
+    Pause,
+    /// Cuts the links to the other validators. Unless `is_detected`, connections stay open.
+    Partition {
+        direction: Direction,
+        is_detected: bool,
+    },
+    /// Replaces every connection, which loses the messages in flight.
+    Reconnect,
+    /// Delays each sent message by an additional 50% to 100% of this duration.
+    SlowLinks(Duration),
+    SlowDisk(Duration),
+    SlowEvaluator(Duration),
+    /// The network keeps each leader's block from just over 1/3 of stake until they have proposed
+    /// the next round, so rounds advance without commits. It ignores `Fault::validators`.
+    SplitVotes,
+    Byzantine(Attack),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DiskFault {
+    /// Only a suffix of the unsynced writes is lost.
+    PowerCut,
+    Wipe,
+    Rollback {
+        age_rounds: Round,
+    },
+}
+
+/// The messages that a partition blocks, as seen from the fault's validators.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Direction {
+    Both,
+    Outbound,
+    Inbound,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Attack {
+    /// Drops submissions and serves no certified status.
+    Censor,
+    Equivocate,
+    Withhold,
+    BadVotes,
+    /// Runs a second instance from a copy of the disk, whose blocks go only to `audience`, so twins
+    /// cite twins. With `is_isolated`, the other validators hear nothing from `audience`.
+    Fork {
+        audience: Vec<ValidatorIndex>,
+        is_isolated: bool,
+    },
+    /// Adds far-future blocks, twins with invented parents and blocks in the name of other authors.
+    Flood {
+        payload_bytes: usize,
+    },
+    /// Runs on a fast clock, and so proposes as soon as it has a quorum of parents.
+    FastClock,
+    InvalidPayload(PayloadDefect),
+    FalseAnswers(AnswerDefect),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PayloadDefect {
+    /// A cheater's missing proof, with a valid token and an invalid signature.
+    BadClientSignature,
+    Malformed {
+        byte_count: usize,
+    },
+    ForgedCertificate,
+}
+
+/// What is wrong with the answers to catch-up and recovery requests.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AnswerDefect {
+    /// Attests and serves commits that lack a block.
+    ForgedCommits,
+    /// Attests that the ledger ignored the first blocks of each commit.
+    FalseIgnoredBlocks,
+    FlippedBit,
+    InflatedClaims,
+    /// Claims to have no data.
+    Empty,
+    Slow,
+}
+
+impl Schedule {
+    /// Returns a fault-free schedule with equal stakes, a fast network and punctual clients.
+    pub fn new(seed: u64, validator_count: usize) -> Self {
+        Self {
+            seed,
+            stakes: vec![1; validator_count],
+            parameters: Parameters {
+                signatures: SignatureMode::Simulated,
+                min_round_interval_ms: 100,
+                period_rounds: 40,
+                response_window_rounds: 30,
+                checkpoint_interval_rounds: 5,
+                snapshot_interval_checkpoints: 4,
+                gc_depth: 10,
+                reputation_interval_commits: 5,
+                challenge_lifetime_rounds: 16,
+                ..Parameters::default()
+            },
+            leader_timeout: Duration::from_millis(250),
+            snapshot_threshold_commits: u64::MAX,
+            retained_rounds: Round::MAX,
+            max_heap_bytes: (validator_count as u64 + 2) << 18,
+            delays: Delays {
+                latency: Duration::from_millis(40),
+                jitter: Duration::from_millis(10),
+                disk_sync: Duration::from_millis(4),
+                evaluation: Duration::from_millis(5),
+                wake_up: Duration::from_millis(2),
+            },
+            load: Load {
+                period_count: 2,
+                provider_count: 4,
+                slot_count: 64,
+                dark_slot_count: 1,
+                proofs_per_submission: 1,
+                challenges_per_round: 1,
+                has_market_operations: false,
+                cheating_probability: 0.1,
+                late_probability: 0.0,
+            },
+            faults: Vec::new(),
+        }
+    }
+
+    /// Returns the deadline of the last period with proofs.
+    pub fn get_last_deadline(&self) -> Round {
+        self.parameters.get_deadline_round(self.load.period_count - 1)
+    }
+
+    /// Returns whether no Byzantine fault names `validator` at any time.
+    pub(crate) fn is_honest(&self, validator: ValidatorIndex) -> bool {
+        !self.iter_fault_kinds(validator).any(|kind| matches!(kind, FaultKind::Byzantine(_)))
+    }
+
+    /// Returns whether the disk of `validator` is wiped or rolled back at any time.
+    pub(crate) fn loses_disk(&self, validator: ValidatorIndex) -> bool {
+        self.iter_fault_kinds(validator)
+            .any(|kind| matches!(kind, FaultKind::Crash(disk) if *disk != DiskFault::PowerCut))
+    }
+
+    fn iter_fault_kinds(&self, validator: ValidatorIndex) -> impl Iterator<Item = &FaultKind> {
+        let faults = self.faults.iter().filter(move |fault| fault.validators.contains(&validator));
+        faults.map(|fault| &fault.kind)
+    }
+}
+
+impl Fault {
+    /// Returns a permanent fault that starts with `round`.
+    pub fn new(kind: FaultKind, validators: impl IntoIterator<Item = u16>, round: Round) -> Self {
+        let validators = validators.into_iter().map(ValidatorIndex).collect();
+        let (trigger, delay, duration) = (Trigger::RoundStart, Duration::ZERO, None);
+        Self { kind, validators, round, trigger, delay, duration }
+    }
+
+    pub fn with_duration_ms(self, duration_ms: u64) -> Self {
+        Self { duration: Some(Duration::from_millis(duration_ms)), ..self }
+    }
+
+    pub fn with_trigger(self, trigger: Trigger) -> Self {
+        Self { trigger, ..self }
+    }
+}

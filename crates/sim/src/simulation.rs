@@ -1,0 +1,173 @@
+//! The event loop of one run.
+
+mod faults;
+mod host;
+mod process;
+mod progress;
+mod routing;
+
+use std::collections::BTreeMap;
+use std::hash::{DefaultHasher, Hasher};
+use std::sync::Arc;
+use std::time::Duration;
+
+use proofledger_types::api::SubmitRequest;
+use proofledger_types::testnet::TestnetSeed;
+use proofledger_types::{Chain, ProviderId, Registry, Round, ValidatorIndex};
+use rand::SeedableRng;
+use tracing::info_span;
+
+use crate::checker::Checker;
+use crate::clients::Clients;
+use crate::disk::{BlockPool, Disk};
+use crate::network::{ConnectionId, HostId, Network, Packet};
+use crate::time::{EventQueue, draw_delay};
+use crate::violation::Checked;
+use crate::{Counter, Random, Report, Schedule, Violation};
+use faults::FaultState;
+use host::Host;
+use progress::Progress;
+
+/// Executes `schedule`, and returns the first violation if there is one.
+pub fn run_schedule(schedule: &Schedule) -> Result<Report, Violation> {
+    // The thread's name puts the seed in a panic message, even in a build that aborts on panic.
+    let builder = std::thread::Builder::new().name(format!("seed {}", schedule.seed));
+    std::thread::scope(|scope| {
+        let thread = builder.spawn_scoped(scope, || Simulation::new(schedule).run_events());
+        let result = thread.expect("the system can start a thread").join();
+        result.unwrap_or_else(|_| Err(Violation::from_error("the run panicked")))
+    })
+}
+
+enum Event {
+    Wake(HostId),
+    Deliver(Packet),
+    Connect(ValidatorIndex, ValidatorIndex),
+    /// `validator` notices that `connection` has ended.
+    Disconnect {
+        validator: ValidatorIndex,
+        peer: ValidatorIndex,
+        connection: ConnectionId,
+    },
+    Submit(ValidatorIndex, SubmitRequest),
+    StartRound(Round),
+    StartFault(usize),
+    EndFault(usize),
+    CheckProgress,
+}
+
+struct Simulation<'a> {
+    schedule: &'a Schedule,
+    chain: Arc<Chain>,
+    registry: Arc<Registry>,
+    random: Random,
+    now: Duration,
+    events: EventQueue<Event>,
+    network: Network,
+    /// Indexed by [`HostId::to_usize`].
+    hosts: Vec<Host>,
+    block_pool: BlockPool,
+    clients: Clients,
+    /// One entry per fault of the schedule.
+    fault_states: Vec<FaultState>,
+    /// The disk that each rollback, by fault index, restores at each validator.
+    backups: BTreeMap<(usize, ValidatorIndex), Disk>,
+    progress: Progress,
+    checker: Checker<'a>,
+    trace_hasher: DefaultHasher,
+}
+
+impl<'a> Simulation<'a> {
+    fn new(schedule: &'a Schedule) -> Self {
+        let (seed, load) = (TestnetSeed(schedule.seed), schedule.load);
+        let owners = (0..load.slot_count).map(|slot| ProviderId(slot % load.provider_count));
+        let registry = seed.build_registry(load.provider_count, 1, owners);
+        let genesis = seed.build_genesis(schedule.parameters.clone(), &schedule.stakes, &registry);
+        let chain = Arc::new(Chain::new(genesis).expect("the schedule has valid parameters"));
+        let mut random = Random::seed_from_u64(schedule.seed);
+        let host_ids = chain.committee().iter_validators().flat_map(HostId::list_instances);
+        Self {
+            schedule,
+            now: Duration::ZERO,
+            events: EventQueue::new(),
+            network: Network::new(schedule.stakes.len(), &schedule.delays, &mut random),
+            hosts: host_ids.map(|id| Host::new(schedule, chain.clone(), id.validator)).collect(),
+            block_pool: BlockPool::default(),
+            clients: Clients::new(chain.clone(), seed, load, Random::from_rng(&mut random)),
+            fault_states: vec![FaultState::Waiting; schedule.faults.len()],
+            backups: BTreeMap::new(),
+            progress: Progress::default(),
+            checker: Checker::new(schedule, chain.clone(), &registry),
+            trace_hasher: DefaultHasher::new(),
+            registry: Arc::new(registry),
+            chain,
+            random,
+        }
+    }
+
+    fn run_events(mut self) -> Checked<Report> {
+        self.clients.plan_proofs(&self.checker.ledger);
+        self.apply_active_faults()?;
+        self.events.push(self.now, Event::CheckProgress);
+        while !self.progress.is_finished {
+            let (time, event) = self.events.pop().expect("a progress check is always scheduled");
+            self.now = time;
+            info_span!("at", ?time).in_scope(|| self.handle_event(event))?;
+        }
+        for validator in self.chain.committee().iter_validators() {
+            self.stop_process(validator.into())?;
+        }
+        let Checker { mut report, lag, blocks, .. } = self.checker;
+        lag.check_records(&mut report, blocks.get_round())?;
+        report.trace_hash = self.trace_hasher.finish();
+        report.cheated_obligations = self.clients.cheated_obligations;
+        Ok(report)
+    }
+
+    fn handle_event(&mut self, event: Event) -> Checked {
+        match event {
+            Event::Wake(id) => self.wake_host(id)?,
+            Event::Deliver(packet) => self.deliver_packet(packet),
+            Event::Connect(first, second) => self.connect_pair(first, second),
+            Event::Disconnect { validator, peer, connection } => {
+                self.report_disconnection(validator, peer, connection)
+            }
+            Event::Submit(validator, request) => self.submit_request(validator, request),
+            Event::StartRound(round) => self.start_round(round),
+            Event::StartFault(index) => self.start_fault(index)?,
+            Event::EndFault(index) => self.end_fault(index)?,
+            Event::CheckProgress => self.check_progress()?,
+        }
+        Ok(())
+    }
+
+    fn start_round(&mut self, round: Round) {
+        self.increment_counter(Counter::Rounds);
+        let Checker { report, leader_round, .. } = &mut self.checker;
+        report.max_uncommitted_rounds = report.max_uncommitted_rounds.max(round - *leader_round);
+        self.record_health();
+        self.trigger_round_faults(round);
+        let get_view = |validator| self.hosts[HostId::from(validator).to_usize()].get_view();
+        for (validator, request) in
+            self.clients.take_requests(round, &self.checker.ledger, get_view)
+        {
+            self.schedule_within(
+                self.chain.parameters().min_round_interval(),
+                Event::Submit(validator, request),
+            );
+        }
+    }
+
+    /// Schedules `event` after a random delay of at most `max_delay`.
+    fn schedule_within(&mut self, max_delay: Duration, event: Event) {
+        self.events.push(self.now + draw_delay(&mut self.random, max_delay), event);
+    }
+
+    fn get_host(&mut self, id: impl Into<HostId>) -> &mut Host {
+        &mut self.hosts[id.into().to_usize()]
+    }
+
+    fn increment_counter(&mut self, counter: Counter) {
+        self.checker.report.counters.add(counter, 1);
+    }
+}

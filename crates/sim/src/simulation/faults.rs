@@ -1,0 +1,222 @@
+//! Starts and ends the faults of the schedule.
+
+use std::time::Duration;
+
+use proofledger_types::{Round, ValidatorIndex, encode};
+use proofledger_validator::{PeerMessage, RecoveryAnswer};
+use tracing::info;
+
+use super::process::Input;
+use super::{Event, Simulation};
+use crate::disk::Disk;
+use crate::network::HostId;
+use crate::violation::Checked;
+use crate::{Attack, Counter, Direction, DiskFault, Fault, FaultKind, Trigger};
+
+/// A fault starts this many rounds after its `round` even if its trigger has not occurred.
+const TRIGGER_TIMEOUT_ROUNDS: Round = 15;
+const FAST_CLOCK_RATE: u32 = 8;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum FaultState {
+    Waiting,
+    Triggered,
+    Active,
+    Ended,
+}
+
+/// The combined effect of the active benign faults on one host.
+#[derive(Clone, Copy, Default)]
+pub struct Impairments {
+    is_down: bool,
+    pub is_paused: bool,
+    pub send_delay: Duration,
+    pub sync_delay: Duration,
+    pub evaluation_delay: Duration,
+}
+
+impl<'a> Simulation<'a> {
+    pub(super) fn iter_active_faults(&self) -> impl Iterator<Item = &'a Fault> {
+        let faults = self.schedule.faults.iter().zip(&self.fault_states);
+        faults.filter(|&(_, &state)| state == FaultState::Active).map(|(fault, _)| fault)
+    }
+
+    pub(super) fn trigger_round_faults(&mut self, round: Round) {
+        for (index, fault) in self.schedule.faults.iter().enumerate() {
+            if let FaultKind::Crash(DiskFault::Rollback { age_rounds }) = fault.kind
+                && round == fault.round.saturating_sub(age_rounds).max(1)
+            {
+                for &validator in &fault.validators {
+                    let backup = self.get_host(validator).disk.clone();
+                    self.backups.insert((index, validator), backup);
+                }
+            }
+        }
+        self.trigger_matching(|fault| {
+            fault.trigger == Trigger::RoundStart || round >= fault.round + TRIGGER_TIMEOUT_ROUNDS
+        });
+    }
+
+    pub(super) fn trigger_faults(&mut self, validator: ValidatorIndex, trigger: Trigger) {
+        self.trigger_matching(|fault| {
+            fault.trigger == trigger && fault.validators.contains(&validator)
+        });
+    }
+
+    fn trigger_matching(&mut self, is_match: impl Fn(&Fault) -> bool) {
+        let round = self.checker.blocks.get_round();
+        for (index, fault) in self.schedule.faults.iter().enumerate() {
+            if self.fault_states[index] == FaultState::Waiting
+                && round >= fault.round
+                && is_match(fault)
+            {
+                self.fault_states[index] = FaultState::Triggered;
+                self.events.push(self.now + fault.delay, Event::StartFault(index));
+            }
+        }
+    }
+
+    pub(super) fn start_fault(&mut self, index: usize) -> Checked {
+        let fault = &self.schedule.faults[index];
+        info!(?fault.kind, ?fault.validators, round = self.checker.blocks.get_round(), "a fault starts");
+        self.increment_counter(Counter::Faults);
+        self.fault_states[index] = FaultState::Active;
+        if let Some(duration) = fault.duration {
+            self.events.push(self.now + duration, Event::EndFault(index));
+        }
+        match fault.kind {
+            FaultKind::Crash(disk_fault) => {
+                for &validator in &fault.validators {
+                    self.crash_validator(index, validator, disk_fault)?;
+                }
+            }
+            FaultKind::Partition { is_detected: true, .. } => {
+                for (from, to) in self.iter_links().filter(|&(from, to)| is_cut_by(fault, from, to))
+                {
+                    self.schedule_disconnection(from, to);
+                    self.schedule_disconnection(to, from);
+                }
+            }
+            FaultKind::Reconnect => self.reset_connections(&fault.validators),
+            _ => {}
+        }
+        self.apply_active_faults()
+    }
+
+    pub(super) fn end_fault(&mut self, index: usize) -> Checked {
+        let fault = &self.schedule.faults[index];
+        info!(?fault.kind, ?fault.validators, round = self.checker.blocks.get_round(), "a fault ends");
+        self.fault_states[index] = FaultState::Ended;
+        // Messages between honest validators are lost only with their connection.
+        if let FaultKind::Byzantine(Attack::Fork { audience, is_isolated: true }) = &fault.kind {
+            self.reset_connections(audience);
+        }
+        self.apply_active_faults()
+    }
+
+    fn crash_validator(
+        &mut self,
+        fault_index: usize,
+        validator: ValidatorIndex,
+        disk_fault: DiskFault,
+    ) -> Checked {
+        self.stop_process(validator.into())?;
+        self.reset_connections(&[validator]);
+        for peer in self.chain.committee().iter_validators() {
+            self.schedule_disconnection(peer, validator);
+        }
+        let disk = &mut self.hosts[HostId::from(validator).to_usize()].disk;
+        if disk_fault != DiskFault::PowerCut {
+            *disk = self.backups.remove(&(fault_index, validator)).unwrap_or_default();
+            self.checker.blocks.record_disk_loss(self.chain.committee(), validator);
+        }
+        disk.cut_power(&mut self.random)
+    }
+
+    fn reset_connections(&mut self, validators: &[ValidatorIndex]) {
+        for (from, to) in self.iter_links().filter(|(from, _)| validators.contains(from)) {
+            self.network.get_link(from, to).connection = None;
+        }
+    }
+
+    fn iter_links(&self) -> impl Iterator<Item = (ValidatorIndex, ValidatorIndex)> + use<> {
+        let validators = self.chain.committee().iter_validators();
+        let pairs =
+            validators.clone().flat_map(move |from| validators.clone().map(move |to| (from, to)));
+        pairs.filter(|(from, to)| from != to)
+    }
+
+    /// Brings every host and link into the state that the active faults prescribe.
+    pub(super) fn apply_active_faults(&mut self) -> Checked {
+        for id in self.chain.committee().iter_validators().flat_map(HostId::list_instances) {
+            self.configure_host(id)?;
+        }
+        for (from, to) in self.iter_links() {
+            let is_cut = self.iter_active_faults().any(|fault| is_cut_by(fault, from, to));
+            self.set_link_cut(from, to, is_cut);
+            if self.network.get_link(from, to).connection.is_none() {
+                self.schedule_connection(from, to);
+            }
+        }
+        self.record_health();
+        Ok(())
+    }
+
+    fn configure_host(&mut self, id: HostId) -> Checked {
+        let (mut impairments, mut attacks) = (Impairments::default(), Vec::new());
+        for fault in
+            self.iter_active_faults().filter(|fault| fault.validators.contains(&id.validator))
+        {
+            match fault.kind {
+                FaultKind::Crash(_) => impairments.is_down = true,
+                FaultKind::Pause => impairments.is_paused = true,
+                FaultKind::SlowLinks(delay) => impairments.send_delay += delay,
+                FaultKind::SlowDisk(delay) => impairments.sync_delay += delay,
+                FaultKind::SlowEvaluator(delay) => impairments.evaluation_delay += delay,
+                FaultKind::Byzantine(ref attack) => attacks.push(attack.clone()),
+                FaultKind::Partition { .. } | FaultKind::Reconnect | FaultKind::SplitVotes => {}
+            }
+        }
+        impairments.is_down |=
+            id.is_fork && !attacks.iter().any(|attack| matches!(attack, Attack::Fork { .. }));
+        let clock_rate = if attacks.contains(&Attack::FastClock) { FAST_CLOCK_RATE } else { 1 };
+        let host = self.get_host(id);
+        host.impairments = impairments;
+        host.attacker.set_attacks(attacks);
+        match host.process {
+            _ if impairments.is_down => self.stop_process(id)?,
+            None if id.is_fork => self.start_fork(id)?,
+            None => self.start_process(id)?,
+            Some(_) => {}
+        }
+        if let Some(process) = &mut self.hosts[id.to_usize()].process {
+            process.clock.set_rate(self.now, clock_rate);
+            self.schedule_wake(id, self.now);
+        }
+        Ok(())
+    }
+
+    /// Starts a second instance from a copy of the disk. Forged answers let it skip recovery.
+    fn start_fork(&mut self, id: HostId) -> Checked {
+        let mut disk: Disk = self.get_host(id.validator).disk.clone();
+        disk.cut_power(&mut self.random)?;
+        self.get_host(id).disk = disk;
+        self.start_process(id)?;
+        let answer =
+            encode(&PeerMessage::RecoveryAnswer(RecoveryAnswer { round: 0, latest_block: None }));
+        for peer in self.chain.committee().iter_validators().filter(|&peer| peer != id.validator) {
+            self.push_input(id, Input::Connected(peer));
+            self.push_input(id, Input::Message(peer, answer.as_slice().into()));
+        }
+        Ok(())
+    }
+}
+
+fn is_cut_by(fault: &Fault, from: ValidatorIndex, to: ValidatorIndex) -> bool {
+    let FaultKind::Partition { direction, .. } = fault.kind else { return false };
+    match (fault.validators.contains(&from), fault.validators.contains(&to)) {
+        (true, false) => direction != Direction::Inbound,
+        (false, true) => direction != Direction::Outbound,
+        _ => false,
+    }
+}

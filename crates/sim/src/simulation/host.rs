@@ -1,0 +1,126 @@
+//! The machine of a validator: its disk, and the start, scheduling and end of its process.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use proofledger_types::api::SubmitRequest;
+use proofledger_types::testnet::TestnetSeed;
+use proofledger_types::{Chain, ValidatorIndex, ValidatorKeys};
+use proofledger_validator::{CertifiedView, Config, restore};
+use tracing::{info, info_span};
+
+use super::faults::Impairments;
+use super::process::{Input, Process};
+use super::{Event, Simulation};
+use crate::byzantine::Attacker;
+use crate::disk::Disk;
+use crate::network::HostId;
+use crate::time::draw_delay;
+use crate::violation::Checked;
+use crate::{Attack, Counter, Schedule, Violation};
+
+pub struct Host {
+    pub config: Config,
+    pub disk: Disk,
+    /// `None` while the validator is down, and while its process is taking a step.
+    pub process: Option<Box<Process>>,
+    pub impairments: Impairments,
+    pub attacker: Attacker,
+    /// The time of the only `Event::Wake` that is not obsolete.
+    wake_at: Option<Duration>,
+}
+
+impl Host {
+    pub fn new(schedule: &Schedule, chain: Arc<Chain>, own_index: ValidatorIndex) -> Self {
+        let &Schedule { seed, leader_timeout, snapshot_threshold_commits, .. } = schedule;
+        let keys = ValidatorKeys::from_seed(&TestnetSeed(seed).derive_validator_seed(own_index));
+        Self {
+            attacker: Attacker::new(chain.clone(), own_index, keys.clone()),
+            config: Config { chain, own_index, keys, leader_timeout, snapshot_threshold_commits },
+            disk: Disk::new_initialized(),
+            process: None,
+            impairments: Impairments::default(),
+            wake_at: None,
+        }
+    }
+
+    /// Returns the view from which the validator serves certified statuses.
+    pub fn get_view(&self) -> Option<&CertifiedView> {
+        self.process.as_ref()?.view.as_deref().filter(|_| !self.is_censoring())
+    }
+
+    fn is_censoring(&self) -> bool {
+        self.attacker.attacks().contains(&Attack::Censor)
+    }
+}
+
+impl Simulation<'_> {
+    pub(super) fn start_process(&mut self, id: HostId) -> Checked {
+        let _span = info_span!("start", validator = id.validator.0, id.is_fork).entered();
+        let Host { config, disk, .. } = &self.hosts[id.to_usize()];
+        let mut effects = Vec::new();
+        let collect_effect = |effect| {
+            effects.push(effect);
+            Ok(())
+        };
+        let (sequencer, evaluator) =
+            restore(config.clone(), self.registry.clone(), disk, Duration::ZERO, collect_effect)
+                .map_err(Violation::from_error)?;
+        info!(status = ?sequencer.get_status(), own_round = sequencer.consensus().own_round(), "restored");
+        let mut process = Box::new(Process::new(id, config, sequencer, evaluator, self.now));
+        for effect in effects {
+            self.execute_evaluator_effect(&mut process, effect)?;
+        }
+        self.get_host(id).process = Some(process);
+        Ok(())
+    }
+
+    /// Ends the process of `id`, if it has one. What that frees is the size of its heap.
+    pub(super) fn stop_process(&mut self, id: HostId) -> Checked {
+        let Some(mut process) = self.get_host(id).process.take() else { return Ok(()) };
+        // Unread input is in the kernel's socket buffers.
+        process.inbox = Default::default();
+        let allocations = allocation_counter::measure(|| drop(process));
+        self.checker.check_heap(id.validator, allocations.bytes_current.unsigned_abs())
+    }
+
+    pub(super) fn submit_request(&mut self, validator: ValidatorIndex, request: SubmitRequest) {
+        // The clients trust no receipt, so a censor's false one needs no model.
+        match self.get_host(validator).is_censoring() {
+            true => self.increment_counter(Counter::CensoredRequests),
+            false => self.push_input(validator.into(), Input::Request(request)),
+        }
+    }
+
+    pub(super) fn push_input(&mut self, id: HostId, input: Input) {
+        if let Some(process) = &mut self.get_host(id).process {
+            process.inbox.push_back(input);
+            if process.inbox.len() == 1 {
+                let delay = draw_delay(&mut self.random, self.schedule.delays.wake_up);
+                self.schedule_wake(id, self.now + delay);
+            }
+        }
+    }
+
+    pub(super) fn schedule_wake(&mut self, id: HostId, time: Duration) {
+        let host = self.get_host(id);
+        if host.wake_at.is_none_or(|scheduled| time < scheduled) {
+            host.wake_at = Some(time);
+            self.events.push(time, Event::Wake(id));
+        }
+    }
+
+    pub(super) fn wake_host(&mut self, id: HostId) -> Checked {
+        let host = &mut self.hosts[id.to_usize()];
+        if host.wake_at.take_if(|time| *time == self.now).is_some()
+            && !host.impairments.is_paused
+            && let Some(mut process) = host.process.take()
+        {
+            let _span = info_span!("step", validator = id.validator.0, id.is_fork).entered();
+            self.step_process(&mut process)?;
+            self.schedule_wake(id, process.get_wake_time(self.now));
+            self.get_host(id).process = Some(process);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,316 @@
+//! A running validator. Each thread of the node is a queue with random service times here.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use proofledger_types::api::{NodePhase, SubmitRequest};
+use proofledger_types::{Round, SubmissionBody, ValidatorIndex, decode};
+use proofledger_validator::*;
+use tracing::{debug, trace};
+
+use super::{Event, Simulation};
+use crate::disk::ArchiveWrite;
+use crate::network::HostId;
+use crate::time::{Clock, WorkQueue, draw_delay};
+use crate::violation::Checked;
+use crate::{Counter, Trigger, Violation};
+
+/// The wall clocks of consecutive validators differ by an hour, which must affect nothing.
+const CLOCK_OFFSET_MS: u64 = 3_600_000;
+
+/// The round in which a request was admitted, and a number that is unique within the process.
+type RequestId = (Round, u64);
+/// A request, and the index of one of its batches.
+type Ticket = (RequestId, usize);
+
+#[derive(Clone)]
+pub enum Input {
+    Connected(ValidatorIndex),
+    Disconnected(ValidatorIndex),
+    Message(ValidatorIndex, Rc<[u8]>),
+    Request(SubmitRequest),
+}
+
+struct OpenRequest {
+    pending: PendingRequest,
+    outcomes: Vec<Option<BatchOutcome>>,
+    has_only_proofs: bool,
+}
+
+pub struct Process {
+    pub id: HostId,
+    pub clock: Clock,
+    pub inbox: VecDeque<Input>,
+    pub sequencer: Sequencer<Ticket>,
+    pub view: Option<Arc<CertifiedView>>,
+    evaluator: Evaluator,
+    admission: Admission,
+    evaluations: WorkQueue<EvaluatorInput>,
+    log_syncs: WorkQueue<()>,
+    archive_writes: WorkQueue<ArchiveWrite>,
+    outcomes: WorkQueue<(Ticket, BatchOutcome)>,
+    requests: BTreeMap<RequestId, OpenRequest>,
+    request_count: u64,
+}
+
+impl Process {
+    pub fn new(
+        id: HostId,
+        config: &Config,
+        sequencer: Sequencer<Ticket>,
+        evaluator: Evaluator,
+        now: Duration,
+    ) -> Self {
+        let (signing_key, ledger) = (config.keys.signing_key.clone(), evaluator.ledger().clone());
+        Self {
+            id,
+            clock: Clock::new(now),
+            inbox: VecDeque::new(),
+            sequencer,
+            view: None,
+            evaluator,
+            admission: Admission::new(config.chain.clone(), id.validator, signing_key, ledger),
+            evaluations: WorkQueue::new(),
+            log_syncs: WorkQueue::new(),
+            archive_writes: WorkQueue::new(),
+            outcomes: WorkQueue::new(),
+            requests: BTreeMap::new(),
+            request_count: 0,
+        }
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.sequencer.get_status().phase == NodePhase::Ready
+    }
+
+    /// Returns whether every request that was admitted before `round` has its response.
+    pub fn has_answered_requests(&self, round: Round) -> bool {
+        self.requests.range(..(round, 0)).next().is_none()
+    }
+
+    pub fn get_wake_time(&self, now: Duration) -> Duration {
+        let timeout =
+            self.clock.to_virtual(self.sequencer.get_next_timeout(self.clock.to_local(now)));
+        let completions = [
+            self.evaluations.get_next_completion(),
+            self.log_syncs.get_next_completion(),
+            self.archive_writes.get_next_completion(),
+            self.outcomes.get_next_completion(),
+        ];
+        completions
+            .into_iter()
+            .flatten()
+            .fold(timeout, Duration::min)
+            .max(now + Duration::from_micros(1))
+    }
+}
+
+impl Simulation<'_> {
+    /// Feeds `process` its completed jobs and its input, and carries out the effects.
+    pub(super) fn step_process(&mut self, process: &mut Process) -> Checked {
+        let (id, local_time) = (process.id, process.clock.to_local(self.now));
+        while let Some(input) = process.evaluations.pop_completed(self.now) {
+            for effect in process.evaluator.handle_input(input).map_err(Violation::from_error)? {
+                self.execute_evaluator_effect(process, effect)?;
+            }
+        }
+        while let Some(write) = process.archive_writes.pop_completed(self.now) {
+            let retained_rounds =
+                self.schedule.retained_rounds.saturating_add(2 * self.chain.parameters().gc_depth);
+            self.get_host(id).disk.write_archive(write);
+            self.get_host(id).disk.prune_log(retained_rounds);
+        }
+        while let Some(((request_id, batch_index), outcome)) =
+            process.outcomes.pop_completed(self.now)
+        {
+            let request = process.requests.get_mut(&request_id);
+            let is_first = request
+                .is_some_and(|request| request.outcomes[batch_index].replace(outcome).is_none());
+            ensure!(Crash, is_first, "{id:?} resolved a ticket of request {request_id:?} twice");
+            self.finish_request(process, request_id)?;
+        }
+        while process.log_syncs.pop_completed(self.now).is_some() {
+            self.get_host(id).disk.complete_sync()?;
+            process.sequencer.handle_log_synced(local_time);
+        }
+        while let Some(input) = process.inbox.pop_front() {
+            self.handle_input(process, local_time, input)?;
+        }
+        let unix_time_ms =
+            self.now.as_millis() as u64 + u64::from(id.validator.0) * CLOCK_OFFSET_MS;
+        process.sequencer.advance(local_time, unix_time_ms);
+        while let Some(effect) = process.sequencer.poll_effect() {
+            self.execute_effect(process, effect)?;
+        }
+        Ok(())
+    }
+
+    fn handle_input(
+        &mut self,
+        process: &mut Process,
+        local_time: Duration,
+        input: Input,
+    ) -> Checked {
+        match input {
+            Input::Connected(peer) => process.sequencer.handle_connected(local_time, peer),
+            Input::Disconnected(peer) => process.sequencer.handle_disconnected(local_time, peer),
+            Input::Message(from, bytes) => {
+                let message = decode(&bytes).map_err(Violation::from_error)?;
+                if let Some(message) = self.filter_leader_blocks(process, message) {
+                    trace!(%from, "received {:.300}", format!("{message:?}"));
+                    process.sequencer.handle_message(local_time, from, message);
+                }
+            }
+            Input::Request(request) => {
+                let mut bodies = request.submissions.iter().map(|submission| &submission.body);
+                let has_only_proofs =
+                    bodies.all(|body| matches!(body, SubmissionBody::Proofs { .. }));
+                let (pending, batches) =
+                    process.admission.admit_request(request, process.is_ready());
+                process.request_count += 1;
+                let request_id = (self.checker.blocks.get_round(), process.request_count);
+                let outcomes = vec![None; batches.len()];
+                process
+                    .requests
+                    .insert(request_id, OpenRequest { pending, outcomes, has_only_proofs });
+                for (batch_index, batch) in batches.into_iter().enumerate() {
+                    process.sequencer.handle_batch(local_time, batch, (request_id, batch_index));
+                }
+                self.finish_request(process, request_id)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Builds and checks the response, if every batch of the request has its outcome.
+    fn finish_request(&mut self, process: &mut Process, request_id: RequestId) -> Checked {
+        let outcomes: Option<Vec<_>> =
+            process.requests[&request_id].outcomes.iter().copied().collect();
+        let Some(outcomes) = outcomes else { return Ok(()) };
+        let request = process.requests.remove(&request_id).expect("the request is open");
+        let response = process.admission.finish_request(request.pending, &outcomes);
+        if let Some(receipt) = &response.receipt {
+            debug!(?request_id, ?outcomes, ?receipt.obligations, "signed a receipt");
+            self.trigger_faults(process.id.validator, Trigger::Receipt);
+        }
+        self.checker.check_response(process.id.validator, &response, request.has_only_proofs)
+    }
+
+    fn execute_effect(&mut self, process: &mut Process, effect: Effect<Ticket>) -> Checked {
+        let id = process.id;
+        match effect {
+            Effect::Send { to, message } => self.send_message(id, Some(to), message)?,
+            Effect::Broadcast(message) => self.send_message(id, None, message)?,
+            Effect::Log(command) => self.write_log(process, command)?,
+            Effect::Archive(command) => self.write_archive(process, command)?,
+            Effect::Evaluate(input) => self.queue_evaluation(process, input),
+            Effect::Serve { peer, request } => {
+                let answer = serve_request(&self.get_host(id).disk, request)
+                    .map_err(Violation::from_error)?;
+                self.send_message(id, Some(peer), answer)?;
+            }
+            Effect::Resolve(ticket, outcome) => {
+                if outcome == BatchOutcome::Secured {
+                    self.increment_counter(Counter::SecuredBatches);
+                }
+                process.outcomes.push(self.now, self.draw_short_delay(), (ticket, outcome));
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn execute_evaluator_effect(
+        &mut self,
+        process: &mut Process,
+        effect: EvaluatorEffect,
+    ) -> Checked {
+        match effect {
+            EvaluatorEffect::Report(mut report) => {
+                if let EvaluatorReport::Voted { vote, .. } = &mut report {
+                    self.get_host(process.id).attacker.adversary.rewrite_vote(vote);
+                }
+                trace!(?report);
+                process.sequencer.handle_report(report);
+            }
+            EvaluatorEffect::Archive(command) => self.write_archive(process, command)?,
+            EvaluatorEffect::PublishChallenges(challenges) => {
+                self.clients.plan_responses(&self.checker.ledger, challenges)
+            }
+            EvaluatorEffect::PublishView(view) => {
+                self.checker.check_certificate(&view.certified.certificate)?;
+                process.view = Some(view);
+            }
+            EvaluatorEffect::ResetStreams => {}
+        }
+        Ok(())
+    }
+
+    fn queue_evaluation(&mut self, process: &mut Process, input: EvaluatorInput) {
+        let catch_up_counter = match input {
+            EvaluatorInput::Votes(_) => {
+                return process.evaluations.push(self.now, Duration::ZERO, input);
+            }
+            EvaluatorInput::Commit(_, CommitSource::Decided { .. }) => None,
+            EvaluatorInput::Commit(_, CommitSource::Replayed { .. }) => {
+                Some(Counter::FetchedCommits)
+            }
+            EvaluatorInput::Snapshot(_) => Some(Counter::InstalledSnapshots),
+        };
+        let mut service_time = draw_delay(&mut self.random, self.schedule.delays.evaluation);
+        if let Some(counter) = catch_up_counter {
+            // A replay verifies no signature.
+            service_time /= 4;
+            self.increment_counter(counter);
+            self.trigger_faults(process.id.validator, Trigger::CatchUp);
+        }
+        service_time += self.get_host(process.id).impairments.evaluation_delay;
+        process.evaluations.push(self.now, service_time, input);
+    }
+
+    fn write_log(&mut self, process: &mut Process, mut command: LogCommand) -> Checked {
+        let validator = process.id.validator;
+        self.block_pool.intern_blocks(&mut command);
+        match &command {
+            LogCommand::AppendBlock(envelope) if envelope.block.author() == validator => {
+                let (round, header) = (envelope.block.round(), envelope.block.header());
+                debug!(round, ?header.parent_ages, "logged an own block");
+                if round > self.checker.blocks.get_round() && self.schedule.is_honest(validator) {
+                    let interval = self.chain.parameters().min_round_interval();
+                    self.checker.blocks.check_round_start(self.now, round, interval)?;
+                    self.events.push(self.now, Event::StartRound(round));
+                }
+                self.trigger_faults(validator, Trigger::Proposal);
+            }
+            LogCommand::AppendCommit(commit) => {
+                debug!(commit.index, leader = ?commit.leader().reference(), "committed");
+                self.checker.check_commit(validator, commit)?;
+            }
+            LogCommand::AppendSummary(summary) => self.checker.check_summary(summary)?,
+            LogCommand::Sync => {
+                let service_time = draw_delay(&mut self.random, self.schedule.delays.disk_sync)
+                    + self.get_host(process.id).impairments.sync_delay;
+                process.log_syncs.push(self.now, service_time, ());
+            }
+            _ => {}
+        }
+        self.get_host(process.id).disk.write_log(command);
+        Ok(())
+    }
+
+    fn write_archive(&mut self, process: &mut Process, command: ArchiveCommand) -> Checked {
+        let period = self.checker.ledger.period;
+        let write = self.checker.check_archive_command(command)?;
+        if self.checker.ledger.period > period {
+            self.clients.plan_proofs(&self.checker.ledger);
+        }
+        process.archive_writes.push(self.now, self.draw_short_delay(), write);
+        Ok(())
+    }
+
+    /// Draws the service time of a job of which a round has several.
+    fn draw_short_delay(&mut self) -> Duration {
+        draw_delay(&mut self.random, self.schedule.delays.wake_up / 2)
+    }
+}

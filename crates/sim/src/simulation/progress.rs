@@ -1,0 +1,126 @@
+//! Decides what the active faults allow the checkers to expect, and when a run is over.
+
+use std::time::Duration;
+
+use proofledger_types::{Round, StakeTally, ValidatorIndex};
+
+use super::faults::FaultState;
+use super::process::Process;
+use super::{Event, Simulation};
+use crate::checker::Health;
+use crate::network::HostId;
+use crate::violation::Checked;
+use crate::{Attack, Fault, FaultKind};
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(200);
+/// The virtual time allowed for the next commit, and for catching up after the last fault.
+const LIVENESS_TIMEOUT: Duration = Duration::from_secs(60);
+/// A leader timeout of this many block delays lets every honest leader get its votes.
+const SYNCHRONOUS_TIMEOUT_DELAYS: u32 = 3;
+
+#[derive(Default)]
+pub struct Progress {
+    /// The last committed leader round, and when it was reached or a temporary fault was active.
+    last_advance: (Round, Duration),
+    /// The round by which the load and every temporary fault had ended, and its time.
+    target: Option<(Round, Duration)>,
+    pub is_finished: bool,
+}
+
+impl Simulation<'_> {
+    pub(super) fn check_progress(&mut self) -> Checked {
+        self.events.push(self.now + CHECK_INTERVAL, Event::CheckProgress);
+        self.record_health();
+        let (round, leader_round) = (self.checker.blocks.get_round(), self.checker.leader_round);
+        let has_temporary_fault = self.iter_active_faults().any(|fault| fault.duration.is_some());
+        if has_temporary_fault || leader_round > self.progress.last_advance.0 {
+            self.progress.last_advance = (leader_round, self.now);
+        }
+        ensure!(
+            Liveness,
+            self.now < self.progress.last_advance.1 + LIVENESS_TIMEOUT,
+            "no commit followed leader round {leader_round} for {LIVENESS_TIMEOUT:?}; the round is {round}"
+        );
+        let has_started =
+            |state: &FaultState| matches!(state, FaultState::Active | FaultState::Ended);
+        if !has_temporary_fault
+            && self.fault_states.iter().all(has_started)
+            && self.is_load_settled()
+        {
+            self.progress.target.get_or_insert((round, self.now));
+        }
+        let Some((target_round, target_time)) = self.progress.target else { return Ok(()) };
+        let lagging =
+            self.iter_honest_processes().find(|process| !self.has_caught_up(process, target_round));
+        let lagging = lagging.map(|process| (process.id.validator, process.sequencer.get_status()));
+        self.progress.is_finished = lagging.is_none();
+        ensure!(
+            Liveness,
+            self.now < target_time + LIVENESS_TIMEOUT,
+            "{lagging:?} did not catch up with round {target_round} in {LIVENESS_TIMEOUT:?}"
+        );
+        Ok(())
+    }
+
+    /// Returns whether the last deadline is old enough for the next record to hold its slashes.
+    fn is_load_settled(&self) -> bool {
+        self.checker.leader_round >= self.schedule.get_last_deadline() + 4
+    }
+
+    fn has_caught_up(&self, process: &Process, target_round: Round) -> bool {
+        let records = &self.checker.report.records;
+        let target_index =
+            records.partition_point(|record| record.checkpoint.round < target_round) + 1;
+        process.is_ready()
+            && process.sequencer.consensus().own_round() > target_round
+            && process.has_answered_requests(target_round)
+            && self.hosts[process.id.to_usize()].disk.has_certified_history(target_index as u64)
+    }
+
+    fn iter_honest_processes(&self) -> impl Iterator<Item = &Process> {
+        let honest = self
+            .chain
+            .committee()
+            .iter_validators()
+            .filter(|&validator| self.schedule.is_honest(validator));
+        honest.filter_map(|validator| {
+            self.hosts[HostId::from(validator).to_usize()].process.as_deref()
+        })
+    }
+
+    pub(super) fn record_health(&mut self) {
+        let committee = self.chain.committee();
+        let unaffected = (self.iter_honest_processes().filter(|process| process.is_ready()))
+            .map(|process| process.id.validator)
+            .filter(|&validator| {
+                !self.iter_active_faults().any(|fault| is_affected(fault, validator))
+            });
+        let min_timeout = SYNCHRONOUS_TIMEOUT_DELAYS * self.schedule.delays.compute_block_delay();
+        let health =
+            if !committee.is_quorum(StakeTally::from_validators(committee, unaffected).stake()) {
+                Health::NoQuorum
+            } else if self.schedule.leader_timeout < min_timeout
+                || self.iter_active_faults().any(can_split_votes)
+            {
+                Health::Adversarial
+            } else {
+                Health::Synchronous
+            };
+        self.checker.lag.record_health(self.checker.blocks.get_round(), health);
+    }
+}
+
+fn is_affected(fault: &Fault, validator: ValidatorIndex) -> bool {
+    match &fault.kind {
+        FaultKind::SplitVotes | FaultKind::Reconnect => false,
+        FaultKind::Byzantine(Attack::Fork { audience, is_isolated }) => {
+            *is_isolated && audience.contains(&validator)
+        }
+        _ => fault.validators.contains(&validator),
+    }
+}
+
+fn can_split_votes(fault: &Fault) -> bool {
+    use FaultKind::*;
+    matches!(fault.kind, Byzantine(_) | SplitVotes | SlowLinks(_) | SlowDisk(_) | SlowEvaluator(_))
+}

@@ -1,0 +1,254 @@
+//! Carries messages between hosts, and opens and closes their connections.
+
+use std::hash::Hash;
+use std::rc::Rc;
+use std::time::Duration;
+
+use proofledger_consensus::{BlockEnvelope, Message};
+use proofledger_types::{ValidatorIndex, encode};
+use proofledger_validator::{MAX_PEER_MESSAGE_BYTES, PeerMessage};
+use rand::RngExt;
+use tracing::debug;
+
+use super::process::{Input, Process};
+use super::{Event, Simulation};
+use crate::network::{ConnectionId, HostId, Packet};
+use crate::time::draw_delay;
+use crate::violation::Checked;
+use crate::{Attack, FaultKind, Trigger};
+
+/// The longest time for a validator to notice that its peer is gone without closing the socket.
+const KEEP_ALIVE_TIMEOUT: Duration = Duration::from_secs(2);
+
+impl Simulation<'_> {
+    /// Sends `message` to `recipient`, or to every peer, after applying the sender's attacks.
+    pub(super) fn send_message(
+        &mut self,
+        from: HostId,
+        recipient: Option<ValidatorIndex>,
+        message: PeerMessage,
+    ) -> Checked {
+        self.check_own_blocks(from.validator, &message)?;
+        let is_proposal = matches!(message, PeerMessage::Consensus(Message::Block(_)));
+        let peers = self.chain.committee().iter_validators();
+        let peers =
+            peers.filter(|&peer| peer != from.validator && recipient.is_none_or(|to| to == peer));
+        let host = &mut self.hosts[from.to_usize()];
+        if host.attacker.attacks().is_empty() {
+            let bytes = self.encode_message(&message)?;
+            peers.for_each(|to| {
+                self.send_bytes(from, to, bytes.clone(), is_proposal, Duration::ZERO)
+            });
+            return Ok(());
+        }
+        let proof = self.clients.unauthorized_proof.as_ref();
+        let (messages, delay) =
+            host.attacker.rewrite_message(message, &host.disk, proof, &mut self.random);
+        for (to, message) in peers.flat_map(|to| messages.iter().map(move |message| (to, message)))
+        {
+            if let Some((message, peer_delay)) =
+                self.get_host(from).attacker.adversary.rewrite_message(to, message)
+            {
+                let bytes = self.encode_message(&message)?;
+                self.send_bytes(from, to, bytes, is_proposal, delay + peer_delay);
+            }
+        }
+        Ok(())
+    }
+
+    fn check_own_blocks(&mut self, sender: ValidatorIndex, message: &PeerMessage) -> Checked {
+        let envelopes = match message {
+            PeerMessage::Consensus(Message::Block(envelope)) => std::slice::from_ref(envelope),
+            PeerMessage::Consensus(Message::FetchResponse(envelopes)) => envelopes,
+            _ => return Ok(()),
+        };
+        for envelope in envelopes.iter().filter(|envelope| envelope.block.author() == sender) {
+            let (committee, counters) = (self.chain.committee(), &mut self.checker.report.counters);
+            self.checker.blocks.check_sent_block(
+                self.schedule,
+                committee,
+                &envelope.block,
+                counters,
+            )?;
+            self.trigger_faults(sender, Trigger::Broadcast);
+        }
+        Ok(())
+    }
+
+    fn encode_message(&mut self, message: &PeerMessage) -> Checked<Rc<[u8]>> {
+        let bytes = encode(message);
+        let byte_count = bytes.len();
+        ensure!(
+            Memory,
+            byte_count <= MAX_PEER_MESSAGE_BYTES,
+            "a message has {byte_count} bytes, but the limit is {MAX_PEER_MESSAGE_BYTES}"
+        );
+        (self.now, &bytes).hash(&mut self.trace_hasher);
+        Ok(bytes.into())
+    }
+
+    /// A Byzantine sender's `attack_delay` does not hold back its later messages.
+    fn send_bytes(
+        &mut self,
+        from: HostId,
+        to: ValidatorIndex,
+        bytes: Rc<[u8]>,
+        is_proposal: bool,
+        attack_delay: Duration,
+    ) {
+        let Some(connection) = self.network.get_link(from.validator, to).connection else { return };
+        let packet = Packet { from, to, connection, bytes, is_proposal };
+        match attack_delay.is_zero() {
+            true => self.transmit_packet(packet),
+            false => self.events.push(self.now + attack_delay, Event::Deliver(packet)),
+        }
+    }
+
+    fn transmit_packet(&mut self, packet: Packet) {
+        let half_fault_delay = self.get_host(packet.from).impairments.send_delay / 2;
+        let delay = half_fault_delay
+            + draw_delay(&mut self.random, self.schedule.delays.jitter + half_fault_delay);
+        let link = self.network.get_link(packet.from.validator, packet.to);
+        match link.is_cut {
+            true => link.blocked_packets.push(packet),
+            false => {
+                self.events.push(link.reserve_arrival(self.now + delay), Event::Deliver(packet))
+            }
+        }
+    }
+
+    pub(super) fn deliver_packet(&mut self, packet: Packet) {
+        if self.network.get_link(packet.to, packet.from.validator).connection
+            != Some(packet.connection)
+        {
+            return;
+        }
+        for id in HostId::list_instances(packet.to) {
+            if self.get_host(id).process.is_some() && !self.is_hidden_by_fork(&packet, id) {
+                self.push_input(id, Input::Message(packet.from.validator, packet.bytes.clone()));
+            }
+        }
+    }
+
+    /// A fork has two sides: the second instances with their audience, and everyone else. Each
+    /// instance proposes only to its own side, and a first instance hears only its own side.
+    fn is_hidden_by_fork(&self, packet: &Packet, to: HostId) -> bool {
+        self.iter_active_faults().any(|fault| {
+            let FaultKind::Byzantine(Attack::Fork { audience, is_isolated }) = &fault.kind else {
+                return false;
+            };
+            let is_forked = |id: HostId| fault.validators.contains(&id.validator);
+            let is_second_side = |id: HostId| {
+                if is_forked(id) { id.is_fork } else { audience.contains(&id.validator) }
+            };
+            let is_twin = packet.is_proposal && is_forked(packet.from);
+            match (is_second_side(packet.from), is_second_side(to)) {
+                (true, false) => is_twin || is_forked(to) || *is_isolated,
+                (false, true) => is_twin,
+                _ => false,
+            }
+        })
+    }
+
+    /// Under `FaultKind::SplitVotes`, removes the leader blocks that `process` must not vote for.
+    pub(super) fn filter_leader_blocks(
+        &self,
+        process: &Process,
+        mut message: PeerMessage,
+    ) -> Option<PeerMessage> {
+        if !self.iter_active_faults().any(|fault| fault.kind == FaultKind::SplitVotes) {
+            return Some(message);
+        }
+        let (committee, consensus) = (self.chain.committee(), process.sequencer.consensus());
+        let is_hidden = |BlockEnvelope { block, .. }: &BlockEnvelope| {
+            let after_author =
+                committee.iter_validators().cycle().skip(block.author().to_usize() + 1);
+            let earlier_non_voters =
+                after_author.take_while(|&validator| validator != process.id.validator);
+            consensus.own_round() <= block.round()
+                && consensus.commit_state().get_first_leader(&self.chain, block.round())
+                    == block.author()
+                && !committee.exceeds_one_third(
+                    earlier_non_voters.map(|validator| committee.get_stake(validator)).sum(),
+                )
+        };
+        match &mut message {
+            PeerMessage::Consensus(Message::Block(envelope)) if is_hidden(envelope) => return None,
+            PeerMessage::Consensus(Message::FetchResponse(envelopes)) => {
+                envelopes.retain(|envelope| !is_hidden(envelope))
+            }
+            _ => {}
+        }
+        Some(message)
+    }
+
+    pub(super) fn connect_pair(&mut self, first: ValidatorIndex, second: ValidatorIndex) {
+        let are_running = [first, second].into_iter().all(|validator| {
+            let host = self.get_host(validator);
+            host.process.is_some() && !host.impairments.is_paused
+        });
+        if are_running && self.network.connect_pair(first, second) {
+            debug!(%first, %second, "connected");
+            self.notify_instances(first, Input::Connected(second));
+            self.notify_instances(second, Input::Connected(first));
+        }
+    }
+
+    /// Makes `validator` notice, at once or after a timeout, that its connection to `peer` is dead.
+    pub(super) fn schedule_disconnection(
+        &mut self,
+        validator: ValidatorIndex,
+        peer: ValidatorIndex,
+    ) {
+        if let Some(connection) = self.network.get_link(validator, peer).connection {
+            let max_delay = if self.random.random() {
+                self.schedule.delays.latency
+            } else {
+                KEEP_ALIVE_TIMEOUT
+            };
+            self.schedule_within(max_delay, Event::Disconnect { validator, peer, connection });
+        }
+    }
+
+    pub(super) fn report_disconnection(
+        &mut self,
+        validator: ValidatorIndex,
+        peer: ValidatorIndex,
+        connection: ConnectionId,
+    ) {
+        if self
+            .network
+            .get_link(validator, peer)
+            .connection
+            .take_if(|open| *open == connection)
+            .is_some()
+        {
+            debug!(%validator, %peer, "disconnected");
+            self.notify_instances(validator, Input::Disconnected(peer));
+            self.schedule_connection(validator, peer);
+        }
+    }
+
+    pub(super) fn schedule_connection(&mut self, first: ValidatorIndex, second: ValidatorIndex) {
+        self.schedule_within(4 * self.schedule.delays.latency, Event::Connect(first, second));
+    }
+
+    /// Cuts or heals one direction. Healing delivers the blocked packets, or loses them with the
+    /// connection.
+    pub(super) fn set_link_cut(&mut self, from: ValidatorIndex, to: ValidatorIndex, is_cut: bool) {
+        let link = self.network.get_link(from, to);
+        if std::mem::replace(&mut link.is_cut, is_cut) && !is_cut {
+            let packets = std::mem::take(&mut link.blocked_packets);
+            match self.random.random() {
+                true => link.connection = None,
+                false => packets.into_iter().for_each(|packet| self.transmit_packet(packet)),
+            }
+        }
+    }
+
+    fn notify_instances(&mut self, validator: ValidatorIndex, input: Input) {
+        for id in HostId::list_instances(validator) {
+            self.push_input(id, input.clone());
+        }
+    }
+}

@@ -1,0 +1,81 @@
+//! Virtual time. An instant is the [`Duration`] since the start of the run.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use rand::RngExt;
+
+use crate::Random;
+
+/// Draws a duration from zero to `maximum`, in whole microseconds.
+pub fn draw_delay(random: &mut Random, maximum: Duration) -> Duration {
+    Duration::from_micros(random.random_range(0..=maximum.as_micros() as u64))
+}
+
+/// Future events, ordered by time and then by insertion.
+pub struct EventQueue<Event> {
+    events: BTreeMap<(Duration, u64), Event>,
+    push_count: u64,
+}
+
+impl<Event> EventQueue<Event> {
+    pub fn new() -> Self {
+        Self { events: BTreeMap::new(), push_count: 0 }
+    }
+
+    pub fn push(&mut self, time: Duration, event: Event) {
+        self.push_count += 1;
+        self.events.insert((time, self.push_count), event);
+    }
+
+    pub fn pop(&mut self) -> Option<(Duration, Event)> {
+        self.events.pop_first().map(|((time, _), event)| (time, event))
+    }
+}
+
+/// The queue of a worker thread, which completes one job at a time.
+pub struct WorkQueue<Job>(VecDeque<(Duration, Job)>);
+
+impl<Job> WorkQueue<Job> {
+    pub fn new() -> Self {
+        Self(VecDeque::new())
+    }
+
+    pub fn push(&mut self, now: Duration, service_time: Duration, job: Job) {
+        let start = self.0.back().map_or(now, |&(completion, _)| completion.max(now));
+        self.0.push_back((start + service_time, job));
+    }
+
+    pub fn pop_completed(&mut self, now: Duration) -> Option<Job> {
+        self.0.pop_front_if(|(completion, _)| *completion <= now).map(|(_, job)| job)
+    }
+
+    pub fn get_next_completion(&self) -> Option<Duration> {
+        self.0.front().map(|&(completion, _)| completion)
+    }
+}
+
+/// The monotonic clock of one process. It reads zero when the process starts.
+pub struct Clock {
+    rate: u32,
+    /// The virtual time and the reading at the last change of `rate`.
+    origin: (Duration, Duration),
+}
+
+impl Clock {
+    pub fn new(now: Duration) -> Self {
+        Self { rate: 1, origin: (now, Duration::ZERO) }
+    }
+
+    pub fn set_rate(&mut self, now: Duration, rate: u32) {
+        *self = Self { rate, origin: (now, self.to_local(now)) };
+    }
+
+    pub fn to_local(&self, now: Duration) -> Duration {
+        self.origin.1 + (now - self.origin.0) * self.rate
+    }
+
+    pub fn to_virtual(&self, reading: Duration) -> Duration {
+        self.origin.0 + reading.saturating_sub(self.origin.1) / self.rate
+    }
+}

@@ -1,0 +1,57 @@
+//! The ways in which a run can fail.
+
+/// A property that every run must have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Property {
+    /// Every obligation in an honest receipt is counted by its deadline.
+    Receipt,
+    /// An admitted proof is proposed again until it is counted or too late.
+    Resubmission,
+    /// All validators have the same commits, commit summaries and checkpoint records.
+    Agreement,
+    /// The missing sets and deadlines equal those of the reference ledger.
+    Verdict,
+    /// Each certified miss, and nothing else, is slashed once per (slot, period).
+    Slash,
+    /// Every stored certificate is valid.
+    Certificate,
+    /// With a connected honest quorum, a checkpoint is certified within 10 rounds.
+    CertificateLag,
+    /// Commits continue, and every honest validator catches up after the faults end.
+    Liveness,
+    /// An honest validator sends at most one block per round.
+    Equivocation,
+    /// Rounds are at least `min_round_interval_ms` apart.
+    Pacing,
+    /// A validator's heap and messages stay within their limits.
+    Memory,
+    /// No validator panics, stops with a fatal error or breaks the contract of its host.
+    Crash,
+}
+
+/// The first failed check of a run.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{property:?}: {message}")]
+pub struct Violation {
+    pub property: Property,
+    pub message: String,
+}
+
+pub(crate) type Checked<T = ()> = Result<T, Violation>;
+
+impl Violation {
+    pub(crate) fn from_error(error: impl std::fmt::Display) -> Self {
+        Self { property: Property::Crash, message: error.to_string() }
+    }
+}
+
+/// Returns a violation of `$property` unless `$condition` holds.
+macro_rules! ensure {
+    ($property:ident, $condition:expr, $($message:tt)+) => {
+        let is_satisfied: bool = $condition;
+        if !is_satisfied {
+            let (property, message) = ($crate::Property::$property, format!($($message)+));
+            return Err($crate::Violation { property, message });
+        }
+    };
+}
