@@ -134,7 +134,8 @@ impl Backfill {
             self.commands.extend(header.certificate.map(add_certificate));
         }
         if self.gaps[0].last_index < self.gaps[0].first_index {
-            info!(first_index = self.gaps.remove(0).first_index, "backfilled the verdict history");
+            let first_index = self.gaps.remove(0).first_index;
+            info!(first_index, "backfilled the verdict history");
         }
         Some(())
     }
