@@ -1,9 +1,11 @@
 //! The validity of items. Admission and execution share these rules.
 
+use std::hint::black_box;
+
 use proofledger_types::api::{ItemResult, Rejection};
 use proofledger_types::{
     ChallengeId, Evidence, MAX_PROOFS_PER_SUBMISSION, MarketOperation, Obligation, Period,
-    ProviderId, PublicKey, Round, SlotProof, Statement, SubmissionBody,
+    ProviderId, PublicKey, Round, SlotId, SlotProof, Statement, SubmissionBody,
 };
 
 use crate::Ledger;
@@ -74,6 +76,25 @@ impl Ledger {
             }
         };
         result.unwrap_or_else(|reason| ItemCheck::Decided(ItemResult::Rejected { reason }))
+    }
+
+    /// Loads the slot records that `body` names into the cache. In a loop that does nothing else,
+    /// the misses of successive submissions overlap.
+    pub(crate) fn prefetch_slots(&self, body: &SubmissionBody) {
+        let registry = &self.state.market.registry;
+        let load_owner = |slot| _ = black_box(self.accounts.get_owner(slot));
+        let load_record =
+            |slot: SlotId| _ = black_box(registry.slots.get(slot.to_usize()).copied());
+        match *body {
+            SubmissionBody::Proofs { ref proofs, .. } => {
+                for proof in proofs {
+                    load_owner(proof.slot);
+                    load_record(proof.slot);
+                }
+            }
+            SubmissionBody::Challenge { slot, .. } => load_owner(slot),
+            SubmissionBody::Response { .. } | SubmissionBody::Market { .. } => {}
+        }
     }
 
     fn check_proof(

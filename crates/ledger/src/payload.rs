@@ -54,7 +54,7 @@ pub fn parse_payload<'a>(
     is_replay: bool,
 ) -> Option<ParsedPayload<'a>> {
     let (header, mut unread) = split_payload(payload)?;
-    let (mut items, mut signatures, mut item_count) = (Vec::new(), Vec::new(), 0);
+    let (mut bodies, mut signatures, mut item_count) = (Vec::new(), Vec::new(), 0);
     while !unread.is_empty() {
         let encoded = unread;
         let body = SubmissionBody::deserialize(&mut unread).ok()?;
@@ -68,6 +68,11 @@ pub fn parse_payload<'a>(
             let public_key = ledger.get_signer_key(&body)?;
             signatures.push(SignedMessage { public_key, message, signature });
         }
+        bodies.push(body);
+    }
+    bodies.iter().for_each(|body| ledger.prefetch_slots(body));
+    let mut items = Vec::with_capacity(item_count);
+    for body in bodies {
         append_items(ledger, body, &mut items);
     }
     Some(ParsedPayload { certificate: header.certificate, items, signatures })
