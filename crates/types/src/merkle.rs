@@ -1,5 +1,7 @@
 //! Binary Merkle trees. A level of odd length is padded with the zero digest.
 
+use blake3::IncrementCounter;
+use blake3::platform::{Platform, words_from_le_bytes_32};
 use borsh::BorshSerialize;
 
 use crate::{Digest, encode};
@@ -40,8 +42,7 @@ pub struct MerkleTree {
 impl MerkleTree {
     pub fn new(leaves: Vec<Digest>) -> Self {
         let levels = std::iter::successors(Some(leaves), |level| {
-            let hash_pair = |pair: &[Digest]| hash_node(&pair[0], &get_node(pair, 1));
-            (level.len() > 1).then(|| level.chunks(2).map(hash_pair).collect())
+            (level.len() > 1).then(|| hash_level(level))
         });
         Self { levels: levels.collect() }
     }
@@ -54,6 +55,20 @@ impl MerkleTree {
         let lower_levels = self.levels[..self.levels.len() - 1].iter().enumerate();
         lower_levels.map(|(height, level)| get_node(level, (leaf_index >> height) ^ 1)).collect()
     }
+}
+
+/// Returns [`hash_node`] of each pair of `level`. A pair is exactly one BLAKE3 block, so up to 16
+/// pairs share one SIMD compression.
+fn hash_level(level: &[Digest]) -> Vec<Digest> {
+    /// `CHUNK_START | CHUNK_END | ROOT | KEYED_HASH` in the BLAKE3 specification.
+    const FLAGS: u8 = 1 | 2 | 8 | 16;
+    let mut nodes: Vec<_> = level.iter().map(|node| node.0).collect();
+    nodes.resize(level.len().next_multiple_of(2), Digest::default().0);
+    let blocks: Vec<&[u8; 64]> = nodes.as_flattened().as_chunks().0.iter().collect();
+    let mut parents = vec![[0; 32]; blocks.len()];
+    let (key, output) = (words_from_le_bytes_32(NODE_KEY), parents.as_flattened_mut());
+    Platform::detect().hash_many(&blocks, &key, 0, IncrementCounter::No, FLAGS, 0, 0, output);
+    parents.into_iter().map(Digest).collect()
 }
 
 fn get_node(level: &[Digest], index: usize) -> Digest {
