@@ -15,7 +15,7 @@ use proofledger_types::{SecretSeed, Stake, ValidatorKeys, files};
 #[command(after_help = "Examples:
   proofledger keygen provider.key
   proofledger keygen north.key --validator north --stake 100 \\
-      --peer-address north.example.org:7000 --api-url http://north.example.org:8000")]
+      --peer-address north.example.org:7100 --api-url http://north.example.org:7200")]
 pub struct KeygenArguments {
     /// The secret key file to create; an existing file is never overwritten
     key_file: PathBuf,

@@ -3,16 +3,29 @@
 #[macro_use]
 mod output;
 
+mod challenge;
+mod demo;
+mod devnet;
+mod explain;
 mod genesis;
+mod init;
 mod keygen;
+mod listing;
+mod market;
+mod network;
 mod parameters;
+mod provider;
+mod query;
 mod rows;
+mod slashes;
 mod table;
 mod verify;
 
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
+
+use crate::network::run_async;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -33,31 +46,44 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Run a small market on a local network, and show who is slashed and why (about 25 seconds)
+    Demo,
+    Devnet(devnet::DevnetArguments),
     Keygen(keygen::KeygenArguments),
     Genesis(genesis::GenesisArguments),
-    /// Create the data directory of a validator of a new network
-    Init {
-        /// The node configuration file
-        #[arg(long, value_name = "FILE", default_value = "node.toml")]
-        config: std::path::PathBuf,
-    },
-    /// Run a validator
+    Init(init::InitArguments),
+    /// Run a validator until SIGINT or SIGTERM
+    #[command(after_help = "Example:\n  proofledger node --config node.toml")]
     Node(proofledger_node::NodeArguments),
+    #[command(subcommand)]
+    Provider(provider::ProviderCommand),
+    Market(market::MarketArguments),
+    Challenge(challenge::ChallengeArguments),
+    Explain(explain::ExplainArguments),
     Verify(verify::VerifyArguments),
+    Slashes(slashes::SlashesArguments),
+    #[command(flatten)]
+    Query(query::QueryCommand),
     Bench(proofledger_bench::BenchArguments),
 }
 
 fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
-        Command::Keygen(arguments) => arguments.run()?,
-        Command::Genesis(arguments) => arguments.run()?,
-        Command::Init { config } => {
-            proofledger_node::initialize(&proofledger_node::NodeConfig::read_file(&config)?)?
-        }
-        Command::Node(arguments) => arguments.run()?,
-        Command::Verify(arguments) => arguments.run()?,
+        Command::Demo => demo::run_demo(),
+        Command::Devnet(arguments) => run_async(arguments.run()),
+        Command::Keygen(arguments) => arguments.run(),
+        Command::Genesis(arguments) => arguments.run(),
+        Command::Init(arguments) => arguments.run(),
+        Command::Node(arguments) => arguments.run(),
+        Command::Provider(command) => run_async(command.run()),
+        Command::Market(arguments) => run_async(arguments.run()),
+        Command::Challenge(arguments) => run_async(arguments.run()),
+        Command::Explain(arguments) => run_async(arguments.run()),
+        Command::Verify(arguments) => arguments.run(),
+        Command::Slashes(arguments) => run_async(arguments.run()),
+        Command::Query(command) => run_async(command.run()),
         Command::Bench(arguments) => return Ok(arguments.run()),
-    }
+    }?;
     Ok(ExitCode::SUCCESS)
 }
 
@@ -70,4 +96,9 @@ fn main() -> ExitCode {
             ExitCode::FAILURE
         }
     }
+}
+
+#[test]
+fn argument_definitions_are_consistent() {
+    <Arguments as clap::CommandFactory>::command().debug_assert();
 }

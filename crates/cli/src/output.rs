@@ -2,6 +2,7 @@
 
 use std::io::{self, Write};
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use serde::Serialize;
 
@@ -49,4 +50,18 @@ pub fn is_pipe_closed() -> bool {
 
 pub fn print_json(value: &impl Serialize) -> anyhow::Result<()> {
     Ok(print_line!("{}", serde_json::to_string_pretty(value)?)?)
+}
+
+/// Prints one aligned line per `(label, value)`.
+pub fn print_fields(fields: &[(&str, String)]) -> anyhow::Result<()> {
+    let width = fields.iter().map(|(label, _)| label.len()).max().unwrap_or(0);
+    Ok(fields.iter().try_for_each(|(label, value)| print_line!("{label:width$}  {value}"))?)
+}
+
+/// Formats `duration`, rounded down to seconds.
+pub fn format_duration(duration: Duration) -> String {
+    match duration.as_secs() {
+        seconds @ ..120 => format!("{seconds} s"),
+        seconds => format!("{} min {} s", seconds / 60, seconds % 60),
+    }
 }

@@ -12,6 +12,7 @@ use proofledger_types::{
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, from_value};
 
+use crate::network::GenesisOption;
 use crate::output::print_json;
 
 pub const EVIDENCE_FILE_VERSION: u32 = 1;
@@ -23,22 +24,6 @@ pub struct EvidenceFile {
     pub version: u32,
     pub proof: VerdictProof,
     pub receipts: Vec<Receipt>,
-}
-
-/// The option that names the genesis file.
-#[derive(Args)]
-pub struct GenesisOption {
-    /// The network's genesis file
-    #[arg(long, value_name = "FILE", env = "PROOFLEDGER_GENESIS", default_value = "genesis.json")]
-    #[arg(global = true)]
-    genesis: PathBuf,
-}
-
-impl GenesisOption {
-    pub fn read_chain(&self) -> Result<Chain> {
-        files::read_chain(&self.genesis)
-            .context("cannot read the genesis file (set --genesis or PROOFLEDGER_GENESIS)")
-    }
 }
 
 /// Check certificates, verdicts, receipts and evidence files offline
@@ -118,7 +103,6 @@ fn verify_document(chain: &Chain, document: Value) -> Result<Vec<Finding>> {
 }
 
 /// Reads a receipt, or the response of `POST /v1/submissions` that contains one.
-#[expect(dead_code)]
 pub fn read_receipt(path: &Path) -> Result<Receipt> {
     parse_receipt(files::read_json(path)?).with_context(|| path.display().to_string())
 }

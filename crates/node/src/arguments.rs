@@ -26,14 +26,25 @@ impl NodeArguments {
 
     pub fn run_extended<E: Extension>(self) -> anyhow::Result<()> {
         let config = NodeConfig::read_file(&self.config)?;
+        config.log_format.install_subscriber()?;
+        node::run::<E>(&config, self.control_stdin)
+    }
+}
+
+impl LogFormat {
+    /// Sends the process's log to standard error, filtered by `RUST_LOG`. Call it once.
+    pub fn install_subscriber(self) -> anyhow::Result<()> {
         let filter =
             EnvFilter::builder().with_default_directive(LevelFilter::INFO.into()).from_env()?;
-        let subscriber =
-            tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
-        match config.log_format {
+        let subscriber = tracing_subscriber::fmt()
+            .with_env_filter(filter)
+            .with_writer(std::io::stderr)
+            // Reporting a failed write would panic on the same closed pipe.
+            .log_internal_errors(false);
+        match self {
             LogFormat::Text => subscriber.with_ansi(std::io::stderr().is_terminal()).init(),
             LogFormat::Json => subscriber.json().init(),
         }
-        node::run::<E>(&config, self.control_stdin)
+        Ok(())
     }
 }

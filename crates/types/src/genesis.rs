@@ -90,6 +90,11 @@ impl Parameters {
         Duration::from_millis(self.min_round_interval_ms)
     }
 
+    /// Returns the least time that `round_count` rounds can take.
+    pub fn compute_min_duration(&self, round_count: u64) -> Duration {
+        Duration::from_millis(self.min_round_interval_ms.saturating_mul(round_count))
+    }
+
     pub fn get_deadline_round(&self, period: Period) -> Round {
         (Round::from(period) + 1).saturating_mul(self.period_rounds)
     }

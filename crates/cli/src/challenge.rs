@@ -1,0 +1,64 @@
+//! `proofledger challenge`.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use clap::Args;
+use proofledger_types::{CustomerId, Obligation, SlotId, files};
+
+use crate::explain::report_verdict;
+use crate::output::format_duration;
+use crate::query::QueryOptions;
+
+/// File a retrieval challenge and follow it to its verified verdict
+///
+/// The verdict comes at the end of the response window, also if the provider answers at once. The
+/// exit code is 0 for either verdict. After an interruption, continue with
+/// `proofledger explain --challenge ID --wait`.
+#[derive(Args)]
+#[command(
+    after_help = "Example:\n  proofledger challenge --customer 0 --key customer.key --slot 7"
+)]
+pub struct ChallengeArguments {
+    /// The slot to challenge
+    #[arg(long)]
+    slot: SlotId,
+    /// The customer whose quota the challenge uses
+    #[arg(long)]
+    customer: CustomerId,
+    /// The customer's key file
+    #[arg(long, value_name = "FILE")]
+    key: PathBuf,
+    /// Print the challenge's identifier and exit once it is committed
+    #[arg(long)]
+    no_wait: bool,
+    /// Write the evidence of the verdict to this file
+    #[arg(long, value_name = "FILE", conflicts_with = "no_wait")]
+    output: Option<PathBuf>,
+    #[command(flatten)]
+    options: QueryOptions,
+}
+
+impl ChallengeArguments {
+    pub async fn run(self) -> Result<()> {
+        let Self { slot, customer, .. } = self;
+        let client = self.options.network.create_client()?;
+        let key = files::read_key_file(&self.key)?.to_signing_key();
+        let challenge = client.file_challenge(customer, &key, slot).await.with_context(|| {
+            format!(
+                "cannot challenge slot {slot} as customer {customer} with {}",
+                self.key.display()
+            )
+        })?;
+        if self.no_wait {
+            return Ok(print_line!("{challenge}")?);
+        }
+        let parameters = client.chain().parameters();
+        print_diagnostic!(
+            "Filed challenge {challenge} for slot {slot}. Its verdict takes at least {}.",
+            format_duration(parameters.compute_min_duration(parameters.response_window_rounds))
+        );
+        let info = client.wait_for_verdict(Obligation::Response { challenge }).await?;
+        report_verdict(&client, info, Vec::new(), self.output, self.options.json).await
+    }
+}

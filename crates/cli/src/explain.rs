@@ -1,0 +1,159 @@
+//! `proofledger explain`.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::Args;
+use proofledger_client::Client;
+use proofledger_types::api::VerdictInfo;
+use proofledger_types::{Chain, ChallengeId, Obligation, Period, Receipt, SlotId, Verdict, files};
+use serde_json::json;
+
+use crate::output::print_json;
+use crate::query::QueryOptions;
+use crate::verify::{EVIDENCE_FILE_VERSION, EvidenceFile, find_broken_receipts, read_receipt};
+
+/// A slash is certified one or two checkpoints after its verdict.
+const SLASH_TIMEOUT: Duration = Duration::from_secs(10);
+const SLASH_POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+/// Explain why a proof or a challenge was or was not penalized, and write the evidence
+///
+/// The verdict is verified against genesis. Anyone can check the evidence file offline with
+/// `proofledger verify`. A receipt for an obligation that is certified as missing is reported, and
+/// kept in the evidence file, as proof against the validator that signed it.
+#[derive(Args)]
+#[command(after_help = "Examples:
+  proofledger explain --slot 7 --period 3
+  proofledger explain --slot 7 --period 3 --state-directory provider-state
+  proofledger explain --challenge 42 --receipt receipt.json --output evidence.json")]
+pub struct ExplainArguments {
+    /// The slot whose storage proof to explain
+    #[arg(long, required_unless_present = "challenge")]
+    slot: Option<SlotId>,
+    /// The period of that proof [default: the last certified period]
+    #[arg(long)]
+    period: Option<Period>,
+    /// The challenge whose response to explain
+    #[arg(long, conflicts_with_all = ["slot", "period"])]
+    challenge: Option<ChallengeId>,
+    /// A receipt to compare with the verdict; may be repeated
+    #[arg(long = "receipt", value_name = "FILE")]
+    receipt_files: Vec<PathBuf>,
+    /// Search the receipts that `provider run` stored in this state directory
+    #[arg(long, value_name = "DIRECTORY")]
+    state_directory: Option<PathBuf>,
+    /// Wait for the verdict if it is not certified yet
+    #[arg(long)]
+    wait: bool,
+    /// The evidence file [default: evidence-slot-S-period-P.json or evidence-challenge-C.json]
+    #[arg(long, value_name = "FILE")]
+    output: Option<PathBuf>,
+    #[command(flatten)]
+    options: QueryOptions,
+}
+
+impl ExplainArguments {
+    pub async fn run(self) -> Result<()> {
+        let client = self.options.network.create_client()?;
+        let obligation = self.resolve_obligation(&client).await?;
+        let receipts = self.collect_receipts(client.chain(), obligation)?;
+        let result = match self.wait {
+            true => client.wait_for_verdict(obligation).await,
+            false => client.get_verdict(obligation).await,
+        };
+        let info = match result {
+            Err(error) if error.is_not_found() => {
+                bail!("{obligation} has no verdict ({error}); if it is still open, add --wait")
+            }
+            result => result?,
+        };
+        let path = self.output.unwrap_or_else(|| match obligation {
+            Obligation::Proof { slot, period } => {
+                format!("evidence-slot-{slot}-period-{period}.json").into()
+            }
+            Obligation::Response { challenge } => {
+                format!("evidence-challenge-{challenge}.json").into()
+            }
+        });
+        report_verdict(&client, info, receipts, Some(path), self.options.json).await
+    }
+
+    async fn resolve_obligation(&self, client: &Client) -> Result<Obligation> {
+        Ok(match (self.slot, self.period, self.challenge) {
+            (Some(slot), Some(period), _) => Obligation::Proof { slot, period },
+            (Some(slot), None, _) => {
+                let open_period = client.get_latest_certificate().await?.checkpoint.period;
+                Obligation::Proof { slot, period: open_period.saturating_sub(1) }
+            }
+            (None, _, challenge) => {
+                Obligation::Response { challenge: challenge.expect("clap requires one of the two") }
+            }
+        })
+    }
+
+    /// Returns the shortest authentic receipt for `obligation` from each signer.
+    fn collect_receipts(&self, chain: &Chain, obligation: Obligation) -> Result<Vec<Receipt>> {
+        let mut receipts = Vec::new();
+        if let Some(directory) = &self.state_directory {
+            receipts = proofledger_provider::find_receipts(directory, obligation)?;
+            // The directory may have served another chain before.
+            receipts.retain(|receipt| receipt.verify(chain).is_ok());
+        }
+        for path in &self.receipt_files {
+            let receipt = read_receipt(path)?;
+            receipt.verify(chain).with_context(|| path.display().to_string())?;
+            let is_relevant = receipt.obligations.contains(&obligation);
+            ensure!(is_relevant, "{}: the receipt does not list {obligation}", path.display());
+            receipts.push(receipt);
+        }
+        receipts.sort_by_key(|receipt| (receipt.validator, receipt.obligations.len()));
+        receipts.dedup_by_key(|receipt| receipt.validator);
+        Ok(receipts)
+    }
+}
+
+/// Prints the explanation of a verdict, and writes its evidence to `evidence_path`, if any.
+pub async fn report_verdict(
+    client: &Client,
+    mut info: VerdictInfo,
+    receipts: Vec<Receipt>,
+    evidence_path: Option<PathBuf>,
+    is_json: bool,
+) -> Result<()> {
+    // Without its slash, the verdict is still worth reporting.
+    let _ = tokio::time::timeout(SLASH_TIMEOUT, wait_for_slash(client, &mut info)).await;
+    let chain = client.chain();
+    let mut sentences = info.explain_verdict(chain);
+    let evidence = EvidenceFile { version: EVIDENCE_FILE_VERSION, proof: info.proof, receipts };
+    let broken_receipts = find_broken_receipts(&evidence.verify(chain)?);
+    sentences.extend(broken_receipts.iter().map(|finding| finding.describe(chain)));
+    if let Some(path) = &evidence_path {
+        files::write_json(path, &evidence)?;
+    }
+    if is_json {
+        return print_json(&json!({
+            "obligation": evidence.proof.obligation,
+            "verdict": info.verdict,
+            "slash": info.slash,
+            "sentences": sentences,
+            "receipt_count": evidence.receipts.len(),
+            "broken_receipts": broken_receipts,
+            "evidence_file": evidence_path.as_ref().map(|path| path.to_string_lossy()),
+        }));
+    }
+    print_line!("{}", sentences.join("\n"))?;
+    if let Some(path) = evidence_path {
+        print_line!("Check the verdict offline: proofledger verify {}", path.display())?;
+    }
+    Ok(())
+}
+
+async fn wait_for_slash(client: &Client, info: &mut VerdictInfo) -> Result<()> {
+    while info.verdict == Verdict::Missing && info.slash.is_none() {
+        tokio::time::sleep(SLASH_POLL_INTERVAL).await;
+        *info = client.wait_for_verdict(info.proof.obligation).await?;
+    }
+    Ok(())
+}

@@ -1,0 +1,34 @@
+//! `proofledger init`.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use clap::Args;
+use proofledger_node::NodeConfig;
+
+/// Create a validator's data directory, once, before a new network first starts
+///
+/// Do not run it after losing a disk. Start `node` on the empty directory instead: it then recovers
+/// from its peers without signing any round twice.
+#[derive(Args)]
+#[command(after_help = r#"Example:
+  proofledger init --config node.toml
+
+A minimal node.toml, beside genesis.json, registry.bin and validator.key:
+  peer_listen_address = "0.0.0.0:7100"
+  api_listen_address = "0.0.0.0:7200""#)]
+pub struct InitArguments {
+    /// The node configuration file
+    #[arg(long, value_name = "FILE", default_value = "node.toml")]
+    config: PathBuf,
+}
+
+impl InitArguments {
+    pub fn run(self) -> Result<()> {
+        let config = NodeConfig::read_file(&self.config)?;
+        proofledger_node::initialize(&config)?;
+        let (directory, config_file) = (config.data_directory.display(), self.config.display());
+        print_diagnostic!("Initialized {directory}. Next: proofledger node --config {config_file}");
+        Ok(())
+    }
+}

@@ -1,0 +1,131 @@
+//! Prints lists as text, CSV or JSON, one page at a time, so that memory stays constant.
+
+use std::io::{BufWriter, Write};
+
+use anyhow::Result;
+use clap::Args;
+use proofledger_client::Pager;
+use proofledger_types::api::{MAX_PAGE_ITEMS, ProviderAccount, SlotInfo};
+use proofledger_types::{MissedChallenge, Slash, SlotId};
+use serde::Serialize;
+
+use crate::output::Stdout;
+
+const DEFAULT_TEXT_ROW_COUNT: usize = 100;
+const MIN_COLUMN_WIDTH: usize = 8;
+
+#[derive(Args)]
+pub struct ListOptions {
+    /// Print one JSON object per line
+    #[arg(long)]
+    json: bool,
+    /// Print CSV with a header row
+    #[arg(long, conflicts_with = "json")]
+    csv: bool,
+    /// Start at this value of the first column
+    #[arg(long, default_value_t = 0)]
+    pub cursor: u64,
+    /// The most rows to print [default: 100, or all with --json or --csv]
+    #[arg(long)]
+    limit: Option<std::num::NonZeroUsize>,
+}
+
+/// An item of a list. Cells are numbers or fixed words, so they need no CSV quoting.
+pub trait ListItem: Serialize + borsh::BorshDeserialize {
+    const COLUMNS: &[&str];
+
+    fn format_cells(&self) -> Vec<String>;
+}
+
+pub struct ListWriter<'a> {
+    options: &'a ListOptions,
+    output: BufWriter<Stdout>,
+}
+
+impl ListOptions {
+    pub async fn print_list<T: ListItem>(&self, mut pager: Pager<T>) -> Result<()> {
+        let default_limit = if self.json || self.csv { usize::MAX } else { DEFAULT_TEXT_ROW_COUNT };
+        let mut remaining_count = self.limit.map_or(default_limit, Into::into);
+        let (mut next_cursor, mut writer) = (Some(self.cursor), None);
+        while let Some(cursor) = next_cursor {
+            if remaining_count == 0 {
+                print_diagnostic!("More rows follow: continue with --cursor {cursor}");
+                break;
+            }
+            pager = pager.with_cursor(cursor).with_limit(remaining_count.min(MAX_PAGE_ITEMS));
+            let page = pager.fetch_page().await?;
+            // No header precedes an error, so that a failed export does not look like an empty one.
+            let writer = match &mut writer {
+                Some(writer) => writer,
+                None => writer.insert(self.start_list::<T>()?),
+            };
+            writer.write_items(&page.items)?;
+            remaining_count = remaining_count.saturating_sub(page.items.len());
+            next_cursor = page.next_cursor;
+        }
+        Ok(())
+    }
+
+    pub fn start_list<T: ListItem>(&self) -> Result<ListWriter<'_>> {
+        let mut writer = ListWriter { options: self, output: BufWriter::new(Stdout) };
+        if !self.json {
+            writer.write_cells(T::COLUMNS, T::COLUMNS.iter().map(ToString::to_string).collect())?;
+            writer.output.flush()?;
+        }
+        Ok(writer)
+    }
+}
+
+impl ListWriter<'_> {
+    pub fn write_items<T: ListItem>(&mut self, items: &[T]) -> Result<()> {
+        for item in items {
+            if self.options.json {
+                writeln!(self.output, "{}", serde_json::to_string(item)?)?;
+            } else {
+                self.write_cells(T::COLUMNS, item.format_cells())?;
+            }
+        }
+        Ok(self.output.flush()?)
+    }
+
+    fn write_cells(&mut self, columns: &[&str], mut cells: Vec<String>) -> Result<()> {
+        if self.options.csv {
+            return Ok(writeln!(self.output, "{}", cells.join(","))?);
+        }
+        for (cell, column) in cells.iter_mut().zip(columns) {
+            *cell = format!("{cell:width$}", width = column.len().max(MIN_COLUMN_WIDTH));
+        }
+        Ok(writeln!(self.output, "{}", cells.join("  ").trim_end())?)
+    }
+}
+
+/// `None` gives the empty cell.
+fn format_cell(value: impl Serialize) -> String {
+    let text = serde_json::to_string(&value).expect("numbers and Booleans serialize");
+    if text == "null" { String::new() } else { text }
+}
+
+macro_rules! list_fields {
+    ($item:ty: $($field:ident),*) => {
+        impl ListItem for $item {
+            const COLUMNS: &[&str] = &[$(stringify!($field)),*];
+
+            fn format_cells(&self) -> Vec<String> {
+                vec![$(format_cell(self.$field)),*]
+            }
+        }
+    };
+}
+
+list_fields!(Slash: sequence, period, slot, provider, amount, checkpoint, challenge);
+list_fields!(MissedChallenge: challenge, period, slot, provider);
+list_fields!(SlotInfo: slot, period, is_proved, provider, next_provider);
+list_fields!(ProviderAccount: provider, owed_count, proved_count, open_challenge_count, collateral);
+
+impl ListItem for SlotId {
+    const COLUMNS: &[&str] = &["slot"];
+
+    fn format_cells(&self) -> Vec<String> {
+        vec![self.to_string()]
+    }
+}

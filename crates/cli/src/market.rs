@@ -1,0 +1,235 @@
+//! `proofledger market`.
+
+mod apply;
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use clap::{Args, Subcommand};
+use proofledger_client::MarketStatus;
+use proofledger_types::{
+    Amount, CustomerId, CustomerRecord, Digest, MarketOperation, ProviderId, ProviderRecord,
+    PublicKey, SlotContent, SlotId, SlotRecord,
+};
+
+use crate::network::NetworkOptions;
+use crate::rows::{CsvRecord, parse_public_key};
+use crate::table::Row;
+
+/// Change the market's providers, customers, collateral and slots
+///
+/// Operations are signed with the market key and take effect when the next period opens. With
+/// --from-csv, every row is checked before the first one is signed.
+#[derive(Args)]
+#[command(after_help = "Examples:
+  proofledger market register-provider --public-key \"$(proofledger keygen new.key)\" --collateral 5000
+  proofledger market add-collateral --provider 2 --amount 1000
+  proofledger market assign --from-csv new-slots.csv
+  proofledger market move --slot 7 --provider 2 --key secrets/market.key")]
+pub struct MarketArguments {
+    #[command(subcommand)]
+    command: MarketCommand,
+    /// The market's key file
+    #[arg(long, value_name = "FILE", env = "PROOFLEDGER_MARKET_KEY", global = true)]
+    #[arg(default_value = "market.key")]
+    key: PathBuf,
+    /// Print JSON
+    #[arg(long, global = true)]
+    json: bool,
+    #[command(flatten)]
+    network: NetworkOptions,
+}
+
+#[derive(Subcommand)]
+enum MarketCommand {
+    /// Register a provider (CSV columns: provider, public_key, collateral)
+    RegisterProvider(Input<RegisterProvider>),
+    /// Register a customer (CSV columns: customer, public_key, challenge_quota)
+    RegisterCustomer(Input<RegisterCustomer>),
+    /// Add to a provider's collateral (CSV columns: provider, amount)
+    AddCollateral(Input<AddCollateral>),
+    /// Create a slot at a provider (CSV columns: slot, provider, commitment, size_bytes)
+    Assign(Input<AssignSlot>),
+    /// Give a slot to another provider (CSV columns: slot, provider)
+    Move(Input<MoveSlot>),
+    /// End all obligations for a slot (CSV column: slot)
+    Release(Input<ReleaseSlot>),
+}
+
+impl MarketArguments {
+    pub async fn run(self) -> Result<()> {
+        match &self.command {
+            MarketCommand::RegisterProvider(input) => self.apply_input(input).await,
+            MarketCommand::RegisterCustomer(input) => self.apply_input(input).await,
+            MarketCommand::AddCollateral(input) => self.apply_input(input).await,
+            MarketCommand::Assign(input) => self.apply_input(input).await,
+            MarketCommand::Move(input) => self.apply_input(input).await,
+            MarketCommand::Release(input) => self.apply_input(input).await,
+        }
+    }
+}
+
+// Either the options of one operation, or a CSV file.
+#[derive(Args)]
+struct Input<T: OperationOptions> {
+    #[command(flatten)]
+    options: Option<T>,
+    /// Apply one operation per row of this file, in place of the options above
+    #[arg(long, value_name = "FILE", conflicts_with = T::group_id().expect("derived"))]
+    from_csv: Option<PathBuf>,
+    /// Skip the rows before this one, to resume after a failure
+    #[arg(long, value_name = "ROW", requires = "from_csv")]
+    first_row: Option<u64>,
+}
+
+/// The two ways to state one kind of operation.
+trait OperationOptions: Args {
+    const COLUMNS: &[&str];
+
+    /// A new provider, customer or slot gets the next identifier according to `status`.
+    fn build_operation(&self, status: &MarketStatus) -> MarketOperation;
+
+    fn parse_row(row: &Row) -> Result<MarketOperation>;
+}
+
+#[derive(Args)]
+struct RegisterProvider {
+    /// The provider's public key, as `keygen` prints it
+    #[arg(long, value_name = "HEX", value_parser = parse_public_key)]
+    public_key: PublicKey,
+    /// The initial collateral
+    #[arg(long, value_name = "AMOUNT")]
+    collateral: Amount,
+}
+
+impl OperationOptions for RegisterProvider {
+    const COLUMNS: &[&str] = ProviderRecord::COLUMNS;
+
+    fn build_operation(&self, status: &MarketStatus) -> MarketOperation {
+        let record = ProviderRecord { public_key: self.public_key, collateral: self.collateral };
+        MarketOperation::RegisterProvider { provider: ProviderId(status.provider_count), record }
+    }
+
+    fn parse_row(row: &Row) -> Result<MarketOperation> {
+        let provider = ProviderId(row.parse_integer("provider")?);
+        Ok(MarketOperation::RegisterProvider { provider, record: CsvRecord::parse_row(row)? })
+    }
+}
+
+#[derive(Args)]
+struct RegisterCustomer {
+    /// The customer's public key, as `keygen` prints it
+    #[arg(long, value_name = "HEX", value_parser = parse_public_key)]
+    public_key: PublicKey,
+    /// The most challenges per period
+    #[arg(long, value_name = "COUNT")]
+    challenge_quota: u32,
+}
+
+impl OperationOptions for RegisterCustomer {
+    const COLUMNS: &[&str] = CustomerRecord::COLUMNS;
+
+    fn build_operation(&self, status: &MarketStatus) -> MarketOperation {
+        let Self { public_key, challenge_quota } = *self;
+        let record = CustomerRecord { public_key, challenge_quota };
+        MarketOperation::RegisterCustomer { customer: CustomerId(status.customer_count), record }
+    }
+
+    fn parse_row(row: &Row) -> Result<MarketOperation> {
+        let customer = CustomerId(row.parse_integer("customer")?);
+        Ok(MarketOperation::RegisterCustomer { customer, record: CsvRecord::parse_row(row)? })
+    }
+}
+
+#[derive(Args)]
+struct AddCollateral {
+    /// The provider that receives the deposit
+    #[arg(long)]
+    provider: ProviderId,
+    /// The amount to add
+    #[arg(long)]
+    amount: Amount,
+}
+
+impl OperationOptions for AddCollateral {
+    const COLUMNS: &[&str] = &["provider", "amount"];
+
+    fn build_operation(&self, _: &MarketStatus) -> MarketOperation {
+        MarketOperation::AddCollateral { provider: self.provider, amount: self.amount }
+    }
+
+    fn parse_row(row: &Row) -> Result<MarketOperation> {
+        let provider = ProviderId(row.parse_integer("provider")?);
+        Ok(MarketOperation::AddCollateral { provider, amount: row.parse_integer("amount")? })
+    }
+}
+
+#[derive(Args)]
+struct AssignSlot {
+    /// The provider that stores the file
+    #[arg(long)]
+    provider: ProviderId,
+    /// The BLAKE3 digest of the file
+    #[arg(long, value_name = "HEX")]
+    commitment: Digest,
+    /// The size of the file
+    #[arg(long, value_name = "BYTES")]
+    size_bytes: u64,
+}
+
+impl OperationOptions for AssignSlot {
+    const COLUMNS: &[&str] = SlotRecord::COLUMNS;
+
+    fn build_operation(&self, status: &MarketStatus) -> MarketOperation {
+        let Self { provider, commitment, size_bytes } = *self;
+        let record = SlotRecord { provider, content: SlotContent { commitment, size_bytes } };
+        MarketOperation::AssignSlot { slot: SlotId(status.slot_count), record }
+    }
+
+    fn parse_row(row: &Row) -> Result<MarketOperation> {
+        let slot = SlotId(row.parse_integer("slot")?);
+        Ok(MarketOperation::AssignSlot { slot, record: CsvRecord::parse_row(row)? })
+    }
+}
+
+#[derive(Args)]
+struct MoveSlot {
+    /// The slot to move; it may have been released or evicted
+    #[arg(long)]
+    slot: SlotId,
+    /// The new provider, which needs the file before the next period
+    #[arg(long)]
+    provider: ProviderId,
+}
+
+impl OperationOptions for MoveSlot {
+    const COLUMNS: &[&str] = &["slot", "provider"];
+
+    fn build_operation(&self, _: &MarketStatus) -> MarketOperation {
+        MarketOperation::MoveSlot { slot: self.slot, provider: self.provider }
+    }
+
+    fn parse_row(row: &Row) -> Result<MarketOperation> {
+        let slot = SlotId(row.parse_integer("slot")?);
+        Ok(MarketOperation::MoveSlot { slot, provider: ProviderId(row.parse_integer("provider")?) })
+    }
+}
+
+#[derive(Args)]
+struct ReleaseSlot {
+    /// The slot to release
+    #[arg(long)]
+    slot: SlotId,
+}
+
+impl OperationOptions for ReleaseSlot {
+    const COLUMNS: &[&str] = &["slot"];
+
+    fn build_operation(&self, _: &MarketStatus) -> MarketOperation {
+        MarketOperation::ReleaseSlot { slot: self.slot }
+    }
+
+    fn parse_row(row: &Row) -> Result<MarketOperation> {
+        Ok(MarketOperation::ReleaseSlot { slot: SlotId(row.parse_integer("slot")?) })
+    }
+}

@@ -1,0 +1,167 @@
+//! Checks, signs and submits market operations.
+//!
+//! A rejected operation does not consume its sequence number, so operations signed after it would
+//! stay valid, and any validator could apply them later. The whole input is therefore checked
+//! first, and each batch is signed only when the previous one has been applied.
+
+use anyhow::{Context, Result, bail, ensure};
+use proofledger_client::{Client, MarketStatus};
+use proofledger_types::api::ItemResult;
+use proofledger_types::{MarketOperation, SigningKey, SubmissionBody, files};
+use serde_json::json;
+
+use super::{Input, MarketArguments, OperationOptions};
+use crate::output::print_json;
+use crate::table::read_table;
+
+/// This many operations fit one request, which a validator orders as a whole.
+const OPERATIONS_PER_BATCH: usize = 2048;
+
+struct PlannedOperation {
+    operation: MarketOperation,
+    sequence: u64,
+    /// The CSV row, if any.
+    row_number: Option<u64>,
+}
+
+impl MarketArguments {
+    pub(super) async fn apply_input(&self, input: &Input<impl OperationOptions>) -> Result<()> {
+        let client = self.network.create_client()?;
+        let seed = files::read_key_file(&self.key).context("cannot read the market key (--key)")?;
+        let key = seed.to_signing_key();
+        let (expected, actual) = (client.chain().genesis().market_public_key, key.public_key());
+        let path = self.key.display();
+        ensure!(
+            actual == expected,
+            "{path} has public key {actual}, but the market's is {expected}"
+        );
+
+        let plan = plan_operations(input, client.get_market_status().await?)?;
+        for batch in plan.chunks(OPERATIONS_PER_BATCH) {
+            apply_batch(&client, &key, batch).await?;
+        }
+        if self.json {
+            let (first, last) = (plan.first(), plan.last());
+            return print_json(&json!({
+                "applied_count": plan.len(),
+                "first_sequence": first.map(|planned| planned.sequence),
+                "last_operation": last.map(|planned| &planned.operation),
+            }));
+        }
+        let summary = match &plan[..] {
+            [planned] => describe_operation(&planned.operation),
+            _ => format!("Applied {} operations", plan.len()),
+        };
+        Ok(print_line!("{summary}, with effect from the next period.")?)
+    }
+}
+
+fn plan_operations<T: OperationOptions>(
+    input: &Input<T>,
+    mut status: MarketStatus,
+) -> Result<Vec<PlannedOperation>> {
+    let Some(path) = &input.from_csv else {
+        let options = input.options.as_ref().expect("clap requires the options or the file");
+        return Ok(vec![plan_operation(options.build_operation(&status), None, &mut status)?]);
+    };
+    let plan = read_table(path, T::COLUMNS, |row| {
+        if row.number < input.first_row.unwrap_or(0) {
+            return Ok(None);
+        }
+        plan_operation(T::parse_row(row)?, Some(row.number), &mut status).map(Some)
+    });
+    Ok(plan.context("nothing was applied")?.into_iter().flatten().collect())
+}
+
+/// Checks the identifiers in `operation` against `status`, then advances `status` past it.
+fn plan_operation(
+    operation: MarketOperation,
+    row_number: Option<u64>,
+    status: &mut MarketStatus,
+) -> Result<PlannedOperation> {
+    let MarketStatus { provider_count, customer_count, slot_count, market_sequence } = status;
+    match operation {
+        MarketOperation::RegisterProvider { provider, .. } => {
+            allocate_identifier("provider", provider.0, provider_count)
+        }
+        MarketOperation::RegisterCustomer { customer, .. } => {
+            allocate_identifier("customer", customer.0, customer_count)
+        }
+        MarketOperation::AddCollateral { provider, .. } => {
+            check_identifier("provider", provider.0, *provider_count)
+        }
+        MarketOperation::AssignSlot { slot, record } => allocate_identifier(
+            "slot", slot.0, slot_count,
+        )
+        .and(check_identifier("provider", record.provider.0, *provider_count)),
+        MarketOperation::MoveSlot { slot, provider } => check_identifier(
+            "slot",
+            slot.0,
+            *slot_count,
+        )
+        .and(check_identifier("provider", provider.0, *provider_count)),
+        MarketOperation::ReleaseSlot { slot } => check_identifier("slot", slot.0, *slot_count),
+    }?;
+    *market_sequence += 1;
+    Ok(PlannedOperation { operation, sequence: *market_sequence - 1, row_number })
+}
+
+fn check_identifier(kind: &str, identifier: u32, count: u32) -> Result<()> {
+    ensure!(identifier < count, "{kind} {identifier} does not exist; the {kind} count is {count}");
+    Ok(())
+}
+
+fn allocate_identifier(kind: &str, identifier: u32, count: &mut u32) -> Result<()> {
+    ensure!(identifier == *count, "{kind} is {identifier}, but the next unused one is {count}");
+    *count += 1;
+    Ok(())
+}
+
+async fn apply_batch(client: &Client, key: &SigningKey, batch: &[PlannedOperation]) -> Result<()> {
+    if batch[0].row_number.is_some() {
+        print_diagnostic!(
+            "Applying {} operations from {}",
+            batch.len(),
+            format_position(&batch[0])
+        );
+    }
+    let submissions = batch.iter().map(|&PlannedOperation { ref operation, sequence, .. }| {
+        SubmissionBody::Market { sequence, operation: operation.clone() }.sign(client.chain(), key)
+    });
+    let outcomes = client.submit(submissions.collect()).await.with_context(|| {
+        format!(
+            "the result is unknown from {}; before you retry, check whether the market sequence in \
+             `proofledger status` has passed it",
+            format_position(&batch[0])
+        )
+    })?;
+    for (planned, outcome) in batch.iter().zip(outcomes) {
+        if let ItemResult::Rejected { reason } = outcome.result {
+            bail!("the operation at {} was rejected: {reason}", format_position(planned));
+        }
+    }
+    Ok(())
+}
+
+fn format_position(&PlannedOperation { sequence, row_number, .. }: &PlannedOperation) -> String {
+    match row_number {
+        Some(row_number) => format!("row {row_number} (sequence {sequence})"),
+        None => format!("sequence {sequence}"),
+    }
+}
+
+fn describe_operation(operation: &MarketOperation) -> String {
+    use MarketOperation::*;
+    match operation {
+        RegisterProvider { provider, .. } => format!("Registered provider {provider}"),
+        RegisterCustomer { customer, .. } => format!("Registered customer {customer}"),
+        AddCollateral { provider, amount } => {
+            format!("Added {amount} to the collateral of provider {provider}")
+        }
+        AssignSlot { slot, record } => {
+            format!("Assigned slot {slot} to provider {}", record.provider)
+        }
+        MoveSlot { slot, provider } => format!("Moved slot {slot} to provider {provider}"),
+        ReleaseSlot { slot } => format!("Released slot {slot}"),
+    }
+}

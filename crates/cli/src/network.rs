@@ -1,0 +1,79 @@
+//! What the commands that talk to validators share.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use proofledger_client::{Client, ClientConfig};
+use proofledger_types::{Chain, ValidatorIndex, files};
+use tokio::signal::unix::{SignalKind, signal};
+
+/// The option that names the genesis file.
+#[derive(Args)]
+pub struct GenesisOption {
+    /// The network's genesis file
+    #[arg(long, value_name = "FILE", env = "PROOFLEDGER_GENESIS", default_value = "genesis.json")]
+    #[arg(global = true)]
+    genesis: PathBuf,
+}
+
+impl GenesisOption {
+    pub fn read_chain(&self) -> Result<Chain> {
+        files::read_chain(&self.genesis)
+            .context("cannot read the genesis file (set --genesis or PROOFLEDGER_GENESIS)")
+    }
+}
+
+#[derive(Args)]
+#[command(next_help_heading = "Network options")]
+pub struct NetworkOptions {
+    #[command(flatten)]
+    genesis: GenesisOption,
+    /// The validator to ask first; others are tried if it fails [default: a random one]
+    #[arg(long, value_name = "INDEX", global = true)]
+    pub validator: Option<ValidatorIndex>,
+    /// An additional root certificate (PEM) for validators with https URLs
+    #[arg(long, value_name = "FILE", env = "PROOFLEDGER_ROOT_CERTIFICATE", global = true)]
+    root_certificate: Option<PathBuf>,
+}
+
+impl NetworkOptions {
+    pub fn create_client(&self) -> Result<Client> {
+        let chain = self.genesis.read_chain()?;
+        if let Some(validator) = self.validator {
+            let last_index = chain.committee().size() - 1;
+            let is_member = chain.committee().contains(validator);
+            ensure!(is_member, "--validator is {validator}, but must be from 0 to {last_index}");
+        }
+        let root_certificate_pem = self.root_certificate.as_ref().map(|path| {
+            std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))
+        });
+        let config = ClientConfig {
+            first_choice: self.validator,
+            root_certificate_pem: root_certificate_pem.transpose()?,
+            ..Default::default()
+        };
+        Ok(Client::new(Arc::new(chain), config)?)
+    }
+}
+
+pub fn run_async(command: impl Future<Output = Result<()>>) -> Result<()> {
+    let runtime = tokio::runtime::Runtime::new()?;
+    let result = runtime.block_on(command);
+    // A read from a failed disk must not delay the exit.
+    runtime.shutdown_background();
+    result
+}
+
+/// Handles SIGINT and SIGTERM from now on. The future completes at the first of them.
+pub fn listen_for_shutdown() -> Result<impl Future<Output = ()>> {
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    Ok(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+    })
+}

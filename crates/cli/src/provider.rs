@@ -1,0 +1,58 @@
+//! `proofledger provider`.
+
+mod index;
+mod run;
+mod status;
+
+use anyhow::Result;
+use clap::Subcommand;
+use proofledger_types::ProviderId;
+
+use crate::listing::ListOptions;
+use crate::network::NetworkOptions;
+
+/// Serve slot files as a storage provider, and query providers
+#[derive(Subcommand)]
+pub enum ProviderCommand {
+    Run(run::RunArguments),
+    Status(status::StatusArguments),
+    Index(index::IndexArguments),
+    /// List the slots that a provider owes in the open period
+    #[command(after_help = "Example:\n  proofledger provider slots --provider 2 --due")]
+    Slots {
+        /// The provider's identifier
+        #[arg(long)]
+        provider: ProviderId,
+        /// Only the slots without a counted proof
+        #[arg(long)]
+        due: bool,
+        #[command(flatten)]
+        list: ListOptions,
+        #[command(flatten)]
+        network: NetworkOptions,
+    },
+    /// List every provider with its proofs and collateral
+    #[command(after_help = "Example:\n  proofledger provider list --csv > balances.csv")]
+    List {
+        #[command(flatten)]
+        list: ListOptions,
+        #[command(flatten)]
+        network: NetworkOptions,
+    },
+}
+
+impl ProviderCommand {
+    pub async fn run(self) -> Result<()> {
+        match self {
+            Self::Run(arguments) => arguments.run().await,
+            Self::Status(arguments) => arguments.run().await,
+            Self::Index(arguments) => arguments.run(),
+            Self::Slots { provider, due, list, network } => {
+                list.print_list(network.create_client()?.list_owed_slots(provider, due)).await
+            }
+            Self::List { list, network } => {
+                list.print_list(network.create_client()?.list_providers()).await
+            }
+        }
+    }
+}

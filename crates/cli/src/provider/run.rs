@@ -1,0 +1,64 @@
+//! `proofledger provider run`.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use anyhow::Result;
+use clap::Args;
+use proofledger_node::LogFormat;
+use proofledger_provider::{AgentConfig, run_agent};
+use proofledger_types::{ProviderId, files};
+
+use crate::network::{NetworkOptions, listen_for_shutdown};
+
+/// Prove slots and answer challenges until stopped
+///
+/// The daemon learns from certificates what the provider owes, proves as soon as a period opens,
+/// and sends each proof and response until a certificate confirms it. It can be restarted at any
+/// time. A file that cannot be read is logged and retried until the deadline.
+#[derive(Args)]
+#[command(after_help = "Example:
+  proofledger provider run --provider 2 --key provider.key --slot-directory /srv/slots \\
+      --state-directory /var/lib/proofledger-provider --metrics-address 127.0.0.1:9464")]
+pub struct RunArguments {
+    /// The provider's identifier
+    #[arg(long)]
+    provider: ProviderId,
+    /// The provider's key file
+    #[arg(long, value_name = "FILE")]
+    key: PathBuf,
+    /// Holds one file or symbolic link per slot, named by the slot's identifier
+    #[arg(long, value_name = "DIRECTORY")]
+    slot_directory: PathBuf,
+    /// Holds receipts, and Merkle trees of 1/16 of the size of the slot files
+    #[arg(long, value_name = "DIRECTORY")]
+    state_directory: PathBuf,
+    /// The oldest receipts are deleted above this size
+    #[arg(long, value_name = "MIB", default_value_t = 1024)]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..))]
+    max_receipt_mib: u32,
+    /// Serve Prometheus metrics at http://IP:PORT/metrics
+    #[arg(long, value_name = "IP:PORT")]
+    metrics_address: Option<SocketAddr>,
+    /// Log one JSON object per line
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    network: NetworkOptions,
+}
+
+impl RunArguments {
+    pub async fn run(self) -> Result<()> {
+        let log_format = if self.json { LogFormat::Json } else { LogFormat::Text };
+        log_format.install_subscriber()?;
+        let config = AgentConfig {
+            provider: self.provider,
+            key: files::read_key_file(&self.key)?.to_signing_key(),
+            slot_directory: self.slot_directory,
+            state_directory: self.state_directory,
+            max_receipt_bytes: u64::from(self.max_receipt_mib) << 20,
+            metrics_address: self.metrics_address,
+        };
+        run_agent(&self.network.create_client()?, config, listen_for_shutdown()?).await
+    }
+}

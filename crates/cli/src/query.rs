@@ -1,0 +1,207 @@
+//! The commands that only read from the network.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use clap::{Args, Subcommand};
+use proofledger_client::Client;
+use proofledger_types::api::{NodeStatus, PeerStatus};
+use proofledger_types::{CheckpointIndex, Period, ProviderId, SlotId, ValidatorEntry};
+use serde_json::json;
+
+use crate::listing::ListOptions;
+use crate::network::NetworkOptions;
+use crate::output::{format_duration, print_fields, print_json};
+use crate::verify::verify_checkpoint;
+
+#[derive(Args)]
+pub struct QueryOptions {
+    /// Print JSON
+    #[arg(long)]
+    pub json: bool,
+    #[command(flatten)]
+    pub network: NetworkOptions,
+}
+
+#[derive(Subcommand)]
+pub enum QueryCommand {
+    /// Show the round, the open period and its deadline
+    ///
+    /// With --validator, only that validator is asked.
+    #[command(after_help = "Example:\n  proofledger status --validator 2")]
+    Status(QueryOptions),
+    /// List the validators with their stake and health, as one of them sees it
+    ///
+    /// With --validator, only that validator is asked.
+    #[command(after_help = "Example:\n  proofledger validators")]
+    Validators(QueryOptions),
+    /// Show a slot's provider, content and proof in the open period
+    #[command(after_help = "Example:\n  proofledger slot 7")]
+    Slot {
+        /// The slot's identifier
+        slot: SlotId,
+        #[command(flatten)]
+        options: QueryOptions,
+    },
+    /// List the missing proofs of a period, or the missed challenges
+    #[command(after_help = "Examples:
+  proofledger missing --period 3 --csv > missing.csv
+  proofledger missing --challenges")]
+    Missing {
+        /// List the slots whose proof for this period is certified as missing
+        #[arg(long, required_unless_present = "challenges")]
+        period: Option<Period>,
+        /// List the challenges whose response is certified as missing
+        #[arg(long, conflicts_with = "period")]
+        challenges: bool,
+        #[command(flatten)]
+        list: ListOptions,
+        #[command(flatten)]
+        network: NetworkOptions,
+    },
+    /// Fetch and verify a certificate; by default the latest
+    #[command(
+        after_help = "Example:\n  proofledger certificate --period 3 --json > certificate.json"
+    )]
+    Certificate {
+        /// The certificate that closes this period
+        #[arg(long)]
+        period: Option<Period>,
+        /// The certificate of this checkpoint
+        #[arg(long, value_name = "INDEX", conflicts_with = "period")]
+        checkpoint: Option<CheckpointIndex>,
+        #[command(flatten)]
+        options: QueryOptions,
+    },
+}
+
+impl QueryCommand {
+    pub async fn run(self) -> Result<()> {
+        match self {
+            Self::Status(options) => print_status(options).await,
+            Self::Validators(options) => print_validators(options).await,
+            Self::Slot { slot, options } => print_slot(slot, options).await,
+            Self::Missing { period: Some(period), list, network, .. } => {
+                list.print_list(network.create_client()?.list_missing_slots(period)).await
+            }
+            Self::Missing { period: None, list, network, .. } => {
+                list.print_list(network.create_client()?.list_missed_challenges()).await
+            }
+            Self::Certificate { period, checkpoint, options } => {
+                print_certificate(period, checkpoint, options).await
+            }
+        }
+    }
+}
+
+/// An operator who asks about one validator must not get the answer of another.
+fn create_pinned_client(network: &NetworkOptions) -> Result<Client> {
+    let client = network.create_client()?;
+    Ok(network.validator.map(|validator| client.with_validator(validator)).unwrap_or(client))
+}
+
+pub fn describe_deadline(status: &NodeStatus) -> String {
+    format!(
+        "round {}: not before {} from now, estimated in {}",
+        status.ledger.deadline_round,
+        format_duration(Duration::from_millis(status.deadline_earliest_in_ms)),
+        format_duration(Duration::from_millis(status.deadline_estimated_in_ms))
+    )
+}
+
+async fn print_status(options: QueryOptions) -> Result<()> {
+    let status = create_pinned_client(&options.network)?.get_status().await?;
+    if options.json {
+        return print_json(&status);
+    }
+    let NodeStatus { consensus, ledger, .. } = &status;
+    let market = format!(
+        "{} providers, {} slots, {} customers",
+        ledger.provider_count, ledger.slot_count, ledger.customer_count
+    );
+    let (filed_count, closed_count) = (ledger.challenge_count, ledger.closed_challenge_count);
+    print_fields(&[
+        ("chain id", status.chain_id.to_string()),
+        ("validator", format!("{} ({:?})", status.validator, consensus.phase)),
+        ("round", consensus.round.to_string()),
+        ("evaluated commit", ledger.commit_index.to_string()),
+        ("certified checkpoint", status.certified_checkpoint_index.to_string()),
+        ("period", ledger.period.to_string()),
+        ("deadline", describe_deadline(&status)),
+        ("proofs", format!("{} of {}", ledger.proved_count, ledger.owed_count)),
+        ("challenges", format!("{filed_count} filed, {closed_count} closed")),
+        ("slashes", ledger.slash_count.to_string()),
+        ("market", market),
+        ("market sequence", ledger.market_sequence.to_string()),
+    ])
+}
+
+async fn print_validators(options: QueryOptions) -> Result<()> {
+    let client = create_pinned_client(&options.network)?;
+    let peers = client.get_validators().await?;
+    if !options.json {
+        print_line!("validator  stake       round       health        name")?;
+    }
+    for (peer, entry) in peers.into_iter().zip(&client.chain().genesis().validators) {
+        let PeerStatus { validator, round, .. } = peer;
+        let ValidatorEntry { name, stake, api_url, .. } = entry;
+        if options.json {
+            let mut row = json!(peer);
+            (row["name"], row["stake"], row["api_url"]) =
+                (json!(name), json!(stake), json!(api_url));
+            print_line!("{row}")?;
+        } else {
+            let health = match (peer.has_equivocated, peer.is_connected) {
+                (true, _) => "EQUIVOCATED",
+                (false, true) => "connected",
+                (false, false) => "disconnected",
+            };
+            let name = name.escape_debug();
+            print_line!("{validator:<9}  {stake:<10}  {round:<10}  {health:<12}  {name}")?;
+        }
+    }
+    Ok(())
+}
+
+async fn print_slot(slot: SlotId, options: QueryOptions) -> Result<()> {
+    let info = options.network.create_client()?.get_slot(slot).await?;
+    if options.json {
+        return print_json(&info);
+    }
+    let format_provider =
+        |provider: Option<ProviderId>| provider.map_or("none".into(), |id| id.to_string());
+    let proof = match (info.provider, info.is_proved) {
+        (None, _) => "not owed",
+        (Some(_), true) => "counted",
+        (Some(_), false) => "due",
+    };
+    print_fields(&[
+        ("slot", info.slot.to_string()),
+        ("commitment", info.content.commitment.to_string()),
+        ("size", format!("{} bytes", info.content.size_bytes)),
+        ("period", info.period.to_string()),
+        ("provider", format_provider(info.provider)),
+        ("proof", proof.into()),
+        ("provider in the next period", format_provider(info.next_provider)),
+    ])
+}
+
+async fn print_certificate(
+    period: Option<Period>,
+    checkpoint: Option<CheckpointIndex>,
+    options: QueryOptions,
+) -> Result<()> {
+    let client = options.network.create_client()?;
+    let certified = match (period, checkpoint) {
+        (Some(period), _) => client.get_period_certificate(period).await?,
+        (None, Some(index)) => client.get_certificate(index).await?,
+        (None, None) => client.get_latest_certificate().await?,
+    };
+    if options.json {
+        return print_json(&certified);
+    }
+    for finding in verify_checkpoint(client.chain(), certified)? {
+        print_line!("{}", finding.describe(client.chain()))?;
+    }
+    Ok(())
+}

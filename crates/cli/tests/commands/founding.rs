@@ -1,0 +1,150 @@
+//! `keygen`, `genesis`, `init` and `node`.
+
+use std::os::unix::fs::PermissionsExt;
+
+use proofledger_types::{ValidatorEntry, files};
+use tokio::net::TcpSocket;
+
+use crate::harness::WorkingDirectory;
+use crate::network::generate_contents;
+
+/// Returns a directory with the example CSV files, and a `genesis` command that reads them.
+fn prepare_examples() -> (WorkingDirectory, String) {
+    let directory = WorkingDirectory::new();
+    for name in ["providers.csv", "slots.csv", "customers.csv"] {
+        directory.write_file(name, std::fs::read(format!("../../examples/{name}")).unwrap());
+    }
+    directory.run_command(
+        "keygen a.key --validator a --peer-address a.example:7100 --api-url http://a.example:7200",
+    );
+    let command = format!(
+        "genesis --name archive --proof-scheme merkle --validators a.public.json \
+         --providers providers.csv --slots slots.csv --customers customers.csv \
+         --market-public-key {}",
+        directory.run_command("keygen market.key")
+    );
+    (directory, command)
+}
+
+#[test]
+fn genesis_holds_the_given_rows_and_parameters() {
+    let (directory, command) = prepare_examples();
+    let slots = String::from_utf8(directory.read_file("slots.csv")).unwrap();
+    let mut lines: Vec<_> = slots.lines().collect();
+    lines[1..].reverse();
+    directory.write_file("slots.csv", lines.join("\r\n"));
+    directory.assert_output(&format!("{command} --set slash_amount=7"), "3 providers, 6 slots");
+
+    let chain = files::read_chain(&directory.get_path("genesis.json")).unwrap();
+    let registry = files::read_registry(&directory.get_path("registry.bin"), &chain).unwrap();
+    assert_eq!(chain.parameters().slash_amount, 7);
+    assert_eq!(registry.providers[1].collateral, 1_250_000);
+    assert_eq!(registry.customers[1].challenge_quota, 5000);
+    let content = registry.slots[5].content;
+    assert_eq!(lines[1], format!("5,2,{},{}", content.commitment, content.size_bytes));
+    directory.assert_error(&command, "genesis.json exists already");
+}
+
+#[test]
+fn genesis_errors_name_the_file_row_and_cause() {
+    let (directory, command) = prepare_examples();
+    let [zero, identity, non_point] = [0, 1, 2].map(|byte| format!("0{byte}{}", "0".repeat(62)));
+    for (name, row, expected) in [
+        ("providers.csv", format!("3,x,{identity},1"), "row 5: public_key is \"0100"),
+        ("providers.csv", format!("3,x,{non_point},1"), "row 5: public_key is \"0200"),
+        ("customers.csv", format!("2,x,{zero},1"), "row 4: public_key is \"0000"),
+        ("slots.csv", format!("6,3,{zero},1"), "row 8: provider 3 is not in"),
+        ("slots.csv", format!("2,0,{zero},1"), "row 8: slot 2 is already in row 4"),
+        ("slots.csv", format!("9,0,{zero},1"), "row 8: found slot 9, but no row has slot 6"),
+        ("slots.csv", "6,0,abc,1".into(), "row 8: commitment is \"abc\": expected 64"),
+    ] {
+        let original = directory.read_file(name);
+        directory.write_file(name, [&original, row.as_bytes()].concat());
+        directory.assert_error(&command, &format!("{name}: {expected}"));
+        directory.write_file(name, original);
+    }
+    directory.assert_error(&format!("{command} --set gc_depth=1"), "gc_depth is 1, but must be");
+    directory.assert_error(&format!("{command} --set period=1"), "unknown field `period`");
+
+    let mut entry: ValidatorEntry = files::read_json(&directory.get_path("a.public.json")).unwrap();
+    entry.bls_proof_of_possession.0[47] ^= 1;
+    files::write_json(&directory.get_path("a.public.json"), &entry).unwrap();
+    directory.assert_error(&command, "invalid BLS key or proof of possession");
+    assert!(!directory.get_path("genesis.json").exists());
+}
+
+#[test]
+fn key_file_is_private_and_never_overwritten() {
+    let directory = WorkingDirectory::new();
+    directory.run_command("keygen a.key");
+    let contents = directory.read_file("a.key");
+    assert_eq!(directory.get_path("a.key").metadata().unwrap().permissions().mode() & 0o777, 0o600);
+    directory.assert_error("keygen a.key", "a.key exists already");
+    assert_eq!(directory.read_file("a.key"), contents);
+}
+
+#[test]
+fn closed_pipe_ends_a_command_without_a_message() {
+    let directory = WorkingDirectory::new();
+    directory.write_file("slots/0", "data");
+    let (reader, writer) = std::os::unix::net::UnixStream::pair().unwrap();
+    reader.shutdown(std::net::Shutdown::Both).unwrap();
+    let mut command = directory.build_command("provider index slots --provider 0");
+    let output = command.stdout(std::os::fd::OwnedFd::from(writer)).output().unwrap();
+    assert_eq!((output.status.code(), output.stderr), (Some(141), Vec::new()));
+}
+
+/// Holds a port against other tests, while a node can still listen on it.
+fn reserve_port() -> TcpSocket {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.set_reuseaddr(true).unwrap();
+    socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    socket
+}
+
+#[test]
+fn independent_operators_found_a_network_without_sharing_a_secret() {
+    let [founder, provider] = [(); 2].map(|()| WorkingDirectory::new());
+    let operators = ["a", "b", "c", "d"].map(|name| {
+        let (operator, sockets) = (WorkingDirectory::new(), [reserve_port(), reserve_port()]);
+        let [peer, api] = sockets.each_ref().map(|socket| socket.local_addr().unwrap());
+        operator.run_command(&format!(
+            "keygen validator.key --validator {name} --peer-address {peer} --api-url http://{api}"
+        ));
+        let settings = format!("peer_listen_address = '{peer}'\napi_listen_address = '{api}'\n");
+        operator.write_file("node.toml", settings);
+        founder.write_file(name, operator.read_file("validator.public.json"));
+        (operator, sockets)
+    });
+
+    provider.write_file("slots/0", generate_contents(0));
+    provider.write_file("slots/1", generate_contents(1));
+    let index_command = "provider index slots --provider 0 --state-directory state";
+    founder.write_file("slots.csv", provider.run_command(index_command));
+    let public_key = provider.run_command("keygen provider.key");
+    founder
+        .write_file("providers.csv", format!("provider,collateral,public_key\n0,900,{public_key}"));
+    founder.run_command(&format!(
+        "genesis --name test --proof-scheme merkle --validators a b c d --providers providers.csv \
+         --slots slots.csv --set min_round_interval_ms=50 --set period_rounds=200 \
+         --market-public-key {}",
+        founder.run_command("keygen market.key")
+    ));
+
+    let _nodes = operators.each_ref().map(|(operator, _)| {
+        for name in ["genesis.json", "registry.bin"] {
+            operator.write_file(name, founder.read_file(name));
+        }
+        operator.run_command("init --config node.toml");
+        operator.spawn_command("node --config node.toml")
+    });
+    provider.write_file("genesis.json", founder.read_file("genesis.json"));
+    std::fs::remove_file(provider.get_path("slots/1")).unwrap();
+    let _agent = provider.spawn_command(
+        "provider run --provider 0 --key provider.key --slot-directory slots --state-directory state",
+    );
+    for (slot, expected) in [(0, "not_missing"), (1, "missing")] {
+        let explanation = provider.query_json(&format!("explain --slot {slot} --period 0 --wait"));
+        assert_eq!(explanation["verdict"], expected);
+    }
+}

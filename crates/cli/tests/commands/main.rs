@@ -1,0 +1,9 @@
+//! Runs the `proofledger` binary as its users do, with validators and agents as real processes.
+
+mod founding;
+mod harness;
+mod local_network;
+mod market;
+mod network;
+mod provider;
+mod verify;

@@ -1,0 +1,90 @@
+//! Market operations.
+
+use proofledger_types::testnet::INITIAL_COLLATERAL;
+use proofledger_types::{Digest, Period, ProofScheme};
+use serde_json::Value;
+
+use crate::network::{Network, generate_contents};
+
+/// Returns the first and last period in which the operation of `command` can have been committed.
+fn apply_operation(network: &Network, command: &str, expected: &str) -> (Period, Period) {
+    let get_periods = || {
+        let statuses = (0..4).map(|index| format!("status --validator {index}"));
+        statuses.map(|command| network.directory.query_json(&command)["ledger"]["period"].as_u64())
+    };
+    let first_period = get_periods().min().flatten().unwrap();
+    network.directory.assert_output(&format!("market {command}"), expected);
+    (first_period as Period, get_periods().max().flatten().unwrap() as Period)
+}
+
+/// No agent runs, so the slashes show who owed each slot in each period.
+#[test]
+fn operations_take_effect_at_the_next_period() {
+    let network = Network::start(ProofScheme::Merkle);
+    let directory = &network.directory;
+    let public_key = directory.run_command("keygen provider-2.key");
+    let command = format!("register-provider --public-key {public_key} --collateral 5000");
+    apply_operation(&network, &command, "Registered provider 2");
+    directory.write_file("new/archive.tar", generate_contents(6));
+    let index_command = "provider index new --provider 2 --first-slot 6 --link-directory slots-2";
+    directory.write_file("new.csv", directory.run_command(index_command));
+    directory.write_file("slots-2/0", generate_contents(0));
+    let changes = [
+        (6, None, Some(2), apply_operation(&network, "assign --from-csv new.csv", "slot 6")),
+        (0, Some(0), Some(2), apply_operation(&network, "move --slot 0 --provider 2", "Moved")),
+        (3, Some(1), None, apply_operation(&network, "release --slot 3", "Released slot 3")),
+    ];
+    let (_, last_period) =
+        apply_operation(&network, "add-collateral --provider 1 --amount 7", "Added 7");
+
+    let slashes = network.collect_slashes(last_period + 1);
+    for (slot, old_provider, new_provider, (first_period, last_period)) in changes {
+        let find_provider = |period| {
+            slashes.iter().find(|slash| (slash.0, slash.1) == (period, slot)).map(|slash| slash.2)
+        };
+        assert_eq!(find_provider(first_period), old_provider, "slot {slot}");
+        assert_eq!(find_provider(last_period + 1), new_provider, "slot {slot}");
+    }
+    assert_eq!(directory.query_json("slot 3")["provider"], Value::Null);
+    let collateral = directory.query_json("provider status --provider 1")["collateral"].as_u64();
+    assert_eq!((INITIAL_COLLATERAL + 7 - collateral.unwrap()) % 100, 0);
+    network.start_agent(2, "").wait_for_output("proved_count=2");
+}
+
+#[test]
+fn csv_file_is_checked_whole_then_applied_in_batches() {
+    let network = Network::start(ProofScheme::Token);
+    let directory = &network.directory;
+    let rows = (6..5006).map(|slot| format!("{slot},1,{},1024\n", Digest::default()));
+    let table = format!("slot,provider,commitment,size_bytes\n{}", rows.collect::<String>());
+    directory.write_file("slots.csv", table.replace("\n5000,1,", "\n5000,2,"));
+    let command = "market assign --from-csv slots.csv";
+    directory.assert_error(command, "slots.csv: row 4996: provider 2 does not exist");
+    directory.write_file("slots.csv", table);
+    directory.assert_error(&format!("{command} --key customer.key"), "but the market's is");
+    directory.assert_output(command, "Applied 5000 operations");
+    directory.assert_error(command, "row 2: slot is 6, but the next unused one is 5006");
+    let released = directory.query_json("market release --from-csv slots.csv --first-row 4000");
+    assert_eq!([&released["applied_count"], &released["first_sequence"]], [1002, 5000]);
+
+    for expected_sequence in 6002..6005 {
+        let deposit = directory.query_json("market add-collateral --provider 0 --amount 1");
+        assert_eq!(deposit["first_sequence"], expected_sequence, "equal deposits are distinct");
+    }
+}
+
+#[test]
+fn registered_customer_challenges_with_its_own_key_only() {
+    let network = Network::start(ProofScheme::Token);
+    let directory = &network.directory;
+    let public_key = directory.run_command("keygen new.key");
+    let command = format!("register-customer --public-key {public_key} --challenge-quota 5");
+    let (_, last_period) = apply_operation(&network, &command, "Registered customer 1");
+    network.wait_for_deadline(last_period);
+    let command = "challenge --customer 1 --key";
+    directory.assert_error(&format!("{command} customer.key --slot 0"), "signature is not valid");
+    directory.assert_error(&format!("{command} new.key --slot 6"), "the slot does not exist");
+    let result = directory.query_json(&format!("{command} new.key --slot 0 --output missed.json"));
+    assert_eq!(result["verdict"], "missing");
+    directory.assert_output("verify missed.json", "the response to challenge 0 is MISSING");
+}

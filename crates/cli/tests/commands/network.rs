@@ -1,0 +1,94 @@
+//! Four validators and a market of two providers with real files.
+
+use proofledger_devnet::{Devnet, DevnetConfig};
+use proofledger_types::testnet::TestnetSeed;
+use proofledger_types::*;
+
+use crate::harness::{BINARY, Process, WorkingDirectory, wait_until};
+
+/// Provider 0 has slots 0 to 2, and provider 1 has slots 3 to 5.
+const SLOT_PROVIDERS: [u32; 6] = [0, 0, 0, 1, 1, 1];
+
+pub struct Network {
+    pub devnet: Devnet,
+    pub directory: WorkingDirectory,
+    pub seed: TestnetSeed,
+}
+
+pub fn generate_contents(slot: u32) -> Vec<u8> {
+    (0..20_000 + slot * 1000).map(|index| (index % 251 + slot) as u8).collect()
+}
+
+impl Network {
+    pub fn start(proof_scheme: ProofScheme) -> Self {
+        let (directory, seed) = (WorkingDirectory::new(), TestnetSeed(rand::random()));
+        let mut registry = seed.build_registry(2, 1, SLOT_PROVIDERS.map(ProviderId));
+        for (record, slot) in registry.slots.iter_mut().zip(0..) {
+            let contents = generate_contents(slot);
+            record.content.commitment = Digest::hash_bytes(&contents);
+            record.content.size_bytes = contents.len() as u64;
+            directory.write_file(&format!("slots-{}/{slot}", record.provider), contents);
+        }
+        for (name, secret_seed) in [
+            ("provider-0.key", seed.derive_provider_seed(ProviderId(0))),
+            ("provider-1.key", seed.derive_provider_seed(ProviderId(1))),
+            ("customer.key", seed.derive_customer_seed(CustomerId(0))),
+        ] {
+            files::write_key_file(&directory.get_path(name), &secret_seed).unwrap();
+        }
+        let parameters = Parameters {
+            proof_scheme,
+            min_round_interval_ms: 50,
+            period_rounds: 160,
+            response_window_rounds: 60,
+            checkpoint_interval_rounds: 5,
+            slash_amount: 100,
+            ..Default::default()
+        };
+        let config =
+            DevnetConfig::new(directory.get_path(""), BINARY, seed, parameters, vec![1; 4]);
+        let mut devnet = Devnet::create(config, &registry).unwrap();
+        devnet.start_all().unwrap();
+        wait_until(|| directory.try_command("certificate").is_ok());
+        Self { devnet, directory, seed }
+    }
+
+    pub fn start_agent(&self, provider: u32, options: &str) -> Process {
+        self.directory.spawn_command(&format!(
+            "provider run --provider {provider} --key provider-{provider}.key \
+             --slot-directory slots-{provider} --state-directory state-{provider} {options}"
+        ))
+    }
+
+    /// Waits until validator 0 serves a certificate for `round`.
+    pub fn wait_for_round(&self, round: Round) {
+        let get_round = || {
+            self.directory.query_json("certificate --validator 0")["checkpoint"]["round"].as_u64()
+        };
+        wait_until(|| get_round().unwrap() >= round);
+    }
+
+    pub fn wait_for_deadline(&self, period: Period) {
+        self.wait_for_round(self.devnet.chain().parameters().get_deadline_round(period));
+    }
+
+    /// Returns `(period, slot, provider)` of every slash for the checkpoints up to the end of `period`.
+    pub fn collect_slashes(&self, period: Period) -> Vec<(Period, u32, u32)> {
+        self.wait_for_deadline(period);
+        let get_status = || -> api::NodeStatus {
+            serde_json::from_value(self.directory.query_json("status --validator 0")).unwrap()
+        };
+        let closing_index = get_status().certified_checkpoint_index;
+        wait_until(|| get_status().ledger.settled_checkpoint_index >= closing_index);
+        let settling_index = get_status().ledger.checkpoint_index;
+        wait_until(|| get_status().certified_checkpoint_index > settling_index);
+        let lines = self.directory.run_command("slashes --json --validator 0");
+        let slashes = lines.lines().map(|line| serde_json::from_str::<Slash>(line).unwrap());
+        let mut slashes: Vec<_> = slashes
+            .filter(|slash| slash.period <= period)
+            .map(|slash| (slash.period, slash.slot.0, slash.provider.0))
+            .collect();
+        slashes.sort();
+        slashes
+    }
+}

@@ -1,0 +1,116 @@
+//! The receipt log: numbered segment files with one JSON receipt per line.
+
+use std::fs::{self, File};
+use std::io::{self, BufRead, BufReader, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use prometheus_client::metrics::counter::Counter;
+use proofledger_types::{Obligation, Receipt};
+use tokio::sync::mpsc::Receiver;
+
+const DIRECTORY_NAME: &str = "receipts-v1";
+/// The size limit is divided into this many segments.
+const SEGMENT_COUNT: u64 = 16;
+const MAX_RECEIPTS_PER_SYNC: usize = 256;
+
+pub struct ReceiptLog {
+    directory: PathBuf,
+    max_bytes: u64,
+    /// `None` at start and after a failed write, so that nothing follows a torn line.
+    segment: Option<File>,
+}
+
+impl ReceiptLog {
+    pub fn open(state_directory: &Path, max_bytes: u64) -> Result<Self> {
+        let directory = state_directory.join(DIRECTORY_NAME);
+        fs::create_dir_all(&directory)
+            .with_context(|| format!("cannot create {}", directory.display()))?;
+        Ok(Self { directory, max_bytes, segment: None })
+    }
+
+    /// Blocks until `receiver` closes. A write error loses receipts, but does not stop proving.
+    pub fn write_receipts(mut self, mut receiver: Receiver<Arc<Receipt>>, lost_receipts: &Counter) {
+        let mut receipts = Vec::new();
+        while receiver.blocking_recv_many(&mut receipts, MAX_RECEIPTS_PER_SYNC) > 0 {
+            if let Err(error) = self.append_receipts(&receipts) {
+                tracing::error!(directory = ?self.directory, %error, "cannot store receipts");
+                lost_receipts.inc_by(receipts.len() as u64);
+            }
+            receipts.clear();
+        }
+    }
+
+    fn append_receipts(&mut self, receipts: &[Arc<Receipt>]) -> io::Result<()> {
+        let mut lines = String::new();
+        for receipt in receipts {
+            lines += &(serde_json::to_string(receipt)? + "\n");
+        }
+        let segment_bytes = (self.max_bytes / SEGMENT_COUNT).max(lines.len() as u64);
+        let mut segment = match self.segment.take() {
+            Some(file) if file.metadata()?.len() + lines.len() as u64 <= segment_bytes => file,
+            _ => self.create_segment(segment_bytes)?,
+        };
+        segment.write_all(lines.as_bytes())?;
+        segment.sync_data()?;
+        self.segment = Some(segment);
+        Ok(())
+    }
+
+    /// Deletes the oldest segments until `segment_bytes` more fit, then creates the next one.
+    fn create_segment(&self, segment_bytes: u64) -> io::Result<File> {
+        let segments = list_segments(&self.directory)?;
+        let mut total_bytes = segment_bytes;
+        for (_, path) in segments.iter().rev() {
+            total_bytes += path.metadata()?.len();
+            if total_bytes > self.max_bytes {
+                fs::remove_file(path)?;
+            }
+        }
+        let number = segments.last().map_or(0, |(number, _)| number + 1);
+        let segment = File::create_new(self.directory.join(format!("{number:010}.jsonl")))?;
+        File::open(&self.directory)?.sync_all()?;
+        Ok(segment)
+    }
+}
+
+/// Returns the number and path of each segment, oldest first.
+fn list_segments(directory: &Path) -> io::Result<Vec<(u64, PathBuf)>> {
+    let mut segments = Vec::new();
+    for entry in fs::read_dir(directory)? {
+        let entry = entry?;
+        let name = entry.file_name();
+        let number = name.to_str().and_then(|name| name.strip_suffix(".jsonl")?.parse().ok());
+        segments.extend(number.map(|number| (number, entry.path())));
+    }
+    segments.sort();
+    Ok(segments)
+}
+
+/// Returns the stored receipts that list `obligation`, without verifying them. The agent may be
+/// running, so torn lines and segments that have just been deleted are skipped.
+pub fn find_receipts(state_directory: &Path, obligation: Obligation) -> Result<Vec<Receipt>> {
+    let directory = state_directory.join(DIRECTORY_NAME);
+    let pattern = serde_json::to_string(&obligation)?;
+    let search_segments = || -> io::Result<Vec<Receipt>> {
+        let mut receipts = Vec::new();
+        for (_, path) in list_segments(&directory)? {
+            let segment = match File::open(path) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
+                result => result?,
+            };
+            for line in BufReader::with_capacity(1 << 18, segment).split(b'\n') {
+                let line = String::from_utf8(line?).unwrap_or_default();
+                if line.contains(&pattern) {
+                    receipts.extend(serde_json::from_str::<Receipt>(&line));
+                }
+            }
+        }
+        Ok(receipts)
+    };
+    search_segments().with_context(|| format!("cannot read receipts in {}", directory.display()))
+}
+
+#[cfg(test)]
+mod tests;

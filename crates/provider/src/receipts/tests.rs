@@ -1,0 +1,45 @@
+use proofledger_types::{ChallengeId, Signature, ValidatorIndex};
+use proptest::prelude::*;
+use tempfile::TempDir;
+
+use super::*;
+
+fn append_receipt(log: &mut ReceiptLog, challenge: u64) {
+    let obligations = vec![Obligation::Response { challenge: ChallengeId(challenge) }];
+    let receipt =
+        Receipt { validator: ValidatorIndex(0), obligations, signature: Signature([0; 64]) };
+    log.append_receipts(&[Arc::new(receipt)]).unwrap();
+}
+
+fn count_receipts(directory: &TempDir, challenge: u64) -> usize {
+    let obligation = Obligation::Response { challenge: ChallengeId(challenge) };
+    find_receipts(directory.path(), obligation).unwrap().len()
+}
+
+#[test]
+fn oldest_receipts_are_deleted_at_the_size_limit() {
+    let directory = TempDir::new().unwrap();
+    let mut log = ReceiptLog::open(directory.path(), 16_000).unwrap();
+    for challenge in 0..200 {
+        append_receipt(&mut log, challenge);
+        let segments = list_segments(&log.directory).unwrap();
+        let sizes = segments.iter().map(|(_, path)| path.metadata().unwrap().len());
+        assert!(sizes.sum::<u64>() <= 16_000);
+    }
+    assert!((0..100).all(|challenge| count_receipts(&directory, challenge) == 0));
+    assert!((140..200).all(|challenge| count_receipts(&directory, challenge) == 1));
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(24))]
+
+    #[test]
+    fn torn_tail_hides_no_receipt_before_or_after_it(tail: Vec<u8>) {
+        let directory = TempDir::new().unwrap();
+        let mut log = ReceiptLog::open(directory.path(), 1 << 20).unwrap();
+        append_receipt(&mut log, 1);
+        log.segment.unwrap().write_all(&tail).unwrap();
+        append_receipt(&mut ReceiptLog::open(directory.path(), 1 << 20).unwrap(), 10);
+        prop_assert_eq!([1, 10, 2].map(|challenge| count_receipts(&directory, challenge)), [1, 1, 0]);
+    }
+}

@@ -1,0 +1,123 @@
+//! Reports progress, and warns while there is still time to act.
+
+use std::convert::Infallible;
+use std::time::{Duration, Instant};
+
+use proofledger_client::{ProviderSession, SessionProgress};
+use proofledger_types::Parameters;
+
+use crate::metrics::Metrics;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+const WARNING_INTERVAL: Duration = Duration::from_secs(30);
+/// Time for the first certified status to arrive.
+const STARTUP_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub async fn monitor_session(
+    session: &ProviderSession,
+    parameters: &Parameters,
+    metrics: &Metrics,
+) -> Infallible {
+    let start_time = Instant::now();
+    let (mut next_warning_time, mut confirmed_period) = (start_time, None);
+    loop {
+        tokio::time::sleep(POLL_INTERVAL).await;
+        let progress = session.get_progress();
+        if let Some(progress @ SessionProgress { period, proved_count, .. }) = progress {
+            update_gauges(metrics, parameters, &progress);
+            if proved_count == progress.owed_count
+                && confirmed_period.replace(period) != Some(period)
+            {
+                tracing::info!(period, proved_count, "a certificate confirms every proof");
+            }
+        } else if start_time.elapsed() < STARTUP_TIMEOUT {
+            continue;
+        }
+        let risk = describe_risk(parameters, progress.as_ref());
+        let was_at_risk = metrics.deadline_at_risk.set(risk.is_some().into()) == 1;
+        if let Some(risk) = risk.filter(|_| !was_at_risk || Instant::now() >= next_warning_time) {
+            tracing::warn!("deadline at risk: {risk}");
+            next_warning_time = Instant::now() + WARNING_INTERVAL;
+        }
+    }
+}
+
+fn update_gauges(metrics: &Metrics, parameters: &Parameters, progress: &SessionProgress) {
+    metrics.period.set(progress.period.into());
+    metrics.owed_slots.set(progress.owed_count.into());
+    metrics.proved_slots.set(progress.proved_count.into());
+    metrics.open_challenges.set(progress.open_challenge_count.into());
+    metrics.collateral.set(progress.collateral);
+    metrics.deadline_earliest_seconds.set(compute_time_left(parameters, progress).as_secs());
+    metrics.status_age_seconds.set(progress.status_age.as_secs());
+}
+
+fn compute_time_left(parameters: &Parameters, progress: &SessionProgress) -> Duration {
+    let round_count = progress.deadline_round.saturating_sub(progress.certified_round);
+    parameters.compute_min_duration(round_count).saturating_sub(progress.status_age)
+}
+
+fn describe_risk(parameters: &Parameters, progress: Option<&SessionProgress>) -> Option<String> {
+    let Some(progress @ SessionProgress { period, owed_count, status_age, .. }) = progress else {
+        let advice = "check that the validators are reachable and the provider is registered";
+        return Some(format!("no certified status has arrived; {advice}"));
+    };
+    let stale_rounds = parameters.checkpoint_interval_rounds
+        + parameters.response_window_rounds.min(parameters.period_rounds) / 2;
+    if *status_age > parameters.compute_min_duration(stale_rounds) {
+        return Some(format!(
+            "the newest certified status is {status_age:.0?} old, so challenges may be unknown; \
+             check that the validators are reachable"
+        ));
+    }
+    let due_count = owed_count.saturating_sub(progress.proved_count);
+    let time_left = compute_time_left(parameters, progress);
+    let is_late = time_left < parameters.compute_min_duration(parameters.period_rounds / 2);
+    (due_count > 0 && is_late).then(|| {
+        format!(
+            "{due_count} of {owed_count} proofs for period {period} are unconfirmed, \
+             and the deadline can pass in {} s",
+            time_left.as_secs()
+        )
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn describe_state(certified_round: u64, proved_count: u32, age_seconds: u64) -> Option<String> {
+        let parameters = Parameters {
+            min_round_interval_ms: 100,
+            period_rounds: 36_000,
+            response_window_rounds: 600,
+            ..Default::default()
+        };
+        let progress = SessionProgress {
+            period: 0,
+            deadline_round: 36_000,
+            certified_round,
+            collateral: 1,
+            owed_count: 10,
+            proved_count,
+            open_challenge_count: 0,
+            pending_count: 0,
+            status_age: Duration::from_secs(age_seconds),
+        };
+        describe_risk(&parameters, Some(&progress))
+    }
+
+    #[test]
+    fn unconfirmed_proofs_are_a_risk_in_the_second_half_of_the_period() {
+        assert_eq!(describe_state(17_000, 0, 1), None);
+        assert_eq!(describe_state(35_000, 10, 1), None);
+        let risk = describe_state(19_000, 7, 1).unwrap();
+        assert!(risk.contains("3 of 10 proofs") && risk.contains("1699 s"), "{risk}");
+    }
+
+    #[test]
+    fn stale_or_absent_status_is_a_risk_before_the_response_window_ends() {
+        assert!(describe_state(100, 10, 40).unwrap().contains("40s old"));
+        assert!(describe_risk(&Parameters::default(), None).is_some());
+    }
+}
