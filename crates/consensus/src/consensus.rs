@@ -11,7 +11,7 @@ use crate::fetch_server::{FetchServer, select_history, select_queried};
 use crate::intake::Intake;
 use crate::pacemaker::Pacemaker;
 use crate::restore::restore_dag;
-use crate::view::View;
+use crate::view::{View, get_lowest_retained_round};
 use crate::waiting::ReceivedBlock;
 use crate::{Block, BlockEnvelope, Commit, CommitState, Event, Message};
 
@@ -43,9 +43,10 @@ pub struct Consensus {
 }
 
 impl Consensus {
-    /// Returns the lowest round that a block above the floor of `state` can cite.
+    /// Returns the lowest round that serves fetches or that a block above the floor can cite.
     pub fn get_restore_round(chain: &Chain, state: &CommitState) -> Round {
-        state.get_floor(chain).saturating_sub(chain.parameters().gc_depth) + 1
+        let cited_round = state.get_floor(chain).saturating_sub(chain.parameters().gc_depth) + 1;
+        cited_round.min(get_lowest_retained_round(chain, state))
     }
 
     /// Resumes from `state`, which reflects every logged commit. `logged` is every logged block

@@ -8,7 +8,7 @@ use proofledger_types::{Round, ValidatorIndex};
 use crate::dag::Blocker;
 use crate::view::View;
 use crate::waiting::{WaitingBlock, WaitingSet, get_near_limit};
-use crate::{BlockQuery, BlockRef, Event, Message};
+use crate::{BlockEnvelope, BlockQuery, BlockRef, Event, Message};
 
 /// The limit on the queries in one request, and on the open queries that one source causes.
 pub(crate) const MAX_QUERIES: usize = 256;
@@ -100,9 +100,14 @@ impl Fetcher {
         true
     }
 
-    pub fn complete_requests(&mut self, received: BlockRef) {
-        self.requests.remove(&received.into());
-        self.requests.remove(&BlockQuery { digest: None, ..received.into() });
+    /// A query by digest stays open until the parent digests arrive, so that it times out and
+    /// moves to another peer if they are needed and the first peer omits them.
+    pub fn complete_requests(&mut self, received: &BlockEnvelope) {
+        let query = BlockQuery::from(received.block.reference());
+        self.requests.remove(&BlockQuery { digest: None, ..query });
+        if received.parent_digests.is_some() {
+            self.requests.remove(&query);
+        }
     }
 
     pub fn record_response(&mut self, peer: ValidatorIndex) {

@@ -73,7 +73,7 @@ impl Intake {
                 return;
             }
         }
-        self.fetcher.complete_requests(reference);
+        self.fetcher.complete_requests(&received.envelope);
         match view.dag.resolve_block(&received.envelope, floor) {
             Ok(resolved) => view.accept_block(now, resolved),
             Err(blocker) => {

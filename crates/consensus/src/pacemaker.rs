@@ -60,13 +60,13 @@ impl Pacemaker {
         Some((round, wait.wait_for_leader().or_else(|| wait.wait_for_votes()).unwrap_or(now)))
     }
 
-    /// Round k is passed over only if round k - 2 is decided, because its blocks are the votes
+    /// Round k is passed over only if round k - 1 is decided, because its blocks are the votes
     /// and certificates that the two rounds below it need.
     fn select_round(&self, view: &View) -> Round {
         let (head_round, leader_round) = (view.dag.quorum_round() + 1, view.state.leader_round());
         let last_round = view.get_own_round().max(self.signing_floor);
         let round =
-            last_round.max(leader_round).saturating_add(1).max(head_round.min(leader_round + 3));
+            last_round.max(leader_round).saturating_add(1).max(head_round.min(leader_round + 2));
         if head_round.saturating_sub(round) > MAX_BACKFILL_ROUNDS { head_round } else { round }
     }
 

@@ -17,6 +17,10 @@ const MIN_RETAINED_ROUNDS: Round = 100;
 /// an honest validator that lost its disk may equivocate once.
 const EXCLUSION_DEPTHS: Round = 10;
 
+pub(crate) fn get_lowest_retained_round(chain: &Chain, state: &CommitState) -> Round {
+    state.leader_round().saturating_sub(chain.parameters().gc_depth.max(MIN_RETAINED_ROUNDS)) + 1
+}
+
 #[derive(Clone, Default)]
 pub(crate) struct Peer {
     pub is_connected: bool,
@@ -125,8 +129,7 @@ impl View {
     }
 
     pub fn evict_old_rounds(&mut self) {
-        let retained_rounds = self.chain.parameters().gc_depth.max(MIN_RETAINED_ROUNDS);
-        let min_round = self.state.leader_round().saturating_sub(retained_rounds) + 1;
+        let min_round = get_lowest_retained_round(&self.chain, &self.state);
         self.dag.evict_rounds(min_round, self.get_floor());
     }
 }
