@@ -61,6 +61,8 @@ pub struct Validator {
     /// `None` while the validator is stopped.
     pub consensus: Option<Consensus>,
     pub proposals: BTreeMap<Round, Proposal>,
+    /// The seconds that the validator's clock gains per second.
+    pub clock_gain: u32,
     log: Vec<Event>,
     synced_length: usize,
     synced_round: Round,
@@ -168,7 +170,8 @@ impl Network {
         if matches!(input, Input::Disconnected(peer) if self.validators[peer].consensus.is_some()) {
             return;
         }
-        let (now, start_time, validator) = (self.now, Instant::now(), &mut self.validators[index]);
+        let (start_time, validator) = (Instant::now(), &mut self.validators[index]);
+        let now = self.now * (1 + validator.clock_gain);
         let consensus = validator.consensus.as_mut().unwrap();
         match input {
             Input::Message(from, message) => {
@@ -189,20 +192,22 @@ impl Network {
         if let Some(round) = proposal_round {
             assert!(round > validator.synced_round, "validator {index} signs round {round} again");
             events.push(Event::Accepted(consensus.propose(now, now.as_millis() as u64, "".into())));
-            let proposal = Proposal { proposed_at: now, secured_at: None, committed_at: None };
+            let proposal = Proposal { proposed_at: self.now, secured_at: None, committed_at: None };
             validator.proposals.insert(round, proposal);
         }
         let timeout_at = consensus.get_next_timeout(now).unwrap();
         assert!(timeout_at > now);
+        let timeout_ns = timeout_at.as_nanos().div_ceil((1 + validator.clock_gain).into());
+        let timeout_at = Duration::from_nanos(timeout_ns as u64);
         self.statistics.cpu_time += start_time.elapsed();
-        if validator.timeout_at.is_none_or(|scheduled| scheduled <= now || timeout_at < scheduled) {
+        if validator.timeout_at.is_none_or(|time| time <= self.now || timeout_at < time) {
             validator.timeout_at = Some(timeout_at);
             self.schedule_input(timeout_at, index, Input::Timeout);
         }
         events.into_iter().for_each(|event| self.handle_event(index, event));
         if proposal_round.is_some() {
             let length = self.validators[index].log.len();
-            self.schedule_input(now + SYNC_TIME, index, Input::Synced(length));
+            self.schedule_input(self.now + SYNC_TIME, index, Input::Synced(length));
         }
     }
 

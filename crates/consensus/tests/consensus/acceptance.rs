@@ -1,0 +1,228 @@
+//! The waiting set, fetches, garbage collection, catch-up and their limits.
+
+use std::sync::{Arc, Weak};
+
+use proofledger_consensus::{
+    Block, BlockEnvelope, BlockQuery, BlockRef, Consensus, Event, MAX_PAYLOAD_BYTES, Message,
+};
+use proofledger_types::{Digest, Round, encode};
+
+use crate::builder::DagBuilder;
+use crate::fixture::{Fixture, to_validator};
+use crate::model::build_snapshot;
+use crate::observer::Observer;
+
+/// Signs a block of validator 3 whose parents do not exist.
+fn sign_orphan(dag: &DagBuilder, round: Round, variant: u64) -> BlockEnvelope {
+    let digest = Digest::hash_value("invented", &variant);
+    let parents =
+        [1, 2, 3].map(|index| BlockRef { round: round - 1, author: to_validator(index), digest });
+    dag.fixture.sign_block(3, round, variant, &parents)
+}
+
+fn fill_payload(dag: &DagBuilder, envelope: BlockEnvelope) -> BlockEnvelope {
+    static PAYLOAD: [u8; MAX_PAYLOAD_BYTES] = [0; MAX_PAYLOAD_BYTES];
+    let (Fixture { chain, keys }, header) = (&dag.fixture, envelope.block.header().clone());
+    let key = &keys[header.author.to_usize()];
+    let block = Arc::new(Block::sign_header(chain, key, header, PAYLOAD[..].into()));
+    BlockEnvelope { block, ..envelope }
+}
+
+/// Delivers `envelopes` from validator 3, and returns how many of them stay in memory.
+fn count_retained(
+    observer: &mut Observer,
+    envelopes: impl Iterator<Item = BlockEnvelope>,
+) -> usize {
+    let mut blocks: Vec<Weak<Block>> = Vec::new();
+    for envelope in envelopes {
+        blocks.push(Arc::downgrade(&envelope.block));
+        observer.receive_message(3, Message::Block(envelope));
+    }
+    blocks.iter().filter(|block| block.strong_count() > 0).count()
+}
+
+#[test]
+fn missing_parent_is_fetched_once_after_a_delay_and_then_from_another_peer() {
+    let dag = DagBuilder::with_rounds(4, 2);
+    let mut observer = Observer::new(&dag, 0);
+    observer.receive_blocks(&dag, &dag.list_blocks(1, &[0, 1, 2]));
+    for author in [1, 2] {
+        observer.peer = author;
+        observer.receive_blocks(&dag, &[dag.get_reference(2, author)]);
+    }
+    observer.advance_ms(10);
+    assert_eq!((observer.accepted.len(), observer.take_queries()), (3, vec![]));
+    let query = BlockQuery { round: 1, author: to_validator(3), digest: None };
+    for (duration_ms, expected_peer) in [(20, 1), (400, 2)] {
+        observer.advance_ms(duration_ms);
+        assert_eq!(observer.take_queries(), [(expected_peer, query)]);
+    }
+    observer.receive_message(2, Message::FetchResponse(vec![dag.find_block(query).unwrap()]));
+    assert_eq!(observer.accepted.len(), 6);
+}
+
+#[test]
+fn response_without_parent_digests_is_retried_only_after_the_timeout() {
+    let dag = DagBuilder::with_rounds(4, 1);
+    let mut observer = Observer::observe(&dag);
+    let envelope = BlockEnvelope::from(sign_orphan(&dag, 2, 0).block);
+    for (duration_ms, expected_count) in [(20, 1), (200, 0), (200, 1)] {
+        observer.receive_message(3, Message::FetchResponse(vec![envelope.clone()]));
+        observer.advance_ms(duration_ms);
+        assert_eq!(observer.take_queries().len(), expected_count);
+    }
+}
+
+#[test]
+fn restarted_validator_serves_the_retained_rounds() {
+    let mut dag = DagBuilder::with_gc_depth(3);
+    dag.add_full_rounds(100);
+    let mut observer = Observer::observe(&dag);
+    observer.restart();
+    observer.receive_message(1, Message::HistoryRequest { known_rounds: vec![0; 4] });
+    let Some((1, Message::FetchResponse(served))) = observer.sent.pop() else {
+        panic!("no response was sent");
+    };
+    assert!(served.is_sorted_by_key(|envelope| envelope.block.round()));
+    assert!(dag.blocks.values().all(|envelope| served.contains(envelope)));
+}
+
+#[test]
+fn unacceptable_twin_does_not_hide_the_cited_block() {
+    let dag = DagBuilder::with_rounds(4, 3);
+    let mut observer = Observer::new(&dag, 0);
+    observer.receive_message(3, Message::Block(sign_orphan(&dag, 2, 0)));
+    observer.deliver_all(&dag);
+    observer.advance_ms(1000);
+    observer.serve_fetches(&dag);
+    assert!(observer.accepted.iter().eq(dag.blocks.keys()));
+}
+
+#[test]
+fn rising_floor_releases_a_waiting_block_and_ends_its_fetches() {
+    let mut dag = DagBuilder::with_gc_depth(3);
+    dag.add_rounds_by(&[0, 1, 2], 3);
+    let lost = dag.fixture.sign_block(3, 1, 0, &[]).block.reference();
+    let child = dag.add_block(3, 4, &[dag.list_round(3), vec![lost]].concat());
+    dag.add_blocks(4, &[0, 1, 2], |_, _| true);
+    let grandchild = dag.add_round(|author, parent| parent != 3 || author == 3)[3];
+    dag.add_blocks(6, &[0, 1, 2], |_, parent| parent != 3);
+    let mut observer = Observer::new(&dag, 0);
+    (1..=4).for_each(|round| observer.receive_blocks(&dag, &dag.list_round(round)));
+    observer.advance_ms(400);
+    assert!(observer.take_queries().iter().any(|(_, query)| query.round == lost.round));
+    assert!(!observer.accepted.contains(&child));
+
+    // One burst raises the floor over the lost block and brings the grandchild.
+    observer.receive_blocks(&dag, &[5, 6].map(|round| dag.list_round(round)).concat());
+    observer.advance_ms(1000);
+    observer.serve_fetches(&dag);
+    assert!(observer.accepted.contains(&child) && observer.accepted.contains(&grandchild));
+    observer.advance_ms(5000);
+    assert_eq!(observer.sent, []);
+    observer.restart();
+    assert_eq!(observer.consensus.get_accepted_round(to_validator(3)), 5);
+}
+
+#[test]
+fn far_future_blocks_and_invented_parents_take_bounded_memory() {
+    let dag = DagBuilder::with_rounds(4, 0);
+    let mut observer = Observer::new(&dag, 0);
+    let twins = (0..2000).map(|variant| sign_orphan(&dag, 2, variant));
+    assert_eq!(count_retained(&mut observer, twins), 1);
+    let small_blocks = (3..5000).map(|round| sign_orphan(&dag, round, 0));
+    assert!(count_retained(&mut observer, small_blocks) <= 128);
+    let large_blocks = (5000..5020).map(|round| fill_payload(&dag, sign_orphan(&dag, round, 0)));
+    assert!(count_retained(&mut observer, large_blocks) <= 4);
+    assert_eq!(observer.consensus.get_latest_block(to_validator(3)).unwrap().round(), 5019);
+    assert_eq!((observer.consensus.highest_round(), observer.get_proposal_round()), (0, Some(1)));
+}
+
+#[test]
+fn twins_that_cite_twins_are_fetched_at_a_bounded_rate() {
+    // Each block of validators 7 to 9 cites three new twins, so round 1 has 3^7 of them.
+    fn add_twin_tree(dag: &mut DagBuilder, author: usize, round: Round) -> BlockRef {
+        let mut parents = Vec::new();
+        if round > 1 {
+            parents.extend(dag.list_round(round - 1).into_iter().take(7));
+            parents.extend([7, 8, 9].map(|parent| add_twin_tree(dag, parent, round - 1)));
+        }
+        dag.add_block(author, round, &parents)
+    }
+    let mut dag = DagBuilder::new(Fixture::new(&[2, 2, 2, 2, 2, 2, 2, 1, 1, 1, 1]));
+    dag.add_rounds_by(&[0, 1, 2, 3, 4, 5, 6], 8);
+    let mut observer = Observer::observe(&dag);
+    let root = add_twin_tree(&mut dag, 10, 8);
+    observer.receive_message(10, Message::Block(dag.blocks[&root].clone()));
+    let start_time = observer.now;
+    while (observer.now - start_time).as_secs() < 5 {
+        observer.serve_fetches(&dag);
+    }
+    let twins = dag.blocks.values().filter(|envelope| envelope.block.author().0 >= 7);
+    let retained_count = twins.filter(|twin| Arc::strong_count(&twin.block) > 1).count();
+    // Three blocks at each of 21 positions, and four more per second.
+    assert!((21..=3 * 21 + 4 * 6).contains(&retained_count), "{retained_count} twins are retained");
+}
+
+#[test]
+fn responses_and_retained_payloads_are_limited_in_bytes() {
+    let mut dag = DagBuilder::with_gc_depth(3);
+    for round in 1..=30 {
+        let envelope = dag.fixture.sign_block(3, round, 0, &dag.list_round(round - 1));
+        dag.insert_block(fill_payload(&dag, envelope));
+        dag.add_blocks(round, &[0, 1, 2], |_, _| true);
+    }
+    let mut observer = Observer::observe(&dag);
+    let queries = [8, 12].map(|round| dag.get_reference(round, 3).into());
+    observer.receive_message(2, Message::FetchRequest(queries.to_vec()));
+    let expected = Message::FetchResponse(vec![dag.find_block(queries[1]).unwrap()]);
+    assert!(observer.sent.pop() == Some((2, expected)));
+    for _ in 0..100 {
+        observer.receive_message(1, Message::HistoryRequest { known_rounds: vec![15; 4] });
+    }
+    assert_eq!(observer.sent.len(), 8);
+    assert!((4 << 20..8 << 20).contains(&encode(&observer.sent[0].1).len()));
+}
+
+#[test]
+fn blocks_of_an_author_that_is_never_committed_are_evicted() {
+    let mut dag = DagBuilder::with_rounds(4, 0);
+    for _ in 0..300 {
+        dag.add_round(|author, parent| parent != 3 || author == 3);
+    }
+    let mut observer = Observer::observe(&dag);
+    let restored = dag.fixture.restore_consensus(0, &observer.log, observer.now);
+    assert_eq!(restored.get_accepted_round(to_validator(3)), 300);
+    (observer.log, observer.commits, observer.broadcasts) = Default::default();
+    let retained = dag.blocks.values().find(|envelope| Arc::strong_count(&envelope.block) > 1);
+    assert_eq!(retained.unwrap().block.round(), 199);
+}
+
+#[test]
+fn validator_joins_the_head_after_commit_sync_or_a_snapshot() {
+    let dag = DagBuilder::with_rounds(4, 400);
+    let commits = Observer::observe(&dag).commits;
+    for uses_snapshot in [false, true] {
+        let mut observer = Observer::new(&dag, 0);
+        (200..=400).for_each(|round| observer.receive_blocks(&dag, &dag.list_round(round)));
+        observer.advance_ms(1000);
+        assert_eq!((observer.accepted.len(), observer.take_queries()), (0, vec![]));
+        if uses_snapshot {
+            observer.consensus.install_state(observer.now, build_snapshot(&dag, &commits[..380]));
+        } else {
+            commits[..380].iter().for_each(|commit| observer.sync_commit(commit));
+        }
+        observer.advance_ms(0);
+        assert!(observer.commits.ends_with(&commits[380..]));
+
+        let logged = observer.log.iter().filter_map(|event| match event {
+            Event::Accepted(envelope) => Some(envelope.clone()),
+            _ => None,
+        });
+        let (config, state) = (dag.fixture.build_config(0), build_snapshot(&dag, &commits));
+        assert_eq!(
+            Consensus::new(config, state, logged.collect(), observer.now).highest_round(),
+            400
+        );
+    }
+}

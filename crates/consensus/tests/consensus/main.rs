@@ -1,0 +1,13 @@
+//! Tests of the public API of the consensus crate.
+
+mod acceptance;
+mod builder;
+mod cluster;
+mod commit_rule;
+mod fixture;
+mod model;
+mod network;
+mod observer;
+mod proposing;
+mod ranking;
+mod validity;

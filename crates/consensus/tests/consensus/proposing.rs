@@ -1,0 +1,176 @@
+//! The pacemaker, parent selection and secured blocks.
+
+use proofledger_consensus::{DEFAULT_LEADER_TIMEOUT, Message};
+use proofledger_types::Round;
+
+use crate::builder::DagBuilder;
+use crate::fixture::{ROUND_INTERVAL, to_validator};
+use crate::observer::Observer;
+
+/// Returns a DAG of four validators with a complete round 1, the ranking of that round, and its
+/// last-ranked validator, which has proposed but has received nothing.
+fn start_first_round() -> (DagBuilder, Vec<usize>, Observer) {
+    let mut dag = DagBuilder::with_gc_depth(3);
+    let ranking = dag.get_ranking(1);
+    let mut observer = Observer::new(&dag, ranking[3]);
+    dag.add_rounds_by(&ranking[..3], 1);
+    observer.propose_block(&mut dag);
+    (dag, ranking, observer)
+}
+
+#[test]
+fn proposal_waits_for_the_interval_unless_more_than_one_third_has_proposed() {
+    let mut dag = DagBuilder::with_rounds(6, 0);
+    let mut observer = Observer::new(&dag, 0);
+    dag.add_rounds_by(&[1, 2, 3, 4, 5], 2);
+    observer.propose_block(&mut dag);
+    observer.receive_blocks(&dag, &[dag.list_round(1), dag.list_blocks(2, &[1, 2])].concat());
+    assert_eq!(observer.get_proposal_round(), None);
+    assert_eq!(observer.consensus.get_next_timeout(observer.now), Some(ROUND_INTERVAL));
+    assert_eq!(observer.consensus.get_proposal_round(ROUND_INTERVAL), Some(2));
+    observer.receive_blocks(&dag, &[dag.get_reference(2, 3)]);
+    assert_eq!(observer.get_proposal_round(), Some(2));
+}
+
+#[test]
+fn leader_wait_ends_with_its_block_its_disconnection_or_the_timeout() {
+    for is_delivered in [true, false] {
+        let (dag, ranking, mut observer) = start_first_round();
+        observer.receive_blocks(&dag, &dag.list_blocks(1, &ranking[1..]));
+        observer.advance_ms(100);
+        assert_eq!(observer.get_proposal_round(), None);
+        assert_eq!(observer.consensus.get_next_timeout(observer.now), Some(DEFAULT_LEADER_TIMEOUT));
+        assert_eq!(observer.consensus.get_proposal_round(DEFAULT_LEADER_TIMEOUT), Some(2));
+        if is_delivered {
+            observer.receive_blocks(&dag, &dag.list_round(1));
+        } else {
+            observer.consensus.handle_disconnected(observer.now, to_validator(ranking[0]));
+        }
+        assert_eq!(observer.get_proposal_round(), Some(2));
+    }
+}
+
+#[test]
+fn leader_whose_blocks_lag_is_not_waited_for() {
+    const LAG_ROUNDS: Round = 10;
+    let mut dag = DagBuilder::with_rounds(4, 0);
+    let mut observer = Observer::new(&dag, 0);
+    for round in 1..60 {
+        assert_eq!(observer.propose_block(&mut dag).round, round);
+        dag.add_blocks(round, &[1, 2, 3], |_, parent| parent != 3);
+        observer.receive_blocks(&dag, &dag.list_blocks(round, &[1, 2]));
+        observer.receive_blocks(&dag, &dag.list_blocks(round.saturating_sub(LAG_ROUNDS), &[3]));
+        observer.advance_ms(if round == 1 { 250 } else { 50 });
+    }
+    assert_eq!(observer.consensus.get_accepted_round(to_validator(3)), 59 - LAG_ROUNDS);
+}
+
+#[test]
+fn proposal_waits_for_a_vote_that_completes_a_certificate() {
+    let (mut dag, ranking, mut observer) = start_first_round();
+    observer.deliver_all(&dag);
+    observer.propose_block(&mut dag);
+    let mut others = dag.get_ranking(2);
+    others.retain(|&index| index != ranking[3]);
+    dag.add_blocks(2, &others, |author, parent| (author, parent) != (others[0], ranking[0]));
+    observer.receive_blocks(&dag, &dag.list_blocks(2, &others[..2]));
+    observer.advance_ms(100);
+    assert_eq!(observer.get_proposal_round(), None);
+    observer.receive_blocks(&dag, &dag.list_round(2));
+    assert_eq!(observer.get_proposal_round(), Some(3));
+}
+
+#[test]
+fn two_rounds_delivered_at_once_each_get_an_own_block() {
+    let mut dag = DagBuilder::with_rounds(4, 0);
+    dag.add_rounds_by(&[1, 2, 3], 2);
+    dag.add_rounds_by(&[1, 2], 1);
+    let mut observer = Observer::new(&dag, 0);
+    observer.propose_block(&mut dag);
+    observer.deliver_all(&dag);
+    let proposals = [(); 2].map(|()| observer.propose_block(&mut dag));
+    assert_eq!(proposals.map(|proposal| proposal.round), [2, 3]);
+    assert!(dag.list_parents(proposals[1]).contains(&proposals[0]));
+}
+
+#[test]
+fn returning_validator_jumps_over_decided_rounds_and_waits_one_interval() {
+    let mut dag = DagBuilder::with_rounds(4, 0);
+    let mut observer = Observer::new(&dag, 0);
+    let first = observer.propose_block(&mut dag);
+    observer.advance_ms(10_000);
+    for round in 1..=10 {
+        let blocks = dag.add_blocks(round, &[1, 2, 3], |_, _| true);
+        observer.receive_blocks(&dag, &blocks);
+    }
+    let second = observer.propose_block(&mut dag);
+    assert_eq!(dag.list_parents(second), [vec![first], dag.list_round(9)].concat());
+    assert_eq!(observer.get_proposal_round(), None);
+    observer.advance_ms(50);
+    assert_eq!(observer.get_proposal_round(), Some(11));
+}
+
+#[test]
+fn nothing_is_signed_at_the_signing_floor_or_at_an_own_round_learned_from_a_peer() {
+    let mut dag = DagBuilder::with_rounds(4, 4);
+    let mut observers = [(); 2].map(|()| Observer::observe(&dag));
+    dag.add_rounds_by(&[1, 2, 3], 1);
+    let own_block = dag.fixture.sign_block(0, 6, 0, &dag.list_round(5));
+    observers[0].consensus.set_signing_floor(6);
+    observers[1].receive_message(1, Message::Block(own_block));
+    assert_eq!(observers[1].consensus.own_round(), 6);
+    dag.add_rounds_by(&[1, 2, 3], 1);
+    for mut observer in observers {
+        for (round, expected) in [(4, None), (5, None), (6, Some(7))] {
+            observer.receive_blocks(&dag, &dag.list_round(round));
+            observer.advance_ms(1000);
+            assert_eq!(observer.get_proposal_round(), expected);
+        }
+    }
+}
+
+#[test]
+fn unsynced_proposal_is_neither_sent_nor_counted() {
+    let mut dag = DagBuilder::with_rounds(4, 2);
+    dag.add_rounds_by(&[1, 2], 1);
+    let mut observer = Observer::observe(&dag);
+    observer.consensus.propose(observer.now, 0, "".into());
+    assert_eq!((observer.consensus.own_round(), observer.get_proposal_round()), (3, None));
+    assert_eq!(observer.reconnect_peer().unwrap().block.round(), 2);
+    assert_eq!((observer.commits.len(), observer.broadcasts.len()), (0, 0));
+    observer.consensus.handle_proposal_synced(observer.now);
+    assert_eq!(observer.reconnect_peer().unwrap().block.round(), 3);
+    assert_eq!((observer.commits.len(), observer.broadcasts.len()), (1, 1));
+}
+
+#[test]
+fn equivocator_is_cited_only_when_the_quorum_needs_it() {
+    for is_needed in [false, true] {
+        let (mut dag, ranking, mut observer) = start_first_round();
+        let equivocator = dag.add_block(ranking[0], 1, &[]).author;
+        let senders = if is_needed { &ranking[..2] } else { &ranking[..3] };
+        observer.receive_blocks(&dag, &dag.list_blocks(1, senders));
+        observer.advance_ms(1000);
+        let proposal = observer.propose_block(&mut dag);
+        let is_cited = dag.list_parents(proposal).iter().any(|parent| parent.author == equivocator);
+        assert_eq!(is_cited, is_needed);
+    }
+}
+
+#[test]
+fn block_is_secured_by_a_quorum_of_descendants_less_than_gc_depth_above_it() {
+    for (citing_round, is_secured) in [(2, true), (3, true), (4, false)] {
+        let (mut dag, ranking, mut observer) = start_first_round();
+        let own_block = dag.get_reference(1, ranking[3]);
+        for round in 2..citing_round {
+            dag.add_blocks(round, &ranking[..3], |_, parent| parent != ranking[3]);
+        }
+        let parents = [dag.list_blocks(citing_round - 1, &ranking[..3]), vec![own_block]].concat();
+        for &author in &ranking[..3] {
+            assert_eq!(observer.secured, []);
+            dag.add_block(author, citing_round, &parents);
+            observer.deliver_all(&dag);
+        }
+        assert_eq!(observer.secured, Vec::from_iter(is_secured.then_some((1, citing_round))));
+    }
+}
