@@ -194,11 +194,10 @@ impl Market {
         let previous_counts = take(&mut self.miss_counts);
         for &slot in missing_slots {
             let position = previous_counts.binary_search_by_key(&slot, |&(slot, _)| slot);
-            let miss_count = position.map_or(0, |index| previous_counts[index].1) + 1;
+            let miss_count = position.map_or(0, |index| previous_counts[index].1).saturating_add(1);
+            self.miss_counts.push((slot, miss_count));
             if u32::from(miss_count) >= eviction_miss_count {
                 self.pending_owners.entry(slot).or_insert(None);
-            } else {
-                self.miss_counts.push((slot, miss_count));
             }
         }
     }
