@@ -1,0 +1,279 @@
+//! An executor with the keys of every participant.
+
+use std::sync::Arc;
+
+use parking_lot::RwLockReadGuard;
+use proofledger_ledger::*;
+use proofledger_types::api::{ItemResult, LedgerStatus, Rejection};
+use proofledger_types::testnet::TestnetSeed;
+use proofledger_types::*;
+
+pub const SEED: TestnetSeed = TestnetSeed(3);
+pub const COUNTED: ItemCheck = ItemCheck::Decided(ItemResult::Receipted);
+
+/// Checkpoint `i` is at round `10 * i`, and checkpoint `10 * (p + 1)` closes period `p`.
+pub fn build_parameters() -> Parameters {
+    Parameters {
+        signatures: SignatureMode::Simulated,
+        period_rounds: 100,
+        response_window_rounds: 20,
+        checkpoint_interval_rounds: 10,
+        snapshot_interval_checkpoints: 1000,
+        challenge_lifetime_rounds: 50,
+        slash_amount: 100,
+        eviction_miss_count: 0,
+        ..Parameters::default()
+    }
+}
+
+/// Provider 0 holds slots 0 and 2, and provider 1 holds slot 1.
+pub fn build_registry() -> Registry {
+    SEED.build_registry(2, 1, [0, 1, 0].map(ProviderId))
+}
+
+pub fn sign_vote(chain: &Chain, author: u16, index: CheckpointIndex, digest: Digest) -> Vote {
+    let keys = ValidatorKeys::from_seed(&SEED.derive_validator_seed(ValidatorIndex(author)));
+    Vote::sign(chain, &keys.bls_key, index, digest)
+}
+
+pub fn derive_commit_digest(leader_round: Round) -> Digest {
+    Digest::hash_value("commit", &leader_round)
+}
+
+pub fn build_challenge(slot: u32, nonce: u64, expiry_round: Round) -> SubmissionBody {
+    SubmissionBody::Challenge { customer: CustomerId(0), slot: SlotId(slot), nonce, expiry_round }
+}
+
+pub fn build_provider_registration(provider: u32) -> MarketOperation {
+    let provider = ProviderId(provider);
+    let public_key = SEED.derive_provider_seed(provider).to_signing_key().public_key();
+    MarketOperation::RegisterProvider {
+        provider,
+        record: ProviderRecord { public_key, collateral: 250 },
+    }
+}
+
+pub fn build_customer_registration(customer: u32) -> MarketOperation {
+    let customer = CustomerId(customer);
+    let public_key = SEED.derive_customer_seed(customer).to_signing_key().public_key();
+    let record = CustomerRecord { public_key, challenge_quota: 2 };
+    MarketOperation::RegisterCustomer { customer, record }
+}
+
+/// Returns a proof or a response that names `signer` as its provider.
+pub fn replace_provider(mut body: SubmissionBody, signer: u32) -> SubmissionBody {
+    if let SubmissionBody::Proofs { provider, .. } | SubmissionBody::Response { provider, .. } =
+        &mut body
+    {
+        *provider = ProviderId(signer);
+    }
+    body
+}
+
+/// Replaces the first evidence of a proof or a response with a wrong token.
+pub fn forge_evidence(mut body: SubmissionBody) -> SubmissionBody {
+    let forged = Evidence::Token(Digest([7; 32]));
+    match &mut body {
+        SubmissionBody::Proofs { proofs, .. } => proofs[0].evidence = forged,
+        SubmissionBody::Response { evidence, .. } => *evidence = forged,
+        _ => {}
+    }
+    body
+}
+
+pub struct Harness {
+    pub chain: Arc<Chain>,
+    pub registry: Arc<Registry>,
+    pub executor: Executor,
+    /// Checkpoint `i` is at index `i - 1`.
+    pub records: Vec<CheckpointRecord>,
+}
+
+impl Default for Harness {
+    fn default() -> Self {
+        Self::new(build_parameters(), build_registry())
+    }
+}
+
+impl Harness {
+    /// Validator 0 of the four is a quorum by itself.
+    pub fn new(parameters: Parameters, registry: Registry) -> Self {
+        let chain = Chain::new(SEED.build_genesis(parameters, &[7, 1, 1, 1], &registry));
+        Self::from_genesis(chain.unwrap().into(), registry.into())
+    }
+
+    fn from_genesis(chain: Arc<Chain>, registry: Arc<Registry>) -> Self {
+        let executor = Executor::new(chain.clone(), registry.clone());
+        Self { chain, registry, executor, records: Vec::new() }
+    }
+
+    /// Returns another validator of the same chain, at genesis.
+    pub fn start_replica(&self) -> Self {
+        Self::from_genesis(self.chain.clone(), self.registry.clone())
+    }
+
+    pub fn read_ledger(&self) -> RwLockReadGuard<'_, Ledger> {
+        self.executor.ledger().read()
+    }
+
+    pub fn get_status(&self) -> LedgerStatus {
+        self.read_ledger().get_status()
+    }
+
+    pub fn get_collateral(&self, provider: u32) -> Amount {
+        self.read_ledger().get_provider(ProviderId(provider)).unwrap().collateral
+    }
+
+    pub fn check_item(&self, body: &SubmissionBody) -> ItemCheck {
+        self.read_ledger().check_item(body, 0)
+    }
+
+    #[track_caller]
+    pub fn assert_rejected(&self, body: &SubmissionBody, reason: Rejection) {
+        assert_eq!(self.check_item(body), ItemCheck::Decided(ItemResult::Rejected { reason }));
+    }
+
+    pub fn find_closing_record(&self, period: Period) -> &CheckpointRecord {
+        self.records.iter().find(|record| record.checkpoint.period > period).unwrap()
+    }
+
+    pub fn list_missing_slots(&self, period: Period) -> Vec<u32> {
+        self.find_closing_record(period).missing.slots.iter().map(|slot| slot.0).collect()
+    }
+
+    /// Returns (challenge, checkpoint round) for every missed challenge.
+    pub fn list_missed_challenges(&self) -> Vec<(u64, Round)> {
+        let misses =
+            self.records.iter().flat_map(|CheckpointRecord { checkpoint, missing, .. }| {
+                missing.challenges.iter().map(|miss| (miss.challenge.0, checkpoint.round))
+            });
+        misses.collect()
+    }
+
+    /// Returns (slot, period, provider) for every reported slash.
+    pub fn list_slashes(&self) -> Vec<(u32, Period, u32)> {
+        let slashes = self.records.iter().flat_map(|record| &record.slashes);
+        slashes.map(|slash| (slash.slot.0, slash.period, slash.provider.0)).collect()
+    }
+
+    /// Returns valid tokens for the open period, from the owner of the first slot or provider 0.
+    pub fn build_proofs(&self, slots: &[u32]) -> SubmissionBody {
+        let ledger = self.read_ledger();
+        let LedgerStatus { period, period_seed: seed, .. } = ledger.get_status();
+        let proofs = slots.iter().copied().map(SlotId).map(|slot| {
+            let (obligation, content) =
+                (Obligation::Proof { slot, period }, SEED.derive_slot_content(slot));
+            let token = Statement { obligation, seed, content }.compute_token();
+            SlotProof { slot, evidence: Evidence::Token(token) }
+        });
+        let owner = ledger.get_slot(SlotId(slots[0])).and_then(|info| info.provider);
+        SubmissionBody::Proofs {
+            provider: owner.unwrap_or_default(),
+            period,
+            proofs: proofs.collect(),
+        }
+    }
+
+    pub fn build_response(&self, challenge: u64) -> SubmissionBody {
+        let challenge = ChallengeId(challenge);
+        let info = self.read_ledger().get_challenge(challenge).unwrap();
+        let obligation = Obligation::Response { challenge };
+        let statement = Statement { obligation, seed: info.terms.seed, content: info.content };
+        let evidence = Evidence::Token(statement.compute_token());
+        SubmissionBody::Response { provider: info.provider, challenge, evidence }
+    }
+
+    /// Numbers `operations` from the next market sequence.
+    pub fn build_operations(&self, operations: &[MarketOperation]) -> Vec<SubmissionBody> {
+        let numbered = (self.get_status().market_sequence..).zip(operations.iter().cloned());
+        numbered
+            .map(|(sequence, operation)| SubmissionBody::Market { sequence, operation })
+            .collect()
+    }
+
+    pub fn certify_digest(&self, index: CheckpointIndex, digest: Digest) -> Certificate {
+        let signature = sign_vote(&self.chain, 0, index, digest).share;
+        Certificate { index, digest, signers: Bitmap(vec![1]), signature }
+    }
+
+    pub fn certify_checkpoint(&self, index: CheckpointIndex) -> Certificate {
+        self.certify_digest(index, self.records[index as usize - 1].checkpoint.compute_digest())
+    }
+
+    /// Signs each of `bodies` with the key of the signer that it names.
+    pub fn build_payload(
+        &self,
+        certificate: Option<Certificate>,
+        bodies: &[SubmissionBody],
+    ) -> Vec<u8> {
+        let mut payload = encode(&PayloadHeader { votes: Vec::new(), certificate });
+        let mut keys = std::collections::BTreeMap::new();
+        for body in bodies {
+            let seed = match *body {
+                SubmissionBody::Proofs { provider, .. }
+                | SubmissionBody::Response { provider, .. } => SEED.derive_provider_seed(provider),
+                SubmissionBody::Challenge { customer, .. } => SEED.derive_customer_seed(customer),
+                SubmissionBody::Market { .. } => SEED.derive_market_seed(),
+            };
+            let key = keys.entry(seed.0).or_insert_with(|| seed.to_signing_key());
+            payload.extend(encode(&body.clone().sign(&self.chain, key)));
+        }
+        payload
+    }
+
+    /// Executes a commit in which validator `i % 4` is the author of payload `i`. The consensus state
+    /// of a snapshot is the encoded leader round.
+    pub fn execute_commit(
+        &mut self,
+        leader_round: Round,
+        payloads: &[Vec<u8>],
+        known_ignored_blocks: Option<&[u32]>,
+    ) -> Result<CommitOutput, Divergence> {
+        let authors = self.chain.committee().iter_validators().cycle();
+        let commit = OrderedCommit {
+            index: self.get_status().commit_index + 1,
+            digest: derive_commit_digest(leader_round),
+            leader_round,
+            time_ms: leader_round * 100,
+            blocks: authors.zip(payloads.iter().map(Vec::as_slice)).collect(),
+        };
+        let output = self
+            .executor
+            .execute_commit(&commit, known_ignored_blocks, || encode(&leader_round))?;
+        output.records.iter().for_each(|record| record.verify_contents().unwrap());
+        self.records.extend_from_slice(&output.records);
+        Ok(output)
+    }
+
+    pub fn commit_payloads(&mut self, leader_round: Round, payloads: &[Vec<u8>]) -> CommitOutput {
+        self.execute_commit(leader_round, payloads, None).unwrap()
+    }
+
+    pub fn commit_bodies(
+        &mut self,
+        leader_round: Round,
+        bodies: &[SubmissionBody],
+    ) -> CommitOutput {
+        let blocks = bodies.chunks(MAX_ITEMS_PER_BLOCK);
+        let payloads: Vec<_> = blocks.map(|block| self.build_payload(None, block)).collect();
+        let output = self.commit_payloads(leader_round, &payloads);
+        assert!(output.ignored_blocks.is_empty());
+        output
+    }
+
+    pub fn commit_certificate(
+        &mut self,
+        leader_round: Round,
+        index: CheckpointIndex,
+    ) -> CommitOutput {
+        let payload = self.build_payload(Some(self.certify_checkpoint(index)), &[]);
+        self.commit_payloads(leader_round, &[payload])
+    }
+
+    /// Commits `bodies` at the deadline of the open period, and its certificate 10 rounds later.
+    pub fn settle_period(&mut self, bodies: &[SubmissionBody]) {
+        let deadline_round = self.get_status().deadline_round;
+        self.commit_bodies(deadline_round, bodies);
+        self.commit_certificate(deadline_round + 10, self.get_status().checkpoint_index);
+    }
+}

@@ -1,0 +1,13 @@
+//! Tests of the ledger through its public API.
+
+mod certifier;
+mod challenges;
+mod harness;
+mod invalid_blocks;
+mod market;
+mod model;
+mod periods;
+mod randomized;
+mod scale;
+mod slashing;
+mod snapshots;

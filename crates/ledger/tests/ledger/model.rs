@@ -1,0 +1,336 @@
+//! A naive implementation of docs/protocol.md. It keeps all history and has no index.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use proofledger_types::*;
+
+use crate::harness::{SEED, derive_commit_digest};
+
+struct ModelPeriod {
+    seed: Digest,
+    owners: Vec<Option<ProviderId>>,
+    quotas: Vec<u32>,
+    opening_index: CheckpointIndex,
+    announcement_round: Option<Round>,
+    proved: BTreeSet<usize>,
+}
+
+struct ModelChallenge {
+    body: SubmissionBody,
+    terms: OpenChallenge,
+    miss: MissedChallenge,
+    covering_index: CheckpointIndex,
+    deadline_round: Option<Round>,
+    is_open: bool,
+}
+
+/// What the model predicts for one checkpoint.
+#[derive(Debug, PartialEq)]
+pub struct ModelRecord {
+    pub round: Round,
+    pub closed_period: Option<ClosedPeriod>,
+    pub challenge_count: u64,
+    pub closed_challenges: Vec<u64>,
+    pub missing: MissingSet,
+    pub slashes: Vec<Slash>,
+    pub provider_root: Digest,
+}
+
+#[derive(Default)]
+pub struct Model {
+    parameters: Parameters,
+    round: Round,
+    collateral: Vec<Amount>,
+    quotas: Vec<u32>,
+    slot_count: usize,
+    pending_owners: BTreeMap<usize, Option<ProviderId>>,
+    pending_deposits: Vec<(ProviderId, Amount)>,
+    sequence: u64,
+    periods: Vec<ModelPeriod>,
+    challenges: Vec<ModelChallenge>,
+    /// Every miss, as the slash that it would cause.
+    misses: Vec<Slash>,
+    slashes: Vec<Slash>,
+    pub records: Vec<ModelRecord>,
+    pub eviction_count: usize,
+}
+
+fn is_valid_token(obligation: Obligation, seed: Digest, slot: SlotId, evidence: &Evidence) -> bool {
+    let statement = Statement { obligation, seed, content: SEED.derive_slot_content(slot) };
+    *evidence == Evidence::Token(statement.compute_token())
+}
+
+impl Model {
+    pub fn new(chain: &Chain, registry: &Registry) -> Self {
+        let mut model = Self {
+            parameters: chain.parameters().clone(),
+            collateral: registry.providers.iter().map(|record| record.collateral).collect(),
+            quotas: registry.customers.iter().map(|record| record.challenge_quota).collect(),
+            slot_count: registry.slots.len(),
+            pending_owners: registry
+                .slots
+                .iter()
+                .map(|slot| Some(slot.provider))
+                .enumerate()
+                .collect(),
+            ..Self::default()
+        };
+        model.open_period(chain.id(), 0);
+        model.apply_certificate(0);
+        model
+    }
+
+    pub fn apply_commit(
+        &mut self,
+        round: Round,
+        bodies: &[SubmissionBody],
+        certified_index: CheckpointIndex,
+    ) {
+        let previous_round = std::mem::replace(&mut self.round, round);
+        bodies.iter().for_each(|body| _ = self.apply_body(body));
+        self.apply_certificate(certified_index);
+        for crossed_round in previous_round + 1..=round {
+            if self.is_checkpoint_round(crossed_round) {
+                self.emit_checkpoint(crossed_round);
+            }
+        }
+    }
+
+    fn is_checkpoint_round(&self, round: Round) -> bool {
+        round.is_multiple_of(self.parameters.checkpoint_interval_rounds)
+            || round.is_multiple_of(self.parameters.period_rounds)
+    }
+
+    fn find_response_deadline(&self) -> Option<Round> {
+        let window_end = self.round + self.parameters.response_window_rounds;
+        (window_end..).find(|&round| self.is_checkpoint_round(round))
+    }
+
+    fn apply_body(&mut self, body: &SubmissionBody) -> Option<()> {
+        let (earliest_deadline_round, open_period) =
+            (self.find_response_deadline()?, self.periods.len() as Period - 1);
+        let open = self.periods.last_mut()?;
+        match *body {
+            SubmissionBody::Proofs { provider, period, ref proofs } => {
+                for &SlotProof { slot, ref evidence } in proofs {
+                    if period == open_period
+                        && open.owners.get(slot.to_usize()) == Some(&Some(provider))
+                        && is_valid_token(
+                            Obligation::Proof { slot, period },
+                            open.seed,
+                            slot,
+                            evidence,
+                        )
+                    {
+                        open.proved.insert(slot.to_usize());
+                    }
+                }
+            }
+            SubmissionBody::Response { provider, challenge, ref evidence } => {
+                let entry = self.challenges.get_mut(challenge.to_usize())?;
+                let OpenChallenge { seed, slot, .. } = entry.terms;
+                entry.is_open &= entry.miss.provider != provider
+                    || !is_valid_token(Obligation::Response { challenge }, seed, slot, evidence);
+            }
+            SubmissionBody::Challenge { customer, slot, expiry_round, .. } => {
+                let provider = (*open.owners.get(slot.to_usize())?)?;
+                let quota = open.quotas.get_mut(customer.to_usize())?;
+                let lifetime = self.round..=self.round + self.parameters.challenge_lifetime_rounds;
+                if !lifetime.contains(&expiry_round)
+                    || self.challenges.iter().any(|entry| entry.body == *body)
+                {
+                    return None;
+                }
+                *quota = quota.checked_sub(1)?;
+                let challenge = ChallengeId(self.challenges.len() as u64);
+                let seed = derive_commit_digest(self.round);
+                self.challenges.push(ModelChallenge {
+                    body: body.clone(),
+                    terms: OpenChallenge { challenge, slot, seed, earliest_deadline_round },
+                    miss: MissedChallenge { challenge, slot, period: open_period, provider },
+                    covering_index: self.records.len() as u64 + 1,
+                    deadline_round: None,
+                    is_open: true,
+                });
+            }
+            SubmissionBody::Market { sequence, ref operation } => {
+                self.sequence +=
+                    u64::from(sequence == self.sequence && self.apply_operation(operation));
+            }
+        }
+        Some(())
+    }
+
+    fn apply_operation(&mut self, operation: &MarketOperation) -> bool {
+        use MarketOperation::*;
+        let next_provider = ProviderId(self.collateral.len() as u32);
+        let next_slot = SlotId(self.slot_count as u32);
+        match *operation {
+            RegisterProvider { provider, record } if provider == next_provider => {
+                self.collateral.push(record.collateral);
+            }
+            RegisterCustomer { customer, record } if customer.to_usize() == self.quotas.len() => {
+                self.quotas.push(record.challenge_quota);
+            }
+            AddCollateral { provider, amount } if provider < next_provider => {
+                self.pending_deposits.push((provider, amount));
+            }
+            AssignSlot { slot, record } if slot == next_slot && record.provider < next_provider => {
+                self.slot_count += 1;
+                self.pending_owners.insert(slot.to_usize(), Some(record.provider));
+            }
+            MoveSlot { slot, provider } if slot < next_slot && provider < next_provider => {
+                self.pending_owners.insert(slot.to_usize(), Some(provider));
+            }
+            ReleaseSlot { slot } if slot < next_slot => {
+                self.pending_owners.insert(slot.to_usize(), None);
+            }
+            _ => return false,
+        }
+        true
+    }
+
+    fn apply_certificate(&mut self, index: CheckpointIndex) {
+        let deadline_round = self.find_response_deadline();
+        for entry in self.challenges.iter_mut().filter(|entry| entry.covering_index <= index) {
+            entry.deadline_round = entry.deadline_round.or(deadline_round);
+        }
+        for period in self.periods.iter_mut().filter(|period| period.opening_index <= index) {
+            period.announcement_round = period.announcement_round.or(Some(self.round));
+        }
+        for miss in self.misses.extract_if(.., |miss| miss.checkpoint <= index) {
+            if self
+                .slashes
+                .iter()
+                .all(|slash| (slash.slot, slash.period) != (miss.slot, miss.period))
+            {
+                let collateral = &mut self.collateral[miss.provider.to_usize()];
+                let amount = self.parameters.slash_amount.min(*collateral);
+                *collateral -= amount;
+                self.slashes.push(Slash { sequence: self.slashes.len() as u64, amount, ..miss });
+            }
+        }
+    }
+
+    fn is_void(&self, period: usize) -> bool {
+        let period_rounds = self.parameters.period_rounds;
+        let last_round = (period as u64 + 1) * period_rounds - period_rounds.div_ceil(4);
+        self.periods[period].announcement_round.is_none_or(|round| round > last_round)
+    }
+
+    fn emit_checkpoint(&mut self, round: Round) {
+        let (checkpoint, period) = (self.records.len() as u64 + 1, self.periods.len() - 1);
+        let ModelPeriod { owners, proved, .. } = &self.periods[period];
+        let closed_period =
+            round.is_multiple_of(self.parameters.period_rounds).then(|| ClosedPeriod {
+                period: period as Period,
+                is_void: self.is_void(period),
+                slot_count: owners.len() as u32,
+            });
+        let (mut missing, mut closed_challenges) = (MissingSet::default(), Vec::new());
+        let mut add_miss = |slot, period, provider, challenge| {
+            self.misses.push(Slash {
+                sequence: 0,
+                slot,
+                period,
+                provider,
+                amount: 0,
+                challenge,
+                checkpoint,
+            });
+        };
+        if let Some(ClosedPeriod { period, is_void: false, .. }) = closed_period {
+            for (slot, owner) in (0..).map(SlotId).zip(owners) {
+                if let Some(provider) = owner.filter(|_| !proved.contains(&slot.to_usize())) {
+                    missing.slots.push(slot);
+                    add_miss(slot, period, provider, None);
+                }
+            }
+        }
+        for entry in self.challenges.iter_mut().filter(|entry| entry.deadline_round == Some(round))
+        {
+            let MissedChallenge { challenge, slot, period, provider } = entry.miss;
+            closed_challenges.push(challenge.0);
+            if std::mem::take(&mut entry.is_open) {
+                missing.challenges.push(entry.miss);
+                add_miss(slot, period, provider, Some(challenge));
+            }
+        }
+        if closed_period.is_some() {
+            self.open_period(derive_commit_digest(self.round), checkpoint);
+        }
+        let reported_count: usize = self.records.iter().map(|record| record.slashes.len()).sum();
+        let leaves = self.list_statuses().iter().map(merkle::hash_leaf).collect();
+        self.records.push(ModelRecord {
+            round,
+            closed_period,
+            challenge_count: self.challenges.len() as u64,
+            closed_challenges,
+            missing,
+            slashes: self.slashes[reported_count..].to_vec(),
+            provider_root: merkle::MerkleTree::new(leaves).root(),
+        });
+    }
+
+    fn open_period(&mut self, seed: Digest, opening_index: CheckpointIndex) {
+        for (provider, amount) in self.pending_deposits.drain(..) {
+            self.collateral[provider.to_usize()] += amount;
+        }
+        let owners = (0..self.slot_count).map(|slot| self.take_next_owner(slot)).collect();
+        let (quotas, proved, announcement_round) = (self.quotas.clone(), BTreeSet::new(), None);
+        self.periods.push(ModelPeriod {
+            seed,
+            owners,
+            quotas,
+            opening_index,
+            announcement_round,
+            proved,
+        });
+    }
+
+    fn take_next_owner(&mut self, slot: usize) -> Option<ProviderId> {
+        if let Some(owner) = self.pending_owners.remove(&slot) {
+            return owner;
+        }
+        let owner = self.periods.last()?.owners[slot]?;
+        let newest_first = self.periods.iter().enumerate().rev();
+        let misses = newest_first
+            .take_while(|(_, period)| period.owners.get(slot) == Some(&Some(owner)))
+            .filter(|&(index, _)| !self.is_void(index))
+            .take_while(|(_, period)| !period.proved.contains(&slot));
+        let is_evicted = (1..=misses.count() as u32).contains(&self.parameters.eviction_miss_count);
+        self.eviction_count += usize::from(is_evicted);
+        (!is_evicted).then_some(owner)
+    }
+
+    pub fn list_statuses(&self) -> Vec<ProviderStatus> {
+        let open = self.periods.last().unwrap();
+        let build_status = |(provider, &collateral)| {
+            let owed: Vec<_> = (0..open.owners.len() as u32)
+                .map(SlotId)
+                .filter(|slot| open.owners[slot.to_usize()] == Some(provider))
+                .map(|slot| OwedSlot { slot, content: SEED.derive_slot_content(slot) })
+                .collect();
+            let mut proved = Bitmap::new(owed.len());
+            for (index, OwedSlot { slot, .. }) in owed.iter().enumerate() {
+                if open.proved.contains(&slot.to_usize()) {
+                    proved.insert(index);
+                }
+            }
+            let is_open =
+                |entry: &&ModelChallenge| entry.is_open && entry.miss.provider == provider;
+            let open_challenges =
+                self.challenges.iter().filter(is_open).map(|entry| entry.terms).collect();
+            let (owed_count, owed_digest) = (owed.len() as u32, hash_owed_slots(&owed));
+            ProviderStatus {
+                provider,
+                collateral,
+                owed_count,
+                owed_digest,
+                proved,
+                open_challenges,
+            }
+        };
+        (0..).map(ProviderId).zip(&self.collateral).map(build_status).collect()
+    }
+}
