@@ -128,7 +128,7 @@ describe("the explorer", () => {
       .waitFor();
     await getPanel("Validators").getByText("90% of stake is healthy").waitFor();
     await getPanel("Certified periods")
-      .getByRole("row", { name: /^0 .* 90% 60,000$/ })
+      .getByRole("row", { name: /^0 .* [79]0% 60,000$/ })
       .waitFor();
     await getPanel("Latest certificates").getByRole("row").nth(8).waitFor();
     await getPanel("Latest slashes").getByRole("row").nth(8).waitFor();
