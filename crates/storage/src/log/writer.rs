@@ -127,6 +127,8 @@ impl Appender {
             return Ok(());
         }
         self.writer.sync_records()?;
+        // Most of the log is never read, and a write is faster if it reuses recently freed pages.
+        self.writer.file.access_file(|file| Ok(fadvise(file, 0, None, Advice::DontNeed)?))?;
         if synced.segment != state.segment {
             self.log.directory.sync_entries()?;
         }
@@ -140,8 +142,6 @@ impl Appender {
 
     fn roll_segment(&mut self) -> Result<()> {
         self.sync_segment()?;
-        // Most segments are never read, and filling the page cache with them makes writes slower.
-        self.writer.file.access_file(|file| Ok(fadvise(file, 0, None, Advice::DontNeed)?))?;
         self.writer = open_segment_writer(&self.log, self.pending.state.segment + 1, 0)?;
         self.start_segment()
     }
