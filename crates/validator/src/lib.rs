@@ -34,7 +34,7 @@ pub use evaluator::{
 };
 pub use mempool::{Batch, BatchOutcome};
 pub use message::*;
-pub use sequencer::{Effect, Sequencer};
+pub use sequencer::{Effect, Sequencer, extract_votes};
 pub use startup::{Config, restore};
 pub use store::*;
 pub use sync::serve_request;

@@ -436,7 +436,8 @@ impl<Ticket> Sequencer<Ticket> {
     }
 }
 
-fn extract_votes(block: &Block) -> impl Iterator<Item = BlockVote> {
+/// Iterates over the votes that `block` carries.
+pub fn extract_votes(block: &Block) -> impl Iterator<Item = BlockVote> {
     let (author, block_round) = (block.author(), block.round());
     let votes = split_payload(block.payload()).into_iter().flat_map(|(header, _)| header.votes);
     votes.map(move |vote| BlockVote { author, block_round, vote })

@@ -1,0 +1,168 @@
+//! Plays the market and the live validators: signs each round's submissions, votes and blocks.
+
+use std::sync::Arc;
+
+use proofledger_consensus::{Block, BlockRef};
+use proofledger_ledger::PayloadHeader;
+use proofledger_types::api::ChallengeInfo;
+use proofledger_types::{
+    Certificate, Chain, CustomerId, Evidence, Obligation, ProviderId, Registry, Round, SigningKey,
+    SlotId, SlotProof, SlotRecord, Statement, SubmissionBody, ValidatorIndex, ValidatorKeys, Vote,
+    encode,
+};
+use rayon::prelude::*;
+
+use crate::scenario::{CUSTOMER_COUNT, SEED, Scenario, derive_keys, iter_zipf};
+
+/// Nine tenths of the proofs arrive in this many rounds (five minutes), or half the period if less.
+const STAMPEDE_ROUNDS: Round = 3000;
+const DEADLINE_MARGIN_ROUNDS: Round = 20;
+const CHALLENGE_EXPIRY_ROUNDS: Round = 150;
+
+/// What the authors learn from evaluation.
+#[derive(Default)]
+pub struct Feedback {
+    pub challenges: Vec<ChallengeInfo>,
+    /// One validator's votes, whose checkpoints every author signs.
+    pub votes: Vec<Vote>,
+    pub certificate: Option<Certificate>,
+}
+
+pub struct Authors {
+    scenario: Scenario,
+    chain: Arc<Chain>,
+    registry: Arc<Registry>,
+    validator_keys: Vec<(ValidatorIndex, ValidatorKeys)>,
+    provider_keys: Vec<SigningKey>,
+    customer_keys: Vec<SigningKey>,
+    challenged_slots: Box<dyn Iterator<Item = u32> + Send + Sync>,
+    parents: Vec<BlockRef>,
+    pub submission_count: usize,
+}
+
+pub fn is_offline(provider: ProviderId) -> bool {
+    provider.0 % 33 == 32
+}
+
+impl Authors {
+    pub fn new(scenario: Scenario, chain: Arc<Chain>, registry: Arc<Registry>) -> Self {
+        let authors = scenario.get_authors().map(ValidatorIndex);
+        let providers =
+            (0..scenario.providers.get()).map(|index| SEED.derive_provider_seed(ProviderId(index)));
+        let customers =
+            (0..CUSTOMER_COUNT).map(|index| SEED.derive_customer_seed(CustomerId(index)));
+        Self {
+            scenario,
+            chain,
+            registry,
+            validator_keys: authors.map(|author| (author, derive_keys(author))).collect(),
+            provider_keys: providers.map(|seed| seed.to_signing_key()).collect(),
+            customer_keys: customers.map(|seed| seed.to_signing_key()).collect(),
+            challenged_slots: Box::new(iter_zipf(scenario.slots, 1.0)),
+            parents: Vec::new(),
+            submission_count: 0,
+        }
+    }
+
+    /// Signs every author's block of `round`, which cites all blocks of the round before.
+    pub fn sign_round(&mut self, round: Round, feedback: &Feedback) -> Vec<Arc<Block>> {
+        let mut bodies = self.build_challenges(round);
+        bodies.extend(self.iter_proofs(round));
+        bodies.extend(feedback.challenges.iter().filter_map(build_response));
+        self.submission_count += bodies.len();
+
+        let timestamp_ms = round * self.chain.parameters().min_round_interval_ms;
+        let sign_block = |(position, (author, keys)): (usize, &(_, ValidatorKeys))| {
+            let own_bodies = bodies.iter().skip(position).step_by(self.validator_keys.len());
+            let payload = self.sign_payload(keys, feedback, own_bodies).into();
+            let key = &keys.signing_key;
+            Arc::new(Block::sign(
+                &self.chain,
+                key,
+                *author,
+                round,
+                timestamp_ms,
+                &self.parents,
+                payload,
+            ))
+        };
+        let blocks: Vec<_> = self.validator_keys.par_iter().enumerate().map(sign_block).collect();
+        self.parents = blocks.iter().map(|block| block.reference()).collect();
+        blocks
+    }
+
+    fn sign_payload<'a>(
+        &self,
+        keys: &ValidatorKeys,
+        feedback: &Feedback,
+        bodies: impl Iterator<Item = &'a SubmissionBody>,
+    ) -> Vec<u8> {
+        let sign_vote =
+            |vote: &Vote| Vote::sign(&self.chain, &keys.bls_key, vote.index, vote.digest);
+        let votes = feedback.votes.iter().map(sign_vote).collect();
+        let mut payload =
+            encode(&PayloadHeader { votes, certificate: feedback.certificate.clone() });
+        for body in bodies {
+            let key = match body {
+                SubmissionBody::Proofs { provider, .. }
+                | SubmissionBody::Response { provider, .. } => {
+                    &self.provider_keys[provider.to_usize()]
+                }
+                SubmissionBody::Challenge { customer, .. } => {
+                    &self.customer_keys[customer.to_usize()]
+                }
+                SubmissionBody::Market { .. } => unreachable!("the registry does not change"),
+            };
+            payload.extend(encode(&body.clone().sign(&self.chain, key)));
+        }
+        payload
+    }
+
+    fn build_challenges(&mut self, round: Round) -> Vec<SubmissionBody> {
+        let slots = self.challenged_slots.by_ref().take(self.scenario.challenges_per_round);
+        let build_challenge = |(slot, nonce)| SubmissionBody::Challenge {
+            customer: CustomerId((nonce % u64::from(CUSTOMER_COUNT)) as u32),
+            slot: SlotId(slot),
+            nonce,
+            expiry_round: round + CHALLENGE_EXPIRY_ROUNDS,
+        };
+        slots.zip(self.submission_count as u64..).map(build_challenge).collect()
+    }
+
+    /// Returns the number of slots whose proofs are due by `round`.
+    fn count_due_slots(&self, round: Round) -> u64 {
+        let slot_count = u64::from(self.scenario.slots.get());
+        let stampede_rounds = STAMPEDE_ROUNDS.min(self.scenario.period_rounds / 2);
+        let early_rounds = self.scenario.period_rounds - DEADLINE_MARGIN_ROUNDS - stampede_rounds;
+        let early_count = slot_count / 10;
+        let elapsed_rounds = round.saturating_sub(early_rounds).min(stampede_rounds);
+        early_count * round.min(early_rounds) / early_rounds
+            + (slot_count - early_count) * elapsed_rounds / stampede_rounds
+    }
+
+    fn iter_proofs(&self, round: Round) -> impl Iterator<Item = SubmissionBody> {
+        /// A prime above any slot count, so that multiplying by it permutes the slots.
+        const STRIDE: u64 = 2_654_435_761;
+        (self.count_due_slots(round - 1)..self.count_due_slots(round)).filter_map(|position| {
+            let slot = SlotId((position * STRIDE % self.registry.slots.len() as u64) as u32);
+            let SlotRecord { provider, content } = self.registry.slots[slot.to_usize()];
+            let obligation = Obligation::Proof { slot, period: 0 };
+            let token = Statement { obligation, seed: self.chain.id(), content }.compute_token();
+            let proofs = vec![SlotProof { slot, evidence: Evidence::Token(token) }];
+            (!is_offline(provider)).then_some(SubmissionBody::Proofs {
+                provider,
+                period: 0,
+                proofs,
+            })
+        })
+    }
+}
+
+fn build_response(info: &ChallengeInfo) -> Option<SubmissionBody> {
+    let ChallengeInfo { terms, content, provider, .. } = *info;
+    let challenge = terms.challenge;
+    let statement =
+        Statement { obligation: Obligation::Response { challenge }, seed: terms.seed, content };
+    let evidence = Evidence::Token(statement.compute_token());
+    (!is_offline(provider)).then_some(SubmissionBody::Response { provider, challenge, evidence })
+}

@@ -1,0 +1,164 @@
+//! Writes the data directory of a live validator, with the product's consensus and evaluator.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use proofledger_consensus::{
+    Block, BlockEnvelope, Commit, CommitState, Config, Consensus, DEFAULT_LEADER_TIMEOUT, Event,
+    Message,
+};
+use proofledger_storage::{LogWriter, Storage};
+use proofledger_types::api::LedgerStatus;
+use proofledger_types::{Chain, Checkpoint, Registry};
+use proofledger_validator::{
+    CommitSource, CommitSummary, Evaluator, EvaluatorEffect, EvaluatorInput, EvaluatorReport,
+    LogCommand, extract_votes,
+};
+
+use crate::authors::{Authors, Feedback, is_offline};
+use crate::scenario::{ABSENT_VALIDATOR, Scenario, derive_keys};
+
+/// Client signatures are verified, and the log is synced, at one in this many commits.
+const VERIFICATION_INTERVAL_COMMITS: u64 = 97;
+
+pub struct GeneratedHistory {
+    pub last_blocks: Vec<Arc<Block>>,
+    pub submission_count: usize,
+    pub ledger: LedgerStatus,
+    /// The last checkpoint whose certificate was ordered.
+    pub settled_checkpoint: Checkpoint,
+}
+
+/// Signs, orders and evaluates consecutive rounds at the same time.
+pub fn generate_history(
+    scenario: Scenario,
+    chain: &Arc<Chain>,
+    registry: Arc<Registry>,
+    storage: &Storage,
+    log_writer: LogWriter,
+) -> Result<GeneratedHistory> {
+    let keys = derive_keys(ABSENT_VALIDATOR);
+    let config = Config {
+        chain: chain.clone(),
+        own_index: ABSENT_VALIDATOR,
+        signing_key: keys.signing_key,
+        leader_timeout: DEFAULT_LEADER_TIMEOUT,
+    };
+    let mut consensus = Consensus::new(config, CommitState::new(chain), Vec::new(), Duration::ZERO);
+    let mut authors = Authors::new(scenario, chain.clone(), registry.clone());
+    let evaluator = Evaluator::new(chain.clone(), registry.clone(), keys.bls_key);
+    let mut recorder = Recorder { evaluator, storage, log_writer, feedback: Feedback::default() };
+
+    let (mut last_blocks, mut events) = (Vec::new(), Vec::new());
+    for round in 1..=scenario.get_last_round() {
+        let feedback = std::mem::take(&mut recorder.feedback);
+        let (outcome, (new_events, new_blocks)) = rayon::join(
+            || recorder.record_events(events),
+            || {
+                rayon::join(
+                    || order_blocks(&mut consensus, last_blocks),
+                    || authors.sign_round(round, &feedback),
+                )
+            },
+        );
+        outcome?;
+        (last_blocks, events) = (new_blocks, new_events);
+    }
+    events.extend(order_blocks(&mut consensus, last_blocks.clone()));
+    recorder.record_events(events)?;
+    recorder.log_writer.execute([LogCommand::Sync])?;
+
+    let ledger = recorder.evaluator.ledger().read().get_status();
+    let settled = storage.history().get_certified_checkpoint(ledger.settled_checkpoint_index)?;
+    let settled_checkpoint = settled.context("the history has no ordered certificate")?.checkpoint;
+    check_missing_proofs(storage, &registry)?;
+    let submission_count = authors.submission_count;
+    Ok(GeneratedHistory { last_blocks, submission_count, ledger, settled_checkpoint })
+}
+
+fn check_missing_proofs(storage: &Storage, registry: &Registry) -> Result<()> {
+    let closing = storage.history().get_period_checkpoint(0)?;
+    let actual = closing.context("period 0 has no certificate")?.checkpoint.missing_proof_count;
+    let expected = registry.slots.iter().filter(|slot| is_offline(slot.provider)).count();
+    ensure!(actual as usize == expected, "period 0 misses {actual} proofs, expected {expected}");
+    Ok(())
+}
+
+fn order_blocks(consensus: &mut Consensus, blocks: Vec<Arc<Block>>) -> Vec<Event> {
+    let now = Duration::from_millis(blocks.first().map_or(0, |block| block.timestamp_ms()));
+    for block in blocks {
+        let author = block.author();
+        consensus.handle_message(
+            now,
+            author,
+            Message::Block(BlockEnvelope { block, parent_digests: None }),
+        );
+    }
+    consensus.advance(now);
+    std::iter::from_fn(|| consensus.poll_event()).collect()
+}
+
+struct Recorder<'a> {
+    evaluator: Evaluator,
+    storage: &'a Storage,
+    log_writer: LogWriter,
+    feedback: Feedback,
+}
+
+impl Recorder<'_> {
+    fn record_events(&mut self, events: Vec<Event>) -> Result<()> {
+        let mut votes = Vec::new();
+        for event in events {
+            match event {
+                Event::Accepted(envelope) => {
+                    votes.extend(extract_votes(&envelope.block));
+                    self.log_writer.execute([LogCommand::AppendBlock(envelope)])?;
+                }
+                Event::Committed(commit) => self.record_commit(commit)?,
+                _ => {}
+            }
+        }
+        self.evaluate_input(EvaluatorInput::Votes(votes))
+    }
+
+    fn record_commit(&mut self, commit: Arc<Commit>) -> Result<()> {
+        let summary = CommitSummary {
+            index: commit.index,
+            digest: commit.compute_digest(),
+            byte_count: borsh::object_length(&commit)? as u64,
+            ignored_blocks: Vec::new(),
+        };
+        self.log_writer.execute([
+            LogCommand::AppendCommit(commit.clone()),
+            LogCommand::AppendSummary(summary),
+        ])?;
+        let source = if commit.index.is_multiple_of(VERIFICATION_INTERVAL_COMMITS) {
+            self.log_writer.execute([LogCommand::Sync])?;
+            CommitSource::Decided { closed_round: commit.leader().round() }
+        } else {
+            CommitSource::Replayed { ignored_blocks: Vec::new() }
+        };
+        self.evaluate_input(EvaluatorInput::Commit(commit, source))
+    }
+
+    fn evaluate_input(&mut self, input: EvaluatorInput) -> Result<()> {
+        for effect in self.evaluator.handle_input(input)? {
+            match effect {
+                EvaluatorEffect::Archive(command) => self.storage.archive(vec![command])?,
+                EvaluatorEffect::PublishChallenges(infos) => self.feedback.challenges.extend(infos),
+                EvaluatorEffect::Report(EvaluatorReport::Voted { vote, .. }) => {
+                    self.feedback.votes.push(vote);
+                }
+                EvaluatorEffect::Report(EvaluatorReport::Certified(certificate)) => {
+                    self.feedback.certificate = Some(certificate);
+                }
+                EvaluatorEffect::Report(EvaluatorReport::Evaluated { index, ignored_blocks }) => {
+                    ensure!(ignored_blocks.is_empty(), "commit {index} has an invalid block");
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+}

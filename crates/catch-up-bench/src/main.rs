@@ -1,0 +1,129 @@
+//! Generates a period of history, then times a node process that catches up on it over sockets.
+
+mod authors;
+mod generator;
+mod measurement;
+mod peers;
+mod scenario;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use clap::Parser;
+use proofledger_client::{Client, ClientConfig};
+use proofledger_devnet::{Devnet, DevnetConfig};
+use proofledger_node::{NodeArguments, NodeConfig};
+use proofledger_storage::Storage;
+use proofledger_types::ValidatorIndex;
+
+use crate::generator::generate_history;
+use crate::measurement::{Limits, Observer};
+use crate::peers::Peers;
+use crate::scenario::{ABSENT_VALIDATOR, SEED, Scenario};
+
+/// The allocator of the `proofledger` binary, since it affects the node's speed and memory.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Times a node that catches up on generated history by replay, restarts, and catches up by snapshot.
+#[derive(Parser)]
+struct Arguments {
+    #[command(flatten)]
+    scenario: Scenario,
+    #[command(flatten)]
+    limits: Limits,
+    /// The parent of the temporary directory, which needs 10 GB for the default history
+    #[arg(long, value_name = "DIRECTORY", default_value_os_t = std::env::temp_dir())]
+    data_dir: PathBuf,
+    #[command(subcommand)]
+    node_command: Option<NodeCommand>,
+}
+
+/// The commands with which this binary runs itself as the node.
+#[derive(clap::Subcommand)]
+enum NodeCommand {
+    #[command(hide = true)]
+    Init(NodeArguments),
+    #[command(hide = true)]
+    Node(NodeArguments),
+}
+
+fn main() -> Result<()> {
+    let arguments = Arguments::parse();
+    match arguments.node_command {
+        Some(NodeCommand::Init(node)) => {
+            proofledger_node::initialize(&NodeConfig::read_file(&node.config)?)
+        }
+        Some(NodeCommand::Node(node)) => node.run(),
+        None => run_benchmark(arguments),
+    }
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn run_benchmark(Arguments { scenario, limits, data_dir, .. }: Arguments) -> Result<()> {
+    let started_at = Instant::now();
+    let directory = tempfile::TempDir::with_prefix_in("proofledger-catch-up-", data_dir)?;
+    eprintln!("generating {} rounds in {}", scenario.get_last_round(), directory.path().display());
+    let (registry, stakes) =
+        (Arc::new(scenario.build_registry()), vec![1; scenario.validators.into()]);
+    let mut config = DevnetConfig::new(
+        directory.path(),
+        std::env::current_exe()?,
+        SEED,
+        scenario.build_parameters(),
+        stakes,
+    );
+    config.node_settings.insert("snapshot_threshold_commits".into(), 1.into());
+    let mut devnet = Devnet::create(config, &registry)?;
+    let chain = devnet.chain().clone();
+
+    let source = devnet.get_validator(ValidatorIndex(scenario.get_servers().start));
+    let (storage, log_writer) =
+        Storage::open(&source.get_data_directory(), &chain, source.index(), u64::MAX)?;
+    let history = generate_history(scenario, &chain, registry, &storage, log_writer)?;
+    println!(
+        "history: {} blocks, {} submissions, {} challenges filed, {} slashes, {} MB, generated in {:.0?}",
+        scenario.get_last_round() * history.last_blocks.len() as u64,
+        history.submission_count,
+        history.ledger.challenge_count,
+        history.ledger.slash_count,
+        storage.measure_used_bytes()? / 1_000_000,
+        started_at.elapsed(),
+    );
+
+    let peers = Arc::new(Peers { chain: chain.clone(), storage, offers_snapshot: false.into() });
+    let (outcome_sender, mut peer_outcomes) = tokio::sync::mpsc::unbounded_channel();
+    for block in history
+        .last_blocks
+        .iter()
+        .filter(|block| scenario.get_servers().contains(&block.author().0))
+    {
+        let (peers, block, sender) = (peers.clone(), block.clone(), outcome_sender.clone());
+        std::thread::spawn(move || sender.send(peers.run_peer(block)));
+    }
+    let client = Client::new(chain, ClientConfig::default())?.with_validator(ABSENT_VALIDATOR);
+    let observer = Observer { client, expected: history, limits };
+    tokio::select! {
+        outcome = measure_catch_up(&observer, &peers, &mut devnet) => outcome,
+        Some(peer_failure) = peer_outcomes.recv() => peer_failure,
+    }
+}
+
+async fn measure_catch_up(observer: &Observer, peers: &Peers, devnet: &mut Devnet) -> Result<()> {
+    let node = devnet.get_validator(ABSENT_VALIDATOR);
+    observer.measure_start("replay", node).await?;
+    // An idle node syncs its log within a second, so the restart needs nothing from the peers.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    node.kill()?;
+    observer.measure_start("restart", node).await?;
+    node.wipe_data()?;
+    peers.offers_snapshot.store(true, Ordering::Relaxed);
+    observer.measure_start("snapshot", node).await?;
+    let install_count =
+        std::fs::read_to_string(node.get_log_file())?.matches("installing a snapshot").count();
+    ensure!(install_count == 1, "the node installed {install_count} snapshots, expected 1");
+    Ok(())
+}
