@@ -44,6 +44,8 @@ pub(crate) struct Findings {
     pub late_start_count: u64,
     pub void_period_count: u64,
     pub certificate_lags: Vec<CertificateLag>,
+    /// Checkpoints whose timing every validator lost in a crash before it was sampled.
+    pub unmeasured_lag_count: u64,
 }
 
 /// Increments a counter of [`Violations`] and keeps the first descriptions as examples.
@@ -65,7 +67,7 @@ pub(crate) fn check_history(scenario: &Scenario, chain: &Chain, history: &Histor
         findings.errors.push("no validator served a history, so no verdict was checked".to_owned());
         return findings;
     };
-    certificates::check_certificates(chain, &history.ledger, ledger, &mut findings);
+    certificates::check_certificates(chain, history, ledger, &mut findings);
     certificates::check_certificate_lags(chain, history, ledger, &mut findings);
     verdicts::check_verdicts(scenario, chain, history, ledger, &mut findings);
     findings
@@ -85,7 +87,7 @@ fn check_validators(history: &History, findings: &mut Findings) {
     for _ in 0..history.measurements.counts.replayed_challenges {
         record_violation!(findings, conflicting_verdicts, "one challenge got two identifiers");
     }
-    for validator in history.equivocators.difference(&history.faults.byzantine_validators) {
+    for validator in history.samples.equivocators.difference(&history.faults.byzantine_validators) {
         record_violation!(findings, honest_equivocation, "validator {validator}");
     }
     for validator in &history.ledger.lagging_validators {

@@ -1,6 +1,5 @@
 //! Fetches the certified history from the validators at the end of a run.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -12,11 +11,12 @@ use proofledger_client::{Client, Pager};
 use proofledger_types::api::{
     CheckpointInfo, MAX_PAGE_ITEMS, MAX_PROVIDERS_PER_REQUEST, NodePhase,
 };
-use proofledger_types::{Checkpoint, CheckpointIndex, ValidatorIndex, encode};
+use proofledger_types::{Checkpoint, CheckpointIndex, ValidatorIndex};
 use tokio::sync::Semaphore;
 
 use crate::history::{Balance, LedgerHistory, LedgerRecord};
 use crate::monitor::{Monitor, wait_until};
+use crate::samples::SharedSamples;
 use crate::scenario::Scenario;
 
 /// How long a running validator may take to reach the last checkpoint after the last undo.
@@ -58,6 +58,7 @@ pub(crate) async fn fetch_histories(
     monitor: Arc<Monitor>,
     validators: Vec<ValidatorIndex>,
     mut record: LedgerRecord,
+    samples: SharedSamples,
 ) -> (LedgerRecord, Vec<String>) {
     let last = record.certified_checkpoints[0].checkpoint.clone();
     let (monitor, last, permits) = (&monitor, &last, &Semaphore::new(MAX_CONCURRENT_FETCHES));
@@ -71,7 +72,7 @@ pub(crate) async fn fetch_histories(
         (validator, result.await)
     });
     let mut fetches: FuturesUnordered<_> = fetches.collect();
-    let (mut certificates, mut errors) = (BTreeMap::new(), Vec::new());
+    let mut errors = Vec::new();
     while let Some((validator, result)) = fetches.next().await {
         let (history, infos) = match result {
             Ok(fetched) => fetched,
@@ -81,17 +82,13 @@ pub(crate) async fn fetch_histories(
                 continue;
             }
         };
-        for CheckpointInfo { checkpoint, certificate, timing } in infos {
-            certificates.extend(certificate.map(|certificate| (encode(&certificate), certificate)));
-            record.timings.extend(timing.map(|timing| (checkpoint.index, validator, timing)));
-        }
+        samples.lock().add_checkpoints(validator, infos);
         match record.versions.iter_mut().find(|(version, _)| *version == history) {
             Some((_, holders)) => holders.push(validator),
             None => record.versions.push((history, vec![validator])),
         }
     }
     record.versions.sort_by_key(|(_, holders)| std::cmp::Reverse(holders.len()));
-    record.certificates = certificates.into_values().collect();
     (record, errors)
 }
 

@@ -7,15 +7,14 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofledger_types::api::CertificateTiming;
 use proofledger_types::{
-    Amount, Certificate, CertifiedCheckpoint, ChallengeId, Checkpoint, CheckpointIndex, Digest,
-    Genesis, MissedChallenge, Obligation, Period, Round, Slash, SlotId, ValidatorIndex,
+    Amount, CertifiedCheckpoint, ChallengeId, Checkpoint, Digest, Genesis, MissedChallenge,
+    Obligation, Period, Round, Slash, SlotId, ValidatorIndex,
 };
 
 use crate::load::Shard;
 use crate::measurements::Measurements;
-use crate::resources::ResourceSample;
+use crate::samples::Samples;
 
 const FILE_HEADER: &[u8; 23] = b"proofledger history v1\n";
 
@@ -85,11 +84,8 @@ pub(crate) struct Balance {
 pub(crate) struct LedgerRecord {
     /// Each distinct history, with the validators that served it, the most common first.
     pub versions: Vec<(LedgerHistory, Vec<ValidatorIndex>)>,
-    /// Each distinct certificate.
-    pub certificates: Vec<Certificate>,
     /// The last checkpoint of the history, then the checkpoint that closes each period of the load.
     pub certified_checkpoints: Vec<CertifiedCheckpoint>,
-    pub timings: Vec<(CheckpointIndex, ValidatorIndex, CertificateTiming)>,
     /// By provider.
     pub balances: Vec<Balance>,
     /// Running honest validators that did not serve the whole history.
@@ -127,10 +123,7 @@ pub(crate) struct History {
     pub measurements: Measurements,
     pub faults: FaultRecord,
     pub ledger: LedgerRecord,
-    /// Validators of which an honest validator holds two blocks for one round.
-    pub equivocators: BTreeSet<ValidatorIndex>,
-    /// By validator.
-    pub resource_samples: Vec<Vec<ResourceSample>>,
+    pub samples: Samples,
 }
 
 /// Returns element `index`, after extending `items` with defaults if it is too short.

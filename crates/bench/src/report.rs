@@ -9,7 +9,7 @@ use anyhow::Result;
 use proofledger_types::{CertifiedCheckpoint, Chain, ProofScheme, Round, SignatureMode, Slash};
 use serde::Serialize;
 
-use crate::check::{CertificateLag, Findings, SlashCause, Violations, check_history};
+use crate::check::{Findings, SlashCause, Violations, check_history};
 use crate::history::History;
 use crate::latency::LatencyHistogram;
 use crate::measurements::Measurements;
@@ -90,6 +90,7 @@ pub struct CertificateLagSummary {
     pub max_from_close: u64,
     /// The maximum over the checkpoints that close a period.
     pub max_at_period_deadline: u64,
+    pub unmeasured_checkpoints: u64,
 }
 
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -117,7 +118,7 @@ fn build_report(scenario: &Scenario, history: &History, findings: &Findings) -> 
         signatures: history.genesis.parameters.signatures,
         proof_scheme: history.genesis.parameters.proof_scheme,
         load: summarize_load(&history.measurements),
-        certificate_lag_rounds: summarize_lags(&findings.certificate_lags),
+        certificate_lag_rounds: summarize_lags(findings),
         slashes: SlashCounts {
             expected: findings.expected_slash_count,
             observed: findings.slashes.len() as u64,
@@ -128,11 +129,11 @@ fn build_report(scenario: &Scenario, history: &History, findings: &Findings) -> 
         fault_events: history.faults.events.clone(),
         catch_up_seconds_max: compute_ratio(history.faults.catch_up_seconds_max, 1.0),
         validator: resources::summarize_resources(
-            &history.resource_samples,
+            &history.samples.resources,
             &history.measurements.timeline.stampedes,
         ),
         validators_compared: history.ledger.versions.iter().map(|(_, holders)| holders.len()).sum(),
-        certificates_verified: history.ledger.certificates.len(),
+        certificates_verified: history.samples.certificates.len(),
         violations: findings.violations.clone(),
         violation_examples: findings.examples.clone(),
         errors,
@@ -178,7 +179,8 @@ fn summarize_latency(histogram: &LatencyHistogram) -> LatencySummary {
     LatencySummary { p50, p99, p999, max, count: histogram.count_samples() }
 }
 
-fn summarize_lags(lags: &[CertificateLag]) -> CertificateLagSummary {
+fn summarize_lags(findings: &Findings) -> CertificateLagSummary {
+    let lags = &findings.certificate_lags;
     let mut sorted: Vec<_> = lags.iter().map(|lag| lag.from_deadline).collect();
     sorted.sort_unstable();
     let period_lags = lags.iter().filter(|lag| lag.closes_period).map(|lag| lag.from_deadline);
@@ -187,6 +189,7 @@ fn summarize_lags(lags: &[CertificateLag]) -> CertificateLagSummary {
         max: sorted.last().copied().unwrap_or(0),
         max_from_close: lags.iter().map(|lag| lag.from_close).max().unwrap_or(0),
         max_at_period_deadline: period_lags.max().unwrap_or(0),
+        unmeasured_checkpoints: findings.unmeasured_lag_count,
     }
 }
 

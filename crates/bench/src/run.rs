@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use parking_lot::Mutex;
 use proofledger_devnet::{Devnet, DevnetConfig, HostLayout, Placement};
 use proofledger_types::Chain;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -15,7 +14,7 @@ use crate::collect::{fetch_certified_state, fetch_histories};
 use crate::history::{History, LedgerRecord};
 use crate::load::{Generator, Shard};
 use crate::report::{Outcome, evaluate_history};
-use crate::resources::{Samples, start_sampling};
+use crate::samples::{SharedSamples, sample_validator};
 use crate::scenario::Scenario;
 use crate::supervisor::{Progress, Scope, Supervisor};
 use crate::workload::Workload;
@@ -139,16 +138,16 @@ async fn record_history(
 ) -> Result<History> {
     let (scenario, monitor) = (supervisor.scenario.clone(), supervisor.monitor.clone());
     let generator = Generator::start(scenario.clone(), monitor.clone(), shard, thread_count)?;
-    let samples = (shard.index == 0).then(Arc::default);
-    let load_result = offer_load(supervisor, &generator, samples.as_ref()).await;
+    let samples = SharedSamples::default();
+    let load_result =
+        offer_load(supervisor, &generator, (shard.index == 0).then_some(&samples)).await;
     let (obligations, measurements) = generator.finish();
     let result = match load_result {
-        Ok(Some(record)) => compare_validators(supervisor, record).await,
+        Ok(Some(record)) => compare_validators(supervisor, record, samples.clone()).await,
         other => other.map(|_| Default::default()),
     };
     let (ledger, errors) =
         result.unwrap_or_else(|error| (LedgerRecord::default(), vec![format!("{error:#}")]));
-    let samples = samples.map(|samples| samples.lock().clone()).unwrap_or_default();
     Ok(History {
         workload_digest: scenario.compute_workload_digest(),
         shard,
@@ -158,8 +157,7 @@ async fn record_history(
         measurements,
         faults: supervisor.injector.record().clone(),
         ledger,
-        equivocators: samples.equivocators,
-        resource_samples: samples.resources,
+        samples: samples.lock().clone(),
     })
 }
 
@@ -168,14 +166,18 @@ async fn record_history(
 async fn offer_load(
     supervisor: &mut Supervisor<'_>,
     generator: &Generator,
-    samples: Option<&Arc<Mutex<Samples>>>,
+    samples: Option<&SharedSamples>,
 ) -> Result<Option<LedgerRecord>> {
     let monitor = supervisor.monitor.clone();
     supervisor.wait_for("the provider sessions", |_| generator.is_ready().then_some(())).await?;
     let load_start = generator.start_load();
     supervisor.start_fault_clock();
     supervisor.report_event(format!("started the load in round {}", monitor.get_round()));
-    samples.inspect(|samples| start_sampling(&monitor, load_start, samples));
+    if let Some(samples) = samples {
+        for validator in monitor.client.chain().committee().iter_validators() {
+            tokio::spawn(sample_validator(monitor.clone(), validator, load_start, samples.clone()));
+        }
+    }
 
     supervisor
         .wait_for("the end of the load", |_| generator.is_load_offered().then_some(()))
@@ -198,8 +200,11 @@ async fn offer_load(
 async fn compare_validators(
     supervisor: &mut Supervisor<'_>,
     record: LedgerRecord,
+    samples: SharedSamples,
 ) -> Result<(LedgerRecord, Vec<String>)> {
     let validators = supervisor.wait_for_undos().await?;
     supervisor.report_event(format!("comparing the histories of {} validators", validators.len()));
-    supervisor.run_task(fetch_histories(supervisor.monitor.clone(), validators, record)).await
+    supervisor
+        .run_task(fetch_histories(supervisor.monitor.clone(), validators, record, samples))
+        .await
 }

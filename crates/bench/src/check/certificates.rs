@@ -1,13 +1,15 @@
 //! Checks that the served history is certified, and that the certificates came in time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use proofledger_types::api::CertificateTiming;
-use proofledger_types::{Chain, Checkpoint, CheckpointRecord, Committee, MissingSet, Round, Stake};
+use proofledger_types::{
+    Chain, Checkpoint, CheckpointRecord, Committee, MissingSet, Round, ValidatorIndex,
+};
 use rayon::prelude::*;
 
 use super::{Findings, record_violation};
-use crate::history::{History, LedgerHistory, LedgerRecord, RoundSpan};
+use crate::history::{History, LedgerHistory, RoundSpan};
 
 const MAX_CERTIFICATE_LAG_ROUNDS: u64 = 10;
 
@@ -21,10 +23,11 @@ pub(crate) struct CertificateLag {
 
 pub(super) fn check_certificates(
     chain: &Chain,
-    record: &LedgerRecord,
+    history: &History,
     ledger: &LedgerHistory,
     findings: &mut Findings,
 ) {
+    let (record, certificates) = (&history.ledger, &history.samples.certificates);
     let mut digests = vec![chain.id()];
     digests.extend(ledger.checkpoints.iter().map(Checkpoint::compute_digest));
     let mut errors = find_record_errors(ledger);
@@ -37,7 +40,7 @@ pub(super) fn check_certificates(
     if last_certified.map(|certified| &certified.checkpoint) != ledger.checkpoints.last() {
         errors.push("no certificate covers the last checkpoint".to_owned());
     }
-    let results = (record.certificates.par_iter().map(|certificate| certificate.verify(chain)))
+    let results = (certificates.par_iter().map(|(_, certificate)| certificate.verify(chain)))
         .chain(record.certified_checkpoints.par_iter().map(|certified| certified.verify(chain)));
     errors.par_extend(results.filter_map(Result::err).map(|error| error.to_string()));
     for error in errors {
@@ -45,10 +48,9 @@ pub(super) fn check_certificates(
     }
 
     let certified = record.certified_checkpoints.iter().map(|certified| &certified.checkpoint);
-    let certified_digests =
-        certified.map(|checkpoint| (checkpoint.index, checkpoint.compute_digest())).chain(
-            record.certificates.iter().map(|certificate| (certificate.index, certificate.digest)),
-        );
+    let certified_digests = certified
+        .map(|checkpoint| (checkpoint.index, checkpoint.compute_digest()))
+        .chain(certificates.values().map(|certificate| (certificate.index, certificate.digest)));
     for (index, digest) in certified_digests {
         if digests.get(index as usize) != Some(&digest) {
             record_violation!(findings, conflicting_verdicts, "checkpoint {index} has two digests");
@@ -90,22 +92,24 @@ pub(super) fn check_certificate_lags(
     ledger: &LedgerHistory,
     findings: &mut Findings,
 ) {
-    let mut timings_by_index = BTreeMap::<_, Vec<_>>::new();
-    for &(index, validator, timing) in &history.ledger.timings {
-        timings_by_index
-            .entry(index)
-            .or_default()
-            .push((timing, chain.committee().get_stake(validator)));
-    }
+    let directly_certified: BTreeSet<_> =
+        history.samples.certificates.values().map(|certificate| certificate.index).collect();
     // A certificate also covers every earlier checkpoint, hence the descending order.
     let mut earliest_round: Option<Round> = None;
     for checkpoint in ledger.checkpoints.iter().rev() {
         let Checkpoint { index, round, commit_round, .. } = *checkpoint;
-        let timings = timings_by_index.remove(&index).unwrap_or_default();
-        let certified_rounds = timings.iter().map(|(timing, _)| timing.certified_round);
+        let timings = history.samples.timings.get(&index);
+        if timings.is_none() && directly_certified.contains(&index) {
+            findings.unmeasured_lag_count += 1;
+            continue;
+        }
+        let certified_rounds =
+            timings.into_iter().flatten().map(|(_, timing)| timing.certified_round);
         earliest_round = certified_rounds.chain(earliest_round).min();
         let Some(certified_round) = earliest_round else { continue };
-        let closed_round = find_closed_round(timings).unwrap_or(commit_round);
+        let closed_round = timings
+            .and_then(|timings| find_closed_round(chain.committee(), timings))
+            .unwrap_or(commit_round);
         let lag = CertificateLag {
             from_deadline: certified_round.saturating_sub(round),
             from_close: certified_round.saturating_sub(closed_round),
@@ -133,12 +137,19 @@ pub(super) fn check_certificate_lags(
 }
 
 /// Returns the round by which more than 2/3 of the reporting stake had committed the close.
-fn find_closed_round(mut timings: Vec<(CertificateTiming, Stake)>) -> Option<Round> {
-    timings.sort_by_key(|(timing, _)| timing.closed_round);
-    let reporters = Committee::new(timings.iter().map(|&(_, stake)| stake).collect());
+fn find_closed_round(
+    committee: &Committee,
+    timings: &BTreeMap<ValidatorIndex, CertificateTiming>,
+) -> Option<Round> {
+    let mut reports: Vec<_> = timings
+        .iter()
+        .map(|(&validator, timing)| (timing.closed_round, committee.get_stake(validator)))
+        .collect();
+    reports.sort_unstable();
+    let reporters = Committee::new(reports.iter().map(|&(_, stake)| stake).collect());
     let mut closed_stake = 0;
-    timings.into_iter().find_map(|(timing, stake)| {
+    reports.into_iter().find_map(|(closed_round, stake)| {
         closed_stake += stake;
-        reporters.is_quorum(closed_stake).then_some(timing.closed_round)
+        reporters.is_quorum(closed_stake).then_some(closed_round)
     })
 }

@@ -1,8 +1,6 @@
 //! Each test doctors a valid history, and expects exactly the violations that the change causes.
 
-use std::collections::BTreeSet;
-
-use proofledger_types::api::CertificateTiming;
+use proofledger_types::api::{CertificateTiming, CheckpointInfo};
 use proofledger_types::testnet::INITIAL_COLLATERAL;
 use proofledger_types::*;
 use proptest::prelude::*;
@@ -91,8 +89,7 @@ impl Fixture {
             measurements: Default::default(),
             faults: FaultRecord::default(),
             ledger: LedgerRecord::default(),
-            equivocators: BTreeSet::new(),
-            resource_samples: Vec::new(),
+            samples: Default::default(),
         };
         let mut fixture = Self { scenario, chain, history };
         fixture.history.ledger = fixture.certify_ledger(fixture.build_ledger(misses, slashed));
@@ -160,7 +157,7 @@ impl Fixture {
         }
     }
 
-    fn certify_ledger(&self, ledger: LedgerHistory) -> LedgerRecord {
+    fn certify_ledger(&mut self, ledger: LedgerHistory) -> LedgerRecord {
         let slash_count = ledger.slashes.len() as u64;
         let mut balances = vec![Balance { collateral: INITIAL_COLLATERAL, slash_count }; 3];
         for slash in &ledger.slashes {
@@ -172,17 +169,17 @@ impl Fixture {
             .rev()
             .map(|checkpoint| self.certify_checkpoint(checkpoint.clone()))
             .collect();
-        let timings = ledger.checkpoints.iter().map(|&Checkpoint { index, round, .. }| {
-            (
-                index,
-                ValidatorIndex(0),
-                CertificateTiming { closed_round: round + 2, certified_round: round + 10 },
-            )
-        });
+        for CertifiedCheckpoint { checkpoint, certificate, .. } in certified.clone() {
+            let timing = CertificateTiming {
+                closed_round: checkpoint.round + 2,
+                certified_round: checkpoint.round + 10,
+            };
+            let info =
+                CheckpointInfo { checkpoint, certificate: Some(certificate), timing: Some(timing) };
+            self.history.samples.add_checkpoints(ValidatorIndex(0), vec![info]);
+        }
         LedgerRecord {
-            certificates: certified.iter().map(|certified| certified.certificate.clone()).collect(),
             certified_checkpoints: certified,
-            timings: timings.collect(),
             balances,
             lagging_validators: Vec::new(),
             versions: vec![(ledger, vec![ValidatorIndex(0), ValidatorIndex(1)])],
@@ -200,6 +197,12 @@ impl Fixture {
         let signature = self.chain.aggregate_shares(&shares).unwrap();
         let certificate = Certificate { index, digest, signers: Bitmap(vec![0b111]), signature };
         CertifiedCheckpoint { checkpoint, successors: Vec::new(), certificate }
+    }
+
+    fn set_closing_lag(&mut self, round_count: u64) {
+        for timing in self.history.samples.timings.get_mut(&1).unwrap().values_mut() {
+            timing.certified_round = DEADLINE_ROUND + round_count;
+        }
     }
 
     fn evaluate_history(&self) -> Outcome {
@@ -276,11 +279,15 @@ fn replayed_slash_is_double_slash() {
 
 #[test]
 fn second_history_or_certificate_is_conflicting_verdicts() {
-    let mut fork = Fixture::build_with_extra_miss(name_proof(LATE_SLOT)).history.ledger;
+    let mut fork = Fixture::build_with_extra_miss(name_proof(LATE_SLOT)).history;
     let mut fixture = Fixture::build_valid();
-    fixture.history.ledger.versions.push((fork.versions.remove(0).0, vec![ValidatorIndex(2)]));
+    fixture
+        .history
+        .ledger
+        .versions
+        .push((fork.ledger.versions.remove(0).0, vec![ValidatorIndex(2)]));
     assert_violations!(fixture, conflicting_verdicts: 1);
-    fixture.history.ledger.certificates.push(fork.certificates.remove(0));
+    fixture.history.samples.certificates.extend(fork.samples.certificates.pop_first());
     assert_violations!(fixture, conflicting_verdicts: 2);
 }
 
@@ -294,7 +301,8 @@ fn counted_proof_that_was_called_too_late_is_conflicting_verdicts() {
 #[test]
 fn wrong_signer_or_uncommitted_slash_is_invalid_certificate() {
     let mut fixture = Fixture::build_valid();
-    fixture.history.ledger.certificates[1].signers = Bitmap(vec![0b1011]);
+    fixture.history.samples.certificates.values_mut().next().unwrap().signers =
+        Bitmap(vec![0b1011]);
     assert_violations!(fixture, invalid_certificate: 1);
     fixture.history.ledger.versions[0].0.slashes[0].checkpoint = 2;
     assert_violations!(fixture, invalid_certificate: 2);
@@ -303,13 +311,13 @@ fn wrong_signer_or_uncommitted_slash_is_invalid_certificate() {
 #[test]
 fn lag_of_eleven_rounds_is_late_certificate_unless_a_fault_exempts_it() {
     let mut fixture = Fixture::build_valid();
-    fixture.history.ledger.timings[0].2.certified_round = DEADLINE_ROUND + 11;
+    fixture.set_closing_lag(11);
     fixture.history.faults.no_quorum_spans.push(RoundSpan { first: 1, last: DEADLINE_ROUND - 1 });
     assert_violations!(fixture, late_certificate: 1);
 
     fixture.history.faults.byzantine_spans.push(RoundSpan { first: 1, last: Round::MAX });
     assert_violations!(fixture);
-    fixture.history.ledger.timings[0].2.certified_round = DEADLINE_ROUND + 13;
+    fixture.set_closing_lag(13);
     assert_violations!(fixture, late_certificate: 1);
 
     fixture.history.faults.no_quorum_spans[0].last = DEADLINE_ROUND;
@@ -319,7 +327,7 @@ fn lag_of_eleven_rounds_is_late_certificate_unless_a_fault_exempts_it() {
 #[test]
 fn twins_are_honest_equivocation_unless_the_author_is_byzantine() {
     let mut fixture = Fixture::build_valid();
-    fixture.history.equivocators.extend([ValidatorIndex(2), ValidatorIndex(3)]);
+    fixture.history.samples.equivocators.extend([ValidatorIndex(2), ValidatorIndex(3)]);
     fixture.history.faults.byzantine_validators.insert(ValidatorIndex(3));
     assert_violations!(fixture, honest_equivocation: 1);
 }
@@ -343,7 +351,7 @@ fn incomplete_history_does_not_pass() {
     let removals: [fn(&mut History); 4] = [
         |history| history.ledger.versions.clear(),
         |history| history.ledger.balances.clear(),
-        |history| history.ledger.timings.clear(),
+        |history| history.samples.timings.clear(),
         |history| history.obligations.add_flags(name_response(2), Flags::ON_TIME),
     ];
     for remove_evidence in removals {

@@ -5,7 +5,7 @@ use serde::Serialize;
 use super::compute_ratio;
 use crate::history::get_or_extend;
 use crate::measurements::WINDOW_SECONDS;
-use crate::resources::ResourceSample;
+use crate::samples::ResourceSample;
 
 const BYTES_PER_MIB: f64 = (1 << 20) as f64;
 

@@ -1,0 +1,170 @@
+//! Runs `proofledger bench` on real validator processes.
+
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader};
+use std::net::TcpListener;
+use std::path::PathBuf;
+use std::process::{Command, Output, Stdio};
+use std::time::{Duration, Instant};
+
+use serde_json::Value;
+use tempfile::TempDir;
+
+const SHORT_WORKLOAD: &str = "
+protocol = { min_round_interval_ms = 60, period_rounds = 80, response_window_rounds = 40 }
+market = { providers = 20, slots = 400 }
+load = { periods = 1, stampede_rounds = 30, challenges_per_second = 30 }
+cheaters = { silent_slot_fraction = 0.05 }
+";
+
+/// The directory of one run. It holds a lock, because concurrent clusters would compete for cores.
+struct Bench {
+    directory: TempDir,
+    _lock: File,
+}
+
+impl Bench {
+    fn new(workload: &str) -> Self {
+        let lock = File::create(concat!(env!("CARGO_TARGET_TMPDIR"), "/bench.lock")).unwrap();
+        lock.lock().unwrap();
+        let directory = TempDir::new().unwrap();
+        fs::write(directory.path().join("workload.toml"), workload).unwrap();
+        Self { directory, _lock: lock }
+    }
+
+    fn build_command(&self, arguments: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_proofledger"));
+        command.current_dir(&self.directory).args(["bench", "workload.toml", "--data-dir", "data"]);
+        command.args(arguments.split_whitespace()).stdout(Stdio::piped()).stderr(Stdio::piped());
+        command
+    }
+
+    fn run_for_report(&self, arguments: &str, expected_exit_code: i32) -> Value {
+        let output = self.build_command(arguments).args(["--report", "report.json"]).output();
+        assert_exit_code(&output.unwrap(), expected_exit_code);
+        proofledger_types::files::read_json(&self.directory.path().join("report.json")).unwrap()
+    }
+
+    /// Returns the `/proc` directory of each process whose arguments name this run's directory.
+    fn list_validator_processes(&self) -> Vec<PathBuf> {
+        let directory = self.directory.path().to_str().unwrap();
+        let processes = fs::read_dir("/proc").unwrap().flatten().map(|entry| entry.path());
+        let is_validator = |process: &PathBuf| {
+            fs::read_to_string(process.join("cmdline")).is_ok_and(|line| line.contains(directory))
+        };
+        processes.filter(is_validator).collect()
+    }
+}
+
+fn assert_exit_code(output: &Output, expected: i32) {
+    let text = String::from_utf8_lossy(&output.stderr) + String::from_utf8_lossy(&output.stdout);
+    assert_eq!(output.status.code(), Some(expected), "{text}");
+}
+
+/// Asserts what a passing report does not imply: that the run exercised something.
+fn assert_exercised(report: &Value, fault_count: usize, validator_count: usize) {
+    let get_count = |pointer| report.pointer(pointer).and_then(Value::as_u64).unwrap();
+    assert!(get_count("/slashes/expected") > 0, "{report:#}");
+    assert!(get_count("/receipt_latency_ms/count") > 0, "{report:#}");
+    assert_eq!(report["unanswered"], 0, "{report:#}");
+    assert_eq!(report["faults_fired"], fault_count, "{report:#}");
+    assert_eq!(report["validators_compared"], validator_count, "{report:#}");
+}
+
+fn run_repository_workload(name: &str, honest_validator_count: usize) -> Value {
+    let path = format!("{}/../../workloads/{name}.toml", env!("CARGO_MANIFEST_DIR"));
+    let workload = fs::read_to_string(path).unwrap();
+    let report = Bench::new(&workload).run_for_report("", 0);
+    assert_exercised(&report, workload.matches("[[fault]]").count(), honest_validator_count);
+    report
+}
+
+#[test]
+fn validator_cut_off_before_the_deadline_breaks_no_receipt() {
+    let slashes = &run_repository_workload("receipts", 4)["slashes"];
+    assert!(slashes["observed"].as_u64() > slashes["expected"].as_u64(), "no proof was late");
+}
+
+#[test]
+fn killing_every_validator_loses_no_receipted_proof() {
+    run_repository_workload("crashes", 7);
+}
+
+#[test]
+fn validators_agree_under_overlapping_faults_duplicates_and_junk() {
+    let report = run_repository_workload("agreement", 6);
+    assert!(report["duplicates_sent"] != 0 && report["invalid_refused"] != 0, "{report:#}");
+}
+
+#[test]
+fn mass_outage_is_certified_in_time_while_the_next_leaders_are_dead() {
+    let report = run_repository_workload("certificates", 10);
+    assert!(report["slashes"]["expected"].as_u64() > Some(59_000), "{report:#}");
+}
+
+#[test]
+fn censors_get_no_honest_provider_slashed() {
+    run_repository_workload("censorship", 5);
+}
+
+#[test]
+fn validators_catch_up_from_empty_stale_and_old_disks() {
+    run_repository_workload("catch-up", 7);
+}
+
+#[test]
+fn unknown_key_exits_with_2_and_is_named() {
+    let output = Bench::new("[load]\nperiodz = 1").build_command("").output().unwrap();
+    assert_exit_code(&output, 2);
+    assert!(String::from_utf8_lossy(&output.stderr).contains("periodz"));
+}
+
+#[test]
+fn run_without_a_quorum_fails_after_its_timeout() {
+    let workload = "load.timeout_seconds = 8\nfault = [{ kind = 'kill', validators = [0, 1] }]";
+    let report = Bench::new(workload).run_for_report("", 1);
+    assert_eq!(report["passed"], false);
+    assert!(report["errors"][0].as_str().unwrap().starts_with("timeout"), "{report:#}");
+}
+
+#[test]
+fn no_validator_outlives_a_killed_bench_even_if_paused() {
+    let bench = Bench::new("fault = [{ kind = 'pause', validators = [0] }]");
+    let mut child = bench.build_command("").spawn().unwrap();
+    let mut lines = BufReader::new(child.stderr.take().unwrap()).lines();
+    let has_paused = lines.any(|line| line.unwrap().starts_with("fired pause"));
+    let process_count = bench.list_validator_processes().len();
+    child.kill().unwrap();
+    child.wait().unwrap();
+    assert_eq!((has_paused, process_count), (true, 4));
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while !bench.list_validator_processes().is_empty() {
+        assert!(Instant::now() < deadline, "{:?} still run", bench.list_validator_processes());
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}
+
+#[test]
+fn separate_hosts_and_generators_give_one_checked_history() {
+    let fault = "[[fault]]\nkind = 'kill'\nat_round = 50\nduration_seconds = 1\nstake_fraction = 0.3\nselect = 'next_leaders'";
+    let bench = Bench::new(&format!("{SHORT_WORKLOAD}{fault}"));
+    let are_ports_free =
+        |base: &u16| (0..8).all(|offset| TcpListener::bind(("127.0.0.1", base + offset)).is_ok());
+    let base_port =
+        (20_000 + (std::process::id() % 1000) as u16 * 8..).find(are_ports_free).unwrap();
+    let roles = [
+        "validator --index 0 --listen-ip 127.0.0.1 --linger-seconds 8",
+        "validator --index 1 --listen-ip 127.0.0.1 --linger-seconds 8",
+        "generator --shard 0/2 --history 0.bin",
+        "generator --shard 1/2 --history 1.bin",
+    ];
+    let children = roles.map(|role| {
+        let arguments =
+            format!("--hosts 127.0.0.1,127.0.0.1 --base-port {base_port} --role {role}");
+        bench.build_command(&arguments).spawn().unwrap()
+    });
+    for output in children.map(|child| child.wait_with_output().unwrap()) {
+        assert_exit_code(&output, 0);
+    }
+    assert_exercised(&bench.run_for_report("--role check --history 0.bin 1.bin", 0), 1, 4);
+}
