@@ -143,3 +143,14 @@ fn void_period_keeps_the_miss_count_and_a_move_overrides_eviction() {
     harness.settle_period(&harness.build_operations(&[build_move(0, 1)]));
     assert_eq!(list_owners(&harness), [Some(1), None, None]);
 }
+
+#[test]
+fn move_to_the_same_owner_postpones_eviction_until_the_next_miss() {
+    let mut harness = start_evicting_harness();
+    harness.settle_period(&[]);
+    harness.commit_bodies(300, &harness.build_operations(&[build_move(0, 0)]));
+    assert_eq!(list_owners(&harness), [Some(0), None, None]);
+    harness.commit_certificate(301, 30);
+    harness.settle_period(&[]);
+    assert_eq!(list_owners(&harness), [None; 3]);
+}

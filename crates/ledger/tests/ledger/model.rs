@@ -298,7 +298,8 @@ impl Model {
             .take_while(|(_, period)| period.owners.get(slot) == Some(&Some(owner)))
             .filter(|&(index, _)| !self.is_void(index))
             .take_while(|(_, period)| !period.proved.contains(&slot));
-        let is_evicted = (1..=misses.count() as u32).contains(&self.parameters.eviction_miss_count);
+        let is_evicted = !self.is_void(self.periods.len() - 1)
+            && (1..=misses.count() as u32).contains(&self.parameters.eviction_miss_count);
         self.eviction_count += usize::from(is_evicted);
         (!is_evicted).then_some(owner)
     }
