@@ -102,7 +102,10 @@ impl Recovery {
         let quorum_at = *self.quorum_at.get_or_insert(now);
         if !self.is_disk_lost {
             let have_all_answered = answered.stake() == committee.total_stake();
-            return (have_all_answered || now >= quorum_at + ANSWER_GRACE)
+            // A restarted peer has forgotten old blocks, so only the history itself can show that an
+            // old disk is stale. A reported round may be a proposal that was lost, but not its parents.
+            let has_caught_up = self.bound_signed_round()? <= highest_round + 2;
+            return (has_caught_up && (have_all_answered || now >= quorum_at + ANSWER_GRACE))
                 .then_some(self.known_round);
         }
         if let Some(floor) = self.bound_signed_round().filter(|&floor| floor < highest_round) {
