@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use proofledger_types::{Parameters, Period, Round, SignatureMode, Stake, ValidatorIndex};
+use proofledger_types::testnet::TestnetSeed;
+use proofledger_types::{
+    Chain, Parameters, Period, ProviderId, Registry, Round, SignatureMode, Stake, ValidatorIndex,
+};
 
 /// The inputs of a run. Equal schedules give equal traces.
 #[derive(Clone, Debug)]
@@ -218,6 +221,14 @@ impl Schedule {
             },
             faults: Vec::new(),
         }
+    }
+
+    pub fn build_chain(&self) -> (Chain, Registry) {
+        let (seed, load) = (TestnetSeed(self.seed), self.load);
+        let owners = (0..load.slot_count).map(|slot| ProviderId(slot % load.provider_count));
+        let registry = seed.build_registry(load.provider_count, 1, owners);
+        let genesis = seed.build_genesis(self.parameters.clone(), &self.stakes, &registry);
+        (Chain::new(genesis).expect("the schedule has valid parameters"), registry)
     }
 
     /// Returns the deadline of the last period with proofs.

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use proofledger_types::api::SubmitRequest;
 use proofledger_types::testnet::TestnetSeed;
-use proofledger_types::{Chain, ProviderId, Registry, Round, ValidatorIndex};
+use proofledger_types::{Chain, Registry, Round, ValidatorIndex};
 use rand::SeedableRng;
 use tracing::info_span;
 
@@ -80,10 +80,8 @@ struct Simulation<'a> {
 impl<'a> Simulation<'a> {
     fn new(schedule: &'a Schedule) -> Self {
         let (seed, load) = (TestnetSeed(schedule.seed), schedule.load);
-        let owners = (0..load.slot_count).map(|slot| ProviderId(slot % load.provider_count));
-        let registry = seed.build_registry(load.provider_count, 1, owners);
-        let genesis = seed.build_genesis(schedule.parameters.clone(), &schedule.stakes, &registry);
-        let chain = Arc::new(Chain::new(genesis).expect("the schedule has valid parameters"));
+        let (chain, registry) = schedule.build_chain();
+        let chain = Arc::new(chain);
         let mut random = Random::seed_from_u64(schedule.seed);
         let host_ids = chain.committee().iter_validators().flat_map(HostId::list_instances);
         Self {

@@ -1,0 +1,74 @@
+//! Each attack, sustained by a coalition with just under 1/3 of stake.
+
+use proofledger_sim::{Attack, Counter, Fault, FaultKind, PayloadDefect, Report};
+use proofledger_types::{SignatureMode, ValidatorIndex};
+
+use crate::{assert_only_cheaters_missed, run_variants, sum_counter};
+
+/// Runs `attack` at two of six validators, with stake 33 of 100, and asserts correct verdicts.
+fn run_attack(attack: Attack) -> Vec<Report> {
+    let reports = run_variants(4, |schedule| {
+        schedule.stakes = vec![16, 17, 16, 17, 17, 17];
+        schedule.faults = vec![Fault::new(FaultKind::Byzantine(attack.clone()), [0, 1], 1)];
+    });
+    reports.iter().for_each(assert_only_cheaters_missed);
+    reports
+}
+
+#[test]
+fn censors_cause_no_slash() {
+    assert!(sum_counter(&run_attack(Attack::Censor), Counter::CensoredRequests) > 100);
+}
+
+#[test]
+fn equivocators_change_no_verdict() {
+    assert!(sum_counter(&run_attack(Attack::Equivocate), Counter::OrderedTwins) > 0);
+}
+
+#[test]
+fn twins_that_cite_twins_change_no_verdict() {
+    let fork = Attack::Fork { audience: [2, 3].map(ValidatorIndex).into(), is_isolated: false };
+    assert!(sum_counter(&run_attack(fork), Counter::OrderedTwins) > 0);
+}
+
+#[test]
+fn withheld_blocks_and_bad_votes_delay_no_certificate() {
+    for attack in [Attack::Withhold, Attack::BadVotes] {
+        assert_eq!(sum_counter(&run_attack(attack), Counter::LagExemptions), 0);
+    }
+}
+
+#[test]
+fn bad_votes_are_evicted_under_real_signatures() {
+    let reports = run_variants(1, |schedule| {
+        schedule.parameters.signatures = SignatureMode::Real;
+        schedule.faults = vec![Fault::new(FaultKind::Byzantine(Attack::BadVotes), [0], 1)];
+    });
+    assert_only_cheaters_missed(&reports[0]);
+}
+
+#[test]
+fn coalition_with_fast_clocks_cannot_hurry_a_deadline() {
+    assert_eq!(sum_counter(&run_attack(Attack::FastClock), Counter::LagExemptions), 0);
+}
+
+#[test]
+fn blocks_with_invalid_payloads_are_ordered_and_ignored() {
+    use PayloadDefect::*;
+    for defect in [BadClientSignature, Malformed { byte_count: 7 }, ForgedCertificate] {
+        let reports = run_attack(Attack::InvalidPayload(defect));
+        assert!(sum_counter(&reports, Counter::IgnoredBlocks) > 0, "{defect:?}");
+    }
+}
+
+/// Each honest validator is sent 75 MiB of blocks that it can never accept.
+#[test]
+fn far_future_blocks_and_twins_with_invented_parents_use_bounded_memory() {
+    let reports = run_variants(1, |schedule| {
+        schedule.load.period_count = 10;
+        schedule.max_heap_bytes = 12 << 20;
+        let flood = Attack::Flood { payload_bytes: 64 << 10 };
+        schedule.faults = vec![Fault::new(FaultKind::Byzantine(flood), [0], 1)];
+    });
+    assert_only_cheaters_missed(&reports[0]);
+}

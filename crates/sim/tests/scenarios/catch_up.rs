@@ -1,0 +1,74 @@
+//! Catch-up by commits and by snapshot.
+
+use std::time::Duration;
+
+use proofledger_sim::{
+    AnswerDefect, Attack, Counter, Fault, FaultKind, PayloadDefect, Schedule, Trigger,
+};
+
+use crate::{POWER_CUT, run_variants, sum_counter};
+
+/// Stops validator 0 for longer than its peers keep blocks in memory. Odd seeds prune the logs,
+/// which forces a snapshot.
+fn add_long_absence(schedule: &mut Schedule) {
+    schedule.retained_rounds = [u64::MAX, 0][schedule.seed as usize % 2];
+    schedule.faults.push(Fault::new(POWER_CUT, [0], 10).with_duration_ms(13_000));
+}
+
+#[test]
+fn false_and_slow_answers_neither_corrupt_nor_stop_a_catch_up() {
+    use AnswerDefect::*;
+    for defect in [ForgedCommits, FalseIgnoredBlocks, FlippedBit, InflatedClaims, Empty, Slow] {
+        let reports = run_variants(6, |schedule| {
+            add_long_absence(schedule);
+            let attack = FaultKind::Byzantine(Attack::FalseAnswers(defect));
+            schedule.faults.push(Fault::new(attack, [1], 1));
+        });
+        assert!(sum_counter(&reports, Counter::FetchedCommits) > 100, "{defect:?}");
+        assert!(sum_counter(&reports, Counter::InstalledSnapshots) >= 3, "{defect:?}");
+    }
+}
+
+#[test]
+fn power_cut_during_a_catch_up_leaves_a_usable_disk() {
+    let reports = run_variants(24, |schedule| {
+        add_long_absence(schedule);
+        let crash =
+            Fault::new(POWER_CUT, [0], 135).with_trigger(Trigger::CatchUp).with_duration_ms(50);
+        schedule.faults.push(Fault { delay: Duration::from_millis(schedule.seed.pow(2)), ..crash });
+    });
+    assert!(sum_counter(&reports, Counter::FetchedCommits) > 1000);
+    assert!(sum_counter(&reports, Counter::InstalledSnapshots) >= 12);
+}
+
+/// One author's padding makes the missed history about 400 MiB.
+#[test]
+fn catch_up_with_a_slow_evaluator_stays_within_a_memory_limit() {
+    let reports = run_variants(1, |schedule| {
+        schedule.max_heap_bytes = 160 << 20;
+        schedule.parameters.snapshot_interval_checkpoints = 1000;
+        let padding = Attack::InvalidPayload(PayloadDefect::Malformed { byte_count: 1 << 20 });
+        let slow_evaluator = FaultKind::SlowEvaluator(Duration::from_millis(80));
+        // The second crash measures the heap in the middle of the catch-up.
+        schedule.faults = vec![
+            Fault::new(FaultKind::Byzantine(padding), [1], 1),
+            Fault::new(POWER_CUT, [0], 10).with_duration_ms(40_000),
+            Fault::new(slow_evaluator, [0], 10).with_duration_ms(50_000),
+            Fault {
+                delay: Duration::from_secs(50),
+                ..Fault::new(POWER_CUT, [0], 10).with_duration_ms(10)
+            },
+        ];
+    });
+    assert!(reports[0].counters.get(Counter::IgnoredBlocks) > 400);
+    assert!(reports[0].counters.get(Counter::FetchedCommits) > 250);
+}
+
+#[test]
+fn heap_does_not_grow_with_the_length_of_a_run() {
+    let [short_run, long_run] = [10, 50].map(|period_count| {
+        let reports = run_variants(1, |schedule| schedule.load.period_count = period_count);
+        reports[0].max_heap_bytes
+    });
+    assert!(long_run < short_run + short_run / 10, "the heap grew from {short_run} to {long_run}");
+}

@@ -1,0 +1,103 @@
+//! Mass outages and the delay of their certificates.
+
+use proofledger_consensus::CommitState;
+use proofledger_sim::{Counter, Fault, FaultKind, Load, Report, Schedule};
+use proofledger_types::SlotId;
+
+use crate::{DEADLINE, POWER_CUT, run_checked, run_variants, sum_counter};
+
+const DARK_SLOT_COUNT: u32 = 60_000;
+
+fn build_outage_schedule(validator_count: usize, slot_count: u32) -> Schedule {
+    let mut schedule = Schedule::new(0, validator_count);
+    schedule.parameters.period_rounds = 20;
+    schedule.max_heap_bytes = 128 << 20;
+    schedule.load = Load {
+        period_count: 1,
+        provider_count: slot_count / 2000,
+        slot_count,
+        dark_slot_count: DARK_SLOT_COUNT,
+        proofs_per_submission: 2000,
+        cheating_probability: 0.0,
+        ..schedule.load
+    };
+    schedule
+}
+
+fn assert_outage_is_certified_in_time(schedule: &Schedule, report: &Report) {
+    let deadline = schedule.get_last_deadline();
+    let mut records = report.records.iter().filter(|record| !record.missing.slots.is_empty());
+    let record = records.next().expect("a record lists the dark slots");
+    assert_eq!(record.checkpoint.round, deadline);
+    assert!(record.missing.slots.iter().copied().eq((0..DARK_SLOT_COUNT).map(SlotId)));
+    let lag = report.certified_rounds[&deadline] - deadline;
+    println!("certified {lag} rounds after the deadline");
+    assert!(lag <= 10);
+    let slashes = report.records.iter().flat_map(|record| &record.slashes);
+    assert!(slashes.map(|slash| slash.slot.0).eq(0..DARK_SLOT_COUNT));
+}
+
+#[test]
+fn dark_slots_among_two_million_give_one_certificate_within_ten_rounds() {
+    let mut schedule = build_outage_schedule(4, 2_000_000);
+    schedule.parameters.period_rounds = 60;
+    assert_outage_is_certified_in_time(&schedule, &run_checked(&schedule));
+}
+
+fn check_outage_with_dead_leaders(slot_count: u32) {
+    let mut schedule = build_outage_schedule(100, slot_count);
+    let deadline = schedule.get_last_deadline();
+    // A ranking that never changes is known before the run.
+    schedule.parameters.reputation_interval_commits = 1000;
+    let (chain, _) = schedule.build_chain();
+    let state = CommitState::new(&chain);
+    let mut leaders = Vec::new();
+    for rank in 0..100 {
+        let ranked = (deadline..=deadline + 10)
+            .flat_map(|round| state.iter_ranking(&chain, round).nth(rank));
+        for leader in ranked {
+            if leaders.len() < 33 && !leaders.contains(&leader.0) {
+                leaders.push(leader.0);
+            }
+        }
+    }
+    schedule.faults = vec![Fault::new(POWER_CUT, leaders, deadline)];
+    assert_outage_is_certified_in_time(&schedule, &run_checked(&schedule));
+}
+
+#[test]
+fn hundred_validators_certify_an_outage_with_the_next_leaders_dead() {
+    check_outage_with_dead_leaders(80_000);
+}
+
+#[test]
+#[ignore = "needs minutes and several GiB"]
+fn hundred_validators_certify_an_outage_among_two_million_slots_with_the_next_leaders_dead() {
+    check_outage_with_dead_leaders(2_000_000);
+}
+
+#[test]
+fn commits_that_stall_across_deadlines_void_the_unannounced_periods() {
+    let reports = run_variants(6, |schedule| {
+        schedule.parameters.period_rounds = 12;
+        schedule.leader_timeout /= 100;
+        schedule.load.period_count = 6;
+        schedule.faults = vec![Fault::new(FaultKind::SplitVotes, [], 20).with_duration_ms(15_000)];
+    });
+    let longest_stall = reports.iter().map(|report| report.max_uncommitted_rounds).max();
+    assert!(longest_stall > Some(24), "commits stalled for only {longest_stall:?} rounds");
+    assert!(sum_counter(&reports, Counter::VoidPeriods) > 0);
+}
+
+#[test]
+fn slow_evaluation_delays_the_rounds_instead_of_the_certificate() {
+    let reports = run_variants(4, |schedule| {
+        let slow_evaluator =
+            FaultKind::SlowEvaluator(10 * schedule.parameters.min_round_interval());
+        schedule.faults =
+            vec![Fault::new(slow_evaluator, 0..4, DEADLINE - 5).with_duration_ms(20_000)];
+    });
+    for report in reports {
+        assert!((DEADLINE + 5..=DEADLINE + 10).contains(&report.certified_rounds[&DEADLINE]));
+    }
+}

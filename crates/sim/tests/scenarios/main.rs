@@ -1,0 +1,56 @@
+//! Named schedules. Every run is subject to all checkers; the assertions here add what is specific
+//! to a scenario, and that the scenario really occurred.
+
+mod byzantine;
+mod catch_up;
+mod certificates;
+mod random;
+mod receipts;
+mod restart;
+
+use std::collections::BTreeSet;
+
+use proofledger_sim::{Counter, DiskFault, FaultKind, Report, Schedule, run_schedule};
+use proofledger_types::{CheckpointRecord, Obligation, Round};
+
+/// The first deadline of `Schedule::new`.
+const DEADLINE: Round = 40;
+const POWER_CUT: FaultKind = FaultKind::Crash(DiskFault::PowerCut);
+
+fn run_checked(schedule: &Schedule) -> Report {
+    run_schedule(schedule).unwrap_or_else(|violation| panic!("seed {}: {violation}", schedule.seed))
+}
+
+/// Runs `seed_count` schedules of four validators, each edited by `edit_schedule`.
+fn run_variants(seed_count: u64, edit_schedule: impl Fn(&mut Schedule)) -> Vec<Report> {
+    let run_seed = |seed| {
+        let mut schedule = Schedule::new(seed, 4);
+        edit_schedule(&mut schedule);
+        run_checked(&schedule)
+    };
+    (0..seed_count).map(run_seed).collect()
+}
+
+fn sum_counter(reports: &[Report], counter: Counter) -> u64 {
+    reports.iter().map(|report| report.counters.get(counter)).sum()
+}
+
+/// Asserts that in the first two periods the cheaters, and nobody else, were certified as missing.
+fn assert_only_cheaters_missed(report: &Report) {
+    let records = report.records.iter().filter(|record| record.checkpoint.round <= 2 * DEADLINE);
+    for CheckpointRecord { checkpoint, missing, .. } in records.map(|record| &**record) {
+        let proofs = missing
+            .slots
+            .iter()
+            .map(|&slot| Obligation::Proof { slot, period: checkpoint.period - 1 });
+        let responses = missing
+            .challenges
+            .iter()
+            .map(|miss| Obligation::Response { challenge: miss.challenge });
+        let cheated = report.cheated_obligations.iter().copied();
+        let expected =
+            cheated.filter(|&obligation| checkpoint.find_chunk_index(obligation).is_some());
+        assert_eq!(proofs.chain(responses).collect::<BTreeSet<_>>(), expected.collect());
+    }
+    assert!(report.counters.get(Counter::Slashes) > 0);
+}

@@ -1,0 +1,32 @@
+//! A quick sample of the random schedules.
+
+use proofledger_sim::{Counter, generate_schedule};
+
+use crate::{run_checked, sum_counter};
+
+#[test]
+fn random_schedules_keep_every_promise() {
+    let reports: Vec<_> = (0..200).map(|seed| run_checked(&generate_schedule(seed))).collect();
+    use Counter::*;
+    for counter in [
+        ReceiptedObligations,
+        Slashes,
+        IgnoredBlocks,
+        OrderedTwins,
+        FetchedCommits,
+        InstalledSnapshots,
+        LagChecksFromDeadline,
+        LagChecksFromClose,
+    ] {
+        assert!(sum_counter(&reports, counter) > 0, "no schedule had any {counter:?}");
+    }
+}
+
+#[test]
+fn seed_determines_the_trace() {
+    let run_seeds =
+        || (1..=20).map(|seed| run_checked(&generate_schedule(seed))).collect::<Vec<_>>();
+    let reports = run_seeds();
+    assert!(reports == run_seeds());
+    assert_ne!(reports[0].trace_hash, reports[1].trace_hash);
+}

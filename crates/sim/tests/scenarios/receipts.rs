@@ -1,0 +1,101 @@
+//! Receipts around deadlines, partitions and crashes.
+
+use std::time::Duration;
+
+use proofledger_sim::{
+    Attack, Counter, Direction, Fault, FaultKind, Load, Report, Schedule, Trigger,
+};
+use proofledger_types::ValidatorIndex;
+
+use crate::{DEADLINE, POWER_CUT, assert_only_cheaters_missed, run_variants, sum_counter};
+
+/// Makes every block near a deadline carry proofs that are sent only once.
+fn use_late_clients(schedule: &mut Schedule) {
+    schedule.load = Load { slot_count: 200, late_probability: 1.0, ..schedule.load };
+}
+
+/// Asserts that the deadline divided the valid proofs into receipted and missing ones.
+fn assert_deadline_was_contested(report: &Report) {
+    let missing_count: usize = report.records.iter().map(|record| record.missing.slots.len()).sum();
+    assert!(missing_count > report.cheated_obligations.len());
+    assert!(report.counters.get(Counter::ReceiptedObligations) > 0);
+}
+
+#[test]
+fn healthy_network_slashes_exactly_the_cheaters() {
+    let reports = run_variants(4, |schedule| schedule.load.has_market_operations = true);
+    reports.iter().for_each(assert_only_cheaters_missed);
+    assert_eq!(sum_counter(&reports, Counter::LagExemptions), 0);
+}
+
+#[test]
+fn validator_cut_off_before_the_deadline_breaks_no_receipt() {
+    let reports = run_variants(36, |schedule| {
+        use_late_clients(schedule);
+        let direction =
+            [Direction::Both, Direction::Outbound, Direction::Inbound][schedule.seed as usize % 3];
+        let partition = FaultKind::Partition { direction, is_detected: false };
+        let round = DEADLINE - schedule.seed / 6;
+        schedule.faults = vec![Fault::new(partition, [0], round).with_duration_ms(3000)];
+    });
+    reports.iter().for_each(assert_deadline_was_contested);
+}
+
+#[test]
+fn receipted_proof_survives_the_permanent_loss_of_its_validator() {
+    let reports = run_variants(16, |schedule| {
+        use_late_clients(schedule);
+        let round = DEADLINE - schedule.seed % 4;
+        schedule.faults = vec![Fault::new(POWER_CUT, [0], round).with_trigger(Trigger::Receipt)];
+    });
+    reports.iter().for_each(assert_deadline_was_contested);
+}
+
+/// The power cuts cover the receipts, the close, the votes, the certificate and the slashes.
+#[test]
+fn killing_every_validator_loses_no_receipted_proof_and_slashes_nothing_twice() {
+    let reports = run_variants(32, |schedule| {
+        use_late_clients(schedule);
+        let trigger = [Trigger::RoundStart, Trigger::Receipt][schedule.seed as usize % 2];
+        let crash = Fault::new(POWER_CUT, 0..4, DEADLINE - 4 + schedule.seed / 2);
+        schedule.faults = vec![crash.with_trigger(trigger).with_duration_ms(1000)];
+    });
+    reports.iter().for_each(assert_deadline_was_contested);
+}
+
+/// Validator 0 and a twin of validator 1 hold half of the stake, and both cite blocks that the
+/// others never see.
+#[test]
+fn twin_that_cites_an_isolated_validator_secures_no_receipt() {
+    let reports = run_variants(24, |schedule| {
+        use_late_clients(schedule);
+        let fork = Attack::Fork { audience: vec![ValidatorIndex(0)], is_isolated: true };
+        let round = DEADLINE - 2 - schedule.seed % 4;
+        schedule.faults =
+            vec![Fault::new(FaultKind::Byzantine(fork), [1], round).with_duration_ms(3000)];
+    });
+    reports.iter().for_each(assert_deadline_was_contested);
+}
+
+#[test]
+fn blocks_that_arrive_at_the_gc_floor_break_no_receipt() {
+    let reports = run_variants(40, |schedule| {
+        use_late_clients(schedule);
+        (schedule.parameters.gc_depth, schedule.parameters.period_rounds) = (3, 20);
+        schedule.leader_timeout = Duration::from_millis(20);
+        let slow_links = FaultKind::SlowLinks(Duration::from_millis(200 + 4 * schedule.seed));
+        schedule.faults = vec![Fault::new(slow_links, [0], 1).with_duration_ms(4500)];
+    });
+    reports.iter().for_each(assert_deadline_was_contested);
+}
+
+/// The validator hears the others, so it keeps admitting proofs into blocks that get collected.
+#[test]
+fn proofs_in_collected_blocks_are_proposed_again() {
+    let reports = run_variants(8, |schedule| {
+        schedule.parameters.gc_depth = 3;
+        let partition = FaultKind::Partition { direction: Direction::Outbound, is_detected: false };
+        schedule.faults = vec![Fault::new(partition, [0], 3).with_duration_ms(1500)];
+    });
+    reports.iter().for_each(assert_only_cheaters_missed);
+}
