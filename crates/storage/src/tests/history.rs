@@ -258,7 +258,7 @@ fn damaged_row_is_an_error() {
 }
 
 #[test]
-#[ignore = "prints timings; run it with --release --nocapture"]
+#[ignore = "prints timings; run it with --nocapture"]
 fn measure_two_million_misses_of_twenty_million_slots() {
     let market =
         Market { slot_count: 20_000_000, provider_count: 400_001, miss_interval: 10, ..MARKET };

@@ -35,7 +35,7 @@ fn measure_rounds(writer: &mut LogWriter, start: Instant) -> Vec<Duration> {
 
 /// All validators save a snapshot in second 4, and roll a segment in second 16.
 #[test]
-#[ignore = "prints timings and writes 5 GB; run it with --release --nocapture"]
+#[ignore = "prints timings and writes 5 GB; run it with --nocapture"]
 fn measure_sync_latency_of_a_hundred_validators() {
     let directories: Vec<_> = (0..VALIDATOR_COUNT).map(|_| DataDirectory::new()).collect();
     let open_storage = |directory: &DataDirectory| {
