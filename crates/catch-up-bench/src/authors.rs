@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use proofledger_consensus::{Block, BlockRef};
+use proofledger_consensus::Block;
 use proofledger_ledger::PayloadHeader;
 use proofledger_types::api::ChallengeInfo;
 use proofledger_types::{
@@ -36,7 +36,7 @@ pub struct Authors {
     provider_keys: Vec<SigningKey>,
     customer_keys: Vec<SigningKey>,
     challenged_slots: Box<dyn Iterator<Item = u32> + Send + Sync>,
-    parents: Vec<BlockRef>,
+    pub last_blocks: Vec<Arc<Block>>,
     pub submission_count: usize,
 }
 
@@ -59,36 +59,46 @@ impl Authors {
             provider_keys: providers.map(|seed| seed.to_signing_key()).collect(),
             customer_keys: customers.map(|seed| seed.to_signing_key()).collect(),
             challenged_slots: Box::new(iter_zipf(scenario.slots, 1.0)),
-            parents: Vec::new(),
+            last_blocks: Vec::new(),
             submission_count: 0,
         }
     }
 
-    /// Signs every author's block of `round`, which cites all blocks of the round before.
-    pub fn sign_round(&mut self, round: Round, feedback: &Feedback) -> Vec<Arc<Block>> {
-        let mut bodies = self.build_challenges(round);
-        bodies.extend(self.iter_proofs(round));
-        bodies.extend(feedback.challenges.iter().filter_map(build_response));
-        self.submission_count += bodies.len();
-
-        let timestamp_ms = round * self.chain.parameters().min_round_interval_ms;
-        let sign_block = |(position, (author, keys)): (usize, &(_, ValidatorKeys))| {
-            let own_bodies = bodies.iter().skip(position).step_by(self.validator_keys.len());
-            let payload = self.sign_payload(keys, feedback, own_bodies).into();
-            let key = &keys.signing_key;
-            Arc::new(Block::sign(
-                &self.chain,
-                key,
-                *author,
-                round,
-                timestamp_ms,
-                &self.parents,
-                payload,
-            ))
+    /// Signs every author's block of each of `rounds`. It cites all blocks of the round before.
+    pub fn sign_rounds(&mut self, rounds: &[Round], feedback: &Feedback) -> Vec<Vec<Arc<Block>>> {
+        let mut challenges =
+            feedback.challenges.chunks(feedback.challenges.len() / rounds.len() + 1);
+        let build_bodies = |&round: &Round| {
+            let mut bodies = self.build_challenges(round);
+            bodies.extend(self.iter_proofs(round));
+            bodies.extend(challenges.next().into_iter().flatten().filter_map(build_response));
+            self.submission_count += bodies.len();
+            (round, bodies)
         };
-        let blocks: Vec<_> = self.validator_keys.par_iter().enumerate().map(sign_block).collect();
-        self.parents = blocks.iter().map(|block| block.reference()).collect();
-        blocks
+        let bodies: Vec<_> = rounds.iter().map(build_bodies).collect();
+        let sign_payloads = |(round, bodies): (Round, Vec<_>)| {
+            let feedback = if round == rounds[0] { feedback } else { &Feedback::default() };
+            let payloads =
+                self.validator_keys.par_iter().enumerate().map(|(position, (_, keys))| {
+                    let own_bodies =
+                        bodies.iter().skip(position).step_by(self.validator_keys.len());
+                    self.sign_payload(keys, feedback, own_bodies)
+                });
+            (round, payloads.collect())
+        };
+        let payloads: Vec<_> = bodies.into_par_iter().map(sign_payloads).collect();
+        payloads.into_iter().map(|(round, payloads)| self.sign_blocks(round, payloads)).collect()
+    }
+
+    fn sign_blocks(&mut self, round: Round, payloads: Vec<Vec<u8>>) -> Vec<Arc<Block>> {
+        let timestamp_ms = round * self.chain.parameters().min_round_interval_ms;
+        let parents: Vec<_> = self.last_blocks.iter().map(|block| block.reference()).collect();
+        let blocks = self.validator_keys.iter().zip(payloads).map(|((author, keys), payload)| {
+            let (key, payload) = (&keys.signing_key, payload.into());
+            Arc::new(Block::sign(&self.chain, key, *author, round, timestamp_ms, &parents, payload))
+        });
+        self.last_blocks = blocks.collect();
+        self.last_blocks.clone()
     }
 
     fn sign_payload<'a>(

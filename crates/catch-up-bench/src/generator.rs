@@ -1,5 +1,7 @@
 //! Writes the data directory of a live validator, with the product's consensus and evaluator.
 
+use std::fs;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,10 +12,10 @@ use proofledger_consensus::{
 };
 use proofledger_storage::{LogWriter, Storage};
 use proofledger_types::api::LedgerStatus;
-use proofledger_types::{Chain, Checkpoint, Registry};
+use proofledger_types::{Chain, Checkpoint, Registry, decode, encode};
 use proofledger_validator::{
     CommitSource, CommitSummary, Evaluator, EvaluatorEffect, EvaluatorInput, EvaluatorReport,
-    LogCommand, extract_votes,
+    LogCommand, Store, extract_votes,
 };
 
 use crate::authors::{Authors, Feedback, is_offline};
@@ -21,7 +23,10 @@ use crate::scenario::{ABSENT_VALIDATOR, Scenario, derive_keys};
 
 /// Client signatures are verified, and the log is synced, at one in this many commits.
 const VERIFICATION_INTERVAL_COMMITS: u64 = 97;
+/// A longer step waits less for its slowest thread, but delays responses and votes by three steps.
+const ROUNDS_PER_STEP: usize = 5;
 
+#[derive(borsh::BorshSerialize, borsh::BorshDeserialize)]
 pub struct GeneratedHistory {
     pub last_blocks: Vec<Arc<Block>>,
     pub submission_count: usize,
@@ -30,8 +35,30 @@ pub struct GeneratedHistory {
     pub settled_checkpoint: Checkpoint,
 }
 
-/// Signs, orders and evaluates consecutive rounds at the same time.
-pub fn generate_history(
+/// Opens the history in `directory`, and generates it unless an earlier run completed it.
+pub fn open_history(
+    directory: &Path,
+    scenario: Scenario,
+    chain: &Arc<Chain>,
+    registry: Registry,
+) -> Result<(Arc<Storage>, GeneratedHistory)> {
+    let (storage, log_writer) = Storage::open(directory, chain, ABSENT_VALIDATOR, u64::MAX)?;
+    // The chain id, which `Storage::open` checks, covers every other option of the scenario.
+    let summary_file = directory.join(format!("summary-{}.bin", scenario.challenges_per_round));
+    if !summary_file.exists() {
+        ensure!(
+            storage.get_last_summary_index() == 0,
+            "{} holds an incomplete or different history",
+            directory.display()
+        );
+        let history = generate_history(scenario, chain, registry.into(), &storage, log_writer)?;
+        fs::write(&summary_file, encode(&history))?;
+    }
+    Ok((storage, decode(&fs::read(summary_file)?)?))
+}
+
+/// Signs, orders and evaluates three consecutive steps at the same time.
+fn generate_history(
     scenario: Scenario,
     chain: &Arc<Chain>,
     registry: Arc<Registry>,
@@ -50,22 +77,22 @@ pub fn generate_history(
     let evaluator = Evaluator::new(chain.clone(), registry.clone(), keys.bls_key);
     let mut recorder = Recorder { evaluator, storage, log_writer, feedback: Feedback::default() };
 
-    let (mut last_blocks, mut events) = (Vec::new(), Vec::new());
-    for round in 1..=scenario.get_last_round() {
+    let (mut blocks, mut events) = (Vec::new(), Vec::new());
+    for rounds in Vec::from_iter(1..=scenario.get_last_round()).chunks(ROUNDS_PER_STEP) {
         let feedback = std::mem::take(&mut recorder.feedback);
-        let (outcome, (new_events, new_blocks)) = rayon::join(
+        let outcome;
+        (outcome, (events, blocks)) = rayon::join(
             || recorder.record_events(events),
             || {
                 rayon::join(
-                    || order_blocks(&mut consensus, last_blocks),
-                    || authors.sign_round(round, &feedback),
+                    || order_rounds(&mut consensus, blocks),
+                    || authors.sign_rounds(rounds, &feedback),
                 )
             },
         );
         outcome?;
-        (last_blocks, events) = (new_blocks, new_events);
     }
-    events.extend(order_blocks(&mut consensus, last_blocks.clone()));
+    events.extend(order_rounds(&mut consensus, blocks));
     recorder.record_events(events)?;
     recorder.log_writer.execute([LogCommand::Sync])?;
 
@@ -73,7 +100,7 @@ pub fn generate_history(
     let settled = storage.history().get_certified_checkpoint(ledger.settled_checkpoint_index)?;
     let settled_checkpoint = settled.context("the history has no ordered certificate")?.checkpoint;
     check_missing_proofs(storage, &registry)?;
-    let submission_count = authors.submission_count;
+    let Authors { last_blocks, submission_count, .. } = authors;
     Ok(GeneratedHistory { last_blocks, submission_count, ledger, settled_checkpoint })
 }
 
@@ -85,17 +112,15 @@ fn check_missing_proofs(storage: &Storage, registry: &Registry) -> Result<()> {
     Ok(())
 }
 
-fn order_blocks(consensus: &mut Consensus, blocks: Vec<Arc<Block>>) -> Vec<Event> {
-    let now = Duration::from_millis(blocks.first().map_or(0, |block| block.timestamp_ms()));
-    for block in blocks {
-        let author = block.author();
-        consensus.handle_message(
-            now,
-            author,
-            Message::Block(BlockEnvelope { block, parent_digests: None }),
-        );
+fn order_rounds(consensus: &mut Consensus, rounds: Vec<Vec<Arc<Block>>>) -> Vec<Event> {
+    for blocks in rounds {
+        let now = Duration::from_millis(blocks[0].timestamp_ms());
+        for block in blocks {
+            let envelope = BlockEnvelope { block, parent_digests: None };
+            consensus.handle_message(now, envelope.block.author(), Message::Block(envelope));
+        }
+        consensus.advance(now);
     }
-    consensus.advance(now);
     std::iter::from_fn(|| consensus.poll_event()).collect()
 }
 

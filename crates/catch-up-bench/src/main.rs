@@ -16,10 +16,8 @@ use clap::Parser;
 use proofledger_client::{Client, ClientConfig};
 use proofledger_devnet::{Devnet, DevnetConfig};
 use proofledger_node::{NodeArguments, NodeConfig};
-use proofledger_storage::Storage;
-use proofledger_types::ValidatorIndex;
 
-use crate::generator::generate_history;
+use crate::generator::open_history;
 use crate::measurement::{Limits, Observer};
 use crate::peers::Peers;
 use crate::scenario::{ABSENT_VALIDATOR, SEED, Scenario};
@@ -35,9 +33,9 @@ struct Arguments {
     scenario: Scenario,
     #[command(flatten)]
     limits: Limits,
-    /// The parent of the temporary directory, which needs 10 GB for the default history
-    #[arg(long, value_name = "DIRECTORY", default_value_os_t = std::env::temp_dir())]
-    data_dir: PathBuf,
+    /// Keep the generated history here, or reuse the one that an earlier run kept
+    #[arg(long, value_name = "DIRECTORY")]
+    history_dir: Option<PathBuf>,
     #[command(subcommand)]
     node_command: Option<NodeCommand>,
 }
@@ -63,12 +61,10 @@ fn main() -> Result<()> {
 }
 
 #[tokio::main(flavor = "current_thread")]
-async fn run_benchmark(Arguments { scenario, limits, data_dir, .. }: Arguments) -> Result<()> {
+async fn run_benchmark(Arguments { scenario, limits, history_dir, .. }: Arguments) -> Result<()> {
     let started_at = Instant::now();
-    let directory = tempfile::TempDir::with_prefix_in("proofledger-catch-up-", data_dir)?;
-    eprintln!("generating {} rounds in {}", scenario.get_last_round(), directory.path().display());
-    let (registry, stakes) =
-        (Arc::new(scenario.build_registry()), vec![1; scenario.validators.into()]);
+    let directory = tempfile::TempDir::with_prefix("proofledger-catch-up-")?;
+    let (registry, stakes) = (scenario.build_registry(), vec![1; scenario.validators.into()]);
     let mut config = DevnetConfig::new(
         directory.path(),
         std::env::current_exe()?,
@@ -80,12 +76,11 @@ async fn run_benchmark(Arguments { scenario, limits, data_dir, .. }: Arguments) 
     let mut devnet = Devnet::create(config, &registry)?;
     let chain = devnet.chain().clone();
 
-    let source = devnet.get_validator(ValidatorIndex(scenario.get_servers().start));
-    let (storage, log_writer) =
-        Storage::open(&source.get_data_directory(), &chain, source.index(), u64::MAX)?;
-    let history = generate_history(scenario, &chain, registry, &storage, log_writer)?;
+    let history_directory = history_dir.unwrap_or(directory.path().join("history"));
+    eprintln!("preparing {} rounds in {}", scenario.get_last_round(), history_directory.display());
+    let (storage, history) = open_history(&history_directory, scenario, &chain, registry)?;
     println!(
-        "history: {} blocks, {} submissions, {} challenges filed, {} slashes, {} MB, generated in {:.0?}",
+        "history: {} blocks, {} submissions, {} challenges filed, {} slashes, {} MB, ready in {:.0?}",
         scenario.get_last_round() * history.last_blocks.len() as u64,
         history.submission_count,
         history.ledger.challenge_count,

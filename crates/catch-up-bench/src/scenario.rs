@@ -52,7 +52,7 @@ impl Scenario {
     /// a restart have the most commits to replay.
     pub fn get_last_round(&self) -> Round {
         /// Enough to certify the period and to slash its misses.
-        const SETTLEMENT_ROUNDS: Round = 50;
+        const SETTLEMENT_ROUNDS: Round = 100;
         let snapshot_rounds =
             self.snapshot_interval_checkpoints * self.build_parameters().checkpoint_interval_rounds;
         (self.period_rounds + SETTLEMENT_ROUNDS).next_multiple_of(snapshot_rounds)
