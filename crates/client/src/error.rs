@@ -15,6 +15,8 @@ pub enum ClientError {
     Transport { validator: ValidatorIndex, url: String, message: String },
     #[error("validator {validator} sent an invalid response: {message}")]
     InvalidResponse { validator: ValidatorIndex, message: String },
+    #[error("the list is not valid: {0}")]
+    InvalidList(String),
     #[error("no {subject} within {timeout:?}")]
     Timeout { subject: &'static str, timeout: Duration },
     #[error("{0}")]
@@ -27,9 +29,9 @@ impl ClientError {
         matches!(self, Self::Api { status: 404, .. })
     }
 
-    /// Returns whether a working validator refused the request itself.
+    /// Returns whether a working validator may answer so, for example in another period.
     pub(crate) fn is_refusal(&self) -> bool {
-        matches!(self, Self::Api { status: 400..429, .. })
+        matches!(self, Self::Api { status: 400..429, .. } | Self::InvalidList(_))
     }
 
     /// Returns whether other requests to the same validator are likely to fail too.
@@ -37,7 +39,7 @@ impl ClientError {
         match self {
             Self::Api { code, .. } => code == "not_ready",
             Self::Transport { .. } | Self::InvalidResponse { .. } => true,
-            Self::Rejected(_) | Self::Timeout { .. } | Self::InvalidArgument(_) => false,
+            _ => false,
         }
     }
 }

@@ -9,10 +9,19 @@ use crate::{Client, ClientError};
 
 impl Client {
     /// Returns the first success of `fetch`, and tries each validator at most once. A failure
-    /// starts two more attempts and each hedge delay one more. A refusal, such as `not_found`, is
-    /// final once more than 1/3 of stake has refused.
-    pub(crate) async fn fetch_from_any<'a, T, F>(
+    /// starts two more attempts, and each hedge delay doubles those in flight. A refusal, such as
+    /// `not_found`, is final once more than 1/3 of stake has refused.
+    pub(crate) async fn fetch_from_any<'a, T, F: Future<Output = Result<T, ClientError>>>(
         &'a self,
+        fetch: impl Fn(&'a Endpoint) -> F,
+    ) -> Result<T, ClientError> {
+        self.fetch_series_from_any(1, fetch).await
+    }
+
+    /// Like [`Self::fetch_from_any`], for a `fetch` that makes `request_count` requests in turn.
+    pub(crate) async fn fetch_series_from_any<'a, T, F>(
+        &'a self,
+        request_count: u32,
         fetch: impl Fn(&'a Endpoint) -> F,
     ) -> Result<T, ClientError>
     where
@@ -28,13 +37,13 @@ impl Client {
                 let attempt = fetch(&self.shared.get_link(validator).endpoint);
                 attempts.push(async move { (validator, attempt.await) });
             }
-            let hedge_delay = self.shared.view.load().hedge_delay;
+            let hedge_delay = self.shared.view.load().hedge_delay * request_count;
             let (validator, error) = match timeout(hedge_delay, attempts.next()).await {
                 Ok(Some((_, Ok(value)))) => return Ok(value),
                 Ok(Some((validator, Err(error)))) => (validator, error),
                 Ok(None) => return Err(reported_error.expect("at least one attempt failed")),
                 Err(_) => {
-                    start_count = 1;
+                    start_count = attempts.len();
                     continue;
                 }
             };

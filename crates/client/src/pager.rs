@@ -39,16 +39,20 @@ impl<T: BorshDeserialize> Pager<T> {
     }
 
     pub async fn fetch_page(&self) -> Result<Page<T>, ClientError> {
-        self.client.fetch_from_any(|endpoint| self.fetch_page_from(endpoint, self.cursor)).await
+        self.fetch_page_at(self.cursor).await
     }
 
-    /// Returns the items of every page, all from the same validator.
+    /// Returns the items of every page.
     pub async fn fetch_all(&self) -> Result<Vec<T>, ClientError> {
-        let max_count = MAX_LIST_BYTES / size_of::<T>();
-        self.client.fetch_from_any(|endpoint| self.fetch_all_from(endpoint, max_count)).await
+        self.collect_pages(MAX_LIST_BYTES / size_of::<T>(), |cursor| self.fetch_page_at(cursor))
+            .await
     }
 
-    async fn fetch_page_from(
+    async fn fetch_page_at(&self, cursor: u64) -> Result<Page<T>, ClientError> {
+        self.client.fetch_from_any(|endpoint| self.fetch_page_from(endpoint, cursor)).await
+    }
+
+    pub(crate) async fn fetch_page_from(
         &self,
         endpoint: &Endpoint,
         cursor: u64,
@@ -63,18 +67,20 @@ impl<T: BorshDeserialize> Pager<T> {
         Ok(page)
     }
 
-    pub(crate) async fn fetch_all_from(
+    pub(crate) async fn collect_pages<F: Future<Output = Result<Page<T>, ClientError>>>(
         &self,
-        endpoint: &Endpoint,
         max_count: usize,
+        fetch: impl Fn(u64) -> F,
     ) -> Result<Vec<T>, ClientError> {
         let (mut items, mut next_cursor) = (Vec::new(), Some(self.cursor));
         while let Some(cursor) = next_cursor {
-            let page = self.fetch_page_from(endpoint, cursor).await?;
+            let page = fetch(cursor).await?;
             items.extend(page.items);
             next_cursor = page.next_cursor;
             if items.len() > max_count {
-                return Err(endpoint.to_invalid_response(format!("more than {max_count} items")));
+                return Err(ClientError::InvalidList(format!(
+                    "it has more than {max_count} items"
+                )));
             }
         }
         Ok(items)

@@ -8,6 +8,8 @@ mod event;
 mod route;
 mod session;
 mod status_poller;
+#[cfg(test)]
+mod tests;
 mod timing;
 mod view;
 

@@ -97,11 +97,11 @@ impl Delivery {
         view.select_targets(candidates, limit, view.sum_stake(self.iter_supporters(result)))
     }
 
-    /// A receipt that did not count adds four targets: under 1.3% of such waves are all Byzantine.
+    /// A receipt that did not count adds eight targets, because each such wave costs a checkpoint.
     fn count_gradual_targets(&self) -> usize {
         let weights = self.attempts.iter().map(|attempt| match attempt.1 {
             AttemptState::Failed => 0,
-            AttemptState::Answered(ItemResult::Receipted) => 4,
+            AttemptState::Answered(ItemResult::Receipted) => 8,
             AttemptState::InFlight | AttemptState::Answered(_) => 1,
         });
         weights.sum::<usize>().max(1)

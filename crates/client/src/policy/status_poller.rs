@@ -18,6 +18,7 @@ pub(super) struct StatusPoller {
     /// The validators asked in the running check.
     asked: Vec<ValidatorIndex>,
     asked_at: Duration,
+    check_started_at: Duration,
     /// No query is sent before this time.
     next_query_at: Duration,
 }
@@ -42,7 +43,10 @@ impl StatusPoller {
         if now < due_at.max(self.next_query_at) {
             return (Vec::new(), due_at.max(self.next_query_at));
         }
-        (self.start_query(context, route), self.next_query_at)
+        // The signer of a false receipt would delay the checkpoint that exposes it.
+        let is_late =
+            needed_since.is_some_and(|since| now > since + view.timing.checkpoint_interval);
+        (self.start_query(context, route, is_late), self.next_query_at)
     }
 
     fn get_refresh_time(&self, context: Context, route: &Route) -> Option<Duration> {
@@ -71,19 +75,34 @@ impl StatusPoller {
         expected_at.max(view.last_status_at + view.timing.query_interval).min(refresh_at)
     }
 
-    fn start_query(&mut self, context: Context, route: &Route) -> Vec<ValidatorIndex> {
+    fn start_query(
+        &mut self,
+        context: Context,
+        route: &Route,
+        skip_preferred: bool,
+    ) -> Vec<ValidatorIndex> {
         let Context { now, view, .. } = context;
         let interval = view.timing.poll_interval;
-        let overdue_at = self.get_refresh_time(context, route).map(|time| time + interval / 2);
-        let is_wide = !self.asked.is_empty() && overdue_at.is_some_and(|time| now >= time);
+        if self.asked.is_empty() {
+            self.check_started_at = now;
+        }
+        let refresh_at = self.get_refresh_time(context, route);
+        let overdue_at =
+            refresh_at.map_or(self.check_started_at + interval, |time| time + interval / 2);
+        let is_wide = !self.asked.is_empty() && now >= overdue_at;
         if self.asked.len() == view.chain.committee().size() {
             self.asked.clear();
         }
-        let candidates = route.iter_candidates(view).filter(|other| !self.asked.contains(other));
+        let skip_count = usize::from(skip_preferred);
+        let order = route
+            .iter_candidates(view)
+            .skip(skip_count)
+            .chain(route.iter_candidates(view).take(skip_count));
+        let candidates = order.filter(|other| !self.asked.contains(other));
         let targets = view.select_targets(candidates, if is_wide { usize::MAX } else { 1 }, 0);
         self.asked.extend(&targets);
         let hedge_at = now + view.hedge_delay * self.asked.len().min(4) as u32;
-        let widen_at = overdue_at.map_or(Duration::MAX, |time| time.max(now + interval / 2));
+        let widen_at = overdue_at.max(now + interval / 2);
         (self.asked_at, self.next_query_at) = (now, hedge_at.min(widen_at));
         targets
     }

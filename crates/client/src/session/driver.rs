@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
-use proofledger_types::api::{ItemResult, SlotInfo};
+use proofledger_types::api::{ItemResult, MAX_PAGE_ITEMS, SlotInfo};
 use proofledger_types::{
     Committee, Digest, MAX_PROOFS_PER_SUBMISSION, Obligation, OwedSlot, ProviderId, SlotContent,
     SlotId, SlotProof, SubmissionBody, ValidatorIndex, hash_owed_slots,
@@ -227,25 +227,16 @@ impl Client {
         digest: Digest,
     ) -> Result<Arc<[OwedSlot]>, ClientError> {
         let pager = &self.list_owed_slots(provider, false);
-        self.fetch_from_any(|endpoint| async move {
-            // A validator in another period has another list, so a mismatch is not its fault.
-            let mismatch = || ClientError::Api {
-                validator: endpoint.validator,
-                status: 404,
-                code: "not_found".into(),
-                message: format!(
-                    "the owed slots of provider {provider} do not have digest {digest}"
-                ),
-            };
-            let infos = match pager.fetch_all_from(endpoint, count as usize).await {
-                Err(ClientError::InvalidResponse { .. }) => return Err(mismatch()),
-                result => result?,
-            };
+        self.fetch_series_from_any(1 + count / MAX_PAGE_ITEMS as u32, |endpoint| async move {
+            let fetch_page = |cursor| pager.fetch_page_from(endpoint, cursor);
+            let infos = pager.collect_pages(count as usize, fetch_page).await?;
             let slots: Arc<[_]> = infos
                 .iter()
                 .map(|&SlotInfo { slot, content, .. }| OwedSlot { slot, content })
                 .collect();
-            (hash_owed_slots(&slots) == digest).then_some(slots).ok_or_else(mismatch)
+            (hash_owed_slots(&slots) == digest).then_some(slots).ok_or_else(|| {
+                ClientError::InvalidList(format!("its digest is not owed_digest {digest}"))
+            })
         })
         .await
     }

@@ -1,0 +1,154 @@
+//! One session against randomized adversaries. `SESSION_SEED_COUNT` sets the number of runs.
+
+mod chain_model;
+mod scenario;
+mod simulation;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use proofledger_types::Obligation;
+
+use self::scenario::{BYZANTINE_FAULTS, Fault, Scenario};
+use self::simulation::Simulation;
+use super::{HedgeBudget, SessionEvent};
+
+const SHORT_WINDOW: Scenario = Scenario {
+    response_window_rounds: 40,
+    checkpoint_interval_rounds: 5,
+    proof_margins: 20..=100,
+    faults: BYZANTINE_FAULTS,
+    faulty_thirds: 1,
+    is_irregular: true,
+};
+const LONG_WINDOW: Scenario = Scenario {
+    response_window_rounds: 300,
+    checkpoint_interval_rounds: 20,
+    proof_margins: 100..=1000,
+    is_irregular: false,
+    ..SHORT_WINDOW
+};
+
+/// Totals over all seeds. Times are virtual.
+#[derive(Debug, Default)]
+struct Summary {
+    obligation_count: usize,
+    send_count: usize,
+    query_count: usize,
+    missed_count: usize,
+    /// The seed that replays it, and the obligation.
+    first_missed: Option<(u64, Obligation)>,
+    proof_receipt_p99: Duration,
+    confirmation_p99: Duration,
+}
+
+fn compute_p99(mut latencies: Vec<Duration>) -> Duration {
+    latencies.sort_unstable();
+    latencies[latencies.len() * 99 / 100]
+}
+
+/// Returns the time of each final event and whether it is `Confirmed`.
+fn collect_outcomes(simulation: &Simulation, seed: u64) -> BTreeMap<Obligation, (Duration, bool)> {
+    let mut outcomes = BTreeMap::new();
+    for (time, event) in &simulation.events {
+        let previous = match *event {
+            SessionEvent::Confirmed { obligation } => outcomes.insert(obligation, (*time, true)),
+            SessionEvent::TooLate { obligation } => outcomes.insert(obligation, (*time, false)),
+            SessionEvent::Rejected { .. } => panic!("seed {seed}: valid evidence got {event:?}"),
+            _ => None,
+        };
+        assert_eq!(previous, None, "seed {seed}: {event:?} is a second final event");
+    }
+    outcomes
+}
+
+/// Checks that each obligation ends with one event, which is true within the fault model.
+fn run_seeds(scenario: &Scenario) -> Summary {
+    let seed_count = std::env::var("SESSION_SEED_COUNT").map_or(400, |text| text.parse().unwrap());
+    let mut summary = Summary::default();
+    let (mut receipt_latencies, mut confirmation_latencies) = (Vec::new(), Vec::new());
+    for seed in 0..seed_count {
+        let mut simulation = Simulation::run_scenario(scenario, seed);
+        let outcomes = collect_outcomes(&simulation, seed);
+        for (&obligation, &started_at) in &simulation.start_times {
+            let is_counted = simulation.model.counted_rounds.contains_key(&obligation);
+            if !is_counted {
+                summary.missed_count += 1;
+                summary.first_missed.get_or_insert((seed, obligation));
+            }
+            let (finished_at, is_confirmed) = outcomes.get(&obligation).copied().unzip();
+            if scenario.faulty_thirds <= 1
+                && (is_counted || matches!(obligation, Obligation::Proof { .. }))
+            {
+                assert_eq!(is_confirmed, Some(is_counted), "seed {seed}: {obligation}");
+            }
+            confirmation_latencies
+                .push(finished_at.map_or(Duration::MAX, |time| time - started_at));
+            if let Obligation::Proof { .. } = obligation {
+                let receipted_at = simulation.honest_receipt_times.get(&obligation);
+                receipt_latencies
+                    .push(receipted_at.map_or(Duration::MAX, |&time| time - started_at));
+            }
+        }
+        assert_eq!(simulation.get_progress().pending_count, 0, "seed {seed}");
+        summary.obligation_count += simulation.start_times.len();
+        summary.send_count += simulation.send_count;
+        summary.query_count += simulation.query_count;
+    }
+    summary.proof_receipt_p99 = compute_p99(receipt_latencies);
+    summary.confirmation_p99 = compute_p99(confirmation_latencies);
+    println!("{summary:?}");
+    summary
+}
+
+#[test]
+fn byzantine_third_causes_no_miss_in_a_short_window() {
+    assert_eq!(run_seeds(&SHORT_WINDOW).first_missed, None);
+}
+
+#[test]
+fn byzantine_third_causes_no_miss_with_two_checkpoints_per_window() {
+    let scenario = Scenario { checkpoint_interval_rounds: 20, ..SHORT_WINDOW };
+    assert_eq!(run_seeds(&scenario).first_missed, None);
+}
+
+#[test]
+fn censors_delay_an_honest_receipt_by_about_one_checkpoint() {
+    // A round takes 50 or 75 ms on average, so checkpoints are up to 0.9 s and 1.5 s apart.
+    for (checkpoint_interval_rounds, limit_seconds) in [(12, 3), (20, 4)] {
+        let faults = &[Fault::Censor];
+        let summary = run_seeds(&Scenario { faults, checkpoint_interval_rounds, ..LONG_WINDOW });
+        assert_eq!(summary.first_missed, None);
+        assert!(summary.proof_receipt_p99 <= Duration::from_secs(limit_seconds), "{summary:?}");
+    }
+}
+
+#[test]
+fn healthy_network_confirms_with_one_send_per_obligation() {
+    let summary = run_seeds(&Scenario { faulty_thirds: 0, ..LONG_WINDOW });
+    assert_eq!(summary.first_missed, None);
+    assert!(summary.send_count * 100 <= summary.obligation_count * 101, "{summary:?}");
+    assert!(summary.confirmation_p99 <= Duration::from_millis(2500), "{summary:?}");
+}
+
+#[test]
+fn proofs_across_the_deadline_end_with_their_true_outcome() {
+    let summary = run_seeds(&Scenario { proof_margins: -30..=10, ..SHORT_WINDOW });
+    assert!(summary.missed_count > 0, "{summary:?}");
+}
+
+#[test]
+fn censors_with_more_than_a_third_of_stake_cause_misses() {
+    let scenario = Scenario { faults: &[Fault::Censor], faulty_thirds: 2, ..SHORT_WINDOW };
+    assert!(run_seeds(&scenario).missed_count > 0);
+}
+
+#[test]
+fn exhausted_budget_allows_one_hedge_per_five_results() {
+    let budget = HedgeBudget::new();
+    while budget.try_withdraw(1) {}
+    budget.deposit_results(50);
+    assert!(!budget.try_withdraw(11));
+    assert!(budget.try_withdraw(10));
+    assert!(!budget.try_withdraw(1));
+}

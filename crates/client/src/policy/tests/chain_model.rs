@@ -1,0 +1,188 @@
+//! A model of the ledger as one provider sees it. Every query is a function of a round.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use proofledger_types::api::{ItemResult, Rejection};
+use proofledger_types::testnet::TestnetSeed;
+use proofledger_types::*;
+
+use crate::policy::Job;
+
+/// A submission that arrives in round `r` is ordered by the leader of round `r + 2`.
+pub const ORDERING_ROUNDS: Round = 2;
+/// The leader of round `r` is committed in round `r + 2`.
+pub const COMMIT_ROUNDS: Round = 2;
+pub const CERTIFICATE_ROUNDS: Round = 3;
+const OWED_SLOT_COUNT: u32 = 6;
+
+pub struct ChainModel {
+    pub parameters: Parameters,
+    /// When each round starts.
+    pub round_times: Vec<Duration>,
+    /// The commit time of each leader round.
+    pub commit_times_ms: Vec<u64>,
+    /// The leader round of each challenge, in ascending order.
+    pub challenge_rounds: Vec<Round>,
+    /// The leader round at which each fulfilled obligation was counted.
+    pub counted_rounds: BTreeMap<Obligation, Round>,
+}
+
+/// The provider gains one slot and loses another in each period.
+pub fn list_owed_slots(period: Period) -> Arc<[OwedSlot]> {
+    let slots = (period..period + OWED_SLOT_COUNT).map(SlotId);
+    slots.map(|slot| OwedSlot { slot, content: TestnetSeed(0).derive_slot_content(slot) }).collect()
+}
+
+fn get_period_seed(period: Period) -> Digest {
+    Digest([period as u8; 32])
+}
+
+impl ChainModel {
+    pub fn get_round(&self, time: Duration) -> Round {
+        self.round_times.partition_point(|&start| start <= time).saturating_sub(1) as Round
+    }
+
+    pub fn get_period(&self, round: Round) -> Period {
+        (round / self.parameters.period_rounds) as Period
+    }
+
+    pub fn get_terms(&self, challenge: ChallengeId) -> Option<OpenChallenge> {
+        let round = *self.challenge_rounds.get(challenge.to_usize())?;
+        let slot = SlotId(self.get_period(round - 1) + challenge.0 as u32 % OWED_SLOT_COUNT);
+        let earliest_deadline_round = round + self.parameters.response_window_rounds;
+        let seed = Digest([round as u8 | 1; 32]);
+        Some(OpenChallenge { challenge, slot, seed, earliest_deadline_round })
+    }
+
+    pub fn iter_challenges(&self) -> impl Iterator<Item = ChallengeId> + use<> {
+        (0..self.challenge_rounds.len() as u64).map(ChallengeId)
+    }
+
+    pub fn get_deadline(&self, obligation: Obligation) -> Round {
+        let parameters = &self.parameters;
+        match obligation {
+            Obligation::Proof { period, .. } => parameters.get_deadline_round(period),
+            Obligation::Response { challenge } => {
+                let covering =
+                    parameters.round_up_to_checkpoint(self.challenge_rounds[challenge.to_usize()]);
+                let announced = covering + CERTIFICATE_ROUNDS + 1;
+                parameters.round_up_to_checkpoint(announced + parameters.response_window_rounds)
+            }
+        }
+    }
+
+    fn is_counted(&self, obligation: Obligation, round: Round) -> bool {
+        self.counted_rounds.get(&obligation).is_some_and(|&counted| counted <= round)
+    }
+
+    /// Returns the result that an honest validator gives for an item that arrives in `round`.
+    pub fn submit_item(&mut self, job: &Job, round: Round) -> ItemResult {
+        let Statement { obligation, seed, content } = job.statement;
+        let (created_round, expected) = match obligation {
+            Obligation::Proof { slot, period } => {
+                (u64::from(period) * self.parameters.period_rounds, (slot, get_period_seed(period)))
+            }
+            Obligation::Response { challenge } => match self.get_terms(challenge) {
+                Some(terms) => {
+                    (self.challenge_rounds[challenge.to_usize()], (terms.slot, terms.seed))
+                }
+                None => return ItemResult::Rejected { reason: Rejection::UnknownChallenge },
+            },
+        };
+        let reason = if round < created_round + COMMIT_ROUNDS {
+            Rejection::UnknownChallenge
+        } else if (content, seed) != (TestnetSeed(0).derive_slot_content(expected.0), expected.1) {
+            Rejection::InvalidEvidence
+        } else if round + ORDERING_ROUNDS <= self.get_deadline(obligation) {
+            self.counted_rounds.entry(obligation).or_insert(round + ORDERING_ROUNDS);
+            return ItemResult::Receipted;
+        } else if self.counted_rounds.contains_key(&obligation) {
+            return ItemResult::Receipted;
+        } else {
+            Rejection::TooLate
+        };
+        ItemResult::Rejected { reason }
+    }
+
+    /// Returns the newest checkpoint that is certified in `current_round`.
+    pub fn build_checkpoint(&self, current_round: Round) -> Checkpoint {
+        let interval = self.parameters.checkpoint_interval_rounds;
+        let index = (current_round.saturating_sub(CERTIFICATE_ROUNDS) / interval).max(1);
+        let round = index * interval;
+        let is_closed =
+            |&challenge: &_| self.get_deadline(Obligation::Response { challenge }) <= round;
+        Checkpoint {
+            index,
+            round,
+            commit_round: round,
+            commit_time_ms: self.commit_times_ms[round as usize],
+            period: self.get_period(round),
+            period_seed: get_period_seed(self.get_period(round)),
+            challenge_count: self.challenge_rounds.partition_point(|&other| other <= round) as u64,
+            closed_challenge_end: ChallengeId(
+                self.iter_challenges().take_while(is_closed).count() as u64
+            ),
+            ..Checkpoint::default()
+        }
+    }
+
+    pub fn build_status(&self, checkpoint: &Checkpoint) -> ProviderStatus {
+        let Checkpoint { period, round, .. } = *checkpoint;
+        let owed_slots = list_owed_slots(period);
+        let mut proved = Bitmap::new(owed_slots.len());
+        for (index, &OwedSlot { slot, .. }) in owed_slots.iter().enumerate() {
+            if self.is_counted(Obligation::Proof { slot, period }, round) {
+                proved.insert(index);
+            }
+        }
+        let open_challenges = (checkpoint.closed_challenge_end.0..checkpoint.challenge_count)
+            .map(ChallengeId)
+            .filter(|&challenge| !self.is_counted(Obligation::Response { challenge }, round))
+            .filter_map(|challenge| self.get_terms(challenge));
+        ProviderStatus {
+            provider: ProviderId(0),
+            collateral: 0,
+            owed_count: OWED_SLOT_COUNT,
+            owed_digest: hash_owed_slots(&owed_slots),
+            proved,
+            open_challenges: open_challenges.collect(),
+        }
+    }
+
+    /// Builds the fields of a verdict proof that a session reads.
+    pub fn build_verdict(&self, obligation: Obligation) -> VerdictProof {
+        let mut checkpoint = Checkpoint::default();
+        let is_missing = |obligation| !self.counted_rounds.contains_key(&obligation);
+        let chunk = match obligation {
+            Obligation::Proof { period, .. } => {
+                checkpoint.closed_period =
+                    Some(ClosedPeriod { period, is_void: false, slot_count: 100 });
+                let owed_slots = list_owed_slots(period);
+                let slots = owed_slots.iter().map(|owed| owed.slot);
+                VerdictChunk::Slots(
+                    slots.filter(|&slot| is_missing(Obligation::Proof { slot, period })).collect(),
+                )
+            }
+            Obligation::Response { challenge } => {
+                checkpoint.closed_challenge_start = challenge;
+                checkpoint.closed_challenge_end = ChallengeId(challenge.0 + 1);
+                let miss = MissedChallenge {
+                    challenge,
+                    slot: SlotId(0),
+                    period: 0,
+                    provider: ProviderId(0),
+                };
+                VerdictChunk::Challenges(
+                    is_missing(obligation).then_some(miss).into_iter().collect(),
+                )
+            }
+        };
+        let (digest, signers) = Default::default();
+        let certificate =
+            Certificate { index: 0, digest, signers, signature: BlsSignature([0; 48]) };
+        let certified = CertifiedCheckpoint { checkpoint, successors: Vec::new(), certificate };
+        VerdictProof { obligation, certified, chunk, path: Vec::new() }
+    }
+}

@@ -1,0 +1,128 @@
+//! Draws a committee, its faults and a chain from a seed.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+
+use proofledger_types::testnet::TestnetSeed;
+use proofledger_types::*;
+use rand::RngExt;
+use rand::rngs::ChaCha8Rng;
+use rand::seq::IndexedRandom;
+
+use super::chain_model::ChainModel;
+use crate::policy::START_TIME;
+
+pub const PERIOD_COUNT: Period = 3;
+const ROUND_INTERVAL_MS: u64 = 50;
+const HOUR_MS: u64 = 3_600_000;
+
+/// How a faulty validator treats one kind of request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    None,
+    Hang,
+    Refuse,
+    /// Receipts and drops submissions, hides challenges, and serves statuses with a steady delay.
+    Censor,
+    /// Rejects submissions, falsifies and invents challenges, and serves statuses ever later.
+    Lie,
+    /// Draws another fault for each request.
+    Random,
+}
+
+pub const BYZANTINE_FAULTS: &[Fault] =
+    &[Fault::None, Fault::Hang, Fault::Refuse, Fault::Censor, Fault::Lie, Fault::Random];
+
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    pub response_window_rounds: Round,
+    pub checkpoint_interval_rounds: Round,
+    /// How many rounds before the deadline each proof starts.
+    pub proof_margins: RangeInclusive<i64>,
+    pub faults: &'static [Fault],
+    /// The faulty validators hold less than this many thirds of the stake.
+    pub faulty_thirds: u64,
+    /// Includes stalls, and commit times that jump or stand still.
+    pub is_irregular: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct ValidatorModel {
+    /// One way, between it and the provider.
+    pub latency: Duration,
+    /// How much later than the fastest validator it sees each round.
+    pub lag: Duration,
+    pub submit_fault: Fault,
+    pub status_fault: Fault,
+    pub stream_fault: Fault,
+}
+
+impl Scenario {
+    pub fn build_chain(&self, rng: &mut ChaCha8Rng) -> Arc<Chain> {
+        let parameters = Parameters {
+            signatures: SignatureMode::Simulated,
+            min_round_interval_ms: ROUND_INTERVAL_MS,
+            period_rounds: 4 * self.response_window_rounds,
+            response_window_rounds: self.response_window_rounds,
+            checkpoint_interval_rounds: self.checkpoint_interval_rounds,
+            ..Parameters::default()
+        };
+        let max_exponent = rng.random_range(0..6);
+        let stakes: Vec<_> = (0..rng.random_range(4..=25))
+            .map(|_| 1 << rng.random_range(0..=max_exponent))
+            .collect();
+        let genesis = TestnetSeed(0).build_genesis(parameters, &stakes, &Registry::default());
+        Arc::new(Chain::new(genesis).unwrap())
+    }
+
+    /// The adversary knows `order`, in which the provider tries the validators, and takes the first.
+    pub fn build_validators(
+        &self,
+        committee: &Committee,
+        order: &[ValidatorIndex],
+        rng: &mut ChaCha8Rng,
+    ) -> Vec<ValidatorModel> {
+        let mut faulty = StakeTally::new(committee);
+        for &validator in order {
+            let stake = faulty.stake() + committee.get_stake(validator);
+            if 3 * stake < self.faulty_thirds * committee.total_stake() {
+                faulty.insert(committee, validator);
+            }
+        }
+        let faults: [_; 3] = std::array::from_fn(|_| *self.faults.choose(rng).unwrap());
+        let build = |validator| {
+            let [submit_fault, status_fault, stream_fault] =
+                if faulty.contains(validator) { faults } else { [Fault::None; 3] };
+            let [latency, lag] =
+                std::array::from_fn(|_| Duration::from_millis(rng.random_range(0..=60)));
+            ValidatorModel { latency, lag, submit_fault, status_fault, stream_fault }
+        };
+        committee.iter_validators().map(build).collect()
+    }
+
+    pub fn build_model(&self, parameters: &Parameters, rng: &mut ChaCha8Rng) -> ChainModel {
+        let last_round = parameters.get_deadline_round(PERIOD_COUNT - 1);
+        let max_round_ms = *[1, 2].choose(rng).unwrap() * ROUND_INTERVAL_MS;
+        let (mut elapsed_ms, mut clock_offset_ms) = (0, 1000 * HOUR_MS);
+        let (mut round_times, mut commit_times_ms) = (Vec::new(), Vec::<u64>::new());
+        for _ in 0..last_round + parameters.period_rounds {
+            round_times.push(START_TIME + Duration::from_millis(elapsed_ms));
+            let previous = commit_times_ms.last().copied().unwrap_or(0);
+            commit_times_ms.push(previous.max(clock_offset_ms + elapsed_ms));
+            elapsed_ms += rng.random_range(ROUND_INTERVAL_MS..=max_round_ms);
+            match rng.random_range(0..600) {
+                _ if !self.is_irregular => {}
+                0 | 1 => elapsed_ms += rng.random_range(0..5000),
+                2 => clock_offset_ms += 3 * HOUR_MS,
+                3 => clock_offset_ms -= 3 * HOUR_MS,
+                _ => {}
+            }
+        }
+        let mut challenge_rounds: Vec<_> =
+            (0..rng.random_range(1..60)).map(|_| rng.random_range(30..last_round)).collect();
+        challenge_rounds.sort_unstable();
+        let (parameters, counted_rounds) = (parameters.clone(), Default::default());
+        ChainModel { parameters, round_times, commit_times_ms, challenge_rounds, counted_rounds }
+    }
+}

@@ -1,0 +1,292 @@
+//! Runs one session against modeled validators in virtual time. No validator is ever marked as
+//! failing and no other session helps, so the session depends on its own decisions alone.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use proofledger_types::api::{ItemResult, Rejection};
+use proofledger_types::testnet::TestnetSeed;
+use proofledger_types::*;
+use rand::rngs::ChaCha8Rng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+
+use super::chain_model::{COMMIT_ROUNDS, ChainModel, ORDERING_ROUNDS, list_owed_slots};
+use super::scenario::{BYZANTINE_FAULTS, Fault, PERIOD_COUNT, Scenario, ValidatorModel};
+use crate::policy::*;
+
+const TICK: Duration = Duration::from_millis(10);
+const START_ROUND: usize = 20;
+/// A fetch with failover, whose first validator hangs.
+const FETCH_DELAY: Duration = Duration::from_millis(600);
+const FALSE_REJECTIONS: [Rejection; 4] = [
+    Rejection::TooLate,
+    Rejection::InvalidEvidence,
+    Rejection::Overloaded,
+    Rejection::FuturePeriod,
+];
+
+type Callback = Box<dyn FnOnce(&mut Simulation)>;
+
+pub struct Simulation {
+    pub model: ChainModel,
+    pub events: Vec<(Duration, SessionEvent)>,
+    /// When each proof was requested and each challenge was committed.
+    pub start_times: BTreeMap<Obligation, Duration>,
+    pub honest_receipt_times: BTreeMap<Obligation, Duration>,
+    pub send_count: usize,
+    pub query_count: usize,
+    now: Duration,
+    rng: ChaCha8Rng,
+    validators: Vec<ValidatorModel>,
+    /// How far a censor's statuses are behind.
+    censor_delay: Duration,
+    view: NetworkView,
+    budget: HedgeBudget,
+    session: Session,
+    timeout_at: Duration,
+    next_survey_at: Duration,
+    /// The validators that have answered each survey, by its start time.
+    surveys: BTreeMap<Duration, Vec<ValidatorIndex>>,
+    callbacks: BTreeMap<Duration, Vec<Callback>>,
+}
+
+impl Simulation {
+    pub fn run_scenario(scenario: &Scenario, seed: u64) -> Self {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let view = NetworkView::new(scenario.build_chain(&mut rng), &mut rng);
+        let salt = rng.random();
+        let order = view.get_fallback_order(salt);
+        let model = scenario.build_model(view.chain.parameters(), &mut rng);
+        let mut simulation = Self {
+            now: model.round_times[START_ROUND],
+            model,
+            events: Vec::new(),
+            start_times: BTreeMap::new(),
+            honest_receipt_times: BTreeMap::new(),
+            send_count: 0,
+            query_count: 0,
+            validators: scenario.build_validators(view.chain.committee(), order, &mut rng),
+            censor_delay: view.timing.poll_interval * (1 << rng.random_range(0..6)) / 4,
+            session: Session::new(Route::new(order[0], salt), false),
+            rng,
+            view,
+            budget: HedgeBudget::new(),
+            timeout_at: Duration::ZERO,
+            next_survey_at: Duration::ZERO,
+            surveys: BTreeMap::new(),
+            callbacks: BTreeMap::new(),
+        };
+        simulation.view.clock.is_survey_needed = true;
+        simulation.schedule_load(scenario);
+        simulation.run_tick();
+        let end = simulation.model.round_times[simulation.model.round_times.len() - START_ROUND];
+        while let Some((time, callbacks)) = simulation.callbacks.pop_first()
+            && time < end
+        {
+            simulation.now = time;
+            callbacks.into_iter().for_each(|callback| callback(&mut simulation));
+        }
+        simulation
+    }
+
+    pub fn get_progress(&mut self) -> SessionProgress {
+        self.update_session(|session, context| session.get_progress(context)).unwrap()
+    }
+
+    fn schedule_callback(&mut self, time: Duration, callback: impl FnOnce(&mut Self) + 'static) {
+        self.callbacks.entry(time.max(self.now)).or_default().push(Box::new(callback));
+    }
+
+    fn schedule_update(
+        &mut self,
+        time: Duration,
+        update: impl FnOnce(&mut Session, Context) + 'static,
+    ) {
+        self.schedule_callback(time, |simulation| simulation.update_session(update));
+    }
+
+    fn schedule_load(&mut self, scenario: &Scenario) {
+        for period in 0..PERIOD_COUNT {
+            for &OwedSlot { slot, .. } in list_owed_slots(period).iter() {
+                let margin = self.rng.random_range(scenario.proof_margins.clone());
+                let round = self.model.parameters.get_deadline_round(period) as i64 - margin;
+                let time = self.model.round_times[round as usize];
+                self.start_times.insert(Obligation::Proof { slot, period }, time);
+                self.schedule_update(time, move |session, _| {
+                    session.handle_proof_request(period, &[slot])
+                });
+            }
+        }
+        for challenge in self.model.iter_challenges() {
+            let round = self.model.challenge_rounds[challenge.to_usize()] + COMMIT_ROUNDS;
+            let time = self.model.round_times[round as usize];
+            self.start_times.insert(Obligation::Response { challenge }, time);
+            for validator in self.view.chain.committee().iter_validators() {
+                let ValidatorModel { latency, lag, .. } = self.validators[validator.to_usize()];
+                self.schedule_callback(time + lag + latency, move |simulation| {
+                    simulation.stream_challenge(validator, challenge);
+                });
+            }
+        }
+    }
+
+    fn run_tick(&mut self) {
+        if self.now >= self.timeout_at {
+            self.update_session(Session::handle_timeout);
+        }
+        if self.view.clock.is_survey_needed && self.now >= self.next_survey_at {
+            let started_at = self.now;
+            self.next_survey_at = started_at + self.view.timing.max_lag / 2;
+            for validator in self.view.chain.committee().iter_validators() {
+                self.request_checkpoint(validator, move |simulation, checkpoint| {
+                    let responders = simulation.surveys.entry(started_at).or_default();
+                    let was_complete = simulation.view.exceeds_one_third(responders.clone());
+                    responders.extend(checkpoint.map(|_| validator));
+                    if !was_complete && simulation.view.exceeds_one_third(responders.clone()) {
+                        simulation.view.clock.complete_survey(started_at);
+                    }
+                });
+            }
+        }
+        self.schedule_callback(self.now + TICK, Self::run_tick);
+    }
+
+    fn update_session<T>(&mut self, update: impl FnOnce(&mut Session, Context) -> T) -> T {
+        let context = Context { now: self.now, view: &self.view, budget: &self.budget };
+        let output = update(&mut self.session, context);
+        let actions;
+        (actions, self.timeout_at) = self.session.advance(context);
+        actions.into_iter().for_each(|action| self.run_action(action));
+        output
+    }
+
+    fn run_action(&mut self, action: Action) {
+        let fetched_at = self.now + FETCH_DELAY;
+        match action {
+            Action::Report(event) => self.events.push((self.now, event)),
+            Action::Subscribe(_) => {}
+            Action::Build(jobs) => {
+                for job in jobs {
+                    let targets = self
+                        .update_session(|session, context| session.handle_built(context, &[job]));
+                    targets.into_iter().for_each(|validator| self.submit_job(validator, job));
+                }
+            }
+            Action::QueryStatus(validator) => {
+                self.request_checkpoint(validator, move |simulation, checkpoint| {
+                    let status =
+                        checkpoint.map(|checkpoint| simulation.model.build_status(checkpoint));
+                    let answer = checkpoint.map(|checkpoint| (checkpoint, status.as_ref()));
+                    simulation.update_session(|session, context| {
+                        session.handle_status(context, validator, answer)
+                    });
+                });
+            }
+            Action::FetchOwedSlots { digest, .. } => {
+                let slots =
+                    list_owed_slots(self.model.get_period(self.model.get_round(fetched_at)));
+                let slots = Some(slots).filter(|slots| hash_owed_slots(slots) == digest);
+                self.schedule_update(fetched_at, move |session, context| {
+                    session.handle_owed_slots(context, digest, slots)
+                });
+            }
+            Action::FetchContent(obligation, slot) => {
+                let content = Some(TestnetSeed(0).derive_slot_content(slot));
+                let latency = self.validators.iter().map(|model| model.latency).max().unwrap();
+                self.schedule_update(self.now + 2 * latency, move |session, context| {
+                    session.handle_content(context, obligation, content)
+                });
+            }
+            Action::FetchVerdict(obligation) => {
+                let proof = self.model.build_verdict(obligation);
+                self.schedule_update(fetched_at, move |session, context| {
+                    session.handle_verdict(context, Some(&proof))
+                });
+            }
+        }
+    }
+
+    fn resolve_fault(&mut self, mut fault: Fault) -> Fault {
+        while fault == Fault::Random {
+            fault = *BYZANTINE_FAULTS.choose(&mut self.rng).unwrap();
+        }
+        fault
+    }
+
+    fn request_checkpoint(
+        &mut self,
+        validator: ValidatorIndex,
+        handle: impl FnOnce(&mut Self, Option<&Checkpoint>) + 'static,
+    ) {
+        self.query_count += 1;
+        let ValidatorModel { latency, lag, status_fault, .. } =
+            self.validators[validator.to_usize()];
+        let delay = match self.resolve_fault(status_fault) {
+            Fault::None => Some(lag),
+            Fault::Censor => Some(self.censor_delay),
+            Fault::Lie => Some((self.now - START_TIME) / 10),
+            Fault::Refuse => None,
+            Fault::Hang | Fault::Random => return,
+        };
+        let checkpoint = delay.map(|delay| {
+            self.model.build_checkpoint(self.model.get_round(self.now + latency - delay))
+        });
+        self.schedule_callback(self.now + 2 * latency, move |simulation| {
+            if let Some(checkpoint) = &checkpoint {
+                simulation.view.observe_checkpoint(simulation.now, checkpoint);
+            }
+            handle(simulation, checkpoint.as_ref());
+        });
+    }
+
+    fn submit_job(&mut self, validator: ValidatorIndex, job: Job) {
+        self.send_count += 1;
+        let ValidatorModel { latency, lag, submit_fault, .. } =
+            self.validators[validator.to_usize()];
+        // A faulty validator gains the most by answering just before it would be hedged.
+        let mut answered_at = self.now + self.view.hedge_delay.mul_f64(self.rng.random());
+        let result = match self.resolve_fault(submit_fault) {
+            Fault::None => {
+                let round = self.model.get_round(self.now + latency);
+                let result = self.model.submit_item(&job, round);
+                answered_at = self.now + 2 * latency;
+                if result == ItemResult::Receipted {
+                    let round = round + ORDERING_ROUNDS + self.rng.random_range(1..=COMMIT_ROUNDS);
+                    answered_at = self.model.round_times[round as usize] + lag + latency;
+                    self.honest_receipt_times
+                        .entry(job.statement.obligation)
+                        .or_insert(answered_at);
+                }
+                result
+            }
+            Fault::Censor => ItemResult::Receipted,
+            Fault::Lie => {
+                ItemResult::Rejected { reason: *FALSE_REJECTIONS.choose(&mut self.rng).unwrap() }
+            }
+            Fault::Refuse => ItemResult::Rejected { reason: Rejection::NotReady },
+            Fault::Hang | Fault::Random => return,
+        };
+        self.schedule_update(answered_at, move |session, context| {
+            session.handle_result(context, &job, validator, result)
+        });
+    }
+
+    fn stream_challenge(&mut self, validator: ValidatorIndex, challenge: ChallengeId) {
+        let mut terms = self.model.get_terms(challenge).unwrap();
+        match (
+            self.resolve_fault(self.validators[validator.to_usize()].stream_fault),
+            self.rng.random_range(0..5),
+        ) {
+            _ if !self.session.is_subscribed(validator) => return,
+            (Fault::None, _) => {}
+            (Fault::Lie, 0) => terms.seed = Digest::default(),
+            (Fault::Lie, 1) => terms.slot.0 += 1,
+            (Fault::Lie, 2) => terms.challenge.0 += 1,
+            (Fault::Lie, 3) => terms.challenge.0 = u64::MAX - challenge.0,
+            (Fault::Lie, _) => terms.earliest_deadline_round = Round::MAX,
+            _ => return,
+        }
+        self.update_session(|session, context| session.handle_streamed_challenge(context, &terms));
+    }
+}
