@@ -19,13 +19,15 @@ pub(super) struct StatusPoller {
     asked: Vec<ValidatorIndex>,
     asked_at: Duration,
     check_started_at: Duration,
+    /// How many of the best validators the next query skips.
+    rotation: usize,
     /// No query is sent before this time.
     next_query_at: Duration,
 }
 
 impl StatusPoller {
     /// Returns the validators to ask now, and when to call again. `needed_since` is the earliest
-    /// creation time of a checkpoint that could resolve a pending obligation.
+    /// creation time of a checkpoint that could confirm a receipt, or zero for a new period.
     pub fn poll_query(
         &mut self,
         context: Context,
@@ -43,10 +45,12 @@ impl StatusPoller {
         if now < due_at.max(self.next_query_at) {
             return (Vec::new(), due_at.max(self.next_query_at));
         }
-        // The signer of a false receipt would delay the checkpoint that exposes it.
-        let is_late =
-            needed_since.is_some_and(|since| now > since + view.timing.checkpoint_interval);
-        (self.start_query(context, route, is_late), self.next_query_at)
+        // A censor would delay the checkpoint that exposes its receipt, so once a confirmation is
+        // late, each check starts at another validator.
+        let is_late = needed_since
+            .is_some_and(|since| !since.is_zero() && now > since + view.timing.checkpoint_interval);
+        self.rotation = if is_late { self.rotation + 1 } else { 0 };
+        (self.start_query(context, route), self.next_query_at)
     }
 
     fn get_refresh_time(&self, context: Context, route: &Route) -> Option<Duration> {
@@ -75,12 +79,7 @@ impl StatusPoller {
         expected_at.max(view.last_status_at + view.timing.query_interval).min(refresh_at)
     }
 
-    fn start_query(
-        &mut self,
-        context: Context,
-        route: &Route,
-        skip_preferred: bool,
-    ) -> Vec<ValidatorIndex> {
+    fn start_query(&mut self, context: Context, route: &Route) -> Vec<ValidatorIndex> {
         let Context { now, view, .. } = context;
         let interval = view.timing.poll_interval;
         if self.asked.is_empty() {
@@ -93,11 +92,14 @@ impl StatusPoller {
         if self.asked.len() == view.chain.committee().size() {
             self.asked.clear();
         }
-        let skip_count = usize::from(skip_preferred);
+        let rotated = route.iter_candidates(view).nth(self.rotation);
+        if rotated.is_none_or(|validator| view.is_failing(validator)) {
+            self.rotation = 0;
+        }
         let order = route
             .iter_candidates(view)
-            .skip(skip_count)
-            .chain(route.iter_candidates(view).take(skip_count));
+            .skip(self.rotation)
+            .chain(route.iter_candidates(view).take(self.rotation));
         let candidates = order.filter(|other| !self.asked.contains(other));
         let targets = view.select_targets(candidates, if is_wide { usize::MAX } else { 1 }, 0);
         self.asked.extend(&targets);

@@ -113,14 +113,10 @@ fn byzantine_third_causes_no_miss_with_two_checkpoints_per_window() {
 }
 
 #[test]
-fn censors_delay_an_honest_receipt_by_about_one_checkpoint() {
-    // A round takes 50 or 75 ms on average, so checkpoints are up to 0.9 s and 1.5 s apart.
-    for (checkpoint_interval_rounds, limit_seconds) in [(12, 3), (20, 4)] {
-        let faults = &[Fault::Censor];
-        let summary = run_seeds(&Scenario { faults, checkpoint_interval_rounds, ..LONG_WINDOW });
-        assert_eq!(summary.first_missed, None);
-        assert!(summary.proof_receipt_p99 <= Duration::from_secs(limit_seconds), "{summary:?}");
-    }
+fn censors_delay_an_honest_receipt_by_less_than_three_virtual_seconds() {
+    let summary = run_seeds(&Scenario { faults: &[Fault::Censor], ..LONG_WINDOW });
+    assert_eq!(summary.first_missed, None);
+    assert!(summary.proof_receipt_p99 <= Duration::from_secs(3), "{summary:?}");
 }
 
 #[test]

@@ -1,0 +1,195 @@
+//! Four validators of equal stake whose answers a test scripts.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use http_body_util::{BodyExt, Full};
+use hyper::body::Incoming;
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use parking_lot::Mutex;
+use proofledger_client::{Client, ClientConfig};
+use proofledger_types::api::*;
+use proofledger_types::testnet::TestnetSeed;
+use proofledger_types::*;
+use tokio::net::{TcpListener, TcpStream};
+use tokio_rustls::TlsAcceptor;
+use tokio_util::either::Either;
+
+pub const SEED: TestnetSeed = TestnetSeed(7);
+/// Every client's first choice.
+pub const FIRST: ValidatorIndex = ValidatorIndex(0);
+
+#[derive(Clone)]
+pub struct Request {
+    pub chain: Arc<Chain>,
+    pub validator: ValidatorIndex,
+    pub uri: hyper::Uri,
+    pub submissions: Vec<Submission>,
+}
+
+pub enum Response {
+    Body(Vec<u8>),
+    Error(u16, &'static str),
+    Hang,
+}
+
+pub fn encode_response(value: &impl borsh::BorshSerialize) -> Response {
+    Response::Body(encode(value))
+}
+
+pub fn derive_keys(validator: ValidatorIndex) -> ValidatorKeys {
+    ValidatorKeys::from_seed(&SEED.derive_validator_seed(validator))
+}
+
+/// The scripted validators check no client signature, so one key serves every role.
+pub fn derive_client_key() -> SigningKey {
+    SEED.derive_market_seed().to_signing_key()
+}
+
+impl Request {
+    pub fn get_parameter(&self, name: &str) -> &str {
+        let mut pairs =
+            self.uri.query().unwrap().split('&').filter_map(|pair| pair.split_once('='));
+        pairs.find(|pair| pair.0 == name).unwrap().1
+    }
+
+    pub fn receipt_items(&self) -> SubmitResponse {
+        let bodies = self.submissions.iter().map(|submission| &submission.body);
+        let obligations: Vec<_> = bodies
+            .flat_map(|body| (0..body.count_items()).filter_map(|index| body.get_obligation(index)))
+            .collect();
+        let (results, keys) =
+            (vec![ItemResult::Receipted; obligations.len()], derive_keys(self.validator));
+        let receipt = Receipt::sign(&self.chain, self.validator, &keys.signing_key, obligations);
+        SubmitResponse { results, receipt: Some(receipt) }
+    }
+
+    pub fn answer_items(&self, result: ItemResult) -> Response {
+        let item_count = self.submissions.iter().map(|entry| entry.body.count_items()).sum();
+        encode_response(&SubmitResponse { results: vec![result; item_count], receipt: None })
+    }
+
+    pub fn answer_status(&self, market_sequence: u64) -> Response {
+        encode_response(&NodeStatus {
+            chain_id: self.chain.id(),
+            validator: self.validator,
+            consensus: ConsensusStatus { phase: NodePhase::Ready, ..Default::default() },
+            ledger: LedgerStatus { market_sequence, ..Default::default() },
+            certified_checkpoint_index: 0,
+            deadline_earliest_in_ms: 0,
+            deadline_estimated_in_ms: 0,
+        })
+    }
+
+    pub fn certify_checkpoint(&self, checkpoint: Checkpoint) -> CertifiedCheckpoint {
+        let checkpoint = Checkpoint { chain_id: self.chain.id(), ..checkpoint };
+        let (index, digest) = (checkpoint.index, checkpoint.compute_digest());
+        let sign =
+            |signer| Vote::sign(&self.chain, &derive_keys(signer).bls_key, index, digest).share;
+        let shares: Vec<_> = self.chain.committee().iter_validators().map(sign).collect();
+        let signature = self.chain.aggregate_shares(&shares).unwrap();
+        let certificate = Certificate { index, digest, signers: Bitmap(vec![0b1111]), signature };
+        CertifiedCheckpoint { checkpoint, successors: Vec::new(), certificate }
+    }
+}
+
+pub struct Network {
+    pub chain: Arc<Chain>,
+    requests: Mutex<Vec<Request>>,
+    script: Box<dyn Fn(&Request) -> Response + Send + Sync>,
+    tls: Option<TlsAcceptor>,
+}
+
+impl Network {
+    pub async fn start(
+        script: impl Fn(&Request) -> Response + Send + Sync + 'static,
+    ) -> (Arc<Self>, Client) {
+        let network = Self::start_with_tls(None, script).await;
+        (network.clone(), network.create_client(ClientConfig::default()))
+    }
+
+    pub async fn start_with_tls(
+        tls: Option<TlsAcceptor>,
+        script: impl Fn(&Request) -> Response + Send + Sync + 'static,
+    ) -> Arc<Self> {
+        let parameters = Parameters { min_round_interval_ms: 10, ..Parameters::default() };
+        let mut genesis = SEED.build_genesis(parameters, &[1; 4], &Registry::default());
+        let mut listeners = Vec::new();
+        for entry in &mut genesis.validators {
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let scheme = if tls.is_some() { "https" } else { "http" };
+            entry.api_url = format!("{scheme}://{}", listener.local_addr().unwrap());
+            listeners.push(listener);
+        }
+        let (chain, script) = (Arc::new(Chain::new(genesis).unwrap()), Box::new(script));
+        let network = Arc::new(Self { chain, requests: Mutex::default(), script, tls });
+        for (listener, validator) in listeners.into_iter().zip((0..).map(ValidatorIndex)) {
+            let network = network.clone();
+            tokio::spawn(async move {
+                while let Ok((socket, _)) = listener.accept().await {
+                    tokio::spawn(network.clone().serve_connection(validator, socket));
+                }
+            });
+        }
+        network
+    }
+
+    pub fn create_client(&self, config: ClientConfig) -> Client {
+        Client::new(self.chain.clone(), ClientConfig { first_choice: Some(FIRST), ..config })
+            .unwrap()
+    }
+
+    pub fn list_requests(&self, path: &str) -> Vec<Request> {
+        self.requests.lock().iter().filter(|request| request.uri.path() == path).cloned().collect()
+    }
+
+    async fn serve_connection(
+        self: Arc<Self>,
+        validator: ValidatorIndex,
+        socket: TcpStream,
+    ) -> Option<()> {
+        socket.set_nodelay(true).ok()?;
+        let stream = match &self.tls {
+            Some(acceptor) => Either::Left(acceptor.accept(socket).await.ok()?),
+            None => Either::Right(socket),
+        };
+        let service =
+            hyper::service::service_fn(|request| self.clone().serve_request(validator, request));
+        let builder = hyper::server::conn::http2::Builder::new(TokioExecutor::new());
+        builder.serve_connection(TokioIo::new(stream), service).await.ok()
+    }
+
+    async fn serve_request(
+        self: Arc<Self>,
+        validator: ValidatorIndex,
+        request: hyper::Request<Incoming>,
+    ) -> Result<hyper::Response<Full<Bytes>>, Infallible> {
+        let (head, body) = request.into_parts();
+        let body = body.collect().await.unwrap_or_default().to_bytes();
+        let submissions =
+            decode::<SubmitRequest>(&body).map_or(Vec::new(), |body| body.submissions);
+        let request = Request { chain: self.chain.clone(), validator, uri: head.uri, submissions };
+        self.requests.lock().push(request.clone());
+        let (status, body) = match (self.script)(&request) {
+            _ if body.len() > MAX_SUBMIT_BYTES => (413, Vec::new()),
+            Response::Body(body) => (200, body),
+            Response::Error(status, code) => {
+                let body = ErrorBody { code: code.into(), message: "scripted\x1b".into() };
+                (status, serde_json::to_vec(&body).unwrap())
+            }
+            Response::Hang => std::future::pending().await,
+        };
+        Ok(hyper::Response::builder().status(status).body(body.into()).unwrap())
+    }
+}
+
+pub async fn wait_until(mut condition: impl AsyncFnMut() -> bool) {
+    let polling = async {
+        while !condition().await {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(120), polling).await.expect("the condition holds");
+}

@@ -1,0 +1,153 @@
+//! Provider `i` owes slot `i` and the response to challenge `i`. The first validator censors.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Instant;
+
+use parking_lot::Mutex;
+use proofledger_client::*;
+use proofledger_types::api::*;
+use proofledger_types::merkle::{MerkleTree, hash_leaf};
+use proofledger_types::*;
+
+use crate::network::*;
+
+const PROVIDER_COUNT: u32 = 50;
+
+fn list_obligations(index: u32) -> [Obligation; 2] {
+    [
+        Obligation::Proof { slot: SlotId(index), period: 0 },
+        Obligation::Response { challenge: ChallengeId(index.into()) },
+    ]
+}
+
+fn build_status(index: u32, counted: &BTreeSet<Obligation>) -> ProviderStatus {
+    let (slot, challenge) = (SlotId(index), ChallengeId(index.into()));
+    let [is_proved, is_answered] =
+        list_obligations(index).map(|obligation| counted.contains(&obligation));
+    let terms =
+        OpenChallenge { challenge, slot, seed: Digest::default(), earliest_deadline_round: 36_000 };
+    ProviderStatus {
+        provider: ProviderId(index),
+        collateral: 0,
+        owed_count: 1,
+        owed_digest: hash_owed_slots(&[OwedSlot { slot, content: SEED.derive_slot_content(slot) }]),
+        proved: Bitmap(vec![is_proved.into()]),
+        open_challenges: if is_answered { Vec::new() } else { vec![terms] },
+    }
+}
+
+fn answer_query(request: &Request, round: Round, counted: &BTreeSet<Obligation>) -> Response {
+    let statuses: Vec<_> = (0..PROVIDER_COUNT).map(|index| build_status(index, counted)).collect();
+    let tree = MerkleTree::new(statuses.iter().map(hash_leaf).collect());
+    let checkpoint = Checkpoint {
+        index: round + 1,
+        commit_round: round,
+        provider_count: PROVIDER_COUNT,
+        challenge_count: PROVIDER_COUNT.into(),
+        provider_root: tree.root(),
+        ..Checkpoint::default()
+    };
+    match request.uri.path().split('/').collect::<Vec<_>>()[2..] {
+        ["certificates", "latest"] => encode_response(&request.certify_checkpoint(checkpoint)),
+        ["certified-status"] => {
+            let indexes =
+                request.get_parameter("providers").split(',').map(|text| text.parse().unwrap());
+            let prove =
+                |index| StatusProof { path: tree.get_path(index), status: statuses[index].clone() };
+            let certified = request.certify_checkpoint(checkpoint);
+            encode_response(&CertifiedStatus { certified, statuses: indexes.map(prove).collect() })
+        }
+        ["providers", index, "slots"] => {
+            let slot = index.parse().unwrap();
+            let content = SEED.derive_slot_content(slot);
+            let info = SlotInfo {
+                slot,
+                content,
+                period: 0,
+                provider: None,
+                next_provider: None,
+                is_proved: false,
+            };
+            let items = if request.validator == FIRST { Vec::new() } else { vec![info] };
+            encode_response(&Page { items, next_cursor: None })
+        }
+        ["status"] => request.answer_status(0),
+        _ => Response::Hang,
+    }
+}
+
+/// Fails the first attempt for each obligation.
+#[derive(Default)]
+struct UnreliableEvidence(Mutex<BTreeSet<Obligation>>);
+
+impl EvidenceSource for UnreliableEvidence {
+    fn build_evidence(
+        &self,
+        provider: ProviderId,
+        slot: SlotId,
+        statement: &Statement,
+    ) -> Result<Evidence, EvidenceError> {
+        if self.0.lock().insert(statement.obligation) {
+            return Err(EvidenceError::Failed("scripted read error".into()));
+        }
+        TokenEvidence.build_evidence(provider, slot, statement)
+    }
+}
+
+#[tokio::test]
+async fn sessions_confirm_past_a_censor_and_share_their_requests() {
+    let (counted, started_at) = (Arc::new(Mutex::new(BTreeSet::new())), Instant::now());
+    let script_counted = counted.clone();
+    let (network, client) = Network::start(move |request| {
+        if request.submissions.is_empty() {
+            return answer_query(
+                request,
+                started_at.elapsed().as_millis() as u64 / 10,
+                &script_counted.lock(),
+            );
+        }
+        let body = request.receipt_items();
+        if request.validator != FIRST {
+            script_counted.lock().extend(&body.receipt.as_ref().unwrap().obligations);
+        }
+        encode_response(&body)
+    })
+    .await;
+    let (confirmed, evidence) =
+        (Arc::new(Mutex::new(Vec::new())), Arc::<UnreliableEvidence>::default());
+    let observer_confirmed = confirmed.clone();
+    let observer = Arc::new(move |_, event| {
+        if let SessionEvent::Confirmed { obligation } = event {
+            observer_confirmed.lock().push((obligation, counted.lock().contains(&obligation)));
+        }
+    });
+    let start_session = |index| {
+        client.start_session(SessionConfig::new(
+            ProviderId(index),
+            derive_client_key(),
+            evidence.clone(),
+            observer.clone(),
+        ))
+    };
+    let sessions: Vec<_> = (0..PROVIDER_COUNT).map(start_session).collect();
+
+    let expected: BTreeSet<_> = (0..PROVIDER_COUNT)
+        .flat_map(list_obligations)
+        .map(|obligation| (obligation, true))
+        .collect();
+    wait_until(async || confirmed.lock().len() >= expected.len()).await;
+    confirmed.lock().sort_unstable();
+    assert_eq!(*confirmed.lock(), Vec::from_iter(expected));
+    assert!(sessions.iter().all(|session| session.get_progress().unwrap().pending_count == 0));
+    for path in ["/v1/certified-status", "/v1/challenges/stream"] {
+        let requests = network.list_requests(path);
+        assert!(
+            requests.iter().any(|request| request.get_parameter("providers").contains(',')),
+            "{path}"
+        );
+    }
+
+    drop(sessions);
+    wait_until(async || Arc::strong_count(&evidence) == 1).await;
+}
