@@ -293,7 +293,7 @@ impl ReferenceLedger {
             let is_evicted =
                 (1..=slot.consecutive_miss_count).contains(&parameters.eviction_miss_count);
             let owner = slot.next_owner.take().unwrap_or(slot.owner.filter(|_| !is_evicted));
-            if is_evicted || owner != slot.owner {
+            if owner != slot.owner {
                 *slot = Slot::new(slot.content, owner);
             }
         }
