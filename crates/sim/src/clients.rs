@@ -172,14 +172,17 @@ impl Clients {
             SubmissionBody::Market { .. } => &self.market_key,
         };
         let submission = body.sign(&self.chain, key);
-        let target =
-            ValidatorIndex(self.random.random_range(0..self.chain.committee().size() as u16));
+        let target = self.draw_validator();
         self.tasks.entry(round).or_default().push(Task {
             submission,
             target,
             attempt_count,
             status_bits,
         });
+    }
+
+    fn draw_validator(&mut self) -> ValidatorIndex {
+        ValidatorIndex(self.random.random_range(0..self.chain.committee().size() as u16))
     }
 
     /// Returns the requests to send during `round`. `get_view` gives a validator's certified view.
@@ -206,6 +209,12 @@ impl Clients {
             if task.attempt_count > 0 {
                 self.tasks.entry(round + RETRY_ROUNDS).or_default().push(task);
             }
+        }
+        if let Some(proof) =
+            self.unauthorized_proof.clone().filter(|_| self.random.random_bool(0.2))
+        {
+            let target = self.draw_validator();
+            self.append_submission(&mut requests, target, proof);
         }
         requests
     }

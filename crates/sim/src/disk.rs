@@ -65,6 +65,7 @@ pub struct Disk {
     last_summary_index: CommitIndex,
     signing_floor: Option<Round>,
     snapshot: Option<Arc<Snapshot>>,
+    previous_snapshot: Option<Arc<Snapshot>>,
     records: BTreeMap<CheckpointIndex, Arc<CheckpointRecord>>,
     certificates: BTreeMap<CheckpointIndex, Certificate>,
     /// Archive entries that are readable but not durable, in write order.
@@ -156,7 +157,7 @@ impl Disk {
     fn save_snapshot(&mut self, snapshot: Arc<Snapshot>) {
         let index = snapshot.certified.checkpoint.index;
         if self.get_snapshot_checkpoint().is_none_or(|stored| stored.index < index) {
-            self.snapshot = Some(snapshot);
+            self.previous_snapshot = self.snapshot.replace(snapshot);
         }
     }
 
@@ -256,8 +257,8 @@ impl Store for Disk {
         offset: u64,
         max_bytes: usize,
     ) -> StoreResult<Option<Vec<u8>>> {
-        let snapshot =
-            self.snapshot.as_ref().filter(|stored| stored.certified.checkpoint.index == index);
+        let mut snapshots = self.snapshot.iter().chain(&self.previous_snapshot);
+        let snapshot = snapshots.find(|stored| stored.certified.checkpoint.index == index);
         Ok(snapshot.map(|stored| {
             stored.bytes.iter().skip(offset as usize).take(max_bytes).copied().collect()
         }))

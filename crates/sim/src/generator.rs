@@ -12,6 +12,10 @@ use crate::time::draw_delay;
 
 /// One seed in this many uses real signatures, which cost about twenty ordinary runs.
 const REAL_SIGNATURE_SEED_INTERVAL: u64 = 500;
+/// Catch-up assumes that a snapshot is kept for longer than its download takes.
+const MIN_SNAPSHOT_ROUNDS: Round = 4;
+/// An absence that outlasts the blocks that peers keep in memory, and so needs catch-up from disk.
+const LONG_ABSENCE_ROUNDS: u32 = 130;
 
 /// Returns the schedule of `seed`.
 pub fn generate_schedule(seed: u64) -> Schedule {
@@ -57,14 +61,18 @@ impl Generator {
     }
 
     fn draw_parameters(&mut self, seed: u64) -> Parameters {
+        let checkpoint_interval_rounds: Round = self.choose_value([1, 3, 4, 5, 7, 10]);
         let is_real = seed.is_multiple_of(REAL_SIGNATURE_SEED_INTERVAL);
         Parameters {
             signatures: if is_real { SignatureMode::Real } else { SignatureMode::Simulated },
             min_round_interval_ms: self.choose_value([50, 100, 100, 200]),
             period_rounds: self.0.random_range(12..=30),
             response_window_rounds: self.0.random_range(4..=16),
-            checkpoint_interval_rounds: self.choose_value([1, 3, 4, 5, 7, 10]),
-            snapshot_interval_checkpoints: self.0.random_range(1..=6),
+            checkpoint_interval_rounds,
+            snapshot_interval_checkpoints: self
+                .0
+                .random_range(MIN_SNAPSHOT_ROUNDS..=30)
+                .div_ceil(checkpoint_interval_rounds),
             gc_depth: self.choose_value([3, 3, 3, 4, 5, 6, 12, 60]),
             reputation_interval_commits: self.choose_value([1, 2, 3, 7, 20]),
             challenge_lifetime_rounds: self.0.random_range(8..=16),
@@ -123,6 +131,15 @@ impl Generator {
                 }
             };
             faults.push(self.draw_timing(schedule, kind, validators));
+        }
+        // Byzantine validators that keep cooperating would hide what an honest quorum cannot do alone.
+        if self.0.random_bool(0.25) {
+            let crash = self.draw_timing(
+                schedule,
+                FaultKind::Crash(DiskFault::PowerCut),
+                byzantine.to_vec(),
+            );
+            faults.push(Fault { duration: None, ..crash });
         }
         faults
     }
@@ -212,6 +229,10 @@ impl Generator {
             parameters.min_round_interval().max(schedule.delays.compute_block_delay() / 2);
         let max_delay = round_time * self.choose_value([0, 0, 1, 10]);
         let max_duration = round_time * self.choose_value([1, 10, 20, 50]);
+        let duration = match kind {
+            FaultKind::Crash(_) if self.0.random_bool(0.08) => round_time * LONG_ABSENCE_ROUNDS,
+            _ => draw_delay(&mut self.0, max_duration),
+        };
         let is_permanent = match kind {
             FaultKind::Byzantine(Attack::Fork { is_isolated: true, .. }) => false,
             FaultKind::Byzantine(_) => self.0.random(),
@@ -225,7 +246,7 @@ impl Generator {
             trigger: self
                 .choose_value([RoundStart, RoundStart, Proposal, Broadcast, Receipt, CatchUp]),
             delay: draw_delay(&mut self.0, max_delay),
-            duration: (!is_permanent).then(|| draw_delay(&mut self.0, max_duration)),
+            duration: (!is_permanent).then_some(duration),
         }
     }
 }

@@ -34,24 +34,39 @@ impl<Event> EventQueue<Event> {
 }
 
 /// The queue of a worker thread, which completes one job at a time.
-pub struct WorkQueue<Job>(VecDeque<(Duration, Job)>);
+pub struct WorkQueue<Job> {
+    /// Each job with its service time.
+    jobs: VecDeque<(Duration, Job)>,
+    first_job_start: Duration,
+    /// Extends every job that takes any time, including those that are already queued.
+    pub fault_delay: Duration,
+}
 
 impl<Job> WorkQueue<Job> {
     pub fn new() -> Self {
-        Self(VecDeque::new())
+        Self { jobs: VecDeque::new(), first_job_start: Duration::ZERO, fault_delay: Duration::ZERO }
     }
 
     pub fn push(&mut self, now: Duration, service_time: Duration, job: Job) {
-        let start = self.0.back().map_or(now, |&(completion, _)| completion.max(now));
-        self.0.push_back((start + service_time, job));
+        if self.jobs.is_empty() {
+            self.first_job_start = now;
+        }
+        self.jobs.push_back((service_time, job));
     }
 
     pub fn pop_completed(&mut self, now: Duration) -> Option<Job> {
-        self.0.pop_front_if(|(completion, _)| *completion <= now).map(|(_, job)| job)
+        self.get_next_completion().filter(|&completion| completion <= now)?;
+        self.first_job_start = now;
+        self.jobs.pop_front().map(|(_, job)| job)
     }
 
     pub fn get_next_completion(&self) -> Option<Duration> {
-        self.0.front().map(|&(completion, _)| completion)
+        let &(service_time, _) = self.jobs.front()?;
+        Some(
+            self.first_job_start
+                + service_time
+                + self.fault_delay * u32::from(!service_time.is_zero()),
+        )
     }
 }
 

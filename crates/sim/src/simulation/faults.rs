@@ -31,8 +31,8 @@ pub struct Impairments {
     is_down: bool,
     pub is_paused: bool,
     pub send_delay: Duration,
-    pub sync_delay: Duration,
-    pub evaluation_delay: Duration,
+    sync_delay: Duration,
+    evaluation_delay: Duration,
 }
 
 impl<'a> Simulation<'a> {
@@ -191,6 +191,8 @@ impl<'a> Simulation<'a> {
         }
         if let Some(process) = &mut self.hosts[id.to_usize()].process {
             process.clock.set_rate(self.now, clock_rate);
+            process.evaluations.fault_delay = impairments.evaluation_delay;
+            process.log_syncs.fault_delay = impairments.sync_delay;
             self.schedule_wake(id, self.now);
         }
         Ok(())

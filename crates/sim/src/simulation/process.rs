@@ -47,8 +47,8 @@ pub struct Process {
     pub view: Option<Arc<CertifiedView>>,
     evaluator: Evaluator,
     admission: Admission,
-    evaluations: WorkQueue<EvaluatorInput>,
-    log_syncs: WorkQueue<()>,
+    pub evaluations: WorkQueue<EvaluatorInput>,
+    pub log_syncs: WorkQueue<()>,
     archive_writes: WorkQueue<ArchiveWrite>,
     outcomes: WorkQueue<(Ticket, BatchOutcome)>,
     requests: BTreeMap<RequestId, OpenRequest>,
@@ -265,7 +265,7 @@ impl Simulation<'_> {
             self.increment_counter(counter);
             self.trigger_faults(process.id.validator, Trigger::CatchUp);
         }
-        service_time += self.get_host(process.id).impairments.evaluation_delay;
+
         process.evaluations.push(self.now, service_time, input);
     }
 
@@ -289,8 +289,7 @@ impl Simulation<'_> {
             }
             LogCommand::AppendSummary(summary) => self.checker.check_summary(summary)?,
             LogCommand::Sync => {
-                let service_time = draw_delay(&mut self.random, self.schedule.delays.disk_sync)
-                    + self.get_host(process.id).impairments.sync_delay;
+                let service_time = draw_delay(&mut self.random, self.schedule.delays.disk_sync);
                 process.log_syncs.push(self.now, service_time, ());
             }
             _ => {}
