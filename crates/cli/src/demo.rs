@@ -44,7 +44,8 @@ fn print_slashes(outcome: &Outcome) -> Result<()> {
     }
     print_line!("\nSlashed, with the cause as the simulated providers recorded it:")?;
     print_line!("  period  provider  burned  {:<32}  cause", "slots")?;
-    for ((period, cause, provider), slashes) in groups {
+    for ((period, cause, provider), mut slashes) in groups {
+        slashes.sort_by_key(|slash| slash.slot);
         let amount: Amount = slashes.iter().map(|slash| slash.amount).sum();
         let listed = slashes.iter().take(MAX_LISTED_SLOTS).map(|slash| slash.slot.to_string());
         let mut slots = listed.collect::<Vec<_>>().join(", ");

@@ -16,7 +16,7 @@ use crate::verify::{EVIDENCE_FILE_VERSION, EvidenceFile, find_broken_receipts, r
 
 /// A slash is certified one or two checkpoints after its verdict.
 const SLASH_TIMEOUT: Duration = Duration::from_secs(10);
-const SLASH_POLL_INTERVAL: Duration = Duration::from_millis(200);
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Explain why a proof or a challenge was or was not penalized, and write the evidence
 ///
@@ -60,7 +60,12 @@ impl ExplainArguments {
         let obligation = self.resolve_obligation(&client).await?;
         let receipts = self.collect_receipts(client.chain(), obligation)?;
         let result = match self.wait {
-            true => client.wait_for_verdict(obligation).await,
+            true => tokio::select! {
+                result = client.wait_for_verdict(obligation) => result,
+                () = wait_for_absent_slot(&client, obligation) => {
+                    bail!("{obligation} has no verdict: the slot did not exist in that period")
+                }
+            },
             false => client.get_verdict(obligation).await,
         };
         let info = match result {
@@ -114,6 +119,17 @@ impl ExplainArguments {
     }
 }
 
+/// Completes if a certificate closes the period of `obligation` without deciding it.
+async fn wait_for_absent_slot(client: &Client, obligation: Obligation) {
+    let Obligation::Proof { period, .. } = obligation else { return std::future::pending().await };
+    loop {
+        match client.get_period_certificate(period).await {
+            Ok(certified) if certified.checkpoint.find_chunk_index(obligation).is_none() => return,
+            _ => tokio::time::sleep(POLL_INTERVAL).await,
+        }
+    }
+}
+
 /// Prints the explanation of a verdict, and writes its evidence to `evidence_path`, if any.
 pub async fn report_verdict(
     client: &Client,
@@ -152,7 +168,7 @@ pub async fn report_verdict(
 
 async fn wait_for_slash(client: &Client, info: &mut VerdictInfo) -> Result<()> {
     while info.verdict == Verdict::Missing && info.slash.is_none() {
-        tokio::time::sleep(SLASH_POLL_INTERVAL).await;
+        tokio::time::sleep(POLL_INTERVAL).await;
         *info = client.wait_for_verdict(info.proof.obligation).await?;
     }
     Ok(())

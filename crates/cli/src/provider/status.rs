@@ -1,8 +1,10 @@
 //! `proofledger provider status`.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result};
 use clap::Args;
-use proofledger_types::api::CertifiedStatus;
+use proofledger_types::api::{CertifiedStatus, NodePhase};
 use proofledger_types::{OpenChallenge, ProviderId, Round};
 use serde_json::json;
 
@@ -35,10 +37,15 @@ impl StatusArguments {
             format!("provider {provider} is not registered; the network has {count} providers")
         })?;
         // Rounds advance ahead of certificates, so the certified round would overstate the time.
-        let round = client.get_status().await?.consensus.round.max(checkpoint.commit_round);
+        let consensus = client.get_status().await?.consensus;
+        let round = consensus.round.max(checkpoint.commit_round);
         let parameters = client.chain().parameters();
-        let compute_time_left = |deadline_round: Round| {
-            parameters.compute_min_duration(deadline_round.saturating_sub(round))
+        let compute_time_left = |deadline_round: Round| match consensus.phase {
+            NodePhase::Ready => {
+                parameters.compute_min_duration(deadline_round.saturating_sub(round))
+            }
+            // This validator cannot know how far ahead the others are.
+            _ => Duration::ZERO,
         };
         let deadline_round = parameters.get_deadline_round(checkpoint.period);
         let confirmed_count = status.proved.iter_ones().count();

@@ -6,4 +6,5 @@ mod local_network;
 mod market;
 mod network;
 mod provider;
+mod slashes;
 mod verify;
