@@ -148,6 +148,16 @@ impl<Ticket> Mempool<Ticket> {
         }
     }
 
+    /// Returns the tickets that get a receipt because every block above `by_round` descends from the
+    /// own block at `round`. That covers a closing leader only if its round is above `by_round`.
+    pub fn take_secured(&mut self, round: Round, by_round: Round) -> Vec<Ticket> {
+        let entries = self.proposed.get_mut(&round).into_iter().flatten();
+        entries
+            .filter(|entry| !entry.batch.waits_for_commit && by_round < entry.batch.deadline_round)
+            .filter_map(|entry| entry.ticket.take())
+            .collect()
+    }
+
     /// Forgets the committed own block at `round`, and returns the tickets that still wait.
     pub fn take_committed(&mut self, round: Round) -> Vec<Ticket> {
         self.remove_block(round).into_iter().filter_map(|entry| entry.ticket).collect()

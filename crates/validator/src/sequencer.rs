@@ -264,7 +264,10 @@ impl<Ticket> Sequencer<Ticket> {
                     let closed_round = self.consensus.highest_round();
                     self.dispatch_commit(now, commit, CommitSource::Decided { closed_round });
                 }
-                Event::Secured { .. } => {}
+                Event::Secured { block_round, by_round } => {
+                    let tickets = self.mempool.take_secured(block_round, by_round);
+                    self.resolve_tickets(tickets, BatchOutcome::Secured);
+                }
                 Event::Send { to, message } => {
                     self.send_message(to, PeerMessage::Consensus(message))
                 }
