@@ -6,6 +6,8 @@
 //! The `policy` module decides what to send where and when. It is synchronous and takes time as an
 //! argument. The other modules do the I/O.
 
+#![cfg_attr(doctest, doc = include_str!("../../../docs/sdk.md"))]
+
 mod batch_queue;
 mod certificates;
 mod client;

@@ -94,7 +94,7 @@ impl Call<'_> {
         };
         self.delivery.record_result(context, validator, result);
         if result == (ItemResult::Rejected { reason: Rejection::Overloaded }) {
-            self.remaining_overloads -= 1;
+            self.remaining_overloads = self.remaining_overloads.saturating_sub(1);
         }
         let is_complete = match self.trust {
             Trust::AnyValidator => is_final(result),
@@ -102,7 +102,10 @@ impl Call<'_> {
                 is_final(result) && self.audit_result(context, validator, result)
             }
         };
-        is_complete || self.client.is_pinned || self.remaining_overloads == 0
+        let is_shed = self.remaining_overloads == 0
+            && self.wave == Wave::Gradual
+            && !self.delivery.is_awaiting_answer(context.view);
+        is_complete || is_shed || self.client.is_pinned
     }
 
     fn merge_outcomes(&mut self, new_outcomes: impl Iterator<Item = ItemOutcome>) {

@@ -179,6 +179,8 @@ impl Shared {
         if response.results.contains(&ItemResult::Rejected { reason: Rejection::NotReady }) {
             self.mark_failing(validator, &Rejection::NotReady);
         }
+        let is_accepted = |result: &&ItemResult| !matches!(result, ItemResult::Rejected { .. });
+        self.budget.deposit_results(response.results.iter().filter(is_accepted).count());
         let (mut results, receipt) = (response.results.into_iter(), response.receipt.map(Arc::new));
         for outgoing in &batch {
             let results = results.by_ref().take(count_items(&outgoing.group.submissions)).collect();

@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-/// A speculative send costs this many tokens, and a result from a validator earns one.
+/// A speculative send costs this many tokens, and an accepted item earns one.
 const TOKENS_PER_SEND: usize = 5;
 const TOKENS_PER_MILLISECOND: usize = 2;
 const CAPACITY: usize = 20_000 * TOKENS_PER_SEND;

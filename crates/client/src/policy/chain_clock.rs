@@ -13,6 +13,9 @@ use super::Timing;
 
 /// Rounds from a leader to the certificate of its checkpoint, and one for the next block.
 const CERTIFICATE_LAG_ROUNDS: Round = 4;
+/// What was receipted or streamed is in every checkpoint certified this many rounds later: one or
+/// two rounds to its leader, three to the certificate, and slack.
+const INCLUSION_ROUNDS: u32 = 7;
 /// A survey after this many poll intervals bounds the error that clock drift accumulates.
 const SURVEY_INTERVAL_POLLS: u32 = 64;
 
@@ -37,8 +40,10 @@ pub(crate) struct ChainClock {
     pub head: Stamp,
     /// When the certificate of `head` was first available from any validator.
     pub head_created_at: Duration,
+    /// How much longer than usual the certificate of `head` took after its commit.
+    certificate_delay: Duration,
     /// The recent duration of a round.
-    pub round_duration: Duration,
+    round_duration: Duration,
     /// When the last completed survey started.
     surveyed_at: Option<Duration>,
     pub is_survey_needed: bool,
@@ -50,6 +55,7 @@ impl ChainClock {
             timing,
             head: Stamp::default(),
             head_created_at: Duration::ZERO,
+            certificate_delay: Duration::ZERO,
             round_duration: timing.round_interval * 2,
             surveyed_at: None,
             is_survey_needed: false,
@@ -81,6 +87,12 @@ impl ChainClock {
         // The commit time jumped, or the local clock was suspended.
         self.is_survey_needed |= created_at > now + self.timing.max_lag;
         self.head_created_at = created_at.max(surveyed_at).min(now);
+        // The delay decays by 1/128 of the elapsed time, which is faster than any clock drifts.
+        self.certificate_delay = (self.certificate_delay + self.head_created_at)
+            .saturating_sub(created_at.saturating_add(elapsed / 128));
+        if stamp.commit_time_ms == previous.commit_time_ms {
+            self.certificate_delay = Duration::ZERO;
+        }
 
         let round_count = stamp.commit_round.saturating_sub(previous.commit_round);
         if let Some(sample) = elapsed.checked_div(round_count.try_into().unwrap_or(u32::MAX)) {
@@ -111,6 +123,12 @@ impl ChainClock {
     pub fn get_current_time(&self, stamp: Stamp) -> Duration {
         let surveyed_at = self.surveyed_at.filter(|_| stamp.index >= self.head.index);
         self.get_creation_time(stamp).max(surveyed_at.unwrap_or_default())
+    }
+
+    /// Returns the time until which `stamp` includes all that honest validators receipted or streamed.
+    pub fn get_inclusion_time(&self, stamp: Stamp) -> Duration {
+        let delay = self.certificate_delay.min(2 * self.timing.poll_interval);
+        self.get_creation_time(stamp).saturating_sub(delay + self.round_duration * INCLUSION_ROUNDS)
     }
 
     /// Returns whether a validator that serves `stamp` as its newest checkpoint is behind.

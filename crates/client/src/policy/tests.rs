@@ -20,6 +20,7 @@ const SHORT_WINDOW: Scenario = Scenario {
     faults: BYZANTINE_FAULTS,
     faulty_thirds: 1,
     is_irregular: true,
+    evaluation_backlog: Duration::ZERO,
 };
 const LONG_WINDOW: Scenario = Scenario {
     response_window_rounds: 300,
@@ -125,6 +126,14 @@ fn healthy_network_confirms_with_one_send_per_obligation() {
     assert_eq!(summary.first_missed, None);
     assert!(summary.send_count * 100 <= summary.obligation_count * 101, "{summary:?}");
     assert!(summary.confirmation_p99 <= Duration::from_millis(2500), "{summary:?}");
+}
+
+#[test]
+fn late_certificates_are_not_mistaken_for_censorship() {
+    let evaluation_backlog = Duration::from_secs(5);
+    let summary = run_seeds(&Scenario { faulty_thirds: 0, evaluation_backlog, ..LONG_WINDOW });
+    assert_eq!(summary.first_missed, None);
+    assert!(summary.send_count * 100 <= summary.obligation_count * 110, "{summary:?}");
 }
 
 #[test]

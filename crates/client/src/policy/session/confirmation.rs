@@ -14,10 +14,6 @@ use super::pending::{Pending, Stage};
 use super::{Action, CertifiedState, Session};
 use crate::policy::{Context, SessionEvent, SessionProgress};
 
-/// What was receipted or streamed is in every checkpoint certified this many rounds later: one or
-/// two rounds to its leader, three to the certificate, and slack.
-const INCLUSION_ROUNDS: u32 = 7;
-
 /// What a certified status says about an obligation.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Standing {
@@ -123,10 +119,7 @@ impl Session {
         checkpoint: &Checkpoint,
         status: &ProviderStatus,
     ) {
-        let clock = &context.view.clock;
-        let included_until = clock
-            .get_creation_time(checkpoint.into())
-            .saturating_sub(clock.round_duration * INCLUSION_ROUNDS);
+        let included_until = context.view.clock.get_inclusion_time(checkpoint.into());
         (self.oldest_receipt_at, self.uncertified_count) = (None, 0);
         let mut entries = std::mem::take(&mut self.pending);
         entries.retain(|&obligation, pending| {
@@ -159,8 +152,12 @@ impl Session {
     ) -> bool {
         match standing {
             Standing::NotCommitted if pending.learned_at < included_until => {
-                self.suspect_stream(context);
-                return false;
+                // A receipt suggests that the challenge is real and its commit is late.
+                let expires_at = pending.learned_at + 4 * context.view.timing.poll_interval;
+                if pending.receipted_at.is_none() || expires_at < included_until {
+                    self.suspect_stream(context);
+                    return false;
+                }
             }
             Standing::Open if pending.receipted_at.is_some_and(|time| time < included_until) => {
                 for signer in pending.delivery.iter_supporters(ItemResult::Receipted) {

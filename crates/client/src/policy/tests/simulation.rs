@@ -41,6 +41,7 @@ pub struct Simulation {
     validators: Vec<ValidatorModel>,
     /// How far a censor's statuses are behind.
     censor_delay: Duration,
+    evaluation_backlog: Duration,
     view: NetworkView,
     budget: HedgeBudget,
     session: Session,
@@ -68,6 +69,7 @@ impl Simulation {
             query_count: 0,
             validators: scenario.build_validators(view.chain.committee(), order, &mut rng),
             censor_delay: view.timing.poll_interval * (1 << rng.random_range(0..6)) / 4,
+            evaluation_backlog: scenario.evaluation_backlog,
             session: Session::new(Route::new(order[0], salt), false),
             rng,
             view,
@@ -222,8 +224,11 @@ impl Simulation {
         self.query_count += 1;
         let ValidatorModel { latency, lag, status_fault, .. } =
             self.validators[validator.to_usize()];
+        let phase_ms = (self.now - START_TIME).as_millis() as u64 % 30_000;
+        let backlog =
+            Duration::from_millis(phase_ms.saturating_sub(15_000)).min(self.evaluation_backlog);
         let delay = match self.resolve_fault(status_fault) {
-            Fault::None => Some(lag),
+            Fault::None => Some(lag + backlog),
             Fault::Censor => Some(self.censor_delay),
             Fault::Lie => Some((self.now - START_TIME) / 10),
             Fault::Refuse => None,
