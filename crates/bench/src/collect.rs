@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use borsh::BorshDeserialize;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use proofledger_client::{Client, Pager};
+use proofledger_client::{Client, ClientError, Pager};
 use proofledger_types::api::{
     CheckpointInfo, MAX_PAGE_ITEMS, MAX_PROVIDERS_PER_REQUEST, NodePhase,
 };
@@ -23,6 +23,8 @@ use crate::scenario::Scenario;
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(60);
 /// Bounds the memory for histories that are not yet compared.
 const MAX_CONCURRENT_FETCHES: usize = 12;
+const RETRY_TIMEOUT: Duration = Duration::from_secs(30);
+const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Fetches every balance and the certified checkpoints from the validator behind `client`. The
 /// newest checkpoint that this sees becomes the end of the compared history.
@@ -33,8 +35,9 @@ pub(crate) async fn fetch_certified_state(
     let mut record = LedgerRecord::default();
     let providers: Vec<_> = scenario.market.iter_providers().collect();
     for chunk in providers.chunks(MAX_PROVIDERS_PER_REQUEST) {
-        let response =
-            client.get_certified_status(chunk).await.context("cannot fetch the balances")?;
+        let response = retry_request(|| client.get_certified_status(chunk))
+            .await
+            .context("cannot fetch the balances")?;
         let slash_count = response.certified.checkpoint.slash_count;
         let balances = response
             .statuses
@@ -44,7 +47,7 @@ pub(crate) async fn fetch_certified_state(
         record.certified_checkpoints = vec![response.certified];
     }
     for period in 0..scenario.workload.load.periods {
-        let certified = client.get_period_certificate(period).await;
+        let certified = retry_request(|| client.get_period_certificate(period)).await;
         record.certified_checkpoints.push(
             certified
                 .with_context(|| format!("cannot fetch the certificate of period {period}"))?,
@@ -137,6 +140,24 @@ async fn fetch_history(
     Ok((history, infos))
 }
 
+/// Repeats a request to one validator, which may refuse it while it is busy.
+async fn retry_request<T, F: Future<Output = Result<T, ClientError>>>(
+    send: impl Fn() -> F,
+) -> Result<T, ClientError> {
+    let deadline = Instant::now() + RETRY_TIMEOUT;
+    loop {
+        match send().await {
+            Err(error)
+                if !matches!(error, ClientError::InvalidResponse { .. })
+                    && Instant::now() < deadline =>
+            {
+                tokio::time::sleep(RETRY_INTERVAL).await
+            }
+            result => return result,
+        }
+    }
+}
+
 /// Fetches the prefix of a list that is still growing.
 async fn fetch_while<T: BorshDeserialize>(
     pager: Pager<T>,
@@ -144,7 +165,7 @@ async fn fetch_while<T: BorshDeserialize>(
 ) -> Result<Vec<T>> {
     let (mut pager, mut items) = (pager.with_limit(MAX_PAGE_ITEMS), Vec::new());
     loop {
-        let page = pager.fetch_page().await?;
+        let page = retry_request(|| pager.fetch_page()).await?;
         let is_page_included = page.items.iter().all(&is_included);
         items.extend(page.items.into_iter().take_while(&is_included));
         match page.next_cursor.filter(|_| is_page_included) {

@@ -51,8 +51,10 @@ pub(super) fn check_certificates(
     let certified_digests = certified
         .map(|checkpoint| (checkpoint.index, checkpoint.compute_digest()))
         .chain(certificates.values().map(|certificate| (certificate.index, certificate.digest)));
+    // Sampling continues past the end of the history. Those certificates must agree with each other.
+    let mut known_digests: BTreeMap<_, _> = (0..).zip(digests).collect();
     for (index, digest) in certified_digests {
-        if digests.get(index as usize) != Some(&digest) {
+        if *known_digests.entry(index).or_insert(digest) != digest {
             record_violation!(findings, conflicting_verdicts, "checkpoint {index} has two digests");
         }
     }

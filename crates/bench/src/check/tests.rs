@@ -292,6 +292,17 @@ fn second_history_or_certificate_is_conflicting_verdicts() {
 }
 
 #[test]
+fn certificates_after_the_history_conflict_only_with_each_other() {
+    let mut fixture = Fixture::build_valid();
+    for (round, expected_count) in [(700, 0), (701, 1)] {
+        let checkpoint = Checkpoint { index: 3, round, ..Checkpoint::default() };
+        let certificate = fixture.certify_checkpoint(checkpoint).certificate;
+        fixture.history.samples.certificates.insert(certificate.digest, certificate);
+        assert_violations!(fixture, conflicting_verdicts: expected_count);
+    }
+}
+
+#[test]
 fn counted_proof_that_was_called_too_late_is_conflicting_verdicts() {
     let mut fixture = Fixture::build_valid();
     fixture.history.obligations.add_flags(name_proof(LATE_SLOT), Flags::TOO_LATE);
