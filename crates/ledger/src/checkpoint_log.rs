@@ -50,7 +50,12 @@ impl CheckpointLog {
         self.digests.push_back(digest);
     }
 
-    pub fn is_offender(&self, author: ValidatorIndex, leader_round: Round) -> bool {
+    pub fn is_offender(&self, author: ValidatorIndex) -> bool {
+        self.offense_rounds.contains_key(&author)
+    }
+
+    /// Returns whether the certificates of `author` are skipped at `leader_round`.
+    pub fn is_suspended(&self, author: ValidatorIndex, leader_round: Round) -> bool {
         self.offense_rounds.get(&author).is_some_and(|round| leader_round < round + OFFENDER_ROUNDS)
     }
 

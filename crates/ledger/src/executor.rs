@@ -139,7 +139,7 @@ impl Executor {
         let blocks =
             commit.blocks.iter().zip(payloads).map(|(&(author, _), payload)| BlockSignatures {
                 signatures: payload.as_ref().map_or(&[], |payload| &payload.signatures),
-                is_isolated: self.log.is_offender(author, commit.leader_round),
+                is_isolated: self.log.is_offender(author),
             });
         let results = verify_blocks(&self.chain, &blocks.collect::<Vec<_>>());
         (0..).zip(results).filter_map(|(index, is_valid)| (!is_valid).then_some(index)).collect()
@@ -157,7 +157,7 @@ impl Executor {
         for (&(author, _), payload) in commit.blocks.iter().zip(payloads) {
             if let Some(certificate) = payload.as_mut().and_then(|parsed| parsed.certificate.take())
                 && certificate.index > self.log.certified_index()
-                && !self.log.is_offender(author, commit.leader_round)
+                && !self.log.is_suspended(author, commit.leader_round)
             {
                 if self.log.verify_certificate(&self.chain, &certificate, is_replay)? {
                     self.log.mark_certified(certificate.index);

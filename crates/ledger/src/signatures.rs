@@ -10,7 +10,7 @@ const MAX_BATCH_SIZE: usize = 2048;
 /// The client signatures of one block.
 pub struct BlockSignatures<'a> {
     pub signatures: &'a [SignedMessage<'a>],
-    /// The author recently had a block ignored, so its signatures stay out of the shared batches.
+    /// The author has had a block ignored, so its signatures stay out of the shared batches.
     pub is_isolated: bool,
 }
 
