@@ -1,9 +1,9 @@
-//! Times the executor on a synthetic market. Building and signing the commits is not timed.
+//! Measures the CPU time of the executor on a synthetic market, without that of the generator.
 //!
 //! `RAYON_NUM_THREADS=1 cargo run --release -p proofledger-ledger --example measure_execution`
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use clap::Parser;
 use proofledger_ledger::{CommitOutput, Executor, OrderedCommit, PayloadHeader};
@@ -11,6 +11,7 @@ use proofledger_types::testnet::TestnetSeed;
 use proofledger_types::*;
 use rand::prelude::*;
 use rand_distr::Zipf;
+use rustix::time::{ClockId, clock_gettime};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -136,9 +137,11 @@ fn build_token(obligation: Obligation, seed: Digest, content: SlotContent) -> Ev
     Evidence::Token(Statement { obligation, seed, content }.compute_token())
 }
 
+/// Returns the CPU time of all threads, which excludes the time spent waiting for a core.
 fn time_call<T>(call: impl FnOnce() -> T) -> (T, Duration) {
-    let start = Instant::now();
-    (call(), start.elapsed())
+    let read_clock = || Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap();
+    let start = read_clock();
+    (call(), read_clock() - start)
 }
 
 fn compute_percentile(durations: &mut [Duration], percentile: usize) -> Duration {
