@@ -192,7 +192,7 @@ fn run_period(generator: &mut Generator, executor: &mut Executor) -> Option<(Che
         let [plain, checkpoint, snapshot, close] =
             durations.each_mut().map(|durations| compute_percentile(durations, percentile));
         println!(
-            "p{percentile}: submission {:.0?}, checkpoint {:.2?}, snapshot {:.1?}, close {close:.1?}",
+            "p{percentile}: submission {:?}, checkpoint {:.2?}, snapshot {:.1?}, close {close:.1?}",
             plain / (submission_count / generator.arguments.rounds as u32),
             checkpoint.saturating_sub(plain),
             snapshot.saturating_sub(checkpoint),
