@@ -10,6 +10,7 @@ mod feeds;
 mod format;
 mod limits;
 mod metrics;
+mod middleware;
 mod progress;
 mod routes;
 mod server;

@@ -1,11 +1,9 @@
 //! Prometheus metrics.
 
 use std::fmt;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use axum::extract::{MatchedPath, Request, State};
-use axum::middleware::Next;
-use axum::response::Response;
+use axum::http::StatusCode;
 use prometheus_client::encoding::text::{encode, encode_registry};
 use prometheus_client::encoding::{EncodeLabelSet, EncodeLabelValue, LabelValueEncoder};
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
@@ -17,7 +15,7 @@ use proofledger_types::StakeTally;
 use proofledger_types::api::{ItemResult, NodePhase, NodeStatus, SubmitResponse};
 use rustix::time::{ClockId, clock_gettime};
 
-use crate::state::{ApiState, SharedState};
+use crate::state::ApiState;
 
 const RECEIPT_BUCKETS_SECONDS: [f64; 12] =
     [0.05, 0.1, 0.15, 0.2, 0.3, 0.4, 0.6, 0.8, 1.0, 2.0, 4.0, 8.0];
@@ -76,6 +74,11 @@ impl Metrics {
         Self { registry, request_durations, item_counts, receipt_latencies }
     }
 
+    pub fn record_request(&self, route: String, status: StatusCode, duration: Duration) {
+        let labels = RequestLabels { route, status: status.as_u16() };
+        self.request_durations.get_or_create(&labels).observe(duration.as_secs_f64());
+    }
+
     pub fn record_submission(&self, response: &SubmitResponse, latency: Duration) {
         let have_same_label =
             |left: &_, right: &_| ResultLabel::new(left) == ResultLabel::new(right);
@@ -87,20 +90,6 @@ impl Metrics {
             self.receipt_latencies.observe(latency.as_secs_f64());
         }
     }
-}
-
-/// Middleware. The label is the route's pattern, so clients cannot create time series.
-pub async fn measure_request(
-    State(state): State<SharedState>,
-    request: Request,
-    next: Next,
-) -> Response {
-    let route = request.extensions().get().map_or("unknown", MatchedPath::as_str).to_owned();
-    let start = Instant::now();
-    let response = next.run(request).await;
-    let labels = RequestLabels { route, status: response.status().as_u16() };
-    state.metrics.request_durations.get_or_create(&labels).observe(start.elapsed().as_secs_f64());
-    response
 }
 
 /// Returns every metric in the OpenMetrics text format.

@@ -9,10 +9,11 @@ mod submit;
 
 use std::sync::Arc;
 
+use axum::Router;
 use axum::body::Bytes;
 use axum::http::{Method, Uri, header};
+use axum::middleware::from_fn_with_state;
 use axum::routing::get;
-use axum::{Router, middleware};
 use prometheus_client::registry::Registry;
 use proofledger_types::api::{BINARY_CONTENT_TYPE, ErrorBody};
 use utoipa::OpenApi;
@@ -22,7 +23,7 @@ use utoipa_axum::router::OpenApiRouter;
 
 use crate::error::{ApiError, ErrorCode};
 use crate::format::JSON_CONTENT_TYPE;
-use crate::metrics::measure_request;
+use crate::middleware::limit_and_measure_request;
 use crate::state::ApiState;
 use crate::{ApiConfig, ApiContext};
 
@@ -55,7 +56,7 @@ pub fn build_router(context: ApiContext, config: &ApiConfig, metrics: Registry) 
         .merge(explorer::build_routes())
         .fallback(reject_path)
         .method_not_allowed_fallback(reject_method)
-        .layer(middleware::from_fn_with_state(state.clone(), measure_request))
+        .layer(from_fn_with_state(state.clone(), limit_and_measure_request))
         .with_state(state)
 }
 

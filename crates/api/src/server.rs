@@ -1,4 +1,4 @@
-//! Accepts connections and applies the limits that do not depend on the endpoint.
+//! Accepts connections and applies their limits and timeouts.
 
 use std::convert::Infallible;
 use std::io;
@@ -7,12 +7,10 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use axum::body::{Body, Bytes, HttpBody};
-use axum::http::{HeaderValue, Method, Request, Version, header};
+use axum::http::{HeaderValue, Request, Version, header};
 use axum::response::{IntoResponse, Response};
 use axum::serve::Listener;
 use axum::{BoxError, Router};
-use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
@@ -44,8 +42,6 @@ const MAX_HTTP2_STREAMS: u32 = 8192;
 /// The largest binary request fits in one stream window, so it never waits for a window update.
 const HTTP2_STREAM_WINDOW_BYTES: u32 = 1 << 20;
 const HTTP2_CONNECTION_WINDOW_BYTES: u32 = 8 << 20;
-/// Smaller responses are never refused, so that status queries work at `max_buffered_bytes`.
-const MIN_COUNTED_RESPONSE_BYTES: usize = 16 << 10;
 
 /// The request extension that tells a handler about its connection.
 #[derive(Clone)]
@@ -173,51 +169,18 @@ impl Server {
 }
 
 async fn answer_request(
-    router: Router,
+    mut router: Router,
     context: ApiResult<ConnectionContext>,
-    request: Request<Incoming>,
+    mut request: Request<Incoming>,
 ) -> Result<Response, Infallible> {
-    Ok(match context {
-        Ok(context) => route_request(router, context, request).await.into_response(),
+    match context {
+        Ok(context) => {
+            request.extensions_mut().insert(context);
+            router.call(request).await
+        }
         Err(refusal) => {
             let close = [(header::CONNECTION, HeaderValue::from_static("close"))];
-            ((request.version() < Version::HTTP_2).then_some(close), refusal).into_response()
+            Ok(((request.version() < Version::HTTP_2).then_some(close), refusal).into_response())
         }
-    })
-}
-
-async fn route_request(
-    mut router: Router,
-    context: ConnectionContext,
-    mut request: Request<Incoming>,
-) -> ApiResult {
-    let client = context.client.clone();
-    client.admit_request(Instant::now())?;
-    // A query can be repeated, so its response may be refused. A receipt is always sent.
-    let is_query = request.method() == Method::GET;
-    request.extensions_mut().insert(context);
-    let Ok(response) = router.call(request).await;
-    let byte_count = response.body().size_hint().lower() as usize;
-    if !is_query || byte_count < MIN_COUNTED_RESPONSE_BYTES {
-        return Ok(response);
-    }
-    let reservation = Arc::new(client.reserve_resource(Resource::BufferedBytes, byte_count)?);
-    Ok(response.map(|body| {
-        Body::new(body.map_frame(move |frame| {
-            let _reservation = reservation.clone();
-            frame.map_data(|bytes| Bytes::from_owner(ReservedBytes { bytes, _reservation }))
-        }))
-    }))
-}
-
-/// Holds a reservation until the last byte is written, which is long after hyper drops the body.
-struct ReservedBytes {
-    bytes: Bytes,
-    _reservation: Arc<Reservation>,
-}
-
-impl AsRef<[u8]> for ReservedBytes {
-    fn as_ref(&self) -> &[u8] {
-        &self.bytes
     }
 }

@@ -1,15 +1,14 @@
-//! Runs slow work outside the thread that serves submissions.
+//! Limits the concurrency of slow work.
 
 use std::sync::Arc;
 
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::error::{ApiResult, ErrorCode};
 
-const MAX_QUEUED_JOBS: usize = 4096;
+const MAX_QUEUED_JOBS: usize = 8192;
 
-/// A bounded queue in front of Tokio's blocking pool. Each kind of work has its own, so that a
-/// point query never waits for a long list.
+/// A bounded queue. Each kind of work has its own, so that a point query never waits for a list.
 pub struct WorkQueue {
     name: &'static str,
     queued: Semaphore,
@@ -17,20 +16,26 @@ pub struct WorkQueue {
 }
 
 impl WorkQueue {
-    pub fn new(name: &'static str, thread_count: usize) -> Self {
-        let running = Arc::new(Semaphore::new(thread_count));
+    pub fn new(name: &'static str, max_running: usize) -> Self {
+        let running = Arc::new(Semaphore::new(max_running));
         Self { name, queued: Semaphore::new(MAX_QUEUED_JOBS), running }
     }
 
-    pub async fn run_job<T: Send + 'static>(
-        &self,
-        job: impl FnOnce() -> ApiResult<T> + Send + 'static,
-    ) -> ApiResult<T> {
+    /// Waits, in arrival order, until fewer than `max_running` permits are held.
+    pub async fn acquire_permit(&self) -> ApiResult<OwnedSemaphorePermit> {
         let _queued = self.queued.try_acquire().map_err(|_| {
             ErrorCode::Overloaded
                 .with_message(format_args!("{MAX_QUEUED_JOBS} {} are queued already", self.name))
         })?;
-        let running = self.running.clone().acquire_owned().await;
+        Ok(self.running.clone().acquire_owned().await.expect("the semaphore is never closed"))
+    }
+
+    /// Runs `job` on Tokio's blocking pool, so that it does not delay submissions.
+    pub async fn run_job<T: Send + 'static>(
+        &self,
+        job: impl FnOnce() -> ApiResult<T> + Send + 'static,
+    ) -> ApiResult<T> {
+        let running = self.acquire_permit().await?;
         // The job owns the permit, because it keeps running if the client cancels the request.
         let task = tokio::task::spawn_blocking(move || {
             let _running = running;

@@ -1,6 +1,7 @@
 //! Certificates, verdicts and slashes.
 
 use axum::extract::State;
+use axum::middleware::from_fn;
 use borsh::BorshSerialize;
 use proofledger_storage::{History, HistoryError};
 use proofledger_types::api::{CheckpointInfo, Explanation, Page, VerdictInfo};
@@ -16,18 +17,20 @@ use utoipa_axum::routes;
 use crate::error::{ApiError, ApiResult, ErrorCode};
 use crate::extract::{PageLimit, PageQuery, Path, Query};
 use crate::format::Format;
+use crate::middleware::queue_page;
 use crate::state::{ApiState, SharedState};
 use crate::work_queue::WorkQueue;
 
 pub fn build_routes() -> OpenApiRouter<SharedState> {
     OpenApiRouter::new()
-        .routes(routes!(get_latest_certificate))
-        .routes(routes!(get_certificate))
-        .routes(routes!(get_period_certificate))
         .routes(routes!(list_checkpoints))
         .routes(routes!(list_missing_slots))
         .routes(routes!(list_missed_challenges))
         .routes(routes!(list_slashes))
+        .route_layer(from_fn(queue_page))
+        .routes(routes!(get_latest_certificate))
+        .routes(routes!(get_certificate))
+        .routes(routes!(get_period_certificate))
         .routes(routes!(get_proof_verdict))
         .routes(routes!(get_challenge_verdict))
         .routes(routes!(explain_proof_verdict))

@@ -1,6 +1,7 @@
 //! Providers, slots and challenges in the evaluated state.
 
 use axum::extract::State;
+use axum::middleware::from_fn;
 use proofledger_ledger::Ledger;
 use proofledger_types::api::{CertifiedStatus, ChallengeInfo, Page, ProviderAccount, SlotInfo};
 use proofledger_types::{ChallengeId, ProviderId, SlotId};
@@ -12,6 +13,7 @@ use utoipa_axum::routes;
 use crate::error::{ApiResult, ErrorCode};
 use crate::extract::{PageLimit, PageQuery, Path, ProviderList, Query};
 use crate::format::Format;
+use crate::middleware::queue_page;
 use crate::state::{ApiState, SharedState};
 
 /// The items that a list reads before it releases the ledger lock and the server's thread.
@@ -21,11 +23,12 @@ const STATUS_STEP_PROVIDERS: usize = 64;
 
 pub fn build_routes() -> OpenApiRouter<SharedState> {
     OpenApiRouter::new()
-        .routes(routes!(get_certified_status))
         .routes(routes!(list_providers))
-        .routes(routes!(get_provider))
         .routes(routes!(list_owed_slots))
         .routes(routes!(list_open_challenges))
+        .route_layer(from_fn(queue_page))
+        .routes(routes!(get_certified_status))
+        .routes(routes!(get_provider))
         .routes(routes!(get_slot))
         .routes(routes!(get_challenge))
 }

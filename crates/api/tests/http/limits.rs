@@ -1,3 +1,4 @@
+use futures::future::join_all;
 use proofledger_api::ApiConfig;
 use proofledger_types::api::BINARY_CONTENT_TYPE;
 use tokio::io::AsyncWriteExt;
@@ -57,6 +58,16 @@ async fn a_stream_or_large_response_over_the_limit_is_refused_until_another_ends
 }
 
 #[tokio::test]
+async fn concurrent_pages_wait_instead_of_exceeding_the_buffer_limit() {
+    // The 200 pages have 38 MB.
+    let node = TestNode::start("max_buffered_bytes_per_client = 8_000_000").await;
+    let connection = node.connect().await;
+    let read_page = async |_| connection.send_get(LARGE_PAGE).await.read_body(200).await;
+    let pages = join_all((0..200).map(read_page)).await;
+    assert!(pages.iter().all(|page| *page == pages[0]));
+}
+
+#[tokio::test]
 async fn a_request_body_counts_as_buffered_bytes() {
     let setting = "max_buffered_bytes_per_client = 100";
     let node = TestNode::start(setting).await;
@@ -69,8 +80,7 @@ async fn requests_over_the_rate_are_refused() {
     let setting = "max_requests_per_second_per_client = 1";
     let node = TestNode::start(setting).await;
     let connection = node.connect().await;
-    let replies =
-        futures::future::join_all((0..200).map(|_| connection.send_get("/health/live"))).await;
+    let replies = join_all((0..200).map(|_| connection.send_get("/health/live"))).await;
     let (served, mut refused): (Vec<_>, _) =
         replies.into_iter().partition(|reply| reply.0.status() == 200);
     assert!(served.len() >= 2);

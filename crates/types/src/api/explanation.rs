@@ -78,7 +78,7 @@ impl VerdictInfo {
         else {
             return match self.verdict {
                 Verdict::Missing => {
-                    "The slash is not part of this record: it is listed one or two checkpoints \
+                    "The slash is not part of this record: it is listed a few checkpoints \
                      after the verdict."
                 }
                 Verdict::NotMissing => "No collateral was slashed for this obligation.",

@@ -1,0 +1,80 @@
+//! The limits and measurements around a handler.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use axum::Extension;
+use axum::body::{Bytes, HttpBody, to_bytes};
+use axum::extract::{MatchedPath, Request, State};
+use axum::http::Method;
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+
+use crate::error::ApiResult;
+use crate::limits::{Client, Resource};
+use crate::server::ConnectionContext;
+use crate::state::SharedState;
+
+/// Smaller responses are never refused, so that status queries work at `max_buffered_bytes`.
+const MIN_COUNTED_RESPONSE_BYTES: usize = 16 << 10;
+
+/// One layer does both, because each layer costs several allocations per request.
+pub async fn limit_and_measure_request(
+    State(state): State<SharedState>,
+    Extension(connection): Extension<ConnectionContext>,
+    request: Request,
+    next: Next,
+) -> Response {
+    // The label is the route's pattern, so clients cannot create time series.
+    let route = request.extensions().get().map_or("unknown", MatchedPath::as_str).to_owned();
+    let start = Instant::now();
+    let response = limit_request(&connection.client, start, request, next).await.into_response();
+    state.metrics.record_request(route, response.status(), start.elapsed());
+    response
+}
+
+async fn limit_request(
+    client: &Arc<Client>,
+    now: Instant,
+    request: Request,
+    next: Next,
+) -> ApiResult {
+    client.admit_request(now)?;
+    // A query can be repeated, so its response may be refused. A receipt is always sent.
+    let is_query = request.method() == Method::GET;
+    let response = next.run(request).await;
+    let byte_count = response.body().size_hint().lower() as usize;
+    if !is_query || byte_count < MIN_COUNTED_RESPONSE_BYTES {
+        return Ok(response);
+    }
+    Ok(attach_guard(response, client.reserve_resource(Resource::BufferedBytes, byte_count)?).await)
+}
+
+/// Produces a client's pages no faster than it reads them. A gateway asks for thousands at once,
+/// and building them all would only get most of them refused at `max_buffered_bytes_per_client`.
+pub async fn queue_page(
+    Extension(connection): Extension<ConnectionContext>,
+    request: Request,
+    next: Next,
+) -> ApiResult {
+    let permit = connection.client.page_queue.acquire_permit().await?;
+    Ok(attach_guard(next.run(request).await, permit).await)
+}
+
+/// Keeps `guard` until the last byte is written, which is long after hyper drops the body.
+async fn attach_guard(response: Response, guard: impl Send + 'static) -> Response {
+    let (parts, body) = response.into_parts();
+    let bytes = to_bytes(body, usize::MAX).await.expect("the body is in memory");
+    Response::from_parts(parts, Bytes::from_owner(GuardedBytes { bytes, _guard: guard }).into())
+}
+
+struct GuardedBytes<Guard> {
+    bytes: Bytes,
+    _guard: Guard,
+}
+
+impl<Guard> AsRef<[u8]> for GuardedBytes<Guard> {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
