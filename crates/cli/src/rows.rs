@@ -63,7 +63,7 @@ pub fn parse_public_key(text: &str) -> Result<PublicKey> {
 
 fn parse_hex(text: &str) -> Result<[u8; 32]> {
     let mut bytes = [0; 32];
-    let result = hex::decode_to_slice(text.strip_prefix("0x").unwrap_or(text), &mut bytes);
+    let result = hex::decode_to_slice(text, &mut bytes);
     ensure!(result.is_ok(), "expected 64 hexadecimal digits");
     Ok(bytes)
 }

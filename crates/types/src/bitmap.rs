@@ -6,7 +6,7 @@ use macro_rules_attribute::apply;
 #[apply(wire_type)]
 #[derive(Default)]
 #[schema(value_type = String)]
-pub struct Bitmap(#[serde(with = "hex")] pub Vec<u8>);
+pub struct Bitmap(#[serde(with = "hex::serde::no_prefix")] pub Vec<u8>);
 
 impl Bitmap {
     /// Creates a bitmap of `bit_count` zero bits.

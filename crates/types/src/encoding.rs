@@ -28,7 +28,7 @@ macro_rules! byte_array_type {
         #[derive(borsh::BorshSerialize, borsh::BorshDeserialize)]
         #[derive(serde::Serialize, serde::Deserialize, utoipa::ToSchema)]
         #[schema(value_type = String)]
-        pub struct $name(#[serde(with = "hex")] pub [u8; $length]);
+        pub struct $name(#[serde(with = "hex::serde::no_prefix")] pub [u8; $length]);
 
         impl std::fmt::Display for $name {
             fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {

@@ -12,7 +12,7 @@ pub const CHUNK_BYTES: u64 = 1024;
 /// One chunk with its path to the BLAKE3 root, in the Bao slice format.
 #[apply(wire_type)]
 #[schema(value_type = String)]
-pub struct ChunkOpening(#[serde(with = "hex")] pub Vec<u8>);
+pub struct ChunkOpening(#[serde(with = "hex::serde::no_prefix")] pub Vec<u8>);
 
 /// The content of a proof or of a response.
 #[apply(wire_type)]

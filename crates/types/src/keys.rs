@@ -6,7 +6,7 @@ use crate::{BlsSecretKey, SigningKey, Stake, ValidatorEntry};
 
 /// The secret of any participant: an RFC 8032 Ed25519 seed.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct SecretSeed(#[serde(with = "hex")] pub [u8; 32]);
+pub struct SecretSeed(#[serde(with = "hex::serde::no_prefix")] pub [u8; 32]);
 
 impl SecretSeed {
     pub fn generate() -> Self {
