@@ -11,12 +11,9 @@ use parking_lot::Mutex;
 
 use crate::ApiConfig;
 use crate::error::{ApiResult, ErrorCode};
-use crate::work_queue::WorkQueue;
 
 /// A client may send the requests of this much time at once.
 const BURST_DURATION: Duration = Duration::from_secs(2);
-/// The pages that one client may have in production or unsent. Its further requests wait.
-const MAX_ACTIVE_PAGES: usize = 32;
 
 /// Something that a client holds for a while.
 #[derive(Clone, Copy)]
@@ -68,7 +65,6 @@ pub struct Client {
     total_usage: Arc<Usage>,
     /// When the client has its whole burst again (the generic cell rate algorithm).
     replenished_at: Mutex<Instant>,
-    pub page_queue: WorkQueue,
 }
 
 impl Client {
@@ -173,7 +169,6 @@ impl ClientTable {
                 usage: Usage::default(),
                 total_usage: self.total_usage.clone(),
                 replenished_at: Mutex::new(now),
-                page_queue: WorkQueue::new("pages for this client", MAX_ACTIVE_PAGES),
             })
         });
         client.clone()

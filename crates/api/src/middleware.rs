@@ -50,14 +50,14 @@ async fn limit_request(
     Ok(attach_guard(response, client.reserve_resource(Resource::BufferedBytes, byte_count)?).await)
 }
 
-/// Produces a client's pages no faster than it reads them. A gateway asks for thousands at once,
+/// Produces pages no faster than the client reads them. A gateway asks for thousands at once,
 /// and building them all would only get most of them refused at `max_buffered_bytes_per_client`.
 pub async fn queue_page(
     Extension(connection): Extension<ConnectionContext>,
     request: Request,
     next: Next,
 ) -> ApiResult {
-    let permit = connection.client.page_queue.acquire_permit().await?;
+    let permit = connection.page_queue.acquire_permit().await?;
     Ok(attach_guard(next.run(request).await, permit).await)
 }
 

@@ -29,6 +29,7 @@ use crate::config::to_duration;
 use crate::error::ApiResult;
 use crate::limits::{Client, ClientTable, Reservation, Resource};
 use crate::tls::load_acceptor;
+use crate::work_queue::WorkQueue;
 
 /// Connections over a limit that may wait for their JSON refusal. Further ones are closed at once.
 const MAX_REFUSED_CONNECTIONS: usize = 64;
@@ -42,11 +43,15 @@ const MAX_HTTP2_STREAMS: u32 = 8192;
 /// The largest binary request fits in one stream window, so it never waits for a window update.
 const HTTP2_STREAM_WINDOW_BYTES: u32 = 1 << 20;
 const HTTP2_CONNECTION_WINDOW_BYTES: u32 = 8 << 20;
+/// The pages that one connection may have in production or unsent. Its further requests wait.
+const MAX_ACTIVE_PAGES: usize = 32;
 
 /// The request extension that tells a handler about its connection.
 #[derive(Clone)]
 pub struct ConnectionContext {
     pub client: Arc<Client>,
+    /// Not shared within a client, so that a stalled connection delays only itself.
+    pub page_queue: Arc<WorkQueue>,
     pub shutdown: CancellationToken,
 }
 
@@ -159,6 +164,7 @@ impl Server {
         let context =
             reservation.as_ref().map_err(Clone::clone).map(|reservation| ConnectionContext {
                 client: reservation.client().clone(),
+                page_queue: Arc::new(WorkQueue::new("pages", MAX_ACTIVE_PAGES)),
                 shutdown: self.shutdown.clone(),
             });
         let router = self.router.clone();
