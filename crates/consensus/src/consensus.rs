@@ -13,7 +13,7 @@ use crate::pacemaker::Pacemaker;
 use crate::restore::restore_dag;
 use crate::view::{View, get_lowest_retained_round};
 use crate::waiting::ReceivedBlock;
-use crate::{Block, BlockEnvelope, Commit, CommitState, Event, Message};
+use crate::{Block, BlockEnvelope, BlockRef, Commit, CommitState, Event, Message};
 
 /// Above the longest round trip of a worldwide network.
 pub const DEFAULT_LEADER_TIMEOUT: Duration = Duration::from_millis(250);
@@ -127,7 +127,7 @@ impl Consensus {
         }
         self.intake.fetcher.send_requests(now, &mut self.view, &self.intake.waiting);
         if now >= self.rebroadcast_at {
-            self.broadcast_own_block(now);
+            self.broadcast_message(now, self.build_own_block_message());
         }
     }
 
@@ -170,15 +170,15 @@ impl Consensus {
     /// decision, because a restart could replace it with a different block.
     pub fn handle_proposal_synced(&mut self, now: Duration) {
         let proposal = self.unsynced_proposal.take().expect("a proposal awaits its sync");
+        // The envelope has parent digests only if a peer is unlikely to derive them.
+        self.broadcast_message(now, Some(Message::Block(proposal.envelope.clone())));
         self.view.accept_proposal(now, proposal);
-        self.broadcast_own_block(now);
         self.advance(now);
     }
 
-    fn broadcast_own_block(&mut self, now: Duration) {
+    fn broadcast_message(&mut self, now: Duration, message: Option<Message>) {
         let round_interval = self.view.chain.parameters().min_round_interval();
         self.rebroadcast_at = now + round_interval + REBROADCAST_INTERVAL;
-        let message = self.build_own_block_message();
         self.view.events.extend(message.map(Event::Broadcast));
     }
 
@@ -243,6 +243,11 @@ impl Consensus {
     /// block is never returned.
     pub fn get_latest_block(&self, author: ValidatorIndex) -> Option<&Arc<Block>> {
         self.view.get_peer(author).latest_block.as_ref()
+    }
+
+    /// Returns a retained block, with its parent digests if they are still known.
+    pub fn find_block(&self, reference: BlockRef) -> Option<BlockEnvelope> {
+        self.view.dag.expand_node(self.view.dag.find_node(reference.into())?.1)
     }
 
     pub fn get_accepted_round(&self, author: ValidatorIndex) -> Round {

@@ -139,8 +139,9 @@ fn unsynced_proposal_is_neither_sent_nor_counted() {
     assert_eq!(observer.reconnect_peer().unwrap().block.round(), 2);
     assert_eq!((observer.commits.len(), observer.broadcasts.len()), (0, 0));
     observer.consensus.handle_proposal_synced(observer.now);
-    assert_eq!(observer.reconnect_peer().unwrap().block.round(), 3);
-    assert_eq!((observer.commits.len(), observer.broadcasts.len()), (1, 1));
+    let block = observer.reconnect_peer().unwrap().block;
+    assert_eq!((block.round(), observer.commits.len()), (3, 1));
+    assert_eq!(observer.broadcasts, [Message::Block(block.into())]);
 }
 
 #[test]

@@ -201,15 +201,15 @@ impl Simulation<'_> {
     fn execute_effect(&mut self, process: &mut Process, effect: Effect<Ticket>) -> Checked {
         let id = process.id;
         match effect {
-            Effect::Send { to, message } => self.send_message(id, Some(to), message)?,
-            Effect::Broadcast(message) => self.send_message(id, None, message)?,
+            Effect::Send { to, message } => self.send_message(process, Some(to), message)?,
+            Effect::Broadcast(message) => self.send_message(process, None, message)?,
             Effect::Log(command) => self.write_log(process, command)?,
             Effect::Archive(command) => self.write_archive(process, command)?,
             Effect::Evaluate(input) => self.queue_evaluation(process, input),
             Effect::Serve { peer, request } => {
                 let answer = serve_request(&self.get_host(id).disk, request)
                     .map_err(Violation::from_error)?;
-                self.send_message(id, Some(peer), answer)?;
+                self.send_message(process, Some(peer), answer)?;
             }
             Effect::Resolve(ticket, outcome) => {
                 if outcome == BatchOutcome::Secured {

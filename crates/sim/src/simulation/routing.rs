@@ -24,10 +24,11 @@ impl Simulation<'_> {
     /// Sends `message` to `recipient`, or to every peer, after applying the sender's attacks.
     pub(super) fn send_message(
         &mut self,
-        from: HostId,
+        process: &Process,
         recipient: Option<ValidatorIndex>,
-        message: PeerMessage,
+        mut message: PeerMessage,
     ) -> Checked {
+        let from = process.id;
         self.check_own_blocks(from.validator, &message)?;
         let is_proposal = matches!(message, PeerMessage::Consensus(Message::Block(_)));
         let peers = self.chain.committee().iter_validators();
@@ -40,6 +41,14 @@ impl Simulation<'_> {
                 self.send_bytes(from, to, bytes.clone(), is_proposal, Duration::ZERO)
             });
             return Ok(());
+        }
+        // Replacing a block takes its parent digests, which a broadcast omits.
+        if host.attacker.attacks().iter().any(|attack| matches!(attack, Attack::InvalidPayload(_)))
+            && let PeerMessage::Consensus(Message::Block(envelope)) = &mut message
+            && let Some(expanded) =
+                process.sequencer.consensus().find_block(envelope.block.reference())
+        {
+            *envelope = expanded;
         }
         let proof = self.clients.unauthorized_proof.as_ref();
         let (messages, delay) =
