@@ -6,6 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_types::{Chain, CommitIndex, Committee, Digest, Round, Stake, ValidatorIndex};
 
 use crate::ranking::Ranking;
+use crate::reputation::Reputation;
 use crate::{Block, BlockRef, Commit};
 
 /// What later commits depend on. It is a pure function of the commits so far.
@@ -20,6 +21,7 @@ pub struct CommitState {
     committed: BTreeMap<Round, Vec<(ValidatorIndex, Digest)>>,
     /// The highest committed block of each author.
     latest_blocks: Vec<LatestBlock>,
+    reputation: Reputation,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -38,6 +40,7 @@ impl CommitState {
             time_ms: 0,
             committed: BTreeMap::new(),
             latest_blocks: vec![LatestBlock::default(); chain.committee().size()],
+            reputation: Reputation::new(chain.committee()),
         }
     }
 
@@ -59,12 +62,30 @@ impl CommitState {
             let latest = &mut self.latest_blocks[author.to_usize()];
             if round > latest.round {
                 *latest = LatestBlock { round, timestamp_ms: block.timestamp_ms() };
+                self.reputation.count_citations(chain.committee(), block);
             }
         }
         let leader = commit.leader();
         self.time_ms = self.time_ms.max(self.compute_median_time(chain.committee(), leader));
         self.leader_round = leader.round();
         self.committed = self.committed.split_off(&(self.get_floor(chain) + 1));
+        let first_leader = self.get_first_leader(chain, leader.round());
+        if first_leader != leader.author() {
+            self.reputation.penalize_leader(first_leader, self.index);
+        }
+        if self.is_ranking_boundary(chain) {
+            self.reputation.update_demoted(chain.committee(), self.index);
+        }
+    }
+
+    /// Returns whether the last commit replaced the ranking of all later rounds.
+    pub(crate) fn is_ranking_boundary(&self, chain: &Chain) -> bool {
+        self.index.is_multiple_of(chain.parameters().reputation_interval_commits)
+    }
+
+    /// The validators that rank after all others, best first.
+    pub fn demoted(&self) -> &[ValidatorIndex] {
+        self.reputation.demoted()
     }
 
     /// Returns the stake-weighted median clock of the authors that `leader` cites in the previous
@@ -125,7 +146,7 @@ impl CommitState {
     }
 
     pub(crate) fn build_ranking(&self, committee: &Committee, round: Round) -> Ranking {
-        Ranking::new(committee, round)
+        Ranking::new(committee, round, self.demoted())
     }
 
     pub(crate) fn iter_committed(&self) -> impl Iterator<Item = BlockRef> + '_ {

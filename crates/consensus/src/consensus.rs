@@ -190,12 +190,11 @@ impl Consensus {
 
     /// Applies the next commit, which catch-up has authenticated, and emits no event for it.
     pub fn apply_commit(&mut self, now: Duration, commit: &Commit) {
-        self.view.state.apply_commit(&self.view.chain, commit);
         for block in &commit.blocks {
             self.view.record_signed_block(block);
             self.view.dag.insert_committed(now, block.reference(), Some(block.clone()));
         }
-        self.view.evict_old_rounds();
+        self.view.apply_commit(commit);
     }
 
     /// Jumps forward to `state`, which a certified snapshot has authenticated. It does nothing if
@@ -204,8 +203,7 @@ impl Consensus {
         if state.index() <= self.view.state.index() {
             return;
         }
-        self.view.state = state;
-        self.view.evict_old_rounds();
+        self.view.replace_state(state);
         for reference in self.view.state.iter_committed() {
             self.view.dag.insert_committed(now, reference, None);
         }

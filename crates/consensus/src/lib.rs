@@ -20,6 +20,7 @@ mod intake;
 mod message;
 mod pacemaker;
 mod ranking;
+mod reputation;
 mod restore;
 mod secured;
 mod view;

@@ -9,7 +9,7 @@ use proofledger_types::{Chain, Round, ValidatorIndex};
 use crate::committer::{Committer, linearize_history};
 use crate::dag::{Dag, Node, ResolvedBlock};
 use crate::secured::SecuredTracker;
-use crate::{Block, CommitState, Event};
+use crate::{Block, Commit, CommitState, Event};
 
 /// The rounds below the last committed leader that serve fetches, if `gc_depth` is smaller.
 const MIN_RETAINED_ROUNDS: Round = 100;
@@ -121,14 +121,27 @@ impl View {
             self.committer.find_next_leader(self.chain.committee(), &self.dag, &self.state)
         {
             let commit = linearize_history(&self.chain, &mut self.dag, &self.state, leader);
-            self.state.apply_commit(&self.chain, &commit);
+            self.apply_commit(&commit);
             self.events.push_back(Event::Committed(Arc::new(commit)));
-            self.evict_old_rounds();
         }
         self.state.index() > start_index
     }
 
-    pub fn evict_old_rounds(&mut self) {
+    /// Advances the state by `commit`, whose blocks must be marked as committed in the DAG.
+    pub fn apply_commit(&mut self, commit: &Commit) {
+        self.state.apply_commit(&self.chain, commit);
+        if self.state.is_ranking_boundary(&self.chain) {
+            self.committer = Committer::default();
+        }
+        self.evict_old_rounds();
+    }
+
+    pub fn replace_state(&mut self, state: CommitState) {
+        (self.state, self.committer) = (state, Committer::default());
+        self.evict_old_rounds();
+    }
+
+    fn evict_old_rounds(&mut self) {
         let min_round = get_lowest_retained_round(&self.chain, &self.state);
         self.dag.evict_rounds(min_round, self.get_floor());
     }

@@ -10,4 +10,5 @@ mod network;
 mod observer;
 mod proposing;
 mod ranking;
+mod reputation;
 mod validity;

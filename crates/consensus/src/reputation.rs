@@ -1,0 +1,71 @@
+//! Finds the validators that make bad leaders, from committed headers alone.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use proofledger_types::{CommitIndex, Committee, ValidatorIndex};
+
+use crate::Block;
+
+/// The weight of a citation by the whole committee.
+const TOTAL_WEIGHT: u128 = 1 << 20;
+/// For how many commits a first-ranked leader that was skipped has its score halved.
+const PENALTY_COMMITS: CommitIndex = 1000;
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Reputation {
+    /// For each author, the stake-weighted count of the blocks that cite it in the very next
+    /// round. It measures every author in every round, not only when it leads, so one interval
+    /// is enough to score the whole committee and a demoted author can recover.
+    scores: Vec<u64>,
+    penalized_until: Vec<CommitIndex>,
+    /// The validators that rank after all others, best first.
+    demoted: Vec<ValidatorIndex>,
+}
+
+impl Reputation {
+    pub fn new(committee: &Committee) -> Self {
+        let zeros = vec![0; committee.size()];
+        Self { scores: zeros.clone(), penalized_until: zeros, demoted: Vec::new() }
+    }
+
+    pub fn demoted(&self) -> &[ValidatorIndex] {
+        &self.demoted
+    }
+
+    /// Counts the citations of `block`. Twins must not both be counted.
+    pub fn count_citations(&mut self, committee: &Committee, block: &Block) {
+        let scaled_stake = u128::from(committee.get_stake(block.author())) * TOTAL_WEIGHT;
+        let weight = scaled_stake.div_ceil(committee.total_stake().into()) as u64;
+        for (score, &age) in self.scores.iter_mut().zip(&block.header().parent_ages) {
+            *score += if age == 1 { weight } else { 0 };
+        }
+    }
+
+    /// Covers a validator that splits the vote only when it leads, which barely lowers its score.
+    pub fn penalize_leader(&mut self, leader: ValidatorIndex, commit_index: CommitIndex) {
+        self.penalized_until[leader.to_usize()] = commit_index + PENALTY_COMMITS;
+    }
+
+    /// Demotes the validators with less than 3/4 of the best score, worst first. They hold at
+    /// most half of the stake, so honest leaders remain however the scores are manipulated.
+    pub fn update_demoted(&mut self, committee: &Committee, commit_index: CommitIndex) {
+        let best_score = self.scores.iter().copied().fold(0, u64::max);
+        let mut candidates: Vec<_> = (committee.iter_validators())
+            .map(|validator| {
+                let is_penalized = commit_index < self.penalized_until[validator.to_usize()];
+                (self.scores[validator.to_usize()] >> u32::from(is_penalized), validator)
+            })
+            .filter(|&(score, _)| 4 * score < 3 * best_score)
+            .collect();
+        candidates.sort_unstable();
+        self.demoted.clear();
+        let mut stake_budget = committee.total_stake() / 2;
+        for (_, validator) in candidates {
+            if let Some(remainder) = stake_budget.checked_sub(committee.get_stake(validator)) {
+                stake_budget = remainder;
+                self.demoted.push(validator);
+            }
+        }
+        self.demoted.reverse();
+        self.scores.iter_mut().for_each(|score| *score /= 2);
+    }
+}

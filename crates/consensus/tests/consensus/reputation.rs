@@ -1,0 +1,74 @@
+//! Leader reputation.
+
+use std::time::Duration;
+
+use proofledger_consensus::Consensus;
+
+use crate::builder::DagBuilder;
+use crate::cluster::start_local_network;
+use crate::fixture::Fixture;
+use crate::network::{Network, build_wide_area_links, build_zipf_stakes};
+use crate::observer::Observer;
+
+fn list_demoted(consensus: &Consensus) -> Vec<usize> {
+    consensus.commit_state().demoted().iter().map(|validator| validator.to_usize()).collect()
+}
+
+#[test]
+fn farthest_region_ranks_last_from_the_first_update_and_at_most_half_is_demoted() {
+    let stakes = build_zipf_stakes(25);
+    let mut network = Network::start(Fixture::new(&stakes), build_wide_area_links(1));
+    while network.get_consensus(0).commit_state().index() < 20 {
+        assert!(list_demoted(network.get_consensus(0)).is_empty());
+        network.run_for_ms(10);
+    }
+    for _ in 0..30 {
+        let demoted = list_demoted(network.get_consensus(0));
+        assert!(demoted[demoted.len() - 5..].iter().all(|index| index % 5 == 4), "{demoted:?}");
+        assert!(2 * demoted.iter().map(|&index| stakes[index]).sum::<u64>() <= stakes.iter().sum());
+        network.run_for_ms(500);
+    }
+}
+
+#[test]
+fn dead_and_slow_validators_are_demoted_until_they_recover() {
+    let mut network = start_local_network(&[1; 7]);
+    network.run_for_ms(2000);
+    assert!(list_demoted(network.get_consensus(0)).is_empty());
+    network.stop_validator(2, false);
+    let healthy_links = std::mem::replace(
+        &mut network.links,
+        Box::new(|from, _, _| Some(Duration::from_millis(if from == 5 { 200 } else { 5 }))),
+    );
+    network.run_for_ms(4000);
+    assert_eq!(list_demoted(network.get_consensus(0)), [5, 2]);
+    network.links = healthy_links;
+    network.start_validator(2);
+    network.run_for_ms(55_000);
+    assert!(list_demoted(network.get_consensus(2)).is_empty());
+}
+
+#[test]
+fn validator_that_splits_the_vote_only_when_it_leads_is_demoted() {
+    let mut dag = DagBuilder::with_rounds(4, 5);
+    let splitter = dag.get_ranking(5)[0];
+    dag.add_round(|author, parent| parent != splitter || author % 2 == splitter % 2);
+    dag.add_full_rounds(100);
+    assert_eq!(list_demoted(&Observer::observe(&dag).consensus), [splitter]);
+}
+
+#[test]
+fn restarts_before_on_and_after_each_boundary_change_no_commit() {
+    let mut dag = DagBuilder::with_rounds(4, 0);
+    for round in 0..70 {
+        dag.add_round(|author, parent| parent != round / 20 || author == parent);
+    }
+    let (expected, mut restarted) = (Observer::observe(&dag), Observer::new(&dag, 0));
+    for &reference in dag.blocks.keys() {
+        restarted.deliver_history(&dag, reference);
+        restarted.restart();
+    }
+    assert!(restarted.commits == expected.commits);
+    assert!(restarted.consensus.commit_state() == expected.consensus.commit_state());
+    assert_eq!(list_demoted(&restarted.consensus).last(), Some(&2));
+}
