@@ -58,6 +58,13 @@ struct Layer {
     payload_bytes: usize,
 }
 
+impl Layer {
+    #[cold]
+    fn find_twin(&self, author: ValidatorIndex, digest: Digest) -> Option<usize> {
+        self.twin_indexes.get(&(author, digest)).copied()
+    }
+}
+
 /// Why a block cannot be accepted yet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Blocker {
@@ -133,14 +140,15 @@ impl Dag {
         &self.get_nodes(id.round)[id.index]
     }
 
-    #[inline]
+    /// Runs about 300 times per block, where a call costs more than the lookup.
+    #[inline(always)]
     pub fn find_node(&self, query: BlockQuery) -> Option<(NodeId, &Node)> {
         let layer = self.get_layer(query.round)?;
         let mut index = (*layer.first_indexes.get(query.author.to_usize())?)? as usize;
         if let Some(digest) = query.digest
             && digest != layer.nodes[index].reference.digest
         {
-            index = *layer.twin_indexes.get(&(query.author, digest))?;
+            index = layer.find_twin(query.author, digest)?;
         }
         Some((NodeId { round: query.round, index }, &layer.nodes[index]))
     }
