@@ -119,7 +119,9 @@ impl Consensus {
     /// Verifies the queued blocks in one batch, accepts blocks, commits leaders and sends fetch
     /// requests. Call it after each burst of inputs and at each timeout.
     pub fn advance(&mut self, now: Duration) {
-        self.intake.process_queue(now, &mut self.view);
+        if self.is_verification_due(now) {
+            self.intake.process_queue(now, &mut self.view);
+        }
         // A commit raises the floor, which can release blocks, which can decide another commit.
         self.intake.waiting.release_blocks(now, &mut self.view);
         while self.view.commit_leaders() {
@@ -129,6 +131,20 @@ impl Consensus {
         if now >= self.rebroadcast_at {
             self.broadcast_message(now, self.build_own_block_message());
         }
+    }
+
+    /// A batch is several times cheaper per signature, so blocks stay queued until they could
+    /// affect a proposal, a secured block or a fetch.
+    fn is_verification_due(&self, now: Duration) -> bool {
+        let (Intake { queue, fetcher, .. }, view) = (&self.intake, &self.view);
+        let Some(deadline) = queue.deadline() else { return false };
+        let pace = self.pacemaker.pace_round(view).filter(|_| self.unsynced_proposal.is_none());
+        let times = [Some(deadline), fetcher.next_sweep_at(), pace.map(|(_, time)| time)];
+        let committee = view.chain.committee();
+        times.into_iter().flatten().any(|time| time <= now)
+            || committee.is_quorum(queue.estimate_stake(view, view.dag.quorum_round() + 1))
+            || committee.exceeds_one_third(queue.estimate_stake(view, self.own_round() + 1))
+            || view.secured.could_secure(committee, queue.iter_blocks())
     }
 
     /// Returns the round for which [`Self::propose`] may be called. The host may postpone it.
@@ -217,7 +233,9 @@ impl Consensus {
     pub fn get_next_timeout(&self, now: Duration) -> Option<Duration> {
         let proposal_time =
             self.plan_proposal(now).map(|(_, time)| time).filter(|&time| time > now);
-        let times = [proposal_time, self.intake.fetcher.next_sweep_at(), Some(self.rebroadcast_at)];
+        let Intake { queue, fetcher, .. } = &self.intake;
+        let times =
+            [proposal_time, queue.deadline(), fetcher.next_sweep_at(), Some(self.rebroadcast_at)];
         times.into_iter().flatten().min().map(|time| time.max(now + Duration::from_micros(1)))
     }
 

@@ -2,20 +2,14 @@
 
 use std::time::Duration;
 
-use proofledger_types::{Chain, Domain};
-
 use crate::fetcher::Fetcher;
+use crate::verification_queue::VerificationQueue;
 use crate::view::View;
 use crate::waiting::{ReceivedBlock, WaitingBlock, WaitingSet, get_near_limit};
 use crate::{BlockEnvelope, BlockQuery};
 
-/// A queue that reaches this many bytes is processed without waiting for the end of the burst.
-const MAX_QUEUED_BYTES: usize = 8 << 20;
-
 pub(crate) struct Intake {
-    /// Blocks that are valid apart from their unchecked signatures.
-    queue: Vec<ReceivedBlock>,
-    queued_bytes: usize,
+    pub queue: VerificationQueue,
     pub waiting: WaitingSet,
     pub fetcher: Fetcher,
 }
@@ -23,8 +17,7 @@ pub(crate) struct Intake {
 impl Intake {
     pub fn new(validator_count: usize) -> Self {
         Self {
-            queue: Vec::new(),
-            queued_bytes: 0,
+            queue: VerificationQueue::new(validator_count),
             waiting: WaitingSet::new(validator_count),
             fetcher: Fetcher::new(validator_count),
         }
@@ -41,19 +34,14 @@ impl Intake {
             return;
         }
         let now = received.received_at;
-        self.queued_bytes += received.envelope.compute_size();
-        self.queue.push(received);
-        if self.queued_bytes >= MAX_QUEUED_BYTES {
+        self.queue.push_block(received);
+        if self.queue.is_full() {
             self.process_queue(now, view);
         }
     }
 
     pub fn process_queue(&mut self, now: Duration, view: &mut View) {
-        let mut batch = std::mem::take(&mut self.queue);
-        self.queued_bytes = 0;
-        remove_forged_blocks(&view.chain, &mut batch);
-        batch.sort_by_key(|received| received.envelope.block.round());
-        for received in batch {
+        for received in self.queue.take_verified(&view.chain) {
             view.record_signed_block(&received.envelope.block);
             self.admit_block(now, view, received);
         }
@@ -82,14 +70,6 @@ impl Intake {
                 self.waiting.insert_block(block, get_near_limit(view));
             }
         }
-    }
-}
-
-fn remove_forged_blocks(chain: &Chain, batch: &mut Vec<ReceivedBlock>) {
-    let messages: Vec<_> =
-        batch.iter().map(|received| received.envelope.block.to_signed_message(chain)).collect();
-    if !chain.verify_signatures(Domain::Block, &messages) {
-        batch.retain(|received| received.envelope.block.verify(chain).is_ok());
     }
 }
 

@@ -23,6 +23,7 @@ mod ranking;
 mod reputation;
 mod restore;
 mod secured;
+mod verification_queue;
 mod view;
 mod waiting;
 

@@ -37,27 +37,31 @@ impl Pacemaker {
     /// Returns the round of the next block, if its parent quorum exists, and the time until which
     /// the block must wait unless more blocks arrive.
     pub fn plan_proposal(&self, now: Duration, view: &View) -> Option<(Round, Duration)> {
+        let (round, paced_time) = self.pace_round(view)?;
+        let has_quorum = view.chain.committee().is_quorum(view.dag.get_author_stake(round));
+        if now < paced_time || round == 1 || has_quorum {
+            return Some((round, paced_time));
+        }
+        let wait = ParentWait { view, now, round: round - 1, timeout: self.get_timeout(view) };
+        Some((round, wait.wait_for_leader().or_else(|| wait.wait_for_votes()).unwrap_or(now)))
+    }
+
+    /// Like [`Self::plan_proposal`], but without the waits for the leader and for votes.
+    pub fn pace_round(&self, view: &View) -> Option<(Round, Duration)> {
         let round = self.select_round(view);
-        let (committee, proposed_stake) =
-            (view.chain.committee(), view.dag.get_author_stake(round));
         if round == 1 {
-            return Some((round, now));
+            return Some((round, Duration::ZERO));
         }
         let quorum_time = view.dag.get_quorum_time(round - 1)?;
-        if committee.is_quorum(proposed_stake) {
-            return Some((round, now));
+        if view.chain.committee().exceeds_one_third(view.dag.get_author_stake(round)) {
+            return Some((round, Duration::ZERO));
         }
         // Both starting points are no earlier than the first honest block of the previous round.
         let interval_start = match self.last_proposal {
             Some((last_round, proposed_at)) if last_round + 1 == round => proposed_at,
             _ => quorum_time,
         };
-        let paced_time = interval_start + view.chain.parameters().min_round_interval();
-        if now < paced_time && !committee.exceeds_one_third(proposed_stake) {
-            return Some((round, paced_time));
-        }
-        let wait = ParentWait { view, now, round: round - 1, timeout: self.get_timeout(view) };
-        Some((round, wait.wait_for_leader().or_else(|| wait.wait_for_votes()).unwrap_or(now)))
+        Some((round, interval_start + view.chain.parameters().min_round_interval()))
     }
 
     /// Round k is passed over only if round k - 1 is decided, because its blocks are the votes

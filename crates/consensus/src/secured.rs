@@ -2,10 +2,10 @@
 
 use std::collections::VecDeque;
 
-use proofledger_types::{Chain, Round, StakeTally};
+use proofledger_types::{Chain, Committee, Round, Stake, StakeTally};
 
-use crate::Event;
 use crate::dag::ResolvedBlock;
+use crate::{Block, Event};
 
 struct Proposal {
     round: Round,
@@ -30,6 +30,20 @@ impl SecuredTracker {
         let descendants = StakeTally::new(chain.committee());
         let round = proposal.envelope.block.round();
         self.proposals.push_back(Proposal { round, descendants, by_round: 0 });
+    }
+
+    /// Returns whether accepting `blocks` could secure a proposal.
+    pub fn could_secure<'a>(
+        &self,
+        committee: &Committee,
+        blocks: impl Iterator<Item = &'a Block> + Clone,
+    ) -> bool {
+        self.proposals.iter().any(|Proposal { round, descendants, .. }| {
+            let stakes = (blocks.clone())
+                .filter(|block| block.round() > *round && !descendants.contains(block.author()))
+                .map(|block| committee.get_stake(block.author()));
+            committee.is_quorum(stakes.fold(descendants.stake(), Stake::saturating_add))
+        })
     }
 
     pub fn count_block(

@@ -38,8 +38,8 @@ pub(crate) struct View {
     pub dag: Dag,
     pub peers: Vec<Peer>,
     pub events: VecDeque<Event>,
+    pub secured: SecuredTracker,
     committer: Committer,
-    secured: SecuredTracker,
 }
 
 impl View {

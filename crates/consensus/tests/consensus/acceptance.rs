@@ -42,6 +42,22 @@ fn count_retained(
 }
 
 #[test]
+fn large_committee_delays_verification_until_a_threshold_or_the_deadline() {
+    let mut dag = DagBuilder::with_rounds(30, 0);
+    let mut observer = Observer::new(&dag, 0);
+    dag.add_rounds_by(&Vec::from_iter(1..30), 1);
+    observer.propose_block(&mut dag);
+    for author in 1..30 {
+        observer.peer = author;
+        observer.receive_blocks(&dag, &[dag.get_reference(1, author)]);
+        assert_eq!(observer.accepted.len(), if author < 20 { 1 } else { 21 });
+    }
+    observer.now = observer.consensus.get_next_timeout(observer.now).unwrap();
+    observer.advance_ms(0);
+    assert_eq!((observer.now.as_millis(), observer.accepted.len()), (20, 30));
+}
+
+#[test]
 fn missing_parent_is_fetched_once_after_a_delay_and_then_from_another_peer() {
     let dag = DagBuilder::with_rounds(4, 2);
     let mut observer = Observer::new(&dag, 0);

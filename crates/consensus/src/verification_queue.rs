@@ -1,0 +1,80 @@
+//! Collects received blocks, so that their signatures are verified in batches.
+
+use std::time::Duration;
+
+use proofledger_types::{Chain, Domain, Round, Stake};
+
+use crate::Block;
+use crate::view::View;
+use crate::waiting::ReceivedBlock;
+
+/// A queue of this size is processed without waiting for the end of the burst of inputs.
+const MAX_QUEUED_BYTES: usize = 8 << 20;
+/// How long a broadcast block that nothing waits for may stay queued.
+const MAX_DELAY: Duration = Duration::from_millis(20);
+/// A smaller committee cannot fill a batch that is cheaper than single verification.
+const MIN_DELAYING_COMMITTEE_SIZE: usize = 16;
+
+pub(crate) struct VerificationQueue {
+    /// Blocks that are valid apart from their unchecked signatures.
+    blocks: Vec<ReceivedBlock>,
+    byte_count: usize,
+    deadline: Option<Duration>,
+    /// For each author, the highest round that it has sent, verified or not.
+    sent_rounds: Vec<Round>,
+}
+
+impl VerificationQueue {
+    pub fn new(validator_count: usize) -> Self {
+        let sent_rounds = vec![0; validator_count];
+        Self { blocks: Vec::new(), byte_count: 0, deadline: None, sent_rounds }
+    }
+
+    /// When the queue must be processed, or `None` if it is empty.
+    pub fn deadline(&self) -> Option<Duration> {
+        self.deadline
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.byte_count >= MAX_QUEUED_BYTES
+    }
+
+    pub fn push_block(&mut self, received: ReceivedBlock) {
+        let (block, mut deadline) = (&received.envelope.block, received.received_at);
+        if received.source == block.author() && !received.is_fetched {
+            let sent_round = &mut self.sent_rounds[block.author().to_usize()];
+            *sent_round = block.round().max(*sent_round);
+            if self.sent_rounds.len() >= MIN_DELAYING_COMMITTEE_SIZE {
+                deadline += MAX_DELAY;
+            }
+        }
+        self.deadline = Some(self.deadline.map_or(deadline, |earlier| earlier.min(deadline)));
+        self.byte_count += received.envelope.compute_size();
+        self.blocks.push(received);
+    }
+
+    pub fn iter_blocks(&self) -> impl Iterator<Item = &Block> + Clone {
+        self.blocks.iter().map(|received| &*received.envelope.block)
+    }
+
+    /// Returns the stake that may have reached `round`, counting unverified and waiting blocks.
+    pub fn estimate_stake(&self, view: &View, round: Round) -> Stake {
+        let committee = view.chain.committee();
+        (committee.iter_validators().zip(&self.sent_rounds))
+            .filter(|&(author, &sent)| sent.max(view.dag.get_accepted_round(author)) >= round)
+            .map(|(author, _)| committee.get_stake(author))
+            .sum()
+    }
+
+    /// Empties the queue, and returns the blocks with valid signatures from the lowest round.
+    pub fn take_verified(&mut self, chain: &Chain) -> Vec<ReceivedBlock> {
+        let messages: Vec<_> =
+            self.iter_blocks().map(|block| block.to_signed_message(chain)).collect();
+        if !chain.verify_signatures(Domain::Block, &messages) {
+            self.blocks.retain(|received| received.envelope.block.verify(chain).is_ok());
+        }
+        self.blocks.sort_by_key(|received| received.envelope.block.round());
+        (self.byte_count, self.deadline) = (0, None);
+        std::mem::take(&mut self.blocks)
+    }
+}
