@@ -27,6 +27,8 @@ struct Model {
     proposer: Observer,
     /// For each author, the probability that a block of the next round prefers it as a parent.
     visibilities: Vec<f64>,
+    /// Whether the proposer's blocks are first cited at the edge of garbage collection.
+    hides_proposer: bool,
 }
 
 impl Model {
@@ -41,6 +43,7 @@ impl Model {
             parameters.reputation_interval_commits = rng.random_range(1..=5);
         }));
         let mut model = Self {
+            hides_proposer: rng.random_bool(0.2),
             rng,
             committee: Committee::new(stakes),
             byzantine: Vec::new(),
@@ -78,6 +81,10 @@ impl Model {
                 *visibility = *[0.0, 0.3, 0.6, 0.9, 1.0].choose(&mut self.rng).unwrap();
             }
         }
+        if self.hides_proposer {
+            let gc_depth = self.dag.fixture.chain.parameters().gc_depth;
+            self.visibilities[PROPOSER] = if round.is_multiple_of(gc_depth) { 0.7 } else { 0.0 };
+        }
         while self.proposer.get_proposal_round() != Some(round) {
             for parent in self.draw_parents(PROPOSER, round) {
                 self.proposer.deliver_history(&self.dag, parent);
@@ -112,7 +119,9 @@ impl Model {
             let has_quorum = self.committee.is_quorum(self.sum_stake(&strong_authors));
             let min_age = match is_required || is_visible || !has_quorum {
                 true => 1,
-                false if self.rng.random_bool(0.3) => self.rng.random_range(2..=4),
+                false if self.rng.random_bool(self.visibilities[parent]) => {
+                    self.rng.random_range(2..=4)
+                }
                 false => continue,
             };
             let found = (min_age..=gc_depth.min(round - 1)).find_map(|age| {
