@@ -83,7 +83,9 @@ impl Fetcher {
         source: ValidatorIndex,
         floor: Round,
     ) -> bool {
-        if !self.requests.contains_key(&twin.into()) {
+        if !self.requests.contains_key(&twin.into())
+            && !self.requests.contains_key(&BlockQuery::for_position(twin))
+        {
             return false;
         }
         self.twin_counts = self.twin_counts.split_off(&floor);
@@ -103,10 +105,10 @@ impl Fetcher {
     /// A query by digest stays open until the parent digests arrive, so that it times out and
     /// moves to another peer if they are needed and the first peer omits them.
     pub fn complete_requests(&mut self, received: &BlockEnvelope) {
-        let query = BlockQuery::from(received.block.reference());
-        self.requests.remove(&BlockQuery { digest: None, ..query });
+        let reference = received.block.reference();
+        self.requests.remove(&BlockQuery::for_position(reference));
         if received.parent_digests.is_some() {
-            self.requests.remove(&query);
+            self.requests.remove(&reference.into());
         }
     }
 
@@ -206,6 +208,11 @@ impl Fetcher {
         {
             if *blocker == Blocker::UnknownDigests {
                 queries.insert(received.envelope.block.reference().into());
+                // The likely cause is a twin by a known equivocator. Asking now saves a round trip.
+                queries.extend(received.envelope.iter_parents().filter(|parent| {
+                    parent.round > floor
+                        && view.get_peer(parent.author).equivocation_round.is_some()
+                }));
             }
             let parents = received.envelope.iter_parents();
             for parent in

@@ -52,7 +52,7 @@ impl Intake {
         if reference.round <= floor || view.dag.contains(reference.into()) {
             return;
         }
-        let position = BlockQuery { digest: None, ..reference.into() };
+        let position = BlockQuery::for_position(reference);
         if let Some(earlier) = self.waiting.remove_block(reference) {
             received = merge_copies(earlier, received);
         } else if view.dag.contains(position) || self.waiting.find_block(position).is_some() {

@@ -29,6 +29,12 @@ pub struct BlockQuery {
     pub digest: Option<Digest>,
 }
 
+impl BlockQuery {
+    pub(crate) fn for_position(BlockRef { round, author, .. }: BlockRef) -> Self {
+        Self { round, author, digest: None }
+    }
+}
+
 impl From<BlockRef> for BlockQuery {
     fn from(BlockRef { round, author, digest }: BlockRef) -> Self {
         Self { round, author, digest: Some(digest) }

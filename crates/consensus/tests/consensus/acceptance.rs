@@ -104,6 +104,21 @@ fn restarted_validator_serves_the_retained_rounds() {
 }
 
 #[test]
+fn twin_of_a_known_equivocator_is_fetched_in_one_round_trip() {
+    let mut dag = DagBuilder::with_rounds(4, 1);
+    let mut observer = Observer::observe(&dag);
+    let twin = dag.add_block(3, 1, &[]);
+    let child = dag.add_block(1, 2, &[dag.list_blocks(1, &[1, 2]), vec![twin]].concat());
+    observer.receive_blocks(&dag, &[twin, child]);
+    observer.advance_ms(10);
+    let position = BlockQuery { digest: None, ..twin.into() };
+    assert_eq!(observer.take_queries(), [(1, position), (1, child.into())]);
+    let envelopes = [twin, child].map(|reference| dag.blocks[&reference].clone());
+    observer.receive_message(1, Message::FetchResponse(envelopes.to_vec()));
+    assert!(observer.accepted.contains(&child));
+}
+
+#[test]
 fn unacceptable_twin_does_not_hide_the_cited_block() {
     let dag = DagBuilder::with_rounds(4, 3);
     let mut observer = Observer::new(&dag, 0);
