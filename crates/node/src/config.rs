@@ -30,6 +30,9 @@ pub struct NodeConfig {
     pub max_log_bytes: u64,
     /// How long a proposer waits for the leader's block.
     pub leader_timeout_ms: NonZeroU64,
+    /// If receipts from the DAG can take longer than this, the node also asks its peers for direct
+    /// acknowledgements. A lower value costs more messages and syncs.
+    pub receipt_target_ms: u32,
     /// Catch-up prefers a snapshot that skips at least this many commits.
     pub snapshot_threshold_commits: u64,
     /// Threads for the client API and admission. The default is a quarter of the cores.
@@ -51,6 +54,7 @@ impl Default for NodeConfig {
             api_listen_address: (Ipv4Addr::LOCALHOST, 7200).into(),
             max_log_bytes: 16 << 30,
             leader_timeout_ms: NonZeroU64::new(250).expect("250 is not zero"),
+            receipt_target_ms: 270,
             snapshot_threshold_commits: 2000,
             api_thread_count: NonZeroUsize::MIN,
             verifier_thread_count: NonZeroUsize::MIN,

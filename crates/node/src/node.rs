@@ -116,6 +116,7 @@ fn load_identity(config: &NodeConfig) -> anyhow::Result<Config> {
         own_index,
         keys,
         leader_timeout: Duration::from_millis(config.leader_timeout_ms.get()),
+        receipt_target: Duration::from_millis(config.receipt_target_ms.into()),
         snapshot_threshold_commits: config.snapshot_threshold_commits,
     })
 }

@@ -6,9 +6,11 @@ use std::sync::Arc;
 use proofledger_consensus::{Block, BlockEnvelope, Commit};
 use proofledger_types::{
     Certificate, CertifiedCheckpoint, Checkpoint, CheckpointIndex, CheckpointRecord, CommitIndex,
-    Digest, Round, decode, encode,
+    Digest, Round, ValidatorIndex, decode, encode,
 };
-use proofledger_validator::{CommitSummary, HistoryGap, LogCommand, Snapshot, Store, StoreResult};
+use proofledger_validator::{
+    CommitSummary, Fragment, HistoryGap, LogCommand, Snapshot, Store, StoreResult,
+};
 use rand::RngExt;
 
 use crate::Random;
@@ -45,6 +47,7 @@ enum LogEntry {
     Block(BlockEnvelope),
     Commit(CommitIndex),
     Summary(CommitIndex),
+    Fragment(ValidatorIndex, Fragment),
 }
 
 #[derive(Clone)]
@@ -108,6 +111,9 @@ impl Disk {
                 LogCommand::AppendBlock(envelope) => self.append_block(envelope),
                 LogCommand::AppendCommit(commit) => self.append_commit(commit)?,
                 LogCommand::AppendSummary(summary) => self.append_summary(summary)?,
+                LogCommand::AppendFragment(author, fragment) => {
+                    self.log.push_back(LogEntry::Fragment(author, fragment))
+                }
                 LogCommand::InstallSnapshot(snapshot) => self.save_snapshot(snapshot),
                 LogCommand::SetSigningFloor(floor) => self.signing_floor = floor,
                 LogCommand::Sync => {}
@@ -192,6 +198,9 @@ impl Disk {
             LogEntry::Block(envelope) => {
                 envelope.block.round() < commit_round.saturating_sub(round_count)
             }
+            LogEntry::Fragment(_, fragment) => {
+                fragment.start.round < commit_round.saturating_sub(round_count)
+            }
             LogEntry::Commit(index) | LogEntry::Summary(index) => *index <= commit_index,
         };
         while let Some(entry) = self.log.pop_front_if(is_prunable) {
@@ -199,6 +208,7 @@ impl Disk {
                 LogEntry::Block(envelope) => {
                     _ = self.logged_digests.remove(&envelope.block.digest())
                 }
+                LogEntry::Fragment(..) => {}
                 LogEntry::Commit(index) => drop(self.commits.remove(&index)),
                 LogEntry::Summary(index) => drop(self.summaries.remove(&index)),
             }
@@ -223,6 +233,16 @@ impl Store for Disk {
             _ => None,
         });
         Ok(envelopes.cloned().collect())
+    }
+
+    fn read_fragments(&self, min_round: Round) -> StoreResult<Vec<(ValidatorIndex, Fragment)>> {
+        let fragments = self.log.iter().filter_map(|entry| match entry {
+            LogEntry::Fragment(author, fragment) if fragment.start.round >= min_round => {
+                Some((*author, fragment.clone()))
+            }
+            _ => None,
+        });
+        Ok(fragments.collect())
     }
 
     fn read_commit(&self, index: CommitIndex) -> StoreResult<Option<Vec<u8>>> {

@@ -16,6 +16,7 @@ pub struct Schedule {
     pub parameters: Parameters,
     pub leader_timeout: Duration,
     pub snapshot_threshold_commits: u64,
+    pub receipt_target: Duration,
     /// The rounds that a pruned log keeps in addition to those that a restart reads.
     pub retained_rounds: Round,
     /// The limit on the heap of one honest validator.
@@ -199,6 +200,7 @@ impl Schedule {
             },
             leader_timeout: Duration::from_millis(250),
             snapshot_threshold_commits: u64::MAX,
+            receipt_target: Duration::ZERO,
             retained_rounds: Round::MAX,
             max_heap_bytes: (validator_count as u64 + 2) << 18,
             delays: Delays {

@@ -9,8 +9,8 @@ use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
 use proofledger_consensus::BlockEnvelope;
-use proofledger_types::{CommitIndex, Round, encode};
-use proofledger_validator::CommitSummary;
+use proofledger_types::{CommitIndex, Round, ValidatorIndex, encode};
+use proofledger_validator::{CommitSummary, Fragment};
 
 use self::format::*;
 pub use self::writer::Appender;
@@ -81,6 +81,18 @@ impl Log {
         let mut blocks = Vec::new();
         self.scan_blocks(min_round, |_, envelope| blocks.push(envelope))?;
         Ok(blocks)
+    }
+
+    pub fn read_fragments(&self, min_round: Round) -> Result<Vec<(ValidatorIndex, Fragment)>> {
+        let mut fragments = Vec::new();
+        self.scan_records(min_round, |_, record| {
+            if let Record::Fragment(author, fragment) = record
+                && fragment.start.round >= min_round
+            {
+                fragments.push((author, fragment));
+            }
+        })?;
+        Ok(fragments)
     }
 
     /// Returns the encoding of a `Commit`, unless it or one of its blocks is absent or pruned.
@@ -164,6 +176,21 @@ impl Log {
         min_round: Round,
         mut handle_block: impl FnMut(Location, BlockEnvelope),
     ) -> Result<()> {
+        self.scan_records(min_round, |location, record| {
+            if let Record::Block { parent_digests, block } = record
+                && block.round() >= min_round
+            {
+                handle_block(location, BlockEnvelope { block, parent_digests });
+            }
+        })
+    }
+
+    /// Passes every record of the segments that reach `min_round` to `handle_record`, in log order.
+    fn scan_records(
+        &self,
+        min_round: Round,
+        mut handle_record: impl FnMut(Location, Record),
+    ) -> Result<()> {
         let _guard = self.pruning_lock.read();
         let states: Vec<_> = {
             let catalog = self.catalog.lock();
@@ -171,13 +198,7 @@ impl Log {
         };
         for state in states.into_iter().filter(|state| state.max_block_round >= min_round) {
             let file = self.open_segment(state.segment)?;
-            scan_segment(&file, state.segment, Some(state.end_offset), |location, record| {
-                if let Record::Block { parent_digests, block } = record
-                    && block.round() >= min_round
-                {
-                    handle_block(location, BlockEnvelope { block, parent_digests });
-                }
-            })?;
+            scan_segment(&file, state.segment, Some(state.end_offset), &mut handle_record)?;
         }
         Ok(())
     }

@@ -9,7 +9,7 @@ use proofledger_types::{
     CommitIndex, Round, ValidatorIndex,
 };
 use proofledger_validator::{
-    ArchiveCommand, CommitSummary, HistoryGap, LogCommand, Store, StoreError, StoreResult,
+    ArchiveCommand, CommitSummary, Fragment, HistoryGap, LogCommand, Store, StoreError, StoreResult,
 };
 
 use crate::directory::{Directory, HISTORY_FILE};
@@ -131,6 +131,9 @@ impl LogWriter {
                 LogCommand::AppendBlock(envelope) => appender.append_block(envelope)?,
                 LogCommand::AppendCommit(commit) => appender.append_commit(&commit)?,
                 LogCommand::AppendSummary(summary) => appender.append_summary(summary)?,
+                LogCommand::AppendFragment(author, fragment) => {
+                    appender.append_fragment(author, fragment)?
+                }
                 LogCommand::SetSigningFloor(floor) => appender.set_signing_floor(floor)?,
                 LogCommand::Sync => appender.sync_records()?,
                 LogCommand::InstallSnapshot(snapshot) => {
@@ -165,6 +168,10 @@ impl Store for Storage {
 
     fn read_blocks(&self, min_round: Round) -> StoreResult<Vec<BlockEnvelope>> {
         Ok(self.log.read_blocks(min_round)?)
+    }
+
+    fn read_fragments(&self, min_round: Round) -> StoreResult<Vec<(ValidatorIndex, Fragment)>> {
+        Ok(self.log.read_fragments(min_round)?)
     }
 
     fn read_commit(&self, index: CommitIndex) -> StoreResult<Option<Vec<u8>>> {

@@ -45,6 +45,22 @@ impl Committee {
     pub fn exceeds_one_third(&self, stake: Stake) -> bool {
         3 * u128::from(stake) > u128::from(self.total_stake)
     }
+
+    /// Returns the least value such that the validators with at most that value hold enough stake.
+    /// `values` has at most one entry per validator.
+    pub fn find_threshold<T: Copy + Ord>(
+        &self,
+        values: &mut [(T, ValidatorIndex)],
+        is_enough: fn(&Self, Stake) -> bool,
+    ) -> Option<T> {
+        values.sort_unstable();
+        let mut stake = 0;
+        let threshold = values.iter().find(|&&(_, validator)| {
+            stake += self.get_stake(validator);
+            is_enough(self, stake)
+        });
+        threshold.map(|&(value, _)| value)
+    }
 }
 
 /// The stake of a set of distinct validators.

@@ -91,7 +91,11 @@ impl Admission {
             }
             if let Some(deadline_round) = earliest_deadline {
                 if batch_index == batches.len() {
-                    batches.push(Batch::new(priority, wait_for_commit));
+                    batches.push(Batch::new(
+                        priority,
+                        wait_for_commit,
+                        ledger.get_status().provider_count,
+                    ));
                 }
                 batches[batch_index].add_submission(encoding, body.count_items(), deadline_round);
             }
@@ -128,6 +132,31 @@ impl Admission {
         let receipt = (!obligations.is_empty())
             .then(|| Receipt::sign(&self.chain, self.own_index, &self.signing_key, obligations));
         SubmitResponse { results, receipt }
+    }
+
+    pub(crate) fn count_providers(&self) -> u32 {
+        self.ledger.read().get_status().provider_count
+    }
+
+    /// Returns those of a peer's `submissions` that are authentic and may still have to count. The
+    /// ledger may be behind the peer's, so no other rejection is a reason to drop one.
+    pub(crate) fn select_pending(&self, submissions: Vec<Submission>) -> Vec<Submission> {
+        let encodings: Vec<_> = submissions.iter().map(encode).collect();
+        let rejections = self.authenticate_submissions(&submissions, &encodings);
+        let ledger = self.ledger.read();
+        let is_settled = |body: &SubmissionBody, item_index| {
+            matches!(ledger.check_item(body, item_index), ItemCheck::Decided(result)
+                if result == ItemResult::Receipted || result == reject(Rejection::TooLate))
+        };
+        let is_pending = |(Submission { body, .. }, rejection): &(&_, Option<_>)| {
+            rejection.is_none() && !(0..body.count_items()).all(|index| is_settled(body, index))
+        };
+        submissions
+            .iter()
+            .zip(rejections)
+            .filter(is_pending)
+            .map(|(submission, _)| submission.clone())
+            .collect()
     }
 
     /// Returns, for each submission, the reason why its signature is not acceptable. One bad

@@ -3,7 +3,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use proofledger_types::{CommitIndex, Digest, Round};
+use proofledger_types::{CommitIndex, Digest, Round, ValidatorIndex};
+
+use crate::Acknowledgement;
 
 /// A commit or snapshot that the evaluator has not finished.
 pub(crate) struct Unevaluated<Ticket> {
@@ -59,41 +61,70 @@ impl<Ticket> EvaluationBacklog<Ticket> {
     }
 }
 
+/// The writes that one sync covers.
+#[derive(Default)]
+pub(crate) struct SyncGroup {
+    byte_count: usize,
+    pub has_proposal: bool,
+    /// To be sent once the group is durable.
+    pub acknowledgements: Vec<(ValidatorIndex, Acknowledgement)>,
+}
+
 /// Log writes that are not yet durable.
 #[derive(Default)]
 pub(crate) struct LogBacklog {
-    /// The bytes that each requested sync covers, and whether it covers an own block.
-    syncs: VecDeque<(usize, bool)>,
-    /// Bytes written since the last requested sync.
-    dirty_bytes: usize,
+    requested: VecDeque<SyncGroup>,
+    /// The writes since the last requested sync.
+    open: SyncGroup,
     last_sync_at: Duration,
+    /// When the most urgent acknowledgement of `open` needs its sync.
+    acknowledgement_due_at: Option<Duration>,
 }
 
 impl LogBacklog {
     /// Without own blocks, the log is synced at this interval so that peers can fetch its commits.
     const IDLE_SYNC_INTERVAL: Duration = Duration::from_millis(400);
+    /// Peers cannot cause syncs more often than this.
+    const MIN_SYNC_INTERVAL: Duration = Duration::from_millis(5);
     const MAX_DIRTY_BYTES: usize = 24 << 20;
 
     pub fn add_bytes(&mut self, byte_count: usize) {
-        self.dirty_bytes += byte_count;
+        self.open.byte_count += byte_count;
+    }
+
+    pub fn add_acknowledgement(
+        &mut self,
+        author: ValidatorIndex,
+        acknowledgement: Acknowledgement,
+        due_at: Duration,
+    ) {
+        self.open.acknowledgements.push((author, acknowledgement));
+        self.acknowledgement_due_at =
+            Some(self.acknowledgement_due_at.map_or(due_at, |other| other.min(due_at)));
     }
 
     pub fn count_bytes(&self) -> usize {
-        self.dirty_bytes + self.syncs.iter().map(|(byte_count, _)| byte_count).sum::<usize>()
+        self.requested.iter().chain([&self.open]).map(|group| group.byte_count).sum()
     }
 
-    pub fn is_sync_due(&self, now: Duration) -> bool {
-        let is_idle = self.dirty_bytes > 0 && now >= self.last_sync_at + Self::IDLE_SYNC_INTERVAL;
-        self.syncs.is_empty() && (is_idle || self.dirty_bytes > Self::MAX_DIRTY_BYTES)
+    /// Returns when to request a sync if no own block does. One that is running finishes first.
+    pub fn get_sync_time(&self) -> Option<Duration> {
+        let earliest = self.last_sync_at + Self::MIN_SYNC_INTERVAL;
+        let latest = self.last_sync_at + Self::IDLE_SYNC_INTERVAL;
+        match self.open.byte_count {
+            _ if !self.requested.is_empty() => None,
+            0 => None,
+            Self::MAX_DIRTY_BYTES.. => Some(earliest),
+            _ => Some(self.acknowledgement_due_at.map_or(latest, |due_at| due_at.max(earliest))),
+        }
     }
 
     pub fn start_sync(&mut self, now: Duration, has_proposal: bool) {
-        self.syncs.push_back((std::mem::take(&mut self.dirty_bytes), has_proposal));
-        self.last_sync_at = now;
+        self.requested.push_back(SyncGroup { has_proposal, ..std::mem::take(&mut self.open) });
+        (self.last_sync_at, self.acknowledgement_due_at) = (now, None);
     }
 
-    /// Completes the oldest sync, and returns whether it covered an own block.
-    pub fn finish_sync(&mut self) -> bool {
-        self.syncs.pop_front().expect("the host reports each sync once").1
+    pub fn finish_sync(&mut self) -> SyncGroup {
+        self.requested.pop_front().expect("the host reports each sync once")
     }
 }

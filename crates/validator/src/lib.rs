@@ -20,6 +20,7 @@ mod evaluator;
 mod mempool;
 mod message;
 mod recovery;
+mod replication;
 mod sequencer;
 mod startup;
 mod store;
@@ -34,6 +35,7 @@ pub use evaluator::{
 };
 pub use mempool::{Batch, BatchOutcome};
 pub use message::*;
+pub use replication::{Acknowledgement, Fragment, PayloadPosition, ReplicationMessage};
 pub use sequencer::{Effect, Sequencer, extract_votes};
 pub use startup::{Config, restore};
 pub use store::*;

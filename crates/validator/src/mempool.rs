@@ -7,6 +7,8 @@ use proofledger_ledger::MAX_ITEMS_PER_BLOCK;
 use proofledger_types::api::{MAX_SUBMIT_BYTES, Rejection};
 use proofledger_types::{Committee, Round, SubmissionBody};
 
+use crate::PayloadPosition;
+
 /// The payload that all honest blocks of one round aim to stay under.
 const ROUND_PAYLOAD_BYTES: usize = 12 << 20;
 /// The queue holds this many full blocks, or this many of the largest requests if that is more.
@@ -36,7 +38,9 @@ impl Priority {
 #[derive(Clone, Debug)]
 pub struct Batch {
     pub(crate) priority: Priority,
-    bytes: Vec<u8>,
+    pub(crate) bytes: Vec<u8>,
+    /// The number of providers in the ledger that checked the batch.
+    pub(crate) provider_count: u32,
     item_count: usize,
     /// The earliest deadline of an item.
     deadline_round: Round,
@@ -44,12 +48,13 @@ pub struct Batch {
 }
 
 impl Batch {
-    pub(crate) fn new(priority: Priority, wait_for_commit: bool) -> Self {
+    pub(crate) fn new(priority: Priority, wait_for_commit: bool, provider_count: u32) -> Self {
         // Only the validity of a proof or response is independent of what else is ordered.
         let waits_for_commit = wait_for_commit || priority != Priority::Obligation;
         Self {
             priority,
             bytes: Vec::new(),
+            provider_count,
             item_count: 0,
             deadline_round: Round::MAX,
             waits_for_commit,
@@ -82,12 +87,25 @@ struct Entry<Ticket> {
     batch: Batch,
     /// `None` once the client has its outcome.
     ticket: Option<Ticket>,
+    /// The end of the batch among the submissions that witnesses receive.
+    replicated_end: Option<PayloadPosition>,
+}
+
+impl<Ticket> Entry<Ticket> {
+    /// Returns the ticket if the batch gets a receipt, given that every block above `by_round`
+    /// descends from a block that contains it. The closing leader must be such a block.
+    fn take_secured(&mut self, by_round: Round) -> Option<Ticket> {
+        self.ticket
+            .take_if(|_| !self.batch.waits_for_commit && by_round < self.batch.deadline_round)
+    }
 }
 
 pub(crate) struct Mempool<Ticket> {
     /// Keyed by priority, deadline and arrival number.
     queue: BTreeMap<(Priority, Round, u64), Entry<Ticket>>,
     arrival_count: u64,
+    /// The batches that witnesses receive. The next block starts with them, in this order.
+    replicated: Vec<Entry<Ticket>>,
     queued_bytes: usize,
     /// The batches of each uncommitted own block.
     proposed: BTreeMap<Round, Vec<Entry<Ticket>>>,
@@ -100,10 +118,11 @@ impl<Ticket> Mempool<Ticket> {
         Self {
             queue: BTreeMap::new(),
             arrival_count: 0,
+            replicated: Vec::new(),
             queued_bytes: 0,
             proposed: BTreeMap::new(),
             proposed_bytes: 0,
-            // The last batch and the payload header may exceed the target.
+            // The last batch, forwarded submissions and the header may exceed the target.
             block_target_bytes: (ROUND_PAYLOAD_BYTES / committee.size())
                 .min(MAX_PAYLOAD_BYTES - 2 * MAX_SUBMIT_BYTES),
         }
@@ -120,8 +139,17 @@ impl<Ticket> Mempool<Ticket> {
             && self.proposed_bytes < UNCOMMITTED_QUEUE_COUNT * queue_limit
     }
 
-    pub fn add_batch(&mut self, batch: Batch, ticket: Ticket) {
-        self.enqueue_entry(Entry { batch, ticket: Some(ticket) });
+    pub fn add_batch(
+        &mut self,
+        batch: Batch,
+        ticket: Ticket,
+        replicated_end: Option<PayloadPosition>,
+    ) {
+        let entry = Entry { batch, ticket: Some(ticket), replicated_end };
+        match replicated_end {
+            Some(_) => self.replicated.push(entry),
+            None => self.enqueue_entry(entry),
+        }
     }
 
     fn enqueue_entry(&mut self, entry: Entry<Ticket>) {
@@ -131,30 +159,45 @@ impl<Ticket> Mempool<Ticket> {
             .insert((entry.batch.priority, entry.batch.deadline_round, self.arrival_count), entry);
     }
 
-    /// Appends the most urgent batches to the `payload` of the own block at `round`.
-    pub fn fill_payload(&mut self, round: Round, payload: &mut Vec<u8>) {
-        let mut item_count = 0;
-        payload.reserve_exact(self.queued_bytes.min(self.block_target_bytes));
-        while payload.len() < self.block_target_bytes
+    /// Appends the most urgent batches to the `payload` of the own block at `round`, which also
+    /// gets `item_count` other items.
+    pub fn fill_payload(&mut self, round: Round, payload: &mut Vec<u8>, mut item_count: usize) {
+        let mut entries = std::mem::take(&mut self.replicated);
+        item_count += entries.iter().map(|entry| entry.batch.item_count).sum::<usize>();
+        let mut byte_count = count_bytes(&entries);
+        while byte_count < self.block_target_bytes
             && let Some(first) = self.queue.first_entry()
             && item_count + first.get().batch.item_count <= MAX_ITEMS_PER_BLOCK
         {
             let entry = first.remove();
             item_count += entry.batch.item_count;
+            byte_count += entry.batch.bytes.len();
             self.queued_bytes -= entry.batch.bytes.len();
-            self.proposed_bytes += entry.batch.bytes.len();
-            payload.extend_from_slice(&entry.batch.bytes);
-            self.proposed.entry(round).or_default().push(entry);
+            entries.push(entry);
         }
+        payload.reserve_exact(byte_count);
+        entries.iter().for_each(|entry| payload.extend_from_slice(&entry.batch.bytes));
+        self.proposed_bytes += byte_count;
+        self.proposed.insert(round, entries);
     }
 
     /// Returns the tickets that get a receipt because every block above `by_round` descends from the
-    /// own block at `round`. That covers a closing leader only if its round is above `by_round`.
+    /// own block at `round`.
     pub fn take_secured(&mut self, round: Round, by_round: Round) -> Vec<Ticket> {
         let entries = self.proposed.get_mut(&round).into_iter().flatten();
-        entries
-            .filter(|entry| !entry.batch.waits_for_commit && by_round < entry.batch.deadline_round)
-            .filter_map(|entry| entry.ticket.take())
+        entries.filter_map(|entry| entry.take_secured(by_round)).collect()
+    }
+
+    /// Returns the tickets that get a receipt because a quorum has promised to forward, at
+    /// `by_round`, everything before `end`.
+    pub fn take_acknowledged(&mut self, end: PayloadPosition, by_round: Round) -> Vec<Ticket> {
+        let is_covered = |own: PayloadPosition| own.round == end.round && own.offset <= end.offset;
+        let block = self.proposed.range_mut(end.round..).next().map(|(_, entries)| entries);
+        block
+            .unwrap_or(&mut self.replicated)
+            .iter_mut()
+            .take_while(|entry| entry.replicated_end.is_some_and(is_covered))
+            .filter_map(|entry| entry.take_secured(by_round))
             .collect()
     }
 
@@ -181,7 +224,11 @@ impl<Ticket> Mempool<Ticket> {
 
     fn remove_block(&mut self, round: Round) -> Vec<Entry<Ticket>> {
         let entries = self.proposed.remove(&round).unwrap_or_default();
-        self.proposed_bytes -= entries.iter().map(|entry| entry.batch.bytes.len()).sum::<usize>();
+        self.proposed_bytes -= count_bytes(&entries);
         entries
     }
+}
+
+fn count_bytes<Ticket>(entries: &[Entry<Ticket>]) -> usize {
+    entries.iter().map(|entry| entry.batch.bytes.len()).sum()
 }

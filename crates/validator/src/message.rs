@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_consensus::{Block, Message};
 use proofledger_types::{CheckpointIndex, CommitIndex, Round};
 
-use crate::CommitSummary;
+use crate::{CommitSummary, ReplicationMessage};
 
 /// The version of [`PeerMessage`]. Validators agree on it when they connect.
 pub const PEER_PROTOCOL_VERSION: u32 = 1;
@@ -25,6 +25,7 @@ pub enum PeerMessage {
     RecoveryAnswer(RecoveryAnswer),
     SyncRequest(SyncRequest),
     SyncResponse(SyncResponse),
+    Replication(ReplicationMessage),
 }
 
 /// Tells a starting validator whether its disk is current.

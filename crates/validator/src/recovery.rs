@@ -6,10 +6,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use proofledger_types::{Chain, Round, StakeTally, ValidatorIndex};
+use proofledger_types::{Chain, Committee, Round, StakeTally, ValidatorIndex};
 use tracing::{info, warn};
 
 use crate::RecoveryAnswer;
+use crate::replication::get_promise_horizon;
 
 /// After a quorum has answered, the remaining peers get this long.
 const ANSWER_GRACE: Duration = Duration::from_millis(200);
@@ -108,7 +109,11 @@ impl Recovery {
             return (has_caught_up && (have_all_answered || now >= quorum_at + ANSWER_GRACE))
                 .then_some(self.known_round);
         }
-        if let Some(floor) = self.bound_signed_round().filter(|&floor| floor < highest_round) {
+        // A block is also unsafe in a round for which a forgotten promise to forward may exist.
+        let floor = self
+            .bound_signed_round()
+            .map(|round| round.saturating_add(get_promise_horizon(&self.chain)));
+        if let Some(floor) = floor.filter(|&floor| floor < highest_round) {
             info!(floor, "the network has passed every round that this validator can have signed");
             return Some(floor);
         }
@@ -130,14 +135,9 @@ impl Recovery {
     /// Signing round r took a quorum of round r - 1 blocks, so in every quorum of answers a correct
     /// validator reports at least r - 1. Taking the lowest quorum discards inflated reports.
     fn bound_signed_round(&self) -> Option<Round> {
-        let committee = self.chain.committee();
-        let mut reports: Vec<_> = self.reported_rounds.iter().collect();
-        reports.sort_by_key(|&(_, round)| round);
-        let mut stake = 0;
-        let (_, round) = reports.into_iter().find(|&(&validator, _)| {
-            stake += committee.get_stake(validator);
-            committee.is_quorum(stake)
-        })?;
+        let mut reports: Vec<_> =
+            self.reported_rounds.iter().map(|(&peer, &round)| (round, peer)).collect();
+        let round = self.chain.committee().find_threshold(&mut reports, Committee::is_quorum)?;
         Some(round.saturating_add(1).max(self.known_round))
     }
 }

@@ -1,6 +1,7 @@
 //! Joins consensus with admission, the log, the evaluator, catch-up and recovery.
 
 mod pacing;
+mod replication;
 mod status;
 
 use std::collections::VecDeque;
@@ -16,13 +17,14 @@ use tracing::{info, warn};
 use crate::backlog::{EvaluationBacklog, LogBacklog, Unevaluated};
 use crate::mempool::Mempool;
 use crate::recovery::Recovery;
+use crate::replication::{Planner, Replicator, Witness, get_forward_distance};
 use crate::startup::Replay;
 use crate::sync::{Fetched, Synchronizer};
 use crate::vote_outbox::VoteOutbox;
 use crate::{
-    ArchiveCommand, Batch, BatchOutcome, BlockVote, CommitSource, CommitSummary, Config,
-    EvaluatorInput, EvaluatorReport, LogCommand, PeerMessage, RecoveryAnswer, Snapshot, Store,
-    StoreResult, SyncRequest,
+    Admission, ArchiveCommand, Batch, BatchOutcome, BlockVote, CommitSource, CommitSummary, Config,
+    Evaluator, EvaluatorInput, EvaluatorReport, LogCommand, PeerMessage, RecoveryAnswer,
+    ReplicationMessage, Snapshot, Store, StoreResult, SyncRequest,
 };
 use pacing::Pacing;
 
@@ -61,6 +63,10 @@ pub struct Sequencer<Ticket> {
     own_index: ValidatorIndex,
     consensus: Consensus,
     mempool: Mempool<Ticket>,
+    planner: Planner,
+    replicator: Replicator,
+    replication_paused_until: Duration,
+    witness: Witness,
     outbox: VoteOutbox,
     synchronizer: Synchronizer,
     /// `None` once the validator may sign blocks.
@@ -82,17 +88,26 @@ pub struct Sequencer<Ticket> {
 impl<Ticket> Sequencer<Ticket> {
     pub(crate) fn new(
         config: Config,
-        state: CommitState,
-        blocks: Vec<BlockEnvelope>,
+        evaluator: &Evaluator,
         replay: Replay,
         store: &impl Store,
         now: Duration,
     ) -> StoreResult<Self> {
         let synchronizer = Synchronizer::new(&config, store.read_history_gaps()?, now);
-        let Config { chain, own_index, keys, leader_timeout, .. } = config;
+        let Config { chain, own_index, keys, leader_timeout, receipt_target, .. } = config;
+        let state = evaluator.commit_state().clone();
+        let blocks = store.read_blocks(Consensus::get_restore_round(&chain, &state))?;
         let leader_round = state.leader_round();
         let new_votes = blocks.iter().flat_map(|logged| extract_votes(&logged.block)).collect();
         let signing_key = keys.signing_key;
+        let admission = Admission::new(
+            chain.clone(),
+            own_index,
+            signing_key.clone(),
+            evaluator.ledger().clone(),
+        );
+        let fragments =
+            store.read_fragments(leader_round.saturating_sub(get_forward_distance(&chain)))?;
         let consensus_config = proofledger_consensus::Config {
             chain: chain.clone(),
             own_index,
@@ -106,6 +121,10 @@ impl<Ticket> Sequencer<Ticket> {
             own_index,
             consensus,
             mempool: Mempool::new(chain.committee()),
+            planner: Planner::new(chain.committee(), own_index, receipt_target),
+            replicator: Replicator::default(),
+            replication_paused_until: now,
+            witness: Witness::new(chain.clone(), admission, fragments),
             outbox: replay.outbox,
             synchronizer,
             recovery: Some(Recovery::new(
@@ -138,27 +157,31 @@ impl<Ticket> Sequencer<Ticket> {
 
     /// Reports a new connection. It may replace one whose end was not reported.
     pub fn handle_connected(&mut self, now: Duration, peer: ValidatorIndex) {
-        self.is_connected[peer.to_usize()] = true;
-        self.synchronizer.set_connected(peer, true);
+        self.set_connected(now, peer, true);
         if self.recovery.is_some() {
             self.send_message(peer, PeerMessage::RecoveryQuery);
         }
         self.consensus.handle_connected(now, peer);
-        self.next_tick_at = now;
     }
 
     pub fn handle_disconnected(&mut self, now: Duration, peer: ValidatorIndex) {
-        self.is_connected[peer.to_usize()] = false;
-        self.synchronizer.set_connected(peer, false);
+        self.set_connected(now, peer, false);
         self.consensus.handle_disconnected(now, peer);
+    }
+
+    fn set_connected(&mut self, now: Duration, peer: ValidatorIndex, is_connected: bool) {
+        self.is_connected[peer.to_usize()] = is_connected;
+        self.synchronizer.set_connected(peer, is_connected);
+        self.planner.set_connected(peer, is_connected);
         self.next_tick_at = now;
     }
 
     /// Handles a message from the authenticated validator `from`.
     pub fn handle_message(&mut self, now: Duration, from: ValidatorIndex, message: PeerMessage) {
         match message {
-            PeerMessage::Consensus(_) if self.count_backlog_bytes() > MAX_BACKLOG_BYTES => {}
+            PeerMessage::Consensus(_) if self.is_backlog_full() => {}
             PeerMessage::Consensus(message) => self.consensus.handle_message(now, from, message),
+            PeerMessage::Replication(message) => self.handle_replication(now, from, message),
             PeerMessage::RecoveryQuery => {
                 let round = self.consensus.highest_round().max(self.consensus.own_round());
                 let latest_block = self.consensus.get_latest_block(from).cloned();
@@ -192,15 +215,25 @@ impl<Ticket> Sequencer<Ticket> {
         } else if !self.mempool.has_capacity(&batch, self.is_congested(now)) {
             Rejection::Overloaded
         } else {
-            return self.mempool.add_batch(batch, ticket);
+            let replicated_end = self.replicate_batch(now, &batch);
+            return self.mempool.add_batch(batch, ticket, replicated_end);
         };
         self.resolve_tickets([ticket], BatchOutcome::Refused(reason));
     }
 
     /// Reports that the oldest unreported [`LogCommand::Sync`] has completed.
     pub fn handle_log_synced(&mut self, now: Duration) {
-        if self.log.finish_sync() {
+        let group = self.log.finish_sync();
+        for (author, acknowledgement) in group.acknowledgements {
+            self.send_replication(
+                now,
+                author,
+                ReplicationMessage::Acknowledgement(acknowledgement),
+            );
+        }
+        if group.has_proposal {
             self.consensus.handle_proposal_synced(now);
+            self.accompany_broadcast(now);
         }
     }
 
@@ -227,13 +260,15 @@ impl<Ticket> Sequencer<Ticket> {
         if let Some(round) = self.get_due_round(now) {
             self.propose_block(now, unix_time_ms, round);
         }
-        if self.log.is_sync_due(now) {
+        self.send_fragments(now, now);
+        if self.log.get_sync_time().is_some_and(|sync_time| now >= sync_time) {
             self.start_sync(now, false);
         }
         if is_tick || has_recovered {
             self.next_tick_at = now + TICK_INTERVAL;
             self.forward_votes();
             self.update_phase(now);
+            self.update_routes(now);
         }
     }
 
@@ -243,10 +278,15 @@ impl<Ticket> Sequencer<Ticket> {
 
     /// Returns when to call [`Self::advance`] if no input comes first.
     pub fn get_next_timeout(&self, now: Duration) -> Duration {
-        [self.consensus.get_next_timeout(now), self.pacing.get_next_timeout(now)]
-            .into_iter()
-            .flatten()
-            .fold(self.next_tick_at, Duration::min)
+        [
+            self.consensus.get_next_timeout(now),
+            self.pacing.get_next_timeout(now),
+            self.replicator.next_send_at(),
+            self.log.get_sync_time(),
+        ]
+        .into_iter()
+        .flatten()
+        .fold(self.next_tick_at, Duration::min)
     }
 
     fn advance_consensus(&mut self, now: Duration) {
@@ -336,7 +376,10 @@ impl<Ticket> Sequencer<Ticket> {
 
     fn propose_block(&mut self, now: Duration, unix_time_ms: u64, round: Round) {
         let mut payload = encode(&self.outbox.take_header(round));
-        self.mempool.fill_payload(round, &mut payload);
+        let forwarded = self.witness.take_due_submissions(round);
+        let item_count = forwarded.iter().map(|submission| submission.body.count_items()).sum();
+        self.mempool.fill_payload(round, &mut payload, item_count);
+        payload.extend(forwarded.iter().flat_map(encode));
         let envelope = self.consensus.propose(now, unix_time_ms, payload.into());
         self.pacing.record_proposal(now);
         self.append_block(envelope);
@@ -365,6 +408,7 @@ impl<Ticket> Sequencer<Ticket> {
         if let CommitSource::Replayed { .. } = source {
             self.log.add_bytes(byte_count);
         }
+        self.witness.release_committed(&commit);
         let own_blocks = commit.blocks.iter().filter(|block| block.author() == self.own_index);
         let tickets =
             own_blocks.flat_map(|block| self.mempool.take_committed(block.round())).collect();
@@ -424,6 +468,10 @@ impl<Ticket> Sequencer<Ticket> {
 
     fn count_backlog_bytes(&self) -> usize {
         self.evaluation.byte_count().max(self.log.count_bytes())
+    }
+
+    fn is_backlog_full(&self) -> bool {
+        self.count_backlog_bytes() > MAX_BACKLOG_BYTES
     }
 
     fn send_message(&mut self, to: ValidatorIndex, message: PeerMessage) {

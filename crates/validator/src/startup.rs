@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use proofledger_consensus::{Commit, Consensus};
+use proofledger_consensus::Commit;
 use proofledger_types::{Chain, CommitIndex, Registry, ValidatorIndex, ValidatorKeys, decode};
 
 use crate::evaluator::get_earliest_close;
@@ -21,6 +21,8 @@ pub struct Config {
     pub keys: ValidatorKeys,
     /// How long a proposer waits for the leader's block.
     pub leader_timeout: Duration,
+    /// Direct acknowledgements are requested if receipts from the DAG can take longer than this.
+    pub receipt_target: Duration,
     /// Catch-up prefers a snapshot that skips at least this many commits.
     pub snapshot_threshold_commits: u64,
 }
@@ -83,7 +85,5 @@ pub fn restore<Ticket>(
         }
     }
 
-    let state = evaluator.commit_state().clone();
-    let blocks = store.read_blocks(Consensus::get_restore_round(&config.chain, &state))?;
-    Ok((Sequencer::new(config, state, blocks, replay, store, now)?, evaluator))
+    Ok((Sequencer::new(config, &evaluator, replay, store, now)?, evaluator))
 }

@@ -7,8 +7,10 @@ use proofledger_consensus::{BlockEnvelope, Commit};
 use proofledger_types::api::CertificateTiming;
 use proofledger_types::{
     Certificate, CertifiedCheckpoint, Checkpoint, CheckpointIndex, CheckpointRecord, CommitIndex,
-    Digest, Round,
+    Digest, Round, ValidatorIndex,
 };
+
+use crate::Fragment;
 
 /// What validators attest about an evaluated commit. It is the same at every honest validator.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -40,6 +42,8 @@ pub enum LogCommand {
     AppendCommit(Arc<Commit>),
     /// Follows the `AppendCommit` of the same index, possibly after later commits. Indexes ascend.
     AppendSummary(CommitSummary),
+    /// A fragment of this author that the validator promises to forward.
+    AppendFragment(ValidatorIndex, Fragment),
     /// Saves a snapshot from a peer. It must be durable before any later command is.
     InstallSnapshot(Arc<Snapshot>),
     /// Replaces the value of [`Store::read_signing_floor`]. Pruning must not lose it.
@@ -84,6 +88,9 @@ pub trait Store {
 
     /// Returns every logged block whose round is at least `min_round`, in log order.
     fn read_blocks(&self, min_round: Round) -> StoreResult<Vec<BlockEnvelope>>;
+
+    /// Returns every logged fragment whose label is at least `min_round`, in log order.
+    fn read_fragments(&self, min_round: Round) -> StoreResult<Vec<(ValidatorIndex, Fragment)>>;
 
     /// Returns the encoding of the [`Commit`].
     fn read_commit(&self, index: CommitIndex) -> StoreResult<Option<Vec<u8>>>;

@@ -6,12 +6,15 @@ mod downloader;
 mod server;
 mod snapshot;
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::BorshDeserialize;
 use proofledger_consensus::{Commit, CommitState};
-use proofledger_types::{Chain, Checkpoint, CheckpointIndex, CommitIndex, ValidatorIndex};
+use proofledger_types::{
+    Chain, Checkpoint, CheckpointIndex, CommitIndex, Committee, ValidatorIndex,
+};
 use tracing::{debug, info};
 
 use crate::{
@@ -148,15 +151,9 @@ impl Synchronizer {
     /// Returns the highest value that more than 1/3 of stake claims to have reached.
     fn find_backed_claim(&self, get_value: impl Fn(&PeerClaims) -> CommitIndex) -> CommitIndex {
         let committee = self.chain.committee();
-        let mut values: Vec<_> =
-            self.claims.iter().map(get_value).zip(committee.iter_validators()).collect();
-        values.sort_unstable();
-        let mut stake = 0;
-        let backed = values.into_iter().rev().find(|&(_, validator)| {
-            stake += committee.get_stake(validator);
-            committee.exceeds_one_third(stake)
-        });
-        backed.map_or(0, |(value, _)| value)
+        let values = self.claims.iter().map(get_value).map(Reverse);
+        let mut values: Vec<_> = values.zip(committee.iter_validators()).collect();
+        committee.find_threshold(&mut values, Committee::exceeds_one_third).unwrap_or_default().0
     }
 
     /// Returns the next item to apply on top of the local `commit_index`.

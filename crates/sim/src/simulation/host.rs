@@ -32,11 +32,19 @@ pub struct Host {
 
 impl Host {
     pub fn new(schedule: &Schedule, chain: Arc<Chain>, own_index: ValidatorIndex) -> Self {
-        let &Schedule { seed, leader_timeout, snapshot_threshold_commits, .. } = schedule;
+        let &Schedule { seed, leader_timeout, receipt_target, snapshot_threshold_commits, .. } =
+            schedule;
         let keys = ValidatorKeys::from_seed(&TestnetSeed(seed).derive_validator_seed(own_index));
         Self {
             attacker: Attacker::new(chain.clone(), own_index, keys.clone()),
-            config: Config { chain, own_index, keys, leader_timeout, snapshot_threshold_commits },
+            config: Config {
+                chain,
+                own_index,
+                keys,
+                leader_timeout,
+                receipt_target,
+                snapshot_threshold_commits,
+            },
             disk: Disk::new_initialized(),
             process: None,
             impairments: Impairments::default(),

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_consensus::Block;
-use proofledger_types::{CommitIndex, Digest, Round, decode};
-use proofledger_validator::CommitSummary;
+use proofledger_types::{CommitIndex, Digest, Round, ValidatorIndex, decode};
+use proofledger_validator::{CommitSummary, Fragment};
 
 use crate::error::Result;
 use crate::record_file::{HEADER_BYTES, RecordFile};
@@ -54,6 +54,7 @@ pub enum Record {
     },
     Summary(CommitSummary),
     SigningFloor(Option<Round>),
+    Fragment(ValidatorIndex, Fragment),
 }
 
 /// Returns the encoding of the block in the body of a [`Record::Block`]. Decoding would hash it.
@@ -68,6 +69,7 @@ pub struct LogState {
     pub segment: u32,
     /// The end of the last record of the segment.
     pub end_offset: u64,
+    /// The highest round of a block or a fragment.
     pub max_block_round: Round,
     pub commit_index: CommitIndex,
     pub commit_round: Round,
@@ -99,6 +101,9 @@ impl SegmentContents {
             Record::Index(_) => {}
             Record::Block { block, .. } => {
                 state.max_block_round = state.max_block_round.max(block.round());
+            }
+            Record::Fragment(_, fragment) => {
+                state.max_block_round = state.max_block_round.max(fragment.start.round);
             }
             Record::Commit { index, round, .. } => {
                 (state.commit_index, state.commit_round) = (index, round);

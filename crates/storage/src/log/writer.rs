@@ -5,8 +5,8 @@ use std::mem;
 use std::sync::Arc;
 
 use proofledger_consensus::{BlockEnvelope, BlockRef, Commit};
-use proofledger_types::{CommitIndex, Round};
-use proofledger_validator::CommitSummary;
+use proofledger_types::{CommitIndex, Round, ValidatorIndex};
+use proofledger_validator::{CommitSummary, Fragment};
 use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
 
 use super::Log;
@@ -76,6 +76,10 @@ impl Appender {
     pub fn append_summary(&mut self, summary: CommitSummary) -> Result<()> {
         self.check_order("summary", self.pending.state.summary_index, summary.index)?;
         self.append_record(Record::Summary(summary)).map(drop)
+    }
+
+    pub fn append_fragment(&mut self, author: ValidatorIndex, fragment: Fragment) -> Result<()> {
+        self.append_record(Record::Fragment(author, fragment)).map(drop)
     }
 
     pub fn set_signing_floor(&mut self, floor: Option<Round>) -> Result<()> {

@@ -44,7 +44,7 @@ fn compute_contents(commands: &[LogCommand]) -> Contents {
             }
             LogCommand::AppendSummary(summary) => contents.summaries.push(summary),
             LogCommand::SetSigningFloor(floor) => contents.signing_floor = floor,
-            LogCommand::InstallSnapshot(_) | LogCommand::Sync => {}
+            LogCommand::AppendFragment(..) | LogCommand::InstallSnapshot(_) | LogCommand::Sync => {}
         }
     }
     contents

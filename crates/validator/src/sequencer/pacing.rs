@@ -23,6 +23,8 @@ pub(super) struct Pacing {
     /// The interval between slow rounds.
     slow_interval: Duration,
     last_proposal_at: Duration,
+    /// A moving average of the time between own blocks.
+    round_duration: Duration,
     /// The highest accepted round, and when it was reached.
     progress: Option<(Round, Duration)>,
     last_slow_round: Round,
@@ -34,6 +36,7 @@ impl Pacing {
         Self {
             slow_interval,
             last_proposal_at: Duration::ZERO,
+            round_duration: slow_interval,
             progress: None,
             last_slow_round: 0,
             is_delaying: false,
@@ -55,7 +58,13 @@ impl Pacing {
     }
 
     pub fn record_proposal(&mut self, now: Duration) {
+        let sample = (now - self.last_proposal_at).min(self.slow_interval);
+        self.round_duration = (7 * self.round_duration + sample) / 8;
         self.last_proposal_at = now;
+    }
+
+    pub fn round_duration(&self) -> Duration {
+        self.round_duration
     }
 
     pub fn get_next_timeout(&self, now: Duration) -> Option<Duration> {

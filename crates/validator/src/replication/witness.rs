@@ -1,0 +1,119 @@
+//! The witness's side: holds acknowledged fragments until they are committed or forwarded.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use borsh::BorshDeserialize;
+use proofledger_consensus::{Commit, Consensus};
+use proofledger_ledger::split_payload;
+use proofledger_types::{Chain, Digest, Round, Submission, ValidatorIndex};
+
+use super::{
+    Acknowledgement, Fragment, MAX_ROUNDS_AHEAD, PayloadPosition, get_forward_distance,
+    get_max_prefix_bytes,
+};
+use crate::Admission;
+
+/// An author gets no further promises while this many of its prefixes are uncommitted. That bounds
+/// what every witness has to forward when commits stall.
+const MAX_PREFIXES_PER_AUTHOR: usize = 10;
+/// An author whose submissions had to be forwarded gets no promises for this many rounds.
+const SUSPENSION_ROUNDS: Round = 300;
+
+#[derive(Clone, Default)]
+struct Author {
+    /// The concatenated fragments of each label.
+    prefixes: BTreeMap<Round, Vec<u8>>,
+    suspended_until_round: Round,
+}
+
+pub(crate) struct Witness {
+    chain: Arc<Chain>,
+    admission: Admission,
+    authors: Vec<Author>,
+    /// A lower bound on the ledger's provider count, which saves taking its lock.
+    provider_count: u32,
+}
+
+impl Witness {
+    /// `logged` holds the fragments that were acknowledged before a restart, in log order.
+    pub fn new(
+        chain: Arc<Chain>,
+        admission: Admission,
+        logged: Vec<(ValidatorIndex, Fragment)>,
+    ) -> Self {
+        let mut authors = vec![Author::default(); chain.committee().size()];
+        for (author, fragment) in logged {
+            let prefix =
+                authors[author.to_usize()].prefixes.entry(fragment.start.round).or_default();
+            // A label starts again only after its earlier prefix was committed.
+            prefix.truncate(fragment.start.offset as usize);
+            prefix.extend_from_slice(&fragment.bytes);
+        }
+        Self { chain, admission, authors, provider_count: 0 }
+    }
+
+    /// Promises to forward `fragment`, or returns `None` to refuse it.
+    pub fn add_fragment(
+        &mut self,
+        consensus: &Consensus,
+        author: ValidatorIndex,
+        fragment: &Fragment,
+    ) -> Option<Acknowledgement> {
+        let PayloadPosition { round, offset } = fragment.start;
+        if fragment.provider_count > self.provider_count {
+            self.provider_count = self.admission.count_providers();
+        }
+        let Author { prefixes, suspended_until_round } = &mut self.authors[author.to_usize()];
+        let length = offset as usize + fragment.bytes.len();
+        let is_acceptable = (*suspended_until_round..=consensus.highest_round() + MAX_ROUNDS_AHEAD)
+            .contains(&round)
+            && consensus.own_round() < round + get_forward_distance(&self.chain)
+            && fragment.provider_count <= self.provider_count
+            && length <= get_max_prefix_bytes(&self.chain)
+            && !fragment.bytes.is_empty()
+            && match prefixes.get(&round) {
+                Some(prefix) => prefix.len() == offset as usize,
+                None => offset == 0 && prefixes.len() < MAX_PREFIXES_PER_AUTHOR,
+            };
+        is_acceptable.then(|| {
+            let prefix = prefixes.entry(round).or_default();
+            prefix.extend_from_slice(&fragment.bytes);
+            let end = PayloadPosition { round, offset: length as u32 };
+            Acknowledgement { end, digest: Digest::hash_bytes(prefix) }
+        })
+    }
+
+    /// Forgets the prefixes that `commit` orders.
+    pub fn release_committed(&mut self, commit: &Commit) {
+        for block in &commit.blocks {
+            let prefixes = &mut self.authors[block.author().to_usize()].prefixes;
+            if !prefixes.is_empty()
+                && let Some((_, submissions)) = split_payload(block.payload())
+            {
+                prefixes.retain(|_, prefix| !submissions.starts_with(prefix));
+            }
+        }
+    }
+
+    /// Returns the submissions that the own block at `round` has been promised to contain. Promises
+    /// for rounds that this validator passed over have lapsed.
+    pub fn take_due_submissions(&mut self, round: Round) -> Vec<Submission> {
+        let Some(due_label) = round.checked_sub(get_forward_distance(&self.chain)) else {
+            return Vec::new();
+        };
+        let mut due_submissions = Vec::new();
+        for author in &mut self.authors {
+            let prefix = author.prefixes.remove(&due_label);
+            author.prefixes.retain(|&label, _| label > due_label);
+            let Some(mut unread) = prefix.as_deref() else { continue };
+            let submissions = std::iter::from_fn(|| Submission::deserialize(&mut unread).ok());
+            let pending = self.admission.select_pending(submissions.collect());
+            if !pending.is_empty() {
+                author.suspended_until_round = round + SUSPENSION_ROUNDS;
+            }
+            due_submissions.extend(pending);
+        }
+        due_submissions
+    }
+}

@@ -1,0 +1,105 @@
+//! Connects direct acknowledgements to the log, the peers and the waiting clients.
+
+use std::time::Duration;
+
+use proofledger_types::ValidatorIndex;
+
+use super::{Effect, Sequencer};
+use crate::replication::get_forward_distance;
+use crate::{Batch, BatchOutcome, LogCommand, PayloadPosition, PeerMessage, ReplicationMessage};
+
+/// Evaluation that lags by this much shows a lack of CPU, which more messages would only worsen.
+const OVERLOAD_DELAY: Duration = Duration::from_millis(250);
+/// No fragment is sent for this long after a lack of CPU.
+const OVERLOAD_PAUSE: Duration = Duration::from_secs(2);
+
+impl<Ticket> Sequencer<Ticket> {
+    /// Schedules `batch` for the witnesses, and returns its end in the next own block.
+    pub(super) fn replicate_batch(
+        &mut self,
+        now: Duration,
+        batch: &Batch,
+    ) -> Option<PayloadPosition> {
+        if batch.waits_for_commit() {
+            return None;
+        }
+        let round = self.consensus.own_round() + 1;
+        self.replicator.append_bytes(now, &self.chain, round, &batch.bytes, batch.provider_count)
+    }
+
+    pub(super) fn update_routes(&mut self, now: Duration) {
+        if self.evaluation.get_delay(now) > OVERLOAD_DELAY {
+            self.replication_paused_until = now + OVERLOAD_PAUSE;
+        }
+        self.replicator.set_routes(match now < self.replication_paused_until {
+            true => Vec::new(),
+            false => {
+                self.planner.plan_routes(now, self.chain.committee(), self.pacing.round_duration())
+            }
+        });
+    }
+
+    /// Sends the fragments that are due at `due_time`.
+    pub(super) fn send_fragments(&mut self, now: Duration, due_time: Duration) {
+        for (witness, message) in self.replicator.take_due_fragments(due_time) {
+            self.planner.record_fragment(now, witness);
+            self.send_replication(now, witness, message);
+        }
+    }
+
+    /// Sends everything that can share a socket write with the own block.
+    pub(super) fn accompany_broadcast(&mut self, now: Duration) {
+        self.send_fragments(now, Duration::MAX);
+        for peer in self.planner.take_due_pings(now) {
+            self.send_replication(now, peer, ReplicationMessage::Ping);
+        }
+    }
+
+    pub(super) fn send_replication(
+        &mut self,
+        now: Duration,
+        to: ValidatorIndex,
+        message: ReplicationMessage,
+    ) {
+        match to == self.own_index {
+            true => self.handle_replication(now, to, message),
+            false => self.send_message(to, PeerMessage::Replication(message)),
+        }
+    }
+
+    pub(super) fn handle_replication(
+        &mut self,
+        now: Duration,
+        from: ValidatorIndex,
+        message: ReplicationMessage,
+    ) {
+        match message {
+            ReplicationMessage::Ping => self.send_replication(now, from, ReplicationMessage::Pong),
+            ReplicationMessage::Pong => self.planner.record_pong(now, from),
+            ReplicationMessage::Fragment { fragment, sync_delay_ms } => {
+                if self.recovery.is_none()
+                    && !self.is_backlog_full()
+                    && let Some(acknowledgement) =
+                        self.witness.add_fragment(&self.consensus, from, &fragment)
+                {
+                    self.log.add_bytes(fragment.bytes.len());
+                    let due_at = now + Duration::from_millis(sync_delay_ms.into());
+                    self.log.add_acknowledgement(from, acknowledgement, due_at);
+                    self.effects.push_back(Effect::Log(LogCommand::AppendFragment(from, fragment)));
+                }
+            }
+            ReplicationMessage::Acknowledgement(acknowledgement) => {
+                self.planner.record_acknowledgement(from);
+                if let Some(end) = self.replicator.count_acknowledgement(
+                    self.chain.committee(),
+                    from,
+                    acknowledgement,
+                ) {
+                    let by_round = end.round + get_forward_distance(&self.chain);
+                    let tickets = self.mempool.take_acknowledged(end, by_round);
+                    self.resolve_tickets(tickets, BatchOutcome::Secured);
+                }
+            }
+        }
+    }
+}
