@@ -15,7 +15,8 @@ pub(crate) struct Counts {
     pub offered_in_stampede: u64,
     /// Those whose honest receipt or acknowledgement arrived during a stampede.
     pub receipted_in_stampede: u64,
-    pub unanswered: u64,
+    pub unanswered_obligations: u64,
+    pub unanswered_challenges: u64,
     pub confirmed_without_receipt: u64,
     pub refused_challenges: u64,
     /// Duplicated challenges to which honest validators gave different identifiers.

@@ -13,6 +13,8 @@ use crate::history::get_or_extend;
 use crate::monitor::{Monitor, create_staggered_timer};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+/// Bounds the cost of sampling a large committee.
+const MIN_SAMPLE_GAP: Duration = Duration::from_millis(25);
 
 /// The counters restart from zero with the process.
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
@@ -65,7 +67,7 @@ pub(crate) async fn sample_validator(
     samples: SharedSamples,
 ) {
     let validator_count = monitor.client.chain().committee().size();
-    let gap = SAMPLE_INTERVAL / validator_count as u32;
+    let gap = (SAMPLE_INTERVAL / validator_count as u32).max(MIN_SAMPLE_GAP);
     let mut timer = create_staggered_timer(validator, validator_count, gap);
     let (client, mut next_index) = (monitor.client.with_validator(validator), 1);
     loop {

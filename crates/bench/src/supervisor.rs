@@ -87,9 +87,9 @@ impl<'a> Supervisor<'a> {
         let is_distributed = !matches!(scope, Scope::WholeRun(_));
         // With a supervisor on every machine, each one must poll less.
         let (chain, devnet, poll_gap_ms) = match scope {
-            Scope::WholeRun(devnet) => (devnet.chain().clone(), Some(devnet), 5),
+            Scope::WholeRun(devnet) => (devnet.chain().clone(), Some(devnet), 10),
             Scope::Validators(devnet) => (devnet.chain().clone(), Some(devnet), 50),
-            Scope::Generator(chain) => (chain, None, 5),
+            Scope::Generator(chain) => (chain, None, 10),
         };
         let faults =
             FaultState::new(chain.committee().size(), scenario.workload.market.providers as usize);

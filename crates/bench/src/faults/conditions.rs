@@ -19,6 +19,10 @@ impl Conditions<'_> {
         self.iter_faults(validator).any(|(fault, _)| fault.kind == FaultKind::Pause)
     }
 
+    pub fn is_misbehaving(&self, validator: ValidatorIndex) -> bool {
+        self.iter_faults(validator).any(|(fault, _)| fault.kind.is_byzantine())
+    }
+
     pub fn is_byzantine(&self) -> bool {
         self.0.iter().any(|(fault, _)| fault.kind.is_byzantine())
     }

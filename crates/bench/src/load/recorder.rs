@@ -165,7 +165,7 @@ impl Recorder {
     }
 
     pub fn finish(&mut self) -> (ObligationRecord, Measurements) {
-        self.measurements.counts.unanswered += self.open_filing_count;
+        self.measurements.counts.unanswered_challenges += self.open_filing_count;
         (0..self.open_filing_count).for_each(|_| self.close_filing(None));
         for pending in std::mem::take(&mut self.pending).into_values() {
             let is_confirmed = pending.confirmed_at.is_some();
@@ -176,7 +176,7 @@ impl Recorder {
                 // The certificate is the first honest statement that this provider got.
                 self.record_receipt_latency(pending, pending.confirmed_at);
                 self.measurements.counts.confirmed_without_receipt += u64::from(is_confirmed);
-                self.measurements.counts.unanswered += u64::from(!is_confirmed);
+                self.measurements.counts.unanswered_obligations += u64::from(!is_confirmed);
             }
         }
         (std::mem::take(&mut self.obligations), std::mem::take(&mut self.measurements))

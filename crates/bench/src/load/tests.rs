@@ -57,7 +57,7 @@ async fn only_an_honest_receipt_or_a_certificate_ends_the_receipt_latency() {
         [0.3, 0.6, 1.0].map(|quantile| measurements.receipt_by_region[0].get_quantile_ms(quantile));
     assert_eq!(latencies, [1.0, 2.0, INFINITE_MS]);
     assert_eq!(
-        (measurements.counts.unanswered, measurements.counts.confirmed_without_receipt),
+        (measurements.counts.unanswered_obligations, measurements.counts.confirmed_without_receipt),
         (1, 1)
     );
     assert_eq!(
