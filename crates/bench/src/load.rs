@@ -1,7 +1,7 @@
 //! The open-loop load generator.
 //!
-//! Each thread has a single-threaded runtime, an SDK client and a share of the providers. It also
-//! files the challenges to the slots of those providers, so that one clock times both ends.
+//! Each worker has a runtime, an SDK client and a share of the providers. It also files the
+//! challenges to the slots of those providers, so that one clock times both ends.
 
 mod challenges;
 mod extras;
@@ -34,6 +34,9 @@ use worker::Worker;
 
 /// A thread is added for each such rate, up to half of the cores.
 const SUBMISSIONS_PER_THREAD_SECOND: f64 = 2500.0;
+/// A worker is added for each such rate. Threads that share a client share its requests and socket
+/// writes, but also its locks (journal/load-generator.md).
+const SUBMISSIONS_PER_WORKER_SECOND: f64 = 20_000.0;
 
 /// The providers whose identifier is `index` modulo `count`.
 #[derive(
@@ -76,7 +79,7 @@ impl FromStr for Shard {
     }
 }
 
-/// What all threads of one generator share.
+/// What all workers of one generator share.
 struct LoadContext {
     scenario: Arc<Scenario>,
     monitor: Arc<Monitor>,
@@ -85,7 +88,7 @@ struct LoadContext {
     /// By period.
     stampede_starts: Vec<SetOnce<Instant>>,
     is_stampede_active: AtomicBool,
-    /// Holds the timeline and the CPU time until the threads' measurements are merged into it.
+    /// Holds the timeline and the CPU time until the workers' measurements are merged into it.
     measurements: Mutex<Measurements>,
     shutdown: CancellationToken,
 }
@@ -104,14 +107,16 @@ impl Generator {
         shard: Shard,
         thread_count: Option<usize>,
     ) -> Result<Self> {
-        let workload = &scenario.workload;
-        let thread_demand =
-            workload.get_peak_rate() / shard.count as f64 / SUBMISSIONS_PER_THREAD_SECOND;
+        let rate = scenario.workload.get_peak_rate() / shard.count as f64;
+        let divide_rate = |divisor: f64, limit| ((rate / divisor).ceil() as usize).clamp(1, limit);
         let thread_limit = std::thread::available_parallelism()?.get().div_ceil(2);
         let thread_count =
-            thread_count.unwrap_or((thread_demand.ceil() as usize).min(thread_limit)).max(1);
+            thread_count.unwrap_or(divide_rate(SUBMISSIONS_PER_THREAD_SECOND, thread_limit)).max(1);
+        let worker_count = divide_rate(SUBMISSIONS_PER_WORKER_SECOND, thread_count);
         let context = Arc::new(LoadContext::new(scenario, monitor));
-        let started = shard.split(thread_count).map(|part| Worker::start(context.clone(), part));
+        let started = shard
+            .split(worker_count)
+            .map(|part| Worker::start(context.clone(), part, thread_count.div_ceil(worker_count)));
         let (workers, threads) = started.collect::<Result<_>>()?;
         Ok(Self { context, workers, threads })
     }

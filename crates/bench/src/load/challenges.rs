@@ -14,7 +14,7 @@ use super::wait_for_arrival;
 use super::worker::{ClientRole, Worker};
 use crate::monitor::wait_until;
 
-/// How far a thread draws other threads' challenges before it waits for the clock.
+/// How far a worker draws other workers' challenges before it waits for the clock.
 const MAX_LOOKAHEAD: Duration = Duration::from_millis(10);
 
 impl Worker {
@@ -26,7 +26,7 @@ impl Worker {
         }
     }
 
-    /// Every thread draws the same Poisson process, and keeps the challenges to its own slots.
+    /// Every worker draws the same Poisson process, and keeps the challenges to its own slots.
     async fn draw_challenges(self: &Arc<Self>, mut due: Instant) {
         let scenario = self.scenario();
         let (load, market) = (&scenario.workload.load, &scenario.workload.market);

@@ -1,4 +1,4 @@
-//! Records what one thread's clients send and get back.
+//! Records what one worker's providers and customers send and get back.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;

@@ -1,4 +1,4 @@
-//! One thread of the load generator, and the provider sessions that it runs.
+//! One SDK client of the load generator, with its runtime and its provider sessions.
 
 use std::sync::Arc;
 use std::thread::JoinHandle;
@@ -44,8 +44,16 @@ pub(super) enum ClientRole {
 }
 
 impl Worker {
-    pub fn start(context: Arc<LoadContext>, shard: Shard) -> Result<(Arc<Self>, JoinHandle<()>)> {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    pub fn start(
+        context: Arc<LoadContext>,
+        shard: Shard,
+        thread_count: usize,
+    ) -> Result<(Arc<Self>, JoinHandle<()>)> {
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(thread_count)
+            .thread_name("generator")
+            .enable_all()
+            .build()?;
         let runtime_guard = runtime.enter();
         let (scenario, chain) = (&context.scenario, context.monitor.client.chain());
         let provider_count =
@@ -67,10 +75,7 @@ impl Worker {
         });
         drop(runtime_guard);
         let load = worker.clone().run_load();
-        let thread = std::thread::Builder::new()
-            .name("generator".to_owned())
-            .spawn(move || runtime.block_on(load))?;
-        Ok((worker, thread))
+        Ok((worker, std::thread::spawn(move || runtime.block_on(load))))
     }
 
     pub fn scenario(&self) -> &Scenario {
@@ -102,6 +107,8 @@ impl Worker {
     }
 
     async fn run_load(self: Arc<Self>) {
+        // Without a tracked task, ready sessions would make the load look finished.
+        let startup_token = self.tasks.token();
         let providers = self
             .scenario()
             .market
@@ -112,6 +119,7 @@ impl Worker {
             self.tasks.spawn(self.clone().offer_proofs(sessions.clone(), period));
         }
         self.tasks.spawn(self.clone().offer_challenges());
+        drop(startup_token);
         self.context.shutdown.cancelled().await;
     }
 
