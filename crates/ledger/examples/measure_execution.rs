@@ -35,9 +35,12 @@ struct Arguments {
     challenges_per_commit: u32,
     #[arg(long, default_value_t = 100)]
     blocks_per_commit: usize,
-    /// Verify the simulated signatures, as a live validator does, instead of replaying.
+    /// Verify the client signatures, as a live validator does, instead of replaying.
     #[arg(long)]
     verify_signatures: bool,
+    /// Use Ed25519 and BLS instead of simulated signatures.
+    #[arg(long)]
+    real_signatures: bool,
 }
 
 struct Generator {
@@ -58,7 +61,10 @@ impl Generator {
         });
         let registry = Arc::new(SEED.build_registry(arguments.providers, CUSTOMER_COUNT, owners));
         let parameters = Parameters {
-            signatures: SignatureMode::Simulated,
+            signatures: match arguments.real_signatures {
+                true => SignatureMode::Real,
+                false => SignatureMode::Simulated,
+            },
             period_rounds: arguments.rounds,
             ..Parameters::default()
         };
