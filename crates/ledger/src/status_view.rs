@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::{fmt, io};
 
 use borsh::BorshSerialize;
-use proofledger_types::merkle::{MerkleTree, compute_root, hash_leaf_bytes};
+use proofledger_types::merkle::{MerkleTree, hash_leaf_bytes, hash_node};
 use proofledger_types::{
     ChallengeId, Digest, OwedSlot, ProviderId, StatusProof, decode, hash_owed_slots,
 };
@@ -24,15 +24,14 @@ pub struct StatusView {
     upper_tree: MerkleTree,
 }
 
-/// The statuses of up to [`PAGE_SIZE`] consecutive providers. The nodes between the leaves and the
-/// root are recomputed on demand, which is cheaper than copying them at every checkpoint.
+/// The statuses of up to [`PAGE_SIZE`] consecutive providers.
 #[derive(Default)]
 struct Page {
     /// The concatenated encodings of the statuses.
     bytes: Vec<u8>,
     /// The end of each status in `bytes`.
     end_offsets: Vec<u32>,
-    leaves: Vec<Digest>,
+    tree: MerkleTree,
     /// The node at height log2([`PAGE_SIZE`]), or the root of the tree if it has no other page.
     root: Digest,
 }
@@ -41,7 +40,7 @@ impl StatusView {
     /// Builds the tree of a `ledger` whose changed providers have never been taken.
     pub(crate) fn new(ledger: &mut Ledger) -> Self {
         let all_providers = ledger.accounts.take_changed();
-        let empty = Self { pages: Vec::new(), upper_tree: MerkleTree::new(Vec::new()) };
+        let empty = Self { pages: Vec::new(), upper_tree: MerkleTree::default() };
         empty.build_successor(ledger, &all_providers)
     }
 
@@ -64,10 +63,13 @@ impl StatusView {
     pub fn prove_status(&self, provider: ProviderId) -> Option<StatusProof> {
         let (page_index, index) =
             (provider.to_usize() / PAGE_SIZE, provider.to_usize() % PAGE_SIZE);
-        let page = self.pages.get(page_index).filter(|page| index < page.leaves.len())?;
+        let page = self.pages.get(page_index).filter(|page| index < page.end_offsets.len())?;
         let status = decode(&page.bytes[page.get_byte_range(index)]);
-        let mut path = page.compute_path(page_index, index);
-        path.extend(self.upper_tree.get_path(page_index));
+        let mut path = Vec::with_capacity((self.pages.len() * PAGE_SIZE).ilog2() as usize + 1);
+        path.extend(page.tree.iter_path(index));
+        let padding_count = count_padding_levels(page_index, page.end_offsets.len());
+        path.resize(path.len() + padding_count, Digest::default());
+        path.extend(self.upper_tree.iter_path(page_index));
         Some(StatusProof { status: status.expect("a page holds encoded statuses"), path })
     }
 }
@@ -80,45 +82,37 @@ impl fmt::Debug for StatusView {
 
 impl Page {
     fn build_successor(&self, ledger: &Ledger, page_index: usize, changed_mask: u64) -> Self {
-        let leaf_count = self.leaves.len().max(changed_mask.ilog2() as usize + 1);
-        let mut page = Self {
-            bytes: Vec::with_capacity(self.bytes.len() + self.bytes.len() / 8),
-            end_offsets: Vec::with_capacity(leaf_count),
-            leaves: Vec::with_capacity(leaf_count),
-            root: Digest::default(),
-        };
+        let leaf_count = self.end_offsets.len().max(changed_mask.ilog2() as usize + 1);
+        let mut bytes = Vec::with_capacity(self.bytes.len() + self.bytes.len() / 8);
+        let (mut end_offsets, mut leaves) =
+            (Vec::with_capacity(leaf_count), Vec::with_capacity(leaf_count));
         for index in 0..leaf_count {
             if changed_mask >> index & 1 == 1 {
                 let provider = ProviderId((page_index * PAGE_SIZE + index) as u32);
-                let start = page.bytes.len();
-                encode_status(ledger, provider, &mut page.bytes)
-                    .expect("a Vec accepts every write");
-                page.leaves.push(hash_leaf_bytes(&page.bytes[start..]));
+                let start = bytes.len();
+                encode_status(ledger, provider, &mut bytes).expect("a Vec accepts every write");
+                leaves.push(hash_leaf_bytes(&bytes[start..]));
             } else {
-                page.bytes.extend_from_slice(&self.bytes[self.get_byte_range(index)]);
-                page.leaves.push(self.leaves[index]);
+                bytes.extend_from_slice(&self.bytes[self.get_byte_range(index)]);
+                leaves.push(self.tree.get_leaf(index));
             }
-            page.end_offsets.push(page.bytes.len() as u32);
+            end_offsets.push(bytes.len() as u32);
         }
-        let path = page.compute_path(page_index, 0);
-        page.root = compute_root(page.leaves[0], 0, &path).expect("any path reaches leaf 0");
-        page
+        let tree = MerkleTree::new(leaves);
+        let padding = 0..count_padding_levels(page_index, leaf_count);
+        let root = padding.fold(tree.root(), |node, _| hash_node(&node, &Digest::default()));
+        Self { bytes, end_offsets, tree, root }
     }
 
     fn get_byte_range(&self, index: usize) -> Range<usize> {
         let start = index.checked_sub(1).map_or(0, |previous| self.end_offsets[previous]);
         start as usize..self.end_offsets[index] as usize
     }
+}
 
-    /// Returns the path from leaf `index` to `root`.
-    fn compute_path(&self, page_index: usize, index: usize) -> Vec<Digest> {
-        let mut path = MerkleTree::new(self.leaves.clone()).get_path(index);
-        // A short last page is padded up to the height of the full pages before it.
-        if page_index > 0 {
-            path.resize(PAGE_SIZE.ilog2() as usize, Digest::default());
-        }
-        path
-    }
+/// Returns the levels by which a short last page is padded to the height of the pages before it.
+fn count_padding_levels(page_index: usize, leaf_count: usize) -> usize {
+    if page_index == 0 { 0 } else { (PAGE_SIZE / leaf_count).ilog2() as usize }
 }
 
 /// Appends the encoding of the provider's `ProviderStatus`, without allocating its lists.

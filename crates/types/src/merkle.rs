@@ -1,5 +1,8 @@
 //! Binary Merkle trees. A level of odd length is padded with the zero digest.
 
+use std::iter::successors;
+use std::ops::Range;
+
 use blake3::IncrementCounter;
 use blake3::platform::{Platform, words_from_le_bytes_32};
 use borsh::BorshSerialize;
@@ -34,43 +37,60 @@ pub fn compute_root(leaf: Digest, leaf_index: usize, path: &[Digest]) -> Option<
 }
 
 /// A tree with all its levels. The root of an empty tree is the zero digest.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct MerkleTree {
-    levels: Vec<Vec<Digest>>,
+    /// The padded levels, from the leaves to the root.
+    nodes: Vec<[u8; 32]>,
+    leaf_count: usize,
 }
 
 impl MerkleTree {
     pub fn new(leaves: Vec<Digest>) -> Self {
-        let levels = std::iter::successors(Some(leaves), |level| {
-            (level.len() > 1).then(|| hash_level(level))
-        });
-        Self { levels: levels.collect() }
+        let lower_levels = iter_lower_levels(leaves.len());
+        let mut nodes = vec![[0; 32]; lower_levels.clone().last().map_or(1, |level| level.end + 1)];
+        nodes.iter_mut().zip(&leaves).for_each(|(node, leaf)| *node = leaf.0);
+        for level in lower_levels {
+            let (lower_nodes, parents) = nodes.split_at_mut(level.end);
+            hash_level(&lower_nodes[level], parents);
+        }
+        Self { nodes, leaf_count: leaves.len() }
     }
 
     pub fn root(&self) -> Digest {
-        get_node(&self.levels[self.levels.len() - 1], 0)
+        Digest(self.nodes.last().copied().unwrap_or_default())
+    }
+
+    /// Returns leaf `leaf_index`, which must exist.
+    pub fn get_leaf(&self, leaf_index: usize) -> Digest {
+        Digest(self.nodes[..self.leaf_count][leaf_index])
     }
 
     pub fn get_path(&self, leaf_index: usize) -> Vec<Digest> {
-        let lower_levels = self.levels[..self.levels.len() - 1].iter().enumerate();
-        lower_levels.map(|(height, level)| get_node(level, (leaf_index >> height) ^ 1)).collect()
+        self.iter_path(leaf_index).collect()
+    }
+
+    /// Iterates over the siblings on the path from leaf `leaf_index` to the root.
+    pub fn iter_path(&self, leaf_index: usize) -> impl Iterator<Item = Digest> {
+        iter_lower_levels(self.leaf_count).enumerate().map(move |(height, level)| {
+            Digest(self.nodes[level].get((leaf_index >> height) ^ 1).copied().unwrap_or_default())
+        })
     }
 }
 
-/// Returns [`hash_node`] of each pair of `level`. A pair is exactly one BLAKE3 block, so up to 16
-/// pairs share one SIMD compression.
-fn hash_level(level: &[Digest]) -> Vec<Digest> {
-    /// `CHUNK_START | CHUNK_END | ROOT | KEYED_HASH` in the BLAKE3 specification.
-    const FLAGS: u8 = 1 | 2 | 8 | 16;
-    let mut nodes: Vec<_> = level.iter().map(|node| node.0).collect();
-    nodes.resize(level.len().next_multiple_of(2), Digest::default().0);
-    let blocks: Vec<&[u8; 64]> = nodes.as_flattened().as_chunks().0.iter().collect();
-    let mut parents = vec![[0; 32]; blocks.len()];
-    let (key, output) = (words_from_le_bytes_32(NODE_KEY), parents.as_flattened_mut());
-    Platform::detect().hash_many(&blocks, &key, 0, IncrementCounter::No, FLAGS, 0, 0, output);
-    parents.into_iter().map(Digest).collect()
+/// Iterates over the index range in `MerkleTree::nodes` of each level below the root.
+fn iter_lower_levels(leaf_count: usize) -> impl Iterator<Item = Range<usize>> + Clone {
+    let pad_level = |start: usize, length: usize| {
+        (length > 1).then(|| start..start + length.next_multiple_of(2))
+    };
+    successors(pad_level(0, leaf_count), move |level| pad_level(level.end, level.len() / 2))
 }
 
-fn get_node(level: &[Digest], index: usize) -> Digest {
-    level.get(index).copied().unwrap_or_default()
+/// Writes [`hash_node`] of each pair of `level` to `parents`. A pair is exactly one BLAKE3 block,
+/// so up to 16 pairs share one SIMD compression.
+fn hash_level(level: &[[u8; 32]], parents: &mut [[u8; 32]]) {
+    /// `CHUNK_START | CHUNK_END | ROOT | KEYED_HASH` in the BLAKE3 specification.
+    const FLAGS: u8 = 1 | 2 | 8 | 16;
+    let blocks: Vec<&[u8; 64]> = level.as_flattened().as_chunks().0.iter().collect();
+    let (key, output) = (words_from_le_bytes_32(NODE_KEY), parents.as_flattened_mut());
+    Platform::detect().hash_many(&blocks, &key, 0, IncrementCounter::No, FLAGS, 0, 0, output);
 }
