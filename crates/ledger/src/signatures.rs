@@ -4,8 +4,8 @@ use proofledger_types::{Chain, Domain, SignedMessage};
 
 use crate::parallel::map_items;
 
-/// The cost per signature is flat from about 1,000 to 4,000 signatures a batch.
-const MAX_BATCH_SIZE: usize = 2048;
+/// Signatures of one key share work within a batch. Larger batches would limit parallelism.
+const MAX_BATCH_SIZE: usize = 4096;
 
 /// The client signatures of one block.
 pub struct BlockSignatures<'a> {
