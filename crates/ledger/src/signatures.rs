@@ -17,7 +17,11 @@ pub struct BlockSignatures<'a> {
 /// Returns, for each of `blocks`, whether all its signatures are valid.
 pub fn verify_blocks(chain: &Chain, blocks: &[BlockSignatures]) -> Vec<bool> {
     let shared_blocks = blocks.iter().filter(|block| !block.is_isolated);
-    let shared = shared_blocks.map(|block| block.signatures).collect::<Vec<_>>().concat();
+    let mut shared = shared_blocks.map(|block| block.signatures).collect::<Vec<_>>().concat();
+    if shared.len() > MAX_BATCH_SIZE {
+        // This puts the signatures of one key in the same batch.
+        shared.sort_unstable_by_key(|signed| signed.public_key.0[0]);
+    }
     let are_shared_valid = verify_batches(chain, &shared);
     let verify_block = |block: &BlockSignatures| {
         are_shared_valid && !block.is_isolated || verify_batches(chain, block.signatures)
