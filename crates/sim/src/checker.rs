@@ -127,6 +127,9 @@ impl<'a> Checker<'a> {
             return Ok(expected.clone());
         }
         let uncounted = self.ledger.check_record(&record)?;
+        for (obligation, block) in self.ledger.first_carriers.drain(..) {
+            self.penalties.check_carrier(obligation, block)?;
+        }
         self.penalties
             .check_slashes(&record, self.ledger.announcements.bound_announced_index(Round::MAX))?;
         self.penalties.add_misses(&record, uncounted, self.chain.parameters().slash_amount)?;
@@ -138,7 +141,16 @@ impl<'a> Checker<'a> {
         Ok(record)
     }
 
-    pub fn check_certificate(&mut self, certificate: &Certificate) -> Checked {
+    /// Checks the checkpoint from which a validator serves certified statuses.
+    pub fn check_view(&mut self, certified: &CertifiedCheckpoint) -> Checked {
+        let checkpoint = &certified.checkpoint;
+        let is_agreed =
+            self.report.records.iter().rev().any(|record| record.checkpoint == *checkpoint);
+        ensure!(Agreement, is_agreed, "a validator serves the unknown {checkpoint:?}");
+        self.check_certificate(&certified.certificate)
+    }
+
+    fn check_certificate(&mut self, certificate: &Certificate) -> Checked {
         if self.valid_certificates.insert(encode(certificate)) {
             let result = certificate.verify(&self.chain);
             ensure!(
@@ -155,6 +167,7 @@ impl<'a> Checker<'a> {
     pub fn check_response(
         &mut self,
         validator: ValidatorIndex,
+        own_round: Round,
         response: &SubmitResponse,
         has_only_proofs: bool,
     ) -> Checked {
@@ -175,7 +188,7 @@ impl<'a> Checker<'a> {
             "{receipt:?} has an invalid signature"
         );
         self.report.counters.add(Counter::ReceiptedObligations, receipt.obligations.len() as u64);
-        self.penalties.check_receipt(receipt)
+        self.penalties.check_receipt(receipt, own_round)
     }
 
     pub fn check_heap(&mut self, validator: ValidatorIndex, heap_bytes: u64) -> Checked {

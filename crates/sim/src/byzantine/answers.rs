@@ -40,7 +40,9 @@ pub fn falsify_answer(
                     *bytes = commits.flat_map(|commit| encode(&forge_commit(commit))).collect();
                 }
                 (AnswerDefect::FlippedBit, _, Some(bytes)) => {
-                    if let Some(byte) = bytes.choose_mut(random) {
+                    // A peer that corrupted every answer would never be asked for the later kinds of blob.
+                    if let Some(byte) = bytes.choose_mut(random).filter(|_| random.random_bool(0.3))
+                    {
                         *byte ^= 1 << random.random_range(0..8);
                     }
                 }

@@ -195,7 +195,13 @@ impl Simulation<'_> {
             debug!(?request_id, ?outcomes, ?receipt.obligations, "signed a receipt");
             self.trigger_faults(process.id.validator, Trigger::Receipt);
         }
-        self.checker.check_response(process.id.validator, &response, request.has_only_proofs)
+        let own_round = process.sequencer.consensus().own_round();
+        self.checker.check_response(
+            process.id.validator,
+            own_round,
+            &response,
+            request.has_only_proofs,
+        )
     }
 
     fn execute_effect(&mut self, process: &mut Process, effect: Effect<Ticket>) -> Checked {
@@ -239,7 +245,7 @@ impl Simulation<'_> {
                 self.clients.plan_responses(&self.checker.ledger, challenges)
             }
             EvaluatorEffect::PublishView(view) => {
-                self.checker.check_certificate(&view.certified.certificate)?;
+                self.checker.check_view(&view.certified)?;
                 process.view = Some(view);
             }
             EvaluatorEffect::ResetStreams => {}

@@ -19,10 +19,14 @@ fn add_long_absence(schedule: &mut Schedule) {
 fn false_and_slow_answers_neither_corrupt_nor_stop_a_catch_up() {
     use AnswerDefect::*;
     for defect in [ForgedCommits, FalseIgnoredBlocks, FlippedBit, InflatedClaims, Empty, Slow] {
-        let reports = run_variants(6, |schedule| {
+        let seed_count = if defect == FlippedBit { 60 } else { 6 };
+        let reports = run_variants(seed_count, |schedule| {
             add_long_absence(schedule);
             let attack = FaultKind::Byzantine(Attack::FalseAnswers(defect));
             schedule.faults.push(Fault::new(attack, [1], 1));
+            // The fastest peer is asked first.
+            let slow_links = FaultKind::SlowLinks(Duration::from_millis(200));
+            schedule.faults.push(Fault::new(slow_links, [2, 3], 130).with_duration_ms(3000));
         });
         assert!(sum_counter(&reports, Counter::FetchedCommits) > 100, "{defect:?}");
         assert!(sum_counter(&reports, Counter::InstalledSnapshots) >= 3, "{defect:?}");

@@ -83,8 +83,9 @@ fn blocks_that_arrive_at_the_gc_floor_break_no_receipt() {
         use_late_clients(schedule);
         (schedule.parameters.gc_depth, schedule.parameters.period_rounds) = (3, 20);
         schedule.leader_timeout = Duration::from_millis(20);
-        let slow_links = FaultKind::SlowLinks(Duration::from_millis(200 + 4 * schedule.seed));
-        schedule.faults = vec![Fault::new(slow_links, [0], 1).with_duration_ms(4500)];
+        let delay = Duration::from_millis(200 + 3 * schedule.seed);
+        let kind = [FaultKind::SlowLinks, FaultKind::SlowDisk][schedule.seed as usize % 2](delay);
+        schedule.faults = vec![Fault::new(kind, [0], 1).with_duration_ms(4500)];
     });
     reports.iter().for_each(assert_deadline_was_contested);
 }

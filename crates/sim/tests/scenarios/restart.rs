@@ -86,8 +86,8 @@ fn stale_disk_is_detected_after_every_peer_has_forgotten_its_blocks() {
         schedule.parameters.gc_depth = 3;
         schedule.snapshot_threshold_commits = [1, u64::MAX][schedule.seed as usize % 2];
         schedule.faults = vec![
-            Fault::new(ROLLBACK, [0], 20).with_duration_ms(4000),
-            Fault::new(POWER_CUT, 1..4, DEADLINE).with_duration_ms(100),
+            Fault::new(ROLLBACK, [0], 20).with_duration_ms(20_000),
+            Fault::new(POWER_CUT, 1..4, 180).with_duration_ms(100),
         ];
     });
     assert_eq!(sum_counter(&reports, Counter::ExcusedEquivocations), 0);
@@ -96,7 +96,6 @@ fn stale_disk_is_detected_after_every_peer_has_forgotten_its_blocks() {
 #[test]
 fn wiped_validator_resumes_when_the_quorum_needs_it() {
     let reports = run_variants(6, |schedule| {
-        // Validators 0 and 1 have less than 1/3 of stake each, and the others no quorum.
         schedule.faults = vec![
             Fault::new(POWER_CUT, [1], 5),
             Fault::new(WIPE, [0], DEADLINE).with_duration_ms(500),
