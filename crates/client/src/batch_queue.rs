@@ -8,8 +8,6 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
 
-use crate::client::Shared;
-
 /// Beyond this many unanswered batches, entries wait and the next batches grow.
 const MAX_BATCHES_IN_FLIGHT: usize = 256;
 
@@ -52,18 +50,19 @@ impl<T: BatchEntry> BatchQueue<T> {
         Ok(!std::mem::replace(&mut state.is_draining, true))
     }
 
-    /// Spawns `send` for one batch per `interval`, and for each full batch, until the queue is empty.
+    /// Spawns `send` for each batch until the queue is empty. After a batch that is not full, it
+    /// pauses for `get_interval` of the batch's length.
     pub async fn drain_entries<F: Future<Output = ()> + Send + 'static>(
         &self,
-        shared: &Shared,
-        interval: Duration,
+        get_interval: impl Fn(usize) -> Duration,
         send: impl Fn(Vec<T>) -> F,
     ) {
         loop {
             let permit = self.permits.clone().acquire_owned().await;
             let Some((batch, is_full)) = self.pop_batch() else { return };
+            let interval = get_interval(batch.len());
             let request = send(batch);
-            shared.spawn_task(async move {
+            tokio::spawn(async move {
                 request.await;
                 drop(permit);
             });

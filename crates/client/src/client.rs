@@ -33,8 +33,8 @@ pub struct ClientConfig {
     pub request_timeout: Duration,
     /// The limit for a submission with all its retries, and for reconnecting a stream.
     pub retry_timeout: Duration,
-    /// The shortest time between two submission requests to one validator, unless the first is
-    /// full. A submission that follows a longer pause is sent at once.
+    /// The pause after a request with five or more submissions to one validator, during which the
+    /// next request fills. Fewer proofs or responses give a proportionally shorter pause.
     pub batch_interval: Duration,
     /// For how long a validator's word for a challenge identifier is accepted after more than 1/3
     /// of stake has confirmed one of its answers. With zero, every identifier is confirmed.

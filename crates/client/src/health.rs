@@ -11,6 +11,9 @@ use crate::ClientError;
 use crate::client::Shared;
 
 const MONITOR_INTERVAL: Duration = Duration::from_millis(100);
+/// A timer that fires later than this shows that the process is short of CPU.
+const MAX_TIMER_LAG: Duration = Duration::from_millis(200);
+const STARVATION_HOLD: Duration = Duration::from_secs(2);
 const MIN_PROBE_DELAY: Duration = Duration::from_millis(200);
 const MAX_PROBE_DELAY: Duration = Duration::from_secs(10);
 
@@ -23,11 +26,21 @@ pub(crate) struct Health {
     /// Doubles each time that the validator passes a probe and soon fails again.
     probe_delay: Duration,
     recovered_at: Duration,
-    /// See `ClientConfig::challenge_audit_interval`.
-    pub trusted_until: Duration,
+    /// When one of its challenge identifiers was last audited. `None` until an audit succeeds.
+    pub audited_at: Option<Duration>,
 }
 
 impl Health {
+    /// Returns false once per `interval`, so that concurrent calls do not all start an audit.
+    pub fn skip_audit(&mut self, now: Duration, interval: Duration) -> bool {
+        let Some(audited_at) = &mut self.audited_at else { return false };
+        let is_recent = now.saturating_sub(*audited_at) < interval;
+        if !is_recent {
+            *audited_at = now;
+        }
+        is_recent
+    }
+
     pub fn record_request(&mut self, now: Duration) {
         self.silent_since.get_or_insert(now);
     }
@@ -41,12 +54,17 @@ impl Health {
 }
 
 impl Shared {
-    /// Refills the hedge budget, updates the hedge delay and finds silent validators.
+    /// Refills the hedge budget, detects congestion and finds silent validators.
     pub async fn monitor_validators(self: Arc<Self>) {
+        let mut starved_until = Duration::ZERO;
         loop {
+            let due_at = self.get_time() + MONITOR_INTERVAL;
             sleep(MONITOR_INTERVAL).await;
             self.budget.deposit_time(MONITOR_INTERVAL);
             let (now, view) = (self.get_time(), self.view.load_full());
+            if now > due_at + MAX_TIMER_LAG {
+                starved_until = now + STARVATION_HOLD;
+            }
             let (mut latencies, mut silent) = (Vec::new(), Vec::new());
             for link in &self.links {
                 let (health, validator) = (link.health.lock(), link.endpoint.validator);
@@ -55,9 +73,13 @@ impl Shared {
                     silent.push(validator);
                 }
             }
-            self.update_view(|view| view.update_hedge_delay(latencies));
             // More than 1/3 of stake is silent only if the whole network is slow.
-            if !view.exceeds_one_third(silent.iter().copied()) {
+            let is_slow = now < starved_until || view.exceeds_one_third(silent.iter().copied());
+            self.update_view(|view| {
+                view.update_latencies(latencies);
+                view.is_congested |= is_slow;
+            });
+            if !is_slow {
                 silent.into_iter().for_each(|validator| self.mark_failing(validator, &"silent"));
             }
         }

@@ -58,10 +58,8 @@ impl Call<'_> {
             true => vec![self.client.first_choice],
             false => self.delivery.select_targets(context.view, &self.route, self.wave),
         };
-        if self.delivery.is_awaiting_answer(context.view)
-            && !context.budget.try_withdraw(targets.len())
-        {
-            targets.clear();
+        if self.delivery.is_awaiting_answer(context.view) {
+            targets.truncate(context.budget.withdraw_sends(targets.len(), false));
         }
         self.delivery.record_wave(context, &targets);
         // The hedge delay is for receipts, and a commit takes up to twice as long.
@@ -130,17 +128,22 @@ impl Call<'_> {
         let is_filed = matches!(result, ItemResult::Filed { .. });
         if self.delivery.is_agreed(context.view, result) {
             for dissenter in self.delivery.iter_dissenters(result) {
-                shared.get_link(dissenter).health.lock().trusted_until = context.now;
+                shared.get_link(dissenter).health.lock().audited_at = None;
                 shared.mark_failing(dissenter, &"more than 1/3 of stake contradicts its result");
             }
             for supporter in self.delivery.iter_supporters(result).filter(|_| is_filed) {
-                shared.get_link(supporter).health.lock().trusted_until =
-                    context.now + shared.config.challenge_audit_interval;
+                shared.get_link(supporter).health.lock().audited_at = Some(context.now);
             }
             return true;
         }
         let is_first = std::mem::replace(&mut self.wave, Wave::Wide(result)) == Wave::Gradual;
-        is_first && is_filed && context.now < shared.get_link(validator).health.lock().trusted_until
+        is_first
+            && is_filed
+            && shared
+                .get_link(validator)
+                .health
+                .lock()
+                .skip_audit(context.now, shared.config.challenge_audit_interval)
     }
 }
 

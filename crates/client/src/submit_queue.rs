@@ -145,7 +145,7 @@ impl Shared {
         let lane = outgoing.group.lane;
         match self.get_link(validator).submit_queues[lane as usize].push_entry(outgoing) {
             Ok(false) => {}
-            Ok(true) => self.spawn_task(self.clone().drain_submissions(validator, lane)),
+            Ok(true) => drop(self.runtime.spawn(self.clone().drain_submissions(validator, lane))),
             Err(outgoing) => {
                 outgoing
                     .deliver_reply((validator, Err(ClientError::Rejected(Rejection::Overloaded))));
@@ -156,7 +156,12 @@ impl Shared {
     async fn drain_submissions(self: Arc<Self>, validator: ValidatorIndex, lane: Lane) {
         let queue = &self.get_link(validator).submit_queues[lane as usize];
         let send = |batch| self.clone().send_submissions(validator, lane, batch);
-        queue.drain_entries(&self, self.config.batch_interval, send).await;
+        // A pause adds to the receipt latency, and saves few requests while batches are small.
+        let get_interval = |length: usize| match lane {
+            Lane::Receipt => self.config.batch_interval * length.min(5) as u32 / 5,
+            _ => self.config.batch_interval,
+        };
+        queue.drain_entries(get_interval, send).await;
     }
 
     async fn send_submissions(

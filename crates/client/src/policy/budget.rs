@@ -3,12 +3,15 @@
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-/// A speculative send costs this many tokens, and an accepted item earns one.
-const TOKENS_PER_SEND: usize = 5;
-const TOKENS_PER_MILLISECOND: usize = 2;
-const CAPACITY: usize = 20_000 * TOKENS_PER_SEND;
+use proofledger_types::ValidatorIndex;
 
-/// Limits speculative sends to a fifth of the goodput plus 400 a second, after a burst of 20,000.
+/// A speculative send costs this many tokens, and an accepted item earns one.
+const TOKENS_PER_SEND: usize = 12;
+const TOKENS_PER_MILLISECOND: usize = 1;
+const CAPACITY: usize = 4000 * TOKENS_PER_SEND;
+
+/// Limits speculative sends to a twelfth of the goodput plus 83 a second, after a burst of 4,000.
+/// Half of the burst is reserved for urgent sends.
 #[derive(Debug)]
 pub(crate) struct HedgeBudget(AtomicUsize);
 
@@ -25,9 +28,19 @@ impl HedgeBudget {
         self.deposit_results(elapsed.as_millis() as usize * TOKENS_PER_MILLISECOND);
     }
 
-    /// Returns whether the budget covered `send_count` sends.
-    pub fn try_withdraw(&self, send_count: usize) -> bool {
-        let cost = send_count * TOKENS_PER_SEND;
-        self.0.try_update(Relaxed, Relaxed, |tokens| tokens.checked_sub(cost)).is_ok()
+    /// Returns how many of `send_count` sends the budget covered.
+    pub fn withdraw_sends(&self, send_count: usize, is_urgent: bool) -> usize {
+        let reserve = if is_urgent { 0 } else { CAPACITY / 2 };
+        let count_covered =
+            |tokens: usize| send_count.min(tokens.saturating_sub(reserve) / TOKENS_PER_SEND);
+        let withdraw = |tokens| tokens - count_covered(tokens) * TOKENS_PER_SEND;
+        count_covered(self.0.update(Relaxed, Relaxed, withdraw))
+    }
+
+    /// Keeps the first of `targets`, and as many others as the budget and its reserve cover.
+    pub fn limit_targets(&self, targets: &mut Vec<ValidatorIndex>) {
+        if targets.len() > 1 {
+            targets.truncate(1 + self.withdraw_sends(targets.len() - 1, true));
+        }
     }
 }

@@ -75,6 +75,12 @@ impl Delivery {
         self.iter_validators(AttemptState::InFlight).any(|validator| !view.is_failing(validator))
     }
 
+    /// Returns whether every validator has answered or is in flight.
+    pub fn is_exhausted(&self, view: &NetworkView) -> bool {
+        self.attempts.len() == view.chain.committee().size()
+            && self.iter_validators(AttemptState::Failed).next().is_none()
+    }
+
     /// Returns the validators of the next wave. It is empty if all have answered or are in flight.
     pub fn select_targets(
         &self,

@@ -26,6 +26,9 @@ const MAX_PENDING_TOKENS: usize = 1 << 20;
 /// The same for the chunk openings of `merkle` evidence, which take about 2 KB each.
 const MAX_PENDING_OPENINGS: usize = 1 << 15;
 
+/// Bounds the share of CPU that scans take under congestion, whatever the backlog.
+const SCAN_PAUSE_PER_ENTRY: Duration = Duration::from_micros(10);
+
 /// Evidence to build.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Job {
@@ -93,6 +96,7 @@ pub(crate) struct Session {
     next_version: u32,
     /// No entry of `pending` is due before this time.
     next_scan_at: Duration,
+    scan_allowed_at: Duration,
     /// The time of the oldest receipt that a new checkpoint could confirm.
     oldest_receipt_at: Option<Duration>,
     /// When the owed slots and a verdict may next be fetched; `Duration::MAX` during the fetch.
@@ -120,6 +124,7 @@ impl Session {
             uncertified_count: 0,
             next_version: 0,
             next_scan_at: Duration::MAX,
+            scan_allowed_at: Duration::ZERO,
             oldest_receipt_at: None,
             owed_fetch_at: Duration::ZERO,
             verdict_fetch_at: Duration::ZERO,
@@ -165,18 +170,17 @@ impl Session {
 
     /// Returns the validators to which the submission with the evidence for `jobs` goes.
     pub fn handle_built(&mut self, context: Context, jobs: &[Job]) -> Vec<ValidatorIndex> {
-        let mut targets = Vec::new();
+        let (mut targets, mut is_budgeted) = (Vec::new(), context.view.is_congested);
         for job in jobs {
-            if let Some(pending) = find_pending(&mut self.pending, job) {
-                let wave = pending.choose_wave(context);
-                targets.append(&mut pending.delivery.select_targets(
-                    context.view,
-                    &self.route,
-                    wave,
-                ));
-                targets.sort_unstable();
-                targets.dedup();
-            }
+            let Some(pending) = find_pending(&mut self.pending, job) else { continue };
+            is_budgeted |= pending.is_speculative(context.view);
+            let wave = pending.choose_wave(context);
+            let mut selected = pending.delivery.select_targets(context.view, &self.route, wave);
+            selected.retain(|validator| !targets.contains(validator));
+            targets.append(&mut selected);
+        }
+        if is_budgeted {
+            context.budget.limit_targets(&mut targets);
         }
         for job in jobs {
             if let Some(pending) = find_pending(&mut self.pending, job) {
@@ -233,12 +237,17 @@ impl Session {
         self.finish_obligation(obligation, Some(event));
     }
 
-    /// Starts what is due. It visits every pending obligation, so the host limits its rate.
+    /// Starts what is due.
     pub fn handle_timeout(&mut self, context: Context) {
         self.route.expire_suspects(context.now);
-        if context.now < self.next_scan_at {
+        if context.now < self.next_scan_at.max(self.scan_allowed_at) {
             return;
         }
+        let mut pause = SCAN_PAUSE_PER_ENTRY * self.pending.len() as u32;
+        if !context.view.is_congested {
+            pause = pause.min(2 * context.view.timing.round_interval);
+        }
+        self.scan_allowed_at = context.now + pause;
         (self.next_scan_at, self.failed_count) = (Duration::MAX, 0);
         for (&obligation, pending) in &mut self.pending {
             self.failed_count += usize::from(pending.failure_count > 0);
@@ -250,9 +259,7 @@ impl Session {
                 self.next_scan_at = self.next_scan_at.min(self.verdict_fetch_at);
                 continue;
             }
-            if context.now >= pending.get_due_time(context)
-                && pending.try_reserve_wave(context, &self.route)
-            {
+            if context.now >= pending.get_due_time(context) && pending.try_reserve_wave(context) {
                 pending.start_build(obligation, &mut self.jobs, &mut self.actions);
             }
             self.next_scan_at = self.next_scan_at.min(pending.get_due_time(context));
@@ -269,13 +276,16 @@ impl Session {
             self.actions.push(Action::Subscribe(preferred));
         }
         let is_period_needed = self.backlog.keys().next().copied() > self.opened_period;
-        let needed_since = is_period_needed.then_some(Duration::ZERO).or(self.oldest_receipt_at);
+        // Under congestion, confirmation waits for the routine refresh.
+        let receipt_at = self.oldest_receipt_at.filter(|_| !context.view.is_congested);
+        let needed_since = is_period_needed.then_some(Duration::ZERO).or(receipt_at);
         let (targets, query_at) = self.poller.poll_query(context, &self.route, needed_since);
         self.actions.extend(targets.into_iter().map(Action::QueryStatus));
         if !self.jobs.is_empty() {
             self.actions.push(Action::Build(std::mem::take(&mut self.jobs)));
         }
-        (std::mem::take(&mut self.actions), query_at.min(self.next_scan_at).min(owed_fetch_at))
+        let scan_at = self.next_scan_at.max(self.scan_allowed_at);
+        (std::mem::take(&mut self.actions), query_at.min(scan_at).min(owed_fetch_at))
     }
 
     /// Fetches the owed slots of a new period, then reports it. Returns when to call again.

@@ -71,6 +71,8 @@ impl StatusPoller {
             return refresh_at;
         };
         let (view, clock) = (context.view, &context.view.clock);
+        // A certificate follows a receipt by at least two rounds.
+        let since = since + 2 * view.timing.round_interval;
         if clock.head.index > stamp.index && clock.head_created_at >= since {
             return Duration::ZERO;
         }
@@ -101,9 +103,14 @@ impl StatusPoller {
             .skip(self.rotation)
             .chain(route.iter_candidates(view).take(self.rotation));
         let candidates = order.filter(|other| !self.asked.contains(other));
-        let targets = view.select_targets(candidates, if is_wide { usize::MAX } else { 1 }, 0);
+        let mut targets = view.select_targets(candidates, if is_wide { usize::MAX } else { 1 }, 0);
+        if view.is_congested {
+            context.budget.limit_targets(&mut targets);
+        }
         self.asked.extend(&targets);
-        let hedge_at = now + view.hedge_delay * self.asked.len().min(4) as u32;
+        let hedge_at = now
+            + view.timing.status_batch_interval
+            + view.hedge_delay * self.asked.len().min(4) as u32;
         let widen_at = overdue_at.max(now + interval / 2);
         (self.asked_at, self.next_query_at) = (now, hedge_at.min(widen_at));
         targets
@@ -124,14 +131,16 @@ impl StatusPoller {
             self.stamp = answer;
         }
         let is_stale = answer.is_some_and(|stamp| view.clock.is_stale(stamp));
-        if is_stale {
+        if is_stale && !view.is_congested {
             route.add_suspect(context, validator);
         }
         let is_fresh = self.get_refresh_time(context, route).is_some_and(|time| now < time);
         if is_fresh && answer.is_some() && !is_stale {
             self.asked = Vec::new();
         }
-        self.next_query_at = self.next_query_at.min(self.asked_at + view.timing.query_interval);
+        // Under congestion answers are old on arrival, and asking again at once would add to it.
+        let paced_from = if view.is_congested { now } else { self.asked_at };
+        self.next_query_at = self.next_query_at.min(paced_from + view.timing.query_interval);
         is_newest
     }
 }

@@ -20,6 +20,7 @@ const SHORT_WINDOW: Scenario = Scenario {
     faults: BYZANTINE_FAULTS,
     faulty_thirds: 1,
     is_irregular: true,
+    is_congested: false,
     evaluation_backlog: Duration::ZERO,
 };
 const LONG_WINDOW: Scenario = Scenario {
@@ -114,6 +115,11 @@ fn byzantine_third_causes_no_miss_with_two_checkpoints_per_window() {
 }
 
 #[test]
+fn byzantine_third_causes_no_miss_while_the_client_sheds_load() {
+    assert_eq!(run_seeds(&Scenario { is_congested: true, ..SHORT_WINDOW }).first_missed, None);
+}
+
+#[test]
 fn censors_delay_an_honest_receipt_by_less_than_three_virtual_seconds() {
     let summary = run_seeds(&Scenario { faults: &[Fault::Censor], ..LONG_WINDOW });
     assert_eq!(summary.first_missed, None);
@@ -149,11 +155,11 @@ fn censors_with_more_than_a_third_of_stake_cause_misses() {
 }
 
 #[test]
-fn exhausted_budget_allows_one_hedge_per_five_results() {
+fn hedges_leave_a_reserve_and_are_refilled_by_results() {
     let budget = HedgeBudget::new();
-    while budget.try_withdraw(1) {}
-    budget.deposit_results(50);
-    assert!(!budget.try_withdraw(11));
-    assert!(budget.try_withdraw(10));
-    assert!(!budget.try_withdraw(1));
+    assert_eq!(budget.withdraw_sends(5000, false), 2000);
+    assert_eq!(budget.withdraw_sends(5000, true), 2000);
+    budget.deposit_results(120);
+    assert_eq!(budget.withdraw_sends(5000, false), 0);
+    assert_eq!(budget.withdraw_sends(5000, true), 10);
 }

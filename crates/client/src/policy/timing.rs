@@ -16,6 +16,8 @@ pub(crate) struct Timing {
     pub poll_interval: Duration,
     /// The shortest time between two status checks of one session.
     pub query_interval: Duration,
+    /// The shortest time between two status requests of one client to one validator.
+    pub status_batch_interval: Duration,
     /// A validator whose newest checkpoint is further behind than this is stale.
     pub max_lag: Duration,
     /// An obligation this close to its deadline is sent to more than 1/3 of stake.
@@ -35,6 +37,7 @@ impl Timing {
             checkpoint_interval,
             poll_interval,
             query_interval: checkpoint_interval.min(poll_interval) / 4,
+            status_batch_interval: (poll_interval / 16).min(Duration::from_millis(200)),
             max_lag: (3 * checkpoint_interval + 10 * round_interval).min(poll_interval * 3 / 4),
             urgent_margin: (16 * round_interval).max(poll_interval / 2),
         }

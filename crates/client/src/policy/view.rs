@@ -11,6 +11,7 @@ use super::chain_clock::ChainClock;
 
 const FALLBACK_ORDER_COUNT: usize = 256;
 const INITIAL_LATENCY: Duration = Duration::from_millis(250);
+const CONGESTED_LATENCY: Duration = Duration::from_secs(1);
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(250);
 
 #[derive(Clone)]
@@ -20,6 +21,11 @@ pub(crate) struct NetworkView {
     pub clock: ChainClock,
     /// How long a validator may be silent before a second one is asked.
     pub hedge_delay: Duration,
+    /// Most validators, or this process, are slow. Delay is then no sign of a fault, and every
+    /// additional send or query draws on the hedge budget.
+    pub is_congested: bool,
+    /// The `challenge_count` of the newest certified checkpoint.
+    pub challenge_count: u64,
     /// When any validator last reported its newest checkpoint.
     pub last_status_at: Duration,
     is_failing: [bool; MAX_VALIDATORS],
@@ -36,16 +42,18 @@ impl NetworkView {
             timing,
             clock: ChainClock::new(timing),
             hedge_delay: Duration::ZERO,
+            is_congested: false,
+            challenge_count: 0,
             last_status_at: Duration::ZERO,
             is_failing: [false; MAX_VALIDATORS],
         };
-        view.update_hedge_delay(Vec::new());
+        view.update_latencies(Vec::new());
         view
     }
 
-    /// Derives `hedge_delay` from the stake-weighted median of the validators' receipt latencies,
-    /// which a minority cannot move.
-    pub fn update_hedge_delay(&mut self, mut latencies: Vec<(Duration, ValidatorIndex)>) {
+    /// Derives `hedge_delay` and `is_congested` from the stake-weighted median of the validators'
+    /// receipt latencies, which a minority cannot move.
+    pub fn update_latencies(&mut self, mut latencies: Vec<(Duration, ValidatorIndex)>) {
         latencies.sort_unstable();
         let total_stake = self.sum_stake(latencies.iter().map(|&(_, validator)| validator));
         let mut stake = 0;
@@ -54,12 +62,14 @@ impl NetworkView {
             stake > total_stake / 2
         });
         let latency = median.map_or(INITIAL_LATENCY, |&(latency, _)| latency);
+        self.is_congested = latency > CONGESTED_LATENCY.max(10 * self.timing.round_interval);
         self.hedge_delay = (3 * latency).min(self.timing.poll_interval).max(MIN_HEDGE_DELAY);
     }
 
     /// Records the newest certified checkpoint of one validator.
     pub fn observe_checkpoint(&mut self, now: Duration, checkpoint: &Checkpoint) {
         self.last_status_at = now;
+        self.challenge_count = self.challenge_count.max(checkpoint.challenge_count);
         self.clock.observe_checkpoint(now, checkpoint.into());
     }
 

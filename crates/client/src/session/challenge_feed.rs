@@ -83,7 +83,11 @@ impl Client {
     async fn forward_challenges(self, subscribers: Vec<Subscriber>) {
         let mut providers: Vec<_> = subscribers.iter().map(|entry| entry.0).collect();
         providers.dedup();
-        let mut stream = self.stream_challenges(&providers, 0);
+        // Under congestion there are many open challenges, and certified statuses list the old ones.
+        let cursor = self.shared.with_context(|context| {
+            if context.view.is_congested { context.view.challenge_count } else { 0 }
+        });
+        let mut stream = self.stream_challenges(&providers, cursor);
         loop {
             let Ok(info) = stream.receive_event().await else { continue };
             let start = subscribers.partition_point(|entry| entry.0 < info.provider);

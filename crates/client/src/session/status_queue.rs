@@ -1,7 +1,6 @@
 //! Merges the certified-status queries of many sessions into requests to one validator.
 
 use std::sync::{Arc, Weak};
-use std::time::Duration;
 
 use proofledger_types::api::{CertifiedStatus, MAX_PROVIDERS_PER_REQUEST};
 use proofledger_types::{ProviderId, ValidatorIndex};
@@ -10,8 +9,6 @@ use super::Driver;
 use crate::ClientError;
 use crate::batch_queue::BatchEntry;
 use crate::client::Shared;
-
-const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(50);
 
 pub(super) struct StatusQuery(pub ProviderId, pub Weak<Driver>);
 
@@ -32,14 +29,14 @@ impl Shared {
     ) {
         // A session treats a query that found no room like one that got no answer.
         if let Ok(true) = self.get_link(validator).sessions.status_queue.push_entry(query) {
-            self.spawn_task(self.clone().drain_status_queries(validator));
+            self.runtime.spawn(self.clone().drain_status_queries(validator));
         }
     }
 
     async fn drain_status_queries(self: Arc<Self>, validator: ValidatorIndex) {
-        let interval = (self.timing.query_interval / 2).min(MAX_BATCH_INTERVAL);
+        let interval = self.timing.status_batch_interval;
         let send = |batch| self.clone().send_status_queries(validator, batch);
-        self.get_link(validator).sessions.status_queue.drain_entries(&self, interval, send).await;
+        self.get_link(validator).sessions.status_queue.drain_entries(|_| interval, send).await;
     }
 
     async fn send_status_queries(

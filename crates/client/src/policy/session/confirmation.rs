@@ -100,8 +100,11 @@ impl Session {
         }
     }
 
-    /// Blames the streaming validator, unless the subscription is too new. Returns whether it did.
+    /// Blames the streaming validator, unless the delay has another cause. Returns whether it did.
     fn suspect_stream(&mut self, context: Context) -> bool {
+        if context.view.is_congested {
+            return false;
+        }
         let blamed =
             self.subscription.zip(self.certified.as_ref()).filter(|((_, since), previous)| {
                 *since + context.view.hedge_delay

@@ -8,7 +8,7 @@ use proofledger_types::{
 };
 
 use super::{Action, Job};
-use crate::policy::{Context, Delivery, Route, Wave};
+use crate::policy::{Context, Delivery, NetworkView, Wave};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Stage {
@@ -38,7 +38,7 @@ pub(super) struct Pending {
     pub delivery: Delivery,
     /// The time of the last receipt that no certified status has contradicted.
     pub receipted_at: Option<Duration>,
-    /// A validator dropped or hid it, so further sends do not draw on the hedge budget.
+    /// A validator dropped or hid it, so further sends are not speculative.
     pub is_censored: bool,
     /// Consecutive failures to build the evidence.
     pub failure_count: u32,
@@ -97,14 +97,18 @@ impl Pending {
         retry_at.min(urgent_at).max(self.postponed_until)
     }
 
-    /// Returns whether the due wave may be sent, and postpones it if not.
-    pub fn try_reserve_wave(&mut self, context: Context, route: &Route) -> bool {
-        let wave = self.choose_wave(context);
-        let target_count = self.delivery.select_targets(context.view, route, wave).len();
-        let is_speculative =
-            self.receipted_at.is_some() || self.delivery.is_awaiting_answer(context.view);
-        let is_allowed = target_count > 0
-            && (self.is_censored || !is_speculative || context.budget.try_withdraw(target_count));
+    /// Returns whether another send draws on the hedge budget, because an earlier one may count.
+    pub fn is_speculative(&self, view: &NetworkView) -> bool {
+        (self.receipted_at.is_some() || self.delivery.is_awaiting_answer(view))
+            && (!self.is_censored || view.is_congested)
+    }
+
+    /// Returns whether the first send of the due wave is allowed, and postpones the wave if not.
+    pub fn try_reserve_wave(&mut self, context: Context) -> bool {
+        let is_urgent = self.choose_wave(context) != Wave::Gradual;
+        let is_allowed = !self.delivery.is_exhausted(context.view)
+            && (!self.is_speculative(context.view)
+                || context.budget.withdraw_sends(1, is_urgent) == 1);
         if !is_allowed {
             self.postponed_until = context.now + 2 * context.view.timing.round_interval;
         }

@@ -45,6 +45,8 @@ pub struct Scenario {
     pub faulty_thirds: u64,
     /// Includes stalls, and commit times that jump or stand still.
     pub is_irregular: bool,
+    /// The client believes that the network is congested.
+    pub is_congested: bool,
     /// In every other 15 s, evaluation and therefore certificates fall up to this far behind.
     pub evaluation_backlog: Duration,
 }

@@ -80,6 +80,7 @@ impl Simulation {
             callbacks: BTreeMap::new(),
         };
         simulation.view.clock.is_survey_needed = true;
+        simulation.view.is_congested = scenario.is_congested;
         simulation.schedule_load(scenario);
         simulation.run_tick();
         let end = simulation.model.round_times[simulation.model.round_times.len() - START_ROUND];
@@ -134,6 +135,7 @@ impl Simulation {
     }
 
     fn run_tick(&mut self) {
+        self.budget.deposit_time(TICK);
         if self.now >= self.timeout_at {
             self.update_session(Session::handle_timeout);
         }
