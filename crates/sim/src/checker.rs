@@ -127,9 +127,6 @@ impl<'a> Checker<'a> {
             return Ok(expected.clone());
         }
         let uncounted = self.ledger.check_record(&record)?;
-        for (obligation, block) in self.ledger.first_carriers.drain(..) {
-            self.penalties.check_carrier(obligation, block)?;
-        }
         self.penalties
             .check_slashes(&record, self.ledger.announcements.bound_announced_index(Round::MAX))?;
         self.penalties.add_misses(&record, uncounted, self.chain.parameters().slash_amount)?;
@@ -167,7 +164,6 @@ impl<'a> Checker<'a> {
     pub fn check_response(
         &mut self,
         validator: ValidatorIndex,
-        own_round: Round,
         response: &SubmitResponse,
         has_only_proofs: bool,
     ) -> Checked {
@@ -188,7 +184,7 @@ impl<'a> Checker<'a> {
             "{receipt:?} has an invalid signature"
         );
         self.report.counters.add(Counter::ReceiptedObligations, receipt.obligations.len() as u64);
-        self.penalties.check_receipt(receipt, own_round)
+        self.penalties.check_receipt(receipt)
     }
 
     pub fn check_heap(&mut self, validator: ValidatorIndex, heap_bytes: u64) -> Checked {

@@ -2,9 +2,8 @@
 
 use std::collections::{HashMap, HashSet, VecDeque};
 
-use proofledger_consensus::BlockRef;
 use proofledger_types::{
-    Amount, CheckpointIndex, CheckpointRecord, Obligation, Period, Receipt, Round, Slash, SlotId,
+    Amount, CheckpointIndex, CheckpointRecord, Obligation, Period, Receipt, Slash, SlotId,
     ValidatorIndex,
 };
 
@@ -13,8 +12,7 @@ use crate::violation::Checked;
 
 #[derive(Default)]
 pub struct PenaltyChecker {
-    /// The first signer of each obligation, and the round of its latest block at that time.
-    receipt_signers: HashMap<Obligation, (ValidatorIndex, Round)>,
+    receipt_signers: HashMap<Obligation, ValidatorIndex>,
     uncounted_obligations: HashSet<Obligation>,
     penalized: HashSet<(SlotId, Period)>,
     /// The slashes that later records must list, in order.
@@ -22,28 +20,11 @@ pub struct PenaltyChecker {
 }
 
 impl PenaltyChecker {
-    pub fn check_receipt(&mut self, receipt: &Receipt, own_round: Round) -> Checked {
+    pub fn check_receipt(&mut self, receipt: &Receipt) -> Checked {
         receipt.obligations.iter().try_for_each(|&obligation| {
-            self.receipt_signers.entry(obligation).or_insert((receipt.validator, own_round));
+            self.receipt_signers.insert(obligation, receipt.validator);
             self.check_obligation(obligation)
         })
-    }
-
-    /// A receipt must hold even if its signer crashes at once, so it must not depend on a block that
-    /// the signer proposed afterwards.
-    pub fn check_carrier(
-        &self,
-        obligation: Obligation,
-        BlockRef { round, author, .. }: BlockRef,
-    ) -> Checked {
-        let receipt = self.receipt_signers.get(&obligation);
-        ensure!(
-            Receipt,
-            receipt.is_none_or(|&(signer, own_round)| signer != author || round <= own_round),
-            "validator {author} receipted {obligation} before it proposed the block of round \
-             {round} that got it counted"
-        );
-        Ok(())
     }
 
     fn check_obligation(&self, obligation: Obligation) -> Checked {
@@ -52,7 +33,7 @@ impl PenaltyChecker {
             !(self.uncounted_obligations.contains(&obligation)
                 && self.receipt_signers.contains_key(&obligation)),
             "validator {} receipted {obligation}, which was not counted",
-            self.receipt_signers[&obligation].0
+            self.receipt_signers[&obligation]
         );
         Ok(())
     }

@@ -2,11 +2,10 @@
 //! the agreed order, and compares each checkpoint record with them.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::mem::replace;
 use std::sync::Arc;
 
 use borsh::BorshDeserialize;
-use proofledger_consensus::{BlockRef, Commit};
+use proofledger_consensus::Commit;
 use proofledger_ledger::split_payload;
 use proofledger_types::*;
 
@@ -55,8 +54,6 @@ pub struct ReferenceLedger {
     /// are only bounded here: whether a period is void, and which challenges close.
     pub unapplied_commits: VecDeque<Arc<Commit>>,
     pub announcements: Announcements,
-    /// Each newly counted obligation with the block that carried it. The checker drains it.
-    pub first_carriers: Vec<(Obligation, BlockRef)>,
     last_commit: (CommitIndex, Digest, Round),
     checkpoint_round: Round,
     /// The checkpoint that opened `period`.
@@ -78,7 +75,6 @@ impl ReferenceLedger {
             closed_challenge_count: 0,
             unapplied_commits: VecDeque::new(),
             announcements: Announcements::new(is_honest),
-            first_carriers: Vec::new(),
             last_commit: (0, chain.id(), 0),
             checkpoint_round: 0,
             opening_index: 0,
@@ -155,7 +151,7 @@ impl ReferenceLedger {
                 );
             }
             for body in bodies {
-                self.apply_submission(body, block.reference(), covering_index);
+                self.apply_submission(body, covering_index);
             }
         }
     }
@@ -182,32 +178,24 @@ impl ReferenceLedger {
     }
 
     /// The clients sign only for their own obligations, so ownership needs no check.
-    fn apply_submission(
-        &mut self,
-        body: SubmissionBody,
-        block: BlockRef,
-        covering_index: CheckpointIndex,
-    ) {
+    fn apply_submission(&mut self, body: SubmissionBody, covering_index: CheckpointIndex) {
         let (_, seed, leader_round) = self.last_commit;
         match body {
             SubmissionBody::Proofs { period, proofs, .. } if period == self.period => {
                 for SlotProof { slot, evidence } in proofs {
-                    let obligation = Obligation::Proof { slot, period };
-                    if evidence == self.build_evidence(obligation, slot, self.period_seed)
-                        && !replace(&mut self.slots[slot.to_usize()].is_proved, true)
-                    {
-                        self.first_carriers.push((obligation, block));
-                    }
+                    let valid = self.build_evidence(
+                        Obligation::Proof { slot, period },
+                        slot,
+                        self.period_seed,
+                    );
+                    self.slots[slot.to_usize()].is_proved |= evidence == valid;
                 }
             }
             SubmissionBody::Response { challenge, evidence, .. } => {
                 let Challenge { miss, seed, .. } = self.challenges[challenge.to_usize()];
-                let obligation = Obligation::Response { challenge };
-                if evidence == self.build_evidence(obligation, miss.slot, seed)
-                    && !replace(&mut self.challenges[challenge.to_usize()].is_answered, true)
-                {
-                    self.first_carriers.push((obligation, block));
-                }
+                let valid =
+                    self.build_evidence(Obligation::Response { challenge }, miss.slot, seed);
+                self.challenges[challenge.to_usize()].is_answered |= evidence == valid;
             }
             SubmissionBody::Challenge { customer, slot, nonce, expiry_round } => {
                 let max_expiry_round =

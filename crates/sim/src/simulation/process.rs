@@ -195,13 +195,7 @@ impl Simulation<'_> {
             debug!(?request_id, ?outcomes, ?receipt.obligations, "signed a receipt");
             self.trigger_faults(process.id.validator, Trigger::Receipt);
         }
-        let own_round = process.sequencer.consensus().own_round();
-        self.checker.check_response(
-            process.id.validator,
-            own_round,
-            &response,
-            request.has_only_proofs,
-        )
+        self.checker.check_response(process.id.validator, &response, request.has_only_proofs)
     }
 
     fn execute_effect(&mut self, process: &mut Process, effect: Effect<Ticket>) -> Checked {
