@@ -94,7 +94,8 @@ impl Block {
             *age = round.saturating_sub(parent.round).try_into().unwrap_or(0);
             assert_ne!(*age, 0, "a block of round {round} cannot cite round {}", parent.round);
         }
-        let parents_hash = hash_parents(parents.iter().map(|parent| &parent.digest));
+        let parents_hash =
+            hash_parents(&Vec::from_iter(parents.iter().map(|parent| parent.digest.0)));
         let header = BlockHeader { round, author, timestamp_ms, parent_ages, parents_hash };
         Self::sign_header(chain, key, header, payload)
     }
@@ -213,8 +214,13 @@ impl Block {
 
     /// Returns whether `digests` is the parent list that the header commits to.
     pub fn has_parent_digests(&self, digests: &[Digest]) -> bool {
-        digests.len() == self.iter_parent_positions().count()
-            && hash_parents(digests.iter()) == self.header.parents_hash
+        self.has_parent_bytes(&Vec::from_iter(digests.iter().map(|digest| digest.0)))
+    }
+
+    /// Like [`Self::has_parent_digests`], for arrays, which can be hashed without a copy.
+    pub(crate) fn has_parent_bytes(&self, digests: &[[u8; 32]]) -> bool {
+        digests.len() == count_parents(&self.header.parent_ages)
+            && hash_parents(digests) == self.header.parents_hash
     }
 }
 
@@ -225,8 +231,12 @@ impl BorshDeserialize for Block {
     }
 }
 
-fn hash_parents<'a>(digests: impl Iterator<Item = &'a Digest>) -> Digest {
-    Digest::hash_bytes(digests.map(|digest| digest.0).collect::<Vec<_>>().as_flattened())
+fn count_parents(ages: &[u8]) -> usize {
+    ages.iter().filter(|&&age| age != 0).count()
+}
+
+fn hash_parents(digests: &[[u8; 32]]) -> Digest {
+    Digest::hash_bytes(digests.as_flattened())
 }
 
 /// A block as it is sent and logged.
@@ -249,9 +259,9 @@ impl BlockEnvelope {
     /// Returns the parent at the position (`round`, `author`), which must be below the block.
     pub(crate) fn find_parent(&self, round: Round, author: ValidatorIndex) -> Option<BlockQuery> {
         let (earlier_ages, ages) = self.block.header.parent_ages.split_at(author.to_usize());
-        let get_index = || earlier_ages.iter().filter(|&&age| age != 0).count();
         (round + Round::from(ages[0]) == self.block.round()).then(|| {
-            let digest = self.parent_digests.as_ref().map(|digests| digests[get_index()]);
+            let digest =
+                self.parent_digests.as_ref().map(|digests| digests[count_parents(earlier_ages)]);
             BlockQuery { round, author, digest }
         })
     }

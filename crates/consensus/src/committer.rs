@@ -160,12 +160,18 @@ impl PositionTally {
     /// Returns the block for which the parents of `node`, of `round + 2`, hold a quorum of votes.
     fn find_certified(&self, committee: &Committee, dag: &Dag, node: &Node) -> Option<NodeId> {
         let mut vote_stakes: Vec<Stake> = vec![0; dag.get_nodes(self.round).len()];
-        let mut voters = dag.iter_parents(node).filter(|(id, _)| id.round == self.round + 1);
-        voters.find_map(|(id, voter)| {
-            let index = self.votes[id.index]?;
-            vote_stakes[index] += committee.get_stake(voter.reference.author);
-            committee.is_quorum(vote_stakes[index]).then_some(NodeId { round: self.round, index })
-        })
+        let mut certified = None;
+        dag.visit_parents(node, |id, voter| {
+            if id.round == self.round + 1
+                && let Some(index) = self.votes[id.index]
+            {
+                vote_stakes[index] += committee.get_stake(voter.reference.author);
+                if committee.is_quorum(vote_stakes[index]) {
+                    certified = Some(NodeId { round: self.round, index });
+                }
+            }
+        });
+        certified
     }
 }
 
@@ -179,11 +185,13 @@ fn collect_ancestors(dag: &Dag, anchor: NodeId, round: Round) -> Vec<&Node> {
             ancestors.push(node);
             continue;
         }
-        for (id, parent) in dag.iter_parents(node).filter(|(id, _)| id.round >= round) {
-            if !std::mem::replace(&mut visited[(id.round - round) as usize][id.index], true) {
+        dag.visit_parents(node, |id, parent| {
+            if id.round >= round
+                && !std::mem::replace(&mut visited[(id.round - round) as usize][id.index], true)
+            {
                 stack.push(parent);
             }
-        }
+        });
     }
     ancestors
 }
@@ -201,9 +209,11 @@ pub(crate) fn linearize_history(
     while let Some(id) = stack.pop() {
         let (node, marked_count) = (dag.get_node(id), stack.len());
         blocks.push(node.get_envelope().block.clone());
-        let parents = dag.iter_parents(node);
-        let unordered = parents.filter(|(id, parent)| id.round > floor && !parent.is_committed);
-        stack.extend(unordered.map(|(id, _)| id));
+        dag.visit_parents(node, |id, parent| {
+            if id.round > floor && !parent.is_committed {
+                stack.push(id);
+            }
+        });
         stack[marked_count..].iter().for_each(|&id| dag.mark_committed(id));
     }
     blocks.sort_unstable_by_key(|block| block.reference());

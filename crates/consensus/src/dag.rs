@@ -162,9 +162,13 @@ impl Dag {
         self.find_node(BlockQuery { round, author, digest: None }).map(|(_, node)| node)
     }
 
-    /// Iterates over the retained parents of an uncommitted node.
-    pub fn iter_parents<'a>(&'a self, node: &'a Node) -> impl Iterator<Item = (NodeId, &'a Node)> {
-        node.get_envelope().iter_parents().filter_map(|parent| self.find_node(parent))
+    /// Calls `visit` for each retained parent of an uncommitted node.
+    pub fn visit_parents<'a>(&'a self, node: &Node, mut visit: impl FnMut(NodeId, &'a Node)) {
+        for parent in node.get_envelope().iter_parents() {
+            if let Some((id, parent)) = self.find_node(parent) {
+                visit(id, parent);
+            }
+        }
     }
 
     /// Finds the parents of a valid block. Any `parent_digests` must match the block's header.
@@ -178,21 +182,21 @@ impl Dag {
         for parent in envelope.iter_parents() {
             match self.find_node(parent) {
                 Some((_, node)) => {
-                    digests.push(node.reference.digest);
+                    digests.push(node.reference.digest.0);
                     own_ancestor_round = node.own_round.max(own_ancestor_round);
                     is_ambiguous |= node.has_twin || node.envelope.is_none();
                 }
                 None if parent.round > floor => return Err(Blocker::MissingParent(parent)),
                 None => {
-                    digests.extend(parent.digest);
+                    digests.extend(parent.digest.map(|digest| digest.0));
                     is_ambiguous = true;
                 }
             }
         }
-        if envelope.parent_digests.is_none() && !envelope.block.has_parent_digests(&digests) {
+        if envelope.parent_digests.is_none() && !envelope.block.has_parent_bytes(&digests) {
             return Err(Blocker::UnknownDigests);
         }
-        let parent_digests = is_ambiguous.then_some(digests);
+        let parent_digests = is_ambiguous.then(|| digests.into_iter().map(Digest).collect());
         let envelope = BlockEnvelope { block: envelope.block.clone(), parent_digests };
         Ok(ResolvedBlock { envelope, own_ancestor_round })
     }

@@ -17,9 +17,9 @@ pub(crate) struct Ranking {
 impl Ranking {
     pub fn new(committee: &Committee, round: Round, demoted: &[ValidatorIndex]) -> Self {
         let members = StakeTally::from_validators(committee, demoted.iter().copied());
-        let unranked =
-            committee.iter_validators().filter(|&validator| !members.contains(validator));
-        Self { round, unranked: unranked.collect(), demoted: demoted.to_vec().into() }
+        let mut unranked: Vec<_> = committee.iter_validators().collect();
+        unranked.retain(|&validator| !members.contains(validator));
+        Self { round, unranked, demoted: demoted.to_vec().into() }
     }
 
     /// Returns the validator of the next rank.
