@@ -14,7 +14,7 @@ use proofledger_types::{
 use crate::{ArchiveCommand, FatalError, Snapshot};
 
 /// Only this many of the newest uncertified checkpoints keep their status view and snapshot.
-const MAX_RETAINED_STATES: usize = 32;
+const MAX_RETAINED_STATES: usize = 8;
 
 /// A vote with the position of the block that carried it.
 #[derive(Clone, Copy, Debug)]
