@@ -1,0 +1,37 @@
+# Prometheus alerting rules for a proofledger validator.
+groups:
+  - name: proofledger-validator
+    rules:
+      - alert: ValidatorDown
+        expr: up{job="proofledger"} == 0 or proofledger_ready == 0
+        for: 2m
+        annotations:
+          summary: "{{ $labels.instance }} accepts no submissions"
+      - alert: QuorumAtRisk
+        expr: proofledger_connected_stake / proofledger_committee_stake < 0.8
+        for: 1m
+        annotations:
+          summary: "{{ $labels.instance }} is connected to less than 80% of stake"
+      - alert: CertificatesStalled
+        expr: changes(proofledger_certified_checkpoint_index[2m]) == 0
+        annotations:
+          summary: "{{ $labels.instance }} has seen no new certificate for two minutes"
+      - alert: EvaluationLagging
+        expr: proofledger_commit_index - proofledger_evaluated_commit_index > 8
+        for: 2m
+        annotations:
+          summary: "{{ $labels.instance }} needs more CPU to evaluate commits"
+      - alert: SlowReceipts
+        expr: histogram_quantile(0.99, rate(proofledger_receipt_latency_seconds_bucket[5m])) > 1
+        for: 5m
+        annotations:
+          summary: "The receipt p99 of {{ $labels.instance }} is above 1 s"
+      - alert: SheddingLoad
+        expr: rate(proofledger_submitted_items_total{result="overloaded"}[5m]) > 0
+        for: 5m
+        annotations:
+          summary: "{{ $labels.instance }} refuses submissions as overloaded"
+      - alert: Equivocation
+        expr: proofledger_equivocating_validators > 0
+        annotations:
+          summary: A validator signed two blocks for one round; see /v1/validators
