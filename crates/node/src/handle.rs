@@ -1,6 +1,7 @@
 //! How other threads reach the sequencer.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender, TrySendError};
 
 use parking_lot::RwLock;
@@ -37,6 +38,8 @@ pub(crate) struct SequencerHandle {
     batches: SyncSender<(Batch, Ticket)>,
     waker: Arc<Waker>,
     pub status: RwLock<PublishedStatus>,
+    /// Unless it is set, a batch waits for the sequencer's next wake-up, which precedes its block.
+    pub is_replicating: AtomicBool,
 }
 
 pub(crate) struct SequencerInbox {
@@ -53,6 +56,7 @@ impl SequencerHandle {
             batches: batch_sender,
             waker,
             status: RwLock::default(),
+            is_replicating: false.into(),
         };
         (Arc::new(handle), SequencerInbox { completions, batches })
     }
@@ -71,8 +75,10 @@ impl SequencerHandle {
 impl Sequencing for SequencerHandle {
     fn submit_batch(&self, batch: Batch) -> oneshot::Receiver<BatchOutcome> {
         let (ticket, outcome) = oneshot::channel();
+        let is_urgent = !batch.waits_for_commit() && self.is_replicating.load(Relaxed);
         match self.batches.try_send((batch, ticket)) {
-            Ok(()) => self.wake_sequencer(),
+            Ok(()) if is_urgent => self.wake_sequencer(),
+            Ok(()) => {}
             Err(TrySendError::Full((_, ticket)) | TrySendError::Disconnected((_, ticket))) => {
                 let _ = ticket.send(BatchOutcome::Refused(Rejection::Overloaded));
             }

@@ -2,6 +2,7 @@
 
 use std::mem::take;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant, SystemTime};
 
 use prometheus_client::metrics::counter::Counter;
@@ -46,6 +47,7 @@ impl<E: Extension> SequencerLoop<E> {
             let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
             self.sequencer.advance(now, unix_time.as_millis() as u64);
             self.execute_effects()?;
+            self.handle.is_replicating.store(self.sequencer.is_replicating(), Relaxed);
 
             let status = self.sequencer.get_status();
             if now >= next_publish_at {

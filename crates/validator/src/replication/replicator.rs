@@ -67,6 +67,10 @@ impl Replicator {
         Some(PayloadPosition { round, offset: length as u32 })
     }
 
+    pub fn has_routes(&self) -> bool {
+        !self.routes.is_empty()
+    }
+
     pub fn next_send_at(&self) -> Option<Duration> {
         self.next_send_at
     }

@@ -14,6 +14,12 @@ const OVERLOAD_DELAY: Duration = Duration::from_millis(250);
 const OVERLOAD_PAUSE: Duration = Duration::from_secs(2);
 
 impl<Ticket> Sequencer<Ticket> {
+    /// Returns whether a batch can be sent before the next own block. If not, a host may hold new
+    /// batches until it calls [`Self::advance`] for another reason.
+    pub fn is_replicating(&self) -> bool {
+        self.replicator.has_routes()
+    }
+
     /// Schedules `batch` for the witnesses, and returns its end in the next own block.
     pub(super) fn replicate_batch(
         &mut self,
