@@ -66,9 +66,11 @@ impl Witness {
         }
         let Author { prefixes, suspended_until_round } = &mut self.authors[author.to_usize()];
         let length = offset as usize + fragment.bytes.len();
+        // An own block can be forgotten with its pruned log or lost disk, but then the DAG is above it.
+        let last_round = consensus.own_round().max(consensus.highest_round());
         let is_acceptable = (*suspended_until_round..=consensus.highest_round() + MAX_ROUNDS_AHEAD)
             .contains(&round)
-            && consensus.own_round() < round + get_forward_distance(&self.chain)
+            && last_round < round + get_forward_distance(&self.chain)
             && fragment.provider_count <= self.provider_count
             && length <= get_max_prefix_bytes(&self.chain)
             && !fragment.bytes.is_empty()
