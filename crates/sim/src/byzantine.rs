@@ -2,6 +2,7 @@
 
 mod answers;
 mod blocks;
+mod replication;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,16 +10,18 @@ use std::time::Duration;
 use proofledger_adversary::{Adversary, Behaviors};
 use proofledger_consensus::Message;
 use proofledger_types::{Chain, Submission, ValidatorIndex, ValidatorKeys};
-use proofledger_validator::PeerMessage;
+use proofledger_validator::{PeerMessage, ReplicationMessage};
 
 use crate::disk::Disk;
 use crate::{Attack, Random};
 use answers::falsify_answer;
 use blocks::BlockForger;
+use replication::{FalseWitness, build_hostile_messages};
 
 pub struct Attacker {
     attacks: Vec<Attack>,
     forger: BlockForger,
+    witness: FalseWitness,
     /// Applies the attacks that treat each peer differently.
     pub adversary: Adversary,
 }
@@ -27,6 +30,7 @@ impl Attacker {
     pub fn new(chain: Arc<Chain>, validator: ValidatorIndex, keys: ValidatorKeys) -> Self {
         Self {
             attacks: Vec::new(),
+            witness: FalseWitness::default(),
             forger: BlockForger::new(chain.clone(), keys.clone()),
             adversary: Adversary::new(chain, validator, keys),
         }
@@ -46,6 +50,22 @@ impl Attacker {
         self.attacks = attacks;
     }
 
+    /// Returns the reply to `message` if an attack handles it instead of the validator.
+    pub fn intercept_message(
+        &mut self,
+        from: ValidatorIndex,
+        message: &PeerMessage,
+    ) -> Option<PeerMessage> {
+        let PeerMessage::Replication(ReplicationMessage::Fragment { fragment, .. }) = message
+        else {
+            return None;
+        };
+        self.attacks.contains(&Attack::FalseWitness).then(|| {
+            let acknowledgement = self.witness.acknowledge_fragment(from, fragment);
+            PeerMessage::Replication(ReplicationMessage::Acknowledgement(acknowledgement))
+        })
+    }
+
     /// Returns the messages that replace `message`, and their additional delay.
     pub fn rewrite_message(
         &mut self,
@@ -54,32 +74,30 @@ impl Attacker {
         unauthorized_proof: Option<&Submission>,
         random: &mut Random,
     ) -> (Vec<PeerMessage>, Duration) {
-        let (mut flood_blocks, mut delay) = (Vec::new(), Duration::ZERO);
+        let (mut messages, mut delay) = (Vec::new(), Duration::ZERO);
         for attack in &self.attacks {
-            match (attack, &mut message) {
-                (
-                    &Attack::InvalidPayload(defect),
-                    PeerMessage::Consensus(Message::Block(envelope)),
-                ) => {
+            if let Attack::FalseAnswers(defect) = *attack {
+                delay += falsify_answer(&mut message, defect, disk, random);
+            }
+            let PeerMessage::Consensus(Message::Block(envelope)) = &mut message else { continue };
+            match *attack {
+                Attack::InvalidPayload(defect) => {
                     self.forger.corrupt_payload(envelope, defect, unauthorized_proof);
                 }
-                (
-                    &Attack::Flood { payload_bytes },
-                    PeerMessage::Consensus(Message::Block(envelope)),
-                ) => {
-                    flood_blocks.extend(self.forger.sign_flood_blocks(
-                        envelope,
-                        payload_bytes,
-                        random,
-                    ));
+                Attack::Flood { payload_bytes } => {
+                    let blocks = self.forger.sign_flood_blocks(envelope, payload_bytes, random);
+                    messages
+                        .extend(blocks.into_iter().map(Message::Block).map(PeerMessage::Consensus));
                 }
-                (&Attack::FalseAnswers(defect), answer) => {
-                    delay += falsify_answer(answer, defect, disk, random)
+                Attack::HostileFragments => {
+                    let hostile =
+                        build_hostile_messages(envelope.block.round(), unauthorized_proof, random);
+                    messages.extend(hostile.into_iter().map(PeerMessage::Replication));
                 }
                 _ => {}
             }
         }
-        let flood = flood_blocks.into_iter().map(Message::Block).map(PeerMessage::Consensus);
-        ([message].into_iter().chain(flood).collect(), delay)
+        messages.insert(0, message);
+        (messages, delay)
     }
 }

@@ -14,8 +14,8 @@ use crate::{Load, Random};
 
 /// An unconfirmed submission goes to the next validator after this many rounds.
 const RETRY_ROUNDS: Round = 6;
-/// A late submission starts from this many rounds before its deadline to one round after it.
-const LATE_ROUNDS: Round = 8;
+/// The announcement of a challenge typically moves its deadline by this many rounds.
+const ANNOUNCEMENT_ROUNDS: Round = 8;
 const CUSTOMER: CustomerId = CustomerId(0);
 
 /// A submission with its remaining attempts.
@@ -120,8 +120,7 @@ impl Clients {
             let obligation = Obligation::Response { challenge };
             let valid = ledger.build_evidence(obligation, slot, seed);
             if let Some(evidence) = self.draw_evidence(obligation, &valid, false) {
-                // The announcement typically moves the deadline by about this much.
-                let deadline_round = earliest_deadline_round + LATE_ROUNDS;
+                let deadline_round = earliest_deadline_round + ANNOUNCEMENT_ROUNDS;
                 let body = SubmissionBody::Response { provider, challenge, evidence };
                 self.plan_obligation(body, deadline_round, Vec::new());
             }
@@ -148,10 +147,10 @@ impl Clients {
         deadline_round: Round,
         status_bits: Vec<usize>,
     ) {
-        let offset = self.random.random_range(0..=LATE_ROUNDS + 1);
+        let offset = self.random.random_range(0..=self.load.late_rounds + 1);
         // A second attempt would hide a broken receipt for the first.
         let (round, attempt_count) = match self.random.random_bool(self.load.late_probability) {
-            true => (deadline_round + 1 - offset, 1),
+            true => ((deadline_round + 1).saturating_sub(offset), 1),
             false => (self.round + offset, self.chain.committee().size() + 1),
         };
         self.add_task(round, body, attempt_count, status_bits);

@@ -81,6 +81,11 @@ impl Disk {
         Self { signing_floor: Some(0), ..Self::default() }
     }
 
+    /// Returns a snapshot of the device, which cannot hold a write that a later power cut loses.
+    pub fn take_backup(&self) -> Self {
+        Self { unsynced_log: VecDeque::new(), ..self.clone() }
+    }
+
     pub fn write_log(&mut self, command: LogCommand) {
         self.unsynced_log.push_back(command);
     }

@@ -105,6 +105,7 @@ impl Generator {
             has_market_operations: self.0.random(),
             cheating_probability: 0.1,
             late_probability: 0.85,
+            late_rounds: self.choose_value([8, 8, 20]),
         }
     }
 
@@ -170,7 +171,7 @@ impl Generator {
     fn draw_benign_kind(&mut self, interval: Duration) -> FaultKind {
         let delay = interval + draw_delay(&mut self.0, 5 * interval);
         let directions = [Direction::Both, Direction::Outbound, Direction::Inbound];
-        match self.0.random_range(0..16) {
+        match self.0.random_range(0..19) {
             0..5 => FaultKind::Crash(DiskFault::PowerCut),
             5..9 => FaultKind::Partition {
                 direction: self.choose_value(directions),
@@ -181,12 +182,13 @@ impl Generator {
             12 => FaultKind::SlowEvaluator(delay),
             13 => FaultKind::Pause,
             14 => FaultKind::Reconnect,
-            _ => FaultKind::SplitVotes,
+            15 => FaultKind::SplitVotes,
+            _ => FaultKind::LostBlocks,
         }
     }
 
     fn draw_attack(&mut self, everyone: &[ValidatorIndex]) -> Attack {
-        match self.0.random_range(0..15) {
+        match self.0.random_range(0..18) {
             0 => Attack::Censor,
             1 => Attack::Equivocate,
             2 => Attack::Withhold,
@@ -201,9 +203,12 @@ impl Generator {
                 PayloadDefect::Malformed { byte_count: 7 },
                 PayloadDefect::ForgedCertificate,
             ])),
+            11..13 => Attack::FalseWitness,
+            13 => Attack::HostileFragments,
             _ => Attack::FalseAnswers(self.choose_value([
                 AnswerDefect::ForgedCommits,
                 AnswerDefect::FalseIgnoredBlocks,
+                AnswerDefect::OmittedSlashes,
                 AnswerDefect::FlippedBit,
                 AnswerDefect::InflatedClaims,
                 AnswerDefect::Empty,
@@ -245,8 +250,15 @@ impl Generator {
             kind,
             validators,
             round: parameters.get_deadline_round(period) + 1 - lead_rounds,
-            trigger: self
-                .choose_value([RoundStart, RoundStart, Proposal, Broadcast, Receipt, CatchUp]),
+            trigger: self.choose_value([
+                RoundStart,
+                RoundStart,
+                Proposal,
+                Broadcast,
+                Replication,
+                Receipt,
+                CatchUp,
+            ]),
             delay: draw_delay(&mut self.0, max_delay),
             duration: (!is_permanent).then_some(duration),
         }

@@ -13,6 +13,8 @@ pub enum Counter {
     ReceiptedObligations,
     /// Batches that were receipted before their commit.
     SecuredBatches,
+    /// Those among them whose validator was losing its blocks.
+    SecuredWithoutBlock,
     CensoredRequests,
     Slashes,
     VoidPeriods,

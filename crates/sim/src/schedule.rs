@@ -61,9 +61,10 @@ pub struct Load {
     pub has_market_operations: bool,
     /// The probability that a proof or response is omitted or has a wrong token.
     pub cheating_probability: f64,
-    /// The probability that a submission is sent only once, within a few rounds of its deadline.
+    /// The probability that a submission is sent only once, within `late_rounds` of its deadline.
     /// The others start early and repeat until a certified status confirms them.
     pub late_probability: f64,
+    pub late_rounds: Round,
 }
 
 /// One fault. It starts `delay` after the first `trigger` at or after `round`.
@@ -88,6 +89,8 @@ pub enum Trigger {
     Proposal,
     /// An own block has been sent.
     Broadcast,
+    /// A fragment or its acknowledgement has been sent.
+    Replication,
     Receipt,
     /// A commit or a snapshot from catch-up is being applied.
     CatchUp,
@@ -112,6 +115,8 @@ pub enum FaultKind {
     /// The network keeps each leader's block from just over 1/3 of stake until they have proposed
     /// the next round, so rounds advance without commits. It ignores `Fault::validators`.
     SplitVotes,
+    /// The validators' consensus messages are dropped, as by overloaded peers. Their fragments arrive.
+    LostBlocks,
     Byzantine(Attack),
 }
 
@@ -154,6 +159,10 @@ pub enum Attack {
     FastClock,
     InvalidPayload(PayloadDefect),
     FalseAnswers(AnswerDefect),
+    /// Acknowledges every fragment at once, and forwards none.
+    FalseWitness,
+    /// Sends fragments with invalid submissions, and fragments and acknowledgements out of range.
+    HostileFragments,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -173,6 +182,8 @@ pub enum AnswerDefect {
     ForgedCommits,
     /// Attests that the ledger ignored the first blocks of each commit.
     FalseIgnoredBlocks,
+    /// Serves checkpoint records without their slashes.
+    OmittedSlashes,
     FlippedBit,
     InflatedClaims,
     /// Claims to have no data.
@@ -220,6 +231,7 @@ impl Schedule {
                 has_market_operations: false,
                 cheating_probability: 0.1,
                 late_probability: 0.0,
+                late_rounds: 8,
             },
             faults: Vec::new(),
         }

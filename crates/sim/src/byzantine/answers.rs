@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use borsh::BorshDeserialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_consensus::Commit;
-use proofledger_types::{decode, encode};
+use proofledger_types::{CheckpointRecord, decode, encode};
 use proofledger_validator::{BlobId, Inventory, PeerMessage, Store, SyncResponse};
 use rand::RngExt;
 use rand::seq::IndexedMutRandom;
@@ -35,9 +35,13 @@ pub fn falsify_answer(
             match (defect, blob, bytes) {
                 (AnswerDefect::Slow, ..) => return draw_delay(random, MAX_ANSWER_DELAY),
                 (AnswerDefect::ForgedCommits, BlobId::Commits { .. }, Some(bytes)) => {
-                    let mut unread = bytes.as_slice();
-                    let commits = std::iter::from_fn(|| Commit::deserialize(&mut unread).ok());
-                    *bytes = commits.flat_map(|commit| encode(&forge_commit(commit))).collect();
+                    *bytes = rewrite_items(bytes, forge_commit);
+                }
+                (AnswerDefect::OmittedSlashes, BlobId::Records { .. }, Some(bytes)) => {
+                    *bytes = rewrite_items(bytes, |record| CheckpointRecord {
+                        slashes: Vec::new(),
+                        ..record
+                    });
                 }
                 (AnswerDefect::FlippedBit, _, Some(bytes)) => {
                     // A peer that corrupted every answer would never be asked for the later kinds of blob.
@@ -75,8 +79,16 @@ fn falsify_inventory(inventory: &mut Inventory, defect: AnswerDefect, disk: &Dis
             (inventory.last_commit_index, inventory.snapshot_commit_index) = (0, 0);
             inventory.summaries.clear();
         }
-        AnswerDefect::FlippedBit | AnswerDefect::Slow => {}
+        AnswerDefect::OmittedSlashes | AnswerDefect::FlippedBit | AnswerDefect::Slow => {}
     }
+}
+
+fn rewrite_items<Item: BorshDeserialize + BorshSerialize>(
+    mut bytes: &[u8],
+    rewrite_item: impl Fn(Item) -> Item,
+) -> Vec<u8> {
+    let items = std::iter::from_fn(|| Item::deserialize(&mut bytes).ok());
+    items.flat_map(|item| encode(&rewrite_item(item))).collect()
 }
 
 fn forge_commit(mut commit: Commit) -> Commit {

@@ -8,7 +8,6 @@ use tracing::info;
 
 use super::process::Input;
 use super::{Event, Simulation};
-use crate::disk::Disk;
 use crate::network::HostId;
 use crate::violation::Checked;
 use crate::{Attack, Counter, Direction, DiskFault, Fault, FaultKind, Trigger};
@@ -30,6 +29,7 @@ pub enum FaultState {
 pub struct Impairments {
     is_down: bool,
     pub is_paused: bool,
+    pub loses_blocks: bool,
     pub send_delay: Duration,
     sync_delay: Duration,
     evaluation_delay: Duration,
@@ -47,7 +47,7 @@ impl<'a> Simulation<'a> {
                 && round == fault.round.saturating_sub(age_rounds).max(1)
             {
                 for &validator in &fault.validators {
-                    let backup = self.get_host(validator).disk.clone();
+                    let backup = self.get_host(validator).disk.take_backup();
                     self.backups.insert((index, validator), backup);
                 }
             }
@@ -170,6 +170,7 @@ impl<'a> Simulation<'a> {
             match fault.kind {
                 FaultKind::Crash(_) => impairments.is_down = true,
                 FaultKind::Pause => impairments.is_paused = true,
+                FaultKind::LostBlocks => impairments.loses_blocks = true,
                 FaultKind::SlowLinks(delay) => impairments.send_delay += delay,
                 FaultKind::SlowDisk(delay) => impairments.sync_delay += delay,
                 FaultKind::SlowEvaluator(delay) => impairments.evaluation_delay += delay,
@@ -200,9 +201,7 @@ impl<'a> Simulation<'a> {
 
     /// Starts a second instance from a copy of the disk. Forged answers let it skip recovery.
     fn start_fork(&mut self, id: HostId) -> Checked {
-        let mut disk: Disk = self.get_host(id.validator).disk.clone();
-        disk.cut_power(&mut self.random)?;
-        self.get_host(id).disk = disk;
+        self.get_host(id).disk = self.get_host(id.validator).disk.take_backup();
         self.start_process(id)?;
         let answer =
             encode(&PeerMessage::RecoveryAnswer(RecoveryAnswer { round: 0, latest_block: None }));

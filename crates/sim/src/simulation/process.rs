@@ -158,7 +158,11 @@ impl Simulation<'_> {
             Input::Disconnected(peer) => process.sequencer.handle_disconnected(local_time, peer),
             Input::Message(from, bytes) => {
                 let message = decode(&bytes).map_err(Violation::from_error)?;
-                if let Some(message) = self.filter_leader_blocks(process, message) {
+                if let Some(reply) =
+                    self.get_host(process.id).attacker.intercept_message(from, &message)
+                {
+                    self.send_message(process, Some(from), reply)?;
+                } else if let Some(message) = self.filter_leader_blocks(process, message) {
                     trace!(%from, "received {:.300}", format!("{message:?}"));
                     process.sequencer.handle_message(local_time, from, message);
                 }
@@ -214,6 +218,9 @@ impl Simulation<'_> {
             Effect::Resolve(ticket, outcome) => {
                 if outcome == BatchOutcome::Secured {
                     self.increment_counter(Counter::SecuredBatches);
+                    if self.get_host(id).impairments.loses_blocks {
+                        self.increment_counter(Counter::SecuredWithoutBlock);
+                    }
                 }
                 process.outcomes.push(self.now, self.draw_short_delay(), (ticket, outcome));
             }

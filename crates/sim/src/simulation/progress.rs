@@ -122,5 +122,8 @@ fn is_affected(fault: &Fault, validator: ValidatorIndex) -> bool {
 
 fn can_split_votes(fault: &Fault) -> bool {
     use FaultKind::*;
-    matches!(fault.kind, Byzantine(_) | SplitVotes | SlowLinks(_) | SlowDisk(_) | SlowEvaluator(_))
+    matches!(
+        fault.kind,
+        Byzantine(_) | SplitVotes | LostBlocks | SlowLinks(_) | SlowDisk(_) | SlowEvaluator(_)
+    )
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use proofledger_consensus::{BlockEnvelope, Message};
 use proofledger_types::{ValidatorIndex, encode};
-use proofledger_validator::{MAX_PEER_MESSAGE_BYTES, PeerMessage};
+use proofledger_validator::{MAX_PEER_MESSAGE_BYTES, PeerMessage, ReplicationMessage};
 use rand::RngExt;
 use tracing::debug;
 
@@ -29,7 +29,12 @@ impl Simulation<'_> {
         mut message: PeerMessage,
     ) -> Checked {
         let from = process.id;
-        self.check_own_blocks(from.validator, &message)?;
+        self.observe_message(from.validator, &message)?;
+        if self.get_host(from).impairments.loses_blocks
+            && matches!(message, PeerMessage::Consensus(_))
+        {
+            return Ok(());
+        }
         let is_proposal = matches!(message, PeerMessage::Consensus(Message::Block(_)));
         let peers = self.chain.committee().iter_validators();
         let peers =
@@ -65,10 +70,17 @@ impl Simulation<'_> {
         Ok(())
     }
 
-    fn check_own_blocks(&mut self, sender: ValidatorIndex, message: &PeerMessage) -> Checked {
+    /// Checks the own blocks in `message`, and triggers the faults that wait for it.
+    fn observe_message(&mut self, sender: ValidatorIndex, message: &PeerMessage) -> Checked {
         let envelopes = match message {
             PeerMessage::Consensus(Message::Block(envelope)) => std::slice::from_ref(envelope),
             PeerMessage::Consensus(Message::FetchResponse(envelopes)) => envelopes,
+            PeerMessage::Replication(
+                ReplicationMessage::Fragment { .. } | ReplicationMessage::Acknowledgement(_),
+            ) => {
+                self.trigger_faults(sender, Trigger::Replication);
+                return Ok(());
+            }
             _ => return Ok(()),
         };
         for envelope in envelopes.iter().filter(|envelope| envelope.block.author() == sender) {

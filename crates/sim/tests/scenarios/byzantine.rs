@@ -39,6 +39,11 @@ fn withheld_blocks_and_bad_votes_delay_no_certificate() {
 }
 
 #[test]
+fn hostile_fragments_void_no_block() {
+    assert_eq!(sum_counter(&run_attack(Attack::HostileFragments), Counter::IgnoredBlocks), 0);
+}
+
+#[test]
 fn bad_votes_are_evicted_under_real_signatures() {
     let reports = run_variants(1, |schedule| {
         schedule.parameters.signatures = SignatureMode::Real;

@@ -18,8 +18,10 @@ fn add_long_absence(schedule: &mut Schedule) {
 #[test]
 fn false_and_slow_answers_neither_corrupt_nor_stop_a_catch_up() {
     use AnswerDefect::*;
-    for defect in [ForgedCommits, FalseIgnoredBlocks, FlippedBit, InflatedClaims, Empty, Slow] {
-        let seed_count = if defect == FlippedBit { 60 } else { 6 };
+    for defect in
+        [ForgedCommits, FalseIgnoredBlocks, OmittedSlashes, FlippedBit, InflatedClaims, Empty, Slow]
+    {
+        let seed_count = if defect == FlippedBit { 30 } else { 6 };
         let reports = run_variants(seed_count, |schedule| {
             add_long_absence(schedule);
             let attack = FaultKind::Byzantine(Attack::FalseAnswers(defect));

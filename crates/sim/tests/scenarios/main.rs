@@ -7,6 +7,7 @@ mod certificates;
 mod random;
 mod receipts;
 mod restart;
+mod witnesses;
 
 use std::collections::BTreeSet;
 

@@ -11,6 +11,7 @@ fn random_schedules_keep_every_promise() {
     for counter in [
         ReceiptedObligations,
         SecuredBatches,
+        SecuredWithoutBlock,
         Slashes,
         IgnoredBlocks,
         OrderedTwins,
