@@ -17,11 +17,13 @@ use crate::certificates::VerifiedCache;
 use crate::endpoint::{Endpoint, build_connector};
 use crate::health::Health;
 use crate::policy::{Context, HedgeBudget, NetworkView, Route, START_TIME, Timing};
-use crate::session::{SessionLinks, SessionTimers};
+use crate::session::{ChunkCache, SessionLinks, SessionTimers};
 use crate::submit_queue::SubmitQueues;
 
 /// The most concurrent fetches of owed slots and verdicts by all sessions of a client.
 const MAX_SESSION_FETCHES: usize = 1024;
+/// The most blocking threads that build proofs. Responses do not wait for them.
+const MAX_PROOF_THREADS: usize = 16;
 
 #[derive(Clone, Debug)]
 pub struct ClientConfig {
@@ -88,6 +90,8 @@ pub(crate) struct Shared {
     pub survey_request: Notify,
     pub timers: SessionTimers,
     pub fetch_permits: Semaphore,
+    pub proof_permits: Semaphore,
+    pub verdict_chunks: ChunkCache,
     /// A lower bound. The lock serializes this client's market operations.
     pub next_market_sequence: tokio::sync::Mutex<u64>,
     /// Apart from `statistics`, because it changes with every submission.
@@ -170,6 +174,8 @@ impl Client {
             survey_request: Notify::new(),
             timers: SessionTimers::default(),
             fetch_permits: Semaphore::new(MAX_SESSION_FETCHES),
+            proof_permits: Semaphore::new(MAX_PROOF_THREADS),
+            verdict_chunks: ChunkCache::default(),
             next_market_sequence: tokio::sync::Mutex::new(0),
             submission_count: AtomicU64::new(0),
             statistics: Mutex::default(),

@@ -2,6 +2,7 @@
 
 mod challenge_feed;
 mod driver;
+mod fetch;
 mod status_queue;
 mod timers;
 
@@ -12,6 +13,7 @@ use proofledger_types::{
 };
 
 pub(crate) use self::driver::Driver;
+pub(crate) use self::fetch::ChunkCache;
 pub(crate) use self::timers::SessionTimers;
 use crate::batch_queue::BatchQueue;
 use crate::{Client, SessionEvent, SessionProgress};

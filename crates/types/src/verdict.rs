@@ -62,6 +62,11 @@ pub enum VerdictChunk {
 }
 
 impl VerdictChunk {
+    /// Returns the verdict on `obligation`, which the chunk must decide.
+    pub fn get_verdict(&self, obligation: Obligation) -> Verdict {
+        if self.contains(obligation) { Verdict::Missing } else { Verdict::NotMissing }
+    }
+
     /// Returns whether the chunk lists `obligation`, which it must decide, as missing.
     pub fn contains(&self, obligation: Obligation) -> bool {
         match (self, obligation) {
@@ -183,6 +188,6 @@ impl VerdictProof {
         if root != Some(checkpoint.missing_root) {
             return Err(VerificationError::InvalidMerklePath(checkpoint.index));
         }
-        Ok(if self.chunk.contains(obligation) { Verdict::Missing } else { Verdict::NotMissing })
+        Ok(self.chunk.get_verdict(obligation))
     }
 }

@@ -3,6 +3,7 @@
 
 mod confirmation;
 mod pending;
+mod proofs;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -10,8 +11,8 @@ use std::time::Duration;
 
 use proofledger_types::api::{ItemResult, Rejection};
 use proofledger_types::{
-    Bitmap, ChallengeId, Digest, Obligation, OpenChallenge, OwedSlot, Period, ProofScheme, SlotId,
-    Statement, ValidatorIndex,
+    Bitmap, ChallengeId, Digest, Obligation, OpenChallenge, OwedSlot, Period, SlotId, Statement,
+    ValidatorIndex,
 };
 
 use self::pending::{Pending, Stage};
@@ -21,11 +22,6 @@ use super::{Context, Route, SessionEvent, SessionProgress};
 
 /// The most challenges that only a validator's stream vouches for.
 const MAX_UNCERTIFIED_CHALLENGES: usize = 16_384;
-/// The most unconfirmed `token` obligations. Further proofs wait in the backlog.
-const MAX_PENDING_TOKENS: usize = 1 << 20;
-/// The same for the chunk openings of `merkle` evidence, which take about 2 KB each.
-const MAX_PENDING_OPENINGS: usize = 1 << 15;
-
 /// Bounds the share of CPU that scans take under congestion, whatever the backlog.
 const SCAN_PAUSE_PER_ENTRY: Duration = Duration::from_micros(10);
 
@@ -58,8 +54,8 @@ pub(crate) enum Action {
     },
     /// Call `handle_content` with the content that more than 1/3 of stake reports.
     FetchContent(Obligation, SlotId),
-    /// Call `handle_verdict` with the verified proof.
-    FetchVerdict(Obligation),
+    /// Call `handle_verdicts` with the verified verdicts.
+    FetchVerdicts(Vec<Obligation>),
     /// Call `handle_streamed_challenge` for the challenges that this validator streams.
     Subscribe(ValidatorIndex),
     Report(SessionEvent),
@@ -90,8 +86,8 @@ pub(crate) struct Session {
     /// Requested proofs that wait for their period or for room in `pending`.
     backlog: BTreeMap<Period, VecDeque<SlotId>>,
     pending: BTreeMap<Obligation, Box<Pending>>,
-    /// The entries of `pending` whose evidence failed, as of the last scan.
-    failed_count: usize,
+    /// The entries of `pending` that hold no evidence because it failed or their deadline passed.
+    inactive_count: usize,
     uncertified_count: usize,
     next_version: u32,
     /// No entry of `pending` is due before this time.
@@ -120,7 +116,7 @@ impl Session {
             opened_period: None,
             backlog: BTreeMap::new(),
             pending: BTreeMap::new(),
-            failed_count: 0,
+            inactive_count: 0,
             uncertified_count: 0,
             next_version: 0,
             next_scan_at: Duration::MAX,
@@ -248,14 +244,13 @@ impl Session {
             pause = pause.min(2 * context.view.timing.round_interval);
         }
         self.scan_allowed_at = context.now + pause;
-        (self.next_scan_at, self.failed_count) = (Duration::MAX, 0);
+        (self.next_scan_at, self.inactive_count) = (Duration::MAX, 0);
+        let mut closed = Vec::new();
         for (&obligation, pending) in &mut self.pending {
-            self.failed_count += usize::from(pending.failure_count > 0);
+            self.inactive_count +=
+                usize::from(pending.failure_count > 0 || pending.stage == Stage::AwaitingVerdict);
             if pending.stage == Stage::AwaitingVerdict {
-                if context.now >= self.verdict_fetch_at {
-                    self.verdict_fetch_at = Duration::MAX;
-                    self.actions.push(Action::FetchVerdict(obligation));
-                }
+                closed.extend((context.now >= self.verdict_fetch_at).then_some(obligation));
                 self.next_scan_at = self.next_scan_at.min(self.verdict_fetch_at);
                 continue;
             }
@@ -263,6 +258,10 @@ impl Session {
                 pending.start_build(obligation, &mut self.jobs, &mut self.actions);
             }
             self.next_scan_at = self.next_scan_at.min(pending.get_due_time(context));
+        }
+        if !closed.is_empty() {
+            self.verdict_fetch_at = Duration::MAX;
+            self.actions.push(Action::FetchVerdicts(closed));
         }
     }
 
@@ -286,75 +285,6 @@ impl Session {
         }
         let scan_at = self.next_scan_at.max(self.scan_allowed_at);
         (std::mem::take(&mut self.actions), query_at.min(scan_at).min(owed_fetch_at))
-    }
-
-    /// Fetches the owed slots of a new period, then reports it. Returns when to call again.
-    fn open_period(&mut self, context: Context) -> Duration {
-        let Some(certified) = &self.certified else { return Duration::MAX };
-        let SessionProgress { period, deadline_round, owed_count: count, .. } = certified.progress;
-        if self.owed_digest != certified.owed_digest {
-            if context.now >= self.owed_fetch_at {
-                self.owed_fetch_at = Duration::MAX;
-                self.actions.push(Action::FetchOwedSlots { count, digest: certified.owed_digest });
-            }
-            return self.owed_fetch_at;
-        }
-        if self.opened_period.replace(period) != Some(period) {
-            let owed_slots = self.owed_slots.clone();
-            if self.prove_automatically {
-                let slots = owed_slots.iter().map(|owed| owed.slot);
-                self.backlog.entry(period).or_default().extend(slots);
-            }
-            self.report_event(SessionEvent::PeriodOpened { period, deadline_round, owed_slots });
-        }
-        Duration::MAX
-    }
-
-    fn admit_backlog(&mut self, context: Context) {
-        let parameters = context.view.chain.parameters();
-        let capacity = match parameters.proof_scheme {
-            ProofScheme::Token => MAX_PENDING_TOKENS,
-            ProofScheme::Merkle => MAX_PENDING_OPENINGS / parameters.merkle_sample_count as usize,
-        };
-        while self.pending.len() < capacity + self.failed_count + self.uncertified_count
-            && let Some(mut entry) = self.backlog.first_entry()
-            && Some(*entry.key()) <= self.opened_period
-        {
-            let period = *entry.key();
-            match entry.get_mut().pop_front() {
-                Some(slot) => self.start_proof(context, period, slot),
-                None => drop(entry.remove()),
-            }
-        }
-    }
-
-    fn start_proof(&mut self, context: Context, period: Period, slot: SlotId) {
-        let obligation = Obligation::Proof { slot, period };
-        if self.pending.contains_key(&obligation) {
-            return;
-        }
-        let certified = self.certified.as_ref().expect("a period was opened");
-        let mut pending = Pending::new(context, slot, certified.period_seed);
-        pending.deadline_round = Some(certified.progress.deadline_round);
-        match self.find_owed_index(slot) {
-            _ if period < certified.progress.period => {
-                pending.stage = Stage::AwaitingVerdict;
-                self.next_scan_at = context.now;
-            }
-            None => {
-                let reason = Rejection::WrongProvider;
-                return self.report_event(SessionEvent::Rejected { obligation, reason });
-            }
-            Some(index) if certified.proved.contains(index) => {
-                return self.report_event(SessionEvent::Confirmed { obligation });
-            }
-            Some(index) => {
-                pending.content = Some(self.owed_slots[index].content);
-                pending.owed_index = index;
-                pending.start_build(obligation, &mut self.jobs, &mut self.actions);
-            }
-        }
-        self.pending.insert(obligation, pending);
     }
 
     fn start_response(&mut self, context: Context, terms: &OpenChallenge, is_certified: bool) {

@@ -4,10 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
-use proofledger_types::api::{ItemResult, MAX_PAGE_ITEMS, SlotInfo};
+use proofledger_types::api::ItemResult;
 use proofledger_types::{
-    Committee, Digest, MAX_PROOFS_PER_SUBMISSION, Obligation, OwedSlot, ProviderId, SlotContent,
-    SlotId, SlotProof, SubmissionBody, ValidatorIndex, hash_owed_slots,
+    MAX_PROOFS_PER_SUBMISSION, Obligation, SlotProof, SubmissionBody, ValidatorIndex,
 };
 
 use super::status_queue::StatusQuery;
@@ -111,13 +110,12 @@ impl Driver {
                     session.handle_content(context, obligation, content)
                 },
             ),
-            Action::FetchVerdict(obligation) => {
-                let client = client.clone();
-                self.spawn_fetch(
-                    async move { Ok(client.get_verdict(obligation).await?.proof) },
-                    |session, context, proof| session.handle_verdict(context, proof.as_ref()),
-                );
-            }
+            Action::FetchVerdicts(obligations) => self.spawn_fetch(
+                client.clone().fetch_verdicts(obligations),
+                |session, context, verdicts| {
+                    session.handle_verdicts(context, verdicts.unwrap_or_default())
+                },
+            ),
         }
     }
 
@@ -151,8 +149,14 @@ impl Driver {
                 continue;
             }
             let (driver, jobs) = (Arc::downgrade(self), jobs.to_vec());
+            let is_proof = matches!(jobs[0].statement.obligation, Obligation::Proof { .. });
             let build = move || driver.upgrade().map(|driver| driver.build_submissions(&jobs));
-            self.client.shared.runtime.spawn_blocking(build);
+            let shared = self.client.shared.clone();
+            self.client.shared.spawn_task(async move {
+                let _permit =
+                    if is_proof { shared.proof_permits.acquire().await.ok() } else { None };
+                drop(tokio::task::spawn_blocking(build).await);
+            });
         }
     }
 
@@ -216,36 +220,5 @@ impl Driver {
         for validator in targets {
             shared.enqueue_submission(validator, outgoing.clone());
         }
-    }
-}
-
-impl Client {
-    async fn fetch_owed_slots(
-        self,
-        provider: ProviderId,
-        count: u32,
-        digest: Digest,
-    ) -> Result<Arc<[OwedSlot]>, ClientError> {
-        let pager = &self.list_owed_slots(provider, false);
-        self.fetch_series_from_any(1 + count / MAX_PAGE_ITEMS as u32, |endpoint| async move {
-            let fetch_page = |cursor| pager.fetch_page_from(endpoint, cursor);
-            let infos = pager.collect_pages(count as usize, fetch_page).await?;
-            let slots: Arc<[_]> = infos
-                .iter()
-                .map(|&SlotInfo { slot, content, .. }| OwedSlot { slot, content })
-                .collect();
-            (hash_owed_slots(&slots) == digest).then_some(slots).ok_or_else(|| {
-                ClientError::InvalidList(format!("its digest is not owed_digest {digest}"))
-            })
-        })
-        .await
-    }
-
-    async fn fetch_content(self, slot: SlotId) -> Result<SlotContent, ClientError> {
-        let path = &format!("/v1/slots/{slot}");
-        self.fetch_agreed(Committee::exceeds_one_third, |endpoint| async move {
-            Ok(endpoint.fetch_value::<SlotInfo>(path, None).await?.content)
-        })
-        .await
     }
 }

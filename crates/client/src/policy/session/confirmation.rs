@@ -6,12 +6,11 @@ use std::time::Duration;
 
 use proofledger_types::api::ItemResult;
 use proofledger_types::{
-    Checkpoint, Digest, Obligation, OwedSlot, ProviderStatus, SlotContent, ValidatorIndex,
-    VerdictProof,
+    Checkpoint, Digest, Obligation, OwedSlot, ProviderStatus, SlotContent, ValidatorIndex, Verdict,
 };
 
 use super::pending::{Pending, Stage};
-use super::{Action, CertifiedState, Session};
+use super::{CertifiedState, Session};
 use crate::policy::{Context, SessionEvent, SessionProgress};
 
 /// What a certified status says about an obligation.
@@ -223,25 +222,17 @@ impl Session {
         }
     }
 
-    /// Handles the verified answer to `Action::FetchVerdict`, or `None` if there is none. The proof
-    /// decides every obligation in its chunk.
-    pub fn handle_verdict(&mut self, context: Context, proof: Option<&VerdictProof>) {
-        let delay = proof.map_or(context.view.timing.checkpoint_interval, |_| Duration::ZERO);
-        self.verdict_fetch_at = context.now + delay;
+    /// Handles the verified answers to `Action::FetchVerdicts`. Absent ones are fetched again.
+    pub fn handle_verdicts(&mut self, context: Context, verdicts: Vec<(Obligation, Verdict)>) {
+        self.verdict_fetch_at = context.now + context.view.timing.checkpoint_interval;
         self.next_scan_at = self.next_scan_at.min(self.verdict_fetch_at);
-        let Some(proof) = proof else { return };
-        let checkpoint = &proof.certified.checkpoint;
-        let chunk_index = checkpoint.find_chunk_index(proof.obligation);
-        self.pending.retain(|&obligation, pending| {
-            let is_decided = pending.stage == Stage::AwaitingVerdict
-                && checkpoint.find_chunk_index(obligation) == chunk_index;
-            if is_decided {
-                self.actions.push(Action::Report(match proof.chunk.contains(obligation) {
-                    true => SessionEvent::TooLate { obligation },
-                    false => SessionEvent::Confirmed { obligation },
-                }));
-            }
-            !is_decided
-        });
+        for (obligation, verdict) in verdicts {
+            self.pending.remove(&obligation);
+            self.inactive_count = self.inactive_count.saturating_sub(1);
+            self.report_event(match verdict {
+                Verdict::Missing => SessionEvent::TooLate { obligation },
+                Verdict::NotMissing => SessionEvent::Confirmed { obligation },
+            });
+        }
     }
 }

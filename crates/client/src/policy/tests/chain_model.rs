@@ -151,38 +151,11 @@ impl ChainModel {
         }
     }
 
-    /// Builds the fields of a verdict proof that a session reads.
-    pub fn build_verdict(&self, obligation: Obligation) -> VerdictProof {
-        let mut checkpoint = Checkpoint::default();
-        let is_missing = |obligation| !self.counted_rounds.contains_key(&obligation);
-        let chunk = match obligation {
-            Obligation::Proof { period, .. } => {
-                checkpoint.closed_period =
-                    Some(ClosedPeriod { period, is_void: false, slot_count: 100 });
-                let owed_slots = list_owed_slots(period);
-                let slots = owed_slots.iter().map(|owed| owed.slot);
-                VerdictChunk::Slots(
-                    slots.filter(|&slot| is_missing(Obligation::Proof { slot, period })).collect(),
-                )
-            }
-            Obligation::Response { challenge } => {
-                checkpoint.closed_challenge_start = challenge;
-                checkpoint.closed_challenge_end = ChallengeId(challenge.0 + 1);
-                let miss = MissedChallenge {
-                    challenge,
-                    slot: SlotId(0),
-                    period: 0,
-                    provider: ProviderId(0),
-                };
-                VerdictChunk::Challenges(
-                    is_missing(obligation).then_some(miss).into_iter().collect(),
-                )
-            }
-        };
-        let (digest, signers) = Default::default();
-        let certificate =
-            Certificate { index: 0, digest, signers, signature: BlsSignature([0; 48]) };
-        let certified = CertifiedCheckpoint { checkpoint, successors: Vec::new(), certificate };
-        VerdictProof { obligation, certified, chunk, path: Vec::new() }
+    pub fn get_verdict(&self, obligation: Obligation) -> Verdict {
+        if self.counted_rounds.contains_key(&obligation) {
+            Verdict::NotMissing
+        } else {
+            Verdict::Missing
+        }
     }
 }

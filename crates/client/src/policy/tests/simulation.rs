@@ -202,10 +202,11 @@ impl Simulation {
                     session.handle_content(context, obligation, content)
                 });
             }
-            Action::FetchVerdict(obligation) => {
-                let proof = self.model.build_verdict(obligation);
-                self.schedule_update(fetched_at, move |session, context| {
-                    session.handle_verdict(context, Some(&proof))
+            Action::FetchVerdicts(obligations) => {
+                let verdicts =
+                    obligations.iter().map(|&key| (key, self.model.get_verdict(key))).collect();
+                self.schedule_update(fetched_at, |session, context| {
+                    session.handle_verdicts(context, verdicts)
                 });
             }
         }
