@@ -36,6 +36,9 @@ struct Arguments {
     /// Keep the generated history here, or reuse the one that an earlier run kept
     #[arg(long, value_name = "DIRECTORY")]
     history_dir: Option<PathBuf>,
+    /// Emulated round trip between the node and its peers
+    #[arg(long, default_value_t = 0)]
+    round_trip_ms: u64,
     #[command(subcommand)]
     node_command: Option<NodeCommand>,
 }
@@ -61,7 +64,8 @@ fn main() -> Result<()> {
 }
 
 #[tokio::main(flavor = "current_thread")]
-async fn run_benchmark(Arguments { scenario, limits, history_dir, .. }: Arguments) -> Result<()> {
+async fn run_benchmark(arguments: Arguments) -> Result<()> {
+    let Arguments { scenario, limits, history_dir, round_trip_ms, .. } = arguments;
     let started_at = Instant::now();
     let directory = tempfile::TempDir::with_prefix("proofledger-catch-up-")?;
     let (registry, stakes) = (scenario.build_registry(), vec![1; scenario.validators.into()]);
@@ -89,7 +93,9 @@ async fn run_benchmark(Arguments { scenario, limits, history_dir, .. }: Argument
         started_at.elapsed(),
     );
 
-    let peers = Arc::new(Peers { chain: chain.clone(), storage, offers_snapshot: false.into() });
+    let delay = Duration::from_millis(round_trip_ms);
+    let peers =
+        Arc::new(Peers { chain: chain.clone(), storage, delay, offers_snapshot: false.into() });
     let (outcome_sender, mut peer_outcomes) = tokio::sync::mpsc::unbounded_channel();
     for block in history
         .last_blocks

@@ -20,6 +20,8 @@ const POLL_TIMEOUT: Duration = Duration::from_secs(1);
 pub struct Peers {
     pub chain: Arc<Chain>,
     pub storage: Arc<Storage>,
+    /// Added to every answer.
+    pub delay: Duration,
     /// If false, the peers claim to have no snapshot, so a node must replay every commit.
     pub offers_snapshot: AtomicBool,
 }
@@ -52,7 +54,7 @@ impl Peers {
                 TransportEvent::Disconnected(_) => {}
             })?;
             for (peer, reply) in replies {
-                transport.send_frame(peer, Frame::new(&encode(&reply?)), Duration::ZERO);
+                transport.send_frame(peer, Frame::new(&encode(&reply?)), self.delay);
             }
         }
     }
