@@ -3,6 +3,7 @@
 use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_types::{Digest, ValidatorIndex};
@@ -17,8 +18,31 @@ const IDENTITY_FILE: &str = "identity";
 pub const HISTORY_FILE: &str = "history.redb";
 pub const SEGMENT_EXTENSION: &str = "segment";
 pub const SNAPSHOT_EXTENSION: &str = "snapshot";
-/// Marks a file that is renamed when it is complete.
+/// Added to the name of a file while it is being written or removed.
 const PARTIAL_EXTENSION: &str = "partial";
+/// Freeing blocks occupies the disk if the file system discards them, so it is done in steps.
+const REMOVAL_STEP_BYTES: u64 = 1 << 20;
+const PAUSE_RATIO: u32 = 8;
+const MAX_PAUSE: Duration = Duration::from_millis(100);
+
+/// Runs one step of background I/O, then pauses for a multiple of its duration. That leaves the
+/// disk mostly idle for log syncs, also when other validators share it.
+pub fn run_paced<T>(step: impl FnOnce() -> T) -> T {
+    let start = Instant::now();
+    let output = step();
+    std::thread::sleep(MAX_PAUSE.min(start.elapsed() * PAUSE_RATIO));
+    output
+}
+
+pub fn remove_in_steps(path: &Path) -> Result<()> {
+    access_path(path, || {
+        let file = File::options().write(true).open(path)?;
+        for step_count in (1..file.metadata()?.len().div_ceil(REMOVAL_STEP_BYTES)).rev() {
+            run_paced(|| file.set_len(step_count * REMOVAL_STEP_BYTES))?;
+        }
+        fs::remove_file(path)
+    })
+}
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Identity {
@@ -61,8 +85,8 @@ impl Directory {
             directory.write_identity(&Identity { chain_id, validator, checksum_seed })?;
         }
         directory.checksum_seed = directory.read_identity(chain_id, validator)?.checksum_seed;
-        for number in directory.list_files(PARTIAL_EXTENSION)? {
-            directory.remove_file(number, PARTIAL_EXTENSION)?;
+        for path in directory.list_paths(PARTIAL_EXTENSION)? {
+            access_path(&path, || fs::remove_file(&path))?;
         }
         directory.sync_entries()?;
         Ok((directory, is_new))
@@ -104,23 +128,20 @@ impl Directory {
 
     /// Returns the numbers of the files with `extension`, in ascending order.
     pub fn list_files(&self, extension: &str) -> Result<Vec<u64>> {
-        let parse_number =
-            |name: &str| name.strip_suffix(extension)?.strip_suffix('.')?.parse::<u64>().ok();
-        access_path(&self.path, || {
-            let mut numbers = Vec::new();
-            for entry in fs::read_dir(&self.path)? {
-                numbers.extend(entry?.file_name().to_str().and_then(parse_number));
-            }
-            numbers.sort_unstable();
-            Ok(numbers)
-        })
+        let parse_number = |path: PathBuf| path.file_stem()?.to_str()?.parse().ok();
+        let mut numbers: Vec<_> =
+            self.list_paths(extension)?.into_iter().filter_map(parse_number).collect();
+        numbers.sort_unstable();
+        Ok(numbers)
     }
 
-    /// Removes a file durably, so that a power loss cannot reorder removals.
+    /// Removes a file slowly and durably. A power loss cannot reorder removals.
     pub fn remove_file(&self, number: u64, extension: &str) -> Result<()> {
         let path = self.get_file_path(number, extension);
-        access_path(&path, || fs::remove_file(&path))?;
-        self.sync_entries()
+        let partial_path = path.with_added_extension(PARTIAL_EXTENSION);
+        access_path(&path, || fs::rename(&path, &partial_path))?;
+        self.sync_entries()?;
+        remove_in_steps(&partial_path)
     }
 
     /// Creates the file at `path` atomically. `write` must create and sync the file that it is given.
@@ -129,7 +150,7 @@ impl Directory {
         path: &Path,
         write: impl FnOnce(PathBuf) -> Result<()>,
     ) -> Result<()> {
-        let partial_path = path.with_extension(PARTIAL_EXTENSION);
+        let partial_path = path.with_added_extension(PARTIAL_EXTENSION);
         access_path(&partial_path, || File::create(&partial_path))?;
         write(partial_path.clone())?;
         access_path(path, || fs::rename(partial_path, path))?;
@@ -138,6 +159,14 @@ impl Directory {
 
     pub fn sync_entries(&self) -> Result<()> {
         access_path(&self.path, || self.lock.0.sync_all())
+    }
+
+    fn list_paths(&self, extension: &str) -> Result<Vec<PathBuf>> {
+        let mut paths: Vec<_> = access_path(&self.path, || {
+            fs::read_dir(&self.path)?.map(|entry| Ok(entry?.path())).collect()
+        })?;
+        paths.retain(|path| path.extension() == Some(extension.as_ref()));
+        Ok(paths)
     }
 
     fn write_identity(&self, identity: &Identity) -> Result<()> {

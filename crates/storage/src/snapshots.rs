@@ -1,14 +1,13 @@
 //! Snapshot files: a header record, then the state in records of equal length.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use parking_lot::Mutex;
+use parking_lot::RwLock;
 use proofledger_types::{CertifiedCheckpoint, CheckpointIndex};
 use proofledger_validator::Snapshot;
 
-use crate::directory::{Directory, SNAPSHOT_EXTENSION};
+use crate::directory::{Directory, SNAPSHOT_EXTENSION, run_paced};
 use crate::error::Result;
 use crate::record_file::{HEADER_BYTES, RecordWriter};
 
@@ -17,9 +16,6 @@ const RETAINED_COUNT: usize = 2;
 const CHUNK_BYTES: usize = 256 << 10;
 /// A chunk is encoded with its length.
 const CHUNK_RECORD_BYTES: usize = HEADER_BYTES + size_of::<u32>() + CHUNK_BYTES;
-/// A background write pauses after each chunk for this multiple of the time that its sync took.
-const PAUSE_RATIO: u32 = 8;
-const MAX_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Priority {
@@ -37,8 +33,9 @@ struct Header {
 
 pub struct Snapshots {
     directory: Arc<Directory>,
-    /// The checkpoints of the stored snapshots, in ascending order.
-    stored: Mutex<Vec<CertifiedCheckpoint>>,
+    /// The checkpoints of the stored snapshots, in ascending order. A reader of a file holds the
+    /// lock, because removal truncates the file.
+    stored: RwLock<Vec<CertifiedCheckpoint>>,
 }
 
 impl Snapshots {
@@ -50,17 +47,17 @@ impl Snapshots {
                 .0
                 .certified)
         });
-        Ok(Self { stored: Mutex::new(stored.collect::<Result<_>>()?), directory })
+        Ok(Self { stored: RwLock::new(stored.collect::<Result<_>>()?), directory })
     }
 
     pub fn get_latest_checkpoint(&self) -> Option<CertifiedCheckpoint> {
-        self.stored.lock().last().cloned()
+        self.stored.read().last().cloned()
     }
 
     /// Saves `snapshot` durably, unless it or a newer one is stored.
     pub fn save_snapshot(&self, snapshot: &Snapshot, priority: Priority) -> Result<()> {
         let index = snapshot.certified.checkpoint.index;
-        if self.stored.lock().last().is_some_and(|latest| latest.checkpoint.index >= index) {
+        if self.stored.read().last().is_some_and(|latest| latest.checkpoint.index >= index) {
             return Ok(());
         }
         let path = self.directory.get_file_path(index, SNAPSHOT_EXTENSION);
@@ -71,7 +68,7 @@ impl Snapshots {
             Ok(())
         })?;
         let obsolete: Vec<_> = {
-            let mut stored = self.stored.lock();
+            let mut stored = self.stored.write();
             stored.push(snapshot.certified.clone());
             // An install on the log thread can overtake a save on the archive thread.
             stored.sort_by_key(|certified| certified.checkpoint.index);
@@ -89,14 +86,11 @@ impl Snapshots {
         offset: u64,
         max_bytes: usize,
     ) -> Result<Option<Vec<u8>>> {
-        let stored = self.stored.lock();
+        let stored = self.stored.read();
         if stored.iter().all(|certified| certified.checkpoint.index != index) {
             return Ok(None);
         }
-        // Once it is open, the file stays readable even if it is removed.
         let file = self.directory.open_file(index, SNAPSHOT_EXTENSION)?;
-        drop(stored);
-
         let (Header { byte_count, .. }, header_end) = file.read_record(0)?;
         let mut position = offset.min(byte_count) as usize;
         let end = position.saturating_add(max_bytes).min(byte_count as usize);
@@ -118,9 +112,7 @@ fn write_records(writer: &mut RecordWriter, snapshot: &Snapshot, priority: Prior
         .append_record(&Header { certified: certified.clone(), byte_count: bytes.len() as u64 })?;
     for (position, chunk) in bytes.chunks(CHUNK_BYTES).enumerate() {
         if priority == Priority::Background && position > 0 {
-            let start = Instant::now();
-            writer.sync_records()?;
-            std::thread::sleep(MAX_PAUSE.min(start.elapsed() * PAUSE_RATIO));
+            run_paced(|| writer.sync_records())?;
         }
         writer.append_record(chunk)?;
     }

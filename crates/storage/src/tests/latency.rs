@@ -7,12 +7,13 @@ use proofledger_consensus::BlockEnvelope;
 use proofledger_validator::{ArchiveCommand, LogCommand};
 
 use super::fixtures::*;
+use crate::directory::remove_in_steps;
 use crate::{LogWriter, Storage};
 
 const VALIDATOR_COUNT: u32 = 100;
 const ROUNDS_PER_SECOND: u32 = 15;
 /// Long enough for every validator to fill a segment.
-const DURATION_SECONDS: u32 = 20;
+const DURATION_SECONDS: u32 = 22;
 const SNAPSHOT_BYTES: usize = 10 << 20;
 
 fn sleep_until(time: Instant) {
@@ -33,7 +34,7 @@ fn measure_rounds(writer: &mut LogWriter, start: Instant) -> Vec<Duration> {
     (0..DURATION_SECONDS * ROUNDS_PER_SECOND).map(measure_round).collect()
 }
 
-/// All validators save a snapshot in second 4, and roll a segment in second 16.
+/// All validators save a snapshot in second 4, roll a segment in second 16 and delete it in 19.
 #[test]
 #[ignore = "prints timings and writes 5 GB; run it with --nocapture"]
 fn measure_sync_latency_of_a_hundred_validators() {
@@ -45,9 +46,12 @@ fn measure_sync_latency_of_a_hundred_validators() {
     let (snapshot, start) = (&build_snapshot_at(1000, SNAPSHOT_BYTES), Instant::now());
     let latencies: Vec<_> = thread::scope(|scope| {
         let threads = validators.iter_mut().zip(0..).map(|((storage, writer), index)| {
+            let first_segment = directories[index as usize].list_files("segment").remove(0);
             scope.spawn(move || {
                 sleep_until(start + Duration::from_secs(4));
                 storage.archive(vec![ArchiveCommand::SaveSnapshot(snapshot.clone())]).unwrap();
+                sleep_until(start + Duration::from_secs(19));
+                remove_in_steps(&first_segment).unwrap();
             });
             let start =
                 start + Duration::from_secs(1) * index / ROUNDS_PER_SECOND / VALIDATOR_COUNT;
