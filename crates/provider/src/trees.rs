@@ -6,7 +6,6 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use proofledger_types::{Digest, SlotContent, SlotId};
-use tempfile::NamedTempFile;
 
 use crate::get_slot_path;
 
@@ -45,11 +44,12 @@ impl TreeCache {
         let commitment = Digest::from(encoder.finalize()?);
         let expected = expected_commitment.unwrap_or(commitment);
         ensure!(commitment == expected, "the file has digest {commitment}, expected {expected}");
-        let mut store_tree = || -> Result<File> {
-            let mut output = NamedTempFile::new_in(&self.directory)?;
+        let mut store_tree = || {
+            // The name is fixed, so that the next build replaces what an interrupted one left.
+            let partial_path = self.directory.join(format!("{slot}.partial"));
             tree.rewind()?;
-            io::copy(&mut tree, &mut output)?;
-            Ok(output.persist(get_slot_path(&self.directory, slot))?)
+            io::copy(&mut tree, &mut File::create(&partial_path)?)?;
+            fs::rename(partial_path, get_slot_path(&self.directory, slot))
         };
         store_tree().with_context(|| format!("cannot write to {}", self.directory.display()))?;
         Ok(SlotContent { commitment, size_bytes })
