@@ -11,7 +11,7 @@ pub(crate) const WINDOW_SECONDS: u64 = 5;
 
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize, derive_more::AddAssign)]
 pub(crate) struct Counts {
-    /// Valid proofs, challenges and responses that became due during a stampede.
+    /// Valid proofs, challenges and responses that were started during a stampede.
     pub offered_in_stampede: u64,
     /// Those whose honest receipt or acknowledgement arrived during a stampede.
     pub receipted_in_stampede: u64,

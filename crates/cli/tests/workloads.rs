@@ -4,9 +4,10 @@ use std::fs::{self, File};
 use std::io::{BufRead, BufReader};
 use std::net::TcpListener;
 use std::path::PathBuf;
-use std::process::{Command, Output, Stdio};
+use std::process::{Child, Command, Output, Stdio};
 use std::time::{Duration, Instant};
 
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -17,7 +18,10 @@ load = { periods = 1, stampede_rounds = 30, challenges_per_second = 30 }
 cheaters = { silent_slot_fraction = 0.05 }
 ";
 
-/// The directory of one run. It holds a lock, because concurrent clusters would compete for cores.
+/// With fewer cores, a file lock serializes the runs.
+const MIN_CORES_FOR_CONCURRENT_RUNS: usize = 8;
+
+/// The directory of one run.
 struct Bench {
     directory: TempDir,
     _lock: File,
@@ -26,7 +30,9 @@ struct Bench {
 impl Bench {
     fn new(workload: &str) -> Self {
         let lock = File::create(concat!(env!("CARGO_TARGET_TMPDIR"), "/bench.lock")).unwrap();
-        lock.lock().unwrap();
+        if std::thread::available_parallelism().unwrap().get() < MIN_CORES_FOR_CONCURRENT_RUNS {
+            lock.lock().unwrap();
+        }
         let directory = TempDir::new().unwrap();
         fs::write(directory.path().join("workload.toml"), workload).unwrap();
         Self { directory, _lock: lock }
@@ -54,6 +60,11 @@ impl Bench {
         };
         processes.filter(is_validator).collect()
     }
+}
+
+fn wait_for_progress(child: &mut Child, prefix: &str) {
+    let mut lines = BufReader::new(child.stderr.take().unwrap()).lines();
+    assert!(lines.any(|line| line.unwrap().starts_with(prefix)), "bench exited before {prefix:?}");
 }
 
 fn assert_exit_code(output: &Output, expected: i32) {
@@ -131,17 +142,30 @@ fn run_without_a_quorum_fails_after_its_timeout() {
 fn no_validator_outlives_a_killed_bench_even_if_paused() {
     let bench = Bench::new("fault = [{ kind = 'pause', validators = [0] }]");
     let mut child = bench.build_command("").spawn().unwrap();
-    let mut lines = BufReader::new(child.stderr.take().unwrap()).lines();
-    let has_paused = lines.any(|line| line.unwrap().starts_with("fired pause"));
+    wait_for_progress(&mut child, "fired pause");
     let process_count = bench.list_validator_processes().len();
     child.kill().unwrap();
     child.wait().unwrap();
-    assert_eq!((has_paused, process_count), (true, 4));
+    assert_eq!(process_count, 4);
     let deadline = Instant::now() + Duration::from_secs(60);
     while !bench.list_validator_processes().is_empty() {
         assert!(Instant::now() < deadline, "{:?} still run", bench.list_validator_processes());
         std::thread::sleep(Duration::from_millis(50));
     }
+}
+
+#[test]
+fn validator_that_exits_by_itself_fails_the_run_with_its_log() {
+    let bench = Bench::new("");
+    let mut child = bench.build_command("").spawn().unwrap();
+    wait_for_progress(&mut child, "started the load");
+    let process = bench.list_validator_processes().remove(0);
+    let pid = process.file_name().unwrap().to_str().unwrap().parse().unwrap();
+    kill_process(Pid::from_raw(pid).unwrap(), Signal::KILL).unwrap();
+    let output = child.wait_with_output().unwrap();
+    assert_exit_code(&output, 1);
+    let summary = String::from_utf8_lossy(&output.stdout);
+    assert!(summary.contains("exited (signal: 9") && summary.contains("phase=Ready"), "{summary}");
 }
 
 #[test]
