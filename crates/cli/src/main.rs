@@ -87,7 +87,19 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
+/// A node frees and allocates megabytes at each commit. Returning them to the kernel at once costs
+/// 4% of its CPU in page faults.
+#[expect(unsafe_code, reason = "mimalloc has no safe interface to its options")]
+fn delay_memory_purges() {
+    const PURGE_DELAY_MS: std::ffi::c_long = 10_000;
+    // SAFETY: the call is not thread-safe, and no other thread exists yet.
+    unsafe {
+        libmimalloc_sys::mi_option_set(libmimalloc_sys::mi_option_purge_delay, PURGE_DELAY_MS)
+    }
+}
+
 fn main() -> ExitCode {
+    delay_memory_purges();
     match run_command(Arguments::parse().command) {
         Ok(exit_code) => exit_code,
         Err(_) if output::is_pipe_closed() => ExitCode::from(output::CLOSED_PIPE_EXIT_CODE),
