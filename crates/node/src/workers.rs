@@ -75,6 +75,7 @@ impl WorkerContext {
         let ((input_sender, inputs), context) = (mpsc::channel(), self.clone());
         let workers = Workers { log, evaluator: input_sender, archive: archive.clone(), server };
         supervisor.spawn_thread("evaluator", move || {
+            lower_thread_priority();
             context.run_evaluator(&mut evaluator, &inputs, &archive, &*extension)
         })?;
         Ok(workers)
@@ -135,4 +136,11 @@ impl WorkerContext {
         }
         Ok(())
     }
+}
+
+/// Lets the threads on the receipt path run first when cores are scarce. Linux applies a nice value
+/// to the calling thread alone.
+pub(crate) fn lower_thread_priority() {
+    const NICE_INCREMENT: i32 = 5;
+    rustix::process::nice(NICE_INCREMENT).expect("any thread may lower its priority");
 }
