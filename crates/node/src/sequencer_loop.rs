@@ -58,6 +58,7 @@ impl<E: Extension> SequencerLoop<E> {
             }
 
             let timeout = self.sequencer.get_next_timeout(now).saturating_sub(started_at.elapsed());
+            self.transport.set_min_poll_interval(self.sequencer.get_input_interval());
             let sequencer = &mut self.sequencer;
             self.transport
                 .poll(timeout, |event| handle_event(sequencer, started_at.elapsed(), event))?;
@@ -70,7 +71,9 @@ impl<E: Extension> SequencerLoop<E> {
             match completion {
                 Completion::LogSynced => self.sequencer.handle_log_synced(now),
                 Completion::Reports(reports) => {
-                    reports.into_iter().for_each(|report| self.sequencer.handle_report(report));
+                    reports
+                        .into_iter()
+                        .for_each(|report| self.sequencer.handle_report(now, report));
                 }
                 Completion::Served(peer, frame) => {
                     self.request_counts[peer.to_usize()] -= 1;

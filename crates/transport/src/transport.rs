@@ -78,6 +78,8 @@ pub struct Transport {
     read_buffer: Vec<u8>,
     next_maintenance_at: Instant,
     next_heartbeat_at: Instant,
+    min_poll_interval: Duration,
+    last_wake_at: Instant,
     sent_bytes: u64,
 }
 
@@ -109,6 +111,8 @@ impl Transport {
             read_buffer: vec![0; READ_BUFFER_BYTES],
             next_maintenance_at: Instant::now(),
             next_heartbeat_at: Instant::now(),
+            min_poll_interval: Duration::ZERO,
+            last_wake_at: Instant::now(),
             sent_bytes: 0,
             poll,
             waker,
@@ -124,6 +128,12 @@ impl Transport {
     /// Returns the bytes written to sockets, TLS overhead included, since the last call.
     pub fn take_sent_bytes(&mut self) -> u64 {
         std::mem::take(&mut self.sent_bytes)
+    }
+
+    /// Makes [`Self::poll`] sleep, within its timeout, until `interval` after the previous poll.
+    /// Messages then cause no wake-up each, and are handled together while caches are warm.
+    pub fn set_min_poll_interval(&mut self, interval: Duration) {
+        self.min_poll_interval = interval;
     }
 
     /// Sets the emulated conditions of each peer's link. Peers past the end of `links` get none.
@@ -164,6 +174,9 @@ impl Transport {
         self.write_connections(now);
         let has_input = !self.readable.is_empty() || !self.unreported_disconnects.is_empty();
         let wake_at = self.next_maintenance_at.min(if has_input { now } else { now + timeout });
+        std::thread::sleep(
+            wake_at.min(self.last_wake_at + self.min_poll_interval) - Instant::now(),
+        );
         self.wait_for_events(
             self.delayed.get_next_due_time().map_or(wake_at, |due_at| due_at.min(wake_at)),
         )?;
@@ -193,6 +206,7 @@ impl Transport {
             Err(error) if error.kind() == ErrorKind::Interrupted => return Ok(()),
             result => result?,
         }
+        self.last_wake_at = Instant::now();
         for event in self.events.iter().filter(|event| event.token() > WAKER) {
             let is_closed = event.is_read_closed() || event.is_error();
             if event.is_readable() || is_closed {

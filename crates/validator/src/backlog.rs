@@ -23,11 +23,13 @@ pub(crate) struct Unevaluated<Ticket> {
 pub(crate) struct EvaluationBacklog<Ticket> {
     entries: VecDeque<Unevaluated<Ticket>>,
     byte_count: usize,
+    /// A moving average of the time from a commit to the end of its evaluation.
+    mean_delay: Duration,
 }
 
 impl<Ticket> EvaluationBacklog<Ticket> {
     pub fn new() -> Self {
-        Self { entries: VecDeque::new(), byte_count: 0 }
+        Self { entries: VecDeque::new(), byte_count: 0, mean_delay: Duration::ZERO }
     }
 
     pub fn push(&mut self, entry: Unevaluated<Ticket>) {
@@ -35,10 +37,11 @@ impl<Ticket> EvaluationBacklog<Ticket> {
         self.entries.push_back(entry);
     }
 
-    pub fn pop(&mut self, index: CommitIndex) -> Unevaluated<Ticket> {
+    pub fn pop(&mut self, now: Duration, index: CommitIndex) -> Unevaluated<Ticket> {
         let entry = self.entries.pop_front().filter(|entry| entry.index == index);
         let entry = entry.expect("the evaluator reports each input once, in order");
         self.byte_count -= entry.byte_count;
+        self.mean_delay = (15 * self.mean_delay + (now - entry.queued_at)) / 16;
         entry
     }
 
@@ -48,6 +51,10 @@ impl<Ticket> EvaluationBacklog<Ticket> {
 
     pub fn byte_count(&self) -> usize {
         self.byte_count
+    }
+
+    pub fn mean_delay(&self) -> Duration {
+        self.mean_delay
     }
 
     /// Returns how long the oldest entry has waited.

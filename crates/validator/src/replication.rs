@@ -36,9 +36,9 @@ pub(crate) fn get_promise_horizon(chain: &Chain) -> Round {
     MAX_ROUNDS_AHEAD + get_forward_distance(chain)
 }
 
-/// Returns the limit on the fragments of one block.
+/// Returns the limit on the fragments of one block. Each acknowledgement hashes them all.
 fn get_max_prefix_bytes(chain: &Chain) -> usize {
-    MAX_FORWARDED_BYTES / chain.committee().size()
+    (MAX_FORWARDED_BYTES / chain.committee().size()).min(16 << 10)
 }
 
 /// A position in the submissions of the author's first block from `round` on.

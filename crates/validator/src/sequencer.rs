@@ -30,6 +30,7 @@ use pacing::Pacing;
 
 /// The interval of the checks that no input triggers.
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_INPUT_INTERVAL: Duration = Duration::from_millis(4);
 /// An unanswered recovery query is repeated at this interval.
 const QUERY_INTERVAL: Duration = Duration::from_secs(1);
 /// Catch-up pauses while this much awaits the evaluator or the disk.
@@ -237,11 +238,12 @@ impl<Ticket> Sequencer<Ticket> {
         }
     }
 
-    pub fn handle_report(&mut self, report: EvaluatorReport) {
+    pub fn handle_report(&mut self, now: Duration, report: EvaluatorReport) {
         let EvaluatorReport::Evaluated { index, ignored_blocks } = report else {
             return self.outbox.handle_report(report);
         };
-        let Unevaluated { commit_digest, byte_count, tickets, .. } = self.evaluation.pop(index);
+        let Unevaluated { commit_digest, byte_count, tickets, .. } =
+            self.evaluation.pop(now, index);
         if let Some(digest) = commit_digest {
             let byte_count = byte_count as u64;
             self.append_summary(CommitSummary { index, digest, byte_count, ignored_blocks });
@@ -287,6 +289,12 @@ impl<Ticket> Sequencer<Ticket> {
         .into_iter()
         .flatten()
         .fold(self.next_tick_at, Duration::min)
+    }
+
+    /// Returns for how long the host should collect inputs between two calls of [`Self::advance`].
+    /// That trades latency for CPU, so it grows with the evaluation delay, which shows a lack of CPU.
+    pub fn get_input_interval(&self) -> Duration {
+        (self.evaluation.mean_delay() / 16).min(MAX_INPUT_INTERVAL)
     }
 
     fn advance_consensus(&mut self, now: Duration) {

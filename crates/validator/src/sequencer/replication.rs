@@ -8,8 +8,8 @@ use super::{Effect, Sequencer};
 use crate::replication::get_forward_distance;
 use crate::{Batch, BatchOutcome, LogCommand, PayloadPosition, PeerMessage, ReplicationMessage};
 
-/// Evaluation that lags by this much shows a lack of CPU, which more messages would only worsen.
-const OVERLOAD_DELAY: Duration = Duration::from_millis(250);
+/// A mean evaluation delay above this shows a lack of CPU, which more messages would only worsen.
+const OVERLOAD_DELAY: Duration = Duration::from_millis(50);
 /// No fragment is sent for this long after a lack of CPU.
 const OVERLOAD_PAUSE: Duration = Duration::from_secs(2);
 
@@ -34,7 +34,7 @@ impl<Ticket> Sequencer<Ticket> {
     }
 
     pub(super) fn update_routes(&mut self, now: Duration) {
-        if self.evaluation.get_delay(now) > OVERLOAD_DELAY {
+        if self.evaluation.mean_delay() > OVERLOAD_DELAY {
             self.replication_paused_until = now + OVERLOAD_PAUSE;
         }
         self.replicator.set_routes(match now < self.replication_paused_until {
