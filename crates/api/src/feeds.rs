@@ -17,7 +17,6 @@ use tokio::sync::{Notify, watch};
 #[derive(Default)]
 pub struct Feeds {
     subscribers: Mutex<Subscribers>,
-    relay_wakeup: Notify,
     certified_view: Mutex<Option<Arc<CertifiedView>>>,
     history_changes: watch::Sender<()>,
 }
@@ -27,8 +26,6 @@ type SubscriberSet = HashMap<u64, Arc<Notify>>;
 #[derive(Default)]
 struct Subscribers {
     by_provider: HashMap<ProviderId, SubscriberSet>,
-    /// The subscribers that [`Feeds::relay_wakeups`] has yet to wake.
-    pending: SubscriberSet,
     next_key: u64,
 }
 
@@ -57,28 +54,14 @@ impl Feeds {
         self.notify_history();
     }
 
+    /// Wakes each subscriber once, since its first read finds all the challenges.
     fn wake_providers(&self, providers: impl Iterator<Item = ProviderId>) {
-        let mut subscribers = self.subscribers.lock();
-        let Subscribers { by_provider, pending, .. } = &mut *subscribers;
-        for (&key, wakeup) in providers.filter_map(|provider| by_provider.get(&provider)).flatten()
-        {
-            pending.entry(key).or_insert_with(|| wakeup.clone());
-        }
-        let has_pending = !pending.is_empty();
+        let subscribers = self.subscribers.lock();
+        let entries =
+            providers.filter_map(|provider| subscribers.by_provider.get(&provider)).flatten();
+        let wakeups: SubscriberSet = entries.map(|(&key, wakeup)| (key, wakeup.clone())).collect();
         drop(subscribers);
-        if has_pending {
-            self.relay_wakeup.notify_one();
-        }
-    }
-
-    /// Wakes pending subscribers from inside the runtime. Each wake-up from another thread costs a
-    /// system call, and lets the connection write before the next stream has its events ready.
-    pub(crate) async fn relay_wakeups(self: Arc<Self>) {
-        loop {
-            self.relay_wakeup.notified().await;
-            let pending = std::mem::take(&mut self.subscribers.lock().pending);
-            pending.values().for_each(|wakeup| wakeup.notify_one());
-        }
+        wakeups.values().for_each(|wakeup| wakeup.notify_one());
     }
 
     pub(crate) fn get_certified_view(&self) -> Option<Arc<CertifiedView>> {
@@ -132,15 +115,14 @@ mod tests {
 
     use super::*;
 
-    #[tokio::test]
-    async fn a_challenge_wakes_only_the_subscribers_of_its_provider() {
+    #[test]
+    fn a_challenge_wakes_only_the_subscribers_of_its_provider() {
         let feeds = Arc::new(Feeds::default());
-        tokio::spawn(feeds.clone().relay_wakeups());
         let challenged = feeds.subscribe_providers(vec![ProviderId(1), ProviderId(2)]);
         let other = feeds.subscribe_providers(vec![ProviderId(2)]);
 
         feeds.wake_providers([ProviderId(1), ProviderId(3)].into_iter());
-        challenged.wakeup.notified().await;
+        assert_eq!(challenged.wakeup.notified().now_or_never(), Some(()));
         assert_eq!(other.wakeup.notified().now_or_never(), None);
 
         drop((challenged, other));

@@ -44,7 +44,6 @@ impl ApiState {
         let (head_sender, history_head) = watch::channel(Checkpoint::default());
         let history_changes = context.feeds.watch_history();
         let mut tasks = JoinSet::new();
-        tasks.spawn(context.feeds.clone().relay_wakeups());
         tasks.spawn(progress.clone().sample_ledger(context.ledger.clone()));
         tasks.spawn(track_history_head(context.history.clone(), history_changes, head_sender));
         let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
