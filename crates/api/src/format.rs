@@ -33,6 +33,12 @@ impl Format {
             .find_map(|(name, format)| media_type.eq_ignore_ascii_case(name).then_some(format))
     }
 
+    pub fn from_accept(headers: &HeaderMap) -> Self {
+        let values = headers.get_all(header::ACCEPT).into_iter();
+        let mut media_types = values.flat_map(HeaderValue::to_str).flat_map(|text| text.split(','));
+        media_types.find_map(Self::from_media_type).unwrap_or(Self::Json)
+    }
+
     pub fn from_content_type(headers: &HeaderMap) -> ApiResult<Self> {
         let text = headers.get(header::CONTENT_TYPE).and_then(|value| value.to_str().ok());
         text.and_then(Self::from_media_type).ok_or_else(|| {
@@ -68,8 +74,6 @@ impl<S: Sync> FromRequestParts<S> for Format {
     type Rejection = Infallible;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Infallible> {
-        let values = parts.headers.get_all(header::ACCEPT).into_iter();
-        let mut media_types = values.flat_map(HeaderValue::to_str).flat_map(|text| text.split(','));
-        Ok(media_types.find_map(Self::from_media_type).unwrap_or(Self::Json))
+        Ok(Self::from_accept(&parts.headers))
     }
 }

@@ -1,7 +1,7 @@
 //! The client HTTP API of a validator, its metrics and its explorer page.
 //!
-//! The node fills an [`ApiContext`], turns it into a router with [`build_router`] and passes that
-//! to [`serve`]. Request and response bodies are defined in `proofledger_types::api`.
+//! The node fills an [`ApiContext`], builds an [`Api`] from it and passes that to [`serve`].
+//! Request and response bodies are defined in `proofledger_types::api`.
 
 mod config;
 mod error;
@@ -29,7 +29,7 @@ use tokio::sync::oneshot;
 
 pub use config::{ApiConfig, TlsConfig};
 pub use feeds::Feeds;
-pub use routes::build_router;
+pub use routes::Api;
 pub use server::serve;
 
 /// The API's view of the sequencer. The methods run on the server's thread and must not block.

@@ -1,5 +1,6 @@
 //! Prometheus metrics.
 
+use std::borrow::Cow;
 use std::fmt;
 use std::time::Duration;
 
@@ -22,7 +23,7 @@ const RECEIPT_BUCKETS_SECONDS: [f64; 12] =
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, EncodeLabelSet)]
 struct RequestLabels {
-    route: String,
+    route: Cow<'static, str>,
     status: u16,
 }
 
@@ -74,7 +75,7 @@ impl Metrics {
         Self { registry, request_durations, item_counts, receipt_latencies }
     }
 
-    pub fn record_request(&self, route: String, status: StatusCode, duration: Duration) {
+    pub fn record_request(&self, route: Cow<'static, str>, status: StatusCode, duration: Duration) {
         let labels = RequestLabels { route, status: status.as_u16() };
         self.request_durations.get_or_create(&labels).observe(duration.as_secs_f64());
     }

@@ -1,50 +1,55 @@
 //! The limits and measurements around a handler.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 use std::time::Instant;
 
 use axum::Extension;
 use axum::body::{Bytes, HttpBody, to_bytes};
 use axum::extract::{MatchedPath, Request, State};
-use axum::http::Method;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 
 use crate::error::ApiResult;
 use crate::limits::{Client, Resource};
 use crate::server::ConnectionContext;
-use crate::state::SharedState;
+use crate::state::{ApiState, SharedState};
 
 /// Smaller responses are never refused, so that status queries work at `max_buffered_bytes`.
 const MIN_COUNTED_RESPONSE_BYTES: usize = 16 << 10;
 
-/// One layer does both, because each layer costs several allocations per request.
-pub async fn limit_and_measure_request(
+/// Applies [`limit_and_measure_request`] and the buffer limit to the requests of the router.
+pub async fn limit_routed_request(
     State(state): State<SharedState>,
-    Extension(connection): Extension<ConnectionContext>,
+    Extension(connection): Extension<Arc<ConnectionContext>>,
     request: Request,
     next: Next,
 ) -> Response {
     // The label is the route's pattern, so clients cannot create time series.
     let route = request.extensions().get().map_or("unknown", MatchedPath::as_str).to_owned();
+    let handler = async || reserve_response(&connection.client, next.run(request).await).await;
+    limit_and_measure_request(&state, &connection.client, route.into(), handler).await
+}
+
+/// Calls `handler` unless `client` is over its request rate.
+pub async fn limit_and_measure_request(
+    state: &ApiState,
+    client: &Client,
+    route: Cow<'static, str>,
+    handler: impl AsyncFnOnce() -> ApiResult,
+) -> Response {
     let start = Instant::now();
-    let response = limit_request(&connection.client, start, request, next).await.into_response();
+    let response = match client.admit_request(start) {
+        Ok(()) => handler().await.into_response(),
+        Err(refusal) => refusal.into_response(),
+    };
     state.metrics.record_request(route, response.status(), start.elapsed());
     response
 }
 
-async fn limit_request(
-    client: &Arc<Client>,
-    now: Instant,
-    request: Request,
-    next: Next,
-) -> ApiResult {
-    client.admit_request(now)?;
-    // A query can be repeated, so its response may be refused. A receipt is always sent.
-    let is_query = request.method() == Method::GET;
-    let response = next.run(request).await;
+async fn reserve_response(client: &Arc<Client>, response: Response) -> ApiResult {
     let byte_count = response.body().size_hint().lower() as usize;
-    if !is_query || byte_count < MIN_COUNTED_RESPONSE_BYTES {
+    if byte_count < MIN_COUNTED_RESPONSE_BYTES {
         return Ok(response);
     }
     Ok(attach_guard(response, client.reserve_resource(Resource::BufferedBytes, byte_count)?).await)
@@ -53,7 +58,7 @@ async fn limit_request(
 /// Produces pages no faster than the client reads them. A gateway asks for thousands at once,
 /// and building them all would only get most of them refused at `max_buffered_bytes_per_client`.
 pub async fn queue_page(
-    Extension(connection): Extension<ConnectionContext>,
+    Extension(connection): Extension<Arc<ConnectionContext>>,
     request: Request,
     next: Next,
 ) -> ApiResult {

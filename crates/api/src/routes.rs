@@ -9,22 +9,27 @@ mod submit;
 
 use std::sync::Arc;
 
-use axum::Router;
 use axum::body::Bytes;
+use axum::extract::{Request, State};
 use axum::http::{Method, Uri, header};
 use axum::middleware::from_fn_with_state;
+use axum::response::Response;
 use axum::routing::get;
+use axum::{Extension, Router};
 use prometheus_client::registry::Registry;
 use proofledger_types::api::{BINARY_CONTENT_TYPE, ErrorBody};
+use tower_service::Service;
 use utoipa::OpenApi;
 use utoipa::openapi::path::Operation;
 use utoipa::openapi::{self, Content, Ref, RefOr, ResponseBuilder};
 use utoipa_axum::router::OpenApiRouter;
 
+use self::submit::{SUBMIT_PATH, post_submissions};
 use crate::error::{ApiError, ErrorCode};
 use crate::format::JSON_CONTENT_TYPE;
-use crate::middleware::limit_and_measure_request;
-use crate::state::ApiState;
+use crate::middleware::{limit_and_measure_request, limit_routed_request};
+use crate::server::ConnectionContext;
+use crate::state::{ApiState, SharedState};
 use crate::{ApiConfig, ApiContext};
 
 #[derive(OpenApi)]
@@ -38,11 +43,40 @@ use crate::{ApiConfig, ApiContext};
 )]
 struct BaseDocument;
 
-/// Builds the router for [`crate::serve`]. `/metrics` serves `metrics` beside the API's own.
-///
-/// It spawns tasks that live as long as the router, so call it inside a Tokio runtime.
-pub fn build_router(context: ApiContext, config: &ApiConfig, metrics: Registry) -> Router {
-    let state = Arc::new(ApiState::new(context, config.clone(), metrics));
+/// The handlers that [`crate::serve`] calls.
+pub struct Api {
+    /// Answers every request except a submission. The host may add layers to it.
+    pub router: Router,
+    state: SharedState,
+}
+
+impl Api {
+    /// `/metrics` serves `metrics` beside the API's own. This spawns tasks that live as long as the
+    /// result, so call it inside a Tokio runtime.
+    pub fn new(context: ApiContext, config: &ApiConfig, metrics: Registry) -> Self {
+        let state = Arc::new(ApiState::new(context, config.clone(), metrics));
+        Self { router: build_router(state.clone()), state }
+    }
+
+    pub(crate) async fn answer_request(
+        &self,
+        connection: Arc<ConnectionContext>,
+        mut request: Request,
+    ) -> Response {
+        // Most requests are submissions, so they skip the router (journal/api-request-cost.md).
+        if request.method() == Method::POST && request.uri().path() == SUBMIT_PATH {
+            let (state, client) = (State(self.state.clone()), connection.client.clone());
+            let handler = || post_submissions(state, Extension(connection), request);
+            return limit_and_measure_request(&self.state, &client, SUBMIT_PATH.into(), handler)
+                .await;
+        }
+        request.extensions_mut().insert(connection);
+        let Ok(response) = self.router.clone().call(request).await;
+        response
+    }
+}
+
+fn build_router(state: SharedState) -> Router {
     let (router, document) = OpenApiRouter::with_openapi(BaseDocument::openapi())
         .merge(submit::build_routes())
         .merge(node::build_routes())
@@ -56,7 +90,7 @@ pub fn build_router(context: ApiContext, config: &ApiConfig, metrics: Registry) 
         .merge(explorer::build_routes())
         .fallback(reject_path)
         .method_not_allowed_fallback(reject_method)
-        .layer(from_fn_with_state(state.clone(), limit_and_measure_request))
+        .layer(from_fn_with_state(state.clone(), limit_routed_request))
         .with_state(state)
 }
 

@@ -7,10 +7,11 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use axum::BoxError;
+use axum::body::Body;
 use axum::http::{HeaderValue, Request, Version, header};
 use axum::response::{IntoResponse, Response};
 use axum::serve::Listener;
-use axum::{BoxError, Router};
 use hyper::body::Incoming;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
@@ -22,14 +23,13 @@ use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::either::Either;
 use tokio_util::sync::CancellationToken;
-use tower_service::Service;
 
-use crate::ApiConfig;
 use crate::config::to_duration;
 use crate::error::ApiResult;
 use crate::limits::{Client, ClientTable, Reservation, Resource};
 use crate::tls::load_acceptor;
 use crate::work_queue::WorkQueue;
+use crate::{Api, ApiConfig};
 
 /// Connections over a limit that may wait for their JSON refusal. Further ones are closed at once.
 const MAX_REFUSED_CONNECTIONS: usize = 64;
@@ -47,15 +47,14 @@ const HTTP2_CONNECTION_WINDOW_BYTES: u32 = 8 << 20;
 const MAX_ACTIVE_PAGES: usize = 32;
 
 /// The request extension that tells a handler about its connection.
-#[derive(Clone)]
 pub struct ConnectionContext {
     pub client: Arc<Client>,
     /// Not shared within a client, so that a stalled connection delays only itself.
-    pub page_queue: Arc<WorkQueue>,
+    pub page_queue: WorkQueue,
     pub shutdown: CancellationToken,
 }
 
-/// Serves `router` over HTTP/1.1 and HTTP/2 until `shutdown` completes, then ends the event streams
+/// Serves `api` over HTTP/1.1 and HTTP/2 until `shutdown` completes, then ends the event streams
 /// and waits briefly for other requests.
 ///
 /// # Errors
@@ -63,11 +62,11 @@ pub struct ConnectionContext {
 /// Fails at once if the TLS files cannot be used.
 pub async fn serve(
     mut listener: TcpListener,
-    router: Router,
+    api: Api,
     config: &ApiConfig,
     shutdown: impl Future<Output = ()>,
 ) -> io::Result<()> {
-    let server = Arc::new(Server::new(router, config)?);
+    let server = Arc::new(Server::new(api, config)?);
     let mut clients = ClientTable::new(fit_to_file_limit(config.clone()));
     let refusal_permits = Arc::new(Semaphore::new(MAX_REFUSED_CONNECTIONS));
     let connections = GracefulShutdown::new();
@@ -114,7 +113,7 @@ fn fit_to_file_limit(mut config: ApiConfig) -> ApiConfig {
 }
 
 struct Server {
-    router: Router,
+    api: Arc<Api>,
     http: Builder<TokioExecutor>,
     tls: Option<TlsAcceptor>,
     config: ApiConfig,
@@ -122,7 +121,7 @@ struct Server {
 }
 
 impl Server {
-    fn new(router: Router, config: &ApiConfig) -> io::Result<Self> {
+    fn new(api: Api, config: &ApiConfig) -> io::Result<Self> {
         let header_timeout = to_duration(config.header_timeout_ms);
         let mut http = Builder::new(TokioExecutor::new());
         http.http1()
@@ -131,6 +130,8 @@ impl Server {
             .max_buf_size(MAX_HEADER_BYTES as usize);
         http.http2()
             .timer(TokioTimer::new())
+            // No response is cached, so the header would only cost CPU time at both ends.
+            .auto_date_header(false)
             .keep_alive_interval(header_timeout)
             .keep_alive_timeout(header_timeout)
             .max_header_list_size(MAX_HEADER_BYTES)
@@ -140,7 +141,13 @@ impl Server {
             .initial_stream_window_size(HTTP2_STREAM_WINDOW_BYTES)
             .initial_connection_window_size(HTTP2_CONNECTION_WINDOW_BYTES);
         let tls = config.tls.as_ref().map(load_acceptor).transpose()?;
-        Ok(Self { router, http, tls, config: config.clone(), shutdown: CancellationToken::new() })
+        Ok(Self {
+            api: Arc::new(api),
+            http,
+            tls,
+            config: config.clone(),
+            shutdown: CancellationToken::new(),
+        })
     }
 
     async fn serve_connection(
@@ -161,32 +168,30 @@ impl Server {
                 Either::Right(Box::new(timeout(handshake_timeout, handshake).await??))
             }
         };
-        let context =
-            reservation.as_ref().map_err(Clone::clone).map(|reservation| ConnectionContext {
+        let context = reservation.as_ref().map_err(Clone::clone).map(|reservation| {
+            Arc::new(ConnectionContext {
                 client: reservation.client().clone(),
-                page_queue: Arc::new(WorkQueue::new("pages", MAX_ACTIVE_PAGES)),
+                page_queue: WorkQueue::new("pages", MAX_ACTIVE_PAGES),
                 shutdown: self.shutdown.clone(),
-            });
-        let router = self.router.clone();
+            })
+        });
+        let api = self.api.clone();
         let service =
-            service_fn(move |request| answer_request(router.clone(), context.clone(), request));
+            service_fn(move |request| answer_request(api.clone(), context.clone(), request));
         watcher.watch(self.http.serve_connection(TokioIo::new(stream), service)).await
     }
 }
 
 async fn answer_request(
-    mut router: Router,
-    context: ApiResult<ConnectionContext>,
-    mut request: Request<Incoming>,
+    api: Arc<Api>,
+    context: ApiResult<Arc<ConnectionContext>>,
+    request: Request<Incoming>,
 ) -> Result<Response, Infallible> {
-    match context {
-        Ok(context) => {
-            request.extensions_mut().insert(context);
-            router.call(request).await
-        }
+    Ok(match context {
+        Ok(context) => api.answer_request(context, request.map(Body::new)).await,
         Err(refusal) => {
             let close = [(header::CONNECTION, HeaderValue::from_static("close"))];
-            Ok(((request.version() < Version::HTTP_2).then_some(close), refusal).into_response())
+            ((request.version() < Version::HTTP_2).then_some(close), refusal).into_response()
         }
-    }
+    })
 }

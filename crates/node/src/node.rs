@@ -84,9 +84,9 @@ pub(crate) fn run<E: Extension>(config: &NodeConfig, control_stdin: bool) -> any
     let sent_bytes = Counter::default();
     let metrics = build_registry(sent_bytes.clone(), storage.clone());
     let runtime = build_runtime(config)?;
-    let router = runtime
-        .block_on(async { proofledger_api::build_router(api_context, &config.api, metrics) });
-    let router = extension.clone().wrap_router(router);
+    let mut api =
+        runtime.block_on(async { proofledger_api::Api::new(api_context, &config.api, metrics) });
+    api.router = extension.clone().wrap_router(api.router);
 
     let context = WorkerContext { storage, feeds, sequencer: handle.clone() };
     let mut sequencer_loop = SequencerLoop {
@@ -102,7 +102,7 @@ pub(crate) fn run<E: Extension>(config: &NodeConfig, control_stdin: bool) -> any
         sent_bytes,
     };
     supervisor.spawn_thread("sequencer", move || sequencer_loop.run())?;
-    runtime.block_on(serve_api(config, router, supervisor))
+    runtime.block_on(serve_api(config, api, supervisor))
 }
 
 fn load_identity(config: &NodeConfig) -> anyhow::Result<Config> {
@@ -170,7 +170,7 @@ fn build_runtime(config: &NodeConfig) -> std::io::Result<tokio::runtime::Runtime
 /// Serves until the supervisor ends the node. Consensus keeps running while open requests finish.
 async fn serve_api(
     config: &NodeConfig,
-    router: axum::Router,
+    api: proofledger_api::Api,
     mut supervisor: Supervisor,
 ) -> anyhow::Result<()> {
     let address = config.api_listen_address;
@@ -183,6 +183,6 @@ async fn serve_api(
         exit_result = supervisor.wait_for_exit().await;
         info!("shutting down");
     };
-    proofledger_api::serve(listener, router, &config.api, shutdown).await?;
+    proofledger_api::serve(listener, api, &config.api, shutdown).await?;
     exit_result
 }

@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::io::Write;
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Extension;
@@ -54,14 +55,14 @@ struct ChallengeStreamQuery {
 )]
 async fn stream_challenges(
     State(state): State<SharedState>,
-    Extension(connection): Extension<ConnectionContext>,
+    Extension(connection): Extension<Arc<ConnectionContext>>,
     Query(query): Query<ChallengeStreamQuery>,
     headers: HeaderMap,
 ) -> ApiResult {
     state.check_caught_up()?;
     let subscription = state.context.feeds.subscribe_providers(query.providers.0);
     let cursor = choose_cursor(&headers, query.cursor)?;
-    start_stream(connection, ChallengeSource { state, subscription }, cursor).await
+    start_stream(&connection, ChallengeSource { state, subscription }, cursor).await
 }
 
 #[derive(Default, Deserialize, IntoParams)]
@@ -80,12 +81,12 @@ struct SlashStreamQuery {
 )]
 async fn stream_slashes(
     State(state): State<SharedState>,
-    Extension(connection): Extension<ConnectionContext>,
+    Extension(connection): Extension<Arc<ConnectionContext>>,
     Query(query): Query<SlashStreamQuery>,
     headers: HeaderMap,
 ) -> ApiResult {
     state.check_caught_up()?;
-    start_stream(connection, SlashSource(state), choose_cursor(&headers, query.cursor)?).await
+    start_stream(&connection, SlashSource(state), choose_cursor(&headers, query.cursor)?).await
 }
 
 /// `Last-Event-ID` overrides `query_cursor`, because a browser reconnects with the original URL.
@@ -198,7 +199,7 @@ impl<Source: EventSource> EventReader<Source> {
 }
 
 async fn start_stream(
-    connection: ConnectionContext,
+    connection: &ConnectionContext,
     source: impl EventSource,
     cursor: u64,
 ) -> ApiResult {
@@ -217,7 +218,8 @@ async fn start_stream(
         })
     });
     let chunks = stream::iter([first_chunk]).chain(later_chunks);
-    let chunks = chunks.take_until(connection.shutdown.cancelled_owned()).map(Ok::<_, Infallible>);
+    let chunks =
+        chunks.take_until(connection.shutdown.clone().cancelled_owned()).map(Ok::<_, Infallible>);
     let headers =
         [(header::CONTENT_TYPE, "text/event-stream"), (header::CACHE_CONTROL, "no-cache")];
     Ok((headers, Body::from_stream(chunks)).into_response())

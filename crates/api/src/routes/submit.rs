@@ -1,5 +1,6 @@
 //! Takes submissions and waits for their results.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Extension;
@@ -23,6 +24,7 @@ use crate::limits::{Reservation, Resource};
 use crate::server::ConnectionContext;
 use crate::state::SharedState;
 
+pub const SUBMIT_PATH: &str = "/v1/submissions";
 /// Hexadecimal, field names and indentation make JSON several times as large as the binary form.
 const MAX_JSON_BYTES: usize = 8 * MAX_SUBMIT_BYTES;
 /// A larger body can hold more than 256 signatures, whose check would stall the server's thread.
@@ -34,17 +36,17 @@ pub fn build_routes() -> OpenApiRouter<SharedState> {
 
 /// Submit proofs, responses, challenges and market operations.
 #[utoipa::path(
-    post, path = "/v1/submissions", tag = "submissions",
+    post, path = SUBMIT_PATH, tag = "submissions",
     request_body(content((SubmitRequest = "application/json"), ("application/vnd.proofledger.v1+borsh"))),
     responses((status = OK, body = SubmitResponse))
 )]
-async fn post_submissions(
+pub async fn post_submissions(
     State(state): State<SharedState>,
-    Extension(connection): Extension<ConnectionContext>,
-    response_format: Format,
+    Extension(connection): Extension<Arc<ConnectionContext>>,
     request: Request,
 ) -> ApiResult {
     let format = Format::from_content_type(request.headers())?;
+    let response_format = Format::from_accept(request.headers());
     let max_bytes = if format == Format::Json { MAX_JSON_BYTES } else { MAX_SUBMIT_BYTES };
     let mut reservation = connection.client.reserve_resource(Resource::BufferedBytes, 0)?;
     let body_timeout = to_duration(state.config.body_timeout_ms);

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use proofledger_api::{ApiConfig, ApiContext, Feeds, Sequencing, build_router, serve};
+use proofledger_api::{Api, ApiConfig, ApiContext, Feeds, Sequencing, serve};
 use proofledger_ledger::{Executor, OrderedCommit, PayloadHeader, SharedLedger};
 use proofledger_storage::History;
 use proofledger_types::api::{
@@ -107,11 +107,11 @@ impl TestNode {
             feeds: feeds.clone(),
         };
         let config: ApiConfig = toml::from_str(settings).unwrap();
-        let router = build_router(context, &config, Default::default());
+        let api = Api::new(context, &config, Default::default());
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let (address, shutdown) = (listener.local_addr().unwrap(), CancellationToken::new());
         let signal = shutdown.clone().cancelled_owned();
-        let server = tokio::spawn(async move { serve(listener, router, &config, signal).await });
+        let server = tokio::spawn(async move { serve(listener, api, &config, signal).await });
         Self {
             chain,
             address,
