@@ -9,7 +9,9 @@ use std::sync::Arc;
 
 use proofledger_consensus::BlockEnvelope;
 use proofledger_types::{CommitIndex, Round, encode};
-use proofledger_validator::{ArchiveCommand, CommitSummary, LogCommand, Store};
+use proofledger_validator::{
+    ArchiveCommand, CommitSummary, Fragment, LogCommand, PayloadPosition, Store,
+};
 use proptest::prelude::*;
 
 use super::fixtures::*;
@@ -109,6 +111,21 @@ fn each_block_is_stored_once() {
     assert_eq!(storage.get_written_bytes() / 500_000, 31);
     let rounds = storage.read_blocks(9).unwrap().into_iter().map(|logged| logged.block.round());
     assert_eq!(rounds.collect::<Vec<_>>(), [9, 9, 10, 10, 9]);
+}
+
+#[test]
+fn fragment_above_every_block_survives_a_restart() {
+    let directory = DataDirectory::new();
+    let [old, new] = [3, 20].map(|round| Fragment {
+        start: PayloadPosition { round, offset: 5 },
+        provider_count: 1,
+        bytes: vec![9; 10].into(),
+    });
+    let appends =
+        [old, new.clone()].map(|fragment| LogCommand::AppendFragment(VALIDATOR, fragment));
+    execute_commands(&directory, &[appends.to_vec(), build_log_commands(1..=12, 3000)].concat());
+    let fragments = directory.open_storage().unwrap().0.read_fragments(20).unwrap();
+    assert_eq!(encode(&fragments), encode(&vec![(VALIDATOR, new)]));
 }
 
 #[test]
