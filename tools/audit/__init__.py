@@ -1,0 +1,1 @@
+"""An independent audit of proofledger, written from the user documentation alone."""

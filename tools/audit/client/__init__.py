@@ -1,0 +1,1 @@
+"""A proofledger client: wire formats, verification against genesis, and the JSON API."""

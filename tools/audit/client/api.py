@@ -1,0 +1,182 @@
+"""The JSON API of one validator. Every verifiable answer is verified before it is returned."""
+
+from collections.abc import AsyncIterator, Callable
+from typing import Generic, TypeVar
+
+import aiohttp
+from msgspec import Struct, json
+
+from . import formats
+from .chain import Chain, Submission, verify_condition
+from .formats import Checkpoint, Obligation, ProofId
+
+T = TypeVar("T")
+MAX_PROVIDERS_PER_REQUEST = 1024
+# After one of these, ask again or ask another validator. A submission may still count.
+TRANSPORT_ERRORS = (aiohttp.ClientError, TimeoutError)
+
+
+class ItemResult(Struct):
+    status: str
+    reason: str | None = None
+    challenge: int | None = None
+
+    def is_retryable(self) -> bool:
+        return self.reason in {
+            "overloaded",
+            "not_ready",
+            "undecided",
+            "future_period",
+            "unknown_challenge",
+            "expiry_too_far",
+            "future_sequence",
+        }
+
+
+class SubmitResponse(Struct):
+    results: list[ItemResult]
+    receipt: formats.Receipt | None
+
+
+class ConsensusStatus(Struct):
+    phase: str
+    round: int
+    backfill_checkpoint_count: int
+
+
+class LedgerStatus(Struct):
+    checkpoint_index: int
+    settled_checkpoint_index: int
+
+
+class NodeStatus(Struct):
+    certified_checkpoint_index: int
+    consensus: ConsensusStatus
+    ledger: LedgerStatus
+
+
+class PeerStatus(Struct):
+    validator: int
+    has_equivocated: bool
+
+
+class CertificateTiming(Struct):
+    closed_round: int
+    certified_round: int
+
+
+class CheckpointInfo(Struct):
+    checkpoint: Checkpoint
+    certificate: formats.Certificate | None
+    timing: CertificateTiming | None
+
+
+class VerdictInfo(Struct):
+    verdict: str
+    proof: formats.VerdictProof
+
+
+class Page(Struct, Generic[T]):
+    items: list[T]
+    next_cursor: int | None
+
+
+class ValidatorClient:
+    def __init__(
+        self, session: aiohttp.ClientSession, chain: Chain, index: int
+    ) -> None:
+        self.index = index
+        self._session = session
+        self._chain = chain
+        self._url = chain.validators[index].api_url.rstrip("/") + "/v1/"
+
+    async def get_json(self, path: str, body_type: type[T]) -> T:
+        async with self._session.get(self._url + path) as response:
+            body = await response.read()
+        response.raise_for_status()
+        return json.decode(body, type=body_type)
+
+    async def get_status(self) -> NodeStatus:
+        return await self.get_json("status", NodeStatus)
+
+    async def list_items(
+        self,
+        path: str,
+        page_type: type[Page[T]],
+        predicate: Callable[[T], bool] = lambda _: True,
+    ) -> list[T]:
+        """Returns the items of a paged list that precede the first to fail `predicate`."""
+        items: list[T] = []
+        cursor: int | None = 0
+        while cursor is not None:
+            page = await self.get_json(f"{path}?cursor={cursor}&limit=10000", page_type)
+            for item in page.items:
+                if not predicate(item):
+                    return items
+                items.append(item)
+            cursor = page.next_cursor
+        return items
+
+    async def submit_batch(
+        self, submissions: list[Submission]
+    ) -> tuple[list[ItemResult], set[Obligation]]:
+        """Returns one result per item, and the obligations of the verified receipt."""
+        async with self._session.post(
+            self._url + "submissions",
+            data=json.encode({"submissions": submissions}),
+            headers={"Content-Type": "application/json"},
+        ) as response:
+            body = await response.read()
+        response.raise_for_status()
+        answer = json.decode(body, type=SubmitResponse)
+        if answer.receipt is None:
+            return answer.results, set()
+        signer = answer.receipt.validator
+        verify_condition(signer == self.index, f"unexpected receipt signer {signer}")
+        return answer.results, self._chain.verify_receipt(answer.receipt)
+
+    async def get_latest_checkpoint(self) -> Checkpoint:
+        certified = await self.get_json(
+            "certificates/latest", formats.CertifiedCheckpoint
+        )
+        return self._chain.verify_checkpoint(certified)
+
+    async def get_certified_statuses(
+        self, providers: list[int]
+    ) -> tuple[Checkpoint, list[formats.ProviderStatus]]:
+        path = "certified-status?providers=" + ",".join(map(str, providers))
+        answer = await self.get_json(path, formats.CertifiedStatus)
+        self._chain.verify_statuses(answer)
+        statuses = [proof.status for proof in answer.statuses]
+        difference = set(providers) ^ {status.provider for status in statuses}
+        verify_condition(not difference, f"omitted or added providers {difference}")
+        return answer.certified.checkpoint, statuses
+
+    async def is_missing(self, obligation: Obligation) -> bool:
+        if isinstance(obligation, ProofId):
+            path = f"periods/{obligation.period}/slots/{obligation.slot}/verdict"
+        else:
+            path = f"challenges/{obligation.challenge}/verdict"
+        info = await self.get_json(path, VerdictInfo)
+        is_missing = self._chain.verify_verdict(obligation, info.proof)
+        verify_condition(
+            is_missing == (info.verdict == "missing"),
+            f"verdict {info.verdict} for {obligation} contradicts its proof",
+        )
+        return is_missing
+
+    async def stream_challenges(
+        self, providers: list[int], cursor: int
+    ) -> AsyncIterator[formats.OpenChallenge]:
+        """Yields this validator's unverified claims until its stream ends."""
+        async with self._session.get(
+            self._url + "challenges/stream",
+            params={"providers": ",".join(map(str, providers)), "cursor": cursor},
+            timeout=aiohttp.ClientTimeout(connect=2, sock_read=6),
+            raise_for_status=True,
+        ) as response:
+            async for line in response.content:
+                if line.startswith(b"event: error") or not line.endswith(b"\n"):
+                    return
+                if line.startswith(b"data:"):
+                    yield json.decode(line[5:], type=formats.OpenChallenge)

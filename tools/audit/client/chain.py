@@ -1,0 +1,217 @@
+"""Signs submissions and verifies answers, with genesis as the only trust root."""
+
+from collections.abc import Iterable
+from pathlib import Path
+from struct import pack
+
+import msgspec
+from blake3 import blake3
+from nacl.exceptions import BadSignatureError
+from nacl.signing import SigningKey, VerifyKey
+from py_arkworks_bls12381 import GT, G1Point, G2Point
+
+from . import formats
+from .formats import Checkpoint, Digest, Hex, Obligation, ProofId, hash_tagged
+from .merkle import is_valid_path
+
+
+class VerificationError(Exception):
+    """An answer does not verify against genesis."""
+
+
+class Submission(msgspec.Struct):
+    body: dict[str, dict[str, object]]
+    signature: Hex
+
+
+def verify_condition(condition: bool, message: str) -> None:
+    if not condition:
+        raise VerificationError(message)
+
+
+def compute_token(obligation: Obligation, seed: Digest, commitment: bytes) -> bytes:
+    return blake3(obligation.encode() + commitment, key=bytes.fromhex(seed)).digest()
+
+
+def verify_bls(purpose: str, key: G2Point, message: Hex, signature: Hex) -> None:
+    """`purpose` is "SIG" for a vote and "POP" for a proof of possession."""
+    tag = f"BLS_{purpose}_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_".encode()
+    try:
+        # Decompression includes the subgroup check.
+        point = G1Point.from_compressed_bytes(bytes.fromhex(signature))
+    except ValueError as error:
+        raise VerificationError(f"signature {signature} is not in G1") from error
+    hashed = G1Point.hash_to_curve(bytes.fromhex(message), tag)
+    verify_condition(
+        key != G2Point.identity()
+        and GT.pairing_check([point, -hashed], [G2Point(), key]),
+        f"invalid BLS signature {signature}",
+    )
+
+
+class Chain:
+    """A network with real signatures and `token` evidence."""
+
+    def __init__(self, genesis: formats.Genesis) -> None:
+        self.parameters = genesis.parameters
+        self.validators = genesis.validators
+        self.chain_id = hash_tagged("genesis", genesis.encode())
+        self._bls_keys = []
+        for entry in self.validators:
+            key = G2Point.from_compressed_bytes(bytes.fromhex(entry.bls_public_key))
+            verify_bls("POP", key, entry.bls_public_key, entry.bls_proof_of_possession)
+            self._bls_keys.append(key)
+
+    def is_quorum(self, validators: Iterable[int]) -> bool:
+        stake = sum(self.validators[index].stake for index in validators)
+        return 3 * stake > 2 * sum(entry.stake for entry in self.validators)
+
+    def _add_namespace(self, tag: bytes, message: bytes) -> bytes:
+        namespace = b"proofledger/v1/" + tag + bytes.fromhex(self.chain_id)
+        return bytes([len(namespace)]) + namespace + message
+
+    def _sign_body(
+        self, key: SigningKey, message: bytes, variant: str, **fields: object
+    ) -> Submission:
+        signed = key.sign(self._add_namespace(b"submission", message))
+        return Submission({variant: fields}, signed.signature.hex())
+
+    def sign_proof(
+        self, key: SigningKey, provider: int, proof: ProofId, token: bytes
+    ) -> Submission:
+        message = pack("<BIIIIB", 0, provider, proof.period, 1, proof.slot, 0) + token
+        proofs = [{"slot": proof.slot, "evidence": {"token": token.hex()}}]
+        return self._sign_body(
+            key,
+            message,
+            "proofs",
+            provider=provider,
+            period=proof.period,
+            proofs=proofs,
+        )
+
+    def sign_challenge(
+        self, key: SigningKey, customer: int, slot: int, nonce: int, expiry_round: int
+    ) -> Submission:
+        message = pack("<BIIQQ", 1, customer, slot, nonce, expiry_round)
+        return self._sign_body(
+            key,
+            message,
+            "challenge",
+            customer=customer,
+            slot=slot,
+            nonce=nonce,
+            expiry_round=expiry_round,
+        )
+
+    def sign_response(
+        self, key: SigningKey, provider: int, challenge: int, token: bytes
+    ) -> Submission:
+        message = pack("<BIQB", 2, provider, challenge, 0) + token
+        return self._sign_body(
+            key,
+            message,
+            "response",
+            provider=provider,
+            challenge=challenge,
+            evidence={"token": token.hex()},
+        )
+
+    def verify_receipt(self, receipt: formats.Receipt) -> set[Obligation]:
+        """Returns the obligations that `receipt` protects."""
+        obligations = [tagged.get_variant() for tagged in receipt.obligations]
+        message = pack("<H", receipt.validator) + formats.encode_list(
+            obligation.encode() for obligation in obligations
+        )
+        key = VerifyKey(bytes.fromhex(self.validators[receipt.validator].public_key))
+        try:
+            key.verify(
+                self._add_namespace(b"receipt", message),
+                bytes.fromhex(receipt.signature),
+            )
+        except BadSignatureError as error:
+            raise VerificationError(
+                f"invalid receipt signature {receipt.signature}"
+            ) from error
+        return set(obligations)
+
+    def verify_certificate(self, certificate: formats.Certificate) -> None:
+        signers = formats.decode_bitmap(certificate.signers)
+        verify_condition(
+            len(certificate.signers) == (len(self.validators) + 7) // 8 * 2
+            and all(signer < len(self.validators) for signer in signers)
+            and self.is_quorum(signers),
+            f"signers {signers} of certificate {certificate.index} are not a quorum",
+        )
+        vote = (
+            bytes.fromhex(self.chain_id)
+            + pack("<Q", certificate.index)
+            + bytes.fromhex(certificate.digest)
+        )
+        key = sum((self._bls_keys[signer] for signer in signers), G2Point.identity())
+        verify_bls("SIG", key, hash_tagged("vote", vote), certificate.signature)
+
+    def verify_checkpoint(self, certified: formats.CertifiedCheckpoint) -> Checkpoint:
+        last = certified.checkpoint
+        verify_condition(
+            last.chain_id == self.chain_id, f"unexpected chain_id {last.chain_id}"
+        )
+        for successor in certified.successors:
+            verify_condition(
+                successor.previous_digest == last.compute_digest(),
+                f"checkpoint {successor.index} does not follow {last.index}",
+            )
+            last = successor
+        certificate = certified.certificate
+        verify_condition(
+            (certificate.index, certificate.digest)
+            == (last.index, last.compute_digest()),
+            f"certificate {certificate.index} is not for checkpoint {last.index}",
+        )
+        self.verify_certificate(certificate)
+        return certified.checkpoint
+
+    def verify_statuses(self, answer: formats.CertifiedStatus) -> None:
+        root = self.verify_checkpoint(answer.certified).provider_root
+        for proof in answer.statuses:
+            provider = proof.status.provider
+            verify_condition(
+                is_valid_path(proof.status.encode(), provider, proof.path, root),
+                f"invalid Merkle path for the status of provider {provider}",
+            )
+
+    def verify_verdict(
+        self, obligation: Obligation, proof: formats.VerdictProof
+    ) -> bool:
+        """Returns whether `obligation` is certified as missing."""
+        checkpoint = self.verify_checkpoint(proof.certified)
+        closed = checkpoint.closed_period
+        slot_count = closed.slot_count if closed else 0
+        if isinstance(obligation, ProofId):
+            is_decided = (
+                closed is not None
+                and closed.period == obligation.period
+                and obligation.slot < slot_count
+            )
+            index = obligation.slot // formats.CHUNK_SIZE
+            slots = proof.chunk.slots or []
+            leaf = formats.encode_slot_chunk(slots)
+            is_missing = obligation.slot in slots
+        else:
+            start = checkpoint.closed_challenge_start
+            is_decided = start <= obligation.challenge < checkpoint.closed_challenge_end
+            index = len(range(0, slot_count, formats.CHUNK_SIZE))
+            index += (obligation.challenge - start) // formats.CHUNK_SIZE
+            misses = proof.chunk.challenges or []
+            leaf = formats.encode_challenge_chunk(misses)
+            is_missing = any(miss.challenge == obligation.challenge for miss in misses)
+        verify_condition(
+            is_decided
+            and is_valid_path(leaf, index, proof.path, checkpoint.missing_root),
+            f"checkpoint {checkpoint.index} does not prove a verdict for {obligation}",
+        )
+        return is_missing
+
+
+def read_chain(genesis_file: Path) -> Chain:
+    return Chain(msgspec.json.decode(genesis_file.read_bytes(), type=formats.Genesis))

@@ -1,0 +1,93 @@
+"""A scenario file, and the market that every machine derives from its seed."""
+
+import math
+from enum import IntEnum
+from pathlib import Path
+
+import msgspec
+import numpy as np
+from blake3 import blake3
+from nacl.signing import SigningKey
+
+
+class Scenario(msgspec.Struct, forbid_unknown_fields=True):
+    """The fields are described in docs/audit.md."""
+
+    seed: int
+    stakes: list[int]
+    provider_count: int
+    slot_count: int
+    outage_slot_count: int
+    period_count: int
+    stampede_rounds: int
+    late_start_rounds: int
+    challenges_per_second: int
+    shard_count: int
+    cheater_fraction: float
+    byzantine_validators: list[int] = []
+    genesis: dict[str, int] = {}
+    node: dict[str, int] = {}
+
+    def list_honest_validators(self) -> list[int]:
+        return sorted(set(range(len(self.stakes))) - set(self.byzantine_validators))
+
+    def list_compared_validators(self, shard: int) -> list[int]:
+        """Each shard compares at least two histories, and all shards cover every one."""
+        honest = self.list_honest_validators()
+        count = max(2, math.ceil(len(honest) / self.shard_count))
+        return sorted(
+            {honest[(shard * count + offset) % len(honest)] for offset in range(count)}
+        )
+
+    def derive_bytes(self, purpose: str, index: int) -> bytes:
+        return blake3(f"{self.seed}/{purpose}/{index}".encode()).digest()
+
+    def derive_key(self, role: str, index: int) -> SigningKey:
+        return SigningKey(self.derive_bytes(role, index))
+
+
+def read_scenario(path: Path) -> Scenario:
+    return msgspec.toml.decode(path.read_bytes(), type=Scenario)
+
+
+def get_initial_collateral(provider: int) -> int:
+    """Every second provider exhausts its collateral with its third slash."""
+    return 250 if provider % 2 else 10**12
+
+
+class Behavior(IntEnum):
+    HONEST = 0
+    SILENT = 1
+    INVALID_EVIDENCE = 2
+    INVALID_SIGNATURE = 3
+    NO_RESPONSES = 4
+    # Sends no proof in the last period.
+    OUTAGE = 5
+
+
+class Market:
+    """Slot owners with Zipf-distributed sizes, and each provider's behavior."""
+
+    def __init__(self, scenario: Scenario) -> None:
+        generator = np.random.default_rng(scenario.seed)
+        count = scenario.provider_count
+        weights = np.arange(1, count + 1) ** -0.6
+        self.owners = generator.choice(
+            count, scenario.slot_count, p=weights / weights.sum()
+        )
+        self.behaviors = [Behavior.HONEST] * count
+        shuffled = iter(generator.permutation(count))
+        for index in range(round(count * scenario.cheater_fraction)):
+            self.behaviors[next(shuffled)] = Behavior(1 + index % 4)
+        slot_counts = np.bincount(self.owners, minlength=count)
+        remaining_count = scenario.outage_slot_count
+        for provider in shuffled:
+            if slot_counts[provider] <= remaining_count:
+                remaining_count -= slot_counts[provider]
+                self.behaviors[provider] = Behavior.OUTAGE
+        self._shard_count = scenario.shard_count
+
+    def get_shard_owners(self, shard: int) -> dict[int, int]:
+        """Maps each slot of `shard` to its provider, in ascending order of slot."""
+        slots = np.flatnonzero(self.owners % self._shard_count == shard)
+        return dict(zip(slots.tolist(), self.owners[slots].tolist(), strict=True))
