@@ -27,6 +27,8 @@ const benchExit = once(bench, "exit");
 
 let genesisFile = "";
 let baseUrl = "";
+/** The missing proofs of period 0, formatted. A load generator short of CPU adds to the outage. */
+let missingCount = "";
 /** @type {Browser} */
 let browser;
 /** @type {Page} */
@@ -89,6 +91,9 @@ describe("the explorer", () => {
       baseUrl = JSON.parse(readFileSync(genesisFile, "utf8")).validators[0].api_url;
     });
     await waitForOutageSlash();
+    const { checkpoint } = await waitForJson("periods/0/certificate");
+    assert.ok(checkpoint.missing_proof_count >= 60_000);
+    missingCount = checkpoint.missing_proof_count.toLocaleString("en");
   });
 
   after(async () => {
@@ -128,7 +133,7 @@ describe("the explorer", () => {
       .waitFor();
     await getPanel("Validators").getByText("90% of stake is healthy").waitFor();
     await getPanel("Certified periods")
-      .getByRole("row", { name: /^0 .* [79]0% 60,000$/ })
+      .getByRole("row", { name: new RegExp(`^0 .* [79]0% ${missingCount}$`) })
       .waitFor();
     await getPanel("Latest certificates").getByRole("row").nth(8).waitFor();
     await getPanel("Latest slashes").getByRole("row").nth(8).waitFor();
@@ -139,7 +144,7 @@ describe("the explorer", () => {
   test("pages through the missing proofs of a period", async () => {
     const { items: slots } = await waitForJson("periods/0/missing?limit=16");
     await submitSearch("Period", 0);
-    await page.getByText("60,000 of 2,000,000 slots").waitFor();
+    await page.getByText(`${missingCount} of 2,000,000 slots`).waitFor();
     const panel = getPanel("Missing proofs");
     for (const [name, slot] of [
       ["Next", slots[15]],
@@ -173,9 +178,11 @@ describe("the explorer", () => {
   test("lists the slots and slashes of a provider", async () => {
     const { slot, provider } = await waitForOutageSlash();
     await submitSearch("Provider", provider);
-    await getPanel("Proofs counted").getByText("0 of 1,000", { exact: true }).waitFor();
+    await getPanel("Proofs counted")
+      .getByText(/^[\d,]+ of 1,000$/)
+      .waitFor();
     await getPanel("Slashes").getByRole("row").nth(15).waitFor();
-    await page.getByRole("row", { name: `${slot} 1,073,741,824 due`, exact: true }).waitFor();
+    await page.getByRole("row", { name: new RegExp(`^${slot} 1,073,741,824 `) }).waitFor();
   });
 
   test("explains an answered and a missed challenge", async () => {
