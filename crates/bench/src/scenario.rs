@@ -56,6 +56,7 @@ impl Scenario {
             (self.workload.derive_parameters(), self.workload.derive_stakes());
         DevnetConfig {
             node_settings: self.workload.node.clone(),
+            core_limit: self.workload.committee.cores,
             ..DevnetConfig::new(directory, binary, self.seed, parameters, stakes)
         }
     }

@@ -8,6 +8,7 @@ mod placement;
 mod process;
 
 use std::fs;
+use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -43,6 +44,8 @@ pub struct DevnetConfig {
     /// Keys that replace the defaults in every `node.toml`.
     pub node_settings: toml::Table,
     pub placement: Placement,
+    /// Confines all local validators together to this many cores.
+    pub core_limit: Option<NonZeroUsize>,
 }
 
 impl DevnetConfig {
@@ -62,6 +65,7 @@ impl DevnetConfig {
             stakes,
             node_settings: toml::Table::new(),
             placement: Placement::Loopback,
+            core_limit: None,
         }
     }
 }

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::Write;
+use std::num::NonZeroUsize;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -10,6 +11,7 @@ use anyhow::{Context, Result, bail, ensure};
 use proofledger_node::NodeConfig;
 use proofledger_types::{ValidatorIndex, files};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 use crate::placement::Listeners;
 use crate::{Control, DevnetConfig, GENESIS_FILE_NAME, LinkConditions, REGISTRY_FILE_NAME};
@@ -24,6 +26,7 @@ pub struct ValidatorProcess {
     binary: PathBuf,
     listeners: Listeners,
     control: Control,
+    cores: CpuSet,
     running: Option<RunningProcess>,
 }
 
@@ -47,6 +50,7 @@ impl ValidatorProcess {
             binary: config.binary.clone(),
             listeners,
             control: Control { links, ..Control::default() },
+            cores: select_cores(config.core_limit)?,
             running: None,
         };
         fs::create_dir_all(&process.directory)?;
@@ -199,16 +203,21 @@ impl ValidatorProcess {
     /// group that becomes orphaned.
     fn spawn_command(&self, arguments: &[&str]) -> Result<Child> {
         let log = File::options().create(true).append(true).open(self.get_log_file())?;
-        Command::new(&self.binary)
+        let mut command = Command::new(&self.binary);
+        command
             .args(arguments)
             .arg("--config")
             .arg(self.get_config_file())
             .stdin(Stdio::piped())
             .stdout(log.try_clone()?)
             .stderr(log)
-            .process_group(0)
-            .spawn()
-            .with_context(|| format!("cannot run {}", self.binary.display()))
+            .process_group(0);
+        // A child inherits the affinity of the thread that spawns it.
+        let own_cores = sched_getaffinity(None)?;
+        sched_setaffinity(None, &self.cores)?;
+        let child = command.spawn();
+        sched_setaffinity(None, &own_cores)?;
+        child.with_context(|| format!("cannot run {}", self.binary.display()))
     }
 
     fn send_control(&mut self) -> Result<()> {
@@ -238,6 +247,16 @@ impl Drop for RunningProcess {
         // Both calls succeed for a child that has already exited.
         let _ = self.child.kill().and_then(|()| self.child.wait());
     }
+}
+
+/// Returns the last `core_limit` of the cores that this thread may use.
+fn select_cores(core_limit: Option<NonZeroUsize>) -> Result<CpuSet> {
+    let (allowed, mut selected) = (sched_getaffinity(None)?, CpuSet::new());
+    let cores = (0..CpuSet::MAX_CPU).rev().filter(|&core| allowed.is_set(core));
+    cores
+        .take(core_limit.map_or(usize::MAX, NonZeroUsize::get))
+        .for_each(|core| selected.set(core));
+    Ok(selected)
 }
 
 fn copy_directory(source: &Path, destination: &Path) -> Result<()> {

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use proofledger_client::ClientError;
-use proofledger_types::api::{ItemResult, Rejection};
+use proofledger_client::{ClientError, ItemOutcome};
+use proofledger_types::api::ItemResult;
 use proofledger_types::{ChallengeId, CustomerId, SlotId, SubmissionBody};
 use rand::RngExt;
 use rand_distr::Exp1;
@@ -95,17 +95,17 @@ impl Worker {
             .iter()
             .chain(&copies)
             .filter(|outcome| monitor.faults.is_honest(outcome.validator));
-        let mut identifiers = BTreeSet::new();
-        let mut rejection = Rejection::Undecided;
-        for outcome in honest_outcomes {
-            match outcome.result {
-                ItemResult::Filed { challenge } => identifiers.extend([challenge]),
-                ItemResult::Rejected { reason } => rejection = reason,
-                ItemResult::Receipted | ItemResult::Applied => {}
-            }
-        }
+        let identifiers: BTreeSet<_> = honest_outcomes.flat_map(get_identifier).collect();
         self.recorder.lock().measurements.counts.replayed_challenges +=
             u64::from(identifiers.len() > 1);
-        identifiers.pop_first().ok_or(ClientError::Rejected(rejection))
+        identifiers.first().copied().map_or_else(|| get_identifier(&original[0]), Ok)
+    }
+}
+
+fn get_identifier(outcome: &ItemOutcome) -> Result<ChallengeId, ClientError> {
+    match outcome.result {
+        ItemResult::Filed { challenge } => Ok(challenge),
+        ItemResult::Rejected { reason } => Err(ClientError::Rejected(reason)),
+        other => unreachable!("the SDK passed {other:?} as the result of a challenge"),
     }
 }

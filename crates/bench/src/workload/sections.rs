@@ -1,0 +1,172 @@
+//! The tables of a workload file, and their defaults.
+
+use std::num::NonZeroUsize;
+
+use anyhow::{Result, ensure};
+use proofledger_types::{MAX_VALIDATORS, Period, SignatureMode, Stake, ValidatorIndex};
+use serde::{Deserialize, Serialize};
+
+use super::{Distribution, check_range, check_time};
+
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+#[serde(default, deny_unknown_fields)]
+pub(crate) struct CommitteeSection {
+    pub(super) validators: Option<usize>,
+    pub(super) stake: Option<StakeSetting>,
+    pub signatures: SignatureMode,
+    pub cores: Option<NonZeroUsize>,
+}
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+#[serde(untagged, expecting = "stake must be \"equal\", \"zipf:EXPONENT\" or a list of integers")]
+pub(super) enum StakeSetting {
+    Distribution(Distribution),
+    List(Vec<Stake>),
+}
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+#[serde(default, deny_unknown_fields)]
+pub(crate) struct ProtocolSection {
+    pub(super) min_round_interval_ms: u64,
+    pub(super) period_rounds: u64,
+    pub(super) response_window_rounds: u64,
+    pub(super) checkpoint_interval_rounds: Option<u64>,
+    pub(super) snapshot_interval_checkpoints: Option<u64>,
+    pub(super) gc_depth: Option<u64>,
+}
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+#[serde(default, deny_unknown_fields)]
+pub(crate) struct MarketSection {
+    pub providers: u32,
+    pub slots: u32,
+    pub slots_per_provider: Distribution,
+    pub customers: u32,
+}
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+#[serde(default, deny_unknown_fields)]
+pub(crate) struct LoadSection {
+    pub periods: Period,
+    pub stampede_fraction: f64,
+    pub(super) stampede_rounds: u32,
+    pub(super) deadline_margin_rounds: i32,
+    pub proofs_per_submission: usize,
+    pub challenges_per_second: f64,
+    pub challenge_distribution: Distribution,
+    pub validator_distribution: Distribution,
+    pub duplicate_fraction: f64,
+    pub invalid_fraction: f64,
+    pub(super) timeout_seconds: Option<f64>,
+}
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+#[serde(default, deny_unknown_fields)]
+pub(crate) struct CheaterSection {
+    pub silent_slot_fraction: f64,
+    pub forged_proof_fraction: f64,
+    pub unanswered_challenge_fraction: f64,
+}
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+#[serde(default, deny_unknown_fields)]
+pub(crate) struct NetworkSection {
+    pub regions: usize,
+    round_trip_ms: RoundTripSetting,
+    pub jitter_ms: f64,
+}
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+#[serde(untagged, expecting = "round_trip_ms must be a number or a matrix of numbers")]
+enum RoundTripSetting {
+    Constant(f64),
+    Matrix(Vec<Vec<f64>>),
+}
+
+impl Default for ProtocolSection {
+    fn default() -> Self {
+        Self {
+            min_round_interval_ms: 100,
+            period_rounds: 600,
+            response_window_rounds: 300,
+            checkpoint_interval_rounds: None,
+            snapshot_interval_checkpoints: None,
+            gc_depth: None,
+        }
+    }
+}
+
+impl Default for MarketSection {
+    fn default() -> Self {
+        let slots_per_provider = Distribution::UNIFORM;
+        Self { providers: 400, slots: 20_000, slots_per_provider, customers: 100 }
+    }
+}
+
+impl Default for LoadSection {
+    fn default() -> Self {
+        Self {
+            periods: 2,
+            stampede_fraction: 0.9,
+            stampede_rounds: 300,
+            deadline_margin_rounds: 20,
+            proofs_per_submission: 1,
+            challenges_per_second: 100.0,
+            challenge_distribution: Distribution { exponent: 1.0 },
+            validator_distribution: Distribution::UNIFORM,
+            duplicate_fraction: 0.0,
+            invalid_fraction: 0.0,
+            timeout_seconds: None,
+        }
+    }
+}
+
+impl Default for CheaterSection {
+    fn default() -> Self {
+        Self {
+            silent_slot_fraction: 0.001,
+            forged_proof_fraction: 0.0,
+            unanswered_challenge_fraction: 0.001,
+        }
+    }
+}
+
+impl Default for NetworkSection {
+    fn default() -> Self {
+        Self { regions: 1, round_trip_ms: RoundTripSetting::Constant(0.0), jitter_ms: 0.0 }
+    }
+}
+
+impl NetworkSection {
+    pub fn get_region(&self, validator: ValidatorIndex) -> usize {
+        validator.to_usize() % self.regions
+    }
+
+    pub fn get_round_trip_ms(&self, from_region: usize, to_region: usize) -> f64 {
+        match &self.round_trip_ms {
+            RoundTripSetting::Constant(_) if from_region == to_region => 0.0,
+            RoundTripSetting::Constant(round_trip_ms) => *round_trip_ms,
+            RoundTripSetting::Matrix(rows) => rows[from_region][to_region],
+        }
+    }
+
+    pub(super) fn iter_round_trips_ms(&self) -> impl Iterator<Item = f64> {
+        let pairs = 0..self.regions * self.regions;
+        pairs.map(|pair| self.get_round_trip_ms(pair / self.regions, pair % self.regions))
+    }
+
+    pub(super) fn validate(&self) -> Result<()> {
+        let regions = self.regions;
+        check_range("network.regions", regions, 1..=MAX_VALIDATORS)?;
+        if let RoundTripSetting::Matrix(rows) = &self.round_trip_ms {
+            ensure!(
+                rows.len() == regions && rows.iter().all(|row| row.len() == regions),
+                "network.round_trip_ms must be a {regions} x {regions} matrix"
+            );
+        }
+        for round_trip_ms in self.iter_round_trips_ms() {
+            check_time("network.round_trip_ms", Some(round_trip_ms))?;
+        }
+        check_time("network.jitter_ms", Some(self.jitter_ms))
+    }
+}
