@@ -135,13 +135,9 @@ impl Generator {
             };
             faults.push(self.draw_timing(schedule, kind, validators));
         }
-        // Byzantine validators that keep cooperating would hide what an honest quorum cannot do alone.
+        // Faulty validators that cooperate would hide what a bare quorum cannot do alone.
         if self.0.random_bool(0.25) {
-            let crash = self.draw_timing(
-                schedule,
-                FaultKind::Crash(DiskFault::PowerCut),
-                byzantine.to_vec(),
-            );
+            let crash = self.draw_timing(schedule, FaultKind::Crash(DiskFault::PowerCut), faulty);
             faults.push(Fault { duration: None, ..crash });
         }
         faults
