@@ -13,12 +13,14 @@ fn is_ordered(observer: &Observer, reference: BlockRef) -> bool {
 
 #[test]
 fn direct_commit_needs_certificates_from_more_than_two_thirds() {
-    let mut dag = DagBuilder::with_rounds(6, 2);
-    dag.add_rounds_by(&[0, 1, 2, 3], 1);
-    assert_eq!(Observer::observe(&dag).list_leaders(), []);
-    dag.add_blocks(3, &[4], |_, _| true);
-    let leader = dag.get_reference(1, dag.get_ranking(1)[0]);
-    assert_eq!(Observer::observe(&dag).list_leaders(), [leader]);
+    for (certifier_count, is_committed) in [(4, false), (5, true)] {
+        let mut dag = DagBuilder::with_rounds(6, 1);
+        let leader = dag.get_ranking(1)[0];
+        dag.add_round(|author, parent| parent != leader || author < 5);
+        dag.add_round(|author, parent| parent != 0 || author < certifier_count);
+        let expected = Vec::from_iter(is_committed.then(|| dag.get_reference(1, leader)));
+        assert_eq!(Observer::observe(&dag).list_leaders(), expected);
+    }
 }
 
 #[test]

@@ -83,6 +83,7 @@ impl Model {
         }
         if self.hides_proposer {
             let gc_depth = self.dag.fixture.chain.parameters().gc_depth;
+            self.visibilities.fill(1.0);
             self.visibilities[PROPOSER] = if round.is_multiple_of(gc_depth) { 0.7 } else { 0.0 };
         }
         while self.proposer.get_proposal_round() != Some(round) {
@@ -92,7 +93,6 @@ impl Model {
             self.proposer.advance_ms(60_000);
             assert!(self.proposer.now.as_secs() < 60_000, "no proposal for round {round}");
         }
-        self.proposer.propose_block(&mut self.dag);
         let absent = self.draw_minority(0.1);
         for author in (PROPOSER + 1..self.committee.size()).filter(|index| !absent.contains(index))
         {
@@ -102,6 +102,13 @@ impl Model {
                 self.dag.add_block(author, round, &parents);
             }
         }
+        // A validator that is late in round 1 passes over that round.
+        let is_proposer_late = round > 1 && (self.hides_proposer || self.rng.random_bool(0.3));
+        for block in self.dag.list_round(round).into_iter().filter(|_| is_proposer_late) {
+            self.proposer.deliver_history(&self.dag, block);
+        }
+        self.proposer.advance_ms(60_000);
+        self.proposer.propose_block(&mut self.dag);
     }
 
     fn draw_parents(&mut self, author: usize, round: Round) -> Vec<BlockRef> {
@@ -110,7 +117,8 @@ impl Model {
             .map(|parent| {
                 let is_required = parent == author && !self.byzantine.contains(&author);
                 let is_visible = self.rng.random_bool(self.visibilities[parent]);
-                (is_required, is_visible, self.rng.random::<u32>(), parent)
+                let priority = self.rng.random_range(0..=(self.visibilities[parent] * 1e3) as u32);
+                (is_required, is_visible, priority, parent)
             })
             .collect();
         candidates.sort_unstable();
@@ -119,7 +127,7 @@ impl Model {
             let has_quorum = self.committee.is_quorum(self.sum_stake(&strong_authors));
             let min_age = match is_required || is_visible || !has_quorum {
                 true => 1,
-                false if self.rng.random_bool(self.visibilities[parent]) => {
+                false if self.rng.random_bool(self.visibilities[parent] / 3.0) => {
                     self.rng.random_range(2..=4)
                 }
                 false => continue,
