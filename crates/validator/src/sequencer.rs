@@ -12,7 +12,7 @@ use proofledger_consensus::{Block, BlockEnvelope, Commit, CommitState, Consensus
 use proofledger_ledger::split_payload;
 use proofledger_types::api::{NodePhase, Rejection};
 use proofledger_types::{Chain, Round, ValidatorIndex, encode};
-use tracing::{info, warn};
+use tracing::{debug, info, warn};
 
 use crate::backlog::{EvaluationBacklog, LogBacklog, Unevaluated};
 use crate::mempool::Mempool;
@@ -310,6 +310,7 @@ impl<Ticket> Sequencer<Ticket> {
                 Event::Accepted(envelope) => self.append_block(envelope),
                 Event::Committed(commit) => {
                     let closed_round = self.consensus.highest_round();
+debug!(leader = ?commit.leader().reference(), closed_round, evaluation_delay = ?self.evaluation.mean_delay(), "committed");
                     self.dispatch_commit(now, commit, CommitSource::Decided { closed_round });
                 }
                 Event::Secured { block_round, by_round } => {
