@@ -239,7 +239,7 @@ impl Simulation<'_> {
                     self.get_host(process.id).attacker.adversary.rewrite_vote(vote);
                 }
                 trace!(?report);
-                process.sequencer.handle_report(self.now, report);
+                process.sequencer.handle_report(process.clock.to_local(self.now), report);
             }
             EvaluatorEffect::Archive(command) => self.write_archive(process, command)?,
             EvaluatorEffect::PublishChallenges(challenges) => {
