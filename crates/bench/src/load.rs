@@ -33,10 +33,10 @@ use crate::scenario::Scenario;
 use worker::Worker;
 
 /// A thread is added for each such rate, up to half of the cores.
-const SUBMISSIONS_PER_THREAD_SECOND: f64 = 2500.0;
+const ITEMS_PER_THREAD_SECOND: f64 = 2500.0;
 /// A worker is added for each such rate. Threads that share a client share its requests and socket
 /// writes, but also its locks (journal/load-generator.md).
-const SUBMISSIONS_PER_WORKER_SECOND: f64 = 20_000.0;
+const ITEMS_PER_WORKER_SECOND: f64 = 20_000.0;
 
 /// The providers whose identifier is `index` modulo `count`.
 #[derive(
@@ -111,8 +111,8 @@ impl Generator {
         let divide_rate = |divisor: f64, limit| ((rate / divisor).ceil() as usize).clamp(1, limit);
         let thread_limit = std::thread::available_parallelism()?.get().div_ceil(2);
         let thread_count =
-            thread_count.unwrap_or(divide_rate(SUBMISSIONS_PER_THREAD_SECOND, thread_limit)).max(1);
-        let worker_count = divide_rate(SUBMISSIONS_PER_WORKER_SECOND, thread_count);
+            thread_count.unwrap_or(divide_rate(ITEMS_PER_THREAD_SECOND, thread_limit)).max(1);
+        let worker_count = divide_rate(ITEMS_PER_WORKER_SECOND, thread_count);
         let context = Arc::new(LoadContext::new(scenario, monitor));
         let started = shard
             .split(worker_count)

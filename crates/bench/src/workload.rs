@@ -13,7 +13,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use proofledger_node::NodeConfig;
 use proofledger_types::{
-    MAX_PROOFS_PER_SUBMISSION, MAX_VALIDATORS, Parameters, Period, Round, SignatureMode, Stake,
+    MAX_PROOFS_PER_SUBMISSION, MAX_VALIDATORS, Parameters, Period, Round, Stake,
 };
 use serde::{Deserialize, Serialize};
 
@@ -188,11 +188,10 @@ impl Workload {
         self.get_opening_round(self.load.periods)
     }
 
-    /// Returns the signed submissions per second during a stampede.
+    /// Returns the proofs, challenges and responses per second during a stampede.
     pub(crate) fn get_peak_rate(&self) -> f64 {
         let proof_count = f64::from(self.market.slots) * self.load.stampede_fraction;
-        let submission_count = proof_count / self.load.proofs_per_submission as f64;
-        submission_count / self.get_stampede_duration().as_secs_f64()
+        proof_count / self.get_stampede_duration().as_secs_f64()
             + 2.0 * self.load.challenges_per_second
     }
 

@@ -26,6 +26,7 @@ const MAX_COMMIT_SAMPLE_FRACTION: f64 = 0.05;
 pub(super) struct ExtraTraffic {
     /// Separate from the sessions' client, whose statistics and health estimates it would distort.
     client: Client,
+    /// The chance that a submission is sampled, per item in it.
     commit_sample_fraction: f64,
     rng: Mutex<SeededRng>,
 }
@@ -44,7 +45,7 @@ impl ExtraTraffic {
         let commit_sample_fraction = COMMIT_SAMPLES_PER_SECOND / scenario.workload.get_peak_rate();
         Ok(Self {
             client: Client::new(chain.clone(), ClientConfig::default())?,
-            commit_sample_fraction: commit_sample_fraction.min(MAX_COMMIT_SAMPLE_FRACTION),
+            commit_sample_fraction,
             rng: Mutex::new(scenario.get_random_source("extras").create_rng(shard.index as u64)),
         })
     }
@@ -58,7 +59,7 @@ impl Worker {
         slots: &[SlotId],
         due: Instant,
     ) {
-        self.send_extras(provider, due, || {
+        self.send_extras(provider, slots.len(), due, || {
             let seed = self.context.monitor.get_period_seed(period)?;
             let proofs = slots.iter().map(|&slot| {
                 let (obligation, content) = (
@@ -81,7 +82,7 @@ impl Worker {
         evidence: &Evidence,
         due: Instant,
     ) {
-        self.send_extras(provider, due, || {
+        self.send_extras(provider, 1, due, || {
             Some(SubmissionBody::Response { provider, challenge, evidence: evidence.clone() })
         });
     }
@@ -89,13 +90,16 @@ impl Worker {
     fn send_extras(
         self: &Arc<Self>,
         provider: ProviderId,
+        item_count: usize,
         due: Instant,
         build_body: impl FnOnce() -> Option<SubmissionBody>,
     ) {
         let load = &self.scenario().workload.load;
+        let sample_fraction = (self.extras.commit_sample_fraction * item_count as f64)
+            .min(MAX_COMMIT_SAMPLE_FRACTION);
         let [is_sampled, is_duplicated, is_corrupted] = {
             let mut rng = self.extras.rng.lock();
-            [self.extras.commit_sample_fraction, load.duplicate_fraction, load.invalid_fraction]
+            [sample_fraction, load.duplicate_fraction, load.invalid_fraction]
                 .map(|fraction| rng.random_bool(fraction))
         };
         let Some(body) = (is_sampled || is_duplicated || is_corrupted).then(build_body).flatten()
