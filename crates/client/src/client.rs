@@ -1,7 +1,7 @@
 //! The client and the state that its clones and sessions share.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
@@ -21,7 +21,7 @@ use crate::session::{ChunkCache, SessionLinks, SessionTimers};
 use crate::submit_queue::SubmitQueues;
 
 /// The most concurrent fetches of owed slots and verdicts by all sessions of a client.
-const MAX_SESSION_FETCHES: usize = 1024;
+const MAX_SESSION_FETCHES: usize = 256;
 /// The most blocking threads that build proofs. Responses do not wait for them.
 const MAX_PROOF_THREADS: usize = 16;
 
@@ -88,6 +88,7 @@ pub(crate) struct Shared {
     pub budget: HedgeBudget,
     pub verified: VerifiedCache,
     pub survey_request: Notify,
+    pub session_count: AtomicU32,
     pub timers: SessionTimers,
     pub fetch_permits: Semaphore,
     pub proof_permits: Semaphore,
@@ -172,6 +173,7 @@ impl Client {
             budget: HedgeBudget::new(),
             verified: VerifiedCache::default(),
             survey_request: Notify::new(),
+            session_count: AtomicU32::new(0),
             timers: SessionTimers::default(),
             fetch_permits: Semaphore::new(MAX_SESSION_FETCHES),
             proof_permits: Semaphore::new(MAX_PROOF_THREADS),

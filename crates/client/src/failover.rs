@@ -43,7 +43,7 @@ impl Client {
                 Ok(Some((validator, Err(error)))) => (validator, error),
                 Ok(None) => return Err(reported_error.expect("at least one attempt failed")),
                 Err(_) => {
-                    start_count = attempts.len();
+                    start_count = self.shared.budget.withdraw_sends(attempts.len(), false);
                     continue;
                 }
             };

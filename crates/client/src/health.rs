@@ -1,6 +1,7 @@
 //! Tracks which validators work, and how fast they answer.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use proofledger_types::ValidatorIndex;
@@ -77,6 +78,7 @@ impl Shared {
             let is_slow = now < starved_until || view.exceeds_one_third(silent.iter().copied());
             self.update_view(|view| {
                 view.update_latencies(latencies);
+                view.session_count = self.session_count.load(Relaxed);
                 view.is_congested |= is_slow;
             });
             if !is_slow {

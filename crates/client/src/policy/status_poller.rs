@@ -11,6 +11,9 @@ use proofledger_types::ValidatorIndex;
 use super::chain_clock::Stamp;
 use super::{Context, Route};
 
+/// Per session of the client: a congested client makes about 50,000 status queries a second.
+const CONGESTED_QUERY_PAUSE: Duration = Duration::from_micros(20);
+
 #[derive(Debug, Default)]
 pub(super) struct StatusPoller {
     /// The checkpoint of the newest status received.
@@ -44,6 +47,10 @@ impl StatusPoller {
         }
         if now < due_at.max(self.next_query_at) {
             return (Vec::new(), due_at.max(self.next_query_at));
+        }
+        let pause = (CONGESTED_QUERY_PAUSE * view.session_count).min(2 * view.timing.poll_interval);
+        if view.is_congested && now < self.asked_at + pause {
+            return (Vec::new(), self.asked_at + pause);
         }
         // A censor would delay the checkpoint that exposes its receipt, so once a confirmation is
         // late, each check starts at another validator.

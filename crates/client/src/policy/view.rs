@@ -24,6 +24,7 @@ pub(crate) struct NetworkView {
     /// Most validators, or this process, are slow. Delay is then no sign of a fault, and every
     /// additional send or query draws on the hedge budget.
     pub is_congested: bool,
+    pub session_count: u32,
     /// The `challenge_count` of the newest certified checkpoint.
     pub challenge_count: u64,
     /// When any validator last reported its newest checkpoint.
@@ -43,6 +44,7 @@ impl NetworkView {
             clock: ChainClock::new(timing),
             hedge_delay: Duration::ZERO,
             is_congested: false,
+            session_count: 0,
             challenge_count: 0,
             last_status_at: Duration::ZERO,
             is_failing: [false; MAX_VALIDATORS],

@@ -26,8 +26,15 @@ pub(crate) struct Driver {
     state: Mutex<(Session, Tick)>,
 }
 
+impl Drop for Driver {
+    fn drop(&mut self) {
+        self.client.shared.session_count.fetch_sub(1, Relaxed);
+    }
+}
+
 impl Driver {
     pub(super) fn new(client: Client, config: SessionConfig) -> Arc<Self> {
+        client.shared.session_count.fetch_add(1, Relaxed);
         let session = Session::new(client.create_route(), config.prove_automatically);
         Arc::new(Self { client, config, state: Mutex::new((session, Tick::MAX)) })
     }
