@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use proofledger_types::{Committee, Digest, Round, Stake, StakeTally, ValidatorIndex};
+use proofledger_types::{Committee, Digest, Round, Stake, ValidatorIndex};
 
 /// A stake-weighted permutation, drawn one rank at a time, followed by the demoted validators.
 ///
@@ -16,23 +16,34 @@ pub(crate) struct Ranking {
 
 impl Ranking {
     pub fn new(committee: &Committee, round: Round, demoted: &[ValidatorIndex]) -> Self {
-        let members = StakeTally::from_validators(committee, demoted.iter().copied());
-        let mut unranked: Vec<_> = committee.iter_validators().collect();
-        unranked.retain(|&validator| !members.contains(validator));
-        Self { round, unranked, demoted: demoted.to_vec().into() }
+        Self {
+            round,
+            unranked: committee.iter_validators().collect(),
+            demoted: demoted.to_vec().into(),
+        }
     }
 
     /// Returns the validator of the next rank.
+    ///
+    /// Demoted validators are drawn and passed over, so that a demotion keeps the order of the
+    /// others. Otherwise each reputation change would replace leaders that proposers have already
+    /// waited for with ones whose votes are split.
     pub fn draw_next(&mut self, committee: &Committee) -> Option<ValidatorIndex> {
-        if self.unranked.is_empty() {
-            return self.demoted.pop_front();
+        while let Some(validator) = self.draw_by_stake(committee) {
+            if !self.demoted.contains(&validator) {
+                return Some(validator);
+            }
         }
+        self.demoted.pop_front()
+    }
+
+    fn draw_by_stake(&mut self, committee: &Committee) -> Option<ValidatorIndex> {
         let mut stakes = self.unranked.iter().map(|&validator| committee.get_stake(validator));
         let total_stake: Stake = stakes.clone().sum();
         let seed = (self.round, self.unranked.len() as u16);
         let digest = Digest::hash_value("proofledger/v1/leader", &seed);
         let random = u128::from_le_bytes(std::array::from_fn(|index| digest.0[index]));
-        let target = (random % u128::from(total_stake)) as Stake;
+        let target = random.checked_rem(total_stake.into())? as Stake;
         let mut cumulative_stake = 0;
         let index = stakes.position(|stake| {
             cumulative_stake += stake;
