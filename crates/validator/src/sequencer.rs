@@ -310,7 +310,10 @@ impl<Ticket> Sequencer<Ticket> {
                 Event::Accepted(envelope) => self.append_block(envelope),
                 Event::Committed(commit) => {
                     let closed_round = self.consensus.highest_round();
-                    debug!(leader = ?commit.leader().reference(), closed_round, evaluation_delay = ?self.evaluation.mean_delay(), "committed");
+                    let (leader, is_replicating) =
+                        (commit.leader().reference(), self.is_replicating());
+                    let evaluation_delay = self.evaluation.mean_delay();
+                    debug!(?leader, closed_round, ?evaluation_delay, is_replicating, "committed");
                     self.dispatch_commit(now, commit, CommitSource::Decided { closed_round });
                 }
                 Event::Secured { block_round, by_round } => {
