@@ -34,6 +34,16 @@ were measured only together, and the later build also has other changes to valid
 
 With 400,000 sessions on 3 cores, only 62,000 of 1.6 million proofs were counted. The profile was almost all status polling, with Merkle
 paths alone at 27%. An answer that is older than the poll interval on arrival is requested again, so polling took whatever CPU there was.
-A congested client now spaces each session's queries by 20 µs times the number of sessions.
+A congested client now spaces each session's queries by 20 µs times the number of sessions (060c14d). With that, and a
+smaller load, 400,000 sessions were ready in 10 s, idled at 1.0 core and 1.0 GB, and got 75,000 receipts a second with simulated signatures,
+at a p50 of 117 ms and 1.00 sends each. The run was stopped before its end. In two other attempts, with much less CPU available, the sessions
+were not ready after 35 s and 70 s. The gain of the pacing alone was not measured.
 
 That run also did not finish, because each missed proof cost a verdict request. Sessions now share verified verdict chunks (4deea0f).
+
+## Not solved
+
+- `submit_proofs` gives its caller no backpressure. With 20 million slots and 1,024 proofs per submission, a saturated generator had 7 million
+  proofs unanswered while validators counted 25,000 a second. Its profile was mostly the starting of new proofs, so the likely cause is that
+  this task starves the connections.
+- A generator that was 1.6 to 5 s behind its own schedule missed challenges with a 2 s window. No policy can help there.

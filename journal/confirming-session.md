@@ -58,3 +58,8 @@ faulty validators. One run each at 3bfcb74, on a 32-core machine with a load ave
 | None | 120 / 137 ms | 546 ms | 1.006 |
 | Three censors | 521 / 752 ms | 548 ms | 1.021 |
 | Three paused, then partitioned, from 22 rounds before the deadlines; proofs until 20 rounds before | 335 / 863 ms | 576 ms | 1.173 |
+
+## What the model does not catch
+
+Of the six wrong variants in `tools/mutants/client.toml`, the random runs caught five. A status check that never widens passed all 400 seeds
+of each scenario. A direct test with 100 validators now covers it.

@@ -4,14 +4,17 @@ mod chain_model;
 mod scenario;
 mod simulation;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use proofledger_types::Obligation;
+use proofledger_types::testnet::TestnetSeed;
+use proofledger_types::{Chain, Obligation, Parameters, Registry, SignatureMode, ValidatorIndex};
+use rand::{SeedableRng, rngs::ChaCha8Rng};
 
 use self::scenario::{BYZANTINE_FAULTS, Fault, Scenario};
 use self::simulation::Simulation;
-use super::{HedgeBudget, SessionEvent};
+use super::status_poller::StatusPoller;
+use super::{Context, HedgeBudget, NetworkView, Route, START_TIME, SessionEvent};
 
 const SHORT_WINDOW: Scenario = Scenario {
     response_window_rounds: 40,
@@ -162,4 +165,22 @@ fn hedges_leave_a_reserve_and_are_refilled_by_results() {
     budget.deposit_results(120);
     assert_eq!(budget.withdraw_sends(5000, false), 0);
     assert_eq!(budget.withdraw_sends(5000, true), 10);
+}
+
+#[test]
+fn unanswered_status_check_reaches_a_third_of_stake_after_one_poll_interval() {
+    let parameters = Parameters { signatures: SignatureMode::Simulated, ..Parameters::default() };
+    let genesis = TestnetSeed(0).build_genesis(parameters, &[1; 100], &Registry::default());
+    let mut view =
+        NetworkView::new(Chain::new(genesis).unwrap().into(), &mut ChaCha8Rng::seed_from_u64(0));
+    view.clock.complete_survey(START_TIME);
+    let (route, budget) = (Route::new(ValidatorIndex(0), 0), HedgeBudget::new());
+    let (mut poller, mut asked, mut now) = (StatusPoller::default(), BTreeSet::new(), START_TIME);
+    while now <= START_TIME + view.timing.poll_interval {
+        let targets;
+        (targets, now) =
+            poller.poll_query(Context { now, view: &view, budget: &budget }, &route, None);
+        asked.extend(targets);
+    }
+    assert!(view.exceeds_one_third(asked));
 }
