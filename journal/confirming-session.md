@@ -62,4 +62,4 @@ faulty validators. One run each at 3bfcb74, on a 32-core machine with a load ave
 ## What the model does not catch
 
 Of the six wrong variants in `tools/mutants/client.toml`, the random runs caught five. A status check that never widens passed all 400 seeds
-of each scenario. A direct test with 100 validators now covers it.
+of each scenario. A direct test with 100 validators now covers it. That test also found that each hedge postponed the widening, which is fixed.

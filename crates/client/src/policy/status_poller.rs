@@ -118,7 +118,7 @@ impl StatusPoller {
         let hedge_at = now
             + view.timing.status_batch_interval
             + view.hedge_delay * self.asked.len().min(4) as u32;
-        let widen_at = overdue_at.max(now + interval / 2);
+        let widen_at = if now < overdue_at { overdue_at } else { now + interval / 2 };
         (self.asked_at, self.next_query_at) = (now, hedge_at.min(widen_at));
         targets
     }
