@@ -138,19 +138,19 @@ def measure_certificate_lags(record: Record) -> dict[int, int]:
     Byzantine leaders can delay the closing commit, so with them the lag counts from it.
     """
     lags: dict[int, int] = {}
-    for history in record.histories:
-        for info in history.checkpoints:
-            checkpoint, timing = info.checkpoint, info.timing
-            if timing and record.rounds_without_quorum.isdisjoint(
-                range(checkpoint.round, timing.certified_round + 1)
-            ):
-                start = (
-                    timing.closed_round
-                    if record.scenario.byzantine_validators
-                    else checkpoint.round
-                )
-                lag = timing.certified_round - start
-                lags[checkpoint.index] = min(lag, lags.get(checkpoint.index, lag))
+    served = (info for history in record.histories for info in history.checkpoints)
+    for info in *record.sampled_checkpoints, *served:
+        checkpoint, timing = info.checkpoint, info.timing
+        if timing and record.rounds_without_quorum.isdisjoint(
+            range(checkpoint.round, timing.certified_round + 1)
+        ):
+            start = (
+                timing.closed_round
+                if record.scenario.byzantine_validators
+                else checkpoint.round
+            )
+            lag = timing.certified_round - start
+            lags[checkpoint.index] = min(lag, lags.get(checkpoint.index, lag))
     return lags
 
 

@@ -10,7 +10,13 @@ from errno import ECONNREFUSED
 import aiohttp
 import msgspec
 
-from .client.api import TRANSPORT_ERRORS, PeerStatus, ValidatorClient
+from .client.api import (
+    TRANSPORT_ERRORS,
+    CheckpointInfo,
+    Page,
+    PeerStatus,
+    ValidatorClient,
+)
 from .client.chain import Chain, VerificationError
 from .client.formats import Checkpoint
 from .record import Deadline, Record, Restart
@@ -129,8 +135,12 @@ class Monitor:
             ]
             client = self.random.choice(reachable or self.clients)
             async with self.guard_request(client, QUERY_TIMEOUT_SECONDS):
-                self.record_checkpoint(await client.get_latest_checkpoint())
+                latest = await client.get_latest_checkpoint()
+                self.record_checkpoint(latest)
                 if client.index in self.honest:
+                    path = f"checkpoints?cursor={latest.index - 1}&limit=2"
+                    page = await client.get_json(path, Page[CheckpointInfo])
+                    self.record.sampled_checkpoints += page.items
                     peers = await client.get_json("validators", list[PeerStatus])
                     self.record.equivocators.update(
                         peer.validator for peer in peers if peer.has_equivocated

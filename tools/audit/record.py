@@ -95,6 +95,8 @@ class Record(Struct):
     # By nonce.
     filings: list[Filing] = []
     certified_digests: set[tuple[int, Digest]] = set()
+    # Sampled during the run, because a validator that restarts can lose their timing.
+    sampled_checkpoints: list[CheckpointInfo] = []
     invalid_answers: list[str] = []
     equivocators: set[int] = set()
     restarts: list[Restart] = []

@@ -72,6 +72,12 @@ def count_coverage(verdicts: Verdicts) -> dict[str, int]:
             attempt.receipt_signers
         )
         counts["confirmations"] += attempt.is_confirmed
+    if record.shard == 0:
+        indexes = range(1, record.final_index + 1)
+        counts["checkpoints"] = len(indexes)
+        counts["timed_checkpoints"] = len(
+            measure_certificate_lags(record).keys() & indexes
+        )
     names = {
         "none": "silent_misses",
         "invalid": "forged_misses",

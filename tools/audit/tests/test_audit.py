@@ -150,6 +150,7 @@ def close_before_deadline(record):
 @register_mutation("certificate_lag")
 def delay_certificate(record):
     record.rounds_without_quorum.clear()
+    record.sampled_checkpoints.clear()
     for history in record.histories:
         for info in history.checkpoints:
             if info.timing:
@@ -183,6 +184,7 @@ def test_run_keeps_every_promise(records, chain):
         "forged_misses",
     ):
         assert report.counts[case] > 0
+    assert report.counts["timed_checkpoints"] > 0
     assert {1, 2} <= report.catch_up_seconds.keys()
 
 

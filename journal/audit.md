@@ -1,0 +1,88 @@
+# Checking the promises from outside
+
+`proofledger bench` shares its types, cryptography and assumptions with the product, so one mistake can
+pass in both. `tools/audit` was written from the brief, the user docs and `--help`, without the Rust source
+or the rest of this journal. [docs/audit.md](../docs/audit.md) is its manual.
+
+## The promises
+
+Checked on every record. `tests/test_audit.py` doctors a real record at least once per check, and fails if a
+check has no such case.
+
+| Promise | Source | Check |
+| --- | --- | --- |
+| An honest receipt rules out a slash | brief, guarantees 1 | `receipts`: the receipted and the missing obligations are disjoint. Proofs are sent in every round up to 5 after the deadline |
+| A receipted proof survives crashes, even of everyone | brief, guarantees 2 | The same, in runs that kill validators during the stampede |
+| Honest validators report the same missing set | brief, guarantees 3 | `agreement` on misses, slashes and checkpoints; `shards`: one final digest over all shards |
+| A (slot, period) is slashed at most once | brief, guarantees 3 | `single_slash`, with cheaters whose slots miss both proofs and challenges |
+| Every truly missing proof or response is certified | brief | `cheaters`: each obligation without valid evidence is in the missing set |
+| That takes at most 10 rounds | brief, guarantees 4 | `certificate_lag`, for every checkpoint; from the close if any validator is Byzantine |
+| Verdicts never contradict each other in a partition | brief | `finality`: every certificate served during the run, also by isolated validators, is on the final chain |
+| A stampede, a censor or a hidden challenge slashes no honest provider | brief, guarantees 5 | `honest_providers`: no miss of a valid response, or of a proof due 20 rounds before the deadline (100 with Byzantine validators, 70 in CI) |
+| Deadlines are rounds, not clocks | brief, protocol | `deadlines` |
+| One certificate covers a mass outage | brief | `batching`: `missing_root` and `slashes_digest` are recomputed from the full lists |
+| A certificate has more than 2/3 of stake; checkpoints form a hash chain | brief, formats | `certificates`, on every certificate of every compared history |
+| The ledger slashes each miss, and only after its certificate | brief, protocol | `slashes` |
+| A slash burns `slash_amount` or what is left | protocol | `collateral`, against certified balances; half the providers can afford 2.5 slashes |
+| A certified status cannot be forged, and a confirmation is final | protocol, SDK | Merkle paths on arrival; `confirmations` |
+| A resubmission counts once; a filed challenge is committed | API, protocol | `challenges`; 2% of batches are sent twice |
+| Verifiable answers verify; rejections are final; a bad item voids no other; stream identifiers ascend and resume anywhere | API | `answers`; each stream moves to a random validator every 5 s |
+| A restarted or wiped validator catches up before it answers, signs no round twice and backfills its history | rules, storage | `recovery` |
+
+Tried once on `devnet`, and true: the commands that it prints, `demo` (24 s), `verify` on genuine and
+altered evidence, `slashes --verify`, eviction after `eviction_miss_count` periods, `add-collateral` and
+`release`, and the refusal of a wrong market key, a wrong provider key, a second daemon, an unknown query
+parameter and an oversized page.
+
+Bounded catch-up memory (brief, guarantees 6) is not in the record: it is read from the returning
+validator's peak resident size in the hour-long run.
+
+Promised, but not audited: `merkle` evidence and its detection rates, the other market operations and their
+replay protection, quotas and size limits, how long results are kept, void periods (the audit counts one as
+a violation), stale and corrupt disks, invalid blocks, TLS, the binary API, the slash stream, metrics, the
+explorer, the Rust SDK's failover, and the latency and sizing figures.
+
+## Limits of the independence
+
+- The rounds in `certificate_lag` are the validators' own claims; the API exposes no blocks.
+- Ed25519 is libsodium and BLS is arkworks, but the `blake3` package wraps the reference Rust implementation.
+- Signatures are verified on arrival and discarded, so a record is not evidence for a third party.
+
+## Design
+
+An hour is 38 million items, too many to collect in one place. A shard owns a set of providers and the one
+customer that challenges them, so it knows the whole truth about its slots and checks them alone. It keeps
+one entry per obligation instead of one per message. Each shard fetches two or more full histories, and
+together they cover every honest validator.
+
+| Measured, on a loaded machine | |
+| --- | --- |
+| Driver CPU for 46,186 items, at up to 1,050/s | 15.6 s |
+| One BLS certificate | 2.4 ms |
+| Record of those items, with five histories | 451 KB |
+| Write, read and check a record padded to 1,125,000 challenges, a 16th of the hour | 3.5 s, 830 MB |
+
+## What the docs lacked
+
+formats.md was enough: every encoding, signature and Merkle tree verified at the first attempt.
+
+- The first local run hung with no error. With `--control-stdin` a node waits for its first line, and neither
+  that nor the line format was documented. audit.md now has both.
+- formats.md did not say how a certified status confirms a response. It does now.
+- `timing` in `/v1/checkpoints` is null after a catch-up or replay, which api.md did not say. Killing every
+  validator erased it for 7 checkpoints everywhere, and the lag check skipped them silently. The driver now
+  samples timing during the run, and the report gives `timed_checkpoints` beside `checkpoints`.
+
+## Runs
+
+| Run | Validators | Faults | Proofs | Challenges | Slashes | Largest lag | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `local`, first attempt | 6 | | | | | | never started, see above |
+| `local`, on 2 cores | 6 | pause, kill, kill of all, partition, wipe, censor | 9,000 | 3,852 | 2,196 | 1 from the close | 0 |
+| `hour` on loopback, cut to 50 s | 5 | one validator down | 30,000 | 31,973 | 1,829 | 3 | 0 |
+| `faults` on loopback, about 1/6 of the load | 13 | kill of 33.2% and of all, pause, wipe, four Byzantine behaviors | 120,000 | 73,125 | 8,214 | 1 from the close | 0 |
+| `peak` on loopback, 1/8 of the load | 16 | kill of 33.2% over the deadline | 112,500 | 88,755 | 8,888 | 4 | 0 |
+
+In one shard of the `faults` run, the earliest valid proof that was lost was due 35 rounds before its
+deadline. This client tries one validator at a time, so it needs more than the 20 rounds that suffice
+without Byzantine validators, and well under the documented 100.
