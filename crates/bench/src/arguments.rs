@@ -70,7 +70,7 @@ struct MachineArguments {
     #[arg(long, value_name = "IP", default_value = "0.0.0.0", requires = "role")]
     listen_ip: IpAddr,
     /// validator: how long to serve the history after the last verdict
-    #[arg(long, value_name = "SECONDS", default_value_t = 60, requires = "role")]
+    #[arg(long, value_name = "SECONDS", default_value_t = 120, requires = "role")]
     linger_seconds: u32,
     /// generator: offer share K (from 0) of N of the load
     #[arg(long, value_name = "K/N", default_value = "0/1", requires = "role")]

@@ -17,6 +17,8 @@ use crate::random::{SeededRng, iter_arrival_times};
 const PROTECTED_MARGIN_ROUNDS: Round = 20;
 /// The same margin while a Byzantine fault is active.
 const BYZANTINE_MARGIN_ROUNDS: Round = 100;
+/// The cooperative budget of a tokio task.
+const PROOFS_PER_YIELD: usize = 128;
 
 /// Up to `proofs_per_submission` slots of `provider`, from index `offset` of its slots.
 #[derive(Clone, Copy)]
@@ -112,6 +114,10 @@ impl Worker {
             if !slots.is_empty() {
                 sessions[self.shard.get_local_index(provider)].submit_proofs(period, &slots);
                 self.send_proof_extras(provider, period, &slots, due);
+            }
+            // Charged per batch, tokio's budget would let large batches starve the connections.
+            for _ in 1..slots.len().min(PROOFS_PER_YIELD) {
+                tokio::task::coop::consume_budget().await;
             }
         }
     }
