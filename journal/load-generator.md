@@ -1,0 +1,62 @@
+# The load generator
+
+The generator shares a machine with up to 100 validators, and must drive every provider through the
+SDK's confirming session. Its cost therefore limits what can be measured. Every figure below is from a
+single run on a 32-core machine that other work held at a load average of 50 to 170. CPU time is
+meaningful there, and latency is not.
+
+## One client per thread, or one for all threads
+
+The first version (2ecb804) gave each thread its own single-threaded runtime and SDK client. The guess
+was that this is cheapest, because a request on a single-threaded runtime costs about 40% less and no
+lock is shared. It ignored that a validator answers in bursts, once per block. With seven clients each
+burst is spread over seven connections, and each client also polls and verifies certificates by itself.
+
+Both variants ran at the same time, each against 25 validators with 10,000 providers and 4,200
+submissions a second. That is the same rate per validator as 16,700 a second at 100.
+
+| Variant | Generator cores | Cores per validator |
+| --- | --- | --- |
+| 7 threads, 7 clients | 0.51 | 0.071 |
+| 4 threads, 1 client (a5ed155) | 0.35 | 0.063 |
+
+Threads now share one client per 20,000 items a second. That threshold is a guess at where the shared
+locks start to cost more than they save. It was not measured. The saving at the validators also means
+that a market whose providers each hold their own connection costs a validator more than `bench` shows.
+
+## Where the time goes
+
+At 100,000 single proofs a second (simulated signatures, 40,000 sessions, 4 validators) the generator
+used 1.9 cores: 19 µs per submission, against 4 µs in each validator. About 2 µs of that is recording and
+scheduling, and the rest is the session: its scan of pending obligations (10%), allocation (8%), BLAKE3
+(8%) and timers (6%). One million single submissions a second would need about 19 cores for the
+generator alone. A path around the sessions would be cheaper, but it would no longer measure the default client.
+
+## A generator that starved its own connections
+
+With 1,024 proofs per submission, the generator stopped making progress after about a million proofs while
+the validators were idle. There were two causes.
+
+1. The thread count came from signatures a second, so 180,000 proofs a second got one thread. With four
+   threads and 300,000 a second the collapse still came, after 12 million proofs.
+2. An arrival loop that is behind yields through tokio's cooperative budget, which was charged per batch.
+   It started 131,000 proofs between two polls of the sockets.
+
+The first suspect was work in the SDK that grows with its backlog. The profile was flat apart from page
+faults, and the gap between the offered and the receipted rate pointed to the loop.
+
+| One thread, 360,000 proofs due per second | Offered | Receipted | Honest slots slashed |
+| --- | --- | --- | --- |
+| Budget per batch | 326,000/s | 44,000/s | 4.2 million |
+| Budget per proof | 301,000/s | 301,000/s | 0 |
+
+## Overloading the validators instead of the generator
+
+The first `overload.toml` offered 100,000 challenges a second to 4 validators. The generator used 6.1
+cores and fell 3.8 s behind, each validator used 0.5, and 11,071 obligations of willing providers were
+missed. No receipt was broken, but the run cannot tell the validators' overload from the generator's.
+
+`committee.cores` now confines the validators. With all four on one core and 15,000 challenges a second,
+the generator's lag was 16 ms at p99. Of 20,200 items a second 4,600 were receipted, 375,838 challenges
+were refused, rounds slowed from 20 to 5 a second, and there was no violation. 537 submissions were
+unanswered, and the receipt p99 was 16 s: shedding protects verdicts, not latency.
