@@ -87,6 +87,9 @@ fn check_validators(history: &History, findings: &mut Findings) {
     for _ in 0..history.measurements.counts.replayed_challenges {
         record_violation!(findings, conflicting_verdicts, "one challenge got two identifiers");
     }
+    for _ in 0..history.measurements.counts.invalid_receipted {
+        record_violation!(findings, cheater_escaped, "an invalid submission got an honest receipt");
+    }
     for validator in history.samples.equivocators.difference(&history.faults.byzantine_validators) {
         record_violation!(findings, honest_equivocation, "validator {validator}");
     }

@@ -262,7 +262,7 @@ impl FaultInjector {
         let (committee, conditions) =
             (monitor.client.chain().committee(), get_conditions(&self.schedule));
         let connected = conditions.find_largest_component(committee, |validator| {
-            !self.catching_up.contains_key(&validator) && !conditions.is_misbehaving(validator)
+            !self.catching_up.contains_key(&validator) && !conditions.disrupts_consensus(validator)
         });
         let has_quorum = committee.is_quorum(conditions::sum_stake(committee, &connected));
         update_spans(&mut record.no_quorum_spans, !has_quorum, monitor.get_round());

@@ -24,6 +24,8 @@ pub(crate) struct Counts {
     pub duplicates_sent: u64,
     pub invalid_sent: u64,
     pub invalid_refused: u64,
+    /// Invalid submissions that an honest validator receipted.
+    pub invalid_receipted: u64,
     pub submissions: u64,
     pub sends: u64,
     /// The CPU time of the generator processes during the stampedes.

@@ -119,11 +119,12 @@ pub(super) fn check_certificate_lags(
         };
         findings.certificate_lags.push(lag);
 
-        let span = RoundSpan { first: round, last: certified_round };
-        let is_byzantine = span.overlaps_any(&history.faults.byzantine_spans);
-        let judged_lag = if is_byzantine { lag.from_close } else { lag.from_deadline };
-        if judged_lag > MAX_CERTIFICATE_LAG_ROUNDS
-            && !span.overlaps_any(&history.faults.no_quorum_spans)
+        // A fault that begins when the certificate is already late exempts nothing.
+        let mut allowed = RoundSpan { first: round, last: round + MAX_CERTIFICATE_LAG_ROUNDS };
+        if allowed.overlaps_any(&history.faults.byzantine_spans) {
+            allowed.last = closed_round + MAX_CERTIFICATE_LAG_ROUNDS;
+        }
+        if certified_round > allowed.last && !allowed.overlaps_any(&history.faults.no_quorum_spans)
         {
             record_violation!(
                 findings,

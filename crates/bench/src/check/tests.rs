@@ -267,6 +267,8 @@ fn void_period_excuses_cheaters_only_after_a_fault_that_can_stall_commits() {
     let misses = [name_response(IGNORED_CHALLENGE)];
     let mut fixture = Fixture::build(&misses, &misses);
     assert_violations!(fixture, cheater_escaped: 3);
+    fixture.history.faults.no_quorum_spans.push(RoundSpan { first: 451, last: DEADLINE_ROUND });
+    assert_violations!(fixture, cheater_escaped: 3);
     fixture.history.faults.no_quorum_spans.push(RoundSpan { first: 5, last: 7 });
     assert_violations!(fixture);
 }
@@ -333,6 +335,23 @@ fn lag_of_eleven_rounds_is_late_certificate_unless_a_fault_exempts_it() {
 
     fixture.history.faults.no_quorum_spans[0].last = DEADLINE_ROUND;
     assert_violations!(fixture);
+}
+
+#[test]
+fn fault_that_begins_after_ten_rounds_does_not_exempt_a_late_certificate() {
+    let mut fixture = Fixture::build_valid();
+    fixture.set_closing_lag(12);
+    let span = RoundSpan { first: DEADLINE_ROUND + 11, last: Round::MAX };
+    fixture.history.faults.no_quorum_spans.push(span);
+    fixture.history.faults.byzantine_spans.push(span);
+    assert_violations!(fixture, late_certificate: 1);
+}
+
+#[test]
+fn honest_receipt_for_an_invalid_submission_is_cheater_escaped() {
+    let mut fixture = Fixture::build_valid();
+    fixture.history.measurements.counts.invalid_receipted = 1;
+    assert_violations!(fixture, cheater_escaped: 1);
 }
 
 #[test]

@@ -53,10 +53,10 @@ impl<'a> Verdicts<'a> {
             .zip(closed_periods.zip(&ledger.missing_slots))
             .map(|(period, (closed, slots))| {
                 // Validators must not be able to excuse cheaters by declaring a healthy period void.
-                let span = RoundSpan {
-                    first: workload.get_opening_round(period),
-                    last: workload.get_opening_round(period + 1),
-                };
+                // A fault in its last quarter comes too late to be the cause.
+                let [first, deadline] =
+                    [period, period + 1].map(|period| workload.get_opening_round(period));
+                let span = RoundSpan { first, last: deadline - (deadline - first) / 4 };
                 let could_stall = span.overlaps_any(&faults.no_quorum_spans)
                     || span.overlaps_any(&faults.byzantine_spans);
                 let is_excused = closed.is_void && could_stall && slots.is_empty();

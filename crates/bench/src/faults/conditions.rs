@@ -19,8 +19,10 @@ impl Conditions<'_> {
         self.iter_faults(validator).any(|(fault, _)| fault.kind == FaultKind::Pause)
     }
 
-    pub fn is_misbehaving(&self, validator: ValidatorIndex) -> bool {
-        self.iter_faults(validator).any(|(fault, _)| fault.kind.is_byzantine())
+    /// Returns whether `validator` sends faulty blocks or votes. Those of a censor are correct.
+    pub fn disrupts_consensus(&self, validator: ValidatorIndex) -> bool {
+        self.iter_faults(validator)
+            .any(|(fault, _)| fault.kind.is_byzantine() && fault.kind != FaultKind::Censor)
     }
 
     pub fn is_byzantine(&self) -> bool {

@@ -134,20 +134,18 @@ impl Worker {
         due: Instant,
     ) {
         let client = self.extras.client.with_first_choice(first_choice);
-        let is_honest =
-            |outcome: &ItemOutcome| self.context.monitor.faults.is_honest(outcome.validator);
-        let latency = match client.submit_and_wait_for_commit(vec![submission]).await {
-            Ok(outcomes)
-                if outcomes
-                    .iter()
-                    .any(|outcome| outcome.receipt.is_some() && is_honest(outcome)) =>
-            {
-                Some(due.elapsed())
-            }
-            // Forged and late submissions have no place in the order, and a censor's answer shows none.
-            Ok(_) => return,
-            Err(_) => None,
+        let outcomes = client.submit_and_wait_for_commit(vec![submission.clone()]).await;
+        let outcomes = outcomes.unwrap_or_default();
+        self.record_extra_receipts(&submission.body, &outcomes);
+        let has_honest_receipt = |outcome: &ItemOutcome| {
+            outcome.receipt.is_some() && self.context.monitor.faults.is_honest(outcome.validator)
         };
+        let is_unanswered = |outcome: &ItemOutcome| matches!(outcome.result, ItemResult::Rejected { reason } if reason.is_retryable());
+        let latency = outcomes.iter().any(has_honest_receipt).then(|| due.elapsed());
+        // Forged and late submissions are not in the order, and a censor's receipt shows nothing.
+        if latency.is_none() && !outcomes.iter().all(is_unanswered) {
+            return;
+        }
         self.recorder.lock().measurements.commit.record_latency(latency);
     }
 
@@ -169,11 +167,7 @@ impl Worker {
         let requests = validators.into_iter().map(|validator| async move {
             let client = self.extras.client.with_validator(validator);
             let outcomes = client.submit(vec![submission.clone()]).await.unwrap_or_default();
-            self.record_extra_receipts(
-                validator,
-                &submission.body,
-                outcomes.iter().map(|outcome| outcome.result),
-            );
+            self.record_extra_receipts(&submission.body, &outcomes);
             outcomes
         });
         join_all(requests).await.into_iter().flatten().collect()
@@ -193,12 +187,18 @@ impl Worker {
             bytes.truncate(bytes.len() / 2);
         }
         self.recorder.lock().measurements.counts.invalid_sent += 1;
-        let is_refused =
-            match self.extras.client.with_validator(validator).submit_encoded(bytes).await {
-                Ok(response) => response.receipt.is_none(),
-                Err(error) => matches!(error, ClientError::Api { .. } | ClientError::Rejected(_)),
-            };
-        self.recorder.lock().measurements.counts.invalid_refused += u64::from(is_refused);
+        let result = self.extras.client.with_validator(validator).submit_encoded(bytes).await;
+        let counts = &mut self.recorder.lock().measurements.counts;
+        match result.map(|response| response.receipt) {
+            Ok(Some(_)) => {
+                let is_honest = self.context.monitor.faults.is_honest(validator);
+                counts.invalid_receipted += u64::from(is_honest);
+            }
+            Ok(None) | Err(ClientError::Api { .. } | ClientError::Rejected(_)) => {
+                counts.invalid_refused += 1;
+            }
+            Err(_) => {}
+        }
     }
 
     fn corrupt_submission(&self, mut submission: Submission, defect: Defect) -> Submission {
@@ -220,15 +220,12 @@ impl Worker {
         self.sign_as_provider(signer, submission.body)
     }
 
-    fn record_extra_receipts(
-        &self,
-        signer: ValidatorIndex,
-        body: &SubmissionBody,
-        results: impl Iterator<Item = ItemResult>,
-    ) {
-        let receipted = results.enumerate().filter(|&(_, result)| result == ItemResult::Receipted);
-        for obligation in receipted.filter_map(|(item_index, _)| body.get_obligation(item_index)) {
-            self.recorder.lock().record_extra_receipt(obligation, signer);
+    fn record_extra_receipts(&self, body: &SubmissionBody, outcomes: &[ItemOutcome]) {
+        for (item_index, outcome) in outcomes.iter().enumerate() {
+            if let (Some(obligation), Some(_)) = (body.get_obligation(item_index), &outcome.receipt)
+            {
+                self.recorder.lock().record_extra_receipt(obligation, outcome.validator);
+            }
         }
     }
 }

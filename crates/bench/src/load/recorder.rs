@@ -24,7 +24,7 @@ pub(super) struct Recorder {
     unnotified: HashMap<(ChallengeId, SlotId), Instant>,
     /// Challenges of which the provider learned first, and when.
     unacknowledged: HashMap<(ChallengeId, SlotId), Instant>,
-    /// Challenges that were neither refused nor matched with a notification.
+    /// Challenges that were not matched with a notification, refused ones included.
     open_filing_count: u64,
 }
 
@@ -33,7 +33,10 @@ struct PendingSubmission {
     due: Instant,
     confirmed_at: Option<Instant>,
     region: u8,
+    /// The session got a receipt from an honest validator.
     is_receipted: bool,
+    /// A Byzantine validator signed a receipt, or a copy outside the session got one.
+    has_extra_receipt: bool,
 }
 
 impl Recorder {
@@ -65,13 +68,15 @@ impl Recorder {
                 confirmed_at: None,
                 region: region as u8,
                 is_receipted: false,
+                has_extra_receipt: false,
             };
             self.pending.insert(obligation, pending);
         }
     }
 
-    /// Records a receipt for a copy that was sent outside the session. It does not end a latency.
+    /// Records a receipt that ends no latency, such as one for a copy sent outside the session.
     pub fn record_extra_receipt(&mut self, obligation: Obligation, signer: ValidatorIndex) {
+        self.pending.entry(obligation).and_modify(|pending| pending.has_extra_receipt = true);
         if self.context.monitor.faults.is_honest(signer) {
             self.obligations.add_flags(obligation, Flags::RECEIPTED);
         }
@@ -79,7 +84,7 @@ impl Recorder {
 
     pub fn record_receipt(&mut self, obligation: Obligation, signer: ValidatorIndex, now: Instant) {
         if !self.context.monitor.faults.is_honest(signer) {
-            return;
+            return self.record_extra_receipt(obligation, signer);
         }
         self.obligations.add_flags(obligation, Flags::RECEIPTED);
         let Some(pending) =
@@ -133,7 +138,6 @@ impl Recorder {
             }
             Err(ClientError::Rejected(reason)) if reason != Rejection::Undecided => {
                 self.measurements.counts.refused_challenges += 1;
-                self.close_filing(None);
             }
             Err(_) => {}
         }
@@ -168,15 +172,16 @@ impl Recorder {
         self.measurements.counts.unanswered_challenges += self.open_filing_count;
         (0..self.open_filing_count).for_each(|_| self.close_filing(None));
         for pending in std::mem::take(&mut self.pending).into_values() {
-            let is_confirmed = pending.confirmed_at.is_some();
-            if !is_confirmed {
+            if pending.confirmed_at.is_none() {
                 self.measurements.confirmation.record_latency(None);
             }
             if !pending.is_receipted {
-                // The certificate is the first honest statement that this provider got.
-                self.record_receipt_latency(pending, pending.confirmed_at);
-                self.measurements.counts.confirmed_without_receipt += u64::from(is_confirmed);
-                self.measurements.counts.unanswered_obligations += u64::from(!is_confirmed);
+                // The confirmation is the first honest statement that the session got.
+                let answered_at = pending.confirmed_at.filter(|_| pending.has_extra_receipt);
+                self.record_receipt_latency(pending, answered_at);
+                let counts = &mut self.measurements.counts;
+                counts.confirmed_without_receipt += u64::from(pending.confirmed_at.is_some());
+                counts.unanswered_obligations += u64::from(answered_at.is_none());
             }
         }
         (std::mem::take(&mut self.obligations), std::mem::take(&mut self.measurements))

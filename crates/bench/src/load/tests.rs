@@ -1,7 +1,8 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use proofledger_client::{Client, ClientConfig};
+use proofledger_client::{Client, ClientConfig, ClientError};
+use proofledger_types::api::Rejection;
 use proofledger_types::{Chain, ChallengeId, Obligation, SlotId, ValidatorIndex};
 
 use super::LoadContext;
@@ -82,6 +83,24 @@ async fn acknowledged_challenge_is_unanswered_until_its_provider_learns_of_it() 
     let latencies =
         [0.3, 0.6, 1.0].map(|quantile| measurements.challenge.get_quantile_ms(quantile));
     assert_eq!(latencies, [1.0, 1.0, INFINITE_MS]);
+}
+
+#[tokio::test]
+async fn refused_challenge_and_confirmed_proof_without_any_receipt_are_unanswered() {
+    let (mut recorder, due) = (create_recorder(), Instant::now());
+    let proof = Obligation::Proof { slot: SlotId(0), period: 0 };
+    recorder.record_start(proof, Flags::ON_TIME, 0, due);
+    recorder.record_outcome(proof, Flags::CONFIRMED, due);
+    recorder.record_filing(due);
+    let refusal = ClientError::Rejected(Rejection::Overloaded);
+    recorder.record_filing_result(SlotId(0), due, Err(refusal));
+
+    let (_, measurements) = recorder.finish();
+    assert_eq!(measurements.receipt_by_region[0].get_quantile_ms(0.5), INFINITE_MS);
+    assert_eq!(measurements.challenge.get_quantile_ms(0.5), INFINITE_MS);
+    let counts = measurements.counts;
+    assert_eq!((counts.unanswered_obligations, counts.unanswered_challenges), (1, 1));
+    assert_eq!(counts.refused_challenges, 1);
 }
 
 #[test]
