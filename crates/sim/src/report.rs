@@ -15,6 +15,8 @@ pub enum Counter {
     SecuredBatches,
     /// Those among them whose validator was losing its blocks.
     SecuredWithoutBlock,
+    /// Batches that were refused as `overloaded`.
+    ShedBatches,
     CensoredRequests,
     Slashes,
     VoidPeriods,

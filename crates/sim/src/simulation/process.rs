@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use proofledger_types::api::{NodePhase, SubmitRequest};
+use proofledger_types::api::{NodePhase, Rejection, SubmitRequest};
 use proofledger_types::{Round, SubmissionBody, ValidatorIndex, decode};
 use proofledger_validator::*;
 use tracing::{debug, trace};
@@ -221,6 +221,9 @@ impl Simulation<'_> {
                     if self.get_host(id).impairments.loses_blocks {
                         self.increment_counter(Counter::SecuredWithoutBlock);
                     }
+                }
+                if outcome == BatchOutcome::Refused(Rejection::Overloaded) {
+                    self.increment_counter(Counter::ShedBatches);
                 }
                 process.outcomes.push(self.now, self.draw_short_delay(), (ticket, outcome));
             }

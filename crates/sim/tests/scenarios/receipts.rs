@@ -33,6 +33,17 @@ fn healthy_network_slashes_exactly_the_cheaters() {
 }
 
 #[test]
+fn challenges_are_shed_for_slow_evaluation_but_not_for_slow_links() {
+    let count_shed_batches = |kind: fn(Duration) -> FaultKind| {
+        let fault = Fault::new(kind(Duration::from_millis(1400)), 0..4, 5).with_duration_ms(10_000);
+        let reports = run_variants(4, |schedule| schedule.faults = vec![fault.clone()]);
+        sum_counter(&reports, Counter::ShedBatches)
+    };
+    assert_eq!(count_shed_batches(FaultKind::SlowLinks), 0);
+    assert!(count_shed_batches(FaultKind::SlowEvaluator) > 0);
+}
+
+#[test]
 fn validator_cut_off_before_the_deadline_breaks_no_receipt() {
     let reports = run_variants(36, |schedule| {
         use_late_clients(schedule);

@@ -16,7 +16,8 @@ const MAX_UNEVALUATED_COMMITS: usize = 12;
 const STALL_TIMEOUT: Duration = Duration::from_millis(1500);
 /// This many rounds after a stall are slow, so that clients can reconnect and resubmit.
 const SLOW_ROUNDS_AFTER_STALL: u64 = 8;
-/// New challenges are shed when evaluation or the own block is this late.
+/// New challenges are shed when evaluation is this late. A late own block is no sign of overload,
+/// because any slow or stalled quorum causes it.
 const CONGESTION_DELAY: Duration = Duration::from_millis(600);
 
 pub(super) struct Pacing {
@@ -96,8 +97,6 @@ impl<Ticket> Sequencer<Ticket> {
     }
 
     pub(super) fn is_congested(&self, now: Duration) -> bool {
-        let proposal_due_at =
-            self.pacing.last_proposal_at + self.chain.parameters().min_round_interval();
-        self.evaluation.get_delay(now).max(now.saturating_sub(proposal_due_at)) > CONGESTION_DELAY
+        self.evaluation.get_delay(now) > CONGESTION_DELAY
     }
 }
