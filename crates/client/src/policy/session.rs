@@ -132,7 +132,10 @@ impl Session {
 
     pub fn get_progress(&self, context: Context) -> Option<SessionProgress> {
         let certified = self.certified.as_ref()?;
-        let open = self.pending.values().filter(|pending| pending.stage != Stage::Finished);
+        let open = self
+            .pending
+            .values()
+            .filter(|pending| !matches!(pending.stage, Stage::Finished | Stage::Suspended));
         let current_at = context.view.clock.get_current_time(certified.stamp);
         Some(SessionProgress {
             pending_count: open.count() + self.backlog.values().map(VecDeque::len).sum::<usize>(),
@@ -151,9 +154,10 @@ impl Session {
 
     /// Answers a challenge at once, although its terms are only one validator's claim.
     pub fn handle_streamed_challenge(&mut self, context: Context, terms: &OpenChallenge) {
+        let known = self.pending.get(&Obligation::Response { challenge: terms.challenge });
         let is_new = self.certified.as_ref().is_some_and(|certified| {
             terms.challenge >= ChallengeId(certified.challenge_count)
-                && !self.pending.contains_key(&Obligation::Response { challenge: terms.challenge })
+                && known.is_none_or(|known| known.expiry_round.is_some() && !known.has_terms(terms))
         });
         if is_new
             && self.uncertified_count < MAX_UNCERTIFIED_CHALLENGES
@@ -219,6 +223,8 @@ impl Session {
             return;
         }
         let event = match result {
+            // Validators forget old obligations, and then call even a counted one too late.
+            _ if pending.is_counted => SessionEvent::Confirmed { obligation },
             ItemResult::Rejected { reason: Rejection::TooLate } => {
                 SessionEvent::TooLate { obligation }
             }
@@ -331,6 +337,5 @@ fn find_pending<'a>(
     job: &Job,
 ) -> Option<&'a mut Pending> {
     let pending = pending.get_mut(&job.statement.obligation)?;
-    let is_active = matches!(pending.stage, Stage::Building | Stage::Delivering);
-    (is_active && pending.version == job.version).then_some(pending)
+    (pending.is_active() && pending.version == job.version).then_some(pending)
 }

@@ -23,6 +23,8 @@ const SHORT_WINDOW: Scenario = Scenario {
     faults: BYZANTINE_FAULTS,
     faulty_thirds: 1,
     is_irregular: true,
+    slow_round_ms: 0,
+    loses_answers: false,
     is_congested: false,
     evaluation_backlog: Duration::ZERO,
 };
@@ -143,6 +145,21 @@ fn late_certificates_are_not_mistaken_for_censorship() {
     let summary = run_seeds(&Scenario { faulty_thirds: 0, evaluation_backlog, ..LONG_WINDOW });
     assert_eq!(summary.first_missed, None);
     assert!(summary.send_count * 100 <= summary.obligation_count * 110, "{summary:?}");
+}
+
+#[test]
+fn every_response_is_confirmed_when_rounds_suddenly_take_seconds() {
+    let evaluation_backlog = Duration::from_secs(5);
+    let scenario =
+        Scenario { faulty_thirds: 0, slow_round_ms: 2500, evaluation_backlog, ..SHORT_WINDOW };
+    assert_eq!(run_seeds(&scenario).first_missed, None);
+}
+
+#[test]
+fn counted_proof_gets_its_receipt_after_the_verdict() {
+    let scenario =
+        Scenario { faulty_thirds: 0, loses_answers: true, proof_margins: 6..=10, ..SHORT_WINDOW };
+    assert_ne!(run_seeds(&scenario).proof_receipt_p99, Duration::MAX);
 }
 
 #[test]

@@ -13,6 +13,9 @@ use super::pending::{Pending, Stage};
 use super::{CertifiedState, Session};
 use crate::policy::{Context, SessionEvent, SessionProgress};
 
+/// An overdue streamed challenge is forgotten after this many response windows.
+const OVERDUE_WINDOWS: u64 = 4;
+
 /// What a certified status says about an obligation.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Standing {
@@ -84,10 +87,10 @@ impl Session {
         for terms in &status.open_challenges {
             let obligation = Obligation::Response { challenge: terms.challenge };
             match self.pending.get_mut(&obligation) {
-                Some(pending) if (pending.slot, pending.seed) == (terms.slot, terms.seed) => {
+                Some(pending) if pending.has_terms(terms) => {
                     pending.deadline_round = Some(terms.earliest_deadline_round);
-                    if pending.stage == Stage::AwaitingTerms {
-                        (pending.stage, pending.delivery) = (Stage::Delivering, Default::default());
+                    if matches!(pending.stage, Stage::AwaitingTerms | Stage::Suspended) {
+                        pending.restart_delivery();
                     }
                 }
                 _ => {
@@ -132,7 +135,7 @@ impl Session {
                 self.uncertified_count += usize::from(!pending.is_certified());
                 self.next_scan_at = self.next_scan_at.min(pending.get_due_time(context));
             }
-            if is_kept && matches!(pending.stage, Stage::Building | Stage::Delivering) {
+            if is_kept && pending.is_active() {
                 let times = self.oldest_receipt_at.into_iter().chain(pending.receipted_at);
                 self.oldest_receipt_at = times.min();
             }
@@ -154,12 +157,7 @@ impl Session {
     ) -> bool {
         match standing {
             Standing::NotCommitted if pending.learned_at < included_until => {
-                // A receipt suggests that the challenge is real and its commit is late.
-                let expires_at = pending.learned_at + 4 * context.view.timing.poll_interval;
-                if pending.receipted_at.is_none() || expires_at < included_until {
-                    self.suspect_stream(context);
-                    return false;
-                }
+                return self.review_overdue_challenge(context, pending, included_until);
             }
             Standing::Open if pending.receipted_at.is_some_and(|time| time < included_until) => {
                 for signer in pending.delivery.iter_supporters(ItemResult::Receipted) {
@@ -170,20 +168,44 @@ impl Session {
             }
             Standing::NotCommitted | Standing::Open => {}
             _ if matches!(pending.stage, Stage::Finished | Stage::AwaitingTerms) => return false,
-            Standing::Closed => {
+            Standing::Closed if !pending.is_counted => {
                 pending.stage = Stage::AwaitingVerdict;
                 self.next_scan_at = context.now;
             }
-            Standing::Counted => {
-                // The provider is owed a receipt, also if its validator ordered it and then hung.
-                let has_receipt = pending.receipted_at.is_some() || pending.is_censored;
-                if has_receipt || !pending.delivery.is_started() || pending.failure_count > 0 {
-                    self.report_event(SessionEvent::Confirmed { obligation });
-                    return false;
-                }
+            Standing::Counted | Standing::Closed if pending.lacks_receipt() => {
+                pending.request_receipt();
+            }
+            Standing::Counted | Standing::Closed => {
+                self.report_event(SessionEvent::Confirmed { obligation });
+                return false;
             }
         }
         true
+    }
+
+    /// Returns whether a streamed challenge that no certificate shows still needs its entry.
+    fn review_overdue_challenge(
+        &mut self,
+        context: Context,
+        pending: &mut Pending,
+        included_until: Duration,
+    ) -> bool {
+        let certified_round = context.view.clock.head.commit_round;
+        if let Some(expiry_round) = pending.expiry_round {
+            return certified_round < expiry_round;
+        }
+        // A receipt suggests that the challenge is real and its commit is late.
+        let overdue_at = pending.learned_at + 4 * context.view.timing.poll_interval;
+        if pending.receipted_at.is_some() && included_until <= overdue_at {
+            return true;
+        }
+        self.suspect_stream(context);
+        let window_rounds = context.view.chain.parameters().response_window_rounds;
+        pending.expiry_round = Some(certified_round + OVERDUE_WINDOWS * window_rounds);
+        if pending.is_active() {
+            pending.stage = Stage::Suspended;
+        }
+        pending.delivery.is_started()
     }
 
     /// Handles the verified answer to `Action::FetchOwedSlots`, or `None` if there is none.
@@ -227,8 +249,16 @@ impl Session {
         self.verdict_fetch_at = context.now + context.view.timing.checkpoint_interval;
         self.next_scan_at = self.next_scan_at.min(self.verdict_fetch_at);
         for (obligation, verdict) in verdicts {
-            self.pending.remove(&obligation);
             self.inactive_count = self.inactive_count.saturating_sub(1);
+            if let Some(pending) = self.pending.get_mut(&obligation)
+                && verdict == Verdict::NotMissing
+                && pending.lacks_receipt()
+            {
+                pending.request_receipt();
+                self.next_scan_at = context.now;
+                continue;
+            }
+            self.pending.remove(&obligation);
             self.report_event(match verdict {
                 Verdict::Missing => SessionEvent::TooLate { obligation },
                 Verdict::NotMissing => SessionEvent::Confirmed { obligation },

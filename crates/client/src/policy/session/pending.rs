@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use proofledger_types::api::ItemResult;
 use proofledger_types::{
-    Digest, Obligation, Round, SlotContent, SlotId, Statement, ValidatorIndex,
+    Digest, Obligation, OpenChallenge, Round, SlotContent, SlotId, Statement, ValidatorIndex,
 };
 
 use super::{Action, Job};
@@ -17,6 +17,9 @@ pub(super) enum Stage {
     Delivering,
     /// A streamed challenge whose response was rejected.
     AwaitingTerms,
+    /// A streamed challenge that certificates should show by now. It is not resent, but its commit
+    /// may only be late, so it can still get its final event.
+    Suspended,
     /// The deadline passed before any status showed it as counted.
     AwaitingVerdict,
     /// A challenge that was declined or has had its final event.
@@ -34,12 +37,16 @@ pub(super) struct Pending {
     pub owed_index: usize,
     pub version: u32,
     pub learned_at: Duration,
+    /// The certified round at which an overdue streamed challenge is forgotten.
+    pub expiry_round: Option<Round>,
     pub stage: Stage,
     pub delivery: Delivery,
     /// The time of the last receipt that no certified status has contradicted.
     pub receipted_at: Option<Duration>,
     /// A validator dropped or hid it, so further sends are not speculative.
     pub is_censored: bool,
+    /// A certificate rules out a slash, so further sends only obtain a receipt.
+    pub is_counted: bool,
     /// Consecutive failures to build the evidence.
     pub failure_count: u32,
     postponed_until: Duration,
@@ -55,17 +62,47 @@ impl Pending {
             owed_index: 0,
             version: 0,
             learned_at: context.now,
+            expiry_round: None,
             stage: Stage::Delivering,
             delivery: Delivery::default(),
             receipted_at: None,
             is_censored: false,
+            is_counted: false,
             failure_count: 0,
             postponed_until: Duration::ZERO,
         })
     }
 
+    pub fn has_terms(&self, terms: &OpenChallenge) -> bool {
+        (self.slot, self.seed) == (terms.slot, terms.seed)
+    }
+
     pub fn is_certified(&self) -> bool {
         self.deadline_round.is_some()
+    }
+
+    /// The provider is owed a receipt, also if its validator ordered the submission and then failed.
+    pub fn lacks_receipt(&self) -> bool {
+        let has_receipt = self.receipted_at.is_some() || self.is_censored;
+        !has_receipt && self.delivery.is_started() && self.failure_count == 0
+    }
+
+    /// Continues the delivery of an obligation that has counted.
+    pub fn request_receipt(&mut self) {
+        self.is_counted = true;
+        if !self.is_active() {
+            self.restart_delivery();
+        }
+    }
+
+    /// Returns whether it is being sent. In any other stage, results are ignored.
+    pub fn is_active(&self) -> bool {
+        matches!(self.stage, Stage::Building | Stage::Delivering)
+    }
+
+    pub fn restart_delivery(&mut self) {
+        (self.stage, self.delivery, self.receipted_at) =
+            (Stage::Delivering, Delivery::default(), None);
     }
 
     /// Returns when it becomes too late to wait for a certified status.

@@ -45,6 +45,10 @@ pub struct Scenario {
     pub faulty_thirds: u64,
     /// Includes stalls, and commit times that jump or stand still.
     pub is_irregular: bool,
+    /// Added to each of the first 8 in every 50 rounds.
+    pub slow_round_ms: u64,
+    /// From 10 rounds before each deadline to 30 after it, the answers to submissions are lost.
+    pub loses_answers: bool,
     /// The client believes that the network is congested.
     pub is_congested: bool,
     /// In every other 15 s, evaluation and therefore certificates fall up to this far behind.
@@ -110,11 +114,12 @@ impl Scenario {
         let max_round_ms = *[1, 2].choose(rng).unwrap() * ROUND_INTERVAL_MS;
         let (mut elapsed_ms, mut clock_offset_ms) = (0, 1000 * HOUR_MS);
         let (mut round_times, mut commit_times_ms) = (Vec::new(), Vec::<u64>::new());
-        for _ in 0..last_round + parameters.period_rounds {
+        for round in 0..last_round + parameters.period_rounds {
             round_times.push(START_TIME + Duration::from_millis(elapsed_ms));
             let previous = commit_times_ms.last().copied().unwrap_or(0);
             commit_times_ms.push(previous.max(clock_offset_ms + elapsed_ms));
             elapsed_ms += rng.random_range(ROUND_INTERVAL_MS..=max_round_ms);
+            elapsed_ms += if round % 50 < 8 { self.slow_round_ms } else { 0 };
             match rng.random_range(0..600) {
                 _ if !self.is_irregular => {}
                 0 | 1 => elapsed_ms += rng.random_range(0..5000),

@@ -42,6 +42,7 @@ pub struct Simulation {
     /// How far a censor's statuses are behind.
     censor_delay: Duration,
     evaluation_backlog: Duration,
+    loses_answers: bool,
     view: NetworkView,
     budget: HedgeBudget,
     session: Session,
@@ -70,6 +71,7 @@ impl Simulation {
             validators: scenario.build_validators(view.chain.committee(), order, &mut rng),
             censor_delay: view.timing.poll_interval * (1 << rng.random_range(0..6)) / 4,
             evaluation_backlog: scenario.evaluation_backlog,
+            loses_answers: scenario.loses_answers,
             session: Session::new(Route::new(order[0], salt), false),
             rng,
             view,
@@ -257,7 +259,10 @@ impl Simulation {
         let result = match self.resolve_fault(submit_fault) {
             Fault::None => {
                 let round = self.model.get_round(self.now + latency);
-                let result = self.model.submit_item(&job, round);
+                let mut result = self.model.submit_item(&job, round);
+                if self.loses_answers && (round + 10) % self.model.parameters.period_rounds < 40 {
+                    result = ItemResult::Rejected { reason: Rejection::Undecided };
+                }
                 answered_at = self.now + 2 * latency;
                 if result == ItemResult::Receipted {
                     let round = round + ORDERING_ROUNDS + self.rng.random_range(1..=COMMIT_ROUNDS);
