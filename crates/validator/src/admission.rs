@@ -5,8 +5,8 @@ use std::sync::Arc;
 use proofledger_ledger::{ItemCheck, Ledger, SharedLedger};
 use proofledger_types::api::{ItemResult, Rejection, SubmitRequest, SubmitResponse};
 use proofledger_types::{
-    Chain, Domain, Receipt, Round, SignedMessage, SigningKey, Submission, SubmissionBody,
-    ValidatorIndex, encode,
+    Chain, Domain, Receipt, SignedMessage, SigningKey, Submission, SubmissionBody, ValidatorIndex,
+    encode,
 };
 
 use crate::mempool::{Batch, BatchOutcome, Priority};
@@ -203,7 +203,7 @@ fn check_item(
                 || matches!(check, ItemCheck::Admissible { .. }) =>
         {
             *next_market_sequence = Some(sequence + 1);
-            ItemCheck::Admissible { deadline_round: Round::MAX }
+            ItemCheck::Admissible { deadline_round: ledger.get_status().deadline_round }
         }
         _ => check,
     }
