@@ -67,6 +67,9 @@ Witnesses can also repair wrong receipts from the DAG, so most seeds of those sc
 A forwarding distance of `gc_depth` was on the list of wrong variants, but is not one. The
 forwarding block is itself at round k, above the floor of the commit that first passes k.
 
+Later changes to the generator let the single-peer mutant survive 300 schedules, so it has a named
+scenario too. All 34 mutants are caught, and each of the 12 properties reports at least one.
+
 ## Cost
 
 The goal was 50 ms of CPU per schedule. The first generator took 56 ms (4,000 schedules of 85 rounds

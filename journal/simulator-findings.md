@@ -8,6 +8,7 @@ A seed reproduces only at its commit: `cargo run -p proofledger-sim -- replay SE
 | --- | --- | --- | --- |
 | 31 and 4 at `37d4961`; about 20 of the first 500 seeds | A panic in the history backfill, or a backfill that never ends | The filled gap was removed inside the arguments of `info!`, which are not evaluated when that level is off. The replay prints a trace, so it passed: the failure vanished when observed. A node with a quieter log level would have crashed after its first snapshot install. | `bc43eeb` |
 | 570, 1381, 2020 and 3538 at `bc43eeb`; 4 of 4,000 | An honest validator signed an old round twice | After a rollback it asked its peers for its latest block. They had all restarted, and a restart reads only recent blocks, so a quorum knew nothing newer than the stale disk. | `8dde801`: a starting validator also catches up to the round that a quorum reports. The history then shows its blocks, or a snapshot puts it past them. |
+| 29306 at `e770ae0` | A request was never answered | Admission gave market operations no deadline, so a validator whose blocks were never ordered proposed them again for ever. | They expire with the period, as the ledger's own check says. |
 | None; found by reading the safety argument | A witness could promise to forward in a round that it had already proposed | It compared the round with its latest own block, which a pruned log or a lost disk can make it forget. | `7c1e6ef`: it compares with the highest round of its DAG too. No schedule reaches this case. |
 
 The first 20,000 schedules found no disagreement, no wrong verdict and no broken receipt.
@@ -16,10 +17,15 @@ The first 20,000 schedules found no disagreement, no wrong verdict and no broken
 
 Seed 8728 (the first schedules, before `5629405`) took 12 rounds to certify, with no fault active. An
 earlier equivocation had been seen by two of three honest validators. Those two stopped citing its author and the
-third went on, so each round that the author led had a split vote, although it now behaved. Seed 6288
-of a later generator gave the same lag after the same attack. Both ran before leader reputation, which demotes such an
-author. The promise of 10 rounds from the close held in the first trace; the stricter bound from the deadline did not.
-The check was left as it was.
+third went on, so each round that the author led had a split vote, although it now behaved. Leader
+reputation was expected to end this, and did not. Of about 51,000 schedules at `4573fa1` and `e770ae0`, seeds 19482, 40154
+and 41360 took 14, 11 and 11 rounds from the checkpoint's round, each after an attack with twins had
+ended. The trace of 19482 shows the same split: four validators cite the author and four do not.
+
+The guarantee counts from the close, and exempts Byzantine leaders from the stricter bound. The check applies
+that bound as soon as an attack ends, and was left so, because honest validators cause this split.
+These three seeds fail. Not tried: citing an excluded author's block when it leads the round, and
+forwarding the twins so that everyone excludes the author together.
 
 An experiment went beyond the fault model: one minority died for good while another lost its disks.
 The one failure in its first 8,000 schedules was a permanent stall. A wiped validator's last block cited a block

@@ -50,9 +50,10 @@ impl Simulation<'_> {
             self.progress.target.get_or_insert((round, self.now));
         }
         let Some((target_round, target_time)) = self.progress.target else { return Ok(()) };
-        let lagging =
-            self.iter_honest_processes().find(|process| !self.has_caught_up(process, target_round));
-        let lagging = lagging.map(|process| (process.id.validator, process.sequencer.get_status()));
+        let lagging = self.iter_honest_processes().find_map(|process| {
+            let deficit = self.find_deficit(process, target_round)?;
+            Some((process.id.validator, deficit, process.sequencer.get_status()))
+        });
         self.progress.is_finished = lagging.is_none();
         ensure!(
             Liveness,
@@ -67,14 +68,19 @@ impl Simulation<'_> {
         self.checker.leader_round >= self.schedule.get_last_deadline() + 4
     }
 
-    fn has_caught_up(&self, process: &Process, target_round: Round) -> bool {
+    /// Returns why `process` has not caught up with `target_round`.
+    fn find_deficit(&self, process: &Process, target_round: Round) -> Option<&'static str> {
         let records = &self.checker.report.records;
         let target_index =
             records.partition_point(|record| record.checkpoint.round < target_round) + 1;
-        process.is_ready()
-            && process.sequencer.consensus().own_round() > target_round
-            && process.has_answered_requests(target_round)
-            && self.hosts[process.id.to_usize()].disk.has_certified_history(target_index as u64)
+        let disk = &self.hosts[process.id.to_usize()].disk;
+        let conditions = [
+            (process.is_ready(), "not ready"),
+            (process.sequencer.consensus().own_round() > target_round, "no new own block"),
+            (process.has_answered_requests(target_round), "an unanswered request"),
+            (disk.has_certified_history(target_index as u64), "incomplete history"),
+        ];
+        conditions.into_iter().find_map(|(is_met, deficit)| (!is_met).then_some(deficit))
     }
 
     fn iter_honest_processes(&self) -> impl Iterator<Item = &Process> {
