@@ -13,7 +13,8 @@ pub struct NodeArguments {
     /// The node configuration file
     #[arg(long, value_name = "FILE", default_value = "node.toml")]
     pub config: PathBuf,
-    /// Read emulated link conditions from standard input, and exit at its end (for test clusters)
+    /// For test clusters: read emulated link conditions from standard input, start after the first
+    /// line and exit at the end
     #[arg(long)]
     pub control_stdin: bool,
 }

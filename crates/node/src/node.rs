@@ -92,6 +92,7 @@ pub(crate) fn run<E: Extension>(config: &NodeConfig, control_stdin: bool) -> any
     let mut sequencer_loop = SequencerLoop {
         workers: context.spawn_workers(&supervisor, log_writer, evaluator, extension.clone())?,
         log_commands: Vec::new(),
+        archive_commands: Vec::new(),
         request_counts: vec![0; chain.committee().size()],
         chain,
         sequencer,

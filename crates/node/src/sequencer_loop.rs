@@ -3,12 +3,13 @@
 use std::mem::take;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc::TrySendError;
 use std::time::{Duration, Instant, SystemTime};
 
 use prometheus_client::metrics::counter::Counter;
 use proofledger_transport::{Frame, Transport, TransportEvent};
 use proofledger_types::{Chain, ValidatorIndex, decode, encode};
-use proofledger_validator::{Effect, LogCommand, PeerMessage, Sequencer};
+use proofledger_validator::{ArchiveCommand, Effect, LogCommand, PeerMessage, Sequencer};
 use tracing::debug;
 
 use crate::Extension;
@@ -32,6 +33,8 @@ pub(crate) struct SequencerLoop<E> {
     pub sent_bytes: Counter,
     /// Commands wait here for the next sync, so the log thread wakes once a round.
     pub log_commands: Vec<LogCommand>,
+    /// Commands that found the archive's queue full. This thread must not wait for the disk.
+    pub archive_commands: Vec<ArchiveCommand>,
     /// The number of each peer's requests that are being served.
     pub request_counts: Vec<u8>,
 }
@@ -101,7 +104,7 @@ impl<E: Extension> SequencerLoop<E> {
                         self.workers.log.send(take(&mut self.log_commands))?;
                     }
                 }
-                Effect::Archive(command) => self.workers.archive.send(vec![command])?,
+                Effect::Archive(command) => self.archive_commands.push(command),
                 Effect::Evaluate(input) => evaluator_inputs.push(input),
                 Effect::Serve { peer, request } => {
                     let request_count = &mut self.request_counts[peer.to_usize()];
@@ -116,6 +119,13 @@ impl<E: Extension> SequencerLoop<E> {
                 }
             }
         }
+        if !self.archive_commands.is_empty()
+            && let Err(TrySendError::Full(commands)) =
+                self.workers.archive.try_send(take(&mut self.archive_commands))
+        {
+            self.archive_commands = commands;
+        }
+        self.sequencer.set_archive_busy(!self.archive_commands.is_empty());
         if !evaluator_inputs.is_empty() {
             self.workers.evaluator.send(evaluator_inputs)?;
         }

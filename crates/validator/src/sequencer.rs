@@ -75,6 +75,7 @@ pub struct Sequencer<Ticket> {
     pacing: Pacing,
     evaluation: EvaluationBacklog<Ticket>,
     log: LogBacklog,
+    is_archive_busy: bool,
     /// Votes for the evaluator. They are forwarded in groups, to wake its thread less often.
     new_votes: Vec<BlockVote>,
     /// The leader round of the last commit handed to the evaluator.
@@ -137,6 +138,7 @@ impl<Ticket> Sequencer<Ticket> {
             pacing: Pacing::new(leader_timeout),
             evaluation: EvaluationBacklog::new(),
             log: LogBacklog::default(),
+            is_archive_busy: false,
             new_votes,
             leader_round,
             is_connected: chain
@@ -251,6 +253,11 @@ impl<Ticket> Sequencer<Ticket> {
         self.resolve_tickets(tickets, BatchOutcome::Unsecured);
     }
 
+    /// While the archive is busy, the backfill pauses and there is no [`Effect::Archive`].
+    pub fn set_archive_busy(&mut self, is_busy: bool) {
+        self.is_archive_busy = is_busy;
+    }
+
     /// Acts on the inputs since the last call. `unix_time_ms` only labels an own block.
     pub fn advance(&mut self, now: Duration, unix_time_ms: u64) {
         self.advance_consensus(now);
@@ -335,6 +342,9 @@ impl<Ticket> Sequencer<Ticket> {
     }
 
     fn advance_catch_up(&mut self, now: Duration) {
+        if !self.is_archive_busy {
+            self.effects.extend(self.synchronizer.take_history().into_iter().map(Effect::Archive));
+        }
         let start_index = self.consensus.commit_state().index();
         while self.count_backlog_bytes() < MAX_CATCH_UP_BACKLOG_BYTES
             && let Some(fetched) =
@@ -346,9 +356,6 @@ impl<Ticket> Sequencer<Ticket> {
                     self.dispatch_commit(now, commit, CommitSource::Replayed { ignored_blocks });
                 }
                 Fetched::Snapshot(snapshot) => self.install_snapshot(now, snapshot),
-                Fetched::History(commands) => {
-                    self.effects.extend(commands.into_iter().map(Effect::Archive));
-                }
             }
         }
         if self.consensus.commit_state().index() > start_index {

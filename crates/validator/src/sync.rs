@@ -37,7 +37,6 @@ pub(crate) enum Fetched {
     /// The next commit and its ignored blocks.
     Commit(Arc<Commit>, Vec<u32>),
     Snapshot((Arc<Snapshot>, CommitState)),
-    History(Vec<ArchiveCommand>),
 }
 
 /// A blob that is needed, and the most bytes that it can have.
@@ -162,7 +161,11 @@ impl Synchronizer {
             .take_snapshot(commit_index)
             .map(Fetched::Snapshot)
             .or_else(|| self.commits.take_commit(commit_index))
-            .or_else(|| self.backfill.take_commands().map(Fetched::History))
+    }
+
+    /// Returns the backfilled history. No more is fetched until it has been taken.
+    pub fn take_history(&mut self) -> Vec<ArchiveCommand> {
+        self.backfill.take_commands()
     }
 
     /// Returns the requests to send. `is_behind` says that honest blocks are far above the DAG.

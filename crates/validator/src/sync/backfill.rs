@@ -45,8 +45,8 @@ impl Backfill {
         self.gaps.iter().map(|gap| gap.last_index + 1 - gap.first_index).sum()
     }
 
-    pub fn take_commands(&mut self) -> Option<Vec<ArchiveCommand>> {
-        Some(std::mem::take(&mut self.commands)).filter(|commands| !commands.is_empty())
+    pub fn take_commands(&mut self) -> Vec<ArchiveCommand> {
+        std::mem::take(&mut self.commands)
     }
 
     pub fn plan_blob(&self) -> Option<BlobRequest> {
