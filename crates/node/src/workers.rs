@@ -141,6 +141,6 @@ impl WorkerContext {
 /// Lets the threads on the receipt path run first when cores are scarce. Linux applies a nice value
 /// to the calling thread alone.
 pub(crate) fn lower_thread_priority() {
-    const NICE_INCREMENT: i32 = 5;
+    const NICE_INCREMENT: i32 = 10;
     rustix::process::nice(NICE_INCREMENT).expect("any thread may lower its priority");
 }

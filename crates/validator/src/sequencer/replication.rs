@@ -9,7 +9,7 @@ use crate::replication::get_forward_distance;
 use crate::{Batch, BatchOutcome, LogCommand, PayloadPosition, PeerMessage, ReplicationMessage};
 
 /// A mean evaluation delay above this shows a lack of CPU, which more messages would only worsen.
-const OVERLOAD_DELAY: Duration = Duration::from_millis(50);
+const OVERLOAD_DELAY: Duration = Duration::from_millis(150);
 /// No fragment is sent for this long after a lack of CPU.
 const OVERLOAD_PAUSE: Duration = Duration::from_secs(2);
 
