@@ -24,8 +24,9 @@ ended. The trace of 19482 shows the same split: four validators cite the author 
 
 The guarantee counts from the close, and exempts Byzantine leaders from the stricter bound. The check applies
 that bound as soon as an attack ends, and was left so, because honest validators cause this split.
-These three seeds fail. Not tried: citing an excluded author's block when it leads the round, and
-forwarding the twins so that everyone excludes the author together.
+An exclusion now ends when no quorum shares it, which fixed 19482 and 41360
+([random-workloads.md](random-workloads.md)). Seed 40154 still takes 11 rounds. Its attack ends in round 101, but
+had signed twins ahead for rounds up to 108 at least, so the equivocation goes on while the check counts from the deadline.
 
 An experiment went beyond the fault model: one minority died for good while another lost its disks.
 The one failure in its first 8,000 schedules was a permanent stall. A wiped validator's last block cited a block

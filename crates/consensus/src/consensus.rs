@@ -189,6 +189,7 @@ impl Consensus {
         // The envelope has parent digests only if a peer is unlikely to derive them.
         self.broadcast_message(now, Some(Message::Block(proposal.envelope.clone())));
         self.view.accept_proposal(now, proposal);
+        self.view.end_unshared_exclusions();
         self.advance(now);
     }
 

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use proofledger_types::{Chain, Round, ValidatorIndex};
+use proofledger_types::{Chain, Round, StakeTally, ValidatorIndex};
 
 use crate::committer::{Committer, linearize_history};
 use crate::dag::{Dag, Node, ResolvedBlock};
@@ -16,6 +16,8 @@ const MIN_RETAINED_ROUNDS: Round = 100;
 /// The length of an equivocator's exclusion, in units of `gc_depth` rounds. It is finite because
 /// an honest validator that lost its disk may equivocate once.
 const EXCLUSION_DEPTHS: Round = 10;
+/// The rounds that peers get to discover twins, and again for their next blocks to arrive.
+const EXCLUSION_DELAY_ROUNDS: Round = 3;
 
 pub(crate) fn get_lowest_retained_round(chain: &Chain, state: &CommitState) -> Round {
     state.leader_round().saturating_sub(chain.parameters().gc_depth.max(MIN_RETAINED_ROUNDS)) + 1
@@ -95,6 +97,28 @@ impl View {
         if peer.equivocation_round < Some(round) {
             peer.equivocation_round = Some(round);
             self.events.push_back(Event::Equivocation { author, round });
+        }
+    }
+
+    /// Ends each exclusion that no quorum shares. Validators that missed the twins, or forgot them
+    /// in a restart, cite the author, so every round that it leads would have a split vote.
+    pub fn end_unshared_exclusions(&mut self) {
+        let committee = self.chain.committee();
+        let round = self.dag.quorum_round().saturating_sub(EXCLUSION_DELAY_ROUNDS);
+        for author in committee.iter_validators() {
+            let twin_round = self.get_peer(author).equivocation_round.unwrap_or(0);
+            if !self.is_excluded(author)
+                || round <= twin_round.saturating_add(EXCLUSION_DELAY_ROUNDS)
+            {
+                continue;
+            }
+            let nodes = self.dag.get_nodes(round).iter();
+            let excluding = nodes.filter(|node| !node.has_strong_parent(author));
+            let tally =
+                StakeTally::from_validators(committee, excluding.map(|node| node.reference.author));
+            if !committee.is_quorum(tally.stake()) {
+                self.peers[author.to_usize()].excluded_until_round = 0;
+            }
         }
     }
 

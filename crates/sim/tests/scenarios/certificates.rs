@@ -1,7 +1,7 @@
 //! Mass outages and the delay of their certificates.
 
 use proofledger_consensus::CommitState;
-use proofledger_sim::{Counter, Fault, FaultKind, Load, Report, Schedule};
+use proofledger_sim::{Attack, Counter, Fault, FaultKind, Load, Report, Schedule};
 use proofledger_types::SlotId;
 
 use crate::{DEADLINE, POWER_CUT, run_checked, run_variants, sum_counter};
@@ -42,6 +42,24 @@ fn dark_slots_among_two_million_give_one_certificate_within_ten_rounds() {
     let mut schedule = build_outage_schedule(4, 2_000_000);
     schedule.parameters.period_rounds = 60;
     assert_outage_is_certified_in_time(&schedule, &run_checked(&schedule));
+}
+
+/// Three validators forget the twins in a restart, so only they cite the equivocator again.
+#[test]
+fn former_equivocator_does_not_split_the_votes_of_honest_validators() {
+    let reports = (0..8).map(|seed| {
+        let mut schedule = Schedule::new(seed, 7);
+        schedule.load.period_count = 3;
+        schedule.parameters.reputation_interval_commits = 1000;
+        schedule.faults = vec![
+            Fault::new(FaultKind::Byzantine(Attack::Equivocate), [0], 2).with_duration_ms(800),
+            Fault::new(POWER_CUT, 1..4, 15).with_duration_ms(100),
+        ];
+        run_checked(&schedule)
+    });
+    let certified_rounds = reports.flat_map(|mut report| report.certified_rounds.split_off(&30));
+    let max_lag = certified_rounds.map(|(round, certified)| certified - round).max().unwrap();
+    assert!(max_lag <= 4, "a certificate took {max_lag} rounds; a split vote adds 3");
 }
 
 fn check_outage_with_dead_leaders(slot_count: u32) {
