@@ -1,5 +1,7 @@
 //! Joins consensus with admission, the log, the evaluator, catch-up and recovery.
 
+mod catch_up;
+mod evaluation;
 mod pacing;
 mod replication;
 mod status;
@@ -8,33 +10,29 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use proofledger_consensus::{Block, BlockEnvelope, Commit, CommitState, Consensus, Event};
+use proofledger_consensus::{Block, BlockEnvelope, Consensus, Event};
 use proofledger_ledger::split_payload;
 use proofledger_types::api::{NodePhase, Rejection};
 use proofledger_types::{Chain, Round, ValidatorIndex, encode};
-use tracing::{debug, info, warn};
+use tracing::{debug, warn};
 
-use crate::backlog::{EvaluationBacklog, LogBacklog, Unevaluated};
+use crate::backlog::{EvaluationBacklog, LogBacklog};
 use crate::mempool::Mempool;
 use crate::recovery::Recovery;
 use crate::replication::{Planner, Replicator, Witness, get_forward_distance};
 use crate::startup::Replay;
-use crate::sync::{Fetched, Synchronizer};
+use crate::sync::Synchronizer;
 use crate::vote_outbox::VoteOutbox;
 use crate::{
-    Admission, ArchiveCommand, Batch, BatchOutcome, BlockVote, CommitSource, CommitSummary, Config,
-    Evaluator, EvaluatorInput, EvaluatorReport, LogCommand, PeerMessage, RecoveryAnswer,
-    ReplicationMessage, Snapshot, Store, StoreResult, SyncRequest,
+    Admission, ArchiveCommand, Batch, BatchOutcome, BlockVote, CommitSource, Config, Evaluator,
+    EvaluatorInput, LogCommand, PeerMessage, RecoveryAnswer, ReplicationMessage, Store,
+    StoreResult, SyncRequest,
 };
 use pacing::Pacing;
 
 /// The interval of the checks that no input triggers.
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_INPUT_INTERVAL: Duration = Duration::from_millis(4);
-/// An unanswered recovery query is repeated at this interval.
-const QUERY_INTERVAL: Duration = Duration::from_secs(1);
-/// Catch-up pauses while this much awaits the evaluator or the disk.
-const MAX_CATCH_UP_BACKLOG_BYTES: usize = 48 << 20;
 /// Blocks are dropped while this much awaits the evaluator or the disk. Catch-up replaces them.
 const MAX_BACKLOG_BYTES: usize = 192 << 20;
 
@@ -240,19 +238,6 @@ impl<Ticket> Sequencer<Ticket> {
         }
     }
 
-    pub fn handle_report(&mut self, now: Duration, report: EvaluatorReport) {
-        let EvaluatorReport::Evaluated { index, ignored_blocks } = report else {
-            return self.outbox.handle_report(report);
-        };
-        let Unevaluated { commit_digest, byte_count, tickets, .. } =
-            self.evaluation.pop(now, index);
-        if let Some(digest) = commit_digest {
-            let byte_count = byte_count as u64;
-            self.append_summary(CommitSummary { index, digest, byte_count, ignored_blocks });
-        }
-        self.resolve_tickets(tickets, BatchOutcome::Unsecured);
-    }
-
     /// While the archive is busy, the backfill pauses and there is no [`Effect::Archive`].
     pub fn set_archive_busy(&mut self, is_busy: bool) {
         self.is_archive_busy = is_busy;
@@ -341,58 +326,6 @@ impl<Ticket> Sequencer<Ticket> {
         self.pacing.observe_round(now, self.consensus.highest_round(), self.chain.parameters());
     }
 
-    fn advance_catch_up(&mut self, now: Duration) {
-        if !self.is_archive_busy {
-            self.effects.extend(self.synchronizer.take_history().into_iter().map(Effect::Archive));
-        }
-        let start_index = self.consensus.commit_state().index();
-        while self.count_backlog_bytes() < MAX_CATCH_UP_BACKLOG_BYTES
-            && let Some(fetched) =
-                self.synchronizer.poll_fetched(self.consensus.commit_state().index())
-        {
-            match fetched {
-                Fetched::Commit(commit, ignored_blocks) => {
-                    self.consensus.apply_commit(now, &commit);
-                    self.dispatch_commit(now, commit, CommitSource::Replayed { ignored_blocks });
-                }
-                Fetched::Snapshot(snapshot) => self.install_snapshot(now, snapshot),
-            }
-        }
-        if self.consensus.commit_state().index() > start_index {
-            self.advance_consensus(now);
-        }
-        let (commit_index, is_behind) =
-            (self.consensus.commit_state().index(), self.is_dag_behind());
-        for (peer, request) in self.synchronizer.plan_requests(now, commit_index, is_behind) {
-            self.send_message(peer, PeerMessage::SyncRequest(request));
-        }
-    }
-
-    /// Returns whether recovery ended in this call.
-    fn advance_recovery(&mut self, now: Duration) -> bool {
-        let Some(mut recovery) = self.recovery.take() else { return false };
-        if now >= self.next_query_at {
-            self.next_query_at = now + QUERY_INTERVAL;
-            for peer in self.chain.committee().iter_validators() {
-                if self.is_connected[peer.to_usize()] && !recovery.has_answer(peer) {
-                    self.send_message(peer, PeerMessage::RecoveryQuery);
-                }
-            }
-        }
-        let floor =
-            recovery.poll_signing_floor(now, self.consensus.highest_round(), self.is_dag_behind());
-        match floor {
-            None => self.recovery = Some(recovery),
-            Some(floor) => {
-                self.consensus.set_signing_floor(floor);
-                if recovery.is_disk_lost() {
-                    self.effects.push_back(Effect::Log(LogCommand::SetSigningFloor(Some(floor))));
-                }
-            }
-        }
-        floor.is_some()
-    }
-
     fn propose_block(&mut self, now: Duration, unix_time_ms: u64, round: Round) {
         let mut payload = encode(&self.outbox.take_header(round));
         let forwarded = self.witness.take_due_submissions(round);
@@ -414,75 +347,6 @@ impl<Ticket> Sequencer<Ticket> {
         self.new_votes.extend(extract_votes(&envelope.block));
         self.log.add_bytes(envelope.block.encoded_len());
         self.effects.push_back(Effect::Log(LogCommand::AppendBlock(envelope)));
-    }
-
-    fn append_summary(&mut self, summary: CommitSummary) {
-        self.log.add_bytes(size_of::<CommitSummary>());
-        self.effects.push_back(Effect::Log(LogCommand::AppendSummary(summary)));
-    }
-
-    /// Hands a commit to the log and to the evaluator.
-    fn dispatch_commit(&mut self, now: Duration, commit: Arc<Commit>, source: CommitSource) {
-        let byte_count = borsh::object_length(&commit).expect("a commit has an encoding");
-        if let CommitSource::Replayed { .. } = source {
-            self.log.add_bytes(byte_count);
-        }
-        self.witness.release_committed(&commit);
-        let own_blocks = commit.blocks.iter().filter(|block| block.author() == self.own_index);
-        let tickets =
-            own_blocks.flat_map(|block| self.mempool.take_committed(block.round())).collect();
-        let entry = Unevaluated {
-            index: commit.index,
-            commit_digest: Some(commit.compute_digest()),
-            byte_count,
-            queued_at: now,
-            checkpoint_round: None,
-            tickets,
-        };
-        self.track_evaluation(entry, commit.leader().round());
-        self.effects.push_back(Effect::Log(LogCommand::AppendCommit(commit.clone())));
-        self.forward_votes();
-        self.effects.push_back(Effect::Evaluate(EvaluatorInput::Commit(commit, source)));
-    }
-
-    fn install_snapshot(&mut self, now: Duration, (snapshot, state): (Arc<Snapshot>, CommitState)) {
-        info!(
-            commit_index = state.index(),
-            byte_count = snapshot.bytes.len(),
-            "installing a snapshot"
-        );
-        let entry = Unevaluated {
-            index: state.index(),
-            commit_digest: None,
-            byte_count: snapshot.bytes.len(),
-            queued_at: now,
-            checkpoint_round: None,
-            tickets: Vec::new(),
-        };
-        self.track_evaluation(entry, state.leader_round());
-        self.consensus.install_state(now, state);
-        self.synchronizer
-            .add_history_gap(self.outbox.certified_index() + 1, &snapshot.certified.checkpoint);
-        self.effects.push_back(Effect::Log(LogCommand::InstallSnapshot(snapshot.clone())));
-        self.effects.push_back(Effect::Evaluate(EvaluatorInput::Snapshot(snapshot)));
-    }
-
-    /// Adds `entry` to the backlog, with the consequences of its reaching `leader_round`.
-    fn track_evaluation(&mut self, mut entry: Unevaluated<Ticket>, leader_round: Round) {
-        let parameters = self.chain.parameters();
-        let next_checkpoint_round = parameters.round_up_to_checkpoint(self.leader_round + 1);
-        entry.checkpoint_round = Some(next_checkpoint_round).filter(|&round| round <= leader_round);
-        let floor = leader_round.saturating_sub(parameters.gc_depth);
-        entry.tickets.extend(self.mempool.requeue_collected(floor, leader_round));
-        self.evaluation.push(entry);
-        self.leader_round = leader_round;
-    }
-
-    fn forward_votes(&mut self) {
-        if !self.new_votes.is_empty() {
-            let votes = std::mem::take(&mut self.new_votes);
-            self.effects.push_back(Effect::Evaluate(EvaluatorInput::Votes(votes)));
-        }
     }
 
     fn count_backlog_bytes(&self) -> usize {

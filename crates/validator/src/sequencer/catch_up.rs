@@ -1,0 +1,93 @@
+//! Applies what catch-up fetched, and ends the recovery after a start.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use proofledger_consensus::CommitState;
+use tracing::info;
+
+use super::{Effect, Sequencer};
+use crate::backlog::Unevaluated;
+use crate::sync::Fetched;
+use crate::{CommitSource, EvaluatorInput, LogCommand, PeerMessage, Snapshot};
+
+/// An unanswered recovery query is repeated at this interval.
+const QUERY_INTERVAL: Duration = Duration::from_secs(1);
+/// Catch-up pauses while this much awaits the evaluator or the disk.
+const MAX_CATCH_UP_BACKLOG_BYTES: usize = 48 << 20;
+
+impl<Ticket> Sequencer<Ticket> {
+    pub(super) fn advance_catch_up(&mut self, now: Duration) {
+        if !self.is_archive_busy {
+            self.effects.extend(self.synchronizer.take_history().into_iter().map(Effect::Archive));
+        }
+        let start_index = self.consensus.commit_state().index();
+        while self.count_backlog_bytes() < MAX_CATCH_UP_BACKLOG_BYTES
+            && let Some(fetched) =
+                self.synchronizer.poll_fetched(self.consensus.commit_state().index())
+        {
+            match fetched {
+                Fetched::Commit(commit, ignored_blocks) => {
+                    self.consensus.apply_commit(now, &commit);
+                    self.dispatch_commit(now, commit, CommitSource::Replayed { ignored_blocks });
+                }
+                Fetched::Snapshot(snapshot) => self.install_snapshot(now, snapshot),
+            }
+        }
+        if self.consensus.commit_state().index() > start_index {
+            self.advance_consensus(now);
+        }
+        let (commit_index, is_behind) =
+            (self.consensus.commit_state().index(), self.is_dag_behind());
+        for (peer, request) in self.synchronizer.plan_requests(now, commit_index, is_behind) {
+            self.send_message(peer, PeerMessage::SyncRequest(request));
+        }
+    }
+
+    fn install_snapshot(&mut self, now: Duration, (snapshot, state): (Arc<Snapshot>, CommitState)) {
+        info!(
+            commit_index = state.index(),
+            byte_count = snapshot.bytes.len(),
+            "installing a snapshot"
+        );
+        let entry = Unevaluated {
+            index: state.index(),
+            commit_digest: None,
+            byte_count: snapshot.bytes.len(),
+            queued_at: now,
+            checkpoint_round: None,
+            tickets: Vec::new(),
+        };
+        self.track_evaluation(entry, state.leader_round());
+        self.consensus.install_state(now, state);
+        self.synchronizer
+            .add_history_gap(self.outbox.certified_index() + 1, &snapshot.certified.checkpoint);
+        self.effects.push_back(Effect::Log(LogCommand::InstallSnapshot(snapshot.clone())));
+        self.effects.push_back(Effect::Evaluate(EvaluatorInput::Snapshot(snapshot)));
+    }
+
+    /// Returns whether recovery ended in this call.
+    pub(super) fn advance_recovery(&mut self, now: Duration) -> bool {
+        let Some(mut recovery) = self.recovery.take() else { return false };
+        if now >= self.next_query_at {
+            self.next_query_at = now + QUERY_INTERVAL;
+            for peer in self.chain.committee().iter_validators() {
+                if self.is_connected[peer.to_usize()] && !recovery.has_answer(peer) {
+                    self.send_message(peer, PeerMessage::RecoveryQuery);
+                }
+            }
+        }
+        let floor =
+            recovery.poll_signing_floor(now, self.consensus.highest_round(), self.is_dag_behind());
+        match floor {
+            None => self.recovery = Some(recovery),
+            Some(floor) => {
+                self.consensus.set_signing_floor(floor);
+                if recovery.is_disk_lost() {
+                    self.effects.push_back(Effect::Log(LogCommand::SetSigningFloor(Some(floor))));
+                }
+            }
+        }
+        floor.is_some()
+    }
+}

@@ -1,0 +1,80 @@
+//! Hands commits and votes to the evaluator, and takes its reports.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use proofledger_consensus::Commit;
+use proofledger_types::Round;
+
+use super::{Effect, Sequencer};
+use crate::backlog::Unevaluated;
+use crate::{
+    BatchOutcome, CommitSource, CommitSummary, EvaluatorInput, EvaluatorReport, LogCommand,
+};
+
+impl<Ticket> Sequencer<Ticket> {
+    pub fn handle_report(&mut self, now: Duration, report: EvaluatorReport) {
+        let EvaluatorReport::Evaluated { index, ignored_blocks } = report else {
+            return self.outbox.handle_report(report);
+        };
+        let Unevaluated { commit_digest, byte_count, tickets, .. } =
+            self.evaluation.pop(now, index);
+        if let Some(digest) = commit_digest {
+            let byte_count = byte_count as u64;
+            self.append_summary(CommitSummary { index, digest, byte_count, ignored_blocks });
+        }
+        self.resolve_tickets(tickets, BatchOutcome::Unsecured);
+    }
+
+    /// Hands a commit to the log and to the evaluator.
+    pub(super) fn dispatch_commit(
+        &mut self,
+        now: Duration,
+        commit: Arc<Commit>,
+        source: CommitSource,
+    ) {
+        let byte_count = borsh::object_length(&commit).expect("a commit has an encoding");
+        if let CommitSource::Replayed { .. } = source {
+            self.log.add_bytes(byte_count);
+        }
+        self.witness.release_committed(&commit);
+        let own_blocks = commit.blocks.iter().filter(|block| block.author() == self.own_index);
+        let tickets =
+            own_blocks.flat_map(|block| self.mempool.take_committed(block.round())).collect();
+        let entry = Unevaluated {
+            index: commit.index,
+            commit_digest: Some(commit.compute_digest()),
+            byte_count,
+            queued_at: now,
+            checkpoint_round: None,
+            tickets,
+        };
+        self.track_evaluation(entry, commit.leader().round());
+        self.effects.push_back(Effect::Log(LogCommand::AppendCommit(commit.clone())));
+        self.forward_votes();
+        self.effects.push_back(Effect::Evaluate(EvaluatorInput::Commit(commit, source)));
+    }
+
+    /// Adds `entry` to the backlog, with the consequences of its reaching `leader_round`.
+    pub(super) fn track_evaluation(&mut self, mut entry: Unevaluated<Ticket>, leader_round: Round) {
+        let parameters = self.chain.parameters();
+        let next_checkpoint_round = parameters.round_up_to_checkpoint(self.leader_round + 1);
+        entry.checkpoint_round = Some(next_checkpoint_round).filter(|&round| round <= leader_round);
+        let floor = leader_round.saturating_sub(parameters.gc_depth);
+        entry.tickets.extend(self.mempool.requeue_collected(floor, leader_round));
+        self.evaluation.push(entry);
+        self.leader_round = leader_round;
+    }
+
+    pub(super) fn append_summary(&mut self, summary: CommitSummary) {
+        self.log.add_bytes(size_of::<CommitSummary>());
+        self.effects.push_back(Effect::Log(LogCommand::AppendSummary(summary)));
+    }
+
+    pub(super) fn forward_votes(&mut self) {
+        if !self.new_votes.is_empty() {
+            let votes = std::mem::take(&mut self.new_votes);
+            self.effects.push_back(Effect::Evaluate(EvaluatorInput::Votes(votes)));
+        }
+    }
+}
