@@ -68,6 +68,16 @@ function waitForOutageSlash() {
   });
 }
 
+/** Returns the provider with the most missed challenges. An offline provider misses all of them. */
+async function findOfflineProvider() {
+  /** @type {Map<number, number>} */
+  const missCounts = new Map();
+  for (const { provider } of (await waitForJson("missed-challenges?limit=10000")).items) {
+    missCounts.set(provider, (missCounts.get(provider) ?? 0) + 1);
+  }
+  return [...missCounts].sort((left, right) => right[1] - left[1])[0][0];
+}
+
 /** @param {string} name */
 function getPanel(name) {
   return page.getByRole("region", { name, exact: true });
@@ -176,13 +186,12 @@ describe("the explorer", () => {
   });
 
   test("lists the slots and slashes of a provider", async () => {
-    const { slot, provider } = await waitForOutageSlash();
+    const provider = await findOfflineProvider();
+    const [{ slot }] = (await waitForJson(`providers/${provider}/slots?limit=1`)).items;
     await submitSearch("Provider", provider);
-    await getPanel("Proofs counted")
-      .getByText(/^[\d,]+ of 1,000$/)
-      .waitFor();
+    await getPanel("Proofs counted").getByText("0 of 1,000", { exact: true }).waitFor();
     await getPanel("Slashes").getByRole("row").nth(15).waitFor();
-    await page.getByRole("row", { name: new RegExp(`^${slot} 1,073,741,824 `) }).waitFor();
+    await page.getByRole("row", { name: `${slot} 1,073,741,824 due`, exact: true }).waitFor();
   });
 
   test("explains an answered and a missed challenge", async () => {
