@@ -10,7 +10,7 @@ use crate::Ledger;
 use crate::challenges::ChallengeRequest;
 
 /// The most items in one block. A block with more is ignored.
-pub const MAX_ITEMS_PER_BLOCK: usize = 32_768;
+pub const MAX_ITEMS_PER_BLOCK: usize = 49_152;
 /// The most votes in one block. A block with more is ignored.
 pub const MAX_VOTES_PER_BLOCK: usize = 64;
 

@@ -15,6 +15,7 @@ mod witness;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use proofledger_ledger::MAX_ITEMS_PER_BLOCK;
 use proofledger_types::{Chain, Digest, Round};
 
 pub(crate) use plan::Planner;
@@ -23,6 +24,12 @@ pub(crate) use witness::Witness;
 
 /// The limit on all fragments of one round. A witness may have to put them all in one block.
 pub(crate) const MAX_FORWARDED_BYTES: usize = 384 << 10;
+const MAX_PREFIX_BYTES: usize = 16 << 10;
+/// The shortest encoding of an item: a proof whose `merkle` evidence has no opening.
+const MIN_ITEM_BYTES: usize = 9;
+// Promised items cannot wait for a later block, and the ledger ignores a block with too many.
+const _: () =
+    assert!((MAX_FORWARDED_BYTES + MAX_PREFIX_BYTES) / MIN_ITEM_BYTES <= MAX_ITEMS_PER_BLOCK);
 /// A witness refuses a fragment that is labelled more than this far above its DAG.
 const MAX_ROUNDS_AHEAD: Round = 4;
 
@@ -38,7 +45,7 @@ pub(crate) fn get_promise_horizon(chain: &Chain) -> Round {
 
 /// Returns the limit on the fragments of one block. Each acknowledgement hashes them all.
 fn get_max_prefix_bytes(chain: &Chain) -> usize {
-    (MAX_FORWARDED_BYTES / chain.committee().size()).min(16 << 10)
+    (MAX_FORWARDED_BYTES / chain.committee().size()).min(MAX_PREFIX_BYTES)
 }
 
 /// A position in the submissions of the author's first block from `round` on.
