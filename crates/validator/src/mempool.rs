@@ -232,3 +232,6 @@ impl<Ticket> Mempool<Ticket> {
 fn count_bytes<Ticket>(entries: &[Entry<Ticket>]) -> usize {
     entries.iter().map(|entry| entry.batch.bytes.len()).sum()
 }
+
+#[cfg(test)]
+mod tests;

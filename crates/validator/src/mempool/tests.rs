@@ -1,0 +1,34 @@
+use super::*;
+
+fn build_batch(byte_count: usize, item_count: usize, deadline_round: Round) -> Batch {
+    let mut batch = Batch::new(Priority::Obligation, false, 1);
+    batch.add_submission(&vec![0; byte_count], item_count, deadline_round);
+    batch
+}
+
+#[test]
+fn uncommitted_payload_is_limited_until_a_block_commits() {
+    let mut mempool = Mempool::new(&Committee::new(vec![1; 4]));
+    let batch = build_batch(MAX_SUBMIT_BYTES, 1, 1000);
+    let last_index = (1..1000).position(|round| {
+        mempool.add_batch(batch.clone(), round, None);
+        mempool.fill_payload(round, &mut Vec::new(), 0);
+        !mempool.has_capacity(&batch, false)
+    });
+    assert_eq!(last_index.map(|index| (index + 1) * MAX_SUBMIT_BYTES), Some(48 << 20));
+    assert_eq!(mempool.take_committed(1), [1]);
+    assert!(mempool.has_capacity(&batch, false));
+}
+
+#[test]
+fn item_limit_defers_the_latest_deadline_to_the_next_block() {
+    let mut mempool = Mempool::new(&Committee::new(vec![1; 4]));
+    for deadline_round in [30, 10, 20] {
+        let batch = build_batch(1, MAX_ITEMS_PER_BLOCK / 4, deadline_round);
+        mempool.add_batch(batch, deadline_round, None);
+    }
+    for round in [1, 2] {
+        mempool.fill_payload(round, &mut Vec::new(), MAX_ITEMS_PER_BLOCK / 2);
+    }
+    assert_eq!([1, 2].map(|round| mempool.take_committed(round)), [vec![10, 20], vec![30]]);
+}

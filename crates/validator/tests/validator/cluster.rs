@@ -1,0 +1,261 @@
+//! Validators that run in lockstep. The fuzz targets include this file too.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use proofledger_storage::{LogWriter, Storage};
+use proofledger_types::testnet::TestnetSeed;
+use proofledger_types::*;
+use proofledger_validator::*;
+use tempfile::TempDir;
+
+pub const SEED: TestnetSeed = TestnetSeed(3);
+/// The latency of every message.
+const STEP_DURATION: Duration = Duration::from_millis(20);
+const MAX_STEP_COUNT: usize = 5000;
+
+/// A genesis, and a real data directory from which validators restore and serve.
+pub struct Network {
+    pub chain: Arc<Chain>,
+    pub keys: Vec<ValidatorKeys>,
+    pub storage: Arc<Storage>,
+    registry: Arc<Registry>,
+    writer: LogWriter,
+    _directory: TempDir,
+}
+
+impl Network {
+    pub fn new(stakes: &[Stake]) -> Self {
+        let parameters = Parameters {
+            signatures: SignatureMode::Simulated,
+            min_round_interval_ms: 60,
+            period_rounds: 100,
+            checkpoint_interval_rounds: 4,
+            snapshot_interval_checkpoints: 10,
+            ..Parameters::default()
+        };
+        let registry = Arc::new(SEED.build_registry(1, 1, [ProviderId(0); 4096]));
+        let chain =
+            Arc::new(Chain::new(SEED.build_genesis(parameters, stakes, &registry)).unwrap());
+        let derive_keys = |index| ValidatorKeys::from_seed(&SEED.derive_validator_seed(index));
+        let keys = chain.committee().iter_validators().map(derive_keys).collect();
+        let directory = TempDir::new().unwrap();
+        Storage::initialize(directory.path(), &chain, ValidatorIndex(0)).unwrap();
+        let (storage, writer) =
+            Storage::open(directory.path(), &chain, ValidatorIndex(0), 8 << 20).unwrap();
+        Self { chain, keys, storage, registry, writer, _directory: directory }
+    }
+
+    /// Returns a copy of `empty`, which must have four stakes of 1, whose storage holds the history
+    /// that a lagging validator lacks.
+    pub fn record_history(empty: &Self) -> Self {
+        let mut cluster = Cluster::start_with_lagging_validator(empty, u64::MAX);
+        let (mut network, source) = (Self::new(&[1; 4]), cluster.validators.swap_remove(0));
+        network.writer.execute(source.log.into_iter().chain([LogCommand::Sync])).unwrap();
+        network.storage.archive(source.archive).unwrap();
+        network
+    }
+
+    fn start_validator(&self, index: usize, snapshot_threshold_commits: u64) -> Validator {
+        let (chain, keys) = (self.chain.clone(), self.keys[index].clone());
+        let own_index = ValidatorIndex(index as u16);
+        let config = Config {
+            chain: chain.clone(),
+            own_index,
+            keys: keys.clone(),
+            leader_timeout: Duration::from_millis(100),
+            receipt_target: Duration::ZERO,
+            snapshot_threshold_commits,
+        };
+        let (sequencer, evaluator) =
+            restore(config, self.registry.clone(), &*self.storage, Duration::ZERO, |_| Ok(()))
+                .unwrap();
+        let admission =
+            Admission::new(chain, own_index, keys.signing_key, evaluator.ledger().clone());
+        let (log, archive, outcomes, unevaluated, is_evaluator_paused) = Default::default();
+        Validator {
+            sequencer,
+            evaluator,
+            admission,
+            log,
+            archive,
+            outcomes,
+            unevaluated,
+            is_evaluator_paused,
+        }
+    }
+}
+
+pub struct Validator {
+    pub sequencer: Sequencer<usize>,
+    pub evaluator: Evaluator,
+    pub admission: Admission,
+    /// Every log command except `Sync`, which completes immediately.
+    pub log: Vec<LogCommand>,
+    /// The outcome of each batch, by ticket.
+    pub outcomes: Vec<Option<BatchOutcome>>,
+    pub is_evaluator_paused: bool,
+    archive: Vec<ArchiveCommand>,
+    unevaluated: Vec<EvaluatorInput>,
+}
+
+impl Validator {
+    /// Returns the pending request and the tickets of its batches.
+    pub fn start_request(
+        &mut self,
+        now: Duration,
+        submissions: Vec<Submission>,
+    ) -> (PendingRequest, std::ops::Range<usize>) {
+        let request = api::SubmitRequest { submissions, wait_for_commit: false };
+        let (pending, batches) = self.admission.admit_request(request, true);
+        let first_ticket = self.outcomes.len();
+        for batch in batches {
+            self.sequencer.handle_batch(now, batch, self.outcomes.len());
+            self.outcomes.push(None);
+        }
+        (pending, first_ticket..self.outcomes.len())
+    }
+
+    fn run_evaluator(&mut self, now: Duration) {
+        for input in self.unevaluated.drain(..) {
+            for effect in self.evaluator.handle_input(input).unwrap() {
+                match effect {
+                    EvaluatorEffect::Report(report) => self.sequencer.handle_report(now, report),
+                    EvaluatorEffect::Archive(command) => self.archive.push(command),
+                    _ => {}
+                }
+            }
+        }
+    }
+}
+
+pub struct Packet {
+    pub from: ValidatorIndex,
+    pub to: ValidatorIndex,
+    pub message: PeerMessage,
+}
+
+pub struct Cluster<'a> {
+    pub network: &'a Network,
+    /// The running validators, which are the first ones of the committee.
+    pub validators: Vec<Validator>,
+    pub now: Duration,
+    /// The messages that the next step delivers.
+    pub packets: Vec<Packet>,
+}
+
+impl<'a> Cluster<'a> {
+    /// Runs `running_count` validators until round 4.
+    pub fn start(network: &'a Network, running_count: usize) -> Self {
+        let mut cluster =
+            Self { network, validators: Vec::new(), now: Duration::ZERO, packets: Vec::new() };
+        (0..running_count).for_each(|_| cluster.add_validator(u64::MAX));
+        cluster.run_until_round(4);
+        cluster
+    }
+
+    /// Runs three validators past the rounds that they keep in memory, then starts a fourth.
+    pub fn start_with_lagging_validator(network: &'a Network, snapshot_threshold: u64) -> Self {
+        let mut cluster = Self::start(network, 3);
+        cluster.run_until_round(130);
+        cluster.add_validator(snapshot_threshold);
+        cluster
+    }
+
+    fn add_validator(&mut self, snapshot_threshold: u64) {
+        let index = self.validators.len();
+        let mut validator = self.network.start_validator(index, snapshot_threshold);
+        for (peer, peer_index) in self.validators.iter_mut().zip(0..) {
+            peer.sequencer.handle_connected(self.now, ValidatorIndex(index as u16));
+            validator.sequencer.handle_connected(self.now, ValidatorIndex(peer_index));
+        }
+        self.validators.push(validator);
+    }
+
+    pub fn run_step(&mut self) {
+        self.now += STEP_DURATION;
+        for Packet { from, to, message } in self.packets.drain(..) {
+            if let Some(validator) = self.validators.get_mut(to.to_usize()) {
+                validator.sequencer.handle_message(self.now, from, message);
+            }
+        }
+        for index in 0..self.validators.len() {
+            let validator = &mut self.validators[index];
+            if !validator.is_evaluator_paused {
+                validator.run_evaluator(self.now);
+            }
+            validator.sequencer.advance(self.now, self.now.as_millis() as u64);
+            self.apply_effects(ValidatorIndex(index as u16));
+        }
+    }
+
+    pub fn apply_effects(&mut self, from: ValidatorIndex) {
+        let validator = &mut self.validators[from.to_usize()];
+        let mut send_message = |to, message| self.packets.push(Packet { from, to, message });
+        while let Some(effect) = validator.sequencer.poll_effect() {
+            match effect {
+                Effect::Send { to, message } => send_message(to, message),
+                Effect::Broadcast(message) => (self.network.chain.committee().iter_validators())
+                    .filter(|&to| to != from)
+                    .for_each(|to| send_message(to, message.clone())),
+                Effect::Serve { peer, request } => {
+                    send_message(peer, serve_request(&*self.network.storage, request).unwrap());
+                }
+                Effect::Log(LogCommand::Sync) => {
+                    validator.sequencer.handle_log_synced(self.now);
+                    validator.sequencer.advance(self.now, self.now.as_millis() as u64);
+                }
+                Effect::Log(command) => validator.log.push(command),
+                Effect::Archive(command) => validator.archive.push(command),
+                Effect::Evaluate(input) => validator.unevaluated.push(input),
+                Effect::Resolve(ticket, outcome) => {
+                    assert_eq!(validator.outcomes[ticket].replace(outcome), None);
+                }
+            }
+        }
+    }
+
+    #[track_caller]
+    pub fn run_until(&mut self, mut condition: impl FnMut(&mut Self) -> bool) {
+        for _ in 0..MAX_STEP_COUNT {
+            if condition(self) {
+                return;
+            }
+            self.run_step();
+        }
+        panic!("the condition is false after {MAX_STEP_COUNT} steps");
+    }
+
+    /// Runs until the last validator has proposed `round`.
+    #[track_caller]
+    pub fn run_until_round(&mut self, round: Round) {
+        self.run_until(|cluster| cluster.get_round() >= round);
+    }
+
+    pub fn get_round(&self) -> Round {
+        self.validators.last().unwrap().sequencer.consensus().own_round()
+    }
+
+    /// Returns valid proofs of `slots` for the open period.
+    pub fn build_proofs(&self, slots: impl IntoIterator<Item = u32>) -> SubmissionBody {
+        let api::LedgerStatus { period, period_seed: seed, .. } =
+            self.validators[0].evaluator.ledger().read().get_status();
+        let proofs = slots.into_iter().map(SlotId).map(|slot| {
+            let obligation = Obligation::Proof { slot, period };
+            let statement = Statement { obligation, seed, content: SEED.derive_slot_content(slot) };
+            SlotProof { slot, evidence: Evidence::Token(statement.compute_token()) }
+        });
+        SubmissionBody::Proofs { provider: ProviderId(0), period, proofs: proofs.collect() }
+    }
+
+    pub fn sign_body(&self, body: SubmissionBody) -> Submission {
+        let seed = match body {
+            SubmissionBody::Proofs { provider, .. } | SubmissionBody::Response { provider, .. } => {
+                SEED.derive_provider_seed(provider)
+            }
+            SubmissionBody::Challenge { customer, .. } => SEED.derive_customer_seed(customer),
+            SubmissionBody::Market { .. } => SEED.derive_market_seed(),
+        };
+        body.sign(&self.network.chain, &seed.to_signing_key())
+    }
+}

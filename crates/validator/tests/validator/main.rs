@@ -1,0 +1,9 @@
+//! Drives validators through their public API, with loads and inputs that the simulator lacks.
+
+mod admission;
+mod cluster;
+mod corruption;
+mod overload;
+mod peer_messages;
+mod submissions;
+mod witness;

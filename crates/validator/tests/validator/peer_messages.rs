@@ -1,0 +1,181 @@
+//! No message of a Byzantine peer may crash, stall or split the honest validators.
+
+use std::sync::Arc;
+
+use proofledger_consensus::{Block, BlockHeader, BlockQuery, Message};
+use proofledger_types::*;
+use proofledger_validator::*;
+use proptest::collection::vec;
+use proptest::option;
+use proptest::prelude::*;
+
+use crate::cluster::*;
+use crate::corruption::*;
+
+/// Generates plausible values, and values next to the limits of each integer width.
+fn generate_integer() -> impl Strategy<Value = u64> + Clone {
+    let limits = prop::sample::select(vec![u64::MAX, u64::MAX / 2, 1 << 32, 1 << 16]);
+    prop_oneof![0..8_u64, 0..140_u64, (limits, 0..3_u64).prop_map(|(limit, gap)| limit - gap)]
+}
+
+fn generate_edits() -> impl Strategy<Value = Vec<Option<Edit>>> {
+    let start = prop_oneof![0..32_u16, any::<u16>()];
+    let value = prop_oneof![0..3_u8, Just(u8::MAX), any::<u8>()];
+    vec(option::weighted(0.3, (start, any::<u8>(), value)), 0..200)
+}
+
+fn generate_blob() -> impl Strategy<Value = BlobId> {
+    (0..5_usize, generate_integer(), generate_integer()).prop_map(|(kind, start, count)| {
+        let count = count as u32;
+        [
+            BlobId::Commits { start, count },
+            BlobId::SnapshotCheckpoint,
+            BlobId::Snapshot(start.wrapping_mul(10)),
+            BlobId::Checkpoints { start, count },
+            BlobId::Records { start, count },
+        ][kind]
+    })
+}
+
+fn generate_sync_request() -> impl Strategy<Value = SyncRequest> {
+    prop_oneof![
+        generate_integer().prop_map(|start| SyncRequest::Inventory { start }),
+        (generate_blob(), generate_integer())
+            .prop_map(|(blob, offset)| SyncRequest::Chunk { blob, offset }),
+    ]
+}
+
+fn generate_sync_response() -> impl Strategy<Value = SyncResponse> {
+    let summary = (generate_integer(), generate_integer(), vec(any::<u32>(), 0..3)).prop_map(
+        |(index, byte_count, ignored_blocks)| CommitSummary {
+            index,
+            digest: Digest::default(),
+            byte_count,
+            ignored_blocks,
+        },
+    );
+    let inventory = (generate_integer(), generate_integer(), vec(summary, 0..4)).prop_map(
+        |(last_commit_index, snapshot_commit_index, summaries)| Inventory {
+            last_commit_index,
+            snapshot_commit_index,
+            summaries,
+        },
+    );
+    let chunk = (generate_blob(), generate_integer(), any::<Option<Vec<u8>>>())
+        .prop_map(|(blob, offset, bytes)| SyncResponse::Chunk { blob, offset, bytes });
+    prop_oneof![inventory.prop_map(SyncResponse::Inventory), chunk]
+}
+
+fn generate_replication() -> impl Strategy<Value = ReplicationMessage> {
+    let position = (generate_integer(), prop_oneof![Just(0), generate_integer()])
+        .prop_map(|(round, offset)| PayloadPosition { round, offset: offset as u32 });
+    let fragment = (position.clone(), generate_integer(), any::<(Vec<u8>, u8)>()).prop_map(
+        |(start, count, (bytes, sync_delay_ms))| {
+            let fragment = Fragment { start, provider_count: count as u32, bytes: bytes.into() };
+            ReplicationMessage::Fragment { fragment, sync_delay_ms }
+        },
+    );
+    let acknowledgement = position.prop_map(|end| {
+        ReplicationMessage::Acknowledgement(Acknowledgement {
+            end,
+            digest: Digest::hash_bytes(&[]),
+        })
+    });
+    prop_oneof![Just(ReplicationMessage::Pong), fragment, acknowledgement]
+}
+
+/// Generates blocks that [`BYZANTINE`] signed, under its own index or one outside the committee.
+fn generate_block(network: &Network) -> impl Strategy<Value = Arc<Block>> + use<> {
+    let (chain, key) =
+        (network.chain.clone(), network.keys[BYZANTINE.to_usize()].signing_key.clone());
+    let author = prop_oneof![3 => Just(BYZANTINE), 1 => (4_u16..).prop_map(ValidatorIndex)];
+    let ages = prop_oneof![Just(vec![1; 4]), Just(vec![0; 4]), vec(any::<u8>(), 0..6)];
+    (generate_integer(), author, generate_integer(), ages, any::<Vec<u8>>()).prop_map(
+        move |(round, author, timestamp_ms, parent_ages, payload)| {
+            let parents_hash = Digest::hash_bytes(&[]);
+            let header = BlockHeader { round, author, timestamp_ms, parent_ages, parents_hash };
+            Arc::new(Block::sign_header(&chain, &key, header, payload.into()))
+        },
+    )
+}
+
+fn generate_message(network: &Network) -> impl Strategy<Value = PeerMessage> + use<> {
+    let query = (generate_integer(), generate_integer(), option::of(Just(Digest::default())))
+        .prop_map(|(round, author, digest)| BlockQuery {
+            round,
+            author: ValidatorIndex(author as u16),
+            digest,
+        });
+    let consensus = prop_oneof![
+        generate_block(network).prop_map_into().prop_map(Message::Block),
+        vec(generate_block(network).prop_map_into(), 0..4).prop_map(Message::FetchResponse),
+        vec(query, 0..4).prop_map(Message::FetchRequest),
+        vec(generate_integer(), 0..6)
+            .prop_map(|known_rounds| Message::HistoryRequest { known_rounds }),
+    ];
+    let answer = (generate_integer(), option::of(generate_block(network)))
+        .prop_map(|(round, latest_block)| RecoveryAnswer { round, latest_block });
+    prop_oneof![
+        3 => consensus.prop_map(PeerMessage::Consensus),
+        1 => Just(PeerMessage::RecoveryQuery),
+        1 => answer.prop_map(PeerMessage::RecoveryAnswer),
+        1 => generate_sync_request().prop_map(PeerMessage::SyncRequest),
+        2 => generate_sync_response().prop_map(PeerMessage::SyncResponse),
+        3 => generate_replication().prop_map(PeerMessage::Replication),
+    ]
+}
+
+#[test]
+fn corrupted_message_decodes_canonically_or_not_at_all() {
+    let network = Network::new(&[1; 4]);
+    let config = ProptestConfig::with_cases(5000);
+    proptest!(config, |(message in generate_message(&network), index: usize, value: u8)| {
+        let mut bytes = encode(&message);
+        let index = index % bytes.len();
+        prop_assert!(decode_message(&network, &bytes).is_some());
+        prop_assert!(decode_message(&network, &bytes[..index]).is_none());
+        bytes[index] = value;
+        decode_message(&network, &bytes);
+    });
+}
+
+#[test]
+fn extreme_sync_request_gets_a_bounded_answer() {
+    let history = Network::record_history(&Network::new(&[1; 4]));
+    assert!(history.storage.read_snapshot_bytes(30, 0, 1).unwrap().is_some());
+    proptest!(ProptestConfig::with_cases(5000), |(request in generate_sync_request())| {
+        check_sync_request(&history, request);
+    });
+}
+
+#[test]
+fn extreme_messages_stop_neither_a_ready_nor_a_starting_validator() {
+    let empty = Network::new(&[1; 4]);
+    let history = Network::record_history(&empty);
+    proptest!(ProptestConfig::with_cases(64), |(messages in vec(generate_message(&empty), 100))| {
+        let mut cluster = Cluster::start_with_lagging_validator(&empty, 1);
+        cluster.network = &history;
+        for message in messages {
+            for to in [1, 3].map(ValidatorIndex) {
+                cluster.packets.push(Packet { from: BYZANTINE, to, message: message.clone() });
+            }
+            cluster.run_step();
+        }
+        assert_progress(&mut cluster);
+    });
+}
+
+#[test]
+fn corrupted_live_traffic_is_harmless() {
+    let empty = Network::new(&[1; 4]);
+    proptest!(|(edits in generate_edits())| check_live_traffic(&empty, &edits));
+}
+
+#[test]
+fn corrupted_sync_responses_do_not_stop_a_catch_up() {
+    let empty = Network::new(&[1; 4]);
+    let history = Network::record_history(&empty);
+    proptest!(ProptestConfig::with_cases(128), |(edits in generate_edits(), uses_snapshot: bool)| {
+        check_catch_up(&empty, &history, uses_snapshot, &edits);
+    });
+}
