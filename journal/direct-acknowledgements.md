@@ -1,0 +1,65 @@
+# Receipts: at commit, from the DAG, or by direct acknowledgement
+
+**Problem.** The headline is the p99 time to a receipt on five regions. A fifth of the validators are in
+Tokyo, whose quorum is 233 ms away, so the p99 is Tokyo's p95. The floor is 243 ms: that round trip, jitter and
+two syncs. Everything above it is waiting for somebody's next block.
+
+| Design | Waits for | Commit |
+| --- | --- | --- |
+| At commit | own block, three more rounds, evaluation | `baseline` |
+| Secured block | own block (up to a round), a round trip, the peers' next blocks (up to a round) | 0c99ac6 |
+| Acknowledged fragments | a send delay, a round trip, one sync at the witness | 4f9de9a |
+
+All three remain in the product, because each is the fallback of the next. `receipt_target_ms = 100000` turns the
+third off, which is how the rows below were measured.
+
+@TABLE@
+
+## Options that were not built
+
+- **Acknowledging whole blocks** removes only the peers' wait. A round takes 65 to 70 ms, because Frankfurt and
+  Dallas need each other for a quorum, so the estimate was 243 + 0.95 x 65 = 305 ms. That misses 300 ms before
+  any CPU time.
+- **Acknowledged 10 ms batches to everyone** would be 19,800 messages a second per validator, seven times the
+  block traffic, and 200 syncs a second.
+- **Sending Tokyo's clients to Washington** looks free in `bench`, where clients have no emulated delay. A real
+  client would pay 164 + 91 ms, so it would be a gain of the benchmark only. The SDK keeps its first choice.
+
+## What made fragments affordable
+
+Only the slowest path needs hurrying. Each validator measures its round trips and gives each peer a slack: the
+target minus the round trip. It waits two thirds of that slack before it sends, and tells the witness that it may
+wait the last third for a sync that it needs anyway. Whatever is left goes out in the same socket write as the next
+block. Witnesses are the peers with the most stake per message, up to a quorum plus 8% of stake. A validator whose
+DAG receipts meet the target sends nothing, so a LAN pays only for pings.
+
+In a healthy run on separate machines, a Tokyo validator used witnesses at every commit, one in Dallas at 43% of
+them, and those in the other regions at 5 to 12%.
+
+## Safety
+
+An acknowledgement has to survive the author being cut off for good, so it is a promise to forward: "my block of
+round r + 16 contains these bytes unless they are committed". The rest of the argument is that of a secured block
+([guarantees](../docs/guarantees.md)). Five details were needed, and the first draft lacked the first two:
+
+1. An author that loses power before its block is synced reuses the label for other bytes, and a witness's
+   cumulative offset could match by chance. The acknowledgement therefore carries a digest of the bytes.
+2. A witness must refuse a round that it may already have proposed, even if it has forgotten that block. An
+   independent reading of the argument found this.
+3. One bad client signature voids a block, so a witness verifies what it forwards, and promises only if it knows
+   every signer's key.
+4. A witness that lost its disk has lost its promises, so recovery lasts 20 rounds longer.
+5. A promise is released by the commit, not by seeing the author's block. An author that loses its disk can
+   equivocate and stop being cited, and its receipts must still hold.
+
+Forwarding is not staggered among witnesses. When an author dies, its clients have usually resubmitted within 16
+rounds, and a witness drops whatever the ledger has counted.
+
+## A wrong guess
+
+On one machine the stampede already needs 24 of 32 cores, so the first version paused fragments as soon as
+evaluation lagged by 50 ms, which there meant always. Forcing them on cost only 1.3 cores in the sequencer and log
+threads, and moved the steady 5 s windows from 368-397 ms to 307-317 ms. The threshold is now 150 ms (72f30a9).
+
+At ten times the market a block holds more than the 3.8 KB that a witness accepts for one author and round, so most
+receipts come from the DAG there. That limit is what a witness could be forced to put in one block.
