@@ -38,6 +38,7 @@ for `/health/ready`, and was discarded.
   1,000 providers only from 0.67 to 0.87 ms down to 0.56 ms. The guess was half right.
 - The worst endpoint at 20 million slots was `/v1/slashes?provider=`: 3.3 ms at p50 and 26 ms at p99. A
   provider's slots are scattered, so each slash cost one 8 KiB row of the slash table, 14 µs.
-  Not yet tried: whole slashes in the provider index, for about 30 more bytes each.
-- The 20-million-slot run was meant to have a 3% outage. The load generator stalled at 180,000 proofs/s
+  The provider index now holds whole slashes, for about 30 more bytes each. Side by side, with 4.5 million
+  slashes and 125,000 proofs/s, p50 fell from 0.88 to 0.36 ms and p99 from 10.8 to 1.6 ms.
+- The first 20-million-slot run was meant to have a 3% outage. The load generator stalled at 180,000 proofs/s
   on the loaded machine, so the history had 18 million slashes and the validators were almost idle.

@@ -19,8 +19,7 @@ pub const GROUP_HEIGHT: usize = 4;
 pub const CHUNKS_PER_GROUP: usize = 1 << GROUP_HEIGHT;
 /// A row of this many slashes fits in 8 KiB. redb rounds a row up to a power of two.
 pub const SLASHES_PER_ROW: usize = 180;
-/// A row of this many sequence numbers fits in 4 KiB.
-pub const SEQUENCES_PER_ROW: usize = 500;
+
 /// Bounds the rows that one lookup in [`SLASHED_SLOTS`] scans.
 pub const SLOTS_PER_BUCKET: u32 = 2048;
 
@@ -41,8 +40,9 @@ pub const MISSED_CHALLENGES: Schema<u64, (CheckpointIndex, u64)> = Schema::new("
 pub const SLASHES: Schema<u64, Vec<Slash>> = Schema::new("slashes");
 /// The slots of one row of [`SLASHES`], keyed by period, slot bucket and the key of that row.
 pub const SLASHED_SLOTS: Schema<(Period, u32, u64), Vec<SlotId>> = Schema::new("slashed_slots");
-/// Ascending sequence numbers of slashes, keyed by their provider and the last of them.
-pub const PROVIDER_SLASHES: Schema<(u32, u64), Vec<u64>> = Schema::new("provider_slashes");
+/// Copies of slashes, keyed by their provider and the last sequence number. A provider's slashes
+/// are scattered over [`SLASHES`], so an index of sequence numbers would cost a row for each.
+pub const PROVIDER_SLASHES: Schema<(u32, u64), Vec<Slash>> = Schema::new("provider_slashes");
 
 /// Creates the tables that do not exist, since a read transaction cannot.
 pub fn create_tables(transaction: &WriteTransaction) -> Result<()> {

@@ -204,23 +204,15 @@ impl View {
         limit: usize,
     ) -> Result<Page<Slash>> {
         let coverage = self.get_coverage(Sequence::Slashes, cursor)?;
-        let table = SLASHES.open(&self.transaction)?;
+        let is_included = |slash: &Slash| slash.sequence >= cursor;
         let Some(ProviderId(provider)) = provider else {
-            let slashes =
-                flatten_rows(table.iter_rows(cursor..)?, |slash| slash.sequence >= cursor);
+            let table = SLASHES.open(&self.transaction)?;
+            let slashes = flatten_rows(table.iter_rows(cursor..)?, is_included);
             return coverage.collect_page(slashes, limit, |slash| slash.sequence);
         };
-        let index = PROVIDER_SLASHES.open(&self.transaction)?;
-        let index_rows = index.iter_rows((provider, cursor)..=(provider, u64::MAX))?;
-        let mut row: Vec<Slash> = Vec::new();
-        let slashes = flatten_rows(index_rows, |&sequence| sequence >= cursor).map(|sequence| {
-            let sequence = sequence?;
-            if row.last().is_none_or(|last| last.sequence < sequence) {
-                row = table.get_next_row(sequence)?.1;
-            }
-            let position = row.binary_search_by_key(&sequence, |slash| slash.sequence);
-            Ok(row[position.map_err(|_| SLASHES.report_corruption(sequence))?])
-        });
+        let table = PROVIDER_SLASHES.open(&self.transaction)?;
+        let slashes =
+            flatten_rows(table.iter_rows((provider, cursor)..=(provider, u64::MAX))?, is_included);
         coverage.collect_page(slashes, limit, |slash| slash.sequence)
     }
 }

@@ -118,13 +118,13 @@ impl HistoryWriter {
 
     fn index_providers(&self, slashes: &[Slash]) -> Result<()> {
         let mut provider_slashes = PROVIDER_SLASHES.open_mut(&self.0)?;
-        let mut entries: Vec<_> =
-            slashes.iter().map(|slash| (slash.provider.0, slash.sequence)).collect();
-        entries.sort_unstable();
-        let groups = entries.chunk_by(|left, right| left.0 == right.0);
-        for row in groups.flat_map(|group| group.chunks(SEQUENCES_PER_ROW)) {
-            let sequences = row.iter().map(|&(_, sequence)| sequence).collect();
-            provider_slashes.insert_row(row[row.len() - 1], &sequences)?;
+        let get_key = |slash: &Slash| (slash.provider.0, slash.sequence);
+        let mut sorted: Vec<_> = slashes.iter().collect();
+        sorted.sort_by_cached_key(|slash| slash.provider);
+        let groups = sorted.chunk_by(|left, right| left.provider == right.provider);
+        for row in groups.flat_map(|group| group.chunks(SLASHES_PER_ROW)) {
+            let row: Vec<_> = row.iter().map(|&&slash| slash).collect();
+            provider_slashes.insert_row(get_key(&row[row.len() - 1]), &row)?;
         }
         Ok(())
     }
