@@ -55,11 +55,14 @@ round r + 16 contains these bytes unless they are committed". The rest of the ar
 Forwarding is not staggered among witnesses. When an author dies, its clients have usually resubmitted within 16
 rounds, and a witness drops whatever the ledger has counted.
 
-## A wrong guess
+## Wrong guesses
 
 On one machine the stampede already needs 24 of 32 cores, so the first version paused fragments as soon as
 evaluation lagged by 50 ms, which there meant always. Forcing them on cost only 1.3 cores in the sequencer and log
 threads, and moved the steady 5 s windows from 368-397 ms to 307-317 ms. The threshold is now 150 ms (72f30a9).
 
-At ten times the market a block holds more than the 3.8 KB that a witness accepts for one author and round, so most
-receipts come from the DAG there. That limit is what a witness could be forced to put in one block.
+A witness may have to put all fragments of a round in one block, so they were limited to 384 KiB divided equally:
+3.8 KB per author, four times the mean. The 17 s test stampede gave 286 ms, but the full one gave 338 and 340 ms in
+every window. The nodes' own histograms showed one slow validator. Another slot count had moved the most challenged
+slot to a provider in Tokyo, whose responses come in bursts of about 26 per commit, and what did not fit waited for
+the DAG. Authors now get equal shares of 256 KiB and share another 128 KiB, up to 16 KiB each.

@@ -30,6 +30,8 @@ const MIN_ITEM_BYTES: usize = 9;
 // Promised items cannot wait for a later block, and the ledger ignores a block with too many.
 const _: () =
     assert!((MAX_FORWARDED_BYTES + MAX_PREFIX_BYTES) / MIN_ITEM_BYTES <= MAX_ITEMS_PER_BLOCK);
+/// The limit on the fragments of one block. Each acknowledgement hashes them all.
+const MAX_PREFIX_BYTES: usize = 16 << 10;
 /// A witness refuses a fragment that is labelled more than this far above its DAG.
 const MAX_ROUNDS_AHEAD: Round = 4;
 

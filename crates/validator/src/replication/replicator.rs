@@ -4,10 +4,10 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use proofledger_types::{Chain, Committee, Digest, Round, ValidatorIndex};
+use proofledger_types::{Committee, Digest, Round, ValidatorIndex};
 
 use super::plan::Route;
-use super::{Acknowledgement, Fragment, PayloadPosition, ReplicationMessage, get_max_prefix_bytes};
+use super::{Acknowledgement, Fragment, MAX_PREFIX_BYTES, PayloadPosition, ReplicationMessage};
 
 /// Acknowledgements for older blocks are ignored. The DAG has secured those, or never will.
 const MAX_PREFIXES: usize = 12;
@@ -42,13 +42,13 @@ impl Replicator {
     pub fn append_bytes(
         &mut self,
         now: Duration,
-        chain: &Chain,
+
         round: Round,
         bytes: &[u8],
         provider_count: u32,
     ) -> Option<PayloadPosition> {
         let length = self.prefixes.get(&round).map_or(0, |prefix| prefix.bytes.len()) + bytes.len();
-        if self.routes.is_empty() || length > get_max_prefix_bytes(chain) {
+        if self.routes.is_empty() || length > MAX_PREFIX_BYTES {
             return None;
         }
         if self.prefixes.len() > MAX_PREFIXES {

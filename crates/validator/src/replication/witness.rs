@@ -9,11 +9,15 @@ use proofledger_ledger::split_payload;
 use proofledger_types::{Chain, Digest, Round, Submission, ValidatorIndex};
 
 use super::{
-    Acknowledgement, Fragment, MAX_ROUNDS_AHEAD, PayloadPosition, get_forward_distance,
-    get_max_prefix_bytes,
+    Acknowledgement, Fragment, MAX_FORWARDED_BYTES, MAX_PREFIX_BYTES, MAX_ROUNDS_AHEAD,
+    PayloadPosition, get_forward_distance,
 };
 use crate::Admission;
 
+/// The prefixes of one label may all have to go into one block. They get this many bytes in equal
+/// shares, and [`SHARED_BYTES`] more in order of arrival, for the authors with busy providers.
+const RESERVED_BYTES: usize = MAX_FORWARDED_BYTES - SHARED_BYTES;
+const SHARED_BYTES: usize = 128 << 10;
 /// An author gets no further promises while this many of its prefixes are uncommitted. That bounds
 /// what every witness has to forward when commits stall.
 const MAX_PREFIXES_PER_AUTHOR: usize = 10;
@@ -64,15 +68,17 @@ impl Witness {
         if fragment.provider_count > self.provider_count {
             self.provider_count = self.admission.count_providers();
         }
-        let Author { prefixes, suspended_until_round } = &mut self.authors[author.to_usize()];
         let length = offset as usize + fragment.bytes.len();
+        let has_capacity = self.has_capacity(round, length, fragment.bytes.len());
+        let Author { prefixes, suspended_until_round } = &mut self.authors[author.to_usize()];
+
         // An own block can be forgotten with its pruned log or lost disk, but then the DAG is above it.
         let last_round = consensus.own_round().max(consensus.highest_round());
         let is_acceptable = (*suspended_until_round..=consensus.highest_round() + MAX_ROUNDS_AHEAD)
             .contains(&round)
             && last_round < round + get_forward_distance(&self.chain)
             && fragment.provider_count <= self.provider_count
-            && length <= get_max_prefix_bytes(&self.chain)
+            && has_capacity
             && !fragment.bytes.is_empty()
             && match prefixes.get(&round) {
                 Some(prefix) => prefix.len() == offset as usize,
@@ -84,6 +90,15 @@ impl Witness {
             let end = PayloadPosition { round, offset: length as u32 };
             Acknowledgement { end, digest: Digest::hash_bytes(prefix) }
         })
+    }
+
+    /// Returns whether a prefix labelled `round` may grow by `added_bytes` to `length`.
+    fn has_capacity(&self, round: Round, length: usize, added_bytes: usize) -> bool {
+        let share = RESERVED_BYTES / self.authors.len();
+        let prefixes = self.authors.iter().filter_map(|author| author.prefixes.get(&round));
+        let shared_lengths = prefixes.map(|prefix| prefix.len().saturating_sub(share));
+        length <= MAX_PREFIX_BYTES
+            && (length <= share || shared_lengths.sum::<usize>() + added_bytes <= SHARED_BYTES)
     }
 
     /// Forgets the prefixes that `commit` orders.

@@ -30,7 +30,7 @@ impl<Ticket> Sequencer<Ticket> {
             return None;
         }
         let round = self.consensus.own_round() + 1;
-        self.replicator.append_bytes(now, &self.chain, round, &batch.bytes, batch.provider_count)
+        self.replicator.append_bytes(now, round, &batch.bytes, batch.provider_count)
     }
 
     pub(super) fn update_routes(&mut self, now: Duration) {
