@@ -24,7 +24,6 @@ pub(crate) use witness::Witness;
 
 /// The limit on all fragments of one round. A witness may have to put them all in one block.
 pub(crate) const MAX_FORWARDED_BYTES: usize = 384 << 10;
-const MAX_PREFIX_BYTES: usize = 16 << 10;
 /// The shortest encoding of an item: a proof whose `merkle` evidence has no opening.
 const MIN_ITEM_BYTES: usize = 9;
 // Promised items cannot wait for a later block, and the ledger ignores a block with too many.
