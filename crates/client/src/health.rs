@@ -10,6 +10,7 @@ use tokio::time::sleep;
 
 use crate::ClientError;
 use crate::client::Shared;
+use crate::policy::NetworkView;
 
 const MONITOR_INTERVAL: Duration = Duration::from_millis(100);
 /// A timer that fires later than this shows that the process is short of CPU.
@@ -54,6 +55,23 @@ impl Health {
     }
 }
 
+/// Returns the validators whose every submission would need a hedge, which the budget cannot cover.
+/// They hold at most 1/3 of stake, because otherwise the whole network is slow.
+fn select_outliers(
+    view: &NetworkView,
+    silent: Vec<ValidatorIndex>,
+    latencies: &[(Duration, ValidatorIndex)],
+) -> Vec<ValidatorIndex> {
+    let slow = latencies
+        .iter()
+        .filter(|(latency, validator)| *latency > view.hedge_delay && !silent.contains(validator));
+    let slow_or_silent = slow.map(|(_, validator)| validator).chain(&silent).copied().collect();
+    [slow_or_silent, silent]
+        .into_iter()
+        .find(|validators| !view.exceeds_one_third(validators.iter().copied()))
+        .unwrap_or_default()
+}
+
 impl Shared {
     /// Refills the hedge budget, detects congestion and finds silent validators.
     pub async fn monitor_validators(self: Arc<Self>) {
@@ -63,7 +81,8 @@ impl Shared {
             sleep(MONITOR_INTERVAL).await;
             self.budget.deposit_time(MONITOR_INTERVAL);
             let (now, view) = (self.get_time(), self.view.load_full());
-            if now > due_at + MAX_TIMER_LAG {
+            let is_timer_late = now > due_at + MAX_TIMER_LAG;
+            if is_timer_late {
                 starved_until = now + STARVATION_HOLD;
             }
             let (mut latencies, mut silent) = (Vec::new(), Vec::new());
@@ -76,13 +95,15 @@ impl Shared {
             }
             // More than 1/3 of stake is silent only if the whole network is slow.
             let is_slow = now < starved_until || view.exceeds_one_third(silent.iter().copied());
+            let outliers = select_outliers(&view, silent, &latencies);
             self.update_view(|view| {
                 view.update_latencies(latencies);
                 view.session_count = self.session_count.load(Relaxed);
                 view.is_congested |= is_slow;
             });
-            if !is_slow {
-                silent.into_iter().for_each(|validator| self.mark_failing(validator, &"silent"));
+            // After a late timer, answers may have arrived that are not yet read.
+            for validator in outliers.into_iter().filter(|_| !is_timer_late) {
+                self.mark_failing(validator, &"silent or slow");
             }
         }
     }
@@ -126,8 +147,31 @@ impl Shared {
             delay = (2 * delay).min(self.timing.poll_interval / 2).max(MIN_PROBE_DELAY);
         }
         let mut health = link.health.lock();
-        (health.silent_since, health.recovered_at) = (None, self.get_time());
+        (health.latency, health.silent_since, health.recovered_at) = (None, None, self.get_time());
         tracing::debug!(%validator, "using validator again");
         self.update_view(|view| view.set_failing(validator, false));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proofledger_types::testnet::TestnetSeed;
+    use proofledger_types::{Chain, Parameters, Registry};
+
+    use super::*;
+
+    #[test]
+    fn slow_validators_are_outliers_only_up_to_a_third_of_stake() {
+        let genesis =
+            TestnetSeed(0).build_genesis(Parameters::default(), &[1; 7], &Registry::default());
+        let view = NetworkView::new(Arc::new(Chain::new(genesis).unwrap()), &mut rand::rng());
+        let list_outliers = |slow_count: u16| {
+            let get_latency = |index| view.hedge_delay * if index < slow_count { 2 } else { 1 };
+            let latencies: Vec<_> =
+                (0..7).map(|index| (get_latency(index), ValidatorIndex(index))).collect();
+            select_outliers(&view, vec![ValidatorIndex(6)], &latencies)
+        };
+        assert_eq!(list_outliers(1), [0, 6].map(ValidatorIndex));
+        assert_eq!(list_outliers(2), [ValidatorIndex(6)]);
     }
 }

@@ -173,7 +173,7 @@ impl Session {
         let (mut targets, mut is_budgeted) = (Vec::new(), context.view.is_congested);
         for job in jobs {
             let Some(pending) = find_pending(&mut self.pending, job) else { continue };
-            is_budgeted |= pending.is_speculative(context.view);
+            is_budgeted |= pending.is_speculative(context);
             let wave = pending.choose_wave(context);
             let mut selected = pending.delivery.select_targets(context.view, &self.route, wave);
             selected.retain(|validator| !targets.contains(validator));

@@ -25,6 +25,7 @@ const SHORT_WINDOW: Scenario = Scenario {
     is_irregular: true,
     slow_round_ms: 0,
     loses_answers: false,
+    is_budget_empty: false,
     is_congested: false,
     evaluation_backlog: Duration::ZERO,
 };
@@ -122,6 +123,12 @@ fn byzantine_third_causes_no_miss_with_two_checkpoints_per_window() {
 #[test]
 fn byzantine_third_causes_no_miss_while_the_client_sheds_load() {
     assert_eq!(run_seeds(&Scenario { is_congested: true, ..SHORT_WINDOW }).first_missed, None);
+}
+
+#[test]
+fn silent_third_causes_no_miss_when_the_hedge_budget_is_empty() {
+    let scenario = Scenario { faults: &[Fault::Hang], is_budget_empty: true, ..SHORT_WINDOW };
+    assert_eq!(run_seeds(&scenario).first_missed, None);
 }
 
 #[test]

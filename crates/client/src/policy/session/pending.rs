@@ -8,7 +8,7 @@ use proofledger_types::{
 };
 
 use super::{Action, Job};
-use crate::policy::{Context, Delivery, NetworkView, Wave};
+use crate::policy::{Context, Delivery, Wave};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Stage {
@@ -135,17 +135,19 @@ impl Pending {
     }
 
     /// Returns whether another send draws on the hedge budget, because an earlier one may count.
-    pub fn is_speculative(&self, view: &NetworkView) -> bool {
-        (self.receipted_at.is_some() || self.delivery.is_awaiting_answer(view))
-            && (!self.is_censored || view.is_congested)
+    pub fn is_speculative(&self, context: Context) -> bool {
+        let has_receipt = self.receipted_at.is_some();
+        let is_at_risk =
+            self.is_censored || (!has_receipt && context.now >= self.get_urgent_time(context));
+        (has_receipt || self.delivery.is_awaiting_answer(context.view))
+            && (!is_at_risk || context.view.is_congested)
     }
 
     /// Returns whether the first send of the due wave is allowed, and postpones the wave if not.
     pub fn try_reserve_wave(&mut self, context: Context) -> bool {
         let is_urgent = self.choose_wave(context) != Wave::Gradual;
         let is_allowed = !self.delivery.is_exhausted(context.view)
-            && (!self.is_speculative(context.view)
-                || context.budget.withdraw_sends(1, is_urgent) == 1);
+            && (!self.is_speculative(context) || context.budget.withdraw_sends(1, is_urgent) == 1);
         if !is_allowed {
             self.postponed_until = context.now + 2 * context.view.timing.round_interval;
         }

@@ -49,6 +49,8 @@ pub struct Scenario {
     pub slow_round_ms: u64,
     /// From 10 rounds before each deadline to 30 after it, the answers to submissions are lost.
     pub loses_answers: bool,
+    /// Other sessions of the client use up the hedge budget.
+    pub is_budget_empty: bool,
     /// The client believes that the network is congested.
     pub is_congested: bool,
     /// In every other 15 s, evaluation and therefore certificates fall up to this far behind.

@@ -41,8 +41,7 @@ pub struct Simulation {
     validators: Vec<ValidatorModel>,
     /// How far a censor's statuses are behind.
     censor_delay: Duration,
-    evaluation_backlog: Duration,
-    loses_answers: bool,
+    scenario: Scenario,
     view: NetworkView,
     budget: HedgeBudget,
     session: Session,
@@ -70,8 +69,7 @@ impl Simulation {
             query_count: 0,
             validators: scenario.build_validators(view.chain.committee(), order, &mut rng),
             censor_delay: view.timing.poll_interval * (1 << rng.random_range(0..6)) / 4,
-            evaluation_backlog: scenario.evaluation_backlog,
-            loses_answers: scenario.loses_answers,
+            scenario: scenario.clone(),
             session: Session::new(Route::new(order[0], salt), false),
             rng,
             view,
@@ -138,6 +136,9 @@ impl Simulation {
 
     fn run_tick(&mut self) {
         self.budget.deposit_time(TICK);
+        if self.scenario.is_budget_empty {
+            self.budget.withdraw_sends(usize::MAX, true);
+        }
         if self.now >= self.timeout_at {
             self.update_session(Session::handle_timeout);
         }
@@ -230,8 +231,8 @@ impl Simulation {
         let ValidatorModel { latency, lag, status_fault, .. } =
             self.validators[validator.to_usize()];
         let phase_ms = (self.now - START_TIME).as_millis() as u64 % 30_000;
-        let backlog =
-            Duration::from_millis(phase_ms.saturating_sub(15_000)).min(self.evaluation_backlog);
+        let backlog = Duration::from_millis(phase_ms.saturating_sub(15_000))
+            .min(self.scenario.evaluation_backlog);
         let delay = match self.resolve_fault(status_fault) {
             Fault::None => Some(lag + backlog),
             Fault::Censor => Some(self.censor_delay),
@@ -260,7 +261,9 @@ impl Simulation {
             Fault::None => {
                 let round = self.model.get_round(self.now + latency);
                 let mut result = self.model.submit_item(&job, round);
-                if self.loses_answers && (round + 10) % self.model.parameters.period_rounds < 40 {
+                if self.scenario.loses_answers
+                    && (round + 10) % self.model.parameters.period_rounds < 40
+                {
                     result = ItemResult::Rejected { reason: Rejection::Undecided };
                 }
                 answered_at = self.now + 2 * latency;
