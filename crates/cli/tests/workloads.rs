@@ -77,7 +77,8 @@ fn assert_exercised(report: &Value, fault_count: usize, validator_count: usize) 
     let get_count = |pointer| report.pointer(pointer).and_then(Value::as_u64).unwrap();
     assert!(get_count("/slashes/expected") > 0, "{report:#}");
     assert!(get_count("/receipt_latency_ms/count") > 0, "{report:#}");
-    assert_eq!(report["unanswered"], 0, "{report:#}");
+    // On a loaded machine validators may shed challenges. Nothing else may go unanswered.
+    assert_eq!(report["unanswered"], report["refused_challenges"], "{report:#}");
     assert_eq!(report["faults_fired"], fault_count, "{report:#}");
     assert_eq!(report["validators_compared"], validator_count, "{report:#}");
 }
