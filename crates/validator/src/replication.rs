@@ -44,11 +44,6 @@ pub(crate) fn get_promise_horizon(chain: &Chain) -> Round {
     MAX_ROUNDS_AHEAD + get_forward_distance(chain)
 }
 
-/// Returns the limit on the fragments of one block. Each acknowledgement hashes them all.
-fn get_max_prefix_bytes(chain: &Chain) -> usize {
-    (MAX_FORWARDED_BYTES / chain.committee().size()).min(MAX_PREFIX_BYTES)
-}
-
 /// A position in the submissions of the author's first block from `round` on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct PayloadPosition {
