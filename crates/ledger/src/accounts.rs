@@ -30,7 +30,7 @@ pub struct Account {
 
 /// The owner of a slot, and the index of the slot in the owner's `owed_slots`.
 #[derive(Clone, Copy)]
-struct Placement {
+pub struct Placement {
     owner: ProviderId,
     owed_index: u32,
 }
@@ -81,8 +81,11 @@ impl Accounts {
     }
 
     pub fn get_owner(&self, slot: SlotId) -> Option<ProviderId> {
-        let owner = self.placements.get(slot.to_usize())?.owner;
-        (owner != UNOWNED.owner).then_some(owner)
+        Some(self.get_placement(slot)?.owner)
+    }
+
+    pub fn get_placement(&self, slot: SlotId) -> Option<Placement> {
+        self.placements.get(slot.to_usize()).copied().filter(|found| found.owner != UNOWNED.owner)
     }
 
     /// Returns the account of `provider`, which must exist, and marks its status as changed.
@@ -105,9 +108,8 @@ impl Accounts {
         std::mem::replace(&mut self.changed, cleared)
     }
 
-    /// Records the first counted proof for `slot`, which must have an owner.
-    pub fn mark_proved(&mut self, slot: SlotId) {
-        let Placement { owner, owed_index } = self.placements[slot.to_usize()];
+    /// Records the first counted proof for the slot with this placement.
+    pub fn mark_proved(&mut self, Placement { owner, owed_index }: Placement) {
         let account = self.edit_account(owner);
         account.proved.insert(owed_index as usize);
         account.proved_count += 1;

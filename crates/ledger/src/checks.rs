@@ -80,7 +80,7 @@ impl Ledger {
 
     /// Loads the slot records that `body` names into the cache. In a loop that does nothing else,
     /// the misses of successive submissions overlap.
-    pub(crate) fn prefetch_slots(&self, body: &SubmissionBody) {
+    pub fn prefetch_slots(&self, body: &SubmissionBody) {
         let registry = &self.state.market.registry;
         let load_owner = |slot| _ = black_box(self.accounts.get_owner(slot));
         let load_record =
@@ -90,6 +90,7 @@ impl Ledger {
                 for proof in proofs {
                     load_owner(proof.slot);
                     load_record(proof.slot);
+                    black_box(self.state.open_period.proved.contains(proof.slot.to_usize()));
                 }
             }
             SubmissionBody::Challenge { slot, .. } => load_owner(slot),

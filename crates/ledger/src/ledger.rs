@@ -69,7 +69,8 @@ impl Ledger {
     pub(crate) fn from_state(chain: Arc<Chain>, state: State) -> Self {
         let mut accounts = Accounts::new(&state.market);
         for index in state.open_period.proved.iter_ones() {
-            accounts.mark_proved(SlotId(index as u32));
+            let placement = accounts.get_placement(SlotId(index as u32));
+            accounts.mark_proved(placement.expect("a proved slot has an owner"));
         }
         state.challenges.restore_open_counts(&mut accounts);
         Self { chain, state, accounts }
@@ -108,9 +109,9 @@ impl Ledger {
 
     fn apply_item(&mut self, item: &Item) {
         match *item {
-            Item::Proof(slot) => {
+            Item::Proof(slot, placement) => {
                 if self.state.open_period.proved.insert(slot.to_usize()) {
-                    self.accounts.mark_proved(slot);
+                    self.accounts.mark_proved(placement);
                 }
             }
             Item::Response(id) => self.state.challenges.mark_answered(&mut self.accounts, id),

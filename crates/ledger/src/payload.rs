@@ -7,12 +7,17 @@ use proofledger_types::{
 };
 
 use crate::Ledger;
+use crate::accounts::Placement;
 use crate::challenges::ChallengeRequest;
 
 /// The most items in one block. A block with more is ignored.
 pub const MAX_ITEMS_PER_BLOCK: usize = 49_152;
 /// The most votes in one block. A block with more is ignored.
 pub const MAX_VOTES_PER_BLOCK: usize = 64;
+/// Submissions are checked in groups whose bodies and slot records fit in the L1 cache.
+const CHECK_GROUP_SIZE: usize = 64;
+/// The encoded size of a submission with one `token` proof.
+const TYPICAL_SUBMISSION_BYTES: usize = 114;
 
 /// What a validator adds to its block on its own behalf.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -33,10 +38,14 @@ pub fn split_payload(mut payload: &[u8]) -> Option<(PayloadHeader, &[u8])> {
 /// Proofs and responses are already valid: their validity was fixed with the obligation, so nothing
 /// in the same commit can change it. The others depend on the items ordered before them.
 pub enum Item {
-    Proof(SlotId),
+    /// The placement is copied while it is in the cache. It changes only between periods.
+    Proof(SlotId, Placement),
     Response(ChallengeId),
     Challenge(ChallengeRequest),
-    Market { sequence: u64, operation: Box<MarketOperation> },
+    Market {
+        sequence: u64,
+        operation: Box<MarketOperation>,
+    },
 }
 
 /// A well-formed payload whose signatures are not verified yet.
@@ -54,7 +63,10 @@ pub fn parse_payload<'a>(
     is_replay: bool,
 ) -> Option<ParsedPayload<'a>> {
     let (header, mut unread) = split_payload(payload)?;
-    let (mut bodies, mut signatures, mut item_count) = (Vec::new(), Vec::new(), 0);
+    let capacity = unread.len() / TYPICAL_SUBMISSION_BYTES;
+    let mut items = Vec::with_capacity(capacity);
+    let mut signatures = Vec::with_capacity(if is_replay { 0 } else { capacity });
+    let (mut bodies, mut item_count) = (Vec::with_capacity(capacity.min(CHECK_GROUP_SIZE)), 0);
     while !unread.is_empty() {
         let encoded = unread;
         let body = SubmissionBody::deserialize(&mut unread).ok()?;
@@ -69,11 +81,10 @@ pub fn parse_payload<'a>(
             signatures.push(SignedMessage { public_key, message, signature });
         }
         bodies.push(body);
-    }
-    bodies.iter().for_each(|body| ledger.prefetch_slots(body));
-    let mut items = Vec::with_capacity(item_count);
-    for body in bodies {
-        append_items(ledger, body, &mut items);
+        if bodies.len() == CHECK_GROUP_SIZE || unread.is_empty() {
+            bodies.iter().for_each(|body| ledger.prefetch_slots(body));
+            bodies.drain(..).for_each(|body| append_items(ledger, body, &mut items));
+        }
     }
     Some(ParsedPayload { certificate: header.certificate, items, signatures })
 }
@@ -83,7 +94,8 @@ fn append_items(ledger: &Ledger, body: SubmissionBody, items: &mut Vec<Item>) {
     match body {
         SubmissionBody::Proofs { ref proofs, .. } => {
             let valid_indexes = (0..proofs.len()).filter(|&index| is_admissible(index));
-            items.extend(valid_indexes.map(|index| Item::Proof(proofs[index].slot)));
+            let to_item = |slot| Some(Item::Proof(slot, ledger.accounts.get_placement(slot)?));
+            items.extend(valid_indexes.filter_map(|index| to_item(proofs[index].slot)));
         }
         SubmissionBody::Response { challenge, .. } => {
             items.extend(is_admissible(0).then_some(Item::Response(challenge)));

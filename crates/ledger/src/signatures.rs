@@ -17,24 +17,32 @@ pub struct BlockSignatures<'a> {
 /// Returns, for each of `blocks`, whether all its signatures are valid.
 pub fn verify_blocks(chain: &Chain, blocks: &[BlockSignatures]) -> Vec<bool> {
     let shared_blocks = blocks.iter().filter(|block| !block.is_isolated);
-    let mut shared = shared_blocks.map(|block| block.signatures).collect::<Vec<_>>().concat();
-    if shared.len() > MAX_BATCH_SIZE {
-        // This puts the signatures of one key in the same batch.
-        shared.sort_unstable_by_key(|signed| signed.public_key.0[0]);
-    }
-    let are_shared_valid = verify_batches(chain, &shared);
+    let are_shared_valid =
+        verify_batches(chain, shared_blocks.flat_map(|block| block.signatures).collect());
     let verify_block = |block: &BlockSignatures| {
-        are_shared_valid && !block.is_isolated || verify_batches(chain, block.signatures)
+        are_shared_valid && !block.is_isolated
+            || verify_batches(chain, block.signatures.iter().collect())
     };
     blocks.iter().map(verify_block).collect()
 }
 
-fn verify_batches(chain: &Chain, signatures: &[SignedMessage]) -> bool {
+fn verify_batches(chain: &Chain, mut signatures: Vec<&SignedMessage>) -> bool {
     if signatures.is_empty() {
         return true;
     }
     let batch_count = signatures.len().div_ceil(MAX_BATCH_SIZE);
+    if batch_count > 1 {
+        // This puts the signatures of one key in the same batch.
+        let mut buckets = vec![Vec::new(); 256];
+        for signed in signatures {
+            buckets[usize::from(signed.public_key.0[0])].push(signed);
+        }
+        signatures = buckets.concat();
+    }
     let batches: Vec<_> = signatures.chunks(signatures.len().div_ceil(batch_count)).collect();
-    let verify_batch = |batch: &&[_]| chain.verify_signatures(Domain::Submission, batch);
+    let verify_batch = |batch: &&[&SignedMessage]| {
+        let batch: Vec<_> = batch.iter().map(|&&signed| signed).collect();
+        chain.verify_signatures(Domain::Submission, &batch)
+    };
     !map_items(&batches, batch_count > 1, verify_batch).contains(&false)
 }
