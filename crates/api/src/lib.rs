@@ -36,6 +36,8 @@ pub use server::serve;
 pub trait Sequencing: Send + Sync {
     /// Queues `batch` for a block. A dropped sender counts as [`BatchOutcome::Unsecured`].
     fn submit_batch(&self, batch: Batch) -> oneshot::Receiver<BatchOutcome>;
+    /// Returns whether a batch of challenges would be refused as overloaded.
+    fn is_shedding_challenges(&self) -> bool;
     fn get_consensus_status(&self) -> ConsensusStatus;
     fn get_peer_statuses(&self) -> Vec<PeerStatus>;
     /// Returns the first-ranked validator of each of the next rounds.

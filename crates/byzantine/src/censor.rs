@@ -27,6 +27,10 @@ impl Sequencing for CensoringSequencer {
         outcome
     }
 
+    fn is_shedding_challenges(&self) -> bool {
+        self.inner.is_shedding_challenges()
+    }
+
     fn get_consensus_status(&self) -> ConsensusStatus {
         self.inner.get_consensus_status()
     }

@@ -40,6 +40,7 @@ pub(crate) struct SequencerHandle {
     pub status: RwLock<PublishedStatus>,
     /// Unless it is set, a batch waits for the sequencer's next wake-up, which precedes its block.
     pub is_replicating: AtomicBool,
+    pub is_shedding_challenges: AtomicBool,
 }
 
 pub(crate) struct SequencerInbox {
@@ -57,6 +58,7 @@ impl SequencerHandle {
             waker,
             status: RwLock::default(),
             is_replicating: false.into(),
+            is_shedding_challenges: false.into(),
         };
         (Arc::new(handle), SequencerInbox { completions, batches })
     }
@@ -84,6 +86,10 @@ impl Sequencing for SequencerHandle {
             }
         }
         outcome
+    }
+
+    fn is_shedding_challenges(&self) -> bool {
+        self.is_shedding_challenges.load(Relaxed)
     }
 
     fn get_consensus_status(&self) -> ConsensusStatus {

@@ -51,6 +51,8 @@ impl<E: Extension> SequencerLoop<E> {
             self.sequencer.advance(now, unix_time.as_millis() as u64);
             self.execute_effects()?;
             self.handle.is_replicating.store(self.sequencer.is_replicating(), Relaxed);
+            let is_shedding = self.sequencer.is_shedding_challenges(now);
+            self.handle.is_shedding_challenges.store(is_shedding, Relaxed);
 
             let status = self.sequencer.get_status();
             if now >= next_publish_at {

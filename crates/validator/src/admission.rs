@@ -50,22 +50,24 @@ impl Admission {
     /// batches to `Sequencer::handle_batch`, and their outcomes to [`Self::finish_request`].
     ///
     /// The host has enforced `MAX_SUBMIT_BYTES` and `MAX_SUBMIT_ITEMS`. `is_ready` says whether
-    /// the sequencer's phase is `Ready`.
+    /// the sequencer's phase is `Ready`, and `is_shedding` is its `is_shedding_challenges`.
     pub fn admit_request(
         &self,
         request: SubmitRequest,
         is_ready: bool,
+        is_shedding: bool,
     ) -> (PendingRequest, Vec<Batch>) {
         let SubmitRequest { submissions, wait_for_commit } = request;
         let encodings: Vec<_> = submissions.iter().map(encode).collect();
         let rejections = match is_ready {
-            true => self.authenticate_submissions(&submissions, &encodings),
+            true => self.authenticate_submissions(&submissions, &encodings, is_shedding),
             false => vec![Some(Rejection::NotReady); submissions.len()],
         };
         let mut items = Vec::with_capacity(submissions.len());
         let mut batches: Vec<Batch> = Vec::new();
         let mut next_market_sequence = None;
         let ledger = self.ledger.read();
+        submissions.iter().for_each(|submission| ledger.prefetch_slots(&submission.body));
         for ((Submission { body, .. }, encoding), rejection) in
             submissions.iter().zip(&encodings).zip(rejections)
         {
@@ -142,7 +144,7 @@ impl Admission {
     /// ledger may be behind the peer's, so no other rejection is a reason to drop one.
     pub(crate) fn select_pending(&self, submissions: Vec<Submission>) -> Vec<Submission> {
         let encodings: Vec<_> = submissions.iter().map(encode).collect();
-        let rejections = self.authenticate_submissions(&submissions, &encodings);
+        let rejections = self.authenticate_submissions(&submissions, &encodings, false);
         let ledger = self.ledger.read();
         let is_settled = |body: &SubmissionBody, item_index| {
             matches!(ledger.check_item(body, item_index), ItemCheck::Decided(result)
@@ -161,16 +163,26 @@ impl Admission {
 
     /// Returns, for each submission, the reason why its signature is not acceptable. One bad
     /// signature in a block would void all its submissions, receipted ones included.
+    ///
+    /// If `is_shedding`, a new challenge is refused without the cost of verifying its signature.
     fn authenticate_submissions(
         &self,
         submissions: &[Submission],
         encodings: &[Vec<u8>],
+        is_shedding: bool,
     ) -> Vec<Option<Rejection>> {
         let ledger = self.ledger.read();
         let messages: Vec<_> = std::iter::zip(submissions, encodings)
             .map(|(&Submission { ref body, signature }, encoding)| {
+                if is_shedding
+                    && Priority::from_body(body) == Priority::Challenge
+                    && ledger.check_item(body, 0).is_admissible()
+                {
+                    return Err(Rejection::Overloaded);
+                }
+                let public_key = ledger.get_signer_key(body).ok_or(Rejection::UnknownSigner)?;
                 let message = &encoding[..encoding.len() - signature.0.len()];
-                Some(SignedMessage { public_key: ledger.get_signer_key(body)?, message, signature })
+                Ok(SignedMessage { public_key, message, signature })
             })
             .collect();
         drop(ledger);
@@ -181,8 +193,8 @@ impl Admission {
         messages
             .iter()
             .map(|message| match message {
-                None => Some(Rejection::UnknownSigner),
-                Some(signed) => (!is_valid(signed)).then_some(Rejection::InvalidSignature),
+                Err(reason) => Some(*reason),
+                Ok(signed) => (!is_valid(signed)).then_some(Rejection::InvalidSignature),
             })
             .collect()
     }

@@ -128,11 +128,11 @@ impl<Ticket> Mempool<Ticket> {
         }
     }
 
-    /// Returns whether `batch` fits. Challenges create new work, so they are shed first: as soon
-    /// as a full block is queued or the validator `is_congested`.
-    pub fn has_capacity(&self, batch: &Batch, is_congested: bool) -> bool {
+    /// Returns whether a batch with `priority` fits. Challenges create new work, so they are shed
+    /// first: as soon as a full block is queued or the validator `is_congested`.
+    pub fn has_capacity(&self, priority: Priority, is_congested: bool) -> bool {
         let queue_limit = QUEUE_BLOCK_COUNT * self.block_target_bytes.max(MAX_SUBMIT_BYTES);
-        let is_shed = batch.priority == Priority::Challenge
+        let is_shed = priority == Priority::Challenge
             && (is_congested || self.queued_bytes >= self.block_target_bytes);
         !is_shed
             && self.queued_bytes < queue_limit

@@ -213,7 +213,7 @@ impl<Ticket> Sequencer<Ticket> {
     pub fn handle_batch(&mut self, now: Duration, batch: Batch, ticket: Ticket) {
         let reason = if self.phase != NodePhase::Ready {
             Rejection::NotReady
-        } else if !self.mempool.has_capacity(&batch, self.is_congested(now)) {
+        } else if !self.mempool.has_capacity(batch.priority, self.is_congested(now)) {
             Rejection::Overloaded
         } else {
             let replicated_end = self.replicate_batch(now, &batch);

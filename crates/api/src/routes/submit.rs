@@ -113,7 +113,8 @@ fn admit_body(
         check_size(binary_length, MAX_SUBMIT_BYTES, "bytes in the binary encoding")?;
     }
     let is_ready = context.sequencing.get_consensus_status().phase == NodePhase::Ready;
-    let (pending, batches) = context.admission.admit_request(request, is_ready);
+    let is_shedding = context.sequencing.is_shedding_challenges();
+    let (pending, batches) = context.admission.admit_request(request, is_ready, is_shedding);
     Ok((pending, batches.into_iter().map(|batch| context.sequencing.submit_batch(batch)).collect()))
 }
 

@@ -29,6 +29,7 @@ pub const PERIOD_ROUNDS: u64 = 100;
 
 struct TestSequencer {
     status: Mutex<ConsensusStatus>,
+    is_shedding: Mutex<bool>,
     tickets: mpsc::UnboundedSender<oneshot::Sender<BatchOutcome>>,
 }
 
@@ -37,6 +38,10 @@ impl Sequencing for TestSequencer {
         let (sender, receiver) = oneshot::channel();
         self.tickets.send(sender).unwrap();
         receiver
+    }
+
+    fn is_shedding_challenges(&self) -> bool {
+        *self.is_shedding.lock()
     }
 
     fn get_consensus_status(&self) -> ConsensusStatus {
@@ -90,7 +95,11 @@ impl TestNode {
         let history = Arc::new(History::open(&directory.path().join("history")).unwrap());
         let (ticket_sender, tickets) = mpsc::unbounded_channel();
         let status = ConsensusStatus { phase: NodePhase::Ready, ..Default::default() };
-        let sequencer = Arc::new(TestSequencer { status: status.into(), tickets: ticket_sender });
+        let sequencer = Arc::new(TestSequencer {
+            status: status.into(),
+            is_shedding: false.into(),
+            tickets: ticket_sender,
+        });
         let feeds = Arc::new(Feeds::default());
         let context = ApiContext {
             chain: chain.clone(),
@@ -131,6 +140,10 @@ impl TestNode {
 
     pub async fn connect(&self) -> Connection {
         Connection::open(tokio::net::TcpStream::connect(self.address).await.unwrap()).await
+    }
+
+    pub fn start_shedding(&self) {
+        *self.sequencer.is_shedding.lock() = true;
     }
 
     pub fn set_phase(&self, phase: NodePhase) {

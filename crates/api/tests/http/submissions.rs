@@ -89,6 +89,31 @@ async fn a_refusal_a_timeout_and_a_catch_up_give_no_receipt() {
 }
 
 #[tokio::test]
+async fn shedding_refuses_only_new_challenges_and_does_not_verify_them() {
+    let mut node = TestNode::start("").await;
+    let filed = node.sign_challenge(0);
+    node.commit_submissions(std::slice::from_ref(&filed));
+    node.start_shedding();
+    let forge_signature = |submission| Submission { signature: Signature([1; 64]), ..submission };
+    let submissions = vec![
+        forge_signature(node.sign_challenge(1)),
+        forge_signature(filed.clone()),
+        filed,
+        node.sign_proofs([0]),
+    ];
+    let expected = [
+        build_rejection(Rejection::Overloaded),
+        build_rejection(Rejection::InvalidSignature),
+        ItemResult::Filed { challenge: ChallengeId(0) },
+        ItemResult::Receipted,
+    ];
+    assert_eq!(
+        node.submit_with_outcome(submissions, BatchOutcome::Secured).await.results,
+        expected
+    );
+}
+
+#[tokio::test]
 async fn a_malformed_body_is_refused_with_its_cause() {
     let node = TestNode::start("").await;
     let connection = node.connect().await;

@@ -171,8 +171,9 @@ impl Simulation<'_> {
                 let mut bodies = request.submissions.iter().map(|submission| &submission.body);
                 let has_only_proofs =
                     bodies.all(|body| matches!(body, SubmissionBody::Proofs { .. }));
+                let is_shedding = process.sequencer.is_shedding_challenges(local_time);
                 let (pending, batches) =
-                    process.admission.admit_request(request, process.is_ready());
+                    process.admission.admit_request(request, process.is_ready(), is_shedding);
                 process.request_count += 1;
                 let request_id = (self.checker.blocks.get_round(), process.request_count);
                 let outcomes = vec![None; batches.len()];

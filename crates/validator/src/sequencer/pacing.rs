@@ -6,6 +6,7 @@ use std::time::Duration;
 use proofledger_types::{Parameters, Round};
 
 use super::Sequencer;
+use crate::mempool::Priority;
 
 /// A block this many rounds after a committed checkpoint round waits for the own vote, which
 /// leaves two rounds of slack in the promise of a certificate within ten.
@@ -94,6 +95,11 @@ impl<Ticket> Sequencer<Ticket> {
             && now < self.pacing.last_proposal_at + self.pacing.slow_interval
             && !self.has_network_reached(round);
         (!self.pacing.is_delaying).then_some(round)
+    }
+
+    /// Returns whether [`Self::handle_batch`] would refuse a batch of challenges as overloaded.
+    pub fn is_shedding_challenges(&self, now: Duration) -> bool {
+        !self.mempool.has_capacity(Priority::Challenge, self.is_congested(now))
     }
 
     pub(super) fn is_congested(&self, now: Duration) -> bool {
