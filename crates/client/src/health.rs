@@ -16,13 +16,17 @@ const MONITOR_INTERVAL: Duration = Duration::from_millis(100);
 /// A timer that fires later than this shows that the process is short of CPU.
 const MAX_TIMER_LAG: Duration = Duration::from_millis(200);
 const STARVATION_HOLD: Duration = Duration::from_secs(2);
+/// A client with this many submissions per validator and monitor interval is a bulk sender.
+const BULK_SUBMISSION_COUNT: u64 = 100;
+/// A validator counts as overloaded for this long after it says so.
+const OVERLOAD_HOLD: Duration = Duration::from_secs(1);
 const MIN_PROBE_DELAY: Duration = Duration::from_millis(200);
 const MAX_PROBE_DELAY: Duration = Duration::from_secs(10);
 
 #[derive(Debug, Default)]
 pub(crate) struct Health {
     /// A moving average of the time to a receipt.
-    latency: Option<Duration>,
+    pub latency: Option<Duration>,
     /// When the first submission request since the last response was sent.
     silent_since: Option<Duration>,
     /// Doubles each time that the validator passes a probe and soon fails again.
@@ -30,6 +34,8 @@ pub(crate) struct Health {
     recovered_at: Duration,
     /// When one of its challenge identifiers was last audited. `None` until an audit succeeds.
     pub audited_at: Option<Duration>,
+    /// When it last refused an item as overloaded.
+    pub overloaded_at: Option<Duration>,
 }
 
 impl Health {
@@ -75,7 +81,7 @@ fn select_outliers(
 impl Shared {
     /// Refills the hedge budget, detects congestion and finds silent validators.
     pub async fn monitor_validators(self: Arc<Self>) {
-        let mut starved_until = Duration::ZERO;
+        let (mut starved_until, mut submission_count) = (Duration::ZERO, 0);
         loop {
             let due_at = self.get_time() + MONITOR_INTERVAL;
             sleep(MONITOR_INTERVAL).await;
@@ -85,21 +91,30 @@ impl Shared {
             if is_timer_late {
                 starved_until = now + STARVATION_HOLD;
             }
-            let (mut latencies, mut silent) = (Vec::new(), Vec::new());
+            let (mut latencies, mut silent, mut overloaded) = (Vec::new(), Vec::new(), Vec::new());
             for link in &self.links {
                 let (health, validator) = (link.health.lock(), link.endpoint.validator);
                 latencies.extend(health.latency.map(|latency| (latency, validator)));
                 if health.silent_since.is_some_and(|since| now > since + view.hedge_delay) {
                     silent.push(validator);
                 }
+                if health.overloaded_at.is_some_and(|time| now < time + OVERLOAD_HOLD) {
+                    overloaded.push(validator);
+                }
             }
             // More than 1/3 of stake is silent only if the whole network is slow.
             let is_slow = now < starved_until || view.exceeds_one_third(silent.iter().copied());
             let outliers = select_outliers(&view, silent, &latencies);
+            let previous_count =
+                std::mem::replace(&mut submission_count, self.submission_count.load(Relaxed));
+            let mean_count = (submission_count - previous_count) / self.links.len() as u64;
             self.update_view(|view| {
+                view.is_bulk_sender = mean_count >= BULK_SUBMISSION_COUNT;
                 view.update_latencies(latencies);
                 view.session_count = self.session_count.load(Relaxed);
                 view.is_congested |= is_slow;
+
+                view.is_overloaded = view.exceeds_one_third(overloaded);
             });
             // After a late timer, answers may have arrived that are not yet read.
             for validator in outliers.into_iter().filter(|_| !is_timer_late) {

@@ -21,7 +21,7 @@ pub use event::{SessionEvent, SessionProgress};
 pub(crate) use route::Route;
 pub(crate) use session::{Action, BuildOutcome, Job, Session};
 pub(crate) use timing::Timing;
-pub(crate) use view::NetworkView;
+pub(crate) use view::{NetworkView, Targets};
 
 /// The first value of `now`. It leaves room for the creation times of earlier checkpoints.
 pub(crate) const START_TIME: Duration = Duration::from_secs(1 << 32);

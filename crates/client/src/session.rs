@@ -135,7 +135,9 @@ impl ProviderSession {
     /// Starts the proofs for `slots`, as soon as `period` is open. Each one that is not declined
     /// ends with `Confirmed`, `TooLate` or `Rejected`.
     pub fn submit_proofs(&self, period: Period, slots: &[SlotId]) {
-        self.0.update_session(|session, _| session.handle_proof_request(period, slots));
+        self.0.update_session(|session, context| {
+            session.handle_proof_request(context, period, slots)
+        });
     }
 
     /// Returns `None` until the first status is verified.

@@ -9,13 +9,14 @@ use proofledger_types::{Receipt, Submission, SubmissionBody, ValidatorIndex};
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
-use crate::policy::{Context, Delivery, Route, Wave};
+use crate::policy::{Context, Delivery, Route, Targets, Wave};
 use crate::submit_queue::{Group, Outgoing, Recipient, Reply, SUBMIT_PATH, to_rejection};
 use crate::{Client, ClientError};
 
 /// The most groups of one call that are in flight together.
 const MAX_CONCURRENT_GROUPS: usize = 8;
-/// Validators shed challenges first, so a challenge is given up after this many `overloaded`.
+/// Validators shed challenges first, so a challenge is given up after this many `overloaded`, or
+/// after one while the network is overloaded.
 const MAX_CHALLENGE_OVERLOADS: usize = 3;
 
 /// One validator's result for one item.
@@ -52,10 +53,10 @@ struct Call<'a> {
 }
 
 impl Call<'_> {
-    fn start_wave(&mut self, context: Context) -> Vec<ValidatorIndex> {
+    fn start_wave(&mut self, context: Context) -> Targets {
         let mut targets = match self.client.is_pinned {
-            true if self.delivery.is_started() => Vec::new(),
-            true => vec![self.client.first_choice],
+            true if self.delivery.is_started() => Targets::new(),
+            true => Targets::from_slice(&[self.client.first_choice]),
             false => self.delivery.select_targets(context.view, &self.route, self.wave),
         };
         if self.delivery.is_awaiting_answer(context.view) {
@@ -92,7 +93,10 @@ impl Call<'_> {
         };
         self.delivery.record_result(context, validator, result);
         if result == (ItemResult::Rejected { reason: Rejection::Overloaded }) {
-            self.remaining_overloads = self.remaining_overloads.saturating_sub(1);
+            self.remaining_overloads = match context.view.is_overloaded {
+                true => 0,
+                false => self.remaining_overloads.saturating_sub(1),
+            };
         }
         let is_complete = match self.trust {
             Trust::AnyValidator => is_final(result),

@@ -6,6 +6,7 @@ use proofledger_types::api::{
     ItemResult, MAX_SUBMIT_BYTES, MAX_SUBMIT_ITEMS, Rejection, SubmitResponse,
 };
 use proofledger_types::{Obligation, Receipt, Submission, SubmissionBody, ValidatorIndex, encode};
+use smallvec::SmallVec;
 use tokio::sync::mpsc::UnboundedSender;
 
 use crate::ClientError;
@@ -36,21 +37,21 @@ pub(crate) type SubmitQueues = [BatchQueue<Arc<Outgoing>>; 3];
 /// The results of one group, with the verified receipt of its request.
 #[derive(Debug)]
 pub(crate) struct Answer {
-    pub results: Vec<ItemResult>,
+    pub results: SmallVec<[ItemResult; 1]>,
     pub receipt: Option<Arc<Receipt>>,
 }
 
 pub(crate) type Reply = (ValidatorIndex, Result<Answer, ClientError>);
 
 pub(crate) enum Recipient {
-    Session(Weak<Driver>, Vec<Job>),
+    Session(Weak<Driver>, SmallVec<[Job; 1]>),
     /// It holds at most one reply per validator.
     Channel(UnboundedSender<Reply>),
 }
 
 /// Submissions of one lane that stay together, in order, in one request.
 pub(crate) struct Group {
-    pub submissions: Vec<Submission>,
+    pub submissions: SmallVec<[Submission; 1]>,
     lane: Lane,
     weight: usize,
 }
@@ -71,7 +72,7 @@ impl Group {
             )));
         }
         let weight = byte_count.max(item_count * MIN_ITEM_WEIGHT);
-        Ok(Self { submissions: vec![submission], lane, weight })
+        Ok(Self { submissions: [submission].into(), lane, weight })
     }
 
     /// Groups consecutive submissions of the same kind, up to the limits of a request.
@@ -154,14 +155,19 @@ impl Shared {
     }
 
     async fn drain_submissions(self: Arc<Self>, validator: ValidatorIndex, lane: Lane) {
-        let queue = &self.get_link(validator).submit_queues[lane as usize];
+        let (link, interval) = (self.get_link(validator), self.config.batch_interval);
         let send = |batch| self.clone().send_submissions(validator, lane, batch);
         // A pause adds to the receipt latency, and saves few requests while batches are small.
         let get_interval = |length: usize| match lane {
-            Lane::Receipt => self.config.batch_interval * length.min(5) as u32 / 5,
-            _ => self.config.batch_interval,
+            // A validator verifies a request as one batch, and small batches cost more per signature.
+            Lane::Receipt if self.view.load().is_bulk_sender => {
+                let latency = link.health.lock().latency.unwrap_or_default();
+                (latency / 3).clamp(interval, interval.saturating_mul(4))
+            }
+            Lane::Receipt => interval * length.min(5) as u32 / 5,
+            _ => interval,
         };
-        queue.drain_entries(get_interval, send).await;
+        link.submit_queues[lane as usize].drain_entries(get_interval, send).await;
     }
 
     async fn send_submissions(
@@ -183,6 +189,9 @@ impl Shared {
         };
         if response.results.contains(&ItemResult::Rejected { reason: Rejection::NotReady }) {
             self.mark_failing(validator, &Rejection::NotReady);
+        }
+        if response.results.contains(&ItemResult::Rejected { reason: Rejection::Overloaded }) {
+            self.get_link(validator).health.lock().overloaded_at = Some(self.get_time());
         }
         let is_accepted = |result: &&ItemResult| !matches!(result, ItemResult::Rejected { .. });
         self.budget.deposit_results(response.results.iter().filter(is_accepted).count());

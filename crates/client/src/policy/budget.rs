@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use proofledger_types::ValidatorIndex;
+use super::Targets;
 
 /// A speculative send costs this many tokens, and an accepted item earns one.
 const TOKENS_PER_SEND: usize = 12;
@@ -38,7 +38,7 @@ impl HedgeBudget {
     }
 
     /// Keeps the first of `targets`, and as many others as the budget and its reserve cover.
-    pub fn limit_targets(&self, targets: &mut Vec<ValidatorIndex>) {
+    pub fn limit_targets(&self, targets: &mut Targets) {
         if targets.len() > 1 {
             targets.truncate(1 + self.withdraw_sends(targets.len() - 1, true));
         }

@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use proofledger_types::ValidatorIndex;
 use proofledger_types::api::{ItemResult, Rejection};
+use smallvec::SmallVec;
 
-use super::{Context, NetworkView, Route};
+use super::{Context, NetworkView, Route, Targets};
 
 /// How many validators the next send goes to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,7 +28,7 @@ enum AttemptState {
 #[derive(Debug, Default)]
 pub(crate) struct Delivery {
     /// At most one entry per validator.
-    attempts: Vec<(ValidatorIndex, AttemptState)>,
+    attempts: SmallVec<[(ValidatorIndex, AttemptState); 1]>,
     /// When the last wave was sent.
     pub sent_at: Duration,
     /// When the next wave is due, unless a result makes it unnecessary.
@@ -82,12 +83,7 @@ impl Delivery {
     }
 
     /// Returns the validators of the next wave. It is empty if all have answered or are in flight.
-    pub fn select_targets(
-        &self,
-        view: &NetworkView,
-        route: &Route,
-        wave: Wave,
-    ) -> Vec<ValidatorIndex> {
+    pub fn select_targets(&self, view: &NetworkView, route: &Route, wave: Wave) -> Targets {
         let (limit, result) = match wave {
             Wave::Gradual => (self.count_gradual_targets(), ItemResult::Receipted),
             Wave::Wide(result) => (usize::MAX, result),

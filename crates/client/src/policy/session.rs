@@ -15,15 +15,18 @@ use proofledger_types::{
     ValidatorIndex,
 };
 
-use self::pending::{Pending, Stage};
+use self::pending::{Pending, PendingMap, Stage};
 use super::chain_clock::Stamp;
 use super::status_poller::StatusPoller;
-use super::{Context, Route, SessionEvent, SessionProgress};
+use super::{Context, Route, SessionEvent, SessionProgress, Targets};
 
 /// The most challenges that only a validator's stream vouches for.
 const MAX_UNCERTIFIED_CHALLENGES: usize = 16_384;
 /// Bounds the share of CPU that scans take under congestion, whatever the backlog.
 const SCAN_PAUSE_PER_ENTRY: Duration = Duration::from_micros(10);
+/// The shortest pause between scans in a congested or bulk client. Without it, each of thousands of
+/// sessions takes that share.
+const BUSY_SCAN_PAUSE_ROUNDS: u32 = 4;
 
 /// Evidence to build.
 #[derive(Clone, Copy, Debug)]
@@ -80,12 +83,14 @@ pub(crate) struct Session {
     certified: Option<CertifiedState>,
     /// The last verified list, which is of an earlier period while its digest is not the certified.
     owed_slots: Arc<[OwedSlot]>,
+    /// The identifiers of `owed_slots`, in which a binary search has fewer cache misses.
+    owed_slot_ids: Box<[SlotId]>,
     owed_digest: Digest,
     /// The last period that was reported as opened.
     opened_period: Option<Period>,
     /// Requested proofs that wait for their period or for room in `pending`.
     backlog: BTreeMap<Period, VecDeque<SlotId>>,
-    pending: BTreeMap<Obligation, Box<Pending>>,
+    pending: PendingMap,
     /// The entries of `pending` that hold no evidence because it failed or their deadline passed.
     inactive_count: usize,
     uncertified_count: usize,
@@ -112,10 +117,11 @@ impl Session {
             prove_automatically,
             certified: None,
             owed_slots: Arc::default(),
+            owed_slot_ids: Box::default(),
             owed_digest: Digest::default(),
             opened_period: None,
             backlog: BTreeMap::new(),
-            pending: BTreeMap::new(),
+            pending: PendingMap::default(),
             inactive_count: 0,
             uncertified_count: 0,
             next_version: 0,
@@ -148,10 +154,6 @@ impl Session {
         self.subscription.is_some_and(|(subscribed, _)| subscribed == validator)
     }
 
-    pub fn handle_proof_request(&mut self, period: Period, slots: &[SlotId]) {
-        self.backlog.entry(period).or_default().extend(slots);
-    }
-
     /// Answers a challenge at once, although its terms are only one validator's claim.
     pub fn handle_streamed_challenge(&mut self, context: Context, terms: &OpenChallenge) {
         let known = self.pending.get(&Obligation::Response { challenge: terms.challenge });
@@ -169,8 +171,8 @@ impl Session {
     }
 
     /// Returns the validators to which the submission with the evidence for `jobs` goes.
-    pub fn handle_built(&mut self, context: Context, jobs: &[Job]) -> Vec<ValidatorIndex> {
-        let (mut targets, mut is_budgeted) = (Vec::new(), context.view.is_congested);
+    pub fn handle_built(&mut self, context: Context, jobs: &[Job]) -> Targets {
+        let (mut targets, mut is_budgeted) = (Targets::new(), context.view.is_congested);
         for job in jobs {
             let Some(pending) = find_pending(&mut self.pending, job) else { continue };
             is_budgeted |= pending.is_speculative(context);
@@ -249,6 +251,9 @@ impl Session {
         if !context.view.is_congested {
             pause = pause.min(2 * context.view.timing.round_interval);
         }
+        if context.view.is_congested || context.view.is_bulk_sender {
+            pause = pause.max(BUSY_SCAN_PAUSE_ROUNDS * context.view.timing.round_interval);
+        }
         self.scan_allowed_at = context.now + pause;
         (self.next_scan_at, self.inactive_count) = (Duration::MAX, 0);
         let mut closed = Vec::new();
@@ -265,6 +270,9 @@ impl Session {
             }
             self.next_scan_at = self.next_scan_at.min(pending.get_due_time(context));
         }
+        // Only adjacent proofs share a submission, and only adjacent verdicts a request.
+        self.jobs.sort_by_key(|job| job.statement.obligation);
+        closed.sort_unstable();
         if !closed.is_empty() {
             self.verdict_fetch_at = Duration::MAX;
             self.actions.push(Action::FetchVerdicts(closed));
@@ -315,7 +323,7 @@ impl Session {
     /// A challenge keeps its entry while a status can list it as open, so that it is learned once.
     fn finish_obligation(&mut self, obligation: Obligation, event: Option<SessionEvent>) {
         if let Obligation::Proof { .. } = obligation {
-            self.pending.remove(&obligation);
+            self.pending.swap_remove(&obligation);
         } else if let Some(pending) = self.pending.get_mut(&obligation) {
             pending.stage = Stage::Finished;
         }
@@ -323,7 +331,7 @@ impl Session {
     }
 
     fn find_owed_index(&self, slot: SlotId) -> Option<usize> {
-        self.owed_slots.binary_search_by_key(&slot, |owed| owed.slot).ok()
+        self.owed_slot_ids.binary_search(&slot).ok()
     }
 
     fn report_event(&mut self, event: SessionEvent) {
@@ -332,10 +340,7 @@ impl Session {
 }
 
 /// Returns the entry for `job`, unless its delivery has ended.
-fn find_pending<'a>(
-    pending: &'a mut BTreeMap<Obligation, Box<Pending>>,
-    job: &Job,
-) -> Option<&'a mut Pending> {
+fn find_pending<'a>(pending: &'a mut PendingMap, job: &Job) -> Option<&'a mut Pending> {
     let pending = pending.get_mut(&job.statement.obligation)?;
     (pending.is_active() && pending.version == job.version).then_some(pending)
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use proofledger_types::ValidatorIndex;
 
 use super::chain_clock::Stamp;
-use super::{Context, Route};
+use super::{Context, Route, Targets};
 
 /// Per session of the client: a congested client makes about 50,000 status queries a second.
 const CONGESTED_QUERY_PAUSE: Duration = Duration::from_micros(20);
@@ -36,21 +36,21 @@ impl StatusPoller {
         context: Context,
         route: &Route,
         needed_since: Option<Duration>,
-    ) -> (Vec<ValidatorIndex>, Duration) {
+    ) -> (Targets, Duration) {
         let Context { now, view, .. } = context;
         if !view.clock.is_anchored() {
-            return (Vec::new(), now + view.timing.query_interval);
+            return (Targets::new(), now + view.timing.query_interval);
         }
         let due_at = self.get_due_time(context, route, needed_since);
         if now >= self.next_query_at && now < due_at {
             self.asked.clear();
         }
         if now < due_at.max(self.next_query_at) {
-            return (Vec::new(), due_at.max(self.next_query_at));
+            return (Targets::new(), due_at.max(self.next_query_at));
         }
         let pause = (CONGESTED_QUERY_PAUSE * view.session_count).min(2 * view.timing.poll_interval);
         if view.is_congested && now < self.asked_at + pause {
-            return (Vec::new(), self.asked_at + pause);
+            return (Targets::new(), self.asked_at + pause);
         }
         // A censor would delay the checkpoint that exposes its receipt, so once a confirmation is
         // late, each check starts at another validator.
@@ -88,7 +88,7 @@ impl StatusPoller {
         expected_at.max(view.last_status_at + view.timing.query_interval).min(refresh_at)
     }
 
-    fn start_query(&mut self, context: Context, route: &Route) -> Vec<ValidatorIndex> {
+    fn start_query(&mut self, context: Context, route: &Route) -> Targets {
         let Context { now, view, .. } = context;
         let interval = view.timing.poll_interval;
         if self.asked.is_empty() {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use proofledger_types::{Chain, Checkpoint, Committee, MAX_VALIDATORS, Stake, ValidatorIndex};
 use rand::{Rng, RngExt};
+use smallvec::SmallVec;
 
 use super::Timing;
 use super::chain_clock::ChainClock;
@@ -13,6 +14,9 @@ const FALLBACK_ORDER_COUNT: usize = 256;
 const INITIAL_LATENCY: Duration = Duration::from_millis(250);
 const CONGESTED_LATENCY: Duration = Duration::from_secs(1);
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(250);
+
+/// The validators of one send or query.
+pub(crate) type Targets = SmallVec<[ValidatorIndex; 4]>;
 
 #[derive(Clone)]
 pub(crate) struct NetworkView {
@@ -24,6 +28,10 @@ pub(crate) struct NetworkView {
     /// Most validators, or this process, are slow. Delay is then no sign of a fault, and every
     /// additional send or query draws on the hedge budget.
     pub is_congested: bool,
+    /// More than 1/3 of stake, and so an honest validator, has just refused items as overloaded.
+    pub is_overloaded: bool,
+    /// The client submits so much that it trades latency for CPU, its own and the validators'.
+    pub is_bulk_sender: bool,
     pub session_count: u32,
     /// The `challenge_count` of the newest certified checkpoint.
     pub challenge_count: u64,
@@ -44,6 +52,8 @@ impl NetworkView {
             clock: ChainClock::new(timing),
             hedge_delay: Duration::ZERO,
             is_congested: false,
+            is_overloaded: false,
+            is_bulk_sender: false,
             session_count: 0,
             challenge_count: 0,
             last_status_at: Duration::ZERO,
@@ -65,7 +75,10 @@ impl NetworkView {
         });
         let latency = median.map_or(INITIAL_LATENCY, |&(latency, _)| latency);
         self.is_congested = latency > CONGESTED_LATENCY.max(10 * self.timing.round_interval);
-        self.hedge_delay = (3 * latency).min(self.timing.poll_interval).max(MIN_HEDGE_DELAY);
+        // A bulk sender's hedges would turn a pause of a few rounds into an overload.
+        let min_delay = if self.is_bulk_sender { CONGESTED_LATENCY } else { Duration::ZERO };
+        self.hedge_delay =
+            (3 * latency).max(min_delay).min(self.timing.poll_interval).max(MIN_HEDGE_DELAY);
     }
 
     /// Records the newest certified checkpoint of one validator.
@@ -105,9 +118,9 @@ impl NetworkView {
         candidates: impl Iterator<Item = ValidatorIndex>,
         limit: usize,
         mut stake: Stake,
-    ) -> Vec<ValidatorIndex> {
+    ) -> Targets {
         let committee = self.chain.committee();
-        let mut targets = Vec::new();
+        let mut targets = Targets::new();
         for validator in candidates.take(limit) {
             targets.push(validator);
             stake += committee.get_stake(validator);

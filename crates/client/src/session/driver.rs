@@ -8,6 +8,7 @@ use proofledger_types::api::ItemResult;
 use proofledger_types::{
     MAX_PROOFS_PER_SUBMISSION, Obligation, SlotProof, SubmissionBody, ValidatorIndex,
 };
+use smallvec::{SmallVec, smallvec};
 
 use super::status_queue::StatusQuery;
 use super::timers::{Tick, get_next_tick};
@@ -76,7 +77,7 @@ impl Driver {
     pub fn handle_reply(self: &Arc<Self>, jobs: &[Job], (validator, answer): Reply) {
         let (results, receipt) = match answer {
             Ok(answer) => (answer.results, answer.receipt),
-            Err(error) => (vec![to_rejection(&error); jobs.len()], None),
+            Err(error) => (smallvec![to_rejection(&error); jobs.len()], None),
         };
         for (job, result) in jobs.iter().zip(&results) {
             if let (ItemResult::Receipted, Some(receipt)) = (result, &receipt) {
@@ -170,7 +171,7 @@ impl Driver {
     /// `jobs` is one response, or proofs of one period.
     fn build_submissions(self: &Arc<Self>, jobs: &[Job]) {
         let SessionConfig { provider, evidence, .. } = &self.config;
-        let (mut built, mut byte_count) = (Vec::with_capacity(jobs.len()), 0);
+        let (mut built, mut byte_count) = (SmallVec::with_capacity(jobs.len()), 0);
         for job in jobs {
             let proof = match evidence.build_evidence(*provider, job.slot, &job.statement) {
                 Ok(evidence) => SlotProof { slot: job.slot, evidence },
@@ -202,9 +203,9 @@ impl Driver {
         self.update_session(|session, context| session.handle_not_built(context, job, outcome));
     }
 
-    fn send_submission(self: &Arc<Self>, built: Vec<(Job, SlotProof)>) {
+    fn send_submission(self: &Arc<Self>, built: SmallVec<[(Job, SlotProof); 1]>) {
         let (shared, provider) = (&self.client.shared, self.config.provider);
-        let (jobs, mut proofs): (Vec<_>, Vec<_>) = built.into_iter().unzip();
+        let (jobs, mut proofs): (SmallVec<[_; 1]>, Vec<_>) = built.into_iter().unzip();
         let Some(first) = jobs.first() else { return };
         let body = match first.statement.obligation {
             Obligation::Proof { period, .. } => SubmissionBody::Proofs { provider, period, proofs },

@@ -1,14 +1,16 @@
-use proofledger_client::ClientError;
+use std::sync::Arc;
+
+use proofledger_client::{Client, ClientError};
 use proofledger_types::api::*;
 use proofledger_types::*;
 
 use crate::network::*;
 
-async fn file_challenge(
+async fn start_network(
     first_result: ItemResult,
     honest_result: ItemResult,
-) -> Result<ChallengeId, ClientError> {
-    let (network, client) = Network::start(move |request| match request.uri.path() {
+) -> (Arc<Network>, Client) {
+    Network::start(move |request| match request.uri.path() {
         "/v1/submissions" if request.validator == FIRST => request.answer_items(first_result),
         "/v1/submissions" => request.answer_items(honest_result),
         _ => encode_response(&request.certify_checkpoint(Checkpoint {
@@ -17,7 +19,14 @@ async fn file_challenge(
             ..Default::default()
         })),
     })
-    .await;
+    .await
+}
+
+async fn file_challenge(
+    first_result: ItemResult,
+    honest_result: ItemResult,
+) -> Result<ChallengeId, ClientError> {
+    let (network, client) = start_network(first_result, honest_result).await;
     let result = client.file_challenge(CustomerId(0), &derive_client_key(), SlotId(0)).await;
     let requests = network.list_requests("/v1/submissions");
     assert!(requests.iter().all(|request| request.submissions == requests[0].submissions));
@@ -47,6 +56,26 @@ async fn challenge_reports_the_rejection_of_honest_validators() {
             "{result:?}"
         );
     }
+}
+
+#[tokio::test]
+async fn challenge_is_sent_once_while_the_network_is_overloaded() {
+    let overloaded = ItemResult::Rejected { reason: Rejection::Overloaded };
+    let (network, client) = start_network(overloaded, overloaded).await;
+    let count_sends = async || {
+        let previous_count = network.list_requests("/v1/submissions").len();
+        let result = client.file_challenge(CustomerId(0), &derive_client_key(), SlotId(0)).await;
+        assert!(matches!(result, Err(ClientError::Rejected(Rejection::Overloaded))), "{result:?}");
+        network.list_requests("/v1/submissions").len() - previous_count
+    };
+    assert!(count_sends().await > 1);
+    // The client reviews the refusals periodically.
+    for _ in 0..20 {
+        if count_sends().await == 1 {
+            return;
+        }
+    }
+    panic!("each of 20 challenges was resent after `overloaded`");
 }
 
 #[tokio::test]

@@ -1,6 +1,5 @@
 //! Compares the pending obligations with what certificates show.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -141,8 +140,10 @@ impl Session {
             }
             is_kept
         });
-        // An emptied map keeps its root node.
-        self.pending = if entries.is_empty() { BTreeMap::new() } else { entries };
+        if entries.capacity() > 4 * entries.len() {
+            entries.shrink_to_fit();
+        }
+        self.pending = entries;
     }
 
     /// Returns whether the entry is still needed. The status includes whatever an honest validator
@@ -221,6 +222,7 @@ impl Session {
             let index = owed_slots.binary_search_by_key(&pending.slot, |owed| owed.slot);
             pending.content = index.ok().map(|index| owed_slots[index].content);
         }
+        self.owed_slot_ids = owed_slots.iter().map(|owed| owed.slot).collect();
         (self.owed_slots, self.owed_digest) = (owed_slots, digest);
     }
 
@@ -258,7 +260,7 @@ impl Session {
                 self.next_scan_at = context.now;
                 continue;
             }
-            self.pending.remove(&obligation);
+            self.pending.swap_remove(&obligation);
             self.report_event(match verdict {
                 Verdict::Missing => SessionEvent::TooLate { obligation },
                 Verdict::NotMissing => SessionEvent::Confirmed { obligation },

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use indexmap::IndexMap;
 use proofledger_types::api::ItemResult;
 use proofledger_types::{
     Digest, Obligation, OpenChallenge, Round, SlotContent, SlotId, Statement, ValidatorIndex,
@@ -9,6 +10,9 @@ use proofledger_types::{
 
 use super::{Action, Job};
 use crate::policy::{Context, Delivery, Wave};
+
+/// The entries are contiguous, because each scan and each status visits all of them.
+pub(super) type PendingMap = IndexMap<Obligation, Pending, foldhash::fast::RandomState>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Stage {
@@ -53,8 +57,8 @@ pub(super) struct Pending {
 }
 
 impl Pending {
-    pub fn new(context: Context, slot: SlotId, seed: Digest) -> Box<Self> {
-        Box::new(Self {
+    pub fn new(context: Context, slot: SlotId, seed: Digest) -> Self {
+        Self {
             slot,
             seed,
             content: None,
@@ -70,7 +74,7 @@ impl Pending {
             is_counted: false,
             failure_count: 0,
             postponed_until: Duration::ZERO,
-        })
+        }
     }
 
     pub fn has_terms(&self, terms: &OpenChallenge) -> bool {

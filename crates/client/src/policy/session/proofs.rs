@@ -37,13 +37,30 @@ impl Session {
         Duration::MAX
     }
 
-    pub(super) fn admit_backlog(&mut self, context: Context) {
+    pub fn handle_proof_request(&mut self, context: Context, period: Period, slots: &[SlotId]) {
+        for &slot in slots {
+            if self.backlog.is_empty()
+                && Some(period) <= self.opened_period
+                && self.has_capacity(context)
+            {
+                self.start_proof(context, period, slot);
+            } else {
+                self.backlog.entry(period).or_default().push_back(slot);
+            }
+        }
+    }
+
+    fn has_capacity(&self, context: Context) -> bool {
         let parameters = context.view.chain.parameters();
         let capacity = match parameters.proof_scheme {
             ProofScheme::Token => MAX_PENDING_TOKENS,
             ProofScheme::Merkle => MAX_PENDING_OPENINGS / parameters.merkle_sample_count as usize,
         };
-        while self.pending.len() < capacity + self.inactive_count + self.uncertified_count
+        self.pending.len() < capacity + self.inactive_count + self.uncertified_count
+    }
+
+    pub(super) fn admit_backlog(&mut self, context: Context) {
+        while self.has_capacity(context)
             && let Some(mut entry) = self.backlog.first_entry()
             && Some(*entry.key()) <= self.opened_period
         {

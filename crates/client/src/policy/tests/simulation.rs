@@ -116,8 +116,8 @@ impl Simulation {
                 let round = self.model.parameters.get_deadline_round(period) as i64 - margin;
                 let time = self.model.round_times[round as usize];
                 self.start_times.insert(Obligation::Proof { slot, period }, time);
-                self.schedule_update(time, move |session, _| {
-                    session.handle_proof_request(period, &[slot])
+                self.schedule_update(time, move |session, context| {
+                    session.handle_proof_request(context, period, &[slot])
                 });
             }
         }
