@@ -15,7 +15,7 @@ pub enum Counter {
     SecuredBatches,
     /// Those among them whose validator was losing its blocks.
     SecuredWithoutBlock,
-    /// Batches that were refused as `overloaded`.
+    /// Batches that were refused as `overloaded`, by admission or by the sequencer. A request counts once.
     ShedBatches,
     CensoredRequests,
     Slashes,

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use proofledger_types::api::{NodePhase, Rejection, SubmitRequest};
+use proofledger_types::api::{ItemResult, NodePhase, Rejection, SubmitRequest};
 use proofledger_types::{Round, SubmissionBody, ValidatorIndex, decode};
 use proofledger_validator::*;
 use tracing::{debug, trace};
@@ -196,6 +196,9 @@ impl Simulation<'_> {
         let Some(outcomes) = outcomes else { return Ok(()) };
         let request = process.requests.remove(&request_id).expect("the request is open");
         let response = process.admission.finish_request(request.pending, &outcomes);
+        if response.results.contains(&ItemResult::Rejected { reason: Rejection::Overloaded }) {
+            self.increment_counter(Counter::ShedBatches);
+        }
         if let Some(receipt) = &response.receipt {
             debug!(?request_id, ?outcomes, ?receipt.obligations, "signed a receipt");
             self.trigger_faults(process.id.validator, Trigger::Receipt);
@@ -222,9 +225,6 @@ impl Simulation<'_> {
                     if self.get_host(id).impairments.loses_blocks {
                         self.increment_counter(Counter::SecuredWithoutBlock);
                     }
-                }
-                if outcome == BatchOutcome::Refused(Rejection::Overloaded) {
-                    self.increment_counter(Counter::ShedBatches);
                 }
                 process.outcomes.push(self.now, self.draw_short_delay(), (ticket, outcome));
             }

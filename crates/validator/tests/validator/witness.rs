@@ -1,6 +1,5 @@
 //! What a witness promises. It holds a quorum of stake here, so it runs without the authors.
 
-use proofledger_types::api::ItemResult;
 use proofledger_types::*;
 use proofledger_validator::*;
 
