@@ -32,7 +32,7 @@ use crate::monitor::{Monitor, wait_until};
 use crate::scenario::Scenario;
 use worker::Worker;
 
-/// A thread is added for each such rate, up to half of the cores.
+/// A thread is added for each such rate, up to the number of cores.
 const ITEMS_PER_THREAD_SECOND: f64 = 2500.0;
 /// A worker is added for each such rate. Threads that share a client share its requests and socket
 /// writes, but also its locks (journal/load-generator.md).
@@ -109,10 +109,11 @@ impl Generator {
     ) -> Result<Self> {
         let rate = scenario.workload.get_peak_rate() / shard.count as f64;
         let divide_rate = |divisor: f64, limit| ((rate / divisor).ceil() as usize).clamp(1, limit);
-        let thread_limit = std::thread::available_parallelism()?.get().div_ceil(2);
+        let thread_limit = std::thread::available_parallelism()?.get();
         let thread_count =
             thread_count.unwrap_or(divide_rate(ITEMS_PER_THREAD_SECOND, thread_limit)).max(1);
-        let worker_count = divide_rate(ITEMS_PER_WORKER_SECOND, thread_count);
+        // The worker with the largest provider can have twice the mean rate, so each gets two threads.
+        let worker_count = divide_rate(ITEMS_PER_WORKER_SECOND, thread_count.div_ceil(2));
         let context = Arc::new(LoadContext::new(scenario, monitor));
         let started = shard
             .split(worker_count)
