@@ -13,11 +13,11 @@ fn uncommitted_payload_is_limited_until_a_block_commits() {
     let last_index = (1..1000).position(|round| {
         mempool.add_batch(batch.clone(), round, None);
         mempool.fill_payload(round, &mut Vec::new(), 0);
-        !mempool.has_capacity(&batch, false)
+        !mempool.has_capacity(batch.priority, false)
     });
     assert_eq!(last_index.map(|index| (index + 1) * MAX_SUBMIT_BYTES), Some(48 << 20));
     assert_eq!(mempool.take_committed(1), [1]);
-    assert!(mempool.has_capacity(&batch, false));
+    assert!(mempool.has_capacity(batch.priority, false));
 }
 
 #[test]
