@@ -43,7 +43,7 @@ pub struct BenchArguments {
     /// Keep the validators' data and logs in a new subdirectory of DIR [default: delete them]
     #[arg(long = "data-dir", value_name = "DIR")]
     data_directory: Option<PathBuf>,
-    /// Threads of the load generator [default: by the offered rate, at most half of the cores]
+    /// Threads of the load generator [default: by the offered rate, at most one per core]
     #[arg(long = "threads", value_name = "COUNT", value_parser = clap::value_parser!(u8).range(1..))]
     thread_count: Option<u8>,
     #[command(flatten)]

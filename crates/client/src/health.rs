@@ -113,7 +113,6 @@ impl Shared {
                 view.update_latencies(latencies);
                 view.session_count = self.session_count.load(Relaxed);
                 view.is_congested |= is_slow;
-
                 view.is_overloaded = view.exceeds_one_third(overloaded);
             });
             // After a late timer, answers may have arrived that are not yet read.
