@@ -27,6 +27,8 @@ that bound as soon as an attack ends, and was left so, because honest validators
 An exclusion now ends when no quorum shares it, which fixed 19482 and 41360
 ([random-workloads.md](random-workloads.md)). Seed 40154 still takes 11 rounds. Its attack ends in round 101, but
 had signed twins ahead for rounds up to 108 at least, so the equivocation goes on while the check counts from the deadline.
+That was an error in the check: a round for which a Byzantine validator has signed twins now counts as
+Byzantine, so its ten rounds count from the close, as they do during the attack.
 
 An experiment went beyond the fault model: one minority died for good while another lost its disks.
 The one failure in its first 8,000 schedules was a permanent stall. A wiped validator's last block cited a block

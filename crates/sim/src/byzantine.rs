@@ -101,3 +101,6 @@ impl Attacker {
         (messages, delay)
     }
 }
+
+/// `Attack::Flood` signs twins for fewer than this many rounds ahead.
+pub const FLOOD_LEAD_ROUNDS: u64 = 8;

@@ -76,7 +76,11 @@ impl BlockForger {
         payload_bytes: usize,
         random: &mut Random,
     ) -> Vec<BlockEnvelope> {
-        let round_offsets = [0, random.random_range(1..8), random.random_range(8..1 << 40)];
+        let round_offsets = [
+            0,
+            random.random_range(1..super::FLOOD_LEAD_ROUNDS),
+            random.random_range(super::FLOOD_LEAD_ROUNDS..1 << 40),
+        ];
         let mut envelopes = Vec::from(round_offsets.map(|offset| {
             let digests = block.iter_parent_positions().map(|_| Digest(random.random())).collect();
             self.sign_block(block, block.round() + offset, digests, vec![0; payload_bytes])

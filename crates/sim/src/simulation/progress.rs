@@ -7,6 +7,7 @@ use proofledger_types::{Round, StakeTally, ValidatorIndex};
 use super::faults::FaultState;
 use super::process::Process;
 use super::{Event, Simulation};
+use crate::byzantine::FLOOD_LEAD_ROUNDS;
 use crate::checker::Health;
 use crate::network::HostId;
 use crate::violation::Checked;
@@ -112,7 +113,17 @@ impl Simulation<'_> {
             } else {
                 Health::Synchronous
             };
-        self.checker.lag.record_health(self.checker.blocks.get_round(), health);
+        let round = self.checker.blocks.get_round();
+        self.checker.lag.record_health(round, health);
+        // Twins that were signed ahead split the votes of their rounds, even after the attack ends.
+        if self
+            .iter_active_faults()
+            .any(|fault| matches!(fault.kind, FaultKind::Byzantine(Attack::Flood { .. })))
+        {
+            for twin_round in round..round + FLOOD_LEAD_ROUNDS {
+                self.checker.lag.record_health(twin_round, Health::Adversarial);
+            }
+        }
     }
 }
 
