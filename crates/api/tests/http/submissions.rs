@@ -2,6 +2,8 @@ use axum::body::Body;
 use proofledger_types::api::*;
 use proofledger_types::*;
 use proofledger_validator::BatchOutcome;
+use proptest::prelude::*;
+use proptest::sample::Index;
 
 use crate::node::TestNode;
 
@@ -166,4 +168,24 @@ async fn an_oversized_request_never_reaches_the_sequencer() {
             .await;
     }
     assert!(node.tickets.is_empty());
+}
+
+#[test]
+fn a_corrupted_body_in_either_encoding_never_reaches_the_sequencer() {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let node = runtime.block_on(TestNode::start(""));
+    let connection = runtime.block_on(node.connect());
+    let request = build_submit_request(vec![node.sign_proofs([0, 3])]);
+    proptest!(ProptestConfig::with_cases(64), |(is_json: bool, position: Index, mask in 1_u8..)| {
+        let (content_type, mut body) = match is_json {
+            true => (JSON, serde_json::to_vec(&request).unwrap()),
+            false => (BINARY_CONTENT_TYPE, encode(&request)),
+        };
+        *position.get_mut(&mut body) ^= mask;
+        let decoded = serde_json::from_slice(&body).ok().or(decode::<SubmitRequest>(&body).ok());
+        prop_assume!(decoded.as_ref().is_none_or(|other| other.submissions != request.submissions));
+        let reply = runtime.block_on(connection.post_body(content_type, body));
+        runtime.block_on(reply.read_body(if decoded.is_some() { 200 } else { 400 }));
+        prop_assert!(node.tickets.is_empty());
+    });
 }

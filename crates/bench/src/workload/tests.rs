@@ -61,6 +61,30 @@ fn stampede_may_cross_the_deadline_but_never_precedes_its_period() {
     assert_eq!(too_long.get_stampede_duration(), Duration::from_secs(6));
 }
 
+#[test]
+fn extreme_numbers_are_refused_or_give_a_valid_schedule() {
+    let files = std::fs::read_dir("../../workloads").unwrap();
+    let mut texts: Vec<_> =
+        files.map(|file| std::fs::read_to_string(file.unwrap().path()).unwrap()).collect();
+    texts.sort();
+    let number = "-?(0|1|60000|2147483647|4294967295|9223372036854775807|1e-300|1e300|inf|nan)";
+    let edits = prop::collection::vec((any::<prop::sample::Index>(), number), 1..3);
+    let config = ProptestConfig::with_cases(5000);
+    proptest!(config, |(mut text in prop::sample::select(texts), edits in edits)| {
+        for (index, number) in edits {
+            let settings: Vec<_> = text.lines().filter_map(|line| line.split_once('=')).collect();
+            let (key, value) = index.get(&settings);
+            text = text.replacen(&format!("{key}={value}"), &format!("{key}={number}"), 1);
+        }
+        if let Ok(workload) = Workload::parse(&text) {
+            let load_duration = workload.get_min_duration(workload.get_last_deadline_round());
+            let has_explicit_timeout = workload.load.timeout_seconds.is_some();
+            prop_assert!(workload.get_timeout() > load_duration || has_explicit_timeout);
+            prop_assert!(workload.get_peak_rate().is_finite());
+        }
+    });
+}
+
 proptest! {
     #[test]
     fn every_slot_has_one_provider(providers in 1..200_u32, surplus in 0..2000_u32, exponent in 0..30_u8) {

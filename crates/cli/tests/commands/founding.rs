@@ -3,6 +3,7 @@
 use std::os::unix::fs::PermissionsExt;
 
 use proofledger_types::{ValidatorEntry, files};
+use rustix::process::Signal;
 use tokio::net::TcpSocket;
 
 use crate::harness::WorkingDirectory;
@@ -92,6 +93,23 @@ fn closed_pipe_ends_a_command_without_a_message() {
     let mut command = directory.build_command("provider index slots --provider 0");
     let output = command.stdout(std::os::fd::OwnedFd::from(writer)).output().unwrap();
     assert_eq!((output.status.code(), output.stderr), (Some(141), Vec::new()));
+}
+
+#[test]
+fn node_locks_its_data_directory_until_sigterm_stops_it_with_code_0() {
+    let (directory, genesis_command) = prepare_examples();
+    directory.run_command(&genesis_command);
+    directory.write_file(
+        "node.toml",
+        "key_file = 'a.key'\npeer_listen_address = '127.0.0.1:0'\napi_listen_address = '127.0.0.1:0'",
+    );
+    directory.run_command("init --config node.toml");
+    for _ in 0..2 {
+        let mut node = directory.spawn_command("node --config node.toml");
+        node.wait_for_output("serving the client API");
+        directory.assert_error("node --config node.toml", "is in use by another process");
+        assert_eq!(node.stop_with_signal(Signal::TERM).code(), Some(0));
+    }
 }
 
 /// Holds a port against other tests, while a node can still listen on it.

@@ -2,6 +2,7 @@
 
 use proofledger_types::testnet::TestnetSeed;
 use proofledger_types::*;
+use proptest::prelude::*;
 use serde_json::{Value, json};
 
 use crate::harness::WorkingDirectory;
@@ -93,4 +94,23 @@ fn altered_files_are_refused() {
     let altered = json!({"verdict": "not_missing", "proof": evidence["proof"]});
     directory.write_file("altered", altered.to_string());
     directory.assert_error("verify altered", "but the proof shows Missing");
+}
+
+#[test]
+fn corrupted_file_is_refused_or_gives_the_same_findings() {
+    let directory = WorkingDirectory::new();
+    let bytes = build_evidence(&directory, 1).to_string().into_bytes();
+    directory.write_file("evidence", &bytes);
+    let expected = directory.run_command("verify evidence");
+    proptest!(ProptestConfig::with_cases(100), |(index in 0..bytes.len(), value in b' '..=b'f')| {
+        let mut corrupted = bytes.clone();
+        corrupted[index] = value;
+        directory.write_file("evidence", corrupted);
+        if let Ok(output) = directory.try_command("verify evidence") {
+            // The same chunk also proves the verdicts of the other slots.
+            let names_other_slot = bytes[..index].ends_with(b"\"slot\":");
+            let is_accusation = output.contains("PROOF AGAINST");
+            prop_assert!(output == expected || names_other_slot && !is_accusation, "{output}");
+        }
+    });
 }

@@ -1,5 +1,6 @@
 //! The client against scripted validators on loopback sockets.
 
+mod corruption;
 mod customer;
 mod network;
 mod queries;

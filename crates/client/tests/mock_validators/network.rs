@@ -39,6 +39,12 @@ pub fn encode_response(value: &impl borsh::BorshSerialize) -> Response {
     Response::Body(encode(value))
 }
 
+pub fn format_slash_event(sequence: u64) -> String {
+    let (slot, provider, challenge) = Default::default();
+    let slash = Slash { sequence, slot, period: 0, provider, amount: 1, challenge, checkpoint: 1 };
+    format!(":\n\nid: {sequence}\ndata: {}\n\n", serde_json::to_string(&slash).unwrap())
+}
+
 pub fn derive_keys(validator: ValidatorIndex) -> ValidatorKeys {
     ValidatorKeys::from_seed(&SEED.derive_validator_seed(validator))
 }

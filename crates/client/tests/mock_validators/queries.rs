@@ -89,15 +89,9 @@ async fn slash_stream_resumes_without_gaps_or_repetitions() {
     let (_, client) = Network::start(|request| {
         let Some(_) = request.uri.query() else { return request.answer_status(0) };
         let cursor: u64 = request.get_parameter("cursor").parse().unwrap();
-        let (slot, provider, challenge) = Default::default();
-        let format_event = |sequence| {
-            let slash =
-                Slash { sequence, slot, period: 0, provider, amount: 1, challenge, checkpoint: 1 };
-            format!(":\n\nid: {sequence}\ndata: {}\n\n", serde_json::to_string(&slash).unwrap())
-        };
         // Each stream ends after two events. The first validator skips one, and the next repeats one.
         let offset = [2, 0, 1, 1][request.validator.to_usize()];
-        Response::Body([cursor, cursor + offset].map(format_event).concat().into())
+        Response::Body([cursor, cursor + offset].map(format_slash_event).concat().into())
     })
     .await;
     let mut stream = client.stream_slashes(3);

@@ -91,6 +91,28 @@ fn corrupted_history_never_verifies() {
 }
 
 #[test]
+fn corrupted_query_responses_and_events_decode_canonically_or_not_at_all() {
+    /// Zeros encode a value of each of these types.
+    fn build_zero_value<T: BorshDeserialize>() -> T {
+        T::deserialize_reader(&mut std::io::repeat(0)).unwrap()
+    }
+    check_decoders::<NodeStatus>(build_zero_value(), drop);
+    check_decoders::<PeerStatus>(build_zero_value(), drop);
+    check_decoders::<ProviderAccount>(build_zero_value(), drop);
+    check_decoders::<CertifiedStatus>(build_zero_value(), drop);
+    check_decoders::<CheckpointInfo>(build_zero_value(), drop);
+    check_decoders::<VerdictInfo>(build_zero_value(), drop);
+    check_decoders::<Explanation>(build_zero_value(), drop);
+    check_decoders::<ChallengeInfo>(build_zero_value(), drop);
+    check_decoders::<Slash>(build_zero_value(), drop);
+    check_decoders(
+        Page::<SlotInfo> { items: vec![build_zero_value()], next_cursor: Some(1) },
+        drop,
+    );
+    check_decoders(ErrorBody { code: "not_found".into(), message: "no slot 7".into() }, drop);
+}
+
+#[test]
 fn corrupted_genesis_and_registry_change_their_digests() {
     let chain = build_chain(SignatureMode::Simulated, &[1; 2]);
     check_decoders(chain.genesis().clone(), |genesis| {
