@@ -1,0 +1,68 @@
+//! Decodes the input as each untrusted format, and verifies or executes what decodes.
+
+#![no_main]
+
+use std::sync::{Arc, LazyLock};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use proofledger_consensus::{Block, Commit, CommitState};
+use proofledger_ledger::{Executor, OrderedCommit, read_consensus_state};
+use proofledger_types::api::*;
+use proofledger_types::testnet::TestnetSeed;
+use proofledger_types::*;
+use proofledger_validator::PeerMessage;
+use serde::de::DeserializeOwned;
+
+static GENESIS: LazyLock<(Arc<Chain>, Arc<Registry>)> = LazyLock::new(|| {
+    let parameters = Parameters {
+        signatures: SignatureMode::Simulated,
+        period_rounds: 10,
+        ..Parameters::default()
+    };
+    let registry = TestnetSeed(0).build_registry(2, 1, [0, 1, 0].map(ProviderId));
+    let genesis = TestnetSeed(0).build_genesis(parameters, &[1; 4], &registry);
+    (Arc::new(Chain::new(genesis).unwrap()), Arc::new(registry))
+});
+
+/// Decodes a prefix of `bytes`, and asserts that it is the canonical encoding.
+fn decode_prefix<T: BorshDeserialize + BorshSerialize>(bytes: &[u8]) -> Option<T> {
+    T::deserialize(&mut &*bytes).ok().inspect(|value| assert!(bytes.starts_with(&encode(value))))
+}
+
+fn decode_body<T: BorshDeserialize + BorshSerialize + DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    serde_json::from_slice(bytes).ok().or_else(|| decode_prefix(bytes))
+}
+
+/// Executes `payload` as a replay, which skips signatures, so that its fields reach the rules.
+fn execute_payload(payload: &[u8]) {
+    let (chain, registry) = GENESIS.clone();
+    let blocks = vec![(ValidatorIndex(0), payload)];
+    let commit =
+        OrderedCommit { index: 1, digest: chain.id(), leader_round: 10, time_ms: 0, blocks };
+    // A simulated certificate is forgeable, so a divergence is a valid result.
+    _ = Executor::new(chain, registry).execute_commit(&commit, Some(&[]), Vec::new);
+}
+
+libfuzzer_sys::fuzz_target!(|input: (u8, &[u8])| {
+    let ((format, bytes), chain) = (input, &GENESIS.0);
+    match format {
+        0 => _ = decode_prefix::<PeerMessage>(bytes),
+        1 => _ = decode_prefix::<Block>(bytes).map(|block| block.verify(chain)),
+        2 => _ = decode_prefix::<Commit>(bytes).map(|commit| commit.leader().round()),
+        3 => _ = read_consensus_state(bytes).and_then(|state| decode_prefix::<CommitState>(&state)),
+        4 => _ = decode_body::<SubmitRequest>(bytes),
+        5 => {
+            _ = decode_body::<SubmitResponse>(bytes)
+                .and_then(|response| response.receipt?.verify(chain).ok())
+        }
+        6 => _ = decode_body::<VerdictInfo>(bytes).map(|info| info.proof.verify(chain)),
+        7 => _ = decode_body::<CheckpointRecord>(bytes),
+        8 => _ = decode_body::<CertifiedStatus>(bytes).map(|status| status.certified.verify(chain)),
+        9 => _ = decode_body::<Genesis>(bytes).map(Chain::new),
+        10 => _ = decode_body::<Registry>(bytes),
+        11 => _ = decode_body::<NodeStatus>(bytes),
+        12 => _ = decode_body::<Explanation>(bytes),
+        13 => _ = decode_body::<Page<ChallengeInfo>>(bytes),
+        _ => execute_payload(bytes),
+    }
+});
