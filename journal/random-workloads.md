@@ -1,0 +1,74 @@
+# Random workloads on real processes
+
+The simulator runs neither the SDK nor `bench`, and the repository's workloads are the ones that the code
+was written against. A throwaway script therefore drew 225 workloads, with the basic keys only: 4 to 25
+validators; equal, Zipf and listed stakes; rounds of 20 to 100 ms; periods from 60 rounds; response windows
+from 40; margins down to -20; batches, duplicates and invalid submissions; up to five regions; and overlapping
+faults of every kind, most within 45 rounds of a deadline. Byzantine validators and lost disks stayed under
+1/3 of stake. Eighteen more were written for extremes: rounds of 5 ms, a period of 24 rounds, one validator,
+stalls of 40 s, and 17,000 submissions a second with three quarters of them aimed at the faulty validators.
+
+The machine was shared, at load averages of 25 to 216 on 32 cores. That confounds the results: a generator
+that gets no CPU for seconds is a provider that is offline.
+
+## Failures
+
+222 of the 225 passed at the first attempt. No run broke a receipt, disagreed on a verdict, let a cheater
+escape or certified late. Three had certificate lags of 18 to 21 rounds; in each, crashes or a partition on
+top of `bad_votes` had left no correct quorum.
+
+| Workload | Failure | Cause | Outcome |
+| --- | --- | --- | --- |
+| Three random ones; rounds of 5 and 10 ms; censors at 17,000/s | Honest providers slashed | Generator lag p99 of 0.3 to 8.8 s | No fix. Each passed when repeated with a lag of 4 to 200 ms. |
+| 17,000/s; the busiest 30% cut off, paused or 600 ms slow before the deadline | 73 to 6,559 honest misses | The hedge budget, made worse by generator lag | Fixed |
+| A restart behind a permanent delay of 12 s | `never_caught_up` | It followed the certificates but never became ready, probably because each request takes longer than the 128 waiting blocks cover | Not fixed |
+
+**The hedge budget.** The first guess was CPU starvation again. But run side by side with 3 ms of generator
+lag, the partition still cost 62 honest misses before the change and none after it, at 1.17 sends per
+submission in both. Resending receipted proofs near the deadline uses up the 4,000 speculative sends, and
+proofs with no receipt at all then wait. Three changes were made, and measured on processes only together:
+
+1. An urgent obligation with no receipt needs no budget, unless the client is congested. Alone, in the
+   session model with an empty budget, this took the misses from 4,404 of 19,100 to none.
+2. A validator whose mean latency exceeds the hedge delay is avoided. It keeps answering, so it never looked silent.
+3. A late timer suspends failover for one tick instead of 2 s.
+
+The paused and slow variants have 20 ms rounds. They pass with a generator lag of up to 21 ms and can still
+fail with 1.4 s, which is longer than their whole response window.
+
+## Outliers in runs that passed
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| Idle validators refused 224 challenges as `overloaded` in one partition, and 121 behind slow links | Challenges were shed when the own block was 600 ms late, which any slow quorum causes | Only the queue and the evaluation delay count. Both runs now refuse none, and `overload.toml` still sheds 75,000 and passes. |
+| A receipted response was never confirmed | When rounds jumped from 20 ms to 1 s, the session took a streamed challenge for invented and forgot it | The entry is suspended, and expires by rounds instead of time. The regression test then found the reverse: a forgotten, finished challenge was confirmed twice. |
+| Two submissions were confirmed with no receipt | Not determined. Two paths lead there: a verdict ended the retries after a lost answer, and the recorder ignored a receipt for a copy. | Both were fixed. |
+| Challenge p99 of 12.6 s with 5 of 16 validators equivocating | Probably: an excluded validator accepts challenges that it cannot order, and a customer's hedge is never urgent | Not fixed. Nobody is slashed by it. |
+| Unanswered challenges in stalls of 35 and 40 s | `retry_timeout` is 30 s | By design |
+
+## An exclusion that only some validators share
+
+Six of the simulator's 100,000 schedules certified late after an equivocation had ended. A workload can cause
+the same: `equivocate`, then a restart of half of the validators, which forget the twins. In that scenario, with
+reputation off, certificates took up to 9 rounds long after both faults. Citing an excluded author whenever it leads
+was rejected without a trial, because an active equivocator would then split each of its rounds. Instead a
+validator ends an exclusion when the blocks of a later round show that no quorum shares it. The scenario now takes
+at most 4 rounds, and five of the six seeds pass. The sixth is in [simulator-findings.md](simulator-findings.md).
+
+## Review of the checker
+
+These were more lenient than the definitions of the report, and were changed:
+
+- A fault that began after a certificate was already late exempted it. The same held for a void period.
+- A censor, whose blocks and votes are correct, did not count toward the connected quorum.
+- An honest receipt for an invalid submission failed no check.
+- Refused challenges, and confirmations with no receipt from anyone, were not `unanswered`.
+- A commit sample that was refused until its timeout was dropped instead of infinite, and the receipts of
+  commit samples were not compared with the verdicts.
+
+These were left. A submission with only a Byzantine validator's receipt takes the latency of its certified
+confirmation. Certificate timings are those that honest validators report. A validator that is still
+catching up does not count as connected.
+
+The browser test had come to accept any proof count and any slot state on the provider page. It again
+asserts `0 of 1,000` and `due`, for a provider that it finds to be offline.
