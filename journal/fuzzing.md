@@ -58,7 +58,8 @@ the challenge range that its checkpoint closes. This was an error in the fuzz ta
 requires an authenticated checkpoint, and the backfill compares a record's checkpoint with the hash
 chain first. The target now only decodes records, and the `validator` target covers the backfill.
 
-No reachable overflow was found, by reading or by the tests.
+No reachable overflow was found, by reading or by the tests. The generated messages catch a
+planted one, `history_request_overflows_a_round`.
 
 ## Open
 
