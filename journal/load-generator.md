@@ -60,3 +60,4 @@ missed. No receipt was broken, but the run cannot tell the validators' overload 
 the generator's lag was 16 ms at p99. Of 20,200 items a second 4,600 were receipted, 375,838 challenges
 were refused, rounds slowed from 20 to 5 a second, and there was no violation. 537 submissions were
 unanswered, and the receipt p99 was 16 s: shedding protects verdicts, not latency.
+[throughput.md](throughput.md) has the cause and the fix.
