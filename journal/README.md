@@ -1,3 +1,17 @@
 # Journal
 
-One file per design decision: the problem, the options with their numbers, and what failed.
+One file per design decision: the problem, the options with their numbers, and what failed. Current figures are in
+[docs/performance.md](../docs/performance.md).
+
+The tag `baseline` is commit **9582913**. It signs receipts at commit, sends explicit parents and has no reputation.
+[baseline.md](baseline.md) compares it with the current version and with the fastest peer.
+
+| Area | Entries |
+| --- | --- |
+| Receipts | [at commit, from the DAG or acknowledged](direct-acknowledgements.md), [the round interval](round-interval.md) |
+| CPU | [100 validators on 32 cores](cpu-budget.md), [per block](consensus-cpu.md), [per commit](ledger-execution.md), [per request](api-request-cost.md), [highest load and overload](throughput.md), [half-aggregation](half-aggregation.md) |
+| Consensus | [compact parents](compact-parents.md), [leader reputation](leader-reputation.md), [invalid payloads](invalid-payloads.md) |
+| Disk | [block log](block-log.md), [verdict history](verdict-history.md), [what authenticates a catch-up](catch-up-design.md), [catching up on an hour](catch-up.md) |
+| Clients | [confirming session](confirming-session.md), [congestion](client-congestion.md), [provider daemon](provider-agent.md) |
+| Interfaces | [API limits](api-limits.md), [event streams](api-streams.md), [explorer](explorer.md), [CSV input](csv-input.md), [commands at scale](commands-at-scale.md) |
+| Testing | [consensus](consensus-tests.md), [simulator](simulator-design.md) and [its findings](simulator-findings.md), [load generator](load-generator.md), [history checker](history-checker.md), [random workloads](random-workloads.md), [fuzzing](fuzzing.md), [audit](audit.md) |

@@ -94,6 +94,9 @@ refused it, and the SDK then sent it to two more validators. The variants ran si
 I expected on-off shedding to oscillate, and the adaptive limit to be the main fix. At 600 ms it left the p99 unchanged. At
 250 ms it would refuse challenges on a busy machine that still keeps up. It was dropped.
 
+Earlier shedding failed one simulator test, whose counter saw only the sequencer's refusals. It now counts the refusals that
+clients receive (f6f9d7e), with the same assertions. An independent reading found that as strict.
+
 In a final run the p99 was 1,093 ms. Every valid proof and response got a receipt, every challenge was filed or
 refused (621,913), and only cheaters were slashed. Peak memory rose from 126 to 172 MiB during the load, which is too short to show a
 plateau. The report counts refused challenges as `unanswered`.
