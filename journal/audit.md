@@ -82,6 +82,21 @@ formats.md was enough: every encoding, signature and Merkle tree verified at the
 | `hour` on loopback, cut to 50 s | 5 | one validator down | 30,000 | 31,973 | 1,829 | 3 | 0 |
 | `faults` on loopback, about 1/6 of the load | 13 | kill of 33.2% and of all, pause, wipe, four Byzantine behaviors | 120,000 | 73,125 | 8,214 | 1 from the close | 0 |
 | `peak` on loopback, 1/8 of the load | 16 | kill of 33.2% over the deadline | 112,500 | 88,755 | 8,888 | 4 | 0 |
+| `faults` on separate machines, 042f736 | 13 | all of the list below | 720,000 | 370,217 | 52,034 | 2 from the close | 0 |
+| `hour` on separate machines, 042f736 | 5 | one validator down from round 50 to 35,400 | 2,000,000 | 18,120,469 | 82,782 | 4 | 0 |
+| `faults` on separate machines, a7f8470 | 13 | all of the list below | 720,000 | 371,199 | 51,933 | 2 from the close | 0 |
+| `peak` on separate machines, a7f8470, first attempt | 100 | | | | | | stopped after 25 s: one machine had no working network, so the planned power loss would have left no quorum |
+| `peak` on separate machines, a7f8470 | 100 | power loss of 33.33% over the deadline, at up to 17,628 items/s | 900,000 | 706,279 | 72,444 | 4 | 0 |
+
+a7f8470 is the last commit that changes the product. The hour was not repeated on it.
+
+On separate machines, each of these faults covered a deadline: power loss of 33.2% of stake, a pause, a partition, a
+one-way partition, a machine replaced by an empty one, a slow disk together with a full disk, 2% packet loss and clocks
+off by +5 and -7 hours, a partition without a quorum, and power loss of every validator. Two validators were Byzantine
+throughout, with all four behaviors between them. The validator with the full disk stopped, and was ready within 2 s of its restart.
+
+The validator that missed the hour was ready 2.0 s after its start, during the stampede. Its peak memory was 336 MiB,
+against 321 to 331 MiB for the others.
 
 In one shard of the `faults` run, the earliest valid proof that was lost was due 35 rounds before its
 deadline. This client tries one validator at a time, so it needs more than the 20 rounds that suffice

@@ -17,3 +17,7 @@ validator with a commit whose evidence no longer exists.
 Snapshots are authenticated by certificate, since any single peer can then serve one after the commits are pruned.
 Slashes are recorded in the checkpoint after their execution, which delays their visibility by about a second but
 makes every history record immutable and lets the backfill check it against the hash chain.
+
+**Cost to the others.** In a stampede on 100 machines, one validator was wiped for 44 s and caught up in 2.5 s. The
+network's receipt p99 was 284 ms in that 5 s window, and 285 ms in the windows before and after. The downloads are spread
+over eight peers, each of which reads on a thread of its own. A replay of a whole hour from live peers was not measured.

@@ -13,7 +13,14 @@ two syncs. Everything above it is waiting for somebody's next block.
 All three remain in the product, because each is the fallback of the next. `receipt_target_ms = 100000` turns the
 third off, which is how the rows below were measured.
 
-@TABLE@
+| Receipt p50 / p99, ms; one run each | At commit | Secured | Acknowledged | Cost of acknowledgements per validator |
+| --- | --- | --- | --- | --- |
+| 25 validators on one machine, 4,200/s | 418 / 633 | 247 / 453 | 211 / 315 | 0.15 to 0.17 core; 0.70 to 0.90 MB/s |
+| 100 machines, 17 s at 16,700/s | 348 / 500 | 228 / 351 | 219 / 286 | 0.35 to 0.38 core; 2.15 to 2.39 MB/s |
+| 100 machines, 32% of stake killed for 20 s | 367 / 970 | 258 / 545 | @CRASH@ |
+| The same, p99 of the steady 5 s windows while they were dead | | 527 to 529 | @STEADY@ | |
+
+"At commit" is the commit latency in the run of the "Secured" column.
 
 ## Options that were not built
 

@@ -13,7 +13,17 @@ A seed reproduces only at its commit: `cargo run -p proofledger-sim -- replay SE
 
 The first 20,000 schedules found no disagreement, no wrong verdict and no broken receipt.
 
-## Weaknesses that remain
+## Runs of seeds 0 to 99,999
+
+Each has 9 million rounds, 475,000 faults and 20 million receipted obligations, and takes 10 minutes on 8 cores.
+
+| Commit | Failures | Causes |
+| --- | --- | --- |
+| 9752271 | 8 | 2 `liveness` (29306, 98080), which pass since market operations expire; 6 `certificate-lag`, below |
+| 3b315f6 | 1 | 40154, below |
+| a7f8470 | 0 | |
+
+## Late certificates after an equivocation, and a stall beyond the fault model
 
 Seed 8728 (the first schedules, before `5629405`) took 12 rounds to certify, with no fault active. An
 earlier equivocation had been seen by two of three honest validators. Those two stopped citing its author and the
@@ -25,7 +35,7 @@ ended. The trace of 19482 shows the same split: four validators cite the author 
 The guarantee counts from the close, and exempts Byzantine leaders from the stricter bound. The check applies
 that bound as soon as an attack ends, and was left so, because honest validators cause this split.
 An exclusion now ends when no quorum shares it, which fixed 19482 and 41360
-([random-workloads.md](random-workloads.md)). Seed 40154 still takes 11 rounds. Its attack ends in round 101, but
+([random-workloads.md](random-workloads.md)). Seed 40154 still took 11 rounds. Its attack ends in round 101, but
 had signed twins ahead for rounds up to 108 at least, so the equivocation goes on while the check counts from the deadline.
 That was an error in the check: a round for which a Byzantine validator has signed twins now counts as
 Byzantine, so its ten rounds count from the close, as they do during the attack.

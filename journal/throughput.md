@@ -99,7 +99,8 @@ clients receive (f6f9d7e), with the same assertions. An independent reading foun
 
 In a final run the p99 was 1,093 ms. Every valid proof and response got a receipt, every challenge was filed or
 refused (621,913), and only cheaters were slashed. Peak memory rose from 126 to 172 MiB during the load, which is too short to show a
-plateau. The report counts refused challenges as `unanswered`.
+plateau. The report counts refused challenges as `unanswered`. With `periods = 10` (270 s, 7.5 million refusals, p99 1.7 s,
+no violation), memory reached 200 MiB after a minute, stayed between 187 and 228 MiB and ended at 198.
 
 Unconfined, 100,000 challenges a second is no longer an overload. None was refused, no honest obligation was missed and the
 p99 was 158 ms. The run that had missed 11,071 obligations at that rate was on a much busier machine.
