@@ -17,8 +17,8 @@ third off, which is how the rows below were measured.
 | --- | --- | --- | --- | --- |
 | 25 validators on one machine, 4,200/s | 418 / 633 | 247 / 453 | 211 / 315 | 0.15 to 0.17 core; 0.70 to 0.90 MB/s |
 | 100 machines, 17 s at 16,700/s | 348 / 500 | 228 / 351 | 219 / 286 | 0.35 to 0.38 core; 2.15 to 2.39 MB/s |
-| 100 machines, 32% of stake killed for 20 s | 367 / 970 | 258 / 545 | @CRASH@ |
-| The same, p99 of the steady 5 s windows while they were dead | | 527 to 529 | @STEADY@ | |
+| 100 machines, 32% of stake killed for 20 s | 367 / 970 | 258 / 545 | 227 / 337 | 0.30 to 0.36 core; 2.12 to 2.77 MB/s |
+| The same, p99 of the steady 5 s windows while they were dead | | 527 to 529 | 310 to 314 | |
 
 "At commit" is the commit latency in the run of the "Secured" column.
 
