@@ -3,6 +3,7 @@
 mod catch_up;
 mod evaluation;
 mod pacing;
+mod peer_messages;
 mod replication;
 mod status;
 
@@ -25,8 +26,7 @@ use crate::sync::Synchronizer;
 use crate::vote_outbox::VoteOutbox;
 use crate::{
     Admission, ArchiveCommand, Batch, BatchOutcome, BlockVote, CommitSource, Config, Evaluator,
-    EvaluatorInput, LogCommand, PeerMessage, RecoveryAnswer, ReplicationMessage, Store,
-    StoreResult, SyncRequest,
+    EvaluatorInput, LogCommand, PeerMessage, ReplicationMessage, Store, StoreResult, SyncRequest,
 };
 use pacing::Pacing;
 
@@ -175,38 +175,6 @@ impl<Ticket> Sequencer<Ticket> {
         self.synchronizer.set_connected(peer, is_connected);
         self.planner.set_connected(peer, is_connected);
         self.next_tick_at = now;
-    }
-
-    /// Handles a message from the authenticated validator `from`.
-    pub fn handle_message(&mut self, now: Duration, from: ValidatorIndex, message: PeerMessage) {
-        match message {
-            PeerMessage::Consensus(_) if self.is_backlog_full() => {}
-            PeerMessage::Consensus(message) => self.consensus.handle_message(now, from, message),
-            PeerMessage::Replication(message) => self.handle_replication(now, from, message),
-            PeerMessage::RecoveryQuery => {
-                let round = self.consensus.highest_round().max(self.consensus.own_round());
-                let latest_block = self.consensus.get_latest_block(from).cloned();
-                self.send_message(
-                    from,
-                    PeerMessage::RecoveryAnswer(RecoveryAnswer { round, latest_block }),
-                );
-            }
-            PeerMessage::RecoveryAnswer(answer) => {
-                if self
-                    .recovery
-                    .as_mut()
-                    .is_some_and(|recovery| recovery.handle_answer(from, answer))
-                {
-                    self.effects.push_back(Effect::Log(LogCommand::SetSigningFloor(None)));
-                }
-            }
-            PeerMessage::SyncRequest(request) => {
-                self.effects.push_back(Effect::Serve { peer: from, request });
-            }
-            PeerMessage::SyncResponse(response) => {
-                self.synchronizer.handle_response(now, from, response);
-            }
-        }
     }
 
     /// Queues `batch`. Exactly one [`Effect::Resolve`] will carry `ticket`, unless commits stop.
