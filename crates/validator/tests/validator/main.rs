@@ -3,6 +3,7 @@
 mod admission;
 mod cluster;
 mod corruption;
+mod durable_cluster;
 mod overload;
 mod peer_messages;
 mod submissions;

@@ -1,0 +1,284 @@
+//! Validators in lockstep, each with its own data directory, so that restart and catch-up are real.
+//! No message between running validators is lost, and each takes `STEP_DURATION`.
+#![allow(dead_code)]
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use proofledger_consensus::{Block, BlockEnvelope, BlockRef, Consensus, Message};
+use proofledger_ledger::PayloadHeader;
+use proofledger_storage::{LogWriter, Storage};
+use proofledger_types::testnet::TestnetSeed;
+use proofledger_types::*;
+use proofledger_validator::*;
+use tempfile::TempDir;
+
+pub const SEED: TestnetSeed = TestnetSeed(3);
+const STEP_DURATION: Duration = Duration::from_millis(10);
+
+pub struct Packet {
+    pub from: usize,
+    pub to: usize,
+    pub message: PeerMessage,
+}
+
+pub struct Validator {
+    pub sequencer: Sequencer<()>,
+    pub evaluator: Evaluator,
+    pub slashes: Vec<Slash>,
+    pub ignored_block_count: usize,
+    admission: Admission,
+    outcome: Option<BatchOutcome>,
+    storage: Arc<Storage>,
+    writer: LogWriter,
+}
+
+pub struct Cluster {
+    pub chain: Arc<Chain>,
+    pub validators: Vec<Option<Validator>>,
+    pub now: Duration,
+    /// The messages that the next step delivers.
+    pub packets: Vec<Packet>,
+    keys: Vec<ValidatorKeys>,
+    registry: Arc<Registry>,
+    directories: Vec<TempDir>,
+}
+
+pub fn to_validator(index: usize) -> ValidatorIndex {
+    ValidatorIndex(index as u16)
+}
+
+impl Cluster {
+    /// Starts the first `running_count` validators. Provider 0 owns slot 0; provider 1 owns no slot.
+    pub fn start(parameters: Parameters, stakes: &[Stake], running_count: usize) -> Self {
+        let registry = Arc::new(SEED.build_registry(2, 1, [ProviderId(0)]));
+        let genesis = SEED.build_genesis(parameters, stakes, &registry);
+        let chain = Arc::new(Chain::new(genesis).unwrap());
+        let derive_keys = |index| ValidatorKeys::from_seed(&SEED.derive_validator_seed(index));
+        let mut cluster = Self {
+            keys: chain.committee().iter_validators().map(derive_keys).collect(),
+            validators: stakes.iter().map(|_| None).collect(),
+            directories: stakes.iter().map(|_| TempDir::new().unwrap()).collect(),
+            now: Duration::ZERO,
+            packets: Vec::new(),
+            chain,
+            registry,
+        };
+        for index in 0..running_count {
+            let path = cluster.directories[index].path();
+            Storage::initialize(path, &cluster.chain, to_validator(index)).unwrap();
+            cluster.start_validator(index);
+        }
+        cluster
+    }
+
+    pub fn start_validator(&mut self, index: usize) {
+        let (chain, keys) = (self.chain.clone(), self.keys[index].clone());
+        let own_index = to_validator(index);
+        let (storage, writer) =
+            Storage::open(self.directories[index].path(), &chain, own_index, 8 << 20).unwrap();
+        let config = Config {
+            chain: chain.clone(),
+            own_index,
+            keys: keys.clone(),
+            leader_timeout: Duration::from_millis(250),
+            receipt_target: Duration::ZERO,
+            snapshot_threshold_commits: 2000,
+        };
+        let (mut sequencer, evaluator) =
+            restore(config, self.registry.clone(), &*storage, self.now, |_| Ok(())).unwrap();
+        let ledger = evaluator.ledger().clone();
+        let admission = Admission::new(chain, own_index, keys.signing_key, ledger);
+        for (peer_index, peer) in self.validators.iter_mut().enumerate() {
+            if let Some(peer) = peer {
+                peer.sequencer.handle_connected(self.now, own_index);
+                sequencer.handle_connected(self.now, to_validator(peer_index));
+            }
+        }
+        let (slashes, ignored_block_count, outcome) = Default::default();
+        self.validators[index] = Some(Validator {
+            sequencer,
+            evaluator,
+            slashes,
+            ignored_block_count,
+            admission,
+            outcome,
+            storage,
+            writer,
+        });
+    }
+
+    pub fn stop_validator(&mut self, index: usize) {
+        self.validators[index] = None;
+        self.packets.retain(|packet| packet.from != index && packet.to != index);
+        for peer in self.validators.iter_mut().flatten() {
+            peer.sequencer.handle_disconnected(self.now, to_validator(index));
+        }
+    }
+
+    pub fn erase_disk(&mut self, index: usize) {
+        self.directories[index] = TempDir::new().unwrap();
+    }
+
+    pub fn get_validator(&mut self, index: usize) -> &mut Validator {
+        self.validators[index].as_mut().unwrap()
+    }
+
+    pub fn get_consensus(&self, index: usize) -> &Consensus {
+        self.validators[index].as_ref().unwrap().sequencer.consensus()
+    }
+
+    pub fn get_phase(&self, index: usize) -> api::NodePhase {
+        self.validators[index].as_ref().unwrap().sequencer.get_status().phase
+    }
+
+    pub fn run_step(&mut self) {
+        self.now += STEP_DURATION;
+        for Packet { from, to, message } in std::mem::take(&mut self.packets) {
+            if let Some(validator) = &mut self.validators[to] {
+                validator.sequencer.handle_message(self.now, to_validator(from), message);
+            }
+        }
+        (0..self.validators.len()).for_each(|index| self.advance_validator(index));
+    }
+
+    fn advance_validator(&mut self, from: usize) {
+        let (now, validator_count) = (self.now, self.validators.len());
+        let Some(validator) = &mut self.validators[from] else { return };
+        let mut send_message = |to, message| self.packets.push(Packet { from, to, message });
+        validator.sequencer.advance(now, now.as_millis() as u64);
+        while let Some(effect) = validator.sequencer.poll_effect() {
+            match effect {
+                Effect::Send { to, message } => send_message(to.to_usize(), message),
+                Effect::Broadcast(message) => (0..validator_count)
+                    .filter(|&to| to != from)
+                    .for_each(|to| send_message(to, message.clone())),
+                Effect::Serve { peer, request } => {
+                    let response = serve_request(&*validator.storage, request).unwrap();
+                    send_message(peer.to_usize(), response);
+                }
+                Effect::Log(command) => {
+                    let is_sync = matches!(command, LogCommand::Sync);
+                    validator.writer.execute([command]).unwrap();
+                    if is_sync {
+                        validator.sequencer.handle_log_synced(now);
+                        validator.sequencer.advance(now, now.as_millis() as u64);
+                    }
+                }
+                Effect::Archive(command) => validator.storage.archive(vec![command]).unwrap(),
+                Effect::Evaluate(input) => validator.evaluate_input(now, input),
+                Effect::Resolve((), outcome) => validator.outcome = Some(outcome),
+            }
+        }
+    }
+
+    /// Returns whether `condition` became true within `timeout_seconds`.
+    pub fn run_with_timeout(
+        &mut self,
+        timeout_seconds: u64,
+        mut condition: impl FnMut(&mut Self) -> bool,
+    ) -> bool {
+        let deadline = self.now + Duration::from_secs(timeout_seconds);
+        while self.now < deadline {
+            if condition(self) {
+                return true;
+            }
+            self.run_step();
+        }
+        false
+    }
+
+    #[track_caller]
+    pub fn run_until(&mut self, condition: impl FnMut(&mut Self) -> bool) {
+        assert!(self.run_with_timeout(120, condition), "the condition is false after 120 s");
+    }
+
+    /// Runs until every running validator has proposed `round`, and returns those blocks.
+    #[track_caller]
+    pub fn run_until_round(&mut self, round: Round) -> Vec<BlockRef> {
+        let running: Vec<_> =
+            (0..self.validators.len()).filter(|&index| self.validators[index].is_some()).collect();
+        self.run_until(|cluster| {
+            running.iter().all(|&index| cluster.get_consensus(index).own_round() >= round)
+        });
+        let get_reference = |index| {
+            self.get_consensus(index).get_latest_block(to_validator(index)).unwrap().reference()
+        };
+        let references: Vec<_> = running.into_iter().map(get_reference).collect();
+        assert!(references.iter().all(|reference| reference.round == round));
+        references
+    }
+
+    pub fn sign_block(
+        &self,
+        author: usize,
+        round: Round,
+        timestamp_ms: u64,
+        parents: &[BlockRef],
+        submissions: &[u8],
+    ) -> BlockEnvelope {
+        let payload = [&encode(&PayloadHeader::default()), submissions].concat().into();
+        let (key, author) = (&self.keys[author].signing_key, to_validator(author));
+        let block = Block::sign(&self.chain, key, author, round, timestamp_ms, parents, payload);
+        let mut parents = parents.to_vec();
+        parents.sort_by_key(|parent| parent.author);
+        let parent_digests = Some(parents.iter().map(|parent| parent.digest).collect());
+        BlockEnvelope { block: Arc::new(block), parent_digests }
+    }
+
+    pub fn send_block(&mut self, envelope: &BlockEnvelope, recipients: std::ops::Range<usize>) {
+        let from = envelope.block.author().to_usize();
+        let message = PeerMessage::Consensus(Message::Block(envelope.clone()));
+        self.packets.extend(recipients.map(|to| Packet { from, to, message: message.clone() }));
+    }
+
+    pub fn sign_proofs(&self, provider: ProviderId, proofs: Vec<SlotProof>) -> Submission {
+        let key = SEED.derive_provider_seed(provider).to_signing_key();
+        SubmissionBody::Proofs { provider, period: 0, proofs }.sign(&self.chain, &key)
+    }
+
+    /// Submits the valid proof for slot 0 in period 0, and returns the verified receipt.
+    pub fn obtain_receipt(&mut self, index: usize) -> Receipt {
+        let (slot, now) = (SlotId(0), self.now);
+        let statement = Statement {
+            obligation: Obligation::Proof { slot, period: 0 },
+            seed: self.chain.id(),
+            content: SEED.derive_slot_content(slot),
+        };
+        let proof = SlotProof { slot, evidence: Evidence::Token(statement.compute_token()) };
+        let submissions = vec![self.sign_proofs(ProviderId(0), vec![proof])];
+        let request = api::SubmitRequest { submissions, wait_for_commit: false };
+        let validator = self.get_validator(index);
+        let (pending, mut batches) = validator.admission.admit_request(request, true, false);
+        validator.sequencer.handle_batch(now, batches.remove(0), ());
+        self.run_until(|cluster| cluster.get_validator(index).outcome.is_some());
+        let validator = self.get_validator(index);
+        let outcome = validator.outcome.take().unwrap();
+        let response = validator.admission.finish_request(pending, &[outcome]);
+        let receipt = response.receipt.unwrap_or_else(|| panic!("{:?}", response.results));
+        receipt.verify(&self.chain).unwrap();
+        receipt
+    }
+}
+
+impl Validator {
+    fn evaluate_input(&mut self, now: Duration, input: EvaluatorInput) {
+        for effect in self.evaluator.handle_input(input).unwrap() {
+            match effect {
+                EvaluatorEffect::Report(report) => {
+                    if let EvaluatorReport::Evaluated { ignored_blocks, .. } = &report {
+                        self.ignored_block_count += ignored_blocks.len();
+                    }
+                    self.sequencer.handle_report(now, report);
+                }
+                EvaluatorEffect::Archive(command) => {
+                    if let ArchiveCommand::AddRecord(record) = &command {
+                        self.slashes.extend(&record.slashes);
+                    }
+                    self.storage.archive(vec![command]).unwrap();
+                }
+                _ => {}
+            }
+        }
+    }
+}
