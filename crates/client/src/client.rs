@@ -170,7 +170,7 @@ impl Client {
             timing: view.timing,
             view: ArcSwap::from_pointee(view),
             view_writer: Mutex::default(),
-            budget: HedgeBudget::new(),
+            budget: HedgeBudget::default(),
             verified: VerifiedCache::default(),
             survey_request: Notify::new(),
             session_count: AtomicU32::new(0),

@@ -18,7 +18,9 @@ mod event_stream;
 mod failover;
 mod health;
 mod pager;
-mod policy;
+// Public for the simulator. It is not part of the stable interface.
+#[doc(hidden)]
+pub mod policy;
 mod queries;
 mod session;
 mod submit;

@@ -15,20 +15,20 @@ mod view;
 
 use std::time::Duration;
 
-pub(crate) use budget::HedgeBudget;
-pub(crate) use delivery::{Delivery, Wave};
+pub use budget::HedgeBudget;
+pub use delivery::{Delivery, Wave};
 pub use event::{SessionEvent, SessionProgress};
-pub(crate) use route::Route;
-pub(crate) use session::{Action, BuildOutcome, Job, Session};
-pub(crate) use timing::Timing;
-pub(crate) use view::{NetworkView, Targets};
+pub use route::Route;
+pub use session::{Action, BuildOutcome, Job, Session};
+pub use timing::Timing;
+pub use view::{NetworkView, Targets};
 
 /// The first value of `now`. It leaves room for the creation times of earlier checkpoints.
-pub(crate) const START_TIME: Duration = Duration::from_secs(1 << 32);
+pub const START_TIME: Duration = Duration::from_secs(1 << 32);
 
 /// The inputs of every decision that are shared by all sessions.
 #[derive(Clone, Copy)]
-pub(crate) struct Context<'a> {
+pub struct Context<'a> {
     pub now: Duration,
     pub view: &'a NetworkView,
     pub budget: &'a HedgeBudget,

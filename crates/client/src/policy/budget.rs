@@ -13,13 +13,15 @@ const CAPACITY: usize = 4000 * TOKENS_PER_SEND;
 /// Limits speculative sends to a twelfth of the goodput plus 83 a second, after a burst of 4,000.
 /// Half of the burst is reserved for urgent sends.
 #[derive(Debug)]
-pub(crate) struct HedgeBudget(AtomicUsize);
+pub struct HedgeBudget(AtomicUsize);
 
-impl HedgeBudget {
-    pub fn new() -> Self {
+impl Default for HedgeBudget {
+    fn default() -> Self {
         Self(AtomicUsize::new(CAPACITY))
     }
+}
 
+impl HedgeBudget {
     pub fn deposit_results(&self, result_count: usize) {
         self.0.update(Relaxed, Relaxed, |tokens| (tokens + result_count).min(CAPACITY));
     }

@@ -21,7 +21,7 @@ const SURVEY_INTERVAL_POLLS: u32 = 64;
 
 /// The position of a checkpoint in the chain and in time.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Stamp {
+pub struct Stamp {
     pub index: CheckpointIndex,
     pub commit_round: Round,
     pub commit_time_ms: u64,
@@ -34,7 +34,7 @@ impl From<&Checkpoint> for Stamp {
 }
 
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct ChainClock {
+pub struct ChainClock {
     timing: Timing,
     /// The newest certified checkpoint seen.
     pub head: Stamp,

@@ -10,7 +10,7 @@ use super::{Context, NetworkView, Route, Targets};
 
 /// How many validators the next send goes to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Wave {
+pub enum Wave {
     /// One at first, and more for each validator that stayed silent or gave a doubtful result.
     Gradual,
     /// Enough to get this result from more than 1/3 of stake.
@@ -26,7 +26,7 @@ enum AttemptState {
 }
 
 #[derive(Debug, Default)]
-pub(crate) struct Delivery {
+pub struct Delivery {
     /// At most one entry per validator.
     attempts: SmallVec<[(ValidatorIndex, AttemptState); 1]>,
     /// When the last wave was sent.

@@ -10,7 +10,7 @@ use super::{Context, NetworkView};
 const SUSPICION_POLLS: u32 = 32;
 
 #[derive(Debug)]
-pub(crate) struct Route {
+pub struct Route {
     first_choice: ValidatorIndex,
     /// Selects the fallback order, so that senders spread over the remaining validators.
     pub salt: u32,

@@ -30,7 +30,7 @@ const BUSY_SCAN_PAUSE_ROUNDS: u32 = 4;
 
 /// Evidence to build.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Job {
+pub struct Job {
     pub slot: SlotId,
     pub statement: Statement,
     /// Tells a challenge apart from an earlier one with the same identifier and false terms.
@@ -39,13 +39,13 @@ pub(crate) struct Job {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum BuildOutcome {
+pub enum BuildOutcome {
     Declined,
     Failed,
 }
 
 #[derive(Debug)]
-pub(crate) enum Action {
+pub enum Action {
     /// Build the evidence, then call `handle_built` or `handle_not_built`.
     Build(Vec<Job>),
     /// Call `handle_status` with the verified answer.
@@ -76,7 +76,7 @@ struct CertifiedState {
 }
 
 #[derive(Debug)]
-pub(crate) struct Session {
+pub struct Session {
     route: Route,
     poller: StatusPoller,
     prove_automatically: bool,

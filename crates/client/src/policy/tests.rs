@@ -183,7 +183,7 @@ fn censors_with_more_than_a_third_of_stake_cause_misses() {
 
 #[test]
 fn hedges_leave_a_reserve_and_are_refilled_by_results() {
-    let budget = HedgeBudget::new();
+    let budget = HedgeBudget::default();
     assert_eq!(budget.withdraw_sends(5000, false), 2000);
     assert_eq!(budget.withdraw_sends(5000, true), 2000);
     budget.deposit_results(120);
@@ -198,7 +198,7 @@ fn unanswered_status_check_reaches_a_third_of_stake_after_one_poll_interval() {
     let mut view =
         NetworkView::new(Chain::new(genesis).unwrap().into(), &mut ChaCha8Rng::seed_from_u64(0));
     view.clock.complete_survey(START_TIME);
-    let (route, budget) = (Route::new(ValidatorIndex(0), 0), HedgeBudget::new());
+    let (route, budget) = (Route::new(ValidatorIndex(0), 0), HedgeBudget::default());
     let (mut poller, mut asked, mut now) = (StatusPoller::default(), BTreeSet::new(), START_TIME);
     while now <= START_TIME + view.timing.poll_interval {
         let targets;

@@ -8,7 +8,7 @@ use proofledger_types::{Parameters, Round};
 const MAX_DURATION: Duration = Duration::from_secs(1 << 30);
 
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Timing {
+pub struct Timing {
     pub round_interval: Duration,
     /// The shortest time between two periodic checkpoints.
     pub checkpoint_interval: Duration,

@@ -16,10 +16,10 @@ const CONGESTED_LATENCY: Duration = Duration::from_secs(1);
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(250);
 
 /// The validators of one send or query.
-pub(crate) type Targets = SmallVec<[ValidatorIndex; 4]>;
+pub type Targets = SmallVec<[ValidatorIndex; 4]>;
 
 #[derive(Clone)]
-pub(crate) struct NetworkView {
+pub struct NetworkView {
     pub chain: Arc<Chain>,
     pub timing: Timing,
     pub clock: ChainClock,

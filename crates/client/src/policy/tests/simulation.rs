@@ -73,7 +73,7 @@ impl Simulation {
             session: Session::new(Route::new(order[0], salt), false),
             rng,
             view,
-            budget: HedgeBudget::new(),
+            budget: HedgeBudget::default(),
             timeout_at: Duration::ZERO,
             next_survey_at: Duration::ZERO,
             surveys: BTreeMap::new(),
