@@ -12,7 +12,7 @@ use proofledger_consensus::{
 };
 use proofledger_storage::{LogWriter, Storage};
 use proofledger_types::api::LedgerStatus;
-use proofledger_types::{Chain, Checkpoint, Registry, decode, encode};
+use proofledger_types::{Chain, Checkpoint, Limits, Registry, decode, encode};
 use proofledger_validator::{
     CommitSource, CommitSummary, Evaluator, EvaluatorEffect, EvaluatorInput, EvaluatorReport,
     LogCommand, Store, extract_votes,
@@ -137,7 +137,7 @@ impl Recorder<'_> {
         for event in events {
             match event {
                 Event::Accepted(envelope) => {
-                    votes.extend(extract_votes(&envelope.block));
+                    votes.extend(extract_votes(&envelope.block, &Limits::default()));
                     self.log_writer.execute([LogCommand::AppendBlock(envelope)])?;
                 }
                 Event::Committed(commit) => self.record_commit(commit)?,

@@ -13,9 +13,6 @@ use proofledger_types::{
 
 use crate::Divergence;
 
-/// The most uncertified own checkpoints, and the most votes of one author. The oldest is dropped
-/// first, because a later certificate covers it.
-const MAX_PENDING_CHECKPOINTS: usize = 256;
 /// The pairings per checkpoint that are spent on offenders' shares while certification progresses.
 const OFFENDER_PAIRING_BUDGET: usize = 3;
 
@@ -65,7 +62,7 @@ impl Certifier {
         if index > self.discarded_index {
             let checkpoint =
                 OwnCheckpoint { digest, has_new_votes: true, offender_pairing_count: 0 };
-            insert_bounded(&mut self.checkpoints, index, checkpoint);
+            insert_bounded(&self.chain, &mut self.checkpoints, index, checkpoint);
         }
     }
 
@@ -79,7 +76,7 @@ impl Certifier {
             return;
         }
         let share = Share { author, vote, block_round, is_verified: false };
-        insert_bounded(&mut voter.shares, vote.index, share);
+        insert_bounded(&self.chain, &mut voter.shares, vote.index, share);
         if let Some(checkpoint) = self.checkpoints.get_mut(&vote.index) {
             checkpoint.has_new_votes = true;
         }
@@ -214,9 +211,14 @@ impl Certifier {
     }
 }
 
-fn insert_bounded<T>(map: &mut BTreeMap<CheckpointIndex, T>, index: CheckpointIndex, value: T) {
+fn insert_bounded<T>(
+    chain: &Chain,
+    map: &mut BTreeMap<CheckpointIndex, T>,
+    index: CheckpointIndex,
+    value: T,
+) {
     map.insert(index, value);
-    if map.len() > MAX_PENDING_CHECKPOINTS {
+    if map.len() > chain.limits().pending_checkpoints {
         map.pop_first();
     }
 }

@@ -4,18 +4,12 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_types::{
-    ChallengeId, CheckpointIndex, CustomerId, Digest, MissedChallenge, OpenChallenge, Period,
-    ProviderId, Round, SlotId,
+    ChallengeId, CheckpointIndex, CustomerId, Digest, Limits, MissedChallenge, OpenChallenge,
+    Period, ProviderId, Round, SlotId,
 };
 
 use crate::accounts::Accounts;
 
-/// The most unanswered challenges of one provider. It bounds the size of a provider status.
-pub const MAX_OPEN_CHALLENGES_PER_PROVIDER: u32 = 1 << 18;
-/// The most unanswered challenges of all providers.
-pub const MAX_OPEN_CHALLENGES: usize = 1 << 21;
-/// The most challenges in memory, including answered and closed ones.
-pub const MAX_RETAINED_CHALLENGES: usize = 1 << 23;
 /// Results stay available to resubmissions for this many rounds after a deadline or an expiry.
 pub const CHALLENGE_RETENTION_ROUNDS: Round = 200;
 
@@ -115,11 +109,11 @@ impl ChallengeQueue {
         entries.map_while(move |&(owner, id)| (owner == provider).then_some(id))
     }
 
-    pub fn has_capacity(&self, accounts: &Accounts, provider: ProviderId) -> bool {
-        self.challenges.len() < MAX_RETAINED_CHALLENGES
-            && self.open.len() < MAX_OPEN_CHALLENGES
+    pub fn has_capacity(&self, limits: &Limits, accounts: &Accounts, provider: ProviderId) -> bool {
+        self.challenges.len() < limits.retained_challenges
+            && self.open.len() < limits.open_challenges
             && accounts.get_account(provider).is_some_and(|account| {
-                account.open_challenge_count < MAX_OPEN_CHALLENGES_PER_PROVIDER
+                account.open_challenge_count < limits.open_challenges_per_provider as u32
             })
     }
 
@@ -190,7 +184,7 @@ impl ChallengeQueue {
     }
 
     /// Forgets what closed and expired [`CHALLENGE_RETENTION_ROUNDS`] before `round`. A challenge
-    /// outlives its request, so [`MAX_RETAINED_CHALLENGES`] also bounds the replay set.
+    /// outlives its request, so [`Limits::retained_challenges`] also bounds the replay set.
     pub fn prune_history(&mut self, round: Round) {
         let cutoff_round = round.saturating_sub(CHALLENGE_RETENTION_ROUNDS);
         while let Some(entry) = self.requests.first_entry()

@@ -203,7 +203,9 @@ impl Ledger {
         let filed_count = state.open_period.challenge_counts.get(request.customer.to_usize());
         let has_quota = filed_count.is_some_and(|&count| count < customer.challenge_quota);
         require(has_quota, Rejection::QuotaExceeded)?;
-        require(state.challenges.has_capacity(&self.accounts, provider), Rejection::LimitExceeded)?;
+        let limits = self.chain.limits();
+        let has_capacity = state.challenges.has_capacity(limits, &self.accounts, provider);
+        require(has_capacity, Rejection::LimitExceeded)?;
         Ok(provider)
     }
 

@@ -104,7 +104,7 @@ impl Ledger {
         });
         state.challenges.announce_batches(certified_index, response_deadline_round);
         state.open_period.record_announcement(certified_index, leader_round);
-        state.slasher.slash_misses(&mut self.accounts, certified_index, parameters.slash_amount);
+        state.slasher.slash_misses(&mut self.accounts, certified_index, &self.chain);
     }
 
     fn apply_item(&mut self, item: &Item) {

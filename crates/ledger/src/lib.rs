@@ -22,15 +22,11 @@ mod snapshot;
 mod status_view;
 
 pub use certifier::Certifier;
-pub use challenges::{
-    CHALLENGE_RETENTION_ROUNDS, MAX_OPEN_CHALLENGES, MAX_OPEN_CHALLENGES_PER_PROVIDER,
-    MAX_RETAINED_CHALLENGES,
-};
+pub use challenges::CHALLENGE_RETENTION_ROUNDS;
 pub use checkpoint_log::{Divergence, OFFENDER_ROUNDS};
 pub use checks::ItemCheck;
 pub use executor::{CommitOutput, Executor, OrderedCommit};
 pub use ledger::{Ledger, SharedLedger};
-pub use payload::{MAX_ITEMS_PER_BLOCK, MAX_VOTES_PER_BLOCK, PayloadHeader, split_payload};
-pub use slashing::MAX_SLASHES_PER_CHECKPOINT;
+pub use payload::{PayloadHeader, split_payload};
 pub use snapshot::{SnapshotError, read_consensus_state};
 pub use status_view::StatusView;

@@ -2,18 +2,14 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_types::{
-    Certificate, ChallengeId, MarketOperation, Signature, SignedMessage, SlotId, SubmissionBody,
-    Vote,
+    Certificate, ChallengeId, Limits, MarketOperation, Signature, SignedMessage, SlotId,
+    SubmissionBody, Vote,
 };
 
 use crate::Ledger;
 use crate::accounts::Placement;
 use crate::challenges::ChallengeRequest;
 
-/// The most items in one block. A block with more is ignored.
-pub const MAX_ITEMS_PER_BLOCK: usize = 49_152;
-/// The most votes in one block. A block with more is ignored.
-pub const MAX_VOTES_PER_BLOCK: usize = 64;
 /// Submissions are checked in groups whose bodies and slot records fit in the L1 cache.
 const CHECK_GROUP_SIZE: usize = 64;
 /// The encoded size of a submission with one `token` proof.
@@ -27,10 +23,13 @@ pub struct PayloadHeader {
 }
 
 /// Returns the header and the encoded submissions, or `None` if the header is malformed or has more
-/// than [`MAX_VOTES_PER_BLOCK`] votes.
-pub fn split_payload(mut payload: &[u8]) -> Option<(PayloadHeader, &[u8])> {
+/// than `limits.block_votes` votes.
+pub fn split_payload<'a>(
+    mut payload: &'a [u8],
+    limits: &Limits,
+) -> Option<(PayloadHeader, &'a [u8])> {
     let header = PayloadHeader::deserialize(&mut payload).ok()?;
-    (header.votes.len() <= MAX_VOTES_PER_BLOCK).then_some((header, payload))
+    (header.votes.len() <= limits.block_votes).then_some((header, payload))
 }
 
 /// An ordered item, reduced to what is needed under the write lock.
@@ -62,7 +61,8 @@ pub fn parse_payload<'a>(
     payload: &'a [u8],
     is_replay: bool,
 ) -> Option<ParsedPayload<'a>> {
-    let (header, mut unread) = split_payload(payload)?;
+    let limits = ledger.chain.limits();
+    let (header, mut unread) = split_payload(payload, limits)?;
     let capacity = unread.len() / TYPICAL_SUBMISSION_BYTES;
     let mut items = Vec::with_capacity(capacity);
     let mut signatures = Vec::with_capacity(if is_replay { 0 } else { capacity });
@@ -73,7 +73,7 @@ pub fn parse_payload<'a>(
         let message = &encoded[..encoded.len() - unread.len()];
         let signature = Signature::deserialize(&mut unread).ok()?;
         item_count += body.count_items();
-        if item_count > MAX_ITEMS_PER_BLOCK {
+        if item_count > limits.block_items {
             return None;
         }
         if !is_replay {

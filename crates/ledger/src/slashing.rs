@@ -4,15 +4,10 @@ use std::collections::{BTreeMap, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_types::{
-    Amount, Bitmap, ChallengeId, CheckpointIndex, MissedChallenge, Period, ProviderId, Slash,
-    SlotId,
+    Bitmap, Chain, ChallengeId, CheckpointIndex, MissedChallenge, Period, ProviderId, Slash, SlotId,
 };
 
 use crate::accounts::Accounts;
-
-/// The most slashes in one record. Further certified misses are slashed after the next checkpoint,
-/// so that an outage of the whole market cannot exhaust memory.
-pub const MAX_SLASHES_PER_CHECKPOINT: usize = 1 << 20;
 
 /// The misses of one checkpoint that have not been processed.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -71,14 +66,14 @@ impl Slasher {
         &mut self,
         accounts: &mut Accounts,
         certified_index: CheckpointIndex,
-        slash_amount: Amount,
+        chain: &Chain,
     ) {
         self.settled_index = certified_index;
         while let Some(misses) = self.pending.front_mut()
             && misses.index <= certified_index
         {
             let checkpoint = misses.index;
-            if self.unreported.len() == MAX_SLASHES_PER_CHECKPOINT {
+            if self.unreported.len() == chain.limits().slashes_per_checkpoint {
                 self.settled_index = checkpoint - 1;
                 return;
             }
@@ -88,7 +83,7 @@ impl Slasher {
             };
             if self.mark_slashed(slot, period) {
                 let account = accounts.edit_account(provider);
-                let amount = slash_amount.min(account.collateral);
+                let amount = chain.parameters().slash_amount.min(account.collateral);
                 account.collateral -= amount;
                 let sequence = self.slash_count;
                 let slash =

@@ -6,7 +6,7 @@ use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
 use proofledger_api::Feeds;
 use proofledger_storage::{LogWriter, Storage};
 use proofledger_transport::Frame;
-use proofledger_types::{ValidatorIndex, encode};
+use proofledger_types::{Limits, ValidatorIndex, encode};
 use proofledger_validator::{
     ArchiveCommand, Evaluator, EvaluatorEffect, EvaluatorInput, EvaluatorReport, LogCommand,
     SyncRequest, serve_request,
@@ -99,7 +99,7 @@ impl WorkerContext {
 
     fn run_server(&self, requests: &Receiver<(ValidatorIndex, SyncRequest)>) -> anyhow::Result<()> {
         for (peer, request) in requests {
-            let response = serve_request(&*self.storage, request)?;
+            let response = serve_request(&*self.storage, request, &Limits::default())?;
             self.sequencer
                 .send_completion(Completion::Served(peer, Frame::new(&encode(&response))));
         }

@@ -2,8 +2,8 @@
 
 use crate::ed25519::build_namespaces;
 use crate::{
-    Committee, Digest, Domain, Genesis, GenesisError, Parameters, PublicKey, SignatureMode,
-    ValidatorEntry, ValidatorIndex,
+    Committee, Digest, Domain, Genesis, GenesisError, LimitError, Limits, Parameters, PublicKey,
+    SignatureMode, ValidatorEntry, ValidatorIndex,
 };
 
 /// A validated [`Genesis`] with the values derived from it.
@@ -12,6 +12,7 @@ pub struct Chain {
     genesis: Genesis,
     id: Digest,
     committee: Committee,
+    limits: Limits,
     namespaces: [Vec<u8>; 3],
     /// Empty under [`SignatureMode::Simulated`].
     bls_keys: Vec<blst::min_sig::PublicKey>,
@@ -28,7 +29,17 @@ impl Chain {
             .filter(|_| genesis.parameters.signatures == SignatureMode::Real)
             .map(|entry| entry.bls_public_key.decompress().expect("validation checked the key"))
             .collect();
-        Ok(Self { id, committee, namespaces: build_namespaces(id), bls_keys, genesis })
+        let limits = Limits::default();
+        Ok(Self { id, committee, limits, namespaces: build_namespaces(id), bls_keys, genesis })
+    }
+
+    /// Replaces the default limits, for tests. Every validator of the network needs the same.
+    pub fn with_limits(self, limits: Limits) -> Result<Self, LimitError> {
+        limits.validate().map(|()| Self { limits, ..self })
+    }
+
+    pub fn limits(&self) -> &Limits {
+        &self.limits
     }
 
     /// The digest of genesis.

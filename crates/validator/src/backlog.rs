@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use proofledger_types::{CommitIndex, Digest, Round, ValidatorIndex};
+use proofledger_types::{CommitIndex, Digest, Limits, Round, ValidatorIndex};
 
 use crate::Acknowledgement;
 
@@ -93,7 +93,6 @@ impl LogBacklog {
     const IDLE_SYNC_INTERVAL: Duration = Duration::from_millis(400);
     /// Peers cannot cause syncs more often than this.
     const MIN_SYNC_INTERVAL: Duration = Duration::from_millis(5);
-    const MAX_DIRTY_BYTES: usize = 24 << 20;
 
     pub fn add_bytes(&mut self, byte_count: usize) {
         self.open.byte_count += byte_count;
@@ -115,13 +114,13 @@ impl LogBacklog {
     }
 
     /// Returns when to request a sync if no own block does. One that is running finishes first.
-    pub fn get_sync_time(&self) -> Option<Duration> {
+    pub fn get_sync_time(&self, limits: &Limits) -> Option<Duration> {
         let earliest = self.last_sync_at + Self::MIN_SYNC_INTERVAL;
         let latest = self.last_sync_at + Self::IDLE_SYNC_INTERVAL;
         match self.open.byte_count {
             _ if !self.requested.is_empty() => None,
             0 => None,
-            Self::MAX_DIRTY_BYTES.. => Some(earliest),
+            byte_count if byte_count >= limits.dirty_log_bytes => Some(earliest),
             _ => Some(self.acknowledgement_due_at.map_or(latest, |due_at| due_at.max(earliest))),
         }
     }

@@ -2,19 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use proofledger_consensus::MAX_PAYLOAD_BYTES;
-use proofledger_ledger::MAX_ITEMS_PER_BLOCK;
-use proofledger_types::api::{MAX_SUBMIT_BYTES, Rejection};
-use proofledger_types::{Committee, Round, SubmissionBody};
+use proofledger_types::api::Rejection;
+use proofledger_types::{Committee, Limits, Round, SubmissionBody};
 
 use crate::PayloadPosition;
-
-/// The payload that all honest blocks of one round aim to stay under.
-const ROUND_PAYLOAD_BYTES: usize = 12 << 20;
-/// The queue holds this many full blocks, or this many of the largest requests if that is more.
-const QUEUE_BLOCK_COUNT: usize = 3;
-/// Proposed but uncommitted payload is limited to this multiple of the queue limit.
-const UNCOMMITTED_QUEUE_COUNT: usize = 16;
 
 /// The order in which batches enter blocks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -111,10 +102,11 @@ pub(crate) struct Mempool<Ticket> {
     proposed: BTreeMap<Round, Vec<Entry<Ticket>>>,
     proposed_bytes: usize,
     block_target_bytes: usize,
+    limits: Limits,
 }
 
 impl<Ticket> Mempool<Ticket> {
-    pub fn new(committee: &Committee) -> Self {
+    pub fn new(committee: &Committee, limits: Limits) -> Self {
         Self {
             queue: BTreeMap::new(),
             arrival_count: 0,
@@ -123,20 +115,22 @@ impl<Ticket> Mempool<Ticket> {
             proposed: BTreeMap::new(),
             proposed_bytes: 0,
             // The last batch, forwarded submissions and the header may exceed the target.
-            block_target_bytes: (ROUND_PAYLOAD_BYTES / committee.size())
-                .min(MAX_PAYLOAD_BYTES - 2 * MAX_SUBMIT_BYTES),
+            block_target_bytes: (limits.round_target_bytes / committee.size())
+                .min(limits.block_target_bytes),
+            limits,
         }
     }
 
     /// Returns whether a batch with `priority` fits. Challenges create new work, so they are shed
     /// first: as soon as a full block is queued or the validator `is_congested`.
     pub fn has_capacity(&self, priority: Priority, is_congested: bool) -> bool {
-        let queue_limit = QUEUE_BLOCK_COUNT * self.block_target_bytes.max(MAX_SUBMIT_BYTES);
+        let queue_limit =
+            self.limits.queued_blocks * self.block_target_bytes.max(self.limits.submit_bytes);
         let is_shed = priority == Priority::Challenge
             && (is_congested || self.queued_bytes >= self.block_target_bytes);
         !is_shed
             && self.queued_bytes < queue_limit
-            && self.proposed_bytes < UNCOMMITTED_QUEUE_COUNT * queue_limit
+            && self.proposed_bytes < self.limits.uncommitted_queues * queue_limit
     }
 
     pub fn add_batch(
@@ -167,7 +161,7 @@ impl<Ticket> Mempool<Ticket> {
         let mut byte_count = count_bytes(&entries);
         while byte_count < self.block_target_bytes
             && let Some(first) = self.queue.first_entry()
-            && item_count + first.get().batch.item_count <= MAX_ITEMS_PER_BLOCK
+            && item_count + first.get().batch.item_count <= self.limits.block_items
         {
             let entry = first.remove();
             item_count += entry.batch.item_count;

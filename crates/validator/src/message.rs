@@ -12,10 +12,6 @@ use crate::{CommitSummary, ReplicationMessage};
 pub const PEER_PROTOCOL_VERSION: u32 = 1;
 /// The largest encoded [`PeerMessage`].
 pub const MAX_PEER_MESSAGE_BYTES: usize = 9 << 20;
-/// The length of every chunk of a blob except the last, which is shorter.
-pub const BLOB_CHUNK_BYTES: usize = 2 << 20;
-/// The most summaries in one inventory, and the most items in one blob.
-pub const MAX_SYNC_ITEMS: usize = 512;
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum PeerMessage {
@@ -38,7 +34,7 @@ pub struct RecoveryAnswer {
 }
 
 /// Names stored data. A blob of several items is their concatenated encodings, and must be
-/// shorter than [`BLOB_CHUNK_BYTES`].
+/// shorter than `Limits::blob_chunk_bytes`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum BlobId {
     /// Items of type `Commit`.

@@ -15,22 +15,12 @@ mod witness;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use proofledger_ledger::MAX_ITEMS_PER_BLOCK;
 use proofledger_types::{Chain, Digest, Round};
 
 pub(crate) use plan::Planner;
 pub(crate) use replicator::Replicator;
 pub(crate) use witness::Witness;
 
-/// The limit on all fragments of one round. A witness may have to put them all in one block.
-pub(crate) const MAX_FORWARDED_BYTES: usize = 384 << 10;
-/// The shortest encoding of an item: a proof whose `merkle` evidence has no opening.
-const MIN_ITEM_BYTES: usize = 9;
-// Promised items cannot wait for a later block, and the ledger ignores a block with too many.
-const _: () =
-    assert!((MAX_FORWARDED_BYTES + MAX_PREFIX_BYTES) / MIN_ITEM_BYTES <= MAX_ITEMS_PER_BLOCK);
-/// The limit on the fragments of one block. Each acknowledgement hashes them all.
-const MAX_PREFIX_BYTES: usize = 16 << 10;
 /// A witness refuses a fragment that is labelled more than this far above its DAG.
 const MAX_ROUNDS_AHEAD: Round = 4;
 

@@ -14,7 +14,7 @@ use std::time::Duration;
 use proofledger_consensus::{Block, BlockEnvelope, Consensus, Event};
 use proofledger_ledger::split_payload;
 use proofledger_types::api::{NodePhase, Rejection};
-use proofledger_types::{Chain, Round, ValidatorIndex, encode};
+use proofledger_types::{Chain, Limits, Round, ValidatorIndex, encode};
 use tracing::{debug, warn};
 
 use crate::backlog::{EvaluationBacklog, LogBacklog};
@@ -33,8 +33,6 @@ use pacing::Pacing;
 /// The interval of the checks that no input triggers.
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_INPUT_INTERVAL: Duration = Duration::from_millis(4);
-/// Blocks are dropped while this much awaits the evaluator or the disk. Catch-up replaces them.
-const MAX_BACKLOG_BYTES: usize = 192 << 20;
 
 /// An action for the host. `Ticket` is the host's handle for a waiting client.
 #[derive(Debug)]
@@ -98,7 +96,8 @@ impl<Ticket> Sequencer<Ticket> {
         let state = evaluator.commit_state().clone();
         let blocks = store.read_blocks(Consensus::get_restore_round(&chain, &state))?;
         let leader_round = state.leader_round();
-        let new_votes = blocks.iter().flat_map(|logged| extract_votes(&logged.block)).collect();
+        let new_votes =
+            blocks.iter().flat_map(|logged| extract_votes(&logged.block, chain.limits())).collect();
         let signing_key = keys.signing_key;
         let admission = Admission::new(
             chain.clone(),
@@ -120,7 +119,7 @@ impl<Ticket> Sequencer<Ticket> {
         let mut sequencer = Self {
             own_index,
             consensus,
-            mempool: Mempool::new(chain.committee()),
+            mempool: Mempool::new(chain.committee(), *chain.limits()),
             planner: Planner::new(chain.committee(), own_index, receipt_target),
             replicator: Replicator::default(),
             replication_paused_until: now,
@@ -223,7 +222,7 @@ impl<Ticket> Sequencer<Ticket> {
             self.propose_block(now, unix_time_ms, round);
         }
         self.send_fragments(now, now);
-        if self.log.get_sync_time().is_some_and(|sync_time| now >= sync_time) {
+        if self.log.get_sync_time(self.chain.limits()).is_some_and(|sync_time| now >= sync_time) {
             self.start_sync(now, false);
         }
         if is_tick || has_recovered {
@@ -244,7 +243,7 @@ impl<Ticket> Sequencer<Ticket> {
             self.consensus.get_next_timeout(now),
             self.pacing.get_next_timeout(now),
             self.replicator.next_send_at(),
-            self.log.get_sync_time(),
+            self.log.get_sync_time(self.chain.limits()),
         ]
         .into_iter()
         .flatten()
@@ -312,7 +311,7 @@ impl<Ticket> Sequencer<Ticket> {
     }
 
     fn append_block(&mut self, envelope: BlockEnvelope) {
-        self.new_votes.extend(extract_votes(&envelope.block));
+        self.new_votes.extend(extract_votes(&envelope.block, self.chain.limits()));
         self.log.add_bytes(envelope.block.encoded_len());
         self.effects.push_back(Effect::Log(LogCommand::AppendBlock(envelope)));
     }
@@ -322,7 +321,7 @@ impl<Ticket> Sequencer<Ticket> {
     }
 
     fn is_backlog_full(&self) -> bool {
-        self.count_backlog_bytes() > MAX_BACKLOG_BYTES
+        self.count_backlog_bytes() > self.chain.limits().backlog_bytes
     }
 
     fn send_message(&mut self, to: ValidatorIndex, message: PeerMessage) {
@@ -339,8 +338,9 @@ impl<Ticket> Sequencer<Ticket> {
 }
 
 /// Iterates over the votes that `block` carries.
-pub fn extract_votes(block: &Block) -> impl Iterator<Item = BlockVote> {
+pub fn extract_votes(block: &Block, limits: &Limits) -> impl Iterator<Item = BlockVote> {
     let (author, block_round) = (block.author(), block.round());
-    let votes = split_payload(block.payload()).into_iter().flat_map(|(header, _)| header.votes);
+    let votes =
+        split_payload(block.payload(), limits).into_iter().flat_map(|(header, _)| header.votes);
     votes.map(move |vote| BlockVote { author, block_round, vote })
 }

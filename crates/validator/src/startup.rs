@@ -53,7 +53,9 @@ pub fn restore<Ticket>(
                 EvaluatorEffect::Report(EvaluatorReport::Evaluated { ignored_blocks, .. }) => {
                     ignored = ignored_blocks;
                 }
-                EvaluatorEffect::Report(report) => replay.outbox.handle_report(report),
+                EvaluatorEffect::Report(report) => {
+                    replay.outbox.handle_report(report, config.chain.limits())
+                }
                 effect => handle_effect(effect)?,
             }
         }

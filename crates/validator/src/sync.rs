@@ -13,7 +13,7 @@ use std::time::Duration;
 use borsh::BorshDeserialize;
 use proofledger_consensus::{Commit, CommitState};
 use proofledger_types::{
-    Chain, Checkpoint, CheckpointIndex, CommitIndex, Committee, ValidatorIndex,
+    Chain, Checkpoint, CheckpointIndex, CommitIndex, Committee, Limits, ValidatorIndex,
 };
 use tracing::{debug, info};
 
@@ -69,16 +69,16 @@ pub(crate) struct Synchronizer {
 
 impl Synchronizer {
     pub fn new(config: &Config, gaps: Vec<HistoryGap>, now: Duration) -> Self {
-        let validator_count = config.chain.committee().size();
+        let (validator_count, limits) = (config.chain.committee().size(), *config.chain.limits());
         Self {
             chain: config.chain.clone(),
             snapshot_threshold_commits: config.snapshot_threshold_commits,
             claims: vec![PeerClaims::default(); validator_count],
             network: PeerClaims::default(),
-            downloader: Downloader::new(validator_count),
+            downloader: Downloader::new(validator_count, limits.blob_chunk_bytes),
             commits: CommitFetch::new(config.chain.clone()),
             snapshot: SnapshotFetch::default(),
-            backfill: Backfill::new(gaps),
+            backfill: Backfill::new(limits, gaps),
             progress: (0, now),
             last_probe: (0, now),
             next_log_at: now,
@@ -232,7 +232,7 @@ impl Synchronizer {
         let Some(start) = self.commits.get_probe_start() else { return };
         let (last_start, last_probe_at) = self.last_probe;
         let is_last_complete =
-            last_start == 0 || start >= last_start + crate::MAX_SYNC_ITEMS as u64;
+            last_start == 0 || start >= last_start + self.chain.limits().catch_up_items as u64;
         if is_last_complete || now >= last_probe_at + interval {
             self.last_probe = (start, now);
             let peers = self.downloader.iter_connected_peers();
@@ -249,10 +249,10 @@ fn decode_items<T: BorshDeserialize>(mut bytes: &[u8], count: usize) -> Option<V
 
 /// Returns how many of the items with `byte_counts` form the next blob, and their total size: as
 /// many as fit in one chunk, and at least one.
-fn measure_blob(byte_counts: impl Iterator<Item = u64>) -> (u32, u64) {
+fn measure_blob(limits: &Limits, byte_counts: impl Iterator<Item = u64>) -> (u32, u64) {
     let (mut count, mut total) = (0, 0);
-    for byte_count in byte_counts.take(crate::MAX_SYNC_ITEMS) {
-        if count > 0 && total + byte_count >= crate::BLOB_CHUNK_BYTES as u64 {
+    for byte_count in byte_counts.take(limits.catch_up_items) {
+        if count > 0 && total + byte_count >= limits.blob_chunk_bytes as u64 {
             break;
         }
         (count, total) = (count + 1, total + byte_count);

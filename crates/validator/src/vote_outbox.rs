@@ -2,15 +2,13 @@
 
 use std::collections::VecDeque;
 
-use proofledger_ledger::{MAX_VOTES_PER_BLOCK, PayloadHeader};
-use proofledger_types::{Certificate, CheckpointIndex, Round, Vote};
+use proofledger_ledger::PayloadHeader;
+use proofledger_types::{Certificate, CheckpointIndex, Limits, Round, Vote};
 
 use crate::EvaluatorReport;
 
 /// A certificate that is not ordered after this many rounds is sent again.
 const CERTIFICATE_RESEND_ROUNDS: u64 = 12;
-/// The most uncertified votes kept. The certificate of a later checkpoint covers dropped ones.
-const MAX_UNCERTIFIED_VOTES: usize = 1024;
 
 #[derive(Default)]
 pub(crate) struct VoteOutbox {
@@ -31,14 +29,14 @@ fn push_bounded<T>(queue: &mut VecDeque<T>, item: T, max_length: usize) {
 }
 
 impl VoteOutbox {
-    pub fn handle_report(&mut self, report: EvaluatorReport) {
+    pub fn handle_report(&mut self, report: EvaluatorReport, limits: &Limits) {
         match report {
             EvaluatorReport::Voted { vote, checkpoint_round } => {
-                push_bounded(&mut self.unsent, vote, MAX_VOTES_PER_BLOCK);
+                push_bounded(&mut self.unsent, vote, limits.block_votes);
                 push_bounded(
                     &mut self.uncertified,
                     (vote, checkpoint_round),
-                    MAX_UNCERTIFIED_VOTES,
+                    limits.uncertified_votes,
                 );
             }
             EvaluatorReport::Certified(certificate) if certificate.index > self.certified_index => {

@@ -254,7 +254,7 @@ impl Harness {
         leader_round: Round,
         bodies: &[SubmissionBody],
     ) -> CommitOutput {
-        let blocks = bodies.chunks(MAX_ITEMS_PER_BLOCK);
+        let blocks = bodies.chunks(self.chain.limits().block_items);
         let payloads: Vec<_> = blocks.map(|block| self.build_payload(None, block)).collect();
         let output = self.commit_payloads(leader_round, &payloads);
         assert!(output.ignored_blocks.is_empty());

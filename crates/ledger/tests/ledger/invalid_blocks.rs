@@ -18,8 +18,10 @@ fn invalid_block_is_ignored_whole_and_affects_no_other_block() {
             Harness::new(Parameters { signatures, ..build_parameters() }, build_registry());
         let proof = harness.build_proofs(&[0]);
         let valid = harness.build_payload(None, &vec![proof.clone(); 6]);
-        let votes =
-            vec![sign_vote(&harness.chain, 0, 1, Digest::default()); MAX_VOTES_PER_BLOCK + 1];
+        let votes = vec![
+            sign_vote(&harness.chain, 0, 1, Digest::default());
+            Limits::default().block_votes + 1
+        ];
         let oversized_header = encode(&PayloadHeader { votes, certificate: None });
         let payloads = [
             harness.build_payload(None, &[harness.build_proofs(&[1])]),
@@ -27,7 +29,7 @@ fn invalid_block_is_ignored_whole_and_affects_no_other_block() {
             valid[..valid.len() - 1].to_vec(),
             [&valid[..], &[0]].concat(),
             harness.build_payload(None, &[proof.clone(), replace_provider(proof, 2)]),
-            [&oversized_header, split_payload(&valid).unwrap().1].concat(),
+            [&oversized_header, split_payload(&valid, harness.chain.limits()).unwrap().1].concat(),
             Vec::new(),
             harness.build_payload(None, &[harness.build_proofs(&[2])]),
         ];
@@ -64,7 +66,7 @@ fn item_limit_is_exact() {
     let mut harness = Harness::default();
     let fill_block = |slot| {
         let batch = harness.build_proofs(&[slot; MAX_PROOFS_PER_SUBMISSION]);
-        vec![batch; MAX_ITEMS_PER_BLOCK / MAX_PROOFS_PER_SUBMISSION]
+        vec![batch; Limits::default().block_items / MAX_PROOFS_PER_SUBMISSION]
     };
     let blocks = [fill_block(0), [fill_block(1), vec![harness.build_proofs(&[2])]].concat()];
     let payloads = blocks.map(|bodies| harness.build_payload(None, &bodies));

@@ -1,6 +1,5 @@
 //! Large markets and the limits that only they reach.
 
-use proofledger_ledger::*;
 use proofledger_types::api::Rejection;
 use proofledger_types::testnet::INITIAL_COLLATERAL;
 use proofledger_types::*;
@@ -29,12 +28,12 @@ fn outage_of_60_000_slots_in_2_million_is_one_checkpoint_and_one_certificate() {
 
 #[test]
 fn slashes_beyond_the_limit_follow_in_the_next_checkpoint() {
+    let limit = Limits::default().slashes_per_checkpoint;
     let record = build_registry().slots[0];
-    let registry =
-        Registry { slots: vec![record; MAX_SLASHES_PER_CHECKPOINT + 5], ..build_registry() };
+    let registry = Registry { slots: vec![record; limit + 5], ..build_registry() };
     let mut harness = Harness::new(build_parameters(), registry);
     harness.settle_period(&[]);
-    assert_eq!(harness.records[10].slashes.len(), MAX_SLASHES_PER_CHECKPOINT);
+    assert_eq!(harness.records[10].slashes.len(), limit);
     assert_eq!(harness.get_status().settled_checkpoint_index, 9);
     assert_eq!(harness.commit_bodies(120, &[]).records[0].slashes.len(), 5);
     assert_eq!(harness.get_status().settled_checkpoint_index, 10);
@@ -43,7 +42,7 @@ fn slashes_beyond_the_limit_follow_in_the_next_checkpoint() {
 #[test]
 fn open_challenges_of_one_provider_are_bounded() {
     let mut harness = Harness::default();
-    let nonces = 0..=u64::from(MAX_OPEN_CHALLENGES_PER_PROVIDER);
+    let nonces = 0..=Limits::default().open_challenges_per_provider as u64;
     let bodies: Vec<_> = nonces.map(|nonce| build_challenge(0, nonce, 40)).collect();
     assert_eq!(harness.commit_bodies(1, &bodies).new_challenges.len(), bodies.len() - 1);
     let refused = bodies.last().unwrap();

@@ -43,7 +43,8 @@ impl BlockForger {
                 payload.resize(payload.len() + byte_count, 0xff)
             }
             PayloadDefect::ForgedCertificate => {
-                let (mut header, _) = split_payload(&payload).expect("an own payload has a header");
+                let (mut header, _) = split_payload(&payload, self.chain.limits())
+                    .expect("an own payload has a header");
                 header.certificate =
                     header.votes.last().map(|vote| self.forge_certificate(vote, block.round()));
                 payload = encode(&header);

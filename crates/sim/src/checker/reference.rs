@@ -140,7 +140,9 @@ impl ReferenceLedger {
         let leader_round = commit.leader().round();
         self.last_commit = (commit.index, commit.compute_digest(), leader_round);
         for block in &commit.blocks {
-            let Some((header, bytes)) = split_payload(block.payload()) else { continue };
+            let Some((header, bytes)) = split_payload(block.payload(), self.chain.limits()) else {
+                continue;
+            };
             let Some(bodies) = self.authenticate_submissions(bytes) else { continue };
             if let Some(certificate) = header.certificate {
                 self.announcements.add_certificate(

@@ -215,7 +215,8 @@ impl Simulation<'_> {
             Effect::Archive(command) => self.write_archive(process, command)?,
             Effect::Evaluate(input) => self.queue_evaluation(process, input),
             Effect::Serve { peer, request } => {
-                let answer = serve_request(&self.get_host(id).disk, request)
+                let limits = *self.chain.limits();
+                let answer = serve_request(&self.get_host(id).disk, request, &limits)
                     .map_err(Violation::from_error)?;
                 self.send_message(process, Some(peer), answer)?;
             }

@@ -6,6 +6,7 @@ mod evidence;
 mod files;
 mod fixtures;
 mod genesis;
+mod limits;
 mod signatures;
 mod trees;
 mod vectors;

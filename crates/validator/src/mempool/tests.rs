@@ -1,3 +1,5 @@
+use proofledger_types::api::MAX_SUBMIT_BYTES;
+
 use super::*;
 
 fn build_batch(byte_count: usize, item_count: usize, deadline_round: Round) -> Batch {
@@ -8,7 +10,7 @@ fn build_batch(byte_count: usize, item_count: usize, deadline_round: Round) -> B
 
 #[test]
 fn uncommitted_payload_is_limited_until_a_block_commits() {
-    let mut mempool = Mempool::new(&Committee::new(vec![1; 4]));
+    let mut mempool = Mempool::new(&Committee::new(vec![1; 4]), Limits::default());
     let batch = build_batch(MAX_SUBMIT_BYTES, 1, 1000);
     let last_index = (1..1000).position(|round| {
         mempool.add_batch(batch.clone(), round, None);
@@ -22,13 +24,13 @@ fn uncommitted_payload_is_limited_until_a_block_commits() {
 
 #[test]
 fn item_limit_defers_the_latest_deadline_to_the_next_block() {
-    let mut mempool = Mempool::new(&Committee::new(vec![1; 4]));
+    let mut mempool = Mempool::new(&Committee::new(vec![1; 4]), Limits::default());
     for deadline_round in [30, 10, 20] {
-        let batch = build_batch(1, MAX_ITEMS_PER_BLOCK / 4, deadline_round);
+        let batch = build_batch(1, mempool.limits.block_items / 4, deadline_round);
         mempool.add_batch(batch, deadline_round, None);
     }
     for round in [1, 2] {
-        mempool.fill_payload(round, &mut Vec::new(), MAX_ITEMS_PER_BLOCK / 2);
+        mempool.fill_payload(round, &mut Vec::new(), mempool.limits.block_items / 2);
     }
     assert_eq!([1, 2].map(|round| mempool.take_committed(round)), [vec![10, 20], vec![30]]);
 }

@@ -4,13 +4,11 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use proofledger_types::{Committee, Digest, Round, ValidatorIndex};
+use proofledger_types::{Committee, Digest, Limits, Round, ValidatorIndex};
 
 use super::plan::Route;
-use super::{Acknowledgement, Fragment, MAX_PREFIX_BYTES, PayloadPosition, ReplicationMessage};
+use super::{Acknowledgement, Fragment, PayloadPosition, ReplicationMessage};
 
-/// Acknowledgements for older blocks are ignored. The DAG has secured those, or never will.
-const MAX_PREFIXES: usize = 12;
 /// Fragments that are due within this time are sent together, which saves wake-ups.
 const SEND_WINDOW: Duration = Duration::from_millis(4);
 
@@ -42,16 +40,16 @@ impl Replicator {
     pub fn append_bytes(
         &mut self,
         now: Duration,
-
+        limits: &Limits,
         round: Round,
         bytes: &[u8],
         provider_count: u32,
     ) -> Option<PayloadPosition> {
         let length = self.prefixes.get(&round).map_or(0, |prefix| prefix.bytes.len()) + bytes.len();
-        if self.routes.is_empty() || length > MAX_PREFIX_BYTES {
+        if self.routes.is_empty() || length > limits.prefix_bytes {
             return None;
         }
-        if self.prefixes.len() > MAX_PREFIXES {
+        if self.prefixes.len() > limits.own_prefixes {
             self.prefixes.pop_first();
         }
         let new_prefix = || Prefix { bytes: Vec::new(), provider_count, progress: BTreeMap::new() };

@@ -8,19 +8,9 @@ use proofledger_consensus::{Commit, Consensus};
 use proofledger_ledger::split_payload;
 use proofledger_types::{Chain, Digest, Round, Submission, ValidatorIndex};
 
-use super::{
-    Acknowledgement, Fragment, MAX_FORWARDED_BYTES, MAX_PREFIX_BYTES, MAX_ROUNDS_AHEAD,
-    PayloadPosition, get_forward_distance,
-};
+use super::{Acknowledgement, Fragment, MAX_ROUNDS_AHEAD, PayloadPosition, get_forward_distance};
 use crate::Admission;
 
-/// The prefixes of one label may all have to go into one block. They get this many bytes in equal
-/// shares, and [`SHARED_BYTES`] more in order of arrival, for the authors with busy providers.
-const RESERVED_BYTES: usize = MAX_FORWARDED_BYTES - SHARED_BYTES;
-const SHARED_BYTES: usize = 128 << 10;
-/// An author gets no further promises while this many of its prefixes are uncommitted. That bounds
-/// what every witness has to forward when commits stall.
-const MAX_PREFIXES_PER_AUTHOR: usize = 10;
 /// An author whose submissions had to be forwarded gets no promises for this many rounds.
 const SUSPENSION_ROUNDS: Round = 300;
 
@@ -82,7 +72,7 @@ impl Witness {
             && !fragment.bytes.is_empty()
             && match prefixes.get(&round) {
                 Some(prefix) => prefix.len() == offset as usize,
-                None => offset == 0 && prefixes.len() < MAX_PREFIXES_PER_AUTHOR,
+                None => offset == 0 && prefixes.len() < self.chain.limits().prefixes_per_author,
             };
         is_acceptable.then(|| {
             let prefix = prefixes.entry(round).or_default();
@@ -94,11 +84,14 @@ impl Witness {
 
     /// Returns whether a prefix labelled `round` may grow by `added_bytes` to `length`.
     fn has_capacity(&self, round: Round, length: usize, added_bytes: usize) -> bool {
-        let share = RESERVED_BYTES / self.authors.len();
+        // Two thirds are split equally. The rest goes, in order of arrival, to busy authors.
+        let limits = self.chain.limits();
+        let shared_bytes = limits.forwarded_bytes / 3;
+        let share = (limits.forwarded_bytes - shared_bytes) / self.authors.len();
         let prefixes = self.authors.iter().filter_map(|author| author.prefixes.get(&round));
         let shared_lengths = prefixes.map(|prefix| prefix.len().saturating_sub(share));
-        length <= MAX_PREFIX_BYTES
-            && (length <= share || shared_lengths.sum::<usize>() + added_bytes <= SHARED_BYTES)
+        length <= limits.prefix_bytes
+            && (length <= share || shared_lengths.sum::<usize>() + added_bytes <= shared_bytes)
     }
 
     /// Forgets the prefixes that `commit` orders.
@@ -106,7 +99,7 @@ impl Witness {
         for block in &commit.blocks {
             let prefixes = &mut self.authors[block.author().to_usize()].prefixes;
             if !prefixes.is_empty()
-                && let Some((_, submissions)) = split_payload(block.payload())
+                && let Some((_, submissions)) = split_payload(block.payload(), self.chain.limits())
             {
                 prefixes.retain(|_, prefix| !submissions.starts_with(prefix));
             }

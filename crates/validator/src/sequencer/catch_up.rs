@@ -13,8 +13,6 @@ use crate::{CommitSource, EvaluatorInput, LogCommand, PeerMessage, Snapshot};
 
 /// An unanswered recovery query is repeated at this interval.
 const QUERY_INTERVAL: Duration = Duration::from_secs(1);
-/// Catch-up pauses while this much awaits the evaluator or the disk.
-const MAX_CATCH_UP_BACKLOG_BYTES: usize = 48 << 20;
 
 impl<Ticket> Sequencer<Ticket> {
     pub(super) fn advance_catch_up(&mut self, now: Duration) {
@@ -22,7 +20,7 @@ impl<Ticket> Sequencer<Ticket> {
             self.effects.extend(self.synchronizer.take_history().into_iter().map(Effect::Archive));
         }
         let start_index = self.consensus.commit_state().index();
-        while self.count_backlog_bytes() < MAX_CATCH_UP_BACKLOG_BYTES
+        while self.count_backlog_bytes() < self.chain.limits().catch_up_backlog_bytes
             && let Some(fetched) =
                 self.synchronizer.poll_fetched(self.consensus.commit_state().index())
         {

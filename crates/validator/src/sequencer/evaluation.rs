@@ -15,7 +15,7 @@ use crate::{
 impl<Ticket> Sequencer<Ticket> {
     pub fn handle_report(&mut self, now: Duration, report: EvaluatorReport) {
         let EvaluatorReport::Evaluated { index, ignored_blocks } = report else {
-            return self.outbox.handle_report(report);
+            return self.outbox.handle_report(report, self.chain.limits());
         };
         let Unevaluated { commit_digest, byte_count, tickets, .. } =
             self.evaluation.pop(now, index);

@@ -30,7 +30,8 @@ impl<Ticket> Sequencer<Ticket> {
             return None;
         }
         let round = self.consensus.own_round() + 1;
-        self.replicator.append_bytes(now, round, &batch.bytes, batch.provider_count)
+        let limits = self.chain.limits();
+        self.replicator.append_bytes(now, limits, round, &batch.bytes, batch.provider_count)
     }
 
     pub(super) fn update_routes(&mut self, now: Duration) {

@@ -4,18 +4,13 @@
 //! bound the size of their records.
 
 use proofledger_types::{
-    Certificate, Chain, Checkpoint, CheckpointRecord, MissedChallenge, Slash, SlotId,
+    Certificate, Chain, Checkpoint, CheckpointRecord, Limits, MAX_CHECKPOINT_BYTES,
+    MissedChallenge, Slash, SlotId,
 };
 use tracing::info;
 
 use super::{BlobRequest, decode_items, measure_blob};
 use crate::{ArchiveCommand, BlobId, HistoryGap};
-
-/// Checkpoints per request. One certificate is verified and kept per request, so this also bounds
-/// the hash chain in the evidence for a backfilled verdict.
-const CHECKPOINT_BATCH_SIZE: u64 = 32;
-/// An upper bound on the encoding of a checkpoint with a certificate.
-const MAX_CHECKPOINT_BYTES: u64 = 1024;
 
 /// An authenticated checkpoint whose record is still to be fetched.
 struct Header {
@@ -25,6 +20,7 @@ struct Header {
 }
 
 pub(super) struct Backfill {
+    limits: Limits,
     /// The first gap is being filled, from its end. There is one per snapshot install.
     gaps: Vec<HistoryGap>,
     /// The last checkpoints of the first gap, in ascending order.
@@ -33,8 +29,8 @@ pub(super) struct Backfill {
 }
 
 impl Backfill {
-    pub fn new(gaps: Vec<HistoryGap>) -> Self {
-        Self { gaps, headers: Vec::new(), commands: Vec::new() }
+    pub fn new(limits: Limits, gaps: Vec<HistoryGap>) -> Self {
+        Self { limits, gaps, headers: Vec::new(), commands: Vec::new() }
     }
 
     pub fn add_gap(&mut self, gap: HistoryGap) {
@@ -55,17 +51,19 @@ impl Backfill {
             // The checkpoint before the batch gives the slash count of the batch's first record.
             let start = gap
                 .last_index
-                .saturating_sub(CHECKPOINT_BATCH_SIZE)
+                .saturating_sub(self.limits.backfill_checkpoints as u64)
                 .max(gap.first_index - 1)
                 .max(1);
             let count = gap.last_index + 1 - start;
             return Some((
                 BlobId::Checkpoints { start, count: count as u32 },
-                count * MAX_CHECKPOINT_BYTES,
+                count * MAX_CHECKPOINT_BYTES as u64,
             ));
         }
-        let (count, max_bytes) =
-            measure_blob(self.headers.iter().rev().map(|header| header.max_record_bytes));
+        let (count, max_bytes) = measure_blob(
+            &self.limits,
+            self.headers.iter().rev().map(|header| header.max_record_bytes),
+        );
         Some((BlobId::Records { start: gap.last_index + 1 - u64::from(count), count }, max_bytes))
     }
 
@@ -106,7 +104,7 @@ impl Backfill {
                 certificate.verify(chain).ok().filter(|()| is_for_checkpoint)?;
             }
             // No item's encoding is longer than its size in memory.
-            let max_record_bytes = MAX_CHECKPOINT_BYTES
+            let max_record_bytes = MAX_CHECKPOINT_BYTES as u64
                 + u64::from(checkpoint.missing_proof_count) * size_of::<SlotId>() as u64
                 + u64::from(checkpoint.missed_challenge_count)
                     * size_of::<MissedChallenge>() as u64

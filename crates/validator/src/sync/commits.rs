@@ -9,10 +9,7 @@ use proofledger_consensus::Commit;
 use proofledger_types::{Chain, CommitIndex, ValidatorIndex};
 
 use super::{BlobRequest, Fetched, decode_items, measure_blob};
-use crate::{BlobId, CommitSummary, MAX_SYNC_ITEMS};
-
-/// The most ranges that are being downloaded or await their turn.
-const MAX_RANGES: usize = 8;
+use crate::{BlobId, CommitSummary};
 
 /// Consecutive commits that form one blob.
 struct CommitRange {
@@ -47,11 +44,11 @@ impl CommitFetch {
 
     /// Returns the first commit to ask about, or `None` while enough are attested.
     pub fn get_probe_start(&self) -> Option<CommitIndex> {
-        (self.attested.len() <= MAX_SYNC_ITEMS).then_some(self.next_index)
+        (self.attested.len() <= self.chain.limits().catch_up_items).then_some(self.next_index)
     }
 
     pub fn add_attestation(&mut self, peer: ValidatorIndex, summaries: Vec<CommitSummary>) {
-        if summaries.len() > MAX_SYNC_ITEMS {
+        if summaries.len() > self.chain.limits().catch_up_items {
             return;
         }
         self.attestations[peer.to_usize()] = summaries;
@@ -85,11 +82,12 @@ impl CommitFetch {
     }
 
     pub fn plan_blobs(&mut self) -> impl Iterator<Item = BlobRequest> {
-        while self.ranges.len() < MAX_RANGES
+        let limits = self.chain.limits();
+        while self.ranges.len() < limits.catch_up_ranges
             && let Some(start) = self.attested.front().map(|summary| summary.index)
         {
             let (count, byte_count) =
-                measure_blob(self.attested.iter().map(|summary| summary.byte_count));
+                measure_blob(limits, self.attested.iter().map(|summary| summary.byte_count));
             self.ranges.push_back(CommitRange {
                 request: (BlobId::Commits { start, count }, byte_count),
                 summaries: self.attested.drain(..count as usize).collect(),

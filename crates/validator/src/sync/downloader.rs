@@ -6,7 +6,7 @@ use std::time::Duration;
 use proofledger_types::ValidatorIndex;
 
 use super::BlobRequest;
-use crate::{BLOB_CHUNK_BYTES, BlobId, SyncRequest};
+use crate::{BlobId, SyncRequest};
 
 /// A chunk is due within this time plus the peer's latency.
 const CHUNK_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -41,15 +41,16 @@ struct Download {
 }
 
 pub(super) struct Downloader {
+    chunk_bytes: usize,
     peers: Vec<Peer>,
     downloads: BTreeMap<BlobId, Download>,
     has_snapshot_failed: bool,
 }
 
 impl Downloader {
-    pub fn new(validator_count: usize) -> Self {
+    pub fn new(validator_count: usize, chunk_bytes: usize) -> Self {
         let peers = vec![Peer::default(); validator_count];
-        Self { peers, downloads: BTreeMap::new(), has_snapshot_failed: false }
+        Self { chunk_bytes, peers, downloads: BTreeMap::new(), has_snapshot_failed: false }
     }
 
     /// Any change of a connection loses the requests that were in flight on it.
@@ -104,13 +105,13 @@ impl Downloader {
             return None;
         }
         let requested_at = download.requested_at.take()?;
-        let max_length = (download.max_bytes - offset).min(BLOB_CHUNK_BYTES as u64);
+        let max_length = (download.max_bytes - offset).min(self.chunk_bytes as u64);
         let Some(chunk) = chunk.filter(|chunk| chunk.len() as u64 <= max_length) else {
             self.fail_download(now, blob);
             return None;
         };
         self.peers[peer.to_usize()].latency = Some(now - requested_at);
-        let is_last = chunk.len() < BLOB_CHUNK_BYTES;
+        let is_last = chunk.len() < self.chunk_bytes;
         match offset {
             0 => download.bytes = chunk,
             _ => download.bytes.extend(chunk),

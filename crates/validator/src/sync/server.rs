@@ -1,45 +1,53 @@
 //! Answers a peer's catch-up requests from disk.
 
-use proofledger_types::encode;
+use proofledger_types::{Limits, encode};
 
-use crate::{
-    BLOB_CHUNK_BYTES, BlobId, Inventory, MAX_SYNC_ITEMS, PeerMessage, Store, StoreResult,
-    SyncRequest, SyncResponse,
-};
+use crate::{BlobId, Inventory, PeerMessage, Store, StoreResult, SyncRequest, SyncResponse};
 
 /// Builds the answer to `request`. It reads the disk, so it belongs off the sequencer's thread.
-pub fn serve_request(store: &impl Store, request: SyncRequest) -> StoreResult<PeerMessage> {
+pub fn serve_request(
+    store: &impl Store,
+    request: SyncRequest,
+    limits: &Limits,
+) -> StoreResult<PeerMessage> {
     let response = match request {
         SyncRequest::Inventory { start } => {
             let snapshot = store.read_snapshot_checkpoint()?;
             let snapshot_commit_index =
                 snapshot.map_or(0, |certified| certified.checkpoint.commit_index);
             SyncResponse::Inventory(Inventory {
-                summaries: store.read_summaries(start, MAX_SYNC_ITEMS)?,
+                summaries: store.read_summaries(start, limits.catch_up_items)?,
                 last_commit_index: store.get_last_summary_index().max(snapshot_commit_index),
                 snapshot_commit_index,
             })
         }
         SyncRequest::Chunk { blob, offset } => {
-            SyncResponse::Chunk { blob, offset, bytes: read_chunk(store, blob, offset)? }
+            SyncResponse::Chunk { blob, offset, bytes: read_chunk(store, limits, blob, offset)? }
         }
     };
     Ok(PeerMessage::SyncResponse(response))
 }
 
-fn read_chunk(store: &impl Store, blob: BlobId, offset: u64) -> StoreResult<Option<Vec<u8>>> {
+fn read_chunk(
+    store: &impl Store,
+    limits: &Limits,
+    blob: BlobId,
+    offset: u64,
+) -> StoreResult<Option<Vec<u8>>> {
     match blob {
-        BlobId::Snapshot(index) => store.read_snapshot_bytes(index, offset, BLOB_CHUNK_BYTES),
-        BlobId::SnapshotCheckpoint => {
-            read_items(0, 1, offset, |_| Ok(store.read_snapshot_checkpoint()?.as_ref().map(encode)))
+        BlobId::Snapshot(index) => {
+            store.read_snapshot_bytes(index, offset, limits.blob_chunk_bytes)
         }
+        BlobId::SnapshotCheckpoint => read_items(limits, 0, 1, offset, |_| {
+            Ok(store.read_snapshot_checkpoint()?.as_ref().map(encode))
+        }),
         BlobId::Commits { start, count } => {
-            read_items(start, count, offset, |index| store.read_commit(index))
+            read_items(limits, start, count, offset, |index| store.read_commit(index))
         }
-        BlobId::Checkpoints { start, count } => read_items(start, count, offset, |index| {
+        BlobId::Checkpoints { start, count } => read_items(limits, start, count, offset, |index| {
             Ok(store.read_checkpoint(index)?.as_ref().map(encode))
         }),
-        BlobId::Records { start, count } => read_items(start, count, offset, |index| {
+        BlobId::Records { start, count } => read_items(limits, start, count, offset, |index| {
             Ok(store.read_record(index)?.as_ref().map(encode))
         }),
     }
@@ -48,19 +56,20 @@ fn read_chunk(store: &impl Store, blob: BlobId, offset: u64) -> StoreResult<Opti
 /// Returns the chunk at `offset` of `count` concatenated items. It reads at most one item more than
 /// a chunk holds, whatever the request says.
 fn read_items(
+    limits: &Limits,
     start: u64,
     count: u32,
     offset: u64,
     read_item: impl Fn(u64) -> StoreResult<Option<Vec<u8>>>,
 ) -> StoreResult<Option<Vec<u8>>> {
     let mut bytes = Vec::new();
-    for index in (start..u64::MAX).take(MAX_SYNC_ITEMS.min(count as usize)) {
+    for index in (start..u64::MAX).take(limits.catch_up_items.min(count as usize)) {
         match read_item(index)? {
-            Some(item) if bytes.len() < BLOB_CHUNK_BYTES => bytes.extend(item),
+            Some(item) if bytes.len() < limits.blob_chunk_bytes => bytes.extend(item),
             _ => return Ok(None),
         }
     }
     bytes.drain(..offset.min(bytes.len() as u64) as usize);
-    bytes.truncate(BLOB_CHUNK_BYTES);
+    bytes.truncate(limits.blob_chunk_bytes);
     Ok(Some(bytes))
 }

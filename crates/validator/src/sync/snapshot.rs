@@ -7,7 +7,10 @@ use proofledger_ledger::read_consensus_state;
 use proofledger_types::{CertifiedCheckpoint, Chain, CommitIndex, Digest, decode};
 
 use super::BlobRequest;
-use crate::{BLOB_CHUNK_BYTES, BlobId, Snapshot};
+use crate::{BlobId, Snapshot};
+
+/// The largest encoding of a checkpoint with its successors and their certificate.
+const MAX_CERTIFIED_BYTES: u64 = 2 << 20;
 
 #[derive(Default)]
 pub(super) struct SnapshotFetch {
@@ -25,7 +28,7 @@ impl SnapshotFetch {
                 Some((BlobId::Snapshot(checkpoint.index), checkpoint.snapshot?.byte_count))
             }
             None => (is_needed && self.downloaded.is_none())
-                .then_some((BlobId::SnapshotCheckpoint, BLOB_CHUNK_BYTES as u64)),
+                .then_some((BlobId::SnapshotCheckpoint, MAX_CERTIFIED_BYTES)),
         }
     }
 

@@ -199,7 +199,10 @@ impl<'a> Cluster<'a> {
                     .filter(|&to| to != from)
                     .for_each(|to| send_message(to, message.clone())),
                 Effect::Serve { peer, request } => {
-                    send_message(peer, serve_request(&*self.network.storage, request).unwrap());
+                    send_message(
+                        peer,
+                        serve_request(&*self.network.storage, request, &Limits::default()).unwrap(),
+                    );
                 }
                 Effect::Log(LogCommand::Sync) => {
                     validator.sequencer.handle_log_synced(self.now);

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use proofledger_consensus::{Block, Message};
-use proofledger_types::{ValidatorIndex, decode, encode};
+use proofledger_types::{Limits, ValidatorIndex, decode, encode};
 use proofledger_validator::*;
 
 use crate::cluster::{Cluster, Network};
@@ -103,20 +103,21 @@ pub fn check_catch_up(
 /// Asserts that `request` causes no storage error, which would stop the node, and that its answer
 /// is within the limits.
 pub fn check_sync_request(history: &Network, request: SyncRequest) {
-    match (request, serve_request(&*history.storage, request).unwrap()) {
+    let limits = Limits::default();
+    match (request, serve_request(&*history.storage, request, &limits).unwrap()) {
         (
             SyncRequest::Inventory { start },
             PeerMessage::SyncResponse(SyncResponse::Inventory(inventory)),
         ) => {
             let indexes = inventory.summaries.iter().map(|summary| summary.index);
             let expected = (start..=inventory.last_commit_index).take_while(|&index| index > 0);
-            assert!(indexes.eq(expected.take(MAX_SYNC_ITEMS)));
+            assert!(indexes.eq(expected.take(limits.catch_up_items)));
         }
         (
             SyncRequest::Chunk { .. },
             PeerMessage::SyncResponse(SyncResponse::Chunk { bytes, .. }),
         ) => {
-            assert!(bytes.unwrap_or_default().len() <= BLOB_CHUNK_BYTES);
+            assert!(bytes.unwrap_or_default().len() <= limits.blob_chunk_bytes);
         }
         (_, answer) => panic!("{answer:?} does not answer {request:?}"),
     }

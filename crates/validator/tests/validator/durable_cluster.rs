@@ -154,7 +154,8 @@ impl Cluster {
                     .filter(|&to| to != from)
                     .for_each(|to| send_message(to, message.clone())),
                 Effect::Serve { peer, request } => {
-                    let response = serve_request(&*validator.storage, request).unwrap();
+                    let response =
+                        serve_request(&*validator.storage, request, &Limits::default()).unwrap();
                     send_message(peer.to_usize(), response);
                 }
                 Effect::Log(command) => {

@@ -54,7 +54,7 @@ impl Cluster<'_> {
     /// Returns the submissions of the latest own block.
     pub fn list_proposed_bodies(&self) -> Vec<SubmissionBody> {
         let block = self.validators[0].sequencer.consensus().get_latest_block(FIRST).unwrap();
-        let (_, mut unread) = split_payload(block.payload()).unwrap();
+        let (_, mut unread) = split_payload(block.payload(), &Limits::default()).unwrap();
         std::iter::from_fn(|| Some(Submission::deserialize(&mut unread).ok()?.body)).collect()
     }
 

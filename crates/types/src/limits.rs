@@ -1,0 +1,124 @@
+//! The size and count limits of a validator. Tests lower them, so that short runs reach them.
+
+use std::ops::RangeInclusive;
+
+use crate::MAX_VALIDATORS;
+use crate::api::{MAX_SUBMIT_BYTES, MAX_SUBMIT_ITEMS};
+
+/// The shortest encoding of an item: a proof whose `merkle` evidence has no opening.
+const MIN_ITEM_BYTES: usize = 9;
+/// An upper bound on the encoding of a checkpoint with a certificate.
+pub const MAX_CHECKPOINT_BYTES: usize = 1024;
+
+/// Defines [`Limits`] from entries of the form `name: minimum..=default`. A minimum may name
+/// earlier fields, and must not decrease when they grow.
+macro_rules! define_limits {
+    ($($(#[$doc:meta])* $name:ident: $range:expr,)*) => {
+        /// Upper limits, which all validators of a network must share. A node always uses the
+        /// default, and the chain id does not cover them.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        pub struct Limits {
+            $($(#[$doc])* pub $name: usize,)*
+        }
+
+        impl Limits {
+            /// Calls `choose_value` with the name and the valid range of each field, in order. The
+            /// result is valid if every value lies in its range, which ends at the default.
+            pub fn from_fn(
+                mut choose_value: impl FnMut(&'static str, RangeInclusive<usize>) -> usize,
+            ) -> Self {
+                $(let $name = choose_value(stringify!($name), $range);)*
+                Self { $($name,)* }
+            }
+
+            /// Checks each field against its range, and so the relations between the fields.
+            pub fn validate(&self) -> Result<(), LimitError> {
+                let Self { $($name,)* } = *self;
+                $(check_range(stringify!($name), $name, $range)?;)*
+                Ok(())
+            }
+        }
+    };
+}
+
+define_limits! {
+    /// The encoded submissions of one request. The host enforces it.
+    submit_bytes: 1024..=MAX_SUBMIT_BYTES,
+    /// The items of one request. The host enforces it.
+    submit_items: 1..=MAX_SUBMIT_ITEMS,
+
+    /// The fragments of one block. Each acknowledgement hashes them all.
+    prefix_bytes: 128..=16 << 10,
+    /// The fragments of all authors with one label. A witness may have to put them in one block.
+    forwarded_bytes: 384..=384 << 10,
+    /// The uncommitted prefixes of one author. It bounds what a witness holds when commits stall.
+    prefixes_per_author: 1..=10,
+    /// The earlier own prefixes whose acknowledgements still count.
+    own_prefixes: 1..=12,
+
+    /// The items of a block; one with more is ignored. Promised items cannot wait for a later block.
+    block_items: submit_items.max((forwarded_bytes + prefix_bytes) / MIN_ITEM_BYTES)..=49_152,
+    /// The votes of a block; one with more is ignored.
+    block_votes: 1..=64,
+    /// The size at which a block takes no further batch.
+    block_target_bytes: 1..=1 << 20,
+    /// The sum of that size over all validators.
+    round_target_bytes: MAX_VALIDATORS..=12 << 20,
+    /// The mempool's queue, in full blocks or in largest requests, whichever is more.
+    queued_blocks: 1..=3,
+    /// The proposed but uncommitted payload, in full queues.
+    uncommitted_queues: 1..=16,
+
+    /// The unanswered challenges of one provider. It bounds the size of a provider status.
+    open_challenges_per_provider: 1..=1 << 18,
+    /// The unanswered challenges of all providers.
+    open_challenges: open_challenges_per_provider..=1 << 21,
+    /// The challenges in memory, including answered and closed ones.
+    retained_challenges: open_challenges..=1 << 23,
+    /// The slashes of one record. Further certified misses are slashed after the next checkpoint.
+    slashes_per_checkpoint: 1..=1 << 20,
+    /// The uncertified own checkpoints, and the votes of one author. A later certificate covers a
+    /// dropped one. The minimum exceeds the checkpoints that close while one is being certified.
+    pending_checkpoints: 32..=256,
+    /// The own votes that await a certificate.
+    uncertified_votes: 1..=1024,
+
+    /// The log writes that do not yet cause a sync.
+    dirty_log_bytes: 1..=24 << 20,
+    /// Catch-up pauses while this much awaits the evaluator or the disk.
+    catch_up_backlog_bytes: dirty_log_bytes..=48 << 20,
+    /// Blocks are dropped while this much awaits the evaluator or the disk. Catch-up replaces them.
+    backlog_bytes: catch_up_backlog_bytes..=192 << 20,
+
+    /// The checkpoints of one backfill request. One certificate is kept per request, so this also
+    /// bounds the hash chain in the evidence for a backfilled verdict.
+    backfill_checkpoints: 1..=32,
+    /// The summaries of one inventory, and the items of one blob.
+    catch_up_items: backfill_checkpoints + 1..=512,
+    /// The length of every chunk of a blob except the last, which is shorter.
+    blob_chunk_bytes: (backfill_checkpoints + 1) * MAX_CHECKPOINT_BYTES..=2 << 20,
+    /// The ranges of commits that are being downloaded or await their turn.
+    catch_up_ranges: 1..=8,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self::from_fn(|_, range| *range.end())
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("limit {name} is {value}, but the other limits require {range:?}")]
+pub struct LimitError {
+    pub name: &'static str,
+    pub value: usize,
+    pub range: RangeInclusive<usize>,
+}
+
+fn check_range(
+    name: &'static str,
+    value: usize,
+    range: RangeInclusive<usize>,
+) -> Result<(), LimitError> {
+    if range.contains(&value) { Ok(()) } else { Err(LimitError { name, value, range }) }
+}
