@@ -33,6 +33,7 @@ pub use event_stream::EventStream;
 pub use pager::Pager;
 pub use policy::{SessionEvent, SessionProgress};
 pub use session::{
-    EvidenceError, EvidenceSource, ProviderSession, SessionConfig, SessionObserver, TokenEvidence,
+    EvidenceError, EvidenceRequest, EvidenceScheduler, EvidenceSource, ProviderSession,
+    SessionConfig, SessionObserver, TokenEvidence,
 };
 pub use submit::ItemOutcome;

@@ -3,6 +3,7 @@
 mod challenge_feed;
 mod driver;
 mod fetch;
+mod scheduled;
 mod status_queue;
 mod timers;
 
@@ -14,6 +15,7 @@ use proofledger_types::{
 
 pub(crate) use self::driver::Driver;
 pub(crate) use self::fetch::ChunkCache;
+pub use self::scheduled::{EvidenceRequest, EvidenceScheduler};
 pub(crate) use self::timers::SessionTimers;
 use crate::batch_queue::BatchQueue;
 use crate::{Client, SessionEvent, SessionProgress};
@@ -43,6 +45,12 @@ pub trait EvidenceSource: Send + Sync {
     /// Returns whether `build_evidence` must run on the blocking thread pool.
     fn is_blocking(&self) -> bool {
         true
+    }
+
+    /// Returns the scheduler that replaces `build_evidence`. Implement [`EvidenceScheduler`]
+    /// instead of this method.
+    fn as_scheduler(&self) -> Option<&dyn EvidenceScheduler> {
+        None
     }
 }
 

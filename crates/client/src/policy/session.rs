@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use proofledger_types::api::{ItemResult, Rejection};
 use proofledger_types::{
-    Bitmap, ChallengeId, Digest, Obligation, OpenChallenge, OwedSlot, Period, SlotId, Statement,
-    ValidatorIndex,
+    Bitmap, ChallengeId, Digest, Obligation, OpenChallenge, OwedSlot, Period, Round, SlotId,
+    Statement, ValidatorIndex,
 };
 
 use self::pending::{Pending, PendingMap, Stage};
@@ -80,6 +80,8 @@ pub struct Session {
     route: Route,
     poller: StatusPoller,
     prove_automatically: bool,
+    /// The host limits the evidence in flight, so `pending` need not.
+    admits_all_proofs: bool,
     certified: Option<CertifiedState>,
     /// The last verified list, which is of an earlier period while its digest is not the certified.
     owed_slots: Arc<[OwedSlot]>,
@@ -115,6 +117,7 @@ impl Session {
             route,
             poller: StatusPoller::default(),
             prove_automatically,
+            admits_all_proofs: false,
             certified: None,
             owed_slots: Arc::default(),
             owed_slot_ids: Box::default(),
@@ -148,6 +151,18 @@ impl Session {
             status_age: context.now.saturating_sub(current_at),
             ..certified.progress
         })
+    }
+
+    /// Requests all proofs of a period at once, for a host that limits the evidence in flight.
+    pub fn admit_all_proofs(&mut self) {
+        self.admits_all_proofs = true;
+    }
+
+    /// Returns a lower bound on the deadline of `job`, or `None` if its delivery has ended.
+    pub fn get_deadline_round(&mut self, context: Context, job: &Job) -> Option<Round> {
+        let window_rounds = context.view.chain.parameters().response_window_rounds;
+        let streamed_round = context.view.clock.head.commit_round + window_rounds;
+        Some(find_pending(&mut self.pending, job)?.deadline_round.unwrap_or(streamed_round))
     }
 
     pub fn is_subscribed(&self, validator: ValidatorIndex) -> bool {

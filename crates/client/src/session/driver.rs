@@ -6,10 +6,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use parking_lot::Mutex;
 use proofledger_types::api::ItemResult;
 use proofledger_types::{
-    MAX_PROOFS_PER_SUBMISSION, Obligation, SlotProof, SubmissionBody, ValidatorIndex,
+    Evidence, MAX_PROOFS_PER_SUBMISSION, Obligation, Round, SlotProof, SubmissionBody,
+    ValidatorIndex,
 };
 use smallvec::{SmallVec, smallvec};
 
+use super::scheduled::SendWindow;
 use super::status_queue::StatusQuery;
 use super::timers::{Tick, get_next_tick};
 use super::{EvidenceError, SessionConfig};
@@ -21,10 +23,12 @@ use crate::{Client, ClientError, SessionEvent};
 const MAX_PROOF_LIST_BYTES: usize = MAX_SUBMISSION_BYTES - 128;
 
 pub(crate) struct Driver {
-    client: Client,
+    pub(super) client: Client,
     config: SessionConfig,
     /// The state machine, and the tick of its earliest timer entry.
     state: Mutex<(Session, Tick)>,
+    /// Present if the evidence source is a scheduler.
+    pub(super) send_window: Option<Box<SendWindow>>,
 }
 
 impl Drop for Driver {
@@ -36,8 +40,19 @@ impl Drop for Driver {
 impl Driver {
     pub(super) fn new(client: Client, config: SessionConfig) -> Arc<Self> {
         client.shared.session_count.fetch_add(1, Relaxed);
-        let session = Session::new(client.create_route(), config.prove_automatically);
-        Arc::new(Self { client, config, state: Mutex::new((session, Tick::MAX)) })
+        let mut session = Session::new(client.create_route(), config.prove_automatically);
+        let send_window = config.evidence.as_scheduler().map(|_| Box::default());
+        if send_window.is_some() {
+            session.admit_all_proofs();
+        }
+        Arc::new(Self { client, config, state: Mutex::new((session, Tick::MAX)), send_window })
+    }
+
+    /// Returns `None` if the evidence for `job` is no longer needed.
+    pub(super) fn get_deadline_round(&self, job: &Job) -> Option<Round> {
+        self.client
+            .shared
+            .with_context(|context| self.state.lock().0.get_deadline_round(context, job))
     }
 
     pub(super) fn is_subscribed(&self, validator: ValidatorIndex) -> bool {
@@ -79,6 +94,9 @@ impl Driver {
             Ok(answer) => (answer.results, answer.receipt),
             Err(error) => (smallvec![to_rejection(&error); jobs.len()], None),
         };
+        if let Some(window) = &self.send_window {
+            window.handle_results(jobs, &results);
+        }
         for (job, result) in jobs.iter().zip(&results) {
             if let (ItemResult::Receipted, Some(receipt)) = (result, &receipt) {
                 let (obligation, receipt) = (job.statement.obligation, receipt.clone());
@@ -142,7 +160,12 @@ impl Driver {
         });
     }
 
-    fn start_builds(self: &Arc<Self>, jobs: &[Job]) {
+    pub(super) fn get_max_proof_count(&self) -> usize {
+        self.config.proofs_per_submission.clamp(1, MAX_PROOFS_PER_SUBMISSION)
+    }
+
+    /// Splits `jobs` into single responses, and runs of proofs that may share a signature.
+    pub(super) fn split_submissions<'a>(&self, jobs: &'a [Job]) -> impl Iterator<Item = &'a [Job]> {
         let is_same_submission = |left: &Job, right: &Job| {
             let get_period = |job: &Job| match job.statement.obligation {
                 Obligation::Proof { period, .. } => Some((period, job.is_resend)),
@@ -150,8 +173,14 @@ impl Driver {
             };
             get_period(left).is_some() && get_period(left) == get_period(right)
         };
-        let max_count = self.config.proofs_per_submission.clamp(1, MAX_PROOFS_PER_SUBMISSION);
-        for jobs in jobs.chunk_by(is_same_submission).flat_map(|run| run.chunks(max_count)) {
+        jobs.chunk_by(is_same_submission).flat_map(|run| run.chunks(self.get_max_proof_count()))
+    }
+
+    fn start_builds(self: &Arc<Self>, jobs: &[Job]) {
+        if let Some(scheduler) = self.config.evidence.as_scheduler() {
+            return self.schedule_jobs(scheduler, jobs);
+        }
+        for jobs in self.split_submissions(jobs) {
             if !self.config.evidence.is_blocking() {
                 self.build_submissions(jobs);
                 continue;
@@ -171,27 +200,30 @@ impl Driver {
     /// `jobs` is one response, or proofs of one period.
     fn build_submissions(self: &Arc<Self>, jobs: &[Job]) {
         let SessionConfig { provider, evidence, .. } = &self.config;
-        let (mut built, mut byte_count) = (SmallVec::with_capacity(jobs.len()), 0);
-        for job in jobs {
-            let proof = match evidence.build_evidence(*provider, job.slot, &job.statement) {
-                Ok(evidence) => SlotProof { slot: job.slot, evidence },
-                Err(error) => {
-                    self.handle_evidence_error(job, error);
-                    continue;
-                }
-            };
+        self.send_evidence(jobs.iter().filter_map(|job| {
+            let result = evidence.build_evidence(*provider, job.slot, &job.statement);
+            Some((*job, result.map_err(|error| self.handle_evidence_error(job, error)).ok()?))
+        }));
+    }
+
+    /// `items` is one response, or proofs of one period.
+    pub(super) fn send_evidence(self: &Arc<Self>, items: impl Iterator<Item = (Job, Evidence)>) {
+        let max_count = items.size_hint().1.unwrap_or(0);
+        let (mut built, mut byte_count) = (SmallVec::with_capacity(max_count), 0);
+        for (job, evidence) in items {
+            let proof = SlotProof { slot: job.slot, evidence };
             let length = borsh::object_length(&proof).expect("lengths fit in 32 bits");
             byte_count += length;
             if byte_count > MAX_PROOF_LIST_BYTES {
                 self.send_submission(std::mem::take(&mut built));
                 byte_count = length;
             }
-            built.push((*job, proof));
+            built.push((job, proof));
         }
         self.send_submission(built);
     }
 
-    fn handle_evidence_error(self: &Arc<Self>, job: &Job, error: EvidenceError) {
+    pub(super) fn handle_evidence_error(self: &Arc<Self>, job: &Job, error: EvidenceError) {
         let (obligation, slot) = (job.statement.obligation, job.slot);
         let outcome = match error {
             EvidenceError::Declined => BuildOutcome::Declined,

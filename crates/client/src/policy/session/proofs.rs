@@ -54,6 +54,7 @@ impl Session {
         let parameters = context.view.chain.parameters();
         let capacity = match parameters.proof_scheme {
             ProofScheme::Token => MAX_PENDING_TOKENS,
+            ProofScheme::Merkle if self.admits_all_proofs => MAX_PENDING_TOKENS,
             ProofScheme::Merkle => MAX_PENDING_OPENINGS / parameters.merkle_sample_count as usize,
         };
         self.pending.len() < capacity + self.inactive_count + self.uncertified_count

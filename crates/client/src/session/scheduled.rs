@@ -1,0 +1,186 @@
+//! Evidence that is built in an order, and on threads, that its source chooses.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use parking_lot::{Condvar, Mutex};
+use proofledger_types::api::ItemResult;
+use proofledger_types::{Evidence, Obligation, ProofScheme, ProviderId, Round, SlotId, Statement};
+
+use super::{Driver, EvidenceError, EvidenceSource};
+use crate::policy::Job;
+
+/// The most `token` proofs and responses that are built and have no receipt.
+const MAX_UNRECEIPTED_TOKENS: usize = 1 << 15;
+/// The same for the chunk openings of `merkle` evidence, which take about 2 KB each.
+const MAX_UNRECEIPTED_OPENINGS: usize = 1 << 13;
+/// How often a full send window is searched for obligations that ended without a receipt.
+const WINDOW_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// The longest time that a proof waits for others to share its signature.
+const BATCH_DELAY: Duration = Duration::from_millis(20);
+
+/// An evidence source with its own queue and threads. It receives all proofs of a period at once,
+/// and no request waits for another one.
+pub trait EvidenceScheduler: Send + Sync {
+    /// Must not block. It may be called from within [`EvidenceRequest::complete`].
+    fn schedule_requests(&self, requests: Vec<EvidenceRequest>);
+}
+
+impl<T: EvidenceScheduler> EvidenceSource for T {
+    fn build_evidence(
+        &self,
+        _: ProviderId,
+        _: SlotId,
+        _: &Statement,
+    ) -> Result<Evidence, EvidenceError> {
+        Err(EvidenceError::Failed("an EvidenceScheduler builds only scheduled requests".into()))
+    }
+
+    fn as_scheduler(&self) -> Option<&dyn EvidenceScheduler> {
+        Some(self)
+    }
+}
+
+/// One proof or response to build. Dropping it counts as a failure, unless it is cancelled.
+pub struct EvidenceRequest {
+    /// Empty once the request is complete.
+    driver: Weak<Driver>,
+    job: Job,
+    deadline_round: Round,
+}
+
+impl EvidenceRequest {
+    pub fn slot(&self) -> SlotId {
+        self.job.slot
+    }
+
+    /// It may come from an invented challenge, but its `content` is authentic.
+    pub fn statement(&self) -> &Statement {
+        &self.job.statement
+    }
+
+    /// A lower bound on the deadline.
+    pub fn deadline_round(&self) -> Round {
+        self.deadline_round
+    }
+
+    /// Returns whether the evidence is of no use: the obligation has counted, a certificate shows
+    /// that its deadline has passed, or the session has stopped.
+    pub fn is_cancelled(&self) -> bool {
+        self.driver.upgrade().is_none_or(|driver| driver.get_deadline_round(&self.job).is_none())
+    }
+
+    /// Sends the evidence, or reports the error. For evidence, it blocks while too much earlier
+    /// evidence has no receipt, so do not pass evidence on a runtime thread.
+    pub fn complete(mut self, result: Result<Evidence, EvidenceError>) {
+        let weak_driver = std::mem::take(&mut self.driver);
+        // The strong reference is released between attempts, so that the session can stop.
+        while let Some(driver) = weak_driver.upgrade() {
+            match result {
+                _ if driver.get_deadline_round(&self.job).is_none() => return,
+                Ok(_) if !driver.try_enter_window(self.job) => {}
+                Ok(evidence) => return driver.add_to_batch(self.job, evidence),
+                Err(error) => return driver.handle_evidence_error(&self.job, error),
+            }
+        }
+    }
+}
+
+impl Drop for EvidenceRequest {
+    fn drop(&mut self) {
+        if let Some(driver) = self.driver.upgrade().filter(|_| !self.is_cancelled()) {
+            let error = EvidenceError::Failed("the scheduler dropped the request".into());
+            driver.handle_evidence_error(&self.job, error);
+        }
+    }
+}
+
+/// Scheduled evidence between its completion and its receipt.
+#[derive(Default)]
+pub(super) struct SendWindow {
+    unreceipted: Mutex<HashMap<Obligation, Job>>,
+    shrunk: Condvar,
+    batch: Mutex<Vec<(Job, Evidence)>>,
+}
+
+impl SendWindow {
+    fn remove_jobs<'a>(&self, jobs: impl Iterator<Item = &'a Job>) {
+        let mut unreceipted = self.unreceipted.lock();
+        for job in jobs {
+            unreceipted.remove(&job.statement.obligation);
+        }
+        self.shrunk.notify_all();
+    }
+
+    pub fn handle_results(&self, jobs: &[Job], results: &[ItemResult]) {
+        let receipted =
+            jobs.iter().zip(results).filter(|(_, result)| **result == ItemResult::Receipted);
+        self.remove_jobs(receipted.map(|(job, _)| job));
+    }
+}
+
+impl Driver {
+    fn get_window(&self) -> &SendWindow {
+        self.send_window.as_ref().expect("a session with a scheduler has a send window")
+    }
+
+    pub(super) fn schedule_jobs(self: &Arc<Self>, scheduler: &dyn EvidenceScheduler, jobs: &[Job]) {
+        self.get_window().remove_jobs(jobs.iter().filter(|job| job.is_resend));
+        let requests = jobs.iter().filter_map(|&job| {
+            let deadline_round = self.get_deadline_round(&job)?;
+            Some(EvidenceRequest { driver: Arc::downgrade(self), job, deadline_round })
+        });
+        scheduler.schedule_requests(requests.collect());
+    }
+
+    /// If the window is full, waits for a change and returns false.
+    fn try_enter_window(&self, job: Job) -> bool {
+        let (window, parameters) = (self.get_window(), self.client.chain().parameters());
+        let capacity = match parameters.proof_scheme {
+            ProofScheme::Token => MAX_UNRECEIPTED_TOKENS,
+            ProofScheme::Merkle => {
+                MAX_UNRECEIPTED_OPENINGS / parameters.merkle_sample_count as usize
+            }
+        };
+        let mut unreceipted = window.unreceipted.lock();
+        if unreceipted.len() < capacity {
+            unreceipted.insert(job.statement.obligation, job);
+            return true;
+        }
+        if window.shrunk.wait_for(&mut unreceipted, WINDOW_CHECK_INTERVAL).timed_out() {
+            unreceipted.retain(|_, job| self.get_deadline_round(job).is_some());
+        }
+        false
+    }
+
+    fn add_to_batch(self: &Arc<Self>, job: Job, evidence: Evidence) {
+        if let Obligation::Response { .. } = job.statement.obligation {
+            return self.send_evidence([(job, evidence)].into_iter());
+        }
+        let proof_count = {
+            let mut batch = self.get_window().batch.lock();
+            batch.push((job, evidence));
+            batch.len()
+        };
+        if proof_count >= self.get_max_proof_count() {
+            self.send_batch();
+        } else if proof_count == 1 {
+            let driver = Arc::downgrade(self);
+            self.client.shared.spawn_task(async move {
+                tokio::time::sleep(BATCH_DELAY).await;
+                driver.upgrade().inspect(Self::send_batch);
+            });
+        }
+    }
+
+    fn send_batch(self: &Arc<Self>) {
+        let mut batch = std::mem::take(&mut *self.get_window().batch.lock());
+        batch.sort_unstable_by_key(|(job, _)| (job.is_resend, job.slot));
+        let jobs: Vec<_> = batch.iter().map(|(job, _)| *job).collect();
+        let mut batch = batch.into_iter();
+        for jobs in self.split_submissions(&jobs) {
+            self.send_evidence(batch.by_ref().take(jobs.len()));
+        }
+    }
+}
