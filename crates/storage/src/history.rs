@@ -152,6 +152,21 @@ impl History {
         self.begin_read()?.list_slashes(provider, cursor, limit)
     }
 
+    /// Like [`Self::list_slashes`], but from sequence number `cursor` downward.
+    pub fn list_slashes_descending(
+        &self,
+        provider: Option<ProviderId>,
+        cursor: u64,
+        limit: usize,
+    ) -> Result<Page<Slash>> {
+        self.begin_read()?.list_slashes_descending(provider, cursor, limit)
+    }
+
+    /// Returns the certified slash of `slot` in `period`, which may still be open.
+    pub fn find_slash(&self, slot: SlotId, period: Period) -> Result<Option<Slash>> {
+        self.begin_read()?.find_slash(slot, period)
+    }
+
     fn begin_read(&self) -> Result<View> {
         let snapshot_checkpoint = self.snapshot_checkpoint.lock().clone();
         View::new(self.database.begin_read()?, snapshot_checkpoint)

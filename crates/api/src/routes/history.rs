@@ -10,7 +10,7 @@ use proofledger_types::{
     ProviderId, Slash, SlotId,
 };
 use serde::{Deserialize, Serialize};
-use utoipa::IntoParams;
+use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -31,6 +31,7 @@ pub fn build_routes() -> OpenApiRouter<SharedState> {
         .routes(routes!(get_latest_certificate))
         .routes(routes!(get_certificate))
         .routes(routes!(get_period_certificate))
+        .routes(routes!(get_slash))
         .routes(routes!(get_proof_verdict))
         .routes(routes!(get_challenge_verdict))
         .routes(routes!(explain_proof_verdict))
@@ -138,12 +139,23 @@ async fn list_missed_challenges(
     .await
 }
 
+/// The order of `sequence`; `descending` lists the newest slash first.
+#[derive(Default, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+enum SortOrder {
+    #[default]
+    Ascending,
+    Descending,
+}
+
 #[derive(Default, Deserialize, IntoParams)]
 #[serde(default, deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 struct SlashQuery {
-    /// The lowest `sequence` to return.
-    cursor: u64,
+    /// The `sequence` at which the page starts; by default, the first in `order`.
+    cursor: Option<u64>,
+    #[param(inline)]
+    order: SortOrder,
     #[param(inline)]
     limit: PageLimit,
     /// List only the slashes of this provider.
@@ -160,9 +172,38 @@ async fn list_slashes(
     Query(query): Query<SlashQuery>,
     format: Format,
 ) -> ApiResult {
-    let SlashQuery { cursor, limit, provider } = query;
-    list_history(&state, format, move |history| history.list_slashes(provider, cursor, limit.0))
-        .await
+    let SlashQuery { cursor, order, limit: PageLimit(limit), provider } = query;
+    if matches!(order, SortOrder::Descending) {
+        state.check_caught_up()?;
+    }
+    list_history(&state, format, move |history| match order {
+        SortOrder::Ascending => history.list_slashes(provider, cursor.unwrap_or(0), limit),
+        SortOrder::Descending => {
+            history.list_slashes_descending(provider, cursor.unwrap_or(u64::MAX), limit)
+        }
+    })
+    .await
+}
+
+/// Get the slash of a slot in a period. A missed challenge is slashed while its period is open.
+#[utoipa::path(
+    get, path = "/v1/periods/{period}/slots/{slot}/slash", tag = "history",
+    params(("period" = u32, Path), ("slot" = SlotId, Path)),
+    responses((status = OK, body = Slash))
+)]
+async fn get_slash(
+    State(state): State<SharedState>,
+    Path((period, slot)): Path<(Period, SlotId)>,
+    format: Format,
+) -> ApiResult {
+    let slash = query_history(&state, &state.point_queries, move |history| {
+        history.find_slash(slot, period)?.ok_or_else(|| {
+            ErrorCode::NotCertified.with_message(format_args!(
+                "this validator has no certified slash of slot {slot} in period {period}"
+            ))
+        })
+    });
+    Ok(format.encode_response(&slash.await?))
 }
 
 /// Get the verdict on one proof, with evidence that can be checked offline.

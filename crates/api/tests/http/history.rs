@@ -41,6 +41,18 @@ async fn a_closed_period_has_its_certificate_misses_and_slashes() {
         let slashes: Vec<Slash> = connection.list_items(&format!("/v1/slashes?{query}")).await;
         assert_eq!(slashes.iter().map(|slash| slash.slot.0).collect::<Vec<_>>(), expected_slots);
     }
+    for (query, expected) in [
+        ("limit=2", (vec![2, 1], Some(0))),
+        ("cursor=0", (vec![0], None)),
+        ("provider=2", (vec![2, 1], None)),
+    ] {
+        let page: Page<Slash> =
+            connection.get_value(&format!("/v1/slashes?order=descending&{query}")).await;
+        assert_eq!(
+            (page.items.iter().map(|slash| slash.sequence).collect(), page.next_cursor),
+            expected
+        );
+    }
 
     for (path, code, cause) in [
         ("/v1/certificates/13", "not_certified", "checkpoint 13"),
@@ -52,6 +64,18 @@ async fn a_closed_period_has_its_certificate_misses_and_slashes() {
     ] {
         connection.send_get(path).await.assert_error(404, code, cause).await;
     }
+}
+
+#[tokio::test]
+async fn the_slash_for_a_missed_challenge_is_served_while_its_period_is_open() {
+    let mut node = start_market().await;
+    let connection = node.connect().await;
+    node.advance_to_round(50);
+
+    let slash: Slash = connection.get_value("/v1/periods/0/slots/4/slash").await;
+    assert_eq!((slash.slot, slash.challenge), (SlotId(4), Some(ChallengeId(0))));
+    let response = connection.send_get("/v1/periods/0/slots/6/slash").await;
+    response.assert_error(404, "not_certified", "slash of slot 6 in period 0").await;
 }
 
 #[tokio::test]
@@ -149,9 +173,15 @@ async fn a_validator_that_is_behind_serves_certified_facts_but_not_the_end_of_a_
         connection.get_value::<Page<Slash>>("/v1/slashes?limit=1").await.next_cursor,
         Some(1)
     );
-    for path in
-        ["slashes", "missed-challenges", "checkpoints", "certificates/latest", "periods/0/missing"]
-    {
+    for path in [
+        "slashes",
+        "slashes?order=descending&limit=1",
+        "periods/0/slots/0/slash",
+        "missed-challenges",
+        "checkpoints",
+        "certificates/latest",
+        "periods/0/missing",
+    ] {
         connection
             .send_get(&format!("/v1/{path}"))
             .await

@@ -40,6 +40,9 @@ impl Sequence {
     }
 }
 
+/// Identifiers that await a backfill, with the error for a query that needs them.
+type Gap = (Range<u64>, HistoryError);
+
 /// How far a sequence is stored and certified, from some identifier on.
 pub struct Coverage {
     pub end: u64,
@@ -99,8 +102,8 @@ impl View {
         self.certified_runs.last().map(|&(_, last)| last)
     }
 
-    /// Returns the coverage from `start` on, or the gap that holds `start`.
-    pub fn get_coverage(&self, sequence: Sequence, start: u64) -> Result<Coverage> {
+    /// Returns the non-empty gaps in ascending order, and the end of the last certified run.
+    fn find_gaps(&self, sequence: Sequence) -> Result<(Vec<Gap>, u64)> {
         let headers = HEADERS.open(&self.transaction)?;
         let (mut gaps, mut end, mut next_index) = (Vec::new(), 0, 1);
         for &(first, last) in &self.certified_runs {
@@ -117,7 +120,14 @@ impl View {
             let header = Header { slashes: 0..checkpoint.slash_count, checkpoint };
             gaps.push((end..sequence.get_range(header).end, gap));
         }
-        match gaps.into_iter().find(|(range, _)| !range.is_empty() && start < range.end) {
+        gaps.retain(|(range, _)| !range.is_empty());
+        Ok((gaps, end))
+    }
+
+    /// Returns the coverage from `start` on, or the gap that holds `start`.
+    pub fn get_coverage(&self, sequence: Sequence, start: u64) -> Result<Coverage> {
+        let (gaps, end) = self.find_gaps(sequence)?;
+        match gaps.into_iter().find(|(range, _)| start < range.end) {
             Some((range, gap)) if range.contains(&start) => Err(gap),
             Some((range, gap)) => Ok(Coverage { end: range.start, gap: Some(gap) }),
             None => Ok(Coverage { end, gap: None }),
@@ -215,6 +225,54 @@ impl View {
             flatten_rows(table.iter_rows((provider, cursor)..=(provider, u64::MAX))?, is_included);
         coverage.collect_page(slashes, limit, |slash| slash.sequence)
     }
+
+    pub fn list_slashes_descending(
+        &self,
+        provider: Option<ProviderId>,
+        cursor: u64,
+        limit: usize,
+    ) -> Result<Page<Slash>> {
+        let (gaps, end) = self.find_gaps(Sequence::Slashes)?;
+        let start = match gaps.into_iter().rfind(|(range, _)| range.start <= cursor) {
+            Some((range, gap)) if cursor < range.end || end <= range.end => return Err(gap),
+            Some((range, _)) => range.end,
+            None => 0,
+        };
+        let sequences = start..end.min(cursor.saturating_add(1));
+        let last = sequences.end.saturating_sub(1);
+        // The key of a row is its highest sequence, so the first row from `last` on can hold `last`.
+        let Some(ProviderId(provider)) = provider else {
+            let table = SLASHES.open(&self.transaction)?;
+            let rows = table.iter_rows(last..)?.take(1).chain(table.iter_rows(..last)?.rev());
+            return collect_descending_page(rows, sequences, limit);
+        };
+        let table = PROVIDER_SLASHES.open(&self.transaction)?;
+        let last_row = table.iter_rows((provider, last)..=(provider, u64::MAX))?.take(1);
+        let earlier_rows = table.iter_rows((provider, 0)..(provider, last))?.rev();
+        collect_descending_page(last_row.chain(earlier_rows), sequences, limit)
+    }
+}
+
+/// Collects a page of the slashes in `sequences` from descending `rows`. Unless `sequences` starts
+/// at 0, a gap precedes it, and the cursor of the last page yields that gap's error.
+fn collect_descending_page<K>(
+    rows: impl Iterator<Item = Result<(K, Vec<Slash>)>>,
+    sequences: Range<u64>,
+    limit: usize,
+) -> Result<Page<Slash>> {
+    let mut page = Page { items: Vec::new(), next_cursor: sequences.start.checked_sub(1) };
+    for row in rows {
+        for slash in row?.1.into_iter().rev().filter(|slash| slash.sequence < sequences.end) {
+            if slash.sequence < sequences.start {
+                return Ok(page);
+            }
+            if page.items.len() >= limit.min(MAX_PAGE_ITEMS) {
+                return Ok(Page { next_cursor: Some(slash.sequence), ..page });
+            }
+            page.items.push(slash);
+        }
+    }
+    Ok(page)
 }
 
 /// Iterates over the included items of rows whose values are lists.

@@ -41,7 +41,14 @@ fn create_storage(records: &[CheckpointRecord]) -> (DataDirectory, Arc<Storage>)
 fn collect_pages<T>(
     get_page: impl Fn(u64) -> Result<Page<T>, HistoryError>,
 ) -> (Vec<T>, Option<(u64, u64)>) {
-    let (mut items, mut next_cursor) = (Vec::new(), Some(0));
+    collect_pages_from(0, get_page)
+}
+
+fn collect_pages_from<T>(
+    first_cursor: u64,
+    get_page: impl Fn(u64) -> Result<Page<T>, HistoryError>,
+) -> (Vec<T>, Option<(u64, u64)>) {
+    let (mut items, mut next_cursor) = (Vec::new(), Some(first_cursor));
     while let Some(cursor) = next_cursor {
         match get_page(cursor) {
             Ok(page) => {
@@ -77,11 +84,26 @@ fn assert_lists(history: &History, records: &[CheckpointRecord], gap: Option<(u6
         let mut slashes: Vec<_> =
             records.iter().flat_map(|record| record.slashes.clone()).collect();
         slashes.retain(|slash| provider.is_none_or(|provider| slash.provider == provider));
+        if gap.is_none() {
+            assert_eq!(collect_descending_slashes(history, provider), (slashes.clone(), None));
+        }
         assert_eq!(
             collect_pages(|cursor| history.list_slashes(provider, cursor, 97)),
             (slashes, gap)
         );
     }
+}
+
+/// Follows the descending cursors from the newest slash, and reverses the result.
+fn collect_descending_slashes(
+    history: &History,
+    provider: Option<ProviderId>,
+) -> (Vec<Slash>, Option<(u64, u64)>) {
+    let (mut slashes, gap) = collect_pages_from(u64::MAX, |cursor| {
+        history.list_slashes_descending(provider, cursor, 97)
+    });
+    slashes.reverse();
+    (slashes, gap)
 }
 
 /// Asserts that `history` proves a sample of the verdicts of `record`, with their `slashes`.
@@ -230,7 +252,11 @@ fn gaps_are_errors_until_they_are_backfilled() {
     let challenge = RECORDS[1].missing.challenges[0].challenge;
     assert_eq!(expect_gap(history.get_verdict(Obligation::Response { challenge })), (3, 6));
 
+    let newest_slashes = RECORDS[6..10].iter().flat_map(|record| record.slashes.clone()).collect();
+    assert_eq!(collect_descending_slashes(history, None), (newest_slashes, Some((3, 6))));
+
     let second_gap = install_snapshot(11, &RECORDS[11]);
+    assert_eq!(collect_descending_slashes(history, None), (Vec::new(), Some((11, 12))));
     assert_eq!(expect_gap(history.get_period_checkpoint(3)), (11, 12));
     drop((storage, writer));
     let storage = directory.open_storage().unwrap().0;
