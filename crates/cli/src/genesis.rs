@@ -1,23 +1,26 @@
 //! `proofledger genesis`.
 
-use std::path::{Path, PathBuf};
+mod input;
 
-use anyhow::{Context, Result, bail, ensure};
+use std::collections::HashSet;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
 use clap::{Args, ValueEnum};
 use proofledger_types::{
     Chain, GENESIS_VERSION, Genesis, Parameters, ProofScheme, PublicKey, Registry, SignatureMode,
     SlotRecord, ValidatorEntry, files,
 };
 
-use crate::keygen::{parse_api_url, parse_peer_address};
+use self::input::{Identifiers, read_records, read_validators};
 use crate::parameters;
-use crate::rows::{CsvRecord, parse_public_key};
-use crate::table::read_table;
+use crate::rows::parse_public_key;
 
 /// Found a network: write genesis.json and registry.bin
 ///
 /// Every validator needs both files. Providers, customers and auditors need only genesis.json.
-/// Identifiers in each CSV file count from 0 without gaps, in any row order.
+/// Identifiers count from 0 without gaps, in any row order. Slots without one are numbered in row
+/// order. Each option that names files takes several, or their concatenation.
 #[derive(Args)]
 #[command(after_help = "Example:
   proofledger genesis --name archive --proof-scheme merkle \\
@@ -37,15 +40,15 @@ pub struct GenesisArguments {
     /// The public key that signs market operations, as `keygen` prints it
     #[arg(long, value_name = "HEX", value_parser = parse_public_key)]
     market_public_key: PublicKey,
-    /// CSV file with the columns provider, public_key, collateral
-    #[arg(long, value_name = "FILE")]
-    providers: Option<PathBuf>,
-    /// CSV file with the columns slot, provider, commitment, size_bytes
-    #[arg(long, value_name = "FILE", requires = "providers")]
-    slots: Option<PathBuf>,
-    /// CSV file with the columns customer, public_key, challenge_quota
-    #[arg(long, value_name = "FILE")]
-    customers: Option<PathBuf>,
+    /// CSV files with the columns provider, public_key, collateral
+    #[arg(long, value_name = "FILE", num_args = 1..)]
+    providers: Vec<PathBuf>,
+    /// CSV files from `provider index`: provider, commitment, size_bytes and optionally slot
+    #[arg(long, value_name = "FILE", num_args = 1.., requires = "providers")]
+    slots: Vec<PathBuf>,
+    /// CSV files with the columns customer, public_key, challenge_quota
+    #[arg(long, value_name = "FILE", num_args = 1..)]
+    customers: Vec<PathBuf>,
     /// Set a genesis parameter; --help lists them
     #[arg(long = "set", value_name = "NAME=VALUE")]
     #[arg(long_help = parameters::format_help(&Parameters::default()))]
@@ -83,8 +86,7 @@ impl GenesisArguments {
         );
         let defaults = Parameters { proof_scheme: self.proof_scheme.into(), ..Default::default() };
         let parameters = parameters::apply_assignments(defaults, &self.assignments)?;
-        let validators =
-            self.validators.iter().map(|path| read_validator(path)).collect::<Result<_>>()?;
+        let validators = read_validators(&self.validators)?;
         let registry = self.read_registry()?;
         let chain = Chain::new(Genesis {
             version: GENESIS_VERSION,
@@ -100,55 +102,24 @@ impl GenesisArguments {
         files::write_json(&genesis_file, chain.genesis())?;
         print_diagnostic!("Wrote {} and {}.", genesis_file.display(), registry_file.display());
         print_warnings(&chain);
+        warn_about_repeated_slots(&registry.slots);
         print_summary(&chain, &registry)
     }
 
     fn read_registry(&self) -> Result<Registry> {
-        let providers = read_records(self.providers.as_deref(), |_| Ok(()))?;
-        let customers = read_records(self.customers.as_deref(), |_| Ok(()))?;
-        let slots = read_records(self.slots.as_deref(), |&SlotRecord { provider, .. }| {
-            let is_known = provider.to_usize() < providers.len();
-            ensure!(is_known, "provider {provider} is not in the --providers file");
-            Ok(())
-        })?;
+        let providers = read_records(&self.providers, Identifiers::Required, |_| Ok(()))?;
+        let customers = read_records(&self.customers, Identifiers::Required, |_| Ok(()))?;
+        let slots = read_records(
+            &self.slots,
+            Identifiers::Optional,
+            |&SlotRecord { provider, .. }| {
+                let is_known = provider.to_usize() < providers.len();
+                ensure!(is_known, "provider {provider} is not in the --providers file");
+                Ok(())
+            },
+        )?;
         Ok(Registry { providers, customers, slots })
     }
-}
-
-fn read_validator(path: &Path) -> Result<ValidatorEntry> {
-    let entry: ValidatorEntry = files::read_json(path)
-        .context("expected a .public.json file from `proofledger keygen --validator`")?;
-    parse_peer_address(&entry.peer_address)
-        .and(parse_api_url(&entry.api_url))
-        .with_context(|| path.display().to_string())?;
-    Ok(entry)
-}
-
-/// Returns the records of the CSV file at `path`, ordered by identifier.
-fn read_records<T: CsvRecord>(
-    path: Option<&Path>,
-    check_record: impl Fn(&T) -> Result<()>,
-) -> Result<Vec<T>> {
-    let Some(path) = path else { return Ok(Vec::new()) };
-    let column = T::COLUMNS[0];
-    let mut rows = read_table(path, T::COLUMNS, |row| {
-        let (identifier, record) = (row.parse_integer::<u32>(column)?, T::parse_row(row)?);
-        check_record(&record)?;
-        Ok((identifier, row.number as u32, record))
-    })?;
-    rows.sort_unstable_by_key(|&(identifier, row_number, _)| (identifier, row_number));
-    let unexpected = rows.iter().enumerate().find(|(index, row)| row.0 as usize != *index);
-    if let Some((index, &(identifier, row_number, _))) = unexpected {
-        let location = format!("{}: row {row_number}", path.display());
-        if (identifier as usize) < index {
-            bail!("{location}: {column} {identifier} is already in row {}", rows[index - 1].1);
-        }
-        bail!(
-            "{location}: found {column} {identifier}, but no row has {column} {index}; \
-             identifiers count from 0 without gaps"
-        );
-    }
-    Ok(rows.into_iter().map(|(_, _, record)| record).collect())
 }
 
 fn print_warnings(chain: &Chain) {
@@ -168,6 +139,22 @@ fn print_warnings(chain: &Chain) {
                 entry.name
             );
         }
+    }
+}
+
+/// Without a slot column, no other check detects a file that was given twice.
+fn warn_about_repeated_slots(slots: &[SlotRecord]) {
+    let mut contents = HashSet::with_capacity(slots.len());
+    let mut repeated = slots
+        .iter()
+        .enumerate()
+        .filter(|(_, record)| !contents.insert((record.provider, &record.content.commitment)));
+    if let Some((slot, _)) = repeated.next() {
+        print_diagnostic!(
+            "warning: slot {slot} and {} later slots repeat the provider and commitment of an earlier slot; \
+             each is slashed separately, so check that no --slots input is included twice",
+            repeated.count()
+        );
     }
 }
 

@@ -1,10 +1,13 @@
-//! `proofledger keygen`.
+//! `proofledger keygen` and `proofledger public-key`.
 
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use proofledger_types::{SecretSeed, Stake, ValidatorKeys, files};
+use serde_json::json;
+
+use crate::output::print_json;
 
 /// Create a secret key file and print its public key
 ///
@@ -54,6 +57,39 @@ impl KeygenArguments {
             print_diagnostic!("Wrote {}. Send it to the founder.", public_file.display());
         }
         Ok(print_line!("{}", seed.to_signing_key().public_key())?)
+    }
+}
+
+/// Print the public key of an existing secret key file
+///
+/// The output is what `keygen` printed, for the key of a provider, a customer, the market or a
+/// validator.
+#[derive(Args)]
+#[command(after_help = "Examples:
+  proofledger public-key provider.key
+  proofledger public-key validator.key --json")]
+pub struct PublicKeyArguments {
+    /// The secret key file to read
+    key_file: PathBuf,
+    /// Print JSON, with the further keys that a validator has in its public file and in genesis
+    #[arg(long)]
+    json: bool,
+}
+
+impl PublicKeyArguments {
+    pub fn run(self) -> Result<()> {
+        let seed = files::read_key_file(&self.key_file)
+            .context("cannot read KEY_FILE as a secret key file from `proofledger keygen`")?;
+        if !self.json {
+            return Ok(print_line!("{}", seed.to_signing_key().public_key())?);
+        }
+        let entry = ValidatorKeys::from_seed(&seed).build_entry(String::new(), 0);
+        print_json(&json!({
+            "public_key": entry.public_key,
+            "transport_public_key": entry.transport_public_key,
+            "bls_public_key": entry.bls_public_key,
+            "bls_proof_of_possession": entry.bls_proof_of_possession,
+        }))
     }
 }
 

@@ -50,6 +50,7 @@ enum Command {
     Demo,
     Devnet(devnet::DevnetArguments),
     Keygen(keygen::KeygenArguments),
+    PublicKey(keygen::PublicKeyArguments),
     Genesis(genesis::GenesisArguments),
     Init(init::InitArguments),
     /// Run a validator until SIGINT or SIGTERM
@@ -72,6 +73,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Demo => demo::run_demo(),
         Command::Devnet(arguments) => run_async(arguments.run()),
         Command::Keygen(arguments) => arguments.run(),
+        Command::PublicKey(arguments) => arguments.run(),
         Command::Genesis(arguments) => arguments.run(),
         Command::Init(arguments) => arguments.run(),
         Command::Node(arguments) => arguments.run(),

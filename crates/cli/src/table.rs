@@ -2,6 +2,7 @@
 //!
 //! The header is the first row that names every required column, which also settles the delimiter
 //! and skips title rows. Columns may come in any order, and other columns are ignored.
+//! In concatenated files, each further header applies to the rows after it.
 
 use std::fmt::Display;
 use std::fs::File;
@@ -14,6 +15,7 @@ use encoding_rs_io::DecodeReaderBytes;
 
 /// The header must end within this many bytes.
 const HEADER_SEARCH_BYTES: u64 = 16 * 1024;
+pub const BYTE_ORDER_MARK: char = '\u{feff}';
 const DELIMITERS: [u8; 4] = *b",;\t|";
 
 struct Layout {
@@ -43,7 +45,7 @@ pub fn read_table<T>(
         let mut input = DecodeReaderBytes::new(File::open(path)?);
         let mut prefix = Vec::new();
         input.by_ref().take(HEADER_SEARCH_BYTES).read_to_end(&mut prefix)?;
-        let layout = find_layout(&prefix, required_columns)?;
+        let mut layout = find_layout(&prefix, required_columns)?;
         let input = Cursor::new(prefix).chain(input).chain(Cursor::new([layout.terminator]));
         let mut reader = build_reader(layout.delimiter, layout.terminator, input);
         let (mut record, mut record_count, mut items) = (ByteRecord::new(), 0, Vec::new());
@@ -51,8 +53,20 @@ pub fn read_table<T>(
             record_count += 1;
             // The reader skips empty lines, and counts only those that end with a line feed.
             let number = (reader.position().line() - 1).max(record_count as u64);
+            if record_count <= layout.header_record_count {
+                continue;
+            }
+            // A data row nearly always has a plain number, which saves normalizing its fields.
+            if !record.iter().any(is_plain_number) {
+                let column_names: Vec<_> = record.iter().map(normalize_column_name).collect();
+                let absent = find_absent_columns(&column_names, required_columns);
+                if absent.with_context(|| format!("row {number}"))?.is_empty() {
+                    layout.column_names = column_names;
+                    continue;
+                }
+            }
             let row = Row { number, record: &record, layout: &layout };
-            if record_count > layout.header_record_count && row.has_value_from(0) {
+            if row.has_value_from(0) {
                 let item = row.check_field_count().and_then(|()| parse_row(&row));
                 items.push(item.with_context(|| format!("row {number}"))?);
             }
@@ -79,13 +93,8 @@ fn find_layout(prefix: &[u8], required_columns: &[&str]) -> Result<Layout> {
         let records = build_reader(delimiter, terminator, prefix).into_byte_records();
         for (record, header_record_count) in records.zip(1..) {
             let column_names: Vec<_> = record?.iter().map(normalize_column_name).collect();
-            let count_columns = |name| column_names.iter().filter(|other| *other == name).count();
-            let columns = required_columns.iter().copied();
-            let absent: Vec<_> = columns.clone().filter(|name| count_columns(*name) == 0).collect();
+            let absent = find_absent_columns(&column_names, required_columns)?;
             if absent.is_empty() {
-                if let Some(name) = columns.clone().find(|name| count_columns(*name) > 1) {
-                    bail!("the header has more than one column named {name}");
-                }
                 return Ok(Layout { delimiter, terminator, header_record_count, column_names });
             } else if absent.len() < fewest_absent.len() {
                 fewest_absent = absent;
@@ -99,6 +108,31 @@ fn find_layout(prefix: &[u8], required_columns: &[&str]) -> Result<Layout> {
     )
 }
 
+/// Returns the required columns that `column_names` lacks. A complete header must be unambiguous.
+fn find_absent_columns<'a>(
+    column_names: &[String],
+    required_columns: &[&'a str],
+) -> Result<Vec<&'a str>> {
+    let count_columns = |name| column_names.iter().filter(|other| *other == name).count();
+    let mut columns = required_columns.iter().copied();
+    let absent: Vec<_> = columns.clone().filter(|name| count_columns(*name) == 0).collect();
+    if absent.is_empty()
+        && let Some(name) = columns.find(|name| count_columns(*name) > 1)
+    {
+        bail!("the header has more than one column named {name}");
+    }
+    Ok(absent)
+}
+
+fn is_plain_number(field: &[u8]) -> bool {
+    !field.is_empty() && field.iter().all(u8::is_ascii_digit)
+}
+
+/// Removes whitespace, and the byte order mark that a concatenated file leaves in its first field.
+fn trim_text(text: &str) -> &str {
+    text.trim_matches(|character: char| character.is_whitespace() || character == BYTE_ORDER_MARK)
+}
+
 /// Converts `Size (bytes)` to `size_bytes`.
 fn normalize_column_name(field: &[u8]) -> String {
     let name = String::from_utf8_lossy(field).to_lowercase();
@@ -106,9 +140,25 @@ fn normalize_column_name(field: &[u8]) -> String {
     words.filter(|word| !word.is_empty()).collect::<Vec<_>>().join("_")
 }
 
+fn is_blank(field: &[u8]) -> bool {
+    str::from_utf8(field).is_ok_and(|text| trim_text(text).is_empty())
+}
+
 impl Row<'_> {
     fn has_value_from(&self, field_index: usize) -> bool {
-        self.record.iter().skip(field_index).any(|field| !field.trim_ascii().is_empty())
+        !self.record.iter().skip(field_index).all(is_blank)
+    }
+
+    /// Returns whether the header has `column` and this row has a value in it.
+    pub fn has_value(&self, column: &str) -> bool {
+        !self.iter_fields(column).all(is_blank)
+    }
+
+    fn iter_fields(&self, column: &str) -> impl Iterator<Item = &[u8]> {
+        let columns = self.layout.column_names.iter().enumerate();
+        columns
+            .filter(move |(_, name)| *name == column)
+            .map(|(index, _)| self.record.get(index).unwrap_or_default())
     }
 
     /// An unquoted `1,000` would otherwise be read as 1.
@@ -128,9 +178,11 @@ impl Row<'_> {
         column: &str,
         parse: impl FnOnce(&str) -> Result<T, E>,
     ) -> Result<T> {
-        let index = self.layout.column_names.iter().position(|name| name == column);
-        let field = index.and_then(|index| self.record.get(index)).unwrap_or_default();
-        let text = str::from_utf8(field).with_context(|| format!("{column} is not text"))?.trim();
+        let mut fields = self.iter_fields(column);
+        let field = fields.next().unwrap_or_default();
+        ensure!(fields.next().is_none(), "the header has more than one column named {column}");
+        let text =
+            trim_text(str::from_utf8(field).with_context(|| format!("{column} is not text"))?);
         ensure!(!text.is_empty(), "{column} is empty");
         parse(text).map_err(|cause| {
             anyhow!("{column} is {:?}: {cause}", text.chars().take(80).collect::<String>())

@@ -35,6 +35,22 @@ fn spreadsheet_dialects_give_the_same_rows() {
 }
 
 #[test]
+fn each_header_of_a_concatenation_applies_to_its_own_rows() {
+    for second_file in [
+        "slot,size_bytes\n1,5\n",
+        "\u{feff}\"Size (bytes)\",\"file\",\"Slot\"\r\n5,\"slot,size_bytes\",1\r\n",
+        "\u{feff}\nslot,size_bytes\nfile,slot,size_bytes\nslot,1,5",
+        "\u{feff}1,5\n",
+    ] {
+        let contents = format!("\u{feff}slot,size_bytes\n0,7\n{second_file}");
+        let utf16: Vec<u8> = contents.encode_utf16().flat_map(u16::to_le_bytes).collect();
+        for encoded in [contents.as_bytes(), &utf16] {
+            assert_eq!(read_amounts(encoded), Ok(vec![(0, 7), (1, 5)]), "{contents}");
+        }
+    }
+}
+
+#[test]
 fn errors_name_the_row_and_the_cause() {
     for (contents, expected) in [
         ("slot,size_bytes\n0,1\n\n\n1,x", "row 5: size_bytes is \"x\": expected a whole number"),
@@ -49,6 +65,9 @@ fn errors_name_the_row_and_the_cause() {
         ("slot,size_bytes\n4294967296,1\n", "slot is \"4294967296\": the number is too large"),
         ("slot,size\n0,1\n", "found no column named size_bytes"),
         ("slot,size_bytes,Slot\n0,1,2\n", "more than one column named slot"),
+        ("slot,size_bytes\n0,1\nslot,slot,size_bytes\n", "row 3: the header has more than one"),
+        ("slot,size_bytes,file\n0,1,aslot,size_bytes,file\n", "row 2: found 5 fields"),
+        ("file,slot,size_bytes\na,0,1file,slot,size_bytes\n", "row 2: found 5 fields"),
         ("", "found no column named slot or size_bytes"),
     ] {
         let error = read_amounts(contents).unwrap_err();

@@ -4,9 +4,10 @@ use std::os::unix::fs::PermissionsExt;
 
 use proofledger_types::{ValidatorEntry, files};
 use rustix::process::Signal;
+use serde_json::{Map, Value};
 use tokio::net::TcpSocket;
 
-use crate::harness::WorkingDirectory;
+use crate::harness::{WorkingDirectory, assert_contains};
 use crate::network::generate_contents;
 
 /// Returns a directory with the example CSV files, and a `genesis` command that reads them.
@@ -72,6 +73,74 @@ fn genesis_errors_name_the_file_row_and_cause() {
     files::write_json(&directory.get_path("a.public.json"), &entry).unwrap();
     directory.assert_error(&command, "invalid BLS key or proof of possession");
     assert!(!directory.get_path("genesis.json").exists());
+}
+
+#[test]
+fn genesis_reads_concatenated_files_and_numbers_their_slots() {
+    let (directory, command) = prepare_examples();
+    directory.run_command(
+        "keygen b.key --validator b --peer-address b.example:1 --api-url http://b.example:2",
+    );
+    let [first, second, third] = ["1", "2", "3"].map(|digit| digit.repeat(64));
+    let header = "provider,commitment,size_bytes,file";
+    directory.write_file("a.csv", format!("{header}\n2,{first},10,\"a,b\"\n2,{third},30,c\n"));
+    directory
+        .write_file("b.csv", format!("slot,size_bytes,commitment,provider\n1,20,{second},0\n"));
+    directory.write_file("c.csv", format!("{header}\r\n1,{first},10,d\r\n"));
+    for (name, parts) in
+        [("all.csv", "a.csv b.csv c.csv"), ("all.json", "a.public.json b.public.json")]
+    {
+        let contents: Vec<_> = parts.split(' ').map(|part| directory.read_file(part)).collect();
+        directory.write_file(name, contents.join("\u{feff}".as_bytes()));
+    }
+    let build_command = |validators, slots, output_directory| {
+        let command = command.replace("a.public.json", validators).replace("slots.csv", slots);
+        format!("{command} --output-directory {output_directory}")
+    };
+
+    assert_eq!(
+        directory.run_command(&build_command("all.json", "all.csv", ".")),
+        directory.run_command(&build_command(
+            "a.public.json b.public.json",
+            "a.csv b.csv c.csv",
+            "separate"
+        )),
+    );
+    let chain = files::read_chain(&directory.get_path("genesis.json")).unwrap();
+    let registry = files::read_registry(&directory.get_path("registry.bin"), &chain).unwrap();
+    let slots: Vec<_> =
+        registry.slots.iter().map(|slot| (slot.provider.0, slot.content.size_bytes)).collect();
+    assert_eq!(slots, [(2, 10), (0, 20), (2, 30), (1, 10)]);
+
+    directory.assert_error(
+        &build_command("all.json", "b.csv all.csv", "conflict"),
+        "all.csv: row 5: slot 1 is already in row 2 of b.csv",
+    );
+    let output =
+        directory.build_command(&build_command("all.json", "a.csv a.csv", "repeated")).output();
+    assert_contains(
+        &String::from_utf8(output.unwrap().stderr).unwrap(),
+        "slot 2 and 1 later slots repeat",
+    );
+}
+
+#[test]
+fn public_key_prints_what_keygen_published() {
+    let directory = WorkingDirectory::new();
+    for (name, options) in [
+        ("a.key", ""),
+        ("b.key", "--validator b --peer-address b.example:1 --api-url http://b.example:2"),
+    ] {
+        let expected = directory.run_command(&format!("keygen {name} {options}"));
+        assert_eq!(directory.run_command(&format!("public-key {name}")), expected);
+    }
+    let mut expected: Map<String, Value> =
+        files::read_json(&directory.get_path("b.public.json")).unwrap();
+    expected
+        .retain(|name, _| !["name", "stake", "peer_address", "api_url"].contains(&name.as_str()));
+    assert_eq!(directory.query_json("public-key b.key"), Value::Object(expected));
+    directory.assert_error("public-key b.public.json", "as a secret key file");
+    directory.assert_error("public-key absent.key", "absent.key");
 }
 
 #[test]
