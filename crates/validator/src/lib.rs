@@ -35,6 +35,7 @@ pub use evaluator::{
 };
 pub use mempool::{Batch, BatchOutcome};
 pub use message::*;
+pub use recovery::RecoveryPlan;
 pub use replication::{Acknowledgement, Fragment, PayloadPosition, ReplicationMessage};
 pub use sequencer::{Effect, Sequencer, extract_votes};
 pub use startup::{Config, restore};

@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_consensus::{Block, Message};
-use proofledger_types::{CheckpointIndex, CommitIndex, Round};
+use proofledger_types::{CheckpointIndex, CommitIndex, Round, ValidatorIndex};
 
-use crate::{CommitSummary, ReplicationMessage};
+use crate::{CommitSummary, Fragment, ReplicationMessage};
 
 /// The version of [`PeerMessage`]. Validators agree on it when they connect.
-pub const PEER_PROTOCOL_VERSION: u32 = 1;
+pub const PEER_PROTOCOL_VERSION: u32 = 2;
 /// The largest encoded [`PeerMessage`].
 pub const MAX_PEER_MESSAGE_BYTES: usize = 9 << 20;
 
@@ -24,13 +24,30 @@ pub enum PeerMessage {
     Replication(ReplicationMessage),
 }
 
+/// What a validator knows about its own data directory.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum DiskState {
+    /// Recovery has ended, and the validator signs blocks.
+    #[default]
+    Confirmed,
+    /// The validator is asking its peers whether the directory is current.
+    Unconfirmed,
+    /// The directory was empty or stale, so the validator does not know what it has signed.
+    Lost,
+}
+
 /// Tells a starting validator whether its disk is current.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct RecoveryAnswer {
+    /// The state of the sender's own disk.
+    pub disk_state: DiskState,
     /// The highest round that the sender has accepted or proposed.
     pub round: Round,
+    pub commit_index: CommitIndex,
     /// The latest block of the asking validator that the sender holds.
     pub latest_block: Option<Arc<Block>>,
+    /// The prefixes that the sender has promised to forward, with their authors, up to a limit.
+    pub fragments: Vec<(ValidatorIndex, Fragment)>,
 }
 
 /// Names stored data. A blob of several items is their concatenated encodings, and must be

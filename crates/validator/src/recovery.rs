@@ -1,143 +1,280 @@
 //! Decides, at every start, from which round the validator may sign blocks.
 //!
-//! A disk cannot show that it is stale, so the validator asks its peers.
+//! A disk cannot show that it is stale, so the validator asks its peers. No timeout ends the wait
+//! of a validator that knows its disk to be lost. `docs/recovery.md` has the safety argument.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use proofledger_types::{Chain, Committee, Round, StakeTally, ValidatorIndex};
+use borsh::{BorshDeserialize, BorshSerialize};
+use proofledger_consensus::{Block, BlockRef, Consensus};
+use proofledger_types::api::RecoveryWait;
+use proofledger_types::{Chain, Committee, Round, Stake, ValidatorIndex};
 use tracing::{info, warn};
 
-use crate::RecoveryAnswer;
 use crate::replication::get_promise_horizon;
+use crate::{DiskState, Fragment, RecoveryAnswer};
 
-/// After a quorum has answered, the remaining peers get this long.
-const ANSWER_GRACE: Duration = Duration::from_millis(200);
-/// A network without progress for this long, plus two round intervals, needs this validator.
-const STALL_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a disk that a quorum has not contradicted is still checked against the other peers.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
+const WAIT_LOG_INTERVAL: Duration = Duration::from_secs(5);
+
+/// The operators' decision to continue from the surviving state, made with `proofledger recover`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RecoveryPlan {
+    /// The validators whose state is given up. Every other validator must answer.
+    pub excluded_validators: BTreeSet<ValidatorIndex>,
+}
 
 pub(crate) struct Recovery {
     chain: Arc<Chain>,
     own_index: ValidatorIndex,
-    /// The highest round that the disk or a peer shows to be signed or decided.
+    disk_state: DiskState,
+    plan: Option<RecoveryPlan>,
+    /// The highest round that the disk or a peer shows to be signed, or the signing floor.
+    /// It leaves out `proposals`.
     known_round: Round,
-    is_disk_lost: bool,
-    /// The round that each validator reported first.
-    reported_rounds: BTreeMap<ValidatorIndex, Round>,
+    /// The blocks that this process has signed in its last [`get_horizon`] rounds.
+    proposals: VecDeque<BlockRef>,
+    /// The latest answer of each peer, without its block.
+    answers: BTreeMap<ValidatorIndex, RecoveryAnswer>,
     /// When a quorum had answered.
     quorum_at: Option<Duration>,
-    /// The highest accepted round, and when it was reached.
-    progress: (Round, Duration),
+    wait: Option<RecoveryWait>,
+    next_log_at: Duration,
+}
+
+/// Returns for how many rounds after an own block later ones must keep its promises to forward,
+/// and descend from it for the sake of secured blocks.
+fn get_horizon(chain: &Chain) -> Round {
+    get_promise_horizon(chain).max(chain.parameters().gc_depth)
 }
 
 impl Recovery {
+    /// `signing_floor` is the stored one.
     pub fn new(
         chain: Arc<Chain>,
         own_index: ValidatorIndex,
-        known_round: Round,
-        is_disk_lost: bool,
+        consensus: &Consensus,
+        signing_floor: Option<Round>,
+        plan: Option<RecoveryPlan>,
+        now: Duration,
     ) -> Self {
+        let is_disk_lost = signing_floor.is_none() && plan.is_none();
         if is_disk_lost {
             warn!("the data directory is empty or stale; no block is signed until recovery ends");
         }
+        // Under a plan, the stored floor is that of the validator whose directory was copied.
+        let signing_floor = signing_floor.filter(|_| plan.is_none());
+        // Own blocks below the horizon may have been pruned, and bind no later block.
+        let pruned_round =
+            consensus.commit_state().leader_round().saturating_sub(get_horizon(&chain));
+        let logged_round = consensus.own_round().max(pruned_round);
         Self {
             chain,
             own_index,
-            known_round,
-            is_disk_lost,
-            reported_rounds: BTreeMap::from([(own_index, 0)]),
+            disk_state: if is_disk_lost { DiskState::Lost } else { DiskState::Unconfirmed },
+            plan,
+            known_round: logged_round.max(signing_floor.unwrap_or(0)),
+            proposals: VecDeque::new(),
+            answers: BTreeMap::new(),
             quorum_at: None,
-            progress: (0, Duration::ZERO),
+            wait: None,
+            next_log_at: now + WAIT_LOG_INTERVAL,
         }
     }
 
-    pub fn is_disk_lost(&self) -> bool {
-        self.is_disk_lost
+    /// Returns whether the validator must not sign blocks or make promises.
+    pub fn is_active(&self) -> bool {
+        self.disk_state != DiskState::Confirmed
     }
 
-    pub fn has_answer(&self, peer: ValidatorIndex) -> bool {
-        self.reported_rounds.contains_key(&peer)
+    pub fn disk_state(&self) -> DiskState {
+        self.disk_state
     }
 
-    /// Returns true when the answer is the first evidence that the disk is stale.
-    pub fn handle_answer(&mut self, peer: ValidatorIndex, answer: RecoveryAnswer) -> bool {
-        if self.has_answer(peer) {
-            return false;
+    pub fn wait(&self) -> Option<RecoveryWait> {
+        self.wait
+    }
+
+    pub fn needs_answer(&self, peer: ValidatorIndex) -> bool {
+        let is_excluded =
+            self.plan.as_ref().is_some_and(|plan| plan.excluded_validators.contains(&peer));
+        // A peer can finish its own recovery, or find its own disk stale.
+        let is_settled = !self.is_active() && self.answers.contains_key(&peer);
+        peer != self.own_index && !is_excluded && !is_settled
+    }
+
+    pub fn record_answer(&mut self, peer: ValidatorIndex, mut answer: RecoveryAnswer) {
+        // The lowest informed report stays, or the round to wait for would rise with the network's.
+        if let Some(earlier) = self.answers.get(&peer)
+            && earlier.disk_state != DiskState::Lost
+        {
+            answer.round = answer.round.min(earlier.round);
+            answer.commit_index = answer.commit_index.min(earlier.commit_index);
         }
-        self.reported_rounds.insert(peer, answer.round);
-        answer.latest_block.is_some_and(|block| {
-            block.author() == self.own_index
-                && block.verify(&self.chain).is_ok()
-                && self.observe_own_round(block.round())
-        })
+        let fragments = match self.disk_state {
+            DiskState::Unconfirmed => answer.fragments,
+            DiskState::Lost | DiskState::Confirmed => Vec::new(),
+        };
+        self.answers.insert(peer, RecoveryAnswer { latest_block: None, fragments, ..answer });
     }
 
-    /// Notes an authentic own block. Returns true when it is the first evidence of a stale disk.
+    /// Returns the fragments that the peers had promised to forward when they answered.
+    pub fn take_fragments(&mut self) -> Vec<(ValidatorIndex, Fragment)> {
+        self.answers.values_mut().flat_map(|answer| std::mem::take(&mut answer.fragments)).collect()
+    }
+
+    pub fn record_proposal(&mut self, proposal: BlockRef) {
+        let horizon = get_horizon(&self.chain);
+        self.proposals.retain(|earlier| earlier.round + horizon >= proposal.round);
+        self.proposals.push_back(proposal);
+    }
+
+    /// Returns whether `block` is an own block that the disk lacks and that still binds later ones.
+    pub fn is_forgotten(&self, block: &Block) -> bool {
+        let proposed_round = self.proposals.back().map_or(0, |proposal| proposal.round);
+        block.author() == self.own_index
+            && block.round() > self.known_round
+            && block.round() >= proposed_round.saturating_sub(get_horizon(&self.chain))
+            && !self.proposals.contains(&block.reference())
+            && block.verify(&self.chain).is_ok()
+    }
+
+    /// Notes an own block that this process did not sign. Returns true when it is the first
+    /// evidence of a stale disk.
     pub fn observe_own_round(&mut self, round: Round) -> bool {
-        let is_first_evidence = round > self.known_round && !self.is_disk_lost;
+        let is_first_evidence =
+            round > self.known_round && self.disk_state != DiskState::Lost && self.plan.is_none();
         if is_first_evidence {
             warn!(
                 disk_round = self.known_round,
                 signed_round = round,
                 "the data directory is stale"
             );
-            self.is_disk_lost = true;
+            self.disk_state = DiskState::Lost;
         }
         self.known_round = self.known_round.max(round);
         is_first_evidence
     }
 
-    /// Returns the round above which the validator may sign, once recovery is over.
+    /// Ends an active recovery if that is safe, and returns the round above which to sign.
     pub fn poll_signing_floor(
         &mut self,
         now: Duration,
-        highest_round: Round,
-        is_behind: bool,
+        consensus: &Consensus,
+        is_connected: &[bool],
     ) -> Option<Round> {
-        let committee = self.chain.committee();
-        let answered = StakeTally::from_validators(committee, self.reported_rounds.keys().copied());
-        if !committee.is_quorum(answered.stake()) {
-            return None;
+        let outcome = self.find_signing_floor(now, consensus, is_connected);
+        self.wait = outcome.err();
+        match outcome {
+            Ok(signing_floor) => {
+                info!(signing_floor, "recovery is complete");
+                (self.disk_state, self.plan) = (DiskState::Confirmed, None);
+                self.known_round = signing_floor;
+            }
+            Err(wait) if now >= self.next_log_at => {
+                self.next_log_at = now + WAIT_LOG_INTERVAL;
+                warn!(round = consensus.highest_round(), "no block is signed: {wait}");
+            }
+            Err(_) => {}
         }
+        outcome.ok()
+    }
+
+    /// Returns whether the floor that ends this recovery must be stored.
+    pub fn needs_stored_floor(&self) -> bool {
+        self.disk_state == DiskState::Lost || self.plan.is_some()
+    }
+
+    fn find_signing_floor(
+        &mut self,
+        now: Duration,
+        consensus: &Consensus,
+        is_connected: &[bool],
+    ) -> Result<Round, RecoveryWait> {
+        let signed_round = self.bound_signed_round()?;
         let quorum_at = *self.quorum_at.get_or_insert(now);
-        if !self.is_disk_lost {
-            let have_all_answered = answered.stake() == committee.total_stake();
+        if self.disk_state == DiskState::Lost {
+            let round = signed_round.saturating_add(get_horizon(&self.chain));
+            let has_passed = consensus.highest_round() > round;
+            return has_passed.then_some(round).ok_or(RecoveryWait::NetworkProgress { round });
+        }
+        if self.plan.is_some() {
+            self.check_newest_state(consensus)?;
+        } else if signed_round > consensus.highest_round() + 2 {
             // A restarted peer has forgotten old blocks, so only the history itself can show that an
             // old disk is stale. A reported round may be a proposal that was lost, but not its parents.
-            let has_caught_up = self.bound_signed_round()? <= highest_round + 2;
-            return (has_caught_up && (have_all_answered || now >= quorum_at + ANSWER_GRACE))
-                .then_some(self.known_round);
+            return Err(RecoveryWait::History { round: signed_round - 2 });
+        } else if let Some(validator) = self.find_expected_peer(is_connected)
+            && now < quorum_at + ANSWER_TIMEOUT
+        {
+            return Err(RecoveryWait::Answer { validator });
         }
-        // A block is also unsafe in a round for which a forgotten promise to forward may exist.
-        let floor = self
-            .bound_signed_round()
-            .map(|round| round.saturating_add(get_promise_horizon(&self.chain)));
-        if let Some(floor) = floor.filter(|&floor| floor < highest_round) {
-            info!(floor, "the network has passed every round that this validator can have signed");
-            return Some(floor);
+        Ok(self.known_round)
+    }
+
+    /// Returns an upper bound on the rounds that the validator signed or accepted before this start.
+    ///
+    /// A round r block takes a quorum of round r - 1 blocks, so in every quorum of answers a correct
+    /// validator reports at least r - 1. Taking the lowest quorum discards inflated reports.
+    fn bound_signed_round(&self) -> Result<Round, RecoveryWait> {
+        let committee = self.chain.committee();
+        let informed = self.iter_reports().filter(|&(_, state, _)| state != DiskState::Lost);
+        let mut rounds: Vec<_> = informed.map(|(validator, _, round)| (round, validator)).collect();
+        if let Some(round) = committee.find_threshold(&mut rounds, Committee::is_quorum) {
+            return Ok(round.saturating_add(1).max(self.known_round));
         }
-        if is_behind || highest_round > self.progress.0 {
-            self.progress = (highest_round, now);
-        }
-        let timeout = STALL_TIMEOUT + 2 * self.chain.parameters().min_round_interval();
-        (now >= self.progress.1.max(quorum_at) + timeout).then(|| {
-            warn!(
-                floor = self.known_round,
-                "the network is stalled; resuming above the latest own block found"
-            );
-            self.known_round
+        let (lost_stake, total_stake) = (self.sum_stake(DiskState::Lost), committee.total_stake());
+        let answered_stake =
+            self.sum_stake(DiskState::Unconfirmed) + self.sum_stake(DiskState::Confirmed);
+        Err(match committee.is_quorum(total_stake - lost_stake) {
+            true => RecoveryWait::Quorum { answered_stake, total_stake },
+            false => RecoveryWait::Operator { lost_stake, total_stake },
         })
     }
 
-    /// Returns an upper bound on the rounds signed before the disk was lost.
-    ///
-    /// Signing round r took a quorum of round r - 1 blocks, so in every quorum of answers a correct
-    /// validator reports at least r - 1. Taking the lowest quorum discards inflated reports.
-    fn bound_signed_round(&self) -> Option<Round> {
-        let mut reports: Vec<_> =
-            self.reported_rounds.iter().map(|(&peer, &round)| (round, peer)).collect();
-        let round = self.chain.committee().find_threshold(&mut reports, Committee::is_quorum)?;
-        Some(round.saturating_add(1).max(self.known_round))
+    /// Returns a peer whose answer is worth a delay: a connected one, or any if the validators that
+    /// have answered may all have started from backups.
+    fn find_expected_peer(&self, is_connected: &[bool]) -> Option<ValidatorIndex> {
+        let committee = self.chain.committee();
+        let is_network_running = committee.exceeds_one_third(self.sum_stake(DiskState::Confirmed));
+        self.iter_unanswered().find(|&peer| !is_network_running || is_connected[peer.to_usize()])
+    }
+
+    /// Fails unless this validator holds every surviving own block, commit and round.
+    fn check_newest_state(&self, consensus: &Consensus) -> Result<(), RecoveryWait> {
+        if let Some(validator) = self.iter_unanswered().next() {
+            return Err(RecoveryWait::Answer { validator });
+        }
+        let state = consensus.commit_state();
+        for (&validator, &RecoveryAnswer { round, commit_index, .. }) in &self.answers {
+            if commit_index > state.index() || round > consensus.highest_round() + 1 {
+                return Err(RecoveryWait::NewerState { validator, commit_index });
+            }
+        }
+        let held_round = consensus.get_accepted_round(self.own_index).max(state.leader_round());
+        match self.known_round {
+            round if round > held_round => Err(RecoveryWait::History { round }),
+            _ => Ok(()),
+        }
+    }
+
+    fn iter_unanswered(&self) -> impl Iterator<Item = ValidatorIndex> {
+        let validators = self.chain.committee().iter_validators();
+        validators.filter(|peer| self.needs_answer(*peer) && !self.answers.contains_key(peer))
+    }
+
+    /// Iterates over this validator and those that have answered, with their reported rounds.
+    fn iter_reports(&self) -> impl Iterator<Item = (ValidatorIndex, DiskState, Round)> {
+        let peers =
+            self.answers.iter().map(|(&peer, answer)| (peer, answer.disk_state, answer.round));
+        peers.chain([(self.own_index, self.disk_state, 0)])
+    }
+
+    fn sum_stake(&self, disk_state: DiskState) -> Stake {
+        let matching = self.iter_reports().filter(|&(_, state, _)| state == disk_state);
+        matching.map(|(validator, ..)| self.chain.committee().get_stake(validator)).sum()
     }
 }

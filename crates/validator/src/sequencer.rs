@@ -4,6 +4,7 @@ mod catch_up;
 mod evaluation;
 mod pacing;
 mod peer_messages;
+mod recovery;
 mod replication;
 mod status;
 
@@ -66,8 +67,7 @@ pub struct Sequencer<Ticket> {
     witness: Witness,
     outbox: VoteOutbox,
     synchronizer: Synchronizer,
-    /// `None` once the validator may sign blocks.
-    recovery: Option<Recovery>,
+    recovery: Recovery,
     pacing: Pacing,
     evaluation: EvaluationBacklog<Ticket>,
     log: LogBacklog,
@@ -114,8 +114,9 @@ impl<Ticket> Sequencer<Ticket> {
             leader_timeout,
         };
         let consensus = Consensus::new(consensus_config, state, blocks, now);
-        let signing_floor = store.read_signing_floor()?;
-        let known_round = consensus.own_round().max(leader_round).max(signing_floor.unwrap_or(0));
+        let (signing_floor, plan) = (store.read_signing_floor()?, store.read_recovery_plan()?);
+        let recovery =
+            Recovery::new(chain.clone(), own_index, &consensus, signing_floor, plan, now);
         let mut sequencer = Self {
             own_index,
             consensus,
@@ -126,12 +127,7 @@ impl<Ticket> Sequencer<Ticket> {
             witness: Witness::new(chain.clone(), admission, fragments),
             outbox: replay.outbox,
             synchronizer,
-            recovery: Some(Recovery::new(
-                chain.clone(),
-                own_index,
-                known_round,
-                signing_floor.is_none(),
-            )),
+            recovery,
             pacing: Pacing::new(leader_timeout),
             evaluation: EvaluationBacklog::new(),
             log: LogBacklog::default(),
@@ -158,9 +154,7 @@ impl<Ticket> Sequencer<Ticket> {
     /// Reports a new connection. It may replace one whose end was not reported.
     pub fn handle_connected(&mut self, now: Duration, peer: ValidatorIndex) {
         self.set_connected(now, peer, true);
-        if self.recovery.is_some() {
-            self.send_message(peer, PeerMessage::RecoveryQuery);
-        }
+        self.send_recovery_query(peer);
         self.consensus.handle_connected(now, peer);
     }
 
@@ -258,12 +252,7 @@ impl<Ticket> Sequencer<Ticket> {
 
     fn advance_consensus(&mut self, now: Duration) {
         self.consensus.advance(now);
-        // The marker must precede a fetched own block in the log, or after another restart that
-        // block would make the disk look current.
-        let own_round = self.consensus.own_round();
-        if self.recovery.as_mut().is_some_and(|recovery| recovery.observe_own_round(own_round)) {
-            self.effects.push_back(Effect::Log(LogCommand::SetSigningFloor(None)));
-        }
+        self.check_fetched_own_blocks(now);
         while let Some(event) = self.consensus.poll_event() {
             match event {
                 Event::Accepted(envelope) => self.append_block(envelope),
@@ -301,6 +290,7 @@ impl<Ticket> Sequencer<Ticket> {
         payload.extend(forwarded.iter().flat_map(encode));
         let envelope = self.consensus.propose(now, unix_time_ms, payload.into());
         self.pacing.record_proposal(now);
+        self.recovery.record_proposal(envelope.block.reference());
         self.append_block(envelope);
         self.start_sync(now, true);
     }

@@ -10,7 +10,7 @@ use proofledger_types::{
     Digest, Round, ValidatorIndex,
 };
 
-use crate::Fragment;
+use crate::{Fragment, RecoveryPlan};
 
 /// What validators attest about an evaluated commit. It is the same at every honest validator.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -85,6 +85,11 @@ pub trait Store {
     /// Returns the round at or below which the validator must not sign, whatever its log holds:
     /// 0 for a new network, and `None` for a lost or stale disk.
     fn read_signing_floor(&self) -> StoreResult<Option<Round>>;
+
+    /// Returns the operators' plan, until the next [`LogCommand::SetSigningFloor`] completes it.
+    fn read_recovery_plan(&self) -> StoreResult<Option<RecoveryPlan>> {
+        Ok(None)
+    }
 
     /// Returns every logged block whose round is at least `min_round`, in log order.
     fn read_blocks(&self, min_round: Round) -> StoreResult<Vec<BlockEnvelope>>;

@@ -13,7 +13,7 @@ struct SentBlock {
     digest: Digest,
     /// The authors of the sent blocks that have this position as a parent.
     citing_authors: StakeTally,
-    /// The author lost its disk before a quorum had cited the block. Recovery cannot be sure to
+    /// The author's disk was rolled back before a quorum had cited the block. Recovery may not
     /// find such a block, which is why the fault model counts the author as faulty.
     is_unrecoverable: bool,
 }
@@ -85,7 +85,7 @@ impl BlockChecker {
         Ok(())
     }
 
-    pub fn record_disk_loss(&mut self, committee: &Committee, validator: ValidatorIndex) {
+    pub fn record_rollback(&mut self, committee: &Committee, validator: ValidatorIndex) {
         let newest_first =
             self.sent_blocks.range_mut((validator, 0)..=(validator, Round::MAX)).rev();
         newest_first

@@ -128,7 +128,9 @@ impl<'a> Simulation<'a> {
         let disk = &mut self.hosts[HostId::from(validator).to_usize()].disk;
         if disk_fault != DiskFault::PowerCut {
             *disk = self.backups.remove(&(fault_index, validator)).unwrap_or_default();
-            self.checker.blocks.record_disk_loss(self.chain.committee(), validator);
+        }
+        if let DiskFault::Rollback { .. } = disk_fault {
+            self.checker.blocks.record_rollback(self.chain.committee(), validator);
         }
         disk.cut_power(&mut self.random)
     }
@@ -203,8 +205,7 @@ impl<'a> Simulation<'a> {
     fn start_fork(&mut self, id: HostId) -> Checked {
         self.get_host(id).disk = self.get_host(id.validator).disk.take_backup();
         self.start_process(id)?;
-        let answer =
-            encode(&PeerMessage::RecoveryAnswer(RecoveryAnswer { round: 0, latest_block: None }));
+        let answer = encode(&PeerMessage::RecoveryAnswer(RecoveryAnswer::default()));
         for peer in self.chain.committee().iter_validators().filter(|&peer| peer != id.validator) {
             self.push_input(id, Input::Connected(peer));
             self.push_input(id, Input::Message(peer, answer.as_slice().into()));

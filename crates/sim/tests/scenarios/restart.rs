@@ -94,11 +94,11 @@ fn stale_disk_is_detected_after_every_peer_has_forgotten_its_blocks() {
 }
 
 #[test]
-fn wiped_validator_resumes_when_the_quorum_needs_it() {
+fn wiped_validator_that_the_quorum_needs_waits_for_the_stopped_validator() {
     let reports = run_variants(6, |schedule| {
         schedule.faults = vec![
-            Fault::new(POWER_CUT, [1], 5),
-            Fault::new(WIPE, [0], DEADLINE).with_duration_ms(500),
+            Fault::new(POWER_CUT, [1], 5).with_duration_ms(30_000),
+            Fault::new(WIPE, [0], DEADLINE).with_trigger(Trigger::Broadcast).with_duration_ms(500),
         ];
     });
     assert!(reports.iter().all(|report| report.certified_rounds.contains_key(&(2 * DEADLINE))));

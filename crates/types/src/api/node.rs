@@ -2,7 +2,7 @@
 
 use macro_rules_attribute::apply;
 
-use crate::{CheckpointIndex, CommitIndex, Digest, Period, Round, ValidatorIndex};
+use crate::{CheckpointIndex, CommitIndex, Digest, Period, Round, Stake, ValidatorIndex};
 
 #[apply(wire_type)]
 #[derive(Copy, Default)]
@@ -45,6 +45,40 @@ pub struct ConsensusStatus {
     pub network_commit_index: CommitIndex,
     /// The number of old checkpoints whose verdicts are still to be fetched.
     pub backfill_checkpoint_count: u64,
+    /// Why the validator signs no blocks after its start. Only in JSON.
+    #[borsh(skip)]
+    pub recovery_wait: Option<RecoveryWait>,
+}
+
+/// What a validator needs before it can rule out signing a round twice or breaking a promise.
+#[apply(wire_type)]
+#[derive(Copy, thiserror::Error)]
+#[serde(tag = "reason", rename_all = "snake_case")]
+pub enum RecoveryWait {
+    #[error(
+        "waiting for answers from more than 2/3 of stake with intact data directories; \
+         {answered_stake} of {total_stake} has answered"
+    )]
+    Quorum { answered_stake: Stake, total_stake: Stake },
+    #[error(
+        "{lost_stake} of {total_stake} stake has an empty or stale data directory, so no quorum \
+         remains; waiting for the operators to run `proofledger recover`"
+    )]
+    Operator { lost_stake: Stake, total_stake: Stake },
+    #[error(
+        "waiting for the other validators to pass round {round}, up to which this one may have \
+         signed blocks or made promises"
+    )]
+    NetworkProgress { round: Round },
+    #[error("waiting for the blocks up to round {round}")]
+    History { round: Round },
+    #[error("waiting for an answer from validator {validator}, which may hold a newer state")]
+    Answer { validator: ValidatorIndex },
+    #[error(
+        "validator {validator} holds a newer state, with commit_index {commit_index}; if this \
+         lasts, run `proofledger recover` from its data directory"
+    )]
+    NewerState { validator: ValidatorIndex, commit_index: CommitIndex },
 }
 
 /// The evaluated state.

@@ -82,6 +82,19 @@ impl Witness {
         })
     }
 
+    /// Returns the promised bytes of `author` that are labelled `round`.
+    pub fn get_prefix(&self, author: ValidatorIndex, round: Round) -> &[u8] {
+        self.authors[author.to_usize()].prefixes.get(&round).map_or(&[], Vec::as_slice)
+    }
+
+    /// Iterates over the promised prefixes, with their authors and labels.
+    pub fn iter_prefixes(&self) -> impl Iterator<Item = (ValidatorIndex, Round, &[u8])> {
+        self.chain.committee().iter_validators().flat_map(|author| {
+            let prefixes = self.authors[author.to_usize()].prefixes.iter();
+            prefixes.map(move |(&round, prefix)| (author, round, prefix.as_slice()))
+        })
+    }
+
     /// Returns whether a prefix labelled `round` may grow by `added_bytes` to `length`.
     fn has_capacity(&self, round: Round, length: usize, added_bytes: usize) -> bool {
         // Two thirds are split equally. The rest goes, in order of arrival, to busy authors.

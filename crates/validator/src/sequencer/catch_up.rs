@@ -1,4 +1,4 @@
-//! Applies what catch-up fetched, and ends the recovery after a start.
+//! Applies what catch-up fetched.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,9 +10,6 @@ use super::{Effect, Sequencer};
 use crate::backlog::Unevaluated;
 use crate::sync::Fetched;
 use crate::{CommitSource, EvaluatorInput, LogCommand, PeerMessage, Snapshot};
-
-/// An unanswered recovery query is repeated at this interval.
-const QUERY_INTERVAL: Duration = Duration::from_secs(1);
 
 impl<Ticket> Sequencer<Ticket> {
     pub(super) fn advance_catch_up(&mut self, now: Duration) {
@@ -27,6 +24,7 @@ impl<Ticket> Sequencer<Ticket> {
             match fetched {
                 Fetched::Commit(commit, ignored_blocks) => {
                     self.consensus.apply_commit(now, &commit);
+                    self.check_fetched_own_blocks(now);
                     self.dispatch_commit(now, commit, CommitSource::Replayed { ignored_blocks });
                 }
                 Fetched::Snapshot(snapshot) => self.install_snapshot(now, snapshot),
@@ -58,34 +56,10 @@ impl<Ticket> Sequencer<Ticket> {
         };
         self.track_evaluation(entry, state.leader_round());
         self.consensus.install_state(now, state);
+        self.check_fetched_own_blocks(now);
         self.synchronizer
             .add_history_gap(self.outbox.certified_index() + 1, &snapshot.certified.checkpoint);
         self.effects.push_back(Effect::Log(LogCommand::InstallSnapshot(snapshot.clone())));
         self.effects.push_back(Effect::Evaluate(EvaluatorInput::Snapshot(snapshot)));
-    }
-
-    /// Returns whether recovery ended in this call.
-    pub(super) fn advance_recovery(&mut self, now: Duration) -> bool {
-        let Some(mut recovery) = self.recovery.take() else { return false };
-        if now >= self.next_query_at {
-            self.next_query_at = now + QUERY_INTERVAL;
-            for peer in self.chain.committee().iter_validators() {
-                if self.is_connected[peer.to_usize()] && !recovery.has_answer(peer) {
-                    self.send_message(peer, PeerMessage::RecoveryQuery);
-                }
-            }
-        }
-        let floor =
-            recovery.poll_signing_floor(now, self.consensus.highest_round(), self.is_dag_behind());
-        match floor {
-            None => self.recovery = Some(recovery),
-            Some(floor) => {
-                self.consensus.set_signing_floor(floor);
-                if recovery.is_disk_lost() {
-                    self.effects.push_back(Effect::Log(LogCommand::SetSigningFloor(Some(floor))));
-                }
-            }
-        }
-        floor.is_some()
     }
 }

@@ -79,7 +79,7 @@ impl<Ticket> Sequencer<Ticket> {
     /// Returns the round to propose now, if any.
     pub(super) fn get_due_round(&mut self, now: Duration) -> Option<Round> {
         self.pacing.is_delaying = false;
-        if self.recovery.is_some() || self.evaluation.len() >= MAX_UNEVALUATED_COMMITS {
+        if self.recovery.is_active() || self.evaluation.len() >= MAX_UNEVALUATED_COMMITS {
             return None;
         }
         let round = self.consensus.get_proposal_round(now)?;

@@ -84,7 +84,7 @@ impl<Ticket> Sequencer<Ticket> {
             ReplicationMessage::Ping => self.send_replication(now, from, ReplicationMessage::Pong),
             ReplicationMessage::Pong => self.planner.record_pong(now, from),
             ReplicationMessage::Fragment { fragment, sync_delay_ms } => {
-                if self.recovery.is_none()
+                if !self.recovery.is_active()
                     && !self.is_backlog_full()
                     && let Some(acknowledgement) =
                         self.witness.add_fragment(&self.consensus, from, &fragment)

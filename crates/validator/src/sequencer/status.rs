@@ -8,6 +8,7 @@ use proofledger_types::{Round, Stake, ValidatorIndex};
 use tracing::info;
 
 use super::Sequencer;
+use crate::DiskState;
 
 /// The DAG is behind when an honest validator has proposed this many rounds above it.
 const BEHIND_ROUNDS: u64 = 5;
@@ -27,6 +28,7 @@ impl<Ticket> Sequencer<Ticket> {
             commit_index,
             network_commit_index: self.synchronizer.network_commit_index().max(commit_index),
             backfill_checkpoint_count: self.synchronizer.count_missing_records(),
+            recovery_wait: self.recovery.wait(),
         }
     }
 
@@ -42,15 +44,15 @@ impl<Ticket> Sequencer<Ticket> {
 
     pub(super) fn update_phase(&mut self, now: Duration) {
         let connected_stake = self.sum_stake(|validator| self.is_connected[validator.to_usize()]);
-        let phase = match &self.recovery {
+        let phase = match self.recovery.disk_state() {
             _ if self.is_dag_behind() || self.evaluation.len() >= BEHIND_COMMITS => {
                 NodePhase::CatchingUp
             }
-            Some(recovery) if recovery.is_disk_lost() => NodePhase::Recovering,
-            Some(_) => NodePhase::Starting,
-            None if !self.chain.committee().is_quorum(connected_stake) => NodePhase::Isolated,
-            None if self.pacing.is_stalled(now, self.chain.parameters()) => NodePhase::Isolated,
-            None => NodePhase::Ready,
+            DiskState::Lost => NodePhase::Recovering,
+            DiskState::Unconfirmed => NodePhase::Starting,
+            _ if !self.chain.committee().is_quorum(connected_stake) => NodePhase::Isolated,
+            _ if self.pacing.is_stalled(now, self.chain.parameters()) => NodePhase::Isolated,
+            DiskState::Confirmed => NodePhase::Ready,
         };
         if phase != self.phase {
             info!(?phase, round = self.consensus.highest_round(), "the phase changed");

@@ -120,6 +120,23 @@ impl Cluster {
         self.directories[index] = TempDir::new().unwrap();
     }
 
+    pub fn get_directory(&self, index: usize) -> &std::path::Path {
+        self.directories[index].path()
+    }
+
+    /// Returns a copy of the data directory of a stopped validator.
+    pub fn take_backup(&self, index: usize) -> TempDir {
+        let backup = TempDir::new().unwrap();
+        for entry in self.get_directory(index).read_dir().unwrap().map(Result::unwrap) {
+            std::fs::copy(entry.path(), backup.path().join(entry.file_name())).unwrap();
+        }
+        backup
+    }
+
+    pub fn restore_backup(&mut self, index: usize, backup: TempDir) {
+        self.directories[index] = backup;
+    }
+
     pub fn get_validator(&mut self, index: usize) -> &mut Validator {
         self.validators[index].as_mut().unwrap()
     }

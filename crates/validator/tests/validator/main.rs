@@ -6,5 +6,6 @@ mod corruption;
 mod durable_cluster;
 mod overload;
 mod peer_messages;
+mod recovery;
 mod submissions;
 mod witness;

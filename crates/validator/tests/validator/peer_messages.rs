@@ -113,8 +113,23 @@ fn generate_message(network: &Network) -> impl Strategy<Value = PeerMessage> + u
         vec(generate_integer(), 0..6)
             .prop_map(|known_rounds| Message::HistoryRequest { known_rounds }),
     ];
-    let answer = (generate_integer(), option::of(generate_block(network)))
-        .prop_map(|(round, latest_block)| RecoveryAnswer { round, latest_block });
+    let fragment =
+        (0..6_u16, generate_integer(), any::<Vec<u8>>()).prop_map(|(author, round, bytes)| {
+            let start = PayloadPosition { round, offset: 0 };
+            (ValidatorIndex(author), Fragment { start, provider_count: 0, bytes: bytes.into() })
+        });
+    let disk_state =
+        prop::sample::select(vec![DiskState::Confirmed, DiskState::Unconfirmed, DiskState::Lost]);
+    let answer = (
+        disk_state,
+        generate_integer(),
+        generate_integer(),
+        option::of(generate_block(network)),
+        vec(fragment, 0..3),
+    )
+        .prop_map(|(disk_state, round, commit_index, latest_block, fragments)| {
+            RecoveryAnswer { disk_state, round, commit_index, latest_block, fragments }
+        });
     prop_oneof![
         3 => consensus.prop_map(PeerMessage::Consensus),
         1 => Just(PeerMessage::RecoveryQuery),
