@@ -27,6 +27,6 @@ pub use checkpoint_log::{Divergence, OFFENDER_ROUNDS};
 pub use checks::ItemCheck;
 pub use executor::{CommitOutput, Executor, OrderedCommit};
 pub use ledger::{Ledger, SharedLedger};
-pub use payload::{PayloadHeader, split_payload};
+pub use payload::{PayloadHeader, is_well_formed, split_payload};
 pub use snapshot::{SnapshotError, read_consensus_state};
 pub use status_view::StatusView;

@@ -61,32 +61,52 @@ pub fn parse_payload<'a>(
     payload: &'a [u8],
     is_replay: bool,
 ) -> Option<ParsedPayload<'a>> {
-    let limits = ledger.chain.limits();
-    let (header, mut unread) = split_payload(payload, limits)?;
-    let capacity = unread.len() / TYPICAL_SUBMISSION_BYTES;
+    let capacity = payload.len() / TYPICAL_SUBMISSION_BYTES;
     let mut items = Vec::with_capacity(capacity);
     let mut signatures = Vec::with_capacity(if is_replay { 0 } else { capacity });
-    let (mut bodies, mut item_count) = (Vec::with_capacity(capacity.min(CHECK_GROUP_SIZE)), 0);
-    while !unread.is_empty() {
-        let encoded = unread;
-        let body = SubmissionBody::deserialize(&mut unread).ok()?;
-        let message = &encoded[..encoded.len() - unread.len()];
-        let signature = Signature::deserialize(&mut unread).ok()?;
-        item_count += body.count_items();
-        if item_count > limits.block_items {
-            return None;
-        }
+    let mut bodies = Vec::with_capacity(capacity.min(CHECK_GROUP_SIZE));
+    let mut check_group = |bodies: &mut Vec<SubmissionBody>| {
+        bodies.iter().for_each(|body| ledger.prefetch_slots(body));
+        bodies.drain(..).for_each(|body| append_items(ledger, body, &mut items));
+    };
+    let header = visit_submissions(payload, ledger.chain.limits(), |body, message, signature| {
         if !is_replay {
             let public_key = ledger.get_signer_key(&body)?;
             signatures.push(SignedMessage { public_key, message, signature });
         }
         bodies.push(body);
-        if bodies.len() == CHECK_GROUP_SIZE || unread.is_empty() {
-            bodies.iter().for_each(|body| ledger.prefetch_slots(body));
-            bodies.drain(..).for_each(|body| append_items(ledger, body, &mut items));
+        if bodies.len() == CHECK_GROUP_SIZE {
+            check_group(&mut bodies);
         }
-    }
+        Some(())
+    })?;
+    check_group(&mut bodies);
     Some(ParsedPayload { certificate: header.certificate, items, signatures })
+}
+
+/// Returns whether execution accepts the encoding of `payload` and its numbers of items and votes.
+pub fn is_well_formed(payload: &[u8], limits: &Limits) -> bool {
+    visit_submissions(payload, limits, |_, _, _| Some(())).is_some()
+}
+
+/// Calls `visit` with each body, its encoding and its signature. Returns `None` if `visit` does, or
+/// if `payload` is malformed or exceeds `limits`.
+fn visit_submissions<'a>(
+    payload: &'a [u8],
+    limits: &Limits,
+    mut visit: impl FnMut(SubmissionBody, &'a [u8], Signature) -> Option<()>,
+) -> Option<PayloadHeader> {
+    let (header, mut unread) = split_payload(payload, limits)?;
+    let mut remaining_items = limits.block_items;
+    while !unread.is_empty() {
+        let encoded = unread;
+        let body = SubmissionBody::deserialize(&mut unread).ok()?;
+        let message = &encoded[..encoded.len() - unread.len()];
+        let signature = Signature::deserialize(&mut unread).ok()?;
+        remaining_items = remaining_items.checked_sub(body.count_items())?;
+        visit(body, message, signature)?;
+    }
+    Some(header)
 }
 
 fn append_items(ledger: &Ledger, body: SubmissionBody, items: &mut Vec<Item>) {

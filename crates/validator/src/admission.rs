@@ -140,25 +140,20 @@ impl Admission {
         self.ledger.read().get_status().provider_count
     }
 
-    /// Returns those of a peer's `submissions` that are authentic and may still have to count. The
-    /// ledger may be behind the peer's, so no other rejection is a reason to drop one.
-    pub(crate) fn select_pending(&self, submissions: Vec<Submission>) -> Vec<Submission> {
-        let encodings: Vec<_> = submissions.iter().map(encode).collect();
-        let rejections = self.authenticate_submissions(&submissions, &encodings, false);
+    /// Removes those of a peer's `submissions` that cannot affect a verdict in a later commit.
+    pub(crate) fn retain_pending(&self, submissions: &mut Vec<Submission>) {
         let ledger = self.ledger.read();
-        let is_settled = |body: &SubmissionBody, item_index| {
-            matches!(ledger.check_item(body, item_index), ItemCheck::Decided(result)
-                if result == ItemResult::Receipted || result == reject(Rejection::TooLate))
-        };
-        let is_pending = |(Submission { body, .. }, rejection): &(&_, Option<_>)| {
-            rejection.is_none() && !(0..body.count_items()).all(|index| is_settled(body, index))
-        };
-        submissions
-            .iter()
-            .zip(rejections)
-            .filter(is_pending)
-            .map(|(submission, _)| submission.clone())
-            .collect()
+        submissions.retain(|Submission { body, .. }| {
+            !(0..body.count_items()).all(|index| is_settled(ledger.check_item(body, index)))
+        });
+    }
+
+    /// Removes those of `submissions` whose signature would make the ledger ignore their block.
+    pub(crate) fn retain_authentic(&self, submissions: &mut Vec<Submission>) {
+        let encodings: Vec<_> = submissions.iter().map(encode).collect();
+        let mut rejections =
+            self.authenticate_submissions(submissions, &encodings, false).into_iter();
+        submissions.retain(|_| rejections.next() == Some(None));
     }
 
     /// Returns, for each submission, the reason why its signature is not acceptable. One bad
@@ -197,6 +192,21 @@ impl Admission {
                 Ok(signed) => (!is_valid(signed)).then_some(Rejection::InvalidSignature),
             })
             .collect()
+    }
+}
+
+/// Returns whether a proof or response with the result `check` has counted or never can. Any other
+/// rejection may only mean that this ledger is behind the one that admitted it.
+fn is_settled(check: ItemCheck) -> bool {
+    use Rejection::{InvalidEvidence, InvalidProofCount, TooLate, UnknownSlot, WrongProvider};
+    match check {
+        ItemCheck::Decided(ItemResult::Rejected { reason }) => {
+            matches!(
+                reason,
+                TooLate | InvalidProofCount | UnknownSlot | WrongProvider | InvalidEvidence
+            )
+        }
+        check => !check.is_admissible(),
     }
 }
 

@@ -1,9 +1,11 @@
 //! Work that the sequencer has handed to the evaluator and to the log, for backpressure.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
-use proofledger_types::{CommitIndex, Digest, Limits, Round, ValidatorIndex};
+use proofledger_consensus::Commit;
+use proofledger_types::{CommitIndex, Limits, Round, ValidatorIndex};
 
 use crate::Acknowledgement;
 
@@ -11,7 +13,7 @@ use crate::Acknowledgement;
 pub(crate) struct Unevaluated<Ticket> {
     pub index: CommitIndex,
     /// `None` for a snapshot.
-    pub commit_digest: Option<Digest>,
+    pub commit: Option<Arc<Commit>>,
     pub byte_count: usize,
     pub queued_at: Duration,
     /// The first checkpoint round that it crosses.

@@ -140,10 +140,16 @@ impl<Ticket> Mempool<Ticket> {
         replicated_end: Option<PayloadPosition>,
     ) {
         let entry = Entry { batch, ticket: Some(ticket), replicated_end };
-        match replicated_end {
-            Some(_) => self.replicated.push(entry),
-            None => self.enqueue_entry(entry),
+        let Some(end) = replicated_end else { return self.enqueue_entry(entry) };
+        // An own block from before a disk loss advances the label without a proposal. A block has
+        // room for only one prefix, so the earlier one loses its exemption from the limits.
+        let last_end = self.replicated.last().and_then(|last| last.replicated_end);
+        if last_end.is_some_and(|last_end| last_end.round != end.round) {
+            for earlier in std::mem::take(&mut self.replicated) {
+                self.enqueue_entry(earlier);
+            }
         }
+        self.replicated.push(entry);
     }
 
     fn enqueue_entry(&mut self, entry: Entry<Ticket>) {

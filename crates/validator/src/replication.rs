@@ -50,6 +50,14 @@ pub struct Fragment {
     pub bytes: Bytes,
 }
 
+impl Fragment {
+    /// Returns the log record that ends the promise for `label`: it truncates the prefix to nothing.
+    pub(crate) fn new_release(label: Round) -> Self {
+        let start = PayloadPosition { round: label, offset: 0 };
+        Self { start, provider_count: 0, bytes: Bytes::new() }
+    }
+}
+
 /// The witness has synced, and promises to forward, everything before `end`.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Acknowledgement {

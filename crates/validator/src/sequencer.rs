@@ -15,13 +15,13 @@ use std::time::Duration;
 use proofledger_consensus::{Block, BlockEnvelope, Consensus, Event};
 use proofledger_ledger::split_payload;
 use proofledger_types::api::{NodePhase, Rejection};
-use proofledger_types::{Chain, Limits, Round, ValidatorIndex, encode};
+use proofledger_types::{Chain, Limits, Round, ValidatorIndex};
 use tracing::{debug, warn};
 
 use crate::backlog::{EvaluationBacklog, LogBacklog};
 use crate::mempool::Mempool;
 use crate::recovery::Recovery;
-use crate::replication::{Planner, Replicator, Witness, get_forward_distance};
+use crate::replication::{Planner, Replicator, Witness};
 use crate::startup::Replay;
 use crate::sync::Synchronizer;
 use crate::vote_outbox::VoteOutbox;
@@ -105,8 +105,6 @@ impl<Ticket> Sequencer<Ticket> {
             signing_key.clone(),
             evaluator.ledger().clone(),
         );
-        let fragments =
-            store.read_fragments(leader_round.saturating_sub(get_forward_distance(&chain)))?;
         let consensus_config = proofledger_consensus::Config {
             chain: chain.clone(),
             own_index,
@@ -117,6 +115,7 @@ impl<Ticket> Sequencer<Ticket> {
         let (signing_floor, plan) = (store.read_signing_floor()?, store.read_recovery_plan()?);
         let recovery =
             Recovery::new(chain.clone(), own_index, &consensus, signing_floor, plan, now);
+        let witness = Witness::restore(chain.clone(), admission, &consensus, store)?;
         let mut sequencer = Self {
             own_index,
             consensus,
@@ -124,7 +123,7 @@ impl<Ticket> Sequencer<Ticket> {
             planner: Planner::new(chain.committee(), own_index, receipt_target),
             replicator: Replicator::default(),
             replication_paused_until: now,
-            witness: Witness::new(chain.clone(), admission, fragments),
+            witness,
             outbox: replay.outbox,
             synchronizer,
             recovery,
@@ -283,11 +282,9 @@ impl<Ticket> Sequencer<Ticket> {
     }
 
     fn propose_block(&mut self, now: Duration, unix_time_ms: u64, round: Round) {
-        let mut payload = encode(&self.outbox.take_header(round));
-        let forwarded = self.witness.take_due_submissions(round);
-        let item_count = forwarded.iter().map(|submission| submission.body.count_items()).sum();
-        self.mempool.fill_payload(round, &mut payload, item_count);
-        payload.extend(forwarded.iter().flat_map(encode));
+        let Some(payload) = self.build_payload(round) else {
+            return self.consensus.set_signing_floor(round);
+        };
         let envelope = self.consensus.propose(now, unix_time_ms, payload.into());
         self.pacing.record_proposal(now);
         self.recovery.record_proposal(envelope.block.reference());

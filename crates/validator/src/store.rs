@@ -42,7 +42,8 @@ pub enum LogCommand {
     AppendCommit(Arc<Commit>),
     /// Follows the `AppendCommit` of the same index, possibly after later commits. Indexes ascend.
     AppendSummary(CommitSummary),
-    /// A fragment of this author that the validator promises to forward.
+    /// A fragment of this author that the validator promises to forward. An empty one at offset 0
+    /// ends the promise for its label.
     AppendFragment(ValidatorIndex, Fragment),
     /// Saves a snapshot from a peer. It must be durable before any later command is.
     InstallSnapshot(Arc<Snapshot>),

@@ -34,3 +34,19 @@ fn item_limit_defers_the_latest_deadline_to_the_next_block() {
     }
     assert_eq!([1, 2].map(|round| mempool.take_committed(round)), [vec![10, 20], vec![30]]);
 }
+
+#[test]
+fn only_the_latest_prefix_is_exempt_from_the_item_limit() {
+    let mut mempool = Mempool::new(&Committee::new(vec![1; 4]), Limits::default());
+    for round in 1..=3 {
+        mempool.add_batch(
+            build_batch(1, 10, 100),
+            round,
+            Some(PayloadPosition { round, offset: 1 }),
+        );
+    }
+    for round in [3, 4] {
+        mempool.fill_payload(round, &mut Vec::new(), mempool.limits.block_items - 20);
+    }
+    assert_eq!([3, 4].map(|round| mempool.take_committed(round)), [vec![3, 1], vec![2]]);
+}

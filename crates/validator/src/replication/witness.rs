@@ -6,12 +6,14 @@ use std::sync::Arc;
 use borsh::BorshDeserialize;
 use proofledger_consensus::{Commit, Consensus};
 use proofledger_ledger::split_payload;
-use proofledger_types::{Chain, Digest, Round, Submission, ValidatorIndex};
+use proofledger_types::{
+    Chain, Digest, Limits, Round, Submission, SubmissionBody, ValidatorIndex, decode,
+};
 
 use super::{Acknowledgement, Fragment, MAX_ROUNDS_AHEAD, PayloadPosition, get_forward_distance};
-use crate::Admission;
+use crate::{Admission, Store, StoreError, StoreResult};
 
-/// An author whose submissions had to be forwarded gets no promises for this many rounds.
+/// An author whose due submissions were still pending gets no promises for this many rounds.
 const SUSPENSION_ROUNDS: Round = 300;
 
 #[derive(Clone, Default)]
@@ -30,21 +32,36 @@ pub(crate) struct Witness {
 }
 
 impl Witness {
-    /// `logged` holds the fragments that were acknowledged before a restart, in log order.
-    pub fn new(
+    /// Rebuilds the open promises from the fragments and releases in `store`.
+    pub fn restore(
         chain: Arc<Chain>,
         admission: Admission,
-        logged: Vec<(ValidatorIndex, Fragment)>,
-    ) -> Self {
+        consensus: &Consensus,
+        store: &impl Store,
+    ) -> StoreResult<Self> {
+        let state = consensus.commit_state();
+        let next_round = consensus.own_round().max(state.leader_round()) + 1;
+        let logged =
+            store.read_fragments(next_round.saturating_sub(get_forward_distance(&chain)))?;
         let mut authors = vec![Author::default(); chain.committee().size()];
         for (author, fragment) in logged {
             let prefix =
                 authors[author.to_usize()].prefixes.entry(fragment.start.round).or_default();
-            // A label starts again only after its earlier prefix was committed.
             prefix.truncate(fragment.start.offset as usize);
             prefix.extend_from_slice(&fragment.bytes);
         }
-        Self { chain, admission, authors, provider_count: 0 }
+        authors.iter_mut().for_each(|author| author.prefixes.retain(|_, bytes| !bytes.is_empty()));
+        let mut witness = Self { chain, admission, authors, provider_count: 0 };
+        // A log from peer protocol version 1 has no releases, so they follow from its commits.
+        for index in (1..=state.index()).rev() {
+            if !witness.exceeds_capacity() {
+                break;
+            }
+            let Some(bytes) = store.read_commit(index)? else { break };
+            let commit = decode(&bytes).map_err(|error| StoreError(error.into()))?;
+            witness.release_committed(&commit, |_, _| true);
+        }
+        Ok(witness)
     }
 
     /// Promises to forward `fragment`, or returns `None` to refuse it.
@@ -55,7 +72,9 @@ impl Witness {
         fragment: &Fragment,
     ) -> Option<Acknowledgement> {
         let PayloadPosition { round, offset } = fragment.start;
-        if fragment.provider_count > self.provider_count {
+        let provider_count = count_required_providers(&fragment.bytes, self.chain.limits())?
+            .max(fragment.provider_count);
+        if provider_count > self.provider_count {
             self.provider_count = self.admission.count_providers();
         }
         let length = offset as usize + fragment.bytes.len();
@@ -67,9 +86,8 @@ impl Witness {
         let is_acceptable = (*suspended_until_round..=consensus.highest_round() + MAX_ROUNDS_AHEAD)
             .contains(&round)
             && last_round < round + get_forward_distance(&self.chain)
-            && fragment.provider_count <= self.provider_count
+            && provider_count <= self.provider_count
             && has_capacity
-            && !fragment.bytes.is_empty()
             && match prefixes.get(&round) {
                 Some(prefix) => prefix.len() == offset as usize,
                 None => offset == 0 && prefixes.len() < self.chain.limits().prefixes_per_author,
@@ -97,26 +115,64 @@ impl Witness {
 
     /// Returns whether a prefix labelled `round` may grow by `added_bytes` to `length`.
     fn has_capacity(&self, round: Round, length: usize, added_bytes: usize) -> bool {
-        // Two thirds are split equally. The rest goes, in order of arrival, to busy authors.
-        let limits = self.chain.limits();
-        let shared_bytes = limits.forwarded_bytes / 3;
-        let share = (limits.forwarded_bytes - shared_bytes) / self.authors.len();
-        let prefixes = self.authors.iter().filter_map(|author| author.prefixes.get(&round));
-        let shared_lengths = prefixes.map(|prefix| prefix.len().saturating_sub(share));
-        length <= limits.prefix_bytes
-            && (length <= share || shared_lengths.sum::<usize>() + added_bytes <= shared_bytes)
+        let (share, shared_bytes) = self.split_capacity();
+        length <= self.chain.limits().prefix_bytes
+            && (length <= share || self.count_shared_bytes(round) + added_bytes <= shared_bytes)
     }
 
-    /// Forgets the prefixes that `commit` orders.
-    pub fn release_committed(&mut self, commit: &Commit) {
-        for block in &commit.blocks {
+    /// The prefixes of one label may all have to go into one block. Returns the bytes that each
+    /// author has for itself, and those that busy authors share in order of arrival.
+    fn split_capacity(&self) -> (usize, usize) {
+        let total = self.chain.limits().forwarded_bytes;
+        ((total - total / 3) / self.authors.len(), total / 3)
+    }
+
+    fn count_shared_bytes(&self, label: Round) -> usize {
+        let (share, _) = self.split_capacity();
+        let prefixes = self.authors.iter().filter_map(|author| author.prefixes.get(&label));
+        prefixes.map(|prefix| prefix.len().saturating_sub(share)).sum()
+    }
+
+    fn exceeds_capacity(&self) -> bool {
+        let (_, shared_bytes) = self.split_capacity();
+        let mut labels = self.authors.iter().flat_map(|author| author.prefixes.keys());
+        labels.any(|&label| self.count_shared_bytes(label) > shared_bytes)
+    }
+
+    /// Ends the promises that the evaluated `commit` fulfills, and returns their authors and labels.
+    ///
+    /// A block below the label fulfills nothing. It can precede the obligation in the order,
+    /// because the evidence for a small file does not depend on the seed.
+    pub fn release_evaluated(
+        &mut self,
+        commit: &Commit,
+        ignored_blocks: &[u32],
+    ) -> Vec<(ValidatorIndex, Round)> {
+        self.release_committed(commit, |index, label| {
+            commit.blocks[index].round() >= label && !ignored_blocks.contains(&(index as u32))
+        })
+    }
+
+    /// Removes each prefix with which a block of its author in `commit` starts, if `is_eligible`
+    /// accepts the index of the block and the label of the prefix.
+    fn release_committed(
+        &mut self,
+        commit: &Commit,
+        is_eligible: impl Fn(usize, Round) -> bool,
+    ) -> Vec<(ValidatorIndex, Round)> {
+        let mut released = Vec::new();
+        for (index, block) in commit.blocks.iter().enumerate() {
             let prefixes = &mut self.authors[block.author().to_usize()].prefixes;
             if !prefixes.is_empty()
                 && let Some((_, submissions)) = split_payload(block.payload(), self.chain.limits())
             {
-                prefixes.retain(|_, prefix| !submissions.starts_with(prefix));
+                let removed = prefixes.extract_if(.., |&label, prefix| {
+                    is_eligible(index, label) && submissions.starts_with(prefix)
+                });
+                released.extend(removed.map(|(label, _)| (block.author(), label)));
             }
         }
+        released
     }
 
     /// Returns the submissions that the own block at `round` has been promised to contain. Promises
@@ -131,12 +187,29 @@ impl Witness {
             author.prefixes.retain(|&label, _| label > due_label);
             let Some(mut unread) = prefix.as_deref() else { continue };
             let submissions = std::iter::from_fn(|| Submission::deserialize(&mut unread).ok());
-            let pending = self.admission.select_pending(submissions.collect());
+            let mut pending = submissions.collect();
+            self.admission.retain_pending(&mut pending);
             if !pending.is_empty() {
                 author.suspended_until_round = round + SUSPENSION_ROUNDS;
+                self.admission.retain_authentic(&mut pending);
             }
             due_submissions.extend(pending);
         }
         due_submissions
     }
+}
+
+/// Returns how many providers a ledger needs to know every signer of `bytes`, or `None` unless they
+/// are one or more whole proofs and responses that fit in a prefix.
+fn count_required_providers(mut bytes: &[u8], limits: &Limits) -> Option<u32> {
+    let mut provider_count = None;
+    while (1..=limits.prefix_bytes).contains(&bytes.len()) {
+        let (SubmissionBody::Proofs { provider, .. } | SubmissionBody::Response { provider, .. }) =
+            Submission::deserialize(&mut bytes).ok()?.body
+        else {
+            return None;
+        };
+        provider_count = provider_count.max(Some(provider.0.checked_add(1)?));
+    }
+    provider_count
 }

@@ -48,7 +48,7 @@ impl<Ticket> Sequencer<Ticket> {
         );
         let entry = Unevaluated {
             index: state.index(),
-            commit_digest: None,
+            commit: None,
             byte_count: snapshot.bytes.len(),
             queued_at: now,
             checkpoint_round: None,

@@ -17,10 +17,10 @@ impl<Ticket> Sequencer<Ticket> {
         let EvaluatorReport::Evaluated { index, ignored_blocks } = report else {
             return self.outbox.handle_report(report, self.chain.limits());
         };
-        let Unevaluated { commit_digest, byte_count, tickets, .. } =
-            self.evaluation.pop(now, index);
-        if let Some(digest) = commit_digest {
-            let byte_count = byte_count as u64;
+        let Unevaluated { commit, byte_count, tickets, .. } = self.evaluation.pop(now, index);
+        if let Some(commit) = commit {
+            self.release_promises(&commit, &ignored_blocks);
+            let (digest, byte_count) = (commit.compute_digest(), byte_count as u64);
             self.append_summary(CommitSummary { index, digest, byte_count, ignored_blocks });
         }
         self.resolve_tickets(tickets, BatchOutcome::Unsecured);
@@ -37,13 +37,12 @@ impl<Ticket> Sequencer<Ticket> {
         if let CommitSource::Replayed { .. } = source {
             self.log.add_bytes(byte_count);
         }
-        self.witness.release_committed(&commit);
         let own_blocks = commit.blocks.iter().filter(|block| block.author() == self.own_index);
         let tickets =
             own_blocks.flat_map(|block| self.mempool.take_committed(block.round())).collect();
         let entry = Unevaluated {
             index: commit.index,
-            commit_digest: Some(commit.compute_digest()),
+            commit: Some(commit.clone()),
             byte_count,
             queued_at: now,
             checkpoint_round: None,

@@ -2,11 +2,16 @@
 
 use std::time::Duration;
 
-use proofledger_types::ValidatorIndex;
+use proofledger_consensus::{Commit, MAX_PAYLOAD_BYTES};
+use proofledger_ledger::is_well_formed;
+use proofledger_types::{Round, ValidatorIndex, encode};
+use tracing::error;
 
 use super::{Effect, Sequencer};
 use crate::replication::get_forward_distance;
-use crate::{Batch, BatchOutcome, LogCommand, PayloadPosition, PeerMessage, ReplicationMessage};
+use crate::{
+    Batch, BatchOutcome, Fragment, LogCommand, PayloadPosition, PeerMessage, ReplicationMessage,
+};
 
 /// A mean evaluation delay above this shows a lack of CPU, which more messages would only worsen.
 const OVERLOAD_DELAY: Duration = Duration::from_millis(150);
@@ -32,6 +37,36 @@ impl<Ticket> Sequencer<Ticket> {
         let round = self.consensus.own_round() + 1;
         let limits = self.chain.limits();
         self.replicator.append_bytes(now, limits, round, &batch.bytes, batch.provider_count)
+    }
+
+    /// Returns the payload of the own block at `round`, or `None` if that block would not count. The
+    /// caller must then skip `round`: promises bind only a block that is signed, and the batches
+    /// are queued again like those of any block that is never committed.
+    pub(super) fn build_payload(&mut self, round: Round) -> Option<Vec<u8>> {
+        let mut payload = encode(&self.outbox.take_header(round));
+        let forwarded = self.witness.take_due_submissions(round);
+        let item_count = forwarded.iter().map(|submission| submission.body.count_items()).sum();
+        self.mempool.fill_payload(round, &mut payload, item_count);
+        payload.extend(forwarded.iter().flat_map(encode));
+        if payload.len() > MAX_PAYLOAD_BYTES || !is_well_formed(&payload, self.chain.limits()) {
+            error!(
+                round,
+                byte_count = payload.len(),
+                forwarded_item_count = item_count,
+                "skipping a round, because the own payload is malformed or exceeds a block limit"
+            );
+            return None;
+        }
+        Some(payload)
+    }
+
+    /// Ends the promises that `commit` fulfills. Each release precedes, in the log, the fragments
+    /// that reuse its capacity, so a restart never finds more promises than a block can hold.
+    pub(super) fn release_promises(&mut self, commit: &Commit, ignored_blocks: &[u32]) {
+        for (author, label) in self.witness.release_evaluated(commit, ignored_blocks) {
+            let release = LogCommand::AppendFragment(author, Fragment::new_release(label));
+            self.effects.push_back(Effect::Log(release));
+        }
     }
 
     pub(super) fn update_routes(&mut self, now: Duration) {

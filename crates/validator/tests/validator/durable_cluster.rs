@@ -30,7 +30,7 @@ pub struct Validator {
     admission: Admission,
     outcome: Option<BatchOutcome>,
     storage: Arc<Storage>,
-    writer: LogWriter,
+    pub writer: LogWriter,
 }
 
 pub struct Cluster {
@@ -51,7 +51,17 @@ pub fn to_validator(index: usize) -> ValidatorIndex {
 impl Cluster {
     /// Starts the first `running_count` validators. Provider 0 owns slot 0; provider 1 owns no slot.
     pub fn start(parameters: Parameters, stakes: &[Stake], running_count: usize) -> Self {
-        let registry = Arc::new(SEED.build_registry(2, 1, [ProviderId(0)]));
+        let registry = SEED.build_registry(2, 1, [ProviderId(0)]);
+        Self::start_with_registry(parameters, registry, stakes, running_count)
+    }
+
+    pub fn start_with_registry(
+        parameters: Parameters,
+        registry: Registry,
+        stakes: &[Stake],
+        running_count: usize,
+    ) -> Self {
+        let registry = Arc::new(registry);
         let genesis = SEED.build_genesis(parameters, stakes, &registry);
         let chain = Arc::new(Chain::new(genesis).unwrap());
         let derive_keys = |index| ValidatorKeys::from_seed(&SEED.derive_validator_seed(index));

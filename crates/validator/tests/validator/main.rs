@@ -6,6 +6,7 @@ mod corruption;
 mod durable_cluster;
 mod overload;
 mod peer_messages;
+mod promises;
 mod recovery;
 mod submissions;
 mod witness;

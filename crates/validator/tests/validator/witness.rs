@@ -52,6 +52,10 @@ fn fragments_of_the_smallest_items_do_not_invalidate_the_forwarding_block() {
     let mut cluster = Cluster::start(&network, 1);
     let mut body = cluster.build_proofs(0..1440);
     replace_evidence(&mut body, 0, &Evidence::Merkle(Vec::new()));
+    // The witness must forward the items of a period that it cannot judge yet.
+    if let SubmissionBody::Proofs { period, .. } = &mut body {
+        *period += 1;
+    }
     for author in 2..30 {
         assert!(send_fragment(&mut cluster, author, 8, body.clone()));
     }
