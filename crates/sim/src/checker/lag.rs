@@ -65,8 +65,16 @@ impl LagChecker {
             let certified_round = covering_rounds.min();
             report.certified_rounds.extend(certified_round.map(|round| (checkpoint.round, round)));
             let end_round = certified_round.unwrap_or(last_round);
-            let health =
-                self.health.range(checkpoint.round..=end_round).map(|(_, &health)| health).max();
+            // A fault that begins when the certificate is already late exempts nothing.
+            let find_worst_health = |start_round: Round| {
+                let last_round = end_round.min(start_round + MAX_LAG_ROUNDS).max(checkpoint.round);
+                self.health.range(checkpoint.round..=last_round).map(|(_, &health)| health).max()
+            };
+            let closed_round = self.closes.get(&checkpoint.commit_index).and_then(|close| close.1);
+            let health = match find_worst_health(checkpoint.round) {
+                Some(Health::Adversarial) => find_worst_health(closed_round.unwrap_or(end_round)),
+                health => health,
+            };
             let (counter, start_round) = match (health, self.closes.get(&checkpoint.commit_index)) {
                 (Some(Health::Synchronous), _) => {
                     (Counter::LagChecksFromDeadline, checkpoint.round)
