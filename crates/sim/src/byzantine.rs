@@ -16,7 +16,8 @@ use crate::disk::Disk;
 use crate::{Attack, Random};
 use answers::falsify_answer;
 use blocks::BlockForger;
-use replication::{FalseWitness, build_hostile_messages};
+pub use replication::FalseWitness;
+use replication::build_hostile_messages;
 
 pub struct Attacker {
     attacks: Vec<Attack>,

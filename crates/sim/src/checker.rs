@@ -27,6 +27,8 @@ pub struct Checker<'a> {
     schedule: &'a Schedule,
     chain: Arc<Chain>,
     commit_digests: BTreeMap<CommitIndex, Digest>,
+    /// The author of each block of each commit.
+    commit_authors: BTreeMap<CommitIndex, Vec<ValidatorIndex>>,
     summaries: BTreeMap<CommitIndex, CommitSummary>,
     ordered_positions: BTreeSet<(Round, ValidatorIndex)>,
     /// The encodings of the certificates that have passed verification.
@@ -47,6 +49,7 @@ impl<'a> Checker<'a> {
         Self {
             schedule,
             commit_digests: BTreeMap::new(),
+            commit_authors: BTreeMap::new(),
             summaries: BTreeMap::new(),
             ordered_positions: BTreeSet::new(),
             valid_certificates: BTreeSet::new(),
@@ -67,6 +70,7 @@ impl<'a> Checker<'a> {
             self.leader_round = commit.leader().round();
             self.ledger.unapplied_commits.push_back(commit.clone());
             for block in &commit.blocks {
+                self.commit_authors.entry(index).or_default().push(block.author());
                 let is_twin = !self.ordered_positions.insert((block.round(), block.author()));
                 self.report.counters.add(Counter::OrderedTwins, is_twin.into());
             }
@@ -89,6 +93,15 @@ impl<'a> Checker<'a> {
     }
 
     pub fn check_summary(&mut self, summary: &CommitSummary) -> Checked {
+        for &block_index in &summary.ignored_blocks {
+            let author = self.commit_authors[&summary.index].get(block_index as usize);
+            ensure!(
+                Validity,
+                author.is_some_and(|&author| !self.schedule.is_honest(author)),
+                "commit {} ignored block {block_index}, by the honest author {author:?}",
+                summary.index
+            );
+        }
         let expected = self.summaries.entry(summary.index).or_insert_with(|| {
             self.report.counters.add(Counter::IgnoredBlocks, summary.ignored_blocks.len() as u64);
             summary.clone()
@@ -127,8 +140,11 @@ impl<'a> Checker<'a> {
             return Ok(expected.clone());
         }
         let uncounted = self.ledger.check_record(&record)?;
-        self.penalties
-            .check_slashes(&record, self.ledger.announcements.bound_announced_index(Round::MAX))?;
+        self.penalties.check_slashes(
+            &record,
+            self.ledger.announcements.bound_announced_index(Round::MAX),
+            self.chain.limits().slashes_per_checkpoint,
+        )?;
         self.penalties.add_misses(&record, uncounted, self.chain.parameters().slash_amount)?;
         let is_void = record.checkpoint.closed_period.is_some_and(|closed| closed.is_void);
         self.report.counters.add(Counter::VoidPeriods, is_void.into());

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use proofledger_types::api::{ChallengeInfo, MAX_SUBMIT_ITEMS, SubmitRequest};
+use proofledger_types::api::{ChallengeInfo, SubmitRequest};
 use proofledger_types::testnet::{INITIAL_COLLATERAL, TestnetSeed};
 use proofledger_types::*;
 use proofledger_validator::CertifiedView;
@@ -228,8 +228,10 @@ impl Clients {
         let joinable = requests.iter_mut().find(|(validator, request)| {
             let submissions = request.submissions.iter().chain([&submission]);
             *validator == target
-                && submissions.map(|each| each.body.count_items()).sum::<usize>()
-                    <= MAX_SUBMIT_ITEMS
+                && submissions.clone().map(|each| each.body.count_items()).sum::<usize>()
+                    <= self.chain.limits().submit_items
+                && submissions.map(|each| encode(each).len()).sum::<usize>()
+                    <= self.chain.limits().submit_bytes
         });
         match joinable.filter(|_| self.random.random()) {
             Some((_, request)) => request.submissions.push(submission),

@@ -1,8 +1,12 @@
 //! Draws random schedules within the fault model.
 
+mod coalition;
+
 use std::time::Duration;
 
-use proofledger_types::{Committee, Parameters, Round, SignatureMode, Stake, ValidatorIndex};
+use proofledger_types::{
+    Committee, Limits, Parameters, Round, SignatureMode, Stake, ValidatorIndex,
+};
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 
@@ -21,9 +25,13 @@ const LONG_ABSENCE_ROUNDS: u32 = 130;
 pub fn generate_schedule(seed: u64) -> Schedule {
     // The run seeds its own generator with `seed`, and must not repeat this sequence.
     let mut generator = Generator(Random::seed_from_u64(!seed));
-    let stakes = generator.draw_stakes();
+    let has_coalition = generator.0.random_bool(0.4);
+    let has_small_members = has_coalition && generator.0.random_bool(0.2);
+    let stakes =
+        if has_small_members { generator.draw_bimodal_stakes() } else { generator.draw_stakes() };
     let parameters = generator.draw_parameters(seed);
     let delays = generator.draw_delays(parameters.min_round_interval());
+    let limits = generator.draw_limits();
     let defaults = Schedule::new(seed, stakes.len());
     let mut schedule = Schedule {
         leader_timeout: delays.compute_block_delay() * generator.choose_value([1, 8, 24, 24, 32])
@@ -32,13 +40,14 @@ pub fn generate_schedule(seed: u64) -> Schedule {
         // One run in four has no direct acknowledgements.
         receipt_target: if seed.is_multiple_of(4) { Duration::MAX } else { Duration::ZERO },
         retained_rounds: generator.choose_value([0, 5, 30, Round::MAX]),
-        load: generator.draw_load(stakes.len()),
+        load: generator.draw_load(stakes.len(), &limits),
         stakes,
         parameters,
+        limits,
         delays,
         ..defaults
     };
-    schedule.faults = generator.draw_faults(&schedule);
+    schedule.faults = generator.draw_faults(&schedule, has_coalition);
     schedule
 }
 
@@ -62,6 +71,12 @@ impl Generator {
         (0..validator_count).map(|_| self.0.random_range(stake_range.clone())).collect()
     }
 
+    /// Lets the Byzantine validators outnumber the others, which exhausts per-validator allowances.
+    fn draw_bimodal_stakes(&mut self) -> Vec<Stake> {
+        let small_count = self.0.random_range(4..=14);
+        [vec![2 * small_count as Stake / 3 + 1; 3], vec![1; small_count]].concat()
+    }
+
     fn draw_parameters(&mut self, seed: u64) -> Parameters {
         let checkpoint_interval_rounds: Round = self.choose_value([1, 3, 4, 5, 7, 10]);
         let is_real = seed.is_multiple_of(REAL_SIGNATURE_SEED_INTERVAL);
@@ -83,6 +98,21 @@ impl Generator {
         }
     }
 
+    /// Draws each limit log-uniformly, or one end of its range. A third of the runs keep the defaults.
+    fn draw_limits(&mut self) -> Limits {
+        let probability = self.choose_value([0.0, 0.5, 1.0]);
+        Limits::from_fn(|_, range| {
+            let (minimum, default) = range.into_inner();
+            let halving_count = self.0.random_range(0..=(default / minimum.max(1)).ilog2());
+            let upper = default >> halving_count;
+            let lowered = self.0.random_range(minimum.max(upper / 2)..=upper);
+            match self.0.random_bool(probability) {
+                true => self.choose_value([minimum, lowered, lowered]),
+                false => default,
+            }
+        })
+    }
+
     fn draw_delays(&mut self, interval: Duration) -> Delays {
         Delays {
             latency: interval * self.choose_value([1, 30, 80, 150]) / 100,
@@ -93,14 +123,14 @@ impl Generator {
         }
     }
 
-    fn draw_load(&mut self, validator_count: usize) -> Load {
+    fn draw_load(&mut self, validator_count: usize, limits: &Limits) -> Load {
         Load {
             period_count: self.0.random_range(2..=4),
             provider_count: self.0.random_range(1..=5),
             // Enough for a distinct proof in most blocks near a deadline.
             slot_count: 16 * validator_count.min(8) as u32,
             dark_slot_count: self.0.random_range(0..=3),
-            proofs_per_submission: self.choose_value([1, 1, 1, 3]),
+            proofs_per_submission: self.choose_value([1, 1, 1, 3]).min(limits.submit_items),
             challenges_per_round: self.choose_value([0, 1, 1, 2]),
             has_market_operations: self.0.random(),
             cheating_probability: 0.1,
@@ -109,15 +139,25 @@ impl Generator {
         }
     }
 
-    fn draw_faults(&mut self, schedule: &Schedule) -> Vec<Fault> {
+    fn draw_faults(&mut self, schedule: &Schedule, has_coalition: bool) -> Vec<Fault> {
         let committee = Committee::new(schedule.stakes.clone());
         let everyone: Vec<_> = committee.iter_validators().collect();
-        let faulty = self.draw_minority(&committee);
-        let byzantine_count = self.choose_value([0, faulty.len() / 2, faulty.len()]);
+        let faulty = self.draw_minority(&committee, has_coalition);
+        let byzantine_count = match has_coalition && self.0.random_bool(0.8) {
+            true => faulty.len(),
+            false => self.choose_value([0, faulty.len() / 2, faulty.len()]),
+        };
         let (byzantine, disk_losers) = faulty.split_at(byzantine_count);
         let interval = schedule.parameters.min_round_interval();
         let mut faults = Vec::new();
-        for _ in 0..self.0.random_range(1..=8) {
+        let mut fault_counts = 1..=8;
+        if has_coalition && !byzantine.is_empty() {
+            let mut others = everyone.clone();
+            others.retain(|validator| !byzantine.contains(validator));
+            (faults, fault_counts) =
+                (self.draw_coalition_faults(schedule, byzantine, &others), 0..=4);
+        }
+        for _ in 0..self.0.random_range(fault_counts) {
             let (kind, validators) = match self.0.random_range(0..10) {
                 0..4 if !byzantine.is_empty() => {
                     (FaultKind::Byzantine(self.draw_attack(&everyone)), byzantine.to_vec())
@@ -129,7 +169,7 @@ impl Generator {
                 }
                 _ => {
                     let (minority, subset) =
-                        (self.draw_minority(&committee), self.draw_subset(&everyone));
+                        (self.draw_minority(&committee, false), self.draw_subset(&everyone));
                     (self.draw_benign_kind(interval), self.choose_value([minority, subset]))
                 }
             };
@@ -143,10 +183,13 @@ impl Generator {
         faults
     }
 
-    /// Draws a maximal set with less than 1/3 of stake.
-    fn draw_minority(&mut self, committee: &Committee) -> Vec<ValidatorIndex> {
+    /// Draws a maximal set with less than 1/3 of stake. `prefers_small` maximizes its size.
+    fn draw_minority(&mut self, committee: &Committee, prefers_small: bool) -> Vec<ValidatorIndex> {
         let mut validators: Vec<_> = committee.iter_validators().collect();
         validators.shuffle(&mut self.0);
+        if prefers_small {
+            validators.sort_by_key(|&validator| committee.get_stake(validator));
+        }
         let mut remaining_stake = committee.total_stake();
         validators.retain(|&validator| {
             let stake = committee.get_stake(validator);
@@ -254,6 +297,7 @@ impl Generator {
                 Replication,
                 Receipt,
                 CatchUp,
+                Commit,
             ]),
             delay: draw_delay(&mut self.0, max_delay),
             duration: (!is_permanent).then_some(duration),

@@ -9,6 +9,7 @@ mod violation;
 mod byzantine;
 mod checker;
 mod clients;
+mod coalition;
 mod disk;
 mod generator;
 mod network;
@@ -17,6 +18,7 @@ mod schedule;
 mod simulation;
 mod time;
 
+pub use coalition::{Audience, Move, Occasion, ParentSelection, Strategy};
 pub use generator::generate_schedule;
 pub use report::{Counter, Counters, Report};
 pub use schedule::*;

@@ -10,6 +10,7 @@ use proofledger_types::{CheckpointRecord, Obligation, Round};
 pub enum Counter {
     Rounds,
     Faults,
+    CoalitionMoves,
     ReceiptedObligations,
     /// Batches that were receipted before their commit.
     SecuredBatches,

@@ -4,8 +4,11 @@ use std::time::Duration;
 
 use proofledger_types::testnet::TestnetSeed;
 use proofledger_types::{
-    Chain, Parameters, Period, ProviderId, Registry, Round, SignatureMode, Stake, ValidatorIndex,
+    Chain, Limits, Parameters, Period, ProviderId, Registry, Round, SignatureMode, Stake,
+    ValidatorIndex,
 };
+
+use crate::Strategy;
 
 /// The inputs of a run. Equal schedules give equal traces.
 #[derive(Clone, Debug)]
@@ -14,6 +17,7 @@ pub struct Schedule {
     pub seed: u64,
     pub stakes: Vec<Stake>,
     pub parameters: Parameters,
+    pub limits: Limits,
     pub leader_timeout: Duration,
     pub snapshot_threshold_commits: u64,
     pub receipt_target: Duration,
@@ -94,6 +98,10 @@ pub enum Trigger {
     Receipt,
     /// A commit or a snapshot from catch-up is being applied.
     CatchUp,
+    /// A commit is written but not synced.
+    Commit,
+    /// The coalition has made a move against the validator.
+    CoalitionMove,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -140,6 +148,8 @@ pub enum Direction {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Attack {
+    /// Replaces the validators' processes with one attacker that sees the state of all others.
+    Coalition(Strategy),
     /// Drops submissions and serves no certified status.
     Censor,
     Equivocate,
@@ -209,6 +219,7 @@ impl Schedule {
                 challenge_lifetime_rounds: 16,
                 ..Parameters::default()
             },
+            limits: Limits::default(),
             leader_timeout: Duration::from_millis(250),
             snapshot_threshold_commits: u64::MAX,
             receipt_target: Duration::ZERO,
@@ -242,7 +253,8 @@ impl Schedule {
         let owners = (0..load.slot_count).map(|slot| ProviderId(slot % load.provider_count));
         let registry = seed.build_registry(load.provider_count, 1, owners);
         let genesis = seed.build_genesis(self.parameters.clone(), &self.stakes, &registry);
-        (Chain::new(genesis).expect("the schedule has valid parameters"), registry)
+        let chain = Chain::new(genesis).expect("the schedule has valid parameters");
+        (chain.with_limits(self.limits).expect("the schedule has valid limits"), registry)
     }
 
     /// Returns the deadline of the last period with proofs.

@@ -1,5 +1,6 @@
 //! The event loop of one run.
 
+mod coalition;
 mod faults;
 mod host;
 mod process;
@@ -19,11 +20,12 @@ use tracing::info_span;
 
 use crate::checker::Checker;
 use crate::clients::Clients;
+use crate::coalition::Coalition;
 use crate::disk::{BlockPool, Disk};
 use crate::network::{ConnectionId, HostId, Network, Packet};
 use crate::time::{EventQueue, draw_delay};
 use crate::violation::Checked;
-use crate::{Counter, Random, Report, Schedule, Violation};
+use crate::{Counter, Occasion, Random, Report, Schedule, Violation};
 use faults::FaultState;
 use host::Host;
 use progress::Progress;
@@ -50,6 +52,9 @@ enum Event {
         connection: ConnectionId,
     },
     Submit(ValidatorIndex, SubmitRequest),
+    Occasion(ValidatorIndex, Occasion),
+    /// The coalition's answers are due.
+    CoalitionReply,
     StartRound(Round),
     StartFault(usize),
     EndFault(usize),
@@ -68,6 +73,7 @@ struct Simulation<'a> {
     hosts: Vec<Host>,
     block_pool: BlockPool,
     clients: Clients,
+    coalition: Option<Coalition>,
     /// One entry per fault of the schedule.
     fault_states: Vec<FaultState>,
     /// The disk that each rollback, by fault index, restores at each validator.
@@ -92,6 +98,7 @@ impl<'a> Simulation<'a> {
             hosts: host_ids.map(|id| Host::new(schedule, chain.clone(), id.validator)).collect(),
             block_pool: BlockPool::default(),
             clients: Clients::new(chain.clone(), seed, load, Random::from_rng(&mut random)),
+            coalition: None,
             fault_states: vec![FaultState::Waiting; schedule.faults.len()],
             backups: BTreeMap::new(),
             progress: Progress::default(),
@@ -131,6 +138,8 @@ impl<'a> Simulation<'a> {
                 self.report_disconnection(validator, peer, connection)
             }
             Event::Submit(validator, request) => self.submit_request(validator, request),
+            Event::Occasion(victim, occasion) => self.handle_occasion(victim, occasion)?,
+            Event::CoalitionReply => self.execute_coalition_actions()?,
             Event::StartRound(round) => self.start_round(round),
             Event::StartFault(index) => self.start_fault(index)?,
             Event::EndFault(index) => self.end_fault(index)?,

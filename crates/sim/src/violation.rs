@@ -7,6 +7,8 @@ pub enum Property {
     Receipt,
     /// An admitted proof is proposed again until it is counted or too late.
     Resubmission,
+    /// The ledger ignores no block of an honest validator.
+    Validity,
     /// All validators have the same commits, commit summaries and checkpoint records.
     Agreement,
     /// The missing sets and deadlines equal those of the reference ledger.

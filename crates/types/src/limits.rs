@@ -58,8 +58,9 @@ define_limits! {
 
     /// The items of a block; one with more is ignored. Promised items cannot wait for a later block.
     block_items: submit_items.max((forwarded_bytes + prefix_bytes) / MIN_ITEM_BYTES)..=49_152,
-    /// The votes of a block; one with more is ignored.
-    block_votes: 1..=64,
+    /// The votes of a block; one with more is ignored. Older unsent votes are dropped, so the minimum
+    /// exceeds the checkpoints that usually close between two own blocks.
+    block_votes: 8..=64,
     /// The size at which a block takes no further batch.
     block_target_bytes: 1..=1 << 20,
     /// The sum of that size over all validators.

@@ -3,8 +3,8 @@
 use std::collections::{HashMap, HashSet, VecDeque};
 
 use proofledger_types::{
-    Amount, CheckpointIndex, CheckpointRecord, Obligation, Period, Receipt, Slash, SlotId,
-    ValidatorIndex,
+    Amount, CheckpointIndex, CheckpointRecord, CommitIndex, Obligation, Period, Receipt, Slash,
+    SlotId, ValidatorIndex,
 };
 
 use super::reference::Uncounted;
@@ -17,6 +17,8 @@ pub struct PenaltyChecker {
     penalized: HashSet<(SlotId, Period)>,
     /// The slashes that later records must list, in order.
     expected_slashes: VecDeque<Slash>,
+    /// The last commit whose slashes reached `slashes_per_checkpoint`.
+    full_commit_index: CommitIndex,
 }
 
 impl PenaltyChecker {
@@ -73,6 +75,7 @@ impl PenaltyChecker {
         &mut self,
         record: &CheckpointRecord,
         [min_settled, max_settled]: [CheckpointIndex; 2],
+        max_slash_count: usize,
     ) -> Checked {
         let index = record.checkpoint.index;
         for &slash in &record.slashes {
@@ -85,7 +88,16 @@ impl PenaltyChecker {
             );
         }
         let omitted = self.expected_slashes.front().filter(|slash| slash.checkpoint <= min_settled);
-        ensure!(Slash, omitted.is_none(), "checkpoint {index} lacks {omitted:?}");
+        ensure!(
+            Slash,
+            record.slashes.len() <= max_slash_count,
+            "checkpoint {index} has more than {max_slash_count} slashes"
+        );
+        if record.slashes.len() == max_slash_count {
+            self.full_commit_index = record.checkpoint.commit_index;
+        }
+        let is_full = self.full_commit_index == record.checkpoint.commit_index;
+        ensure!(Slash, omitted.is_none() || is_full, "checkpoint {index} lacks {omitted:?}");
         Ok(())
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use borsh::BorshDeserialize;
 use proofledger_consensus::Commit;
-use proofledger_ledger::split_payload;
+use proofledger_ledger::{CHALLENGE_RETENTION_ROUNDS, split_payload};
 use proofledger_types::*;
 
 use super::announcements::Announcements;
@@ -33,6 +33,8 @@ struct Challenge {
     /// The first checkpoint that covers its creation.
     covering_index: CheckpointIndex,
     is_answered: bool,
+    /// The expiry of its request, or its deadline once that has passed and if it is later.
+    last_round: Round,
 }
 
 /// The obligations that closed at one checkpoint without valid evidence in the agreed order.
@@ -50,6 +52,7 @@ pub struct ReferenceLedger {
     challenges: Vec<Challenge>,
     filed_nonces: BTreeSet<(CustomerId, u64)>,
     closed_challenge_count: usize,
+    pruned_challenge_count: usize,
     /// Commits are applied when a record names them, because a record settles two choices that
     /// are only bounded here: whether a period is void, and which challenges close.
     pub unapplied_commits: VecDeque<Arc<Commit>>,
@@ -73,6 +76,7 @@ impl ReferenceLedger {
             challenges: Vec::new(),
             filed_nonces: BTreeSet::new(),
             closed_challenge_count: 0,
+            pruned_challenge_count: 0,
             unapplied_commits: VecDeque::new(),
             announcements: Announcements::new(is_honest),
             last_commit: (0, chain.id(), 0),
@@ -137,6 +141,7 @@ impl ReferenceLedger {
     }
 
     fn apply_commit(&mut self, commit: &Commit, covering_index: CheckpointIndex) {
+        self.prune_challenges(self.last_commit.2);
         let leader_round = commit.leader().round();
         self.last_commit = (commit.index, commit.compute_digest(), leader_round);
         for block in &commit.blocks {
@@ -158,7 +163,8 @@ impl ReferenceLedger {
         }
     }
 
-    /// Returns `None` if any submission is malformed or has an invalid signature.
+    /// Returns `None` if any submission is malformed or has an invalid signature, or if there are
+    /// too many items.
     fn authenticate_submissions(&self, mut bytes: &[u8]) -> Option<Vec<SubmissionBody>> {
         let mut bodies = Vec::new();
         while !bytes.is_empty() {
@@ -176,7 +182,8 @@ impl ReferenceLedger {
             let signed = SignedMessage { public_key, message: &encode(&body), signature };
             bodies.push(self.chain.verify_signature(Domain::Submission, &signed).then_some(body)?);
         }
-        Some(bodies)
+        let item_count: usize = bodies.iter().map(SubmissionBody::count_items).sum();
+        (item_count <= self.chain.limits().block_items).then_some(bodies)
     }
 
     /// The clients sign only for their own obligations, so ownership needs no check.
@@ -204,6 +211,7 @@ impl ReferenceLedger {
                     leader_round + self.chain.parameters().challenge_lifetime_rounds;
                 if let Some(provider) = self.slots[slot.to_usize()].owner
                     && (leader_round..=max_expiry_round).contains(&expiry_round)
+                    && self.has_challenge_capacity(provider)
                     && self.filed_nonces.insert((customer, nonce))
                 {
                     let challenge = ChallengeId(self.challenges.len() as u64);
@@ -213,6 +221,7 @@ impl ReferenceLedger {
                         seed,
                         covering_index,
                         is_answered: false,
+                        last_round: expiry_round,
                     });
                 }
             }
@@ -222,6 +231,26 @@ impl ReferenceLedger {
             }
             SubmissionBody::Proofs { .. } | SubmissionBody::Market { .. } => {}
         }
+    }
+
+    fn has_challenge_capacity(&self, provider: ProviderId) -> bool {
+        let (limits, unclosed) =
+            (self.chain.limits(), &self.challenges[self.closed_challenge_count..]);
+        let open = unclosed.iter().filter(|challenge| !challenge.is_answered);
+        self.challenges.len() - self.pruned_challenge_count < limits.retained_challenges
+            && open.clone().count() < limits.open_challenges
+            && open.filter(|challenge| challenge.miss.provider == provider).count()
+                < limits.open_challenges_per_provider
+    }
+
+    /// The challenges of one commit, which share a seed, are forgotten together.
+    fn prune_challenges(&mut self, round: Round) {
+        let closed = &self.challenges[self.pruned_challenge_count..self.closed_challenge_count];
+        let is_obsolete =
+            |challenge: &Challenge| challenge.last_round + CHALLENGE_RETENTION_ROUNDS <= round;
+        let batches = closed.chunk_by(|first, second| first.seed == second.seed);
+        self.pruned_challenge_count +=
+            batches.take_while(|batch| batch.iter().all(is_obsolete)).flatten().count();
     }
 
     fn apply_operation(&mut self, operation: MarketOperation) {
@@ -260,6 +289,9 @@ impl ReferenceLedger {
             "checkpoint {index} closes challenges below {end}, expected from {min_end} to {max_end}"
         );
         self.closed_challenge_count = end;
+        for challenge in &mut self.challenges[start..end] {
+            challenge.last_round = round.max(challenge.last_round);
+        }
         let unanswered =
             self.challenges[start..end].iter().filter(|challenge| !challenge.is_answered);
         Ok(unanswered.map(|challenge| challenge.miss).collect())

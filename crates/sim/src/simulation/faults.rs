@@ -97,6 +97,12 @@ impl<'a> Simulation<'a> {
                     self.schedule_disconnection(to, from);
                 }
             }
+            FaultKind::Byzantine(Attack::Coalition(ref strategy)) => {
+                for &member in &fault.validators {
+                    self.crash_validator(index, member, DiskFault::PowerCut)?;
+                }
+                self.start_coalition(&fault.validators, strategy.clone());
+            }
             FaultKind::Reconnect => self.reset_connections(&fault.validators),
             _ => {}
         }
@@ -107,6 +113,9 @@ impl<'a> Simulation<'a> {
         let fault = &self.schedule.faults[index];
         info!(?fault.kind, ?fault.validators, round = self.checker.blocks.get_round(), "a fault ends");
         self.fault_states[index] = FaultState::Ended;
+        if let FaultKind::Byzantine(Attack::Coalition(_)) = fault.kind {
+            self.stop_coalition()?;
+        }
         // Messages between honest validators are lost only with their connection.
         if let FaultKind::Byzantine(Attack::Fork { audience, is_isolated: true }) = &fault.kind {
             self.reset_connections(audience);
@@ -170,7 +179,9 @@ impl<'a> Simulation<'a> {
             self.iter_active_faults().filter(|fault| fault.validators.contains(&id.validator))
         {
             match fault.kind {
-                FaultKind::Crash(_) => impairments.is_down = true,
+                FaultKind::Crash(_) | FaultKind::Byzantine(Attack::Coalition(_)) => {
+                    impairments.is_down = true
+                }
                 FaultKind::Pause => impairments.is_paused = true,
                 FaultKind::LostBlocks => impairments.loses_blocks = true,
                 FaultKind::SlowLinks(delay) => impairments.send_delay += delay,

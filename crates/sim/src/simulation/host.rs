@@ -17,7 +17,7 @@ use crate::disk::Disk;
 use crate::network::HostId;
 use crate::time::draw_delay;
 use crate::violation::Checked;
-use crate::{Attack, Counter, Schedule, Violation};
+use crate::{Attack, Counter, Occasion, Schedule, Violation};
 
 pub struct Host {
     pub config: Config,
@@ -80,7 +80,10 @@ impl Simulation<'_> {
             self.execute_evaluator_effect(&mut process, effect)?;
         }
         self.get_host(id).process = Some(process);
-        Ok(())
+        match id.is_fork {
+            true => Ok(()),
+            false => self.handle_occasion(id.validator, Occasion::Start),
+        }
     }
 
     /// Ends the process of `id`, if it has one. What that frees is the size of its heap.

@@ -15,7 +15,7 @@ use crate::disk::ArchiveWrite;
 use crate::network::HostId;
 use crate::time::{Clock, WorkQueue, draw_delay};
 use crate::violation::Checked;
-use crate::{Counter, Trigger, Violation};
+use crate::{Counter, Occasion, Trigger, Violation};
 
 /// The wall clocks of consecutive validators differ by an hour, which must affect nothing.
 const CLOCK_OFFSET_MS: u64 = 3_600_000;
@@ -298,6 +298,8 @@ impl Simulation<'_> {
             LogCommand::AppendCommit(commit) => {
                 debug!(commit.index, leader = ?commit.leader().reference(), "committed");
                 self.checker.check_commit(validator, commit)?;
+                self.trigger_faults(validator, Trigger::Commit);
+                self.report_occasion(process.id, Occasion::Commit);
             }
             LogCommand::AppendSummary(summary) => self.checker.check_summary(summary)?,
             LogCommand::Sync => {

@@ -35,6 +35,7 @@ impl Simulation<'_> {
         {
             return Ok(());
         }
+        self.show_message_to_coalition(from, recipient, &message);
         let is_proposal = matches!(message, PeerMessage::Consensus(Message::Block(_)));
         let peers = self.chain.committee().iter_validators();
         let peers =
@@ -96,7 +97,7 @@ impl Simulation<'_> {
         Ok(())
     }
 
-    fn encode_message(&mut self, message: &PeerMessage) -> Checked<Rc<[u8]>> {
+    pub(super) fn encode_message(&mut self, message: &PeerMessage) -> Checked<Rc<[u8]>> {
         let bytes = encode(message);
         let byte_count = bytes.len();
         ensure!(

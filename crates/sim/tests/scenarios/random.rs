@@ -9,6 +9,7 @@ fn random_schedules_keep_every_promise() {
     let reports: Vec<_> = (0..200).map(|seed| run_checked(&generate_schedule(seed))).collect();
     use Counter::*;
     for counter in [
+        CoalitionMoves,
         ReceiptedObligations,
         SecuredBatches,
         SecuredWithoutBlock,

@@ -1,0 +1,281 @@
+//! Byzantine validators that run no validator code. They read the state of all others, sign what
+//! suits it, and reach each recipient at once, even across a partition.
+
+mod blocks;
+mod moves;
+mod strategy;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use proofledger_consensus::{BlockEnvelope, BlockQuery, BlockRef, Consensus, Message};
+use proofledger_types::testnet::TestnetSeed;
+use proofledger_types::{Chain, Round, StakeTally, ValidatorIndex, ValidatorKeys};
+use proofledger_validator::{PeerMessage, ReplicationMessage};
+use rand::RngExt;
+use rand::seq::{IndexedRandom, SliceRandom};
+
+use crate::Random;
+use crate::byzantine::FalseWitness;
+use blocks::BlockFactory;
+pub use strategy::*;
+
+/// The probability per round that the audiences get new members.
+const RESHUFFLE_PROBABILITY: f64 = 0.05;
+
+/// The consensus state of each running validator.
+pub type States<'a> = BTreeMap<ValidatorIndex, &'a Consensus>;
+
+/// What a member does to its connection with another validator.
+pub enum LinkAction {
+    Connect,
+    Send { message: PeerMessage, copy_count: usize },
+    Disconnect,
+}
+
+pub struct Coalition {
+    chain: Arc<Chain>,
+    strategy: Strategy,
+    random: Random,
+    members: Vec<ValidatorIndex>,
+    /// The other validators. An audience is a prefix.
+    recipients: Vec<ValidatorIndex>,
+    /// Pairs of a member and a recipient.
+    connections: BTreeSet<(ValidatorIndex, ValidatorIndex)>,
+    factory: BlockFactory,
+    witness: FalseWitness,
+    /// The last round whose regular blocks were signed or left out.
+    round: Round,
+    /// The last round to sign, until every running validator has committed the second round.
+    pause: Option<(Round, Round)>,
+    /// The encoded submissions of every fragment and block.
+    filler: Vec<u8>,
+    fragment_label: Round,
+    /// Each with its member and its recipient.
+    actions: Vec<(ValidatorIndex, ValidatorIndex, LinkAction)>,
+}
+
+impl Coalition {
+    pub fn new(
+        chain: Arc<Chain>,
+        seed: TestnetSeed,
+        members: Vec<ValidatorIndex>,
+        strategy: Strategy,
+        mut random: Random,
+    ) -> Self {
+        let derive_keys = |member| ValidatorKeys::from_seed(&seed.derive_validator_seed(member));
+        let keys = members.iter().map(|&member| (member, derive_keys(member).signing_key));
+        let filler = match strategy.moves.contains(&Move::FillWitness) {
+            true => moves::build_filler(&chain, seed, &mut random),
+            false => Vec::new(),
+        };
+        let validators = chain.committee().iter_validators();
+        Self {
+            recipients: validators.filter(|validator| !members.contains(validator)).collect(),
+            connections: BTreeSet::new(),
+            factory: BlockFactory::new(chain.clone(), keys.collect(), &filler),
+            witness: FalseWitness::default(),
+            round: 0,
+            pause: None,
+            fragment_label: 0,
+            actions: Vec::new(),
+            chain,
+            strategy,
+            random,
+            members,
+            filler,
+        }
+    }
+
+    pub fn is_connected(&self, member: ValidatorIndex, recipient: ValidatorIndex) -> bool {
+        self.connections.contains(&(member, recipient))
+    }
+
+    pub fn take_actions(&mut self) -> Vec<(ValidatorIndex, ValidatorIndex, LinkAction)> {
+        if self.strategy.is_disconnecting {
+            let audience = self.list_audience(Audience::BareQuorum);
+            self.disconnect_all_except(&audience);
+        }
+        std::mem::take(&mut self.actions)
+    }
+
+    pub fn disconnect_all_except(&mut self, kept: &[ValidatorIndex]) {
+        let closed = self.connections.extract_if(.., |(_, recipient)| !kept.contains(recipient));
+        self.actions.extend(closed.map(|(from, to)| (from, to, LinkAction::Disconnect)));
+    }
+
+    /// Records a block that its author has synced and broadcast.
+    pub fn record_block(&mut self, reference: BlockRef) {
+        self.factory.add_citable(reference);
+    }
+
+    /// Reacts to `occasion` at `victim`, and returns the number of moves made.
+    pub fn handle_occasion(
+        &mut self,
+        states: &States,
+        victim: ValidatorIndex,
+        mut occasion: Occasion,
+    ) -> usize {
+        let Some(&state) = states.get(&victim) else { return 0 };
+        let get_leader_round = |state: &&Consensus| state.commit_state().leader_round();
+        let min_leader_round = states.values().map(get_leader_round).min();
+        self.pause.take_if(|&mut (_, leader_round)| min_leader_round >= Some(leader_round));
+        match occasion {
+            Occasion::Start => {
+                self.connections.retain(|&(_, recipient)| recipient != victim);
+                self.actions.retain(|&(_, recipient, _)| recipient != victim);
+            }
+            Occasion::Broadcast if state.own_round() > get_leader_round(&state) + 3 => {
+                occasion = Occasion::UndecidedLeader;
+            }
+            _ => {}
+        }
+        let mut moves = Vec::new();
+        if self.strategy.occasions.contains(&occasion) && self.pause.is_none() {
+            moves.clone_from(&self.strategy.moves);
+            moves.retain(|_| self.random.random_ratio(self.strategy.move_percent, 100));
+            moves.shuffle(&mut self.random);
+        }
+        for &next_move in &moves {
+            tracing::debug!(%victim, ?occasion, ?next_move, "the coalition moves");
+            self.make_move(next_move, victim, state);
+        }
+        if state.own_round() > self.round {
+            self.round = state.own_round();
+            self.send_regular_blocks(state);
+        }
+        moves.len()
+    }
+
+    fn send_regular_blocks(&mut self, state: &Consensus) {
+        if self.random.random_bool(RESHUFFLE_PROBABILITY) {
+            self.recipients.shuffle(&mut self.random);
+        }
+        let is_led_by_member = |age: &usize| {
+            let round = self.round.saturating_sub(*age as Round);
+            self.members.contains(&state.commit_state().get_first_leader(&self.chain, round))
+        };
+        let audiences = &self.strategy.audiences[(0..3).find(is_led_by_member).unwrap_or(3)];
+        let audience = choose_item(audiences, &mut self.random);
+        let recipients = self.list_audience(audience);
+        if recipients.is_empty() || self.pause.is_some_and(|(round, _)| self.round > round) {
+            return;
+        }
+        for author in self.members.clone() {
+            if !self.factory.is_position_used(self.round, author)
+                && let Some(envelope) = self.sign_block(self.round, author, &[])
+            {
+                self.factory.add_citable(envelope.block.reference());
+                recipients.iter().for_each(|&to| self.send_block(to, envelope.clone()));
+            }
+        }
+    }
+
+    /// Handles a message that the validator `from` sent to `member`.
+    pub fn handle_message(
+        &mut self,
+        from: ValidatorIndex,
+        member: ValidatorIndex,
+        message: &PeerMessage,
+    ) {
+        let reply = match message {
+            PeerMessage::Consensus(Message::FetchRequest(queries)) => {
+                return self.answer_queries(from, member, queries);
+            }
+            PeerMessage::Replication(ReplicationMessage::Ping) => ReplicationMessage::Pong,
+            PeerMessage::Replication(ReplicationMessage::Fragment { fragment, .. }) => {
+                ReplicationMessage::Acknowledgement(
+                    self.witness.acknowledge_fragment(from, fragment),
+                )
+            }
+            _ => return,
+        };
+        self.send_copies(member, from, PeerMessage::Replication(reply), 1);
+    }
+
+    /// Any member may supply a block, so that the coalition uses the allowances of all of them.
+    fn answer_queries(
+        &mut self,
+        to: ValidatorIndex,
+        member: ValidatorIndex,
+        queries: &[BlockQuery],
+    ) {
+        if !self.random.random_ratio(self.strategy.answer_percent, 100) {
+            return;
+        }
+        for &BlockQuery { round, author, digest } in queries {
+            let envelope = match digest {
+                Some(digest) => {
+                    self.factory.find_signed(BlockRef { round, author, digest }).cloned()
+                }
+                None if self.pause.is_none() => self.sign_block(round, author, &[]),
+                None => None,
+            };
+            if let Some(envelope) = envelope {
+                let from = if self.random.random() { member } else { self.choose_member() };
+                let response = Message::FetchResponse(vec![envelope]);
+                self.send_copies(from, to, PeerMessage::Consensus(response), 1);
+            }
+        }
+    }
+
+    fn list_audience(&mut self, audience: Audience) -> Vec<ValidatorIndex> {
+        let committee = self.chain.committee();
+        let member_stake = StakeTally::from_validators(committee, self.members.clone()).stake();
+        let (mut recipients, mut stake) = (self.recipients.clone(), 0);
+        recipients.retain(|&recipient| {
+            let earlier_stake = stake;
+            stake += committee.get_stake(recipient);
+            match audience {
+                Audience::Everyone => true,
+                Audience::Nobody => false,
+                Audience::BareQuorum => !committee.is_quorum(member_stake + earlier_stake),
+                Audience::Minority => !committee.exceeds_one_third(stake),
+                Audience::Random => self.random.random(),
+            }
+        });
+        recipients
+    }
+
+    fn choose_member(&mut self) -> ValidatorIndex {
+        choose_item(&self.members, &mut self.random)
+    }
+
+    fn may_sign(&self, round: Round, author: ValidatorIndex) -> bool {
+        self.strategy.may_equivocate || !self.factory.is_position_used(round, author)
+    }
+
+    /// Signs a block that cites `required`, if the strategy and the known blocks allow one.
+    fn sign_block(
+        &mut self,
+        round: Round,
+        author: ValidatorIndex,
+        required: &[BlockRef],
+    ) -> Option<BlockEnvelope> {
+        let selection = choose_item(&self.strategy.parent_selections, &mut self.random);
+        let position = self.may_sign(round, author).then_some((round, author))?;
+        self.factory.sign_block(position, required, selection, &mut self.random)
+    }
+
+    fn send_block(&mut self, to: ValidatorIndex, envelope: BlockEnvelope) {
+        let author = envelope.block.author();
+        self.send_copies(author, to, PeerMessage::Consensus(Message::Block(envelope)), 1);
+    }
+
+    fn send_copies(
+        &mut self,
+        from: ValidatorIndex,
+        to: ValidatorIndex,
+        message: PeerMessage,
+        copy_count: usize,
+    ) {
+        if self.connections.insert((from, to)) {
+            self.actions.push((from, to, LinkAction::Connect));
+        }
+        self.actions.push((from, to, LinkAction::Send { message, copy_count }));
+    }
+}
+
+fn choose_item<T: Copy>(items: &[T], random: &mut Random) -> T {
+    *items.choose(random).expect("items is not empty")
+}

@@ -1,0 +1,179 @@
+//! The moves of a coalition. Each takes its rounds from the state of its victim.
+
+use proofledger_consensus::{BlockQuery, BlockRef, Consensus, Message};
+use proofledger_types::testnet::TestnetSeed;
+use proofledger_types::*;
+use proofledger_validator::*;
+use rand::RngExt;
+use rand::seq::{IteratorRandom, SliceRandom};
+
+use super::{Coalition, choose_item};
+use crate::{Move, ParentSelection, Random};
+
+const MAX_HISTORY_ROUNDS: Round = 7;
+const MAX_BLOCKS_PER_POSITION: usize = 8;
+const MAX_FLOOD_COPIES: usize = 40;
+/// Longer fragments would only make a run slower.
+const MAX_FILLER_BYTES: usize = 2048;
+/// A witness accepts a label at most this far above its DAG.
+const MAX_LABEL_LEAD_ROUNDS: Round = 4;
+/// A witness forwards a fragment at most this many rounds after its label.
+const MAX_FORWARD_ROUNDS: Round = 16;
+
+impl Coalition {
+    /// `state` is that of `victim`. A move ends early if a block that it needs cannot be signed.
+    pub(super) fn make_move(&mut self, next_move: Move, victim: ValidatorIndex, state: &Consensus) {
+        let (round, leader_round) = (state.own_round(), state.commit_state().leader_round());
+        match next_move {
+            Move::DecideLeader => {
+                let round = leader_round + choose_item(&[2, 3, 3, 3], &mut self.random);
+                self.send_new_blocks(round, &[victim]);
+            }
+            Move::InventParent => _ = self.invent_parent(victim, state),
+            Move::EquivocateInHistory => _ = self.equivocate_in_history(victim, round),
+            Move::HideParentDigests => _ = self.hide_parent_digests(victim, round),
+            Move::BypassVictim => {
+                let mut others = self.recipients.clone();
+                others.retain(|&other| other != victim);
+                let round = (round + 1).saturating_sub(self.random.random_range(0..3));
+                self.send_new_blocks(round, &others);
+            }
+            Move::FillWitness => self.fill_witness(victim, state),
+            Move::Flood => self.flood_victim(victim, state),
+            Move::Pause => {
+                self.pause = Some((round + self.random.random_range(0..=1), leader_round + 1));
+            }
+        }
+    }
+
+    fn send_new_blocks(&mut self, round: Round, recipients: &[ValidatorIndex]) {
+        for author in self.members.clone() {
+            if let Some(envelope) = self.sign_block(round, author, &[]) {
+                recipients.iter().for_each(|&to| self.send_block(to, envelope.clone()));
+            }
+        }
+    }
+
+    /// A block cannot cite the floor from the head, so an older block links the two.
+    fn invent_parent(&mut self, victim: ValidatorIndex, state: &Consensus) -> Option<()> {
+        let (head_round, gc_depth) = (state.own_round(), self.chain.parameters().gc_depth);
+        let floor = state.commit_state().get_floor(&self.chain);
+        let round = (floor + choose_item(&[0, 1, 1, 2], &mut self.random)).max(1);
+        let [author, link_author, head_author] = [(); 3].map(|()| self.choose_member());
+        let invented = BlockRef { round, author, digest: Digest(self.random.random()) };
+        let link_rounds = Vec::from_iter((round + 1..head_round).filter(|&link_round| {
+            (link_round - round).max(head_round - link_round) <= gc_depth
+                && self.may_sign(link_round, link_author)
+        }));
+        let link_round = link_rounds.into_iter().choose(&mut self.random)?;
+        let link = self.sign_block(link_round, link_author, &[invented])?;
+        let head = self.sign_block(head_round, head_author, &[link.block.reference()]);
+        self.send_block(victim, link);
+        self.send_block(victim, head?);
+        Some(())
+    }
+
+    /// Only the head is sent. The victim has to fetch its history.
+    fn equivocate_in_history(&mut self, victim: ValidatorIndex, head_round: Round) -> Option<()> {
+        let round_count = self.random.random_range(1..=MAX_HISTORY_ROUNDS);
+        let head_author = self.choose_member();
+        // The others keep citing an author that never equivocates.
+        let mut authors = self.members.clone();
+        authors.retain(|&author| author != head_author || self.members.len() == 1);
+        let mut previous_layer: Vec<Vec<BlockRef>> = Vec::new();
+        for round in head_round.saturating_sub(round_count)..head_round {
+            let reachable_count = authors.len().saturating_pow((head_round - round - 1) as u32);
+            let mut layer = vec![Vec::new(); authors.len()];
+            for (&author, blocks) in authors.iter().zip(&mut layer) {
+                for _ in 0..reachable_count.min(MAX_BLOCKS_PER_POSITION) {
+                    let parents = self.choose_parents(&previous_layer);
+                    let (selection, random) = (ParentSelection::All, &mut self.random);
+                    let signed =
+                        self.factory.sign_block((round, author), &parents, selection, random)?;
+                    blocks.push(signed.block.reference());
+                }
+            }
+            previous_layer = layer;
+        }
+        let parents = self.choose_parents(&previous_layer);
+        let head = self.sign_block(head_round, head_author, &parents)?;
+        self.send_block(victim, head);
+        Some(())
+    }
+
+    fn choose_parents(&mut self, layer: &[Vec<BlockRef>]) -> Vec<BlockRef> {
+        layer.iter().map(|blocks| choose_item(blocks, &mut self.random)).collect()
+    }
+
+    /// The victim's queries for the position are answered with ever new blocks.
+    fn hide_parent_digests(&mut self, victim: ValidatorIndex, child_round: Round) -> Option<()> {
+        let (round, author) = (child_round.checked_sub(1)?, self.choose_member());
+        for _ in 0..2 {
+            let envelope = self.sign_block(round, author, &[])?;
+            self.send_block(victim, envelope);
+        }
+        let invented = BlockRef { round, author, digest: Digest(self.random.random()) };
+        let child = self.sign_block(child_round, author, &[invented])?;
+        self.send_block(victim, child.block.into());
+        Some(())
+    }
+
+    /// A label is used for as long as witnesses accept it.
+    fn fill_witness(&mut self, victim: ValidatorIndex, state: &Consensus) {
+        let forward_rounds = MAX_FORWARD_ROUNDS.min(self.chain.parameters().gc_depth - 1);
+        if self.fragment_label + forward_rounds <= state.highest_round() {
+            self.fragment_label =
+                state.highest_round() + self.random.random_range(0..=MAX_LABEL_LEAD_ROUNDS);
+        }
+        let start = PayloadPosition { round: self.fragment_label, offset: 0 };
+        let fragment = Fragment { start, provider_count: 1, bytes: self.filler.clone().into() };
+        let message = ReplicationMessage::Fragment { fragment, sync_delay_ms: 0 };
+        self.members.shuffle(&mut self.random);
+        for from in self.members.clone() {
+            self.send_copies(from, victim, PeerMessage::Replication(message.clone()), 1);
+        }
+    }
+
+    fn flood_victim(&mut self, victim: ValidatorIndex, state: &Consensus) {
+        let (from, committee) = (self.choose_member(), self.chain.committee());
+        let (round, start) = (state.commit_state().leader_round(), state.commit_state().index());
+        let authors = committee.iter_validators();
+        let blob = BlobId::Commits { start, count: 1 };
+        let message = match self.random.random_range(0..8) {
+            0 => PeerMessage::RecoveryQuery,
+            1 => PeerMessage::Replication(ReplicationMessage::Ping),
+            2 => PeerMessage::SyncRequest(SyncRequest::Inventory { start }),
+            3 => PeerMessage::SyncRequest(SyncRequest::Chunk { blob, offset: 0 }),
+            4 => PeerMessage::SyncResponse(SyncResponse::Chunk { blob, offset: 0, bytes: None }),
+            5 => {
+                let known_rounds = vec![round; committee.size()];
+                PeerMessage::Consensus(Message::HistoryRequest { known_rounds })
+            }
+            6 => {
+                let queries = authors.map(|author| BlockQuery { round, author, digest: None });
+                PeerMessage::Consensus(Message::FetchRequest(queries.collect()))
+            }
+            _ => {
+                let blocks = authors.filter_map(|author| state.get_latest_block(author).cloned());
+                PeerMessage::Consensus(Message::FetchResponse(blocks.map(Into::into).collect()))
+            }
+        };
+        let copy_count = self.random.random_range(1..=MAX_FLOOD_COPIES);
+        self.send_copies(from, victim, message, copy_count);
+    }
+}
+
+/// Returns an authentic submission with as many items as fit in a fragment that a witness may
+/// accept. Its proofs are for a period that never opens, so they neither count nor expire.
+pub fn build_filler(chain: &Chain, seed: TestnetSeed, random: &mut Random) -> Vec<u8> {
+    let (provider, limits) = (ProviderId(0), chain.limits());
+    let key = seed.derive_provider_seed(provider).to_signing_key();
+    let proof = SlotProof { slot: SlotId(0), evidence: Evidence::Merkle(Vec::new()) };
+    let encode_proofs = |proof_count| {
+        let proofs = vec![proof.clone(); proof_count];
+        encode(&SubmissionBody::Proofs { provider, period: Period::MAX, proofs }.sign(chain, &key))
+    };
+    let share = limits.forwarded_bytes / random.random_range(3..=6);
+    let byte_count = share.min(limits.prefix_bytes).min(MAX_FILLER_BYTES);
+    encode_proofs((byte_count.saturating_sub(encode_proofs(0).len()) / encode(&proof).len()).max(1))
+}

@@ -1,0 +1,74 @@
+//! The choices from which a coalition draws its behavior.
+
+/// A coalition draws uniformly from each list. Short lists make one run repeat a few moves often.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Strategy {
+    /// The recipients of the regular blocks of a round that is 0, 1, 2 or more rounds after one that
+    /// a member leads: the leader block, its votes, its certificates and all others.
+    pub audiences: [Vec<Audience>; 4],
+    pub parent_selections: Vec<ParentSelection>,
+    /// The events that make a validator the victim of `moves`.
+    pub occasions: Vec<Occasion>,
+    pub moves: Vec<Move>,
+    /// The probability of each of `moves` at each of `occasions`.
+    pub move_percent: u32,
+    /// The probability that a fetch request is answered.
+    pub answer_percent: u32,
+    /// Whether a move may sign a second block for a position.
+    pub may_equivocate: bool,
+    /// Whether the validators outside `Audience::BareQuorum` are disconnected between messages, so
+    /// that they wait for no block of a member.
+    pub is_disconnecting: bool,
+}
+
+/// A set of recipients. Its members change rarely.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Audience {
+    Everyone,
+    /// The position stays unused, so that a move can sign it later.
+    Nobody,
+    /// Just enough stake for a quorum with the coalition.
+    BareQuorum,
+    /// At most 1/3 of stake.
+    Minority,
+    /// A new random subset each time.
+    Random,
+}
+
+/// The blocks of the previous round that a block cites.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ParentSelection {
+    All,
+    /// A random bare quorum, which is often no vote or no certificate.
+    BareQuorum,
+}
+
+/// An event at a validator outside the coalition.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Occasion {
+    Broadcast,
+    /// It has broadcast a block although the certificates of a round have not decided its leader.
+    UndecidedLeader,
+    Commit,
+    Start,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Move {
+    /// Sends the victim late votes or certificates for its first undecided leader.
+    DecideLeader,
+    /// Sends the victim a block whose history has an invented parent near the victim's floor.
+    InventParent,
+    /// Sends the victim a block whose history has many equivocating blocks per position.
+    EquivocateInHistory,
+    /// Sends the victim equivocating blocks, and a child whose parents it cannot derive.
+    HideParentDigests,
+    /// Sends a new block to everyone but the victim.
+    BypassVictim,
+    /// Sends fragments that fill the victim's capacity. The regular blocks then commit them.
+    FillWitness,
+    /// Sends the victim many copies of a request, a block or an unsolicited response.
+    Flood,
+    /// Stops signing until every running validator has made another commit without the coalition.
+    Pause,
+}

@@ -1,0 +1,104 @@
+//! Shows the coalition every validator's state, and carries out its actions.
+
+use std::time::Duration;
+
+use proofledger_consensus::Message;
+use proofledger_types::ValidatorIndex;
+use proofledger_types::testnet::TestnetSeed;
+use proofledger_validator::PeerMessage;
+use rand::SeedableRng;
+
+use super::process::Input;
+use super::{Event, Simulation};
+use crate::coalition::{Coalition, LinkAction};
+use crate::network::HostId;
+use crate::violation::Checked;
+use crate::{Counter, Occasion, Random, Strategy, Trigger};
+
+/// Makes virtual time pass during an endless exchange of requests and answers.
+const REPLY_DELAY: Duration = Duration::from_millis(1);
+
+impl Simulation<'_> {
+    /// Closes the connections of `members`. The coalition opens its own, outside the network.
+    pub(super) fn start_coalition(&mut self, members: &[ValidatorIndex], strategy: Strategy) {
+        assert!(self.coalition.is_none(), "two faults with Attack::Coalition overlap");
+        for &member in members {
+            for peer in self.chain.committee().iter_validators() {
+                if let Some(connection) = self.network.get_link(peer, member).connection {
+                    self.report_disconnection(peer, member, connection);
+                }
+            }
+        }
+        let (seed, random) = (TestnetSeed(self.schedule.seed), Random::from_rng(&mut self.random));
+        self.coalition =
+            Some(Coalition::new(self.chain.clone(), seed, members.to_vec(), strategy, random));
+    }
+
+    pub(super) fn stop_coalition(&mut self) -> Checked {
+        self.coalition.as_mut().expect("a coalition is active").disconnect_all_except(&[]);
+        self.execute_coalition_actions()?;
+        self.coalition = None;
+        Ok(())
+    }
+
+    pub(super) fn show_message_to_coalition(
+        &mut self,
+        from: HostId,
+        recipient: Option<ValidatorIndex>,
+        message: &PeerMessage,
+    ) {
+        let Some(coalition) = &mut self.coalition else { return };
+        match (recipient, message) {
+            (None, PeerMessage::Consensus(Message::Block(envelope))) => {
+                coalition.record_block(envelope.block.reference());
+                self.report_occasion(from, Occasion::Broadcast);
+            }
+            (Some(member), _) if coalition.is_connected(member, from.validator) => {
+                coalition.handle_message(from.validator, member, message);
+                self.events.push(self.now + REPLY_DELAY, Event::CoalitionReply);
+            }
+            _ => {}
+        }
+    }
+
+    /// Lets the coalition react as soon as the current step of `id` has ended.
+    pub(super) fn report_occasion(&mut self, id: HostId, occasion: Occasion) {
+        if self.coalition.is_some() && !id.is_fork {
+            self.events.push(self.now, Event::Occasion(id.validator, occasion));
+        }
+    }
+
+    pub(super) fn handle_occasion(
+        &mut self,
+        victim: ValidatorIndex,
+        occasion: Occasion,
+    ) -> Checked {
+        let Some(coalition) = &mut self.coalition else { return Ok(()) };
+        let processes = self.hosts.iter().filter_map(|host| host.process.as_deref());
+        let states = (processes.filter(|process| !process.id.is_fork))
+            .map(|process| (process.id.validator, process.sequencer.consensus()));
+        let move_count = coalition.handle_occasion(&states.collect(), victim, occasion);
+        if move_count > 0 {
+            self.checker.report.counters.add(Counter::CoalitionMoves, move_count as u64);
+            self.trigger_faults(victim, Trigger::CoalitionMove);
+        }
+        self.execute_coalition_actions()
+    }
+
+    pub(super) fn execute_coalition_actions(&mut self) -> Checked {
+        let actions = self.coalition.as_mut().map(Coalition::take_actions);
+        for (member, recipient, action) in actions.into_iter().flatten() {
+            let (input, copy_count) = match action {
+                LinkAction::Connect => (Input::Connected(member), 1),
+                LinkAction::Disconnect => (Input::Disconnected(member), 1),
+                LinkAction::Send { message, copy_count } => {
+                    (Input::Message(member, self.encode_message(&message)?), copy_count)
+                }
+            };
+            for input in std::iter::repeat_n(input, copy_count) {
+                self.push_input(recipient.into(), input);
+            }
+        }
+        Ok(())
+    }
+}
