@@ -3,11 +3,11 @@
 //! Every machine of a run follows the whole schedule, and applies it to its own validators only.
 //! The state of a process is derived from all active faults, so faults can overlap in any way.
 
-mod conditions;
+pub(crate) mod conditions;
 mod state;
 #[cfg(test)]
 mod tests;
-mod victims;
+pub(crate) mod victims;
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -17,14 +17,14 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use proofledger_devnet::{Devnet, ValidatorProcess};
 use proofledger_types::api::NodePhase;
-use proofledger_types::{CommitIndex, Round, ValidatorIndex};
+use proofledger_types::{CommitIndex, ValidatorIndex};
 
 use conditions::Conditions;
 pub(crate) use state::FaultState;
 pub(crate) use victims::LeaderSource;
 use victims::Victims;
 
-use crate::history::{FaultRecord, RoundSpan};
+use crate::history::FaultRecord;
 use crate::monitor::Monitor;
 use crate::scenario::Scenario;
 use crate::workload::{Fault, FaultKind};
@@ -259,14 +259,10 @@ impl FaultInjector {
             }
             !has_caught_up
         });
-        let (committee, conditions) =
-            (monitor.client.chain().committee(), get_conditions(&self.schedule));
-        let connected = conditions.find_largest_component(committee, |validator| {
-            !self.catching_up.contains_key(&validator) && !conditions.disrupts_consensus(validator)
+        let (committee, round) = (monitor.client.chain().committee(), monitor.get_round());
+        get_conditions(&self.schedule).record_spans(record, committee, round, |validator| {
+            !self.catching_up.contains_key(&validator)
         });
-        let has_quorum = committee.is_quorum(conditions::sum_stake(committee, &connected));
-        update_spans(&mut record.no_quorum_spans, !has_quorum, monitor.get_round());
-        update_spans(&mut record.byzantine_spans, conditions.is_byzantine(), monitor.get_round());
     }
 }
 
@@ -286,13 +282,4 @@ fn get_conditions(schedule: &[ScheduledFault]) -> Conditions<'_> {
             .filter_map(|scheduled| Some((&scheduled.fault, scheduled.victims.as_ref()?)))
             .collect(),
     )
-}
-
-/// Opens or closes the last of `spans`. An open span ends at `Round::MAX`.
-fn update_spans(spans: &mut Vec<RoundSpan>, is_active: bool, round: Round) {
-    match (spans.last_mut().filter(|span| span.last == Round::MAX), is_active) {
-        (None, true) => spans.push(RoundSpan { first: round, last: Round::MAX }),
-        (Some(open_span), false) => open_span.last = round,
-        _ => {}
-    }
 }

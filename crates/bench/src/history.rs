@@ -105,7 +105,8 @@ pub(crate) struct FaultRecord {
     pub fired_count: u64,
     pub events: Vec<String>,
     pub byzantine_validators: BTreeSet<ValidatorIndex>,
-    pub byzantine_spans: Vec<RoundSpan>,
+    /// While a validator sent faulty blocks or votes. A censor sends correct ones.
+    pub disruption_spans: Vec<RoundSpan>,
     pub no_quorum_spans: Vec<RoundSpan>,
     pub catch_up_seconds_max: f64,
 }

@@ -121,7 +121,7 @@ pub(super) fn check_certificate_lags(
 
         // A fault that begins when the certificate is already late exempts nothing.
         let mut allowed = RoundSpan { first: round, last: round + MAX_CERTIFICATE_LAG_ROUNDS };
-        if allowed.overlaps_any(&history.faults.byzantine_spans) {
+        if allowed.overlaps_any(&history.faults.disruption_spans) {
             allowed.last = closed_round + MAX_CERTIFICATE_LAG_ROUNDS;
         }
         if certified_round > allowed.last && !allowed.overlaps_any(&history.faults.no_quorum_spans)

@@ -6,6 +6,7 @@ use proofledger_types::*;
 use proptest::prelude::*;
 
 use super::{SlashCause, Violations};
+use crate::faults::{conditions::Conditions, victims::Victims};
 use crate::history::{ObligationFlags as Flags, *};
 use crate::load::Shard;
 use crate::report::{Outcome, evaluate_history};
@@ -266,11 +267,34 @@ fn uncertified_miss_is_cheater_escaped() {
 fn void_period_excuses_cheaters_only_after_a_fault_that_can_stall_commits() {
     let misses = [name_response(IGNORED_CHALLENGE)];
     let mut fixture = Fixture::build(&misses, &misses);
-    assert_violations!(fixture, cheater_escaped: 3);
+    assert_violations!(fixture, cheater_escaped: 4);
     fixture.history.faults.no_quorum_spans.push(RoundSpan { first: 451, last: DEADLINE_ROUND });
-    assert_violations!(fixture, cheater_escaped: 3);
+    assert_violations!(fixture, cheater_escaped: 4);
     fixture.history.faults.no_quorum_spans.push(RoundSpan { first: 5, last: 7 });
     assert_violations!(fixture);
+}
+
+#[test]
+fn censor_excuses_neither_a_void_period_nor_a_late_certificate() {
+    let record_fault = |fixture: &mut Fixture, kind| {
+        let text = format!("fault = [{{ kind = '{kind}', validators = [0] }}]");
+        let workload = Workload::parse(&text).unwrap();
+        let victims = Victims { validators: vec![ValidatorIndex(0)], providers: Vec::new() };
+        let conditions = Conditions(vec![(&workload.faults[0], &victims)]);
+        conditions
+            .record_spans(&mut fixture.history.faults, fixture.chain.committee(), 1, |_| true);
+    };
+    let misses = [name_response(IGNORED_CHALLENGE)];
+    for (kind, escaped_count, late_count) in [("censor", 4, 1), ("withhold", 0, 0)] {
+        let mut void = Fixture::build(&misses, &misses);
+        record_fault(&mut void, kind);
+        assert_violations!(void, cheater_escaped: escaped_count);
+
+        let mut late = Fixture::build_valid();
+        late.set_closing_lag(11);
+        record_fault(&mut late, kind);
+        assert_violations!(late, late_certificate: late_count);
+    }
 }
 
 #[test]
@@ -328,7 +352,7 @@ fn lag_of_eleven_rounds_is_late_certificate_unless_a_fault_exempts_it() {
     fixture.history.faults.no_quorum_spans.push(RoundSpan { first: 1, last: DEADLINE_ROUND - 1 });
     assert_violations!(fixture, late_certificate: 1);
 
-    fixture.history.faults.byzantine_spans.push(RoundSpan { first: 1, last: Round::MAX });
+    fixture.history.faults.disruption_spans.push(RoundSpan { first: 1, last: Round::MAX });
     assert_violations!(fixture);
     fixture.set_closing_lag(13);
     assert_violations!(fixture, late_certificate: 1);
@@ -343,7 +367,7 @@ fn fault_that_begins_after_ten_rounds_does_not_exempt_a_late_certificate() {
     fixture.set_closing_lag(12);
     let span = RoundSpan { first: DEADLINE_ROUND + 11, last: Round::MAX };
     fixture.history.faults.no_quorum_spans.push(span);
-    fixture.history.faults.byzantine_spans.push(span);
+    fixture.history.faults.disruption_spans.push(span);
     assert_violations!(fixture, late_certificate: 1);
 }
 

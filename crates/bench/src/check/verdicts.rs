@@ -58,7 +58,7 @@ impl<'a> Verdicts<'a> {
                     [period, period + 1].map(|period| workload.get_opening_round(period));
                 let span = RoundSpan { first, last: deadline - (deadline - first) / 4 };
                 let could_stall = span.overlaps_any(&faults.no_quorum_spans)
-                    || span.overlaps_any(&faults.byzantine_spans);
+                    || span.overlaps_any(&faults.disruption_spans);
                 let is_excused = closed.is_void && could_stall && slots.is_empty();
                 (!is_excused).then(|| slots.iter().copied().collect())
             });
@@ -114,6 +114,14 @@ pub(super) fn check_verdicts(
     let verdicts = Verdicts::new(scenario, history, ledger);
     findings.void_period_count =
         verdicts.missing_slots.iter().filter(|slots| slots.is_none()).count() as u64;
+    let closed_periods =
+        ledger.checkpoints.iter().filter_map(|checkpoint| checkpoint.closed_period);
+    for (closed, slots) in closed_periods.zip(&verdicts.missing_slots) {
+        if closed.is_void && slots.is_some() {
+            let period = closed.period;
+            record_violation!(findings, cheater_escaped, "no fault explains void period {period}");
+        }
+    }
     check_misses(history, &verdicts, findings);
     check_recorded_obligations(history, &verdicts, findings);
     check_slashes(scenario.workload.load.periods, history, &verdicts, ledger, findings);

@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 
 use proofledger_devnet::{Control, LinkConditions};
-use proofledger_types::{Committee, ProviderId, Stake, ValidatorIndex};
+use proofledger_types::{Committee, ProviderId, Round, Stake, ValidatorIndex};
 
 use super::victims::Victims;
+use crate::history::{FaultRecord, RoundSpan};
 use crate::workload::{Fault, FaultKind, NetworkSection};
 
-pub(super) struct Conditions<'a>(pub Vec<(&'a Fault, &'a Victims)>);
+pub(crate) struct Conditions<'a>(pub Vec<(&'a Fault, &'a Victims)>);
 
 impl Conditions<'_> {
     pub fn is_killed(&self, validator: ValidatorIndex) -> bool {
@@ -19,10 +20,26 @@ impl Conditions<'_> {
         self.iter_faults(validator).any(|(fault, _)| fault.kind == FaultKind::Pause)
     }
 
-    /// Returns whether `validator` sends faulty blocks or votes. Those of a censor are correct.
-    pub fn disrupts_consensus(&self, validator: ValidatorIndex) -> bool {
-        self.iter_faults(validator)
-            .any(|(fault, _)| fault.kind.is_byzantine() && fault.kind != FaultKind::Censor)
+    fn disrupts_consensus(&self, validator: ValidatorIndex) -> bool {
+        self.iter_faults(validator).any(|(fault, _)| fault.kind.disrupts_consensus())
+    }
+
+    /// Opens or closes, at `round`, the spans in which the checker excuses a delay.
+    pub fn record_spans(
+        &self,
+        record: &mut FaultRecord,
+        committee: &Committee,
+        round: Round,
+        has_caught_up: impl Fn(ValidatorIndex) -> bool,
+    ) {
+        let connected = self.find_largest_component(committee, |validator| {
+            has_caught_up(validator) && !self.disrupts_consensus(validator)
+        });
+        let has_quorum = committee.is_quorum(sum_stake(committee, &connected));
+        let is_disrupted =
+            committee.iter_validators().any(|validator| self.disrupts_consensus(validator));
+        update_spans(&mut record.no_quorum_spans, !has_quorum, round);
+        update_spans(&mut record.disruption_spans, is_disrupted, round);
     }
 
     pub fn is_byzantine(&self) -> bool {
@@ -89,4 +106,13 @@ impl Conditions<'_> {
 
 pub(super) fn sum_stake(committee: &Committee, validators: &[ValidatorIndex]) -> Stake {
     validators.iter().map(|&validator| committee.get_stake(validator)).sum()
+}
+
+/// Opens or closes the last of `spans`. An open span ends at `Round::MAX`.
+fn update_spans(spans: &mut Vec<RoundSpan>, is_active: bool, round: Round) {
+    match (spans.last_mut().filter(|span| span.last == Round::MAX), is_active) {
+        (None, true) => spans.push(RoundSpan { first: round, last: Round::MAX }),
+        (Some(open_span), false) => open_span.last = round,
+        _ => {}
+    }
 }

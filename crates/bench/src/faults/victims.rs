@@ -16,7 +16,7 @@ const LEADER_QUERY_TIMEOUT: Duration = Duration::from_millis(500);
 const LEADER_ROUND_COUNT: usize = 256;
 
 #[derive(Clone, Debug, Default)]
-pub(super) struct Victims {
+pub(crate) struct Victims {
     pub validators: Vec<ValidatorIndex>,
     pub providers: Vec<ProviderId>,
 }

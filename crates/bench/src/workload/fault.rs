@@ -54,6 +54,11 @@ impl FaultKind {
         matches!(self, Self::Censor | Self::Equivocate | Self::Withhold | Self::BadVotes)
     }
 
+    /// Returns whether a victim sends faulty blocks or votes. Those of a censor are correct.
+    pub fn disrupts_consensus(self) -> bool {
+        self.is_byzantine() && self != Self::Censor
+    }
+
     pub fn kills_process(self) -> bool {
         matches!(self, Self::Kill | Self::Wipe | Self::Rollback)
     }
