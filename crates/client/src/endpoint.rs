@@ -2,7 +2,6 @@
 
 use std::error::Error;
 use std::fmt::Display;
-use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::BorshDeserialize;
@@ -16,8 +15,8 @@ use hyper_util::client::legacy::{Client as HttpClient, connect::HttpConnector};
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use proofledger_types::api::{BINARY_CONTENT_TYPE, ErrorBody};
 use proofledger_types::{ValidatorIndex, decode};
-use rustls::pki_types::{CertificateDer, pem::PemObject};
 
+use crate::tls::build_tls_config;
 use crate::{ClientConfig, ClientError};
 
 /// A certified status with 300,000 open challenges fits.
@@ -29,29 +28,15 @@ const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
 pub(crate) type Connector = HttpsConnector<HttpConnector>;
 
 pub(crate) fn build_connector(config: &ClientConfig) -> Result<Connector, ClientError> {
-    let roots = build_root_store(config.root_certificate_pem.as_deref()).map_err(|error| {
+    let tls = build_tls_config(config.root_certificate_pem.as_deref()).map_err(|error| {
         ClientError::InvalidArgument(format!("root_certificate_pem is not valid: {error}"))
     })?;
-    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
-    let tls = rustls::ClientConfig::builder_with_provider(provider)
-        .with_safe_default_protocol_versions()
-        .expect("the default provider supports the default versions")
-        .with_root_certificates(roots)
-        .with_no_client_auth();
     let mut tcp = HttpConnector::new();
     tcp.enforce_http(false);
     tcp.set_nodelay(true);
     tcp.set_connect_timeout(Some(config.request_timeout));
     let builder = HttpsConnectorBuilder::new().with_tls_config(tls);
     Ok(builder.https_or_http().enable_http2().wrap_connector(tcp))
-}
-
-fn build_root_store(extra_pem: Option<&[u8]>) -> Result<rustls::RootCertStore, Box<dyn Error>> {
-    let mut roots = rustls::RootCertStore { roots: webpki_roots::TLS_SERVER_ROOTS.to_vec() };
-    if let Some(pem) = extra_pem {
-        roots.add(CertificateDer::from_pem_slice(pem)?)?;
-    }
-    Ok(roots)
 }
 
 pub(crate) struct Endpoint {

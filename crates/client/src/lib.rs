@@ -25,6 +25,7 @@ mod queries;
 mod session;
 mod submit;
 mod submit_queue;
+mod tls;
 
 pub use client::{Client, ClientConfig, ClientStatistics};
 pub use customer::MarketStatus;

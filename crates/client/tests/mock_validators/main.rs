@@ -6,3 +6,4 @@ mod network;
 mod queries;
 mod session;
 mod submit;
+mod tls;

@@ -1,9 +1,6 @@
-use std::sync::Arc;
-
-use proofledger_client::{ClientConfig, ClientError};
+use proofledger_client::ClientError;
 use proofledger_types::api::*;
 use proofledger_types::*;
-use rustls::pki_types::PrivateKeyDer;
 
 use crate::network::*;
 
@@ -99,24 +96,4 @@ async fn slash_stream_resumes_without_gaps_or_repetitions() {
         assert_eq!(stream.receive_event().await.unwrap().sequence, sequence);
     }
     assert_eq!(stream.cursor(), 9);
-}
-
-#[tokio::test]
-async fn https_needs_a_trusted_certificate() {
-    let identity = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
-    let key = PrivateKeyDer::Pkcs8(identity.signing_key.serialize_der().into());
-    let provider = rustls::crypto::aws_lc_rs::default_provider().into();
-    let builder = rustls::ServerConfig::builder_with_provider(provider);
-    let builder = builder.with_safe_default_protocol_versions().unwrap().with_no_client_auth();
-    let mut tls = builder.with_single_cert(vec![identity.cert.der().clone()], key).unwrap();
-    tls.alpn_protocols = vec![b"h2".to_vec()];
-    let network =
-        Network::start_with_tls(Some(Arc::new(tls).into()), |request| request.answer_status(5))
-            .await;
-
-    let error = network.create_client(ClientConfig::default()).get_status().await.unwrap_err();
-    assert!(error.to_string().contains("certificate"), "{error}");
-    let root_certificate_pem = Some(identity.cert.pem().into());
-    let client = network.create_client(ClientConfig { root_certificate_pem, ..Default::default() });
-    assert_eq!(client.get_status().await.unwrap().ledger.market_sequence, 5);
 }

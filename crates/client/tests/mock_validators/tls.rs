@@ -1,0 +1,95 @@
+use std::sync::Arc;
+
+use proofledger_client::{ClientConfig, ClientError};
+use rcgen::{
+    BasicConstraints, Certificate, CertificateParams, DnType, IsCa, Issuer, KeyPair, date_time_ymd,
+};
+use rustls::pki_types::PrivateKeyDer;
+use rustls::sign::{CertifiedKey, SingleCertAndKey};
+
+use crate::network::*;
+
+const HOST: &str = "127.0.0.1";
+
+/// Returns what `openssl req -x509` generates.
+fn build_ca_parameters(common_name: &str, alternative_name: Option<&str>) -> CertificateParams {
+    let alternative_names = Vec::from_iter(alternative_name.map(String::from));
+    let mut parameters = CertificateParams::new(alternative_names).unwrap();
+    parameters.distinguished_name.push(DnType::CommonName, common_name);
+    parameters.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+    parameters
+}
+
+async fn query_server(
+    certificate: &Certificate,
+    key: &KeyPair,
+    trusted_pem: Option<String>,
+) -> Result<(), ClientError> {
+    let provider = rustls::crypto::aws_lc_rs::default_provider();
+    let key =
+        provider.key_provider.load_private_key(PrivateKeyDer::Pkcs8(key.serialize_der().into()));
+    let identity = CertifiedKey::new(vec![certificate.der().clone()], key.unwrap());
+    let builder = rustls::ServerConfig::builder_with_provider(provider.into());
+    let builder = builder.with_safe_default_protocol_versions().unwrap().with_no_client_auth();
+    let mut tls = builder.with_cert_resolver(Arc::new(SingleCertAndKey::from(identity)));
+    tls.alpn_protocols = vec![b"h2".to_vec()];
+    let network =
+        Network::start_with_tls(Some(Arc::new(tls).into()), |request| request.answer_status(0))
+            .await;
+    let root_certificate_pem = trusted_pem.map(String::into_bytes);
+    let client = network.create_client(ClientConfig { root_certificate_pem, ..Default::default() });
+    client.get_status().await.map(drop)
+}
+
+#[track_caller]
+fn assert_refused(result: Result<(), ClientError>, expected_cause: &str) {
+    let message = result.unwrap_err().to_string();
+    assert!(message.contains(expected_cause), "{message}");
+}
+
+#[tokio::test]
+async fn self_signed_certificate_is_accepted_only_if_trusted_and_from_the_holder_of_its_key() {
+    let [key, other_key] = std::array::from_fn(|_| KeyPair::generate().unwrap());
+    let other_pem = build_ca_parameters(HOST, None).self_signed(&other_key).unwrap().pem();
+    for parameters in [
+        build_ca_parameters(HOST, None),
+        build_ca_parameters("validator", Some(HOST)),
+        CertificateParams::new([HOST.to_owned()]).unwrap(),
+    ] {
+        let certificate = &parameters.self_signed(&key).unwrap();
+        let bundle = Some(other_pem.clone() + &certificate.pem());
+        query_server(certificate, &key, bundle.clone()).await.unwrap();
+        assert_refused(query_server(certificate, &other_key, bundle).await, "BadSignature");
+        for trusted_pem in [None, Some(other_pem.clone())] {
+            let result = query_server(certificate, &key, trusted_pem).await;
+            assert_refused(result, "invalid peer certificate");
+        }
+    }
+}
+
+#[tokio::test]
+async fn trusted_certificate_needs_the_host_name_and_a_current_validity_period() {
+    let key = KeyPair::generate().unwrap();
+    let [mut expired, mut postdated] = std::array::from_fn(|_| build_ca_parameters(HOST, None));
+    expired.not_after = date_time_ymd(2000, 1, 1);
+    postdated.not_before = date_time_ymd(3000, 1, 1);
+    for (parameters, cause) in [
+        (expired, "Expired"),
+        (postdated, "NotValidYet"),
+        (build_ca_parameters("other.invalid", None), "not valid for name"),
+        (build_ca_parameters(HOST, Some("other.invalid")), "not valid for name"),
+    ] {
+        let certificate = parameters.self_signed(&key).unwrap();
+        assert_refused(query_server(&certificate, &key, Some(certificate.pem())).await, cause);
+    }
+}
+
+#[tokio::test]
+async fn certificate_issued_by_a_trusted_root_is_accepted() {
+    let [key, root_key] = std::array::from_fn(|_| KeyPair::generate().unwrap());
+    let root = build_ca_parameters("root", None);
+    let root_pem = root.self_signed(&root_key).unwrap().pem();
+    let parameters = CertificateParams::new([HOST.to_owned()]).unwrap();
+    let certificate = parameters.signed_by(&key, &Issuer::new(root, root_key)).unwrap();
+    query_server(&certificate, &key, Some(root_pem)).await.unwrap();
+}
