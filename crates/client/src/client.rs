@@ -15,8 +15,8 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use crate::ClientError;
 use crate::certificates::VerifiedCache;
 use crate::endpoint::{Endpoint, build_connector};
-use crate::health::Health;
-use crate::policy::{Context, HedgeBudget, NetworkView, Route, START_TIME, Timing};
+use crate::health::CheckHistory;
+use crate::policy::{Context, Health, HedgeBudget, NetworkView, Route, START_TIME, Timing};
 use crate::session::{ChunkCache, SessionLinks, SessionTimers};
 use crate::submit_queue::SubmitQueues;
 
@@ -29,7 +29,7 @@ const MAX_PROOF_THREADS: usize = 16;
 pub struct ClientConfig {
     /// The validator to ask first. `None` draws one, weighted by stake.
     pub first_choice: Option<ValidatorIndex>,
-    /// A certificate that is trusted for `https://` in addition to Mozilla's roots.
+    /// Roots or servers' own certificates, trusted for `https://` in addition to Mozilla's roots.
     pub root_certificate_pem: Option<Vec<u8>>,
     /// The limit for one request to one validator.
     pub request_timeout: Duration,
@@ -73,6 +73,7 @@ pub struct ClientStatistics {
 pub(crate) struct Link {
     pub endpoint: Endpoint,
     pub health: Mutex<Health>,
+    pub checks: Mutex<CheckHistory>,
     pub submit_queues: SubmitQueues,
     pub sessions: SessionLinks,
 }
@@ -159,6 +160,7 @@ impl Client {
                 config.request_timeout,
             ),
             health: Mutex::default(),
+            checks: Mutex::default(),
             submit_queues: SubmitQueues::default(),
             sessions: SessionLinks::default(),
         });

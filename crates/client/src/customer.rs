@@ -6,7 +6,7 @@ use proofledger_types::{
 };
 use tokio::time::{Instant, sleep};
 
-use crate::submit::Trust;
+use crate::submit_outcomes::Trust;
 use crate::submit_queue::Group;
 use crate::{Client, ClientError};
 

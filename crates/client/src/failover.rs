@@ -37,7 +37,7 @@ impl Client {
                 let attempt = fetch(&self.shared.get_link(validator).endpoint);
                 attempts.push(async move { (validator, attempt.await) });
             }
-            let hedge_delay = self.shared.view.load().hedge_delay * request_count;
+            let hedge_delay = self.shared.view.load().get_series_hedge_delay(request_count);
             let (validator, error) = match timeout(hedge_delay, attempts.next()).await {
                 Ok(Some((_, Ok(value)))) => return Ok(value),
                 Ok(Some((validator, Err(error)))) => (validator, error),

@@ -24,6 +24,7 @@ pub mod policy;
 mod queries;
 mod session;
 mod submit;
+mod submit_outcomes;
 mod submit_queue;
 mod tls;
 
@@ -37,4 +38,4 @@ pub use session::{
     EvidenceError, EvidenceRequest, EvidenceScheduler, EvidenceSource, ProviderSession,
     SessionConfig, SessionObserver, TokenEvidence,
 };
-pub use submit::ItemOutcome;
+pub use submit_outcomes::ItemOutcome;

@@ -5,6 +5,7 @@ mod budget;
 mod chain_clock;
 mod delivery;
 mod event;
+mod health;
 mod route;
 mod session;
 mod status_poller;
@@ -16,8 +17,9 @@ mod view;
 use std::time::Duration;
 
 pub use budget::HedgeBudget;
-pub use delivery::{Delivery, Wave};
+pub use delivery::{Delivery, Wave, is_conclusive};
 pub use event::{SessionEvent, SessionProgress};
+pub use health::Health;
 pub use route::Route;
 pub use session::{Action, BuildOutcome, Job, Session};
 pub use timing::Timing;

@@ -5,11 +5,12 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use futures::stream::{self, StreamExt, TryStreamExt};
 use proofledger_types::api::{ItemResult, Rejection, SubmitResponse};
-use proofledger_types::{Receipt, Submission, SubmissionBody, ValidatorIndex};
+use proofledger_types::{Submission, SubmissionBody, ValidatorIndex};
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
 use crate::policy::{Context, Delivery, Route, Targets, Wave};
+use crate::submit_outcomes::{GroupOutcomes, ItemOutcome, Trust, is_final};
 use crate::submit_queue::{Group, Outgoing, Recipient, Reply, SUBMIT_PATH, to_rejection};
 use crate::{Client, ClientError};
 
@@ -19,27 +20,6 @@ const MAX_CONCURRENT_GROUPS: usize = 8;
 /// after one while the network is overloaded.
 const MAX_CHALLENGE_OVERLOADS: usize = 3;
 
-/// One validator's result for one item.
-#[derive(Clone, Debug)]
-pub struct ItemOutcome {
-    pub validator: ValidatorIndex,
-    pub result: ItemResult,
-    /// The verified receipt, if the result is `Receipted`. It may list other obligations too.
-    pub receipt: Option<Arc<Receipt>>,
-}
-
-/// Whose result ends a delivery.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Trust {
-    AnyValidator,
-    /// More than 1/3 of stake, or for a filed challenge one recently audited validator.
-    OneThirdOfStake,
-}
-
-fn is_final(result: ItemResult) -> bool {
-    !matches!(result, ItemResult::Rejected { reason } if reason.is_retryable())
-}
-
 /// The delivery of one group outside a session.
 struct Call<'a> {
     client: &'a Client,
@@ -47,8 +27,8 @@ struct Call<'a> {
     route: Route,
     delivery: Delivery,
     wave: Wave,
-    /// The best outcome of each item so far, or the last error if there is none.
-    outcomes: Result<Vec<ItemOutcome>, ClientError>,
+    outcomes: GroupOutcomes,
+    last_error: ClientError,
     remaining_overloads: usize,
 }
 
@@ -71,24 +51,15 @@ impl Call<'_> {
     /// Returns whether the call is complete.
     fn handle_reply(&mut self, context: Context, (validator, answer): Reply) -> bool {
         let result = match answer {
-            Ok(answer) => {
-                self.merge_outcomes(answer.results.iter().map(|&result| {
-                    let receipt =
-                        answer.receipt.clone().filter(|_| result == ItemResult::Receipted);
-                    ItemOutcome { validator, result, receipt }
-                }));
-                // The worst item stands for the group.
-                let get_rank = |result: &ItemResult| {
-                    (is_final(*result), !matches!(result, ItemResult::Rejected { .. }))
-                };
-                answer.results.into_iter().min_by_key(get_rank).expect("a group has an item")
-            }
+            Ok(answer) => self.outcomes.add_answer(
+                context.view.chain.committee(),
+                self.trust,
+                validator,
+                answer,
+            ),
             Err(error) => {
-                let result = to_rejection(&error);
-                if self.outcomes.is_err() {
-                    self.outcomes = Err(error);
-                }
-                result
+                self.last_error = error;
+                to_rejection(&self.last_error)
             }
         };
         self.delivery.record_result(context, validator, result);
@@ -98,27 +69,19 @@ impl Call<'_> {
                 false => self.remaining_overloads.saturating_sub(1),
             };
         }
-        let is_complete = match self.trust {
-            Trust::AnyValidator => is_final(result),
-            Trust::OneThirdOfStake => {
-                is_final(result) && self.audit_result(context, validator, result)
-            }
-        };
+        let is_audited = self.trust == Trust::OneThirdOfStake
+            && is_final(result)
+            && self.audit_result(context, validator, result);
+        let is_complete = self.outcomes.is_settled()
+            || (is_audited && matches!(result, ItemResult::Filed { .. }));
         let is_shed = self.remaining_overloads == 0
             && self.wave == Wave::Gradual
             && !self.delivery.is_awaiting_answer(context.view);
         is_complete || is_shed || self.client.is_pinned
     }
 
-    fn merge_outcomes(&mut self, new_outcomes: impl Iterator<Item = ItemOutcome>) {
-        match &mut self.outcomes {
-            Ok(outcomes) => outcomes
-                .iter_mut()
-                .zip(new_outcomes)
-                .filter(|(old, _)| old.receipt.is_none())
-                .for_each(|(old, new)| *old = new),
-            Err(_) => self.outcomes = Ok(new_outcomes.collect()),
-        }
+    fn into_result(self) -> Result<Vec<ItemOutcome>, ClientError> {
+        self.outcomes.into_outcomes(self.client.is_pinned).ok_or(self.last_error)
     }
 
     /// Returns whether `result` can be believed. If not, the next wave asks for support.
@@ -132,11 +95,11 @@ impl Call<'_> {
         let is_filed = matches!(result, ItemResult::Filed { .. });
         if self.delivery.is_agreed(context.view, result) {
             for dissenter in self.delivery.iter_dissenters(result) {
-                shared.get_link(dissenter).health.lock().audited_at = None;
+                shared.get_link(dissenter).checks.lock().audited_at = None;
                 shared.mark_failing(dissenter, &"more than 1/3 of stake contradicts its result");
             }
             for supporter in self.delivery.iter_supporters(result).filter(|_| is_filed) {
-                shared.get_link(supporter).health.lock().audited_at = Some(context.now);
+                shared.get_link(supporter).checks.lock().audited_at = Some(context.now);
             }
             return true;
         }
@@ -145,7 +108,7 @@ impl Call<'_> {
             && is_filed
             && shared
                 .get_link(validator)
-                .health
+                .checks
                 .lock()
                 .skip_audit(context.now, shared.config.challenge_audit_interval)
     }
@@ -153,11 +116,12 @@ impl Call<'_> {
 
 impl Client {
     /// Returns one outcome per item, in order. Concurrent calls share requests, and a large call
-    /// is split. A submission is retried until one validator gives a result that is not retryable
-    /// or `retry_timeout` passes. The call fails only if a submission got no result at all.
+    /// is split. An item is retried until a validator accepts it, more than 1/3 of stake gives the
+    /// same final rejection (more than 2/3 for `unknown_signer` and `unknown_slot`), or
+    /// `retry_timeout` passes. The call fails only if a submission got no result at all.
     ///
     /// Up to 2,048 consecutive market operations stay in order in one request, and their result
-    /// needs more than 1/3 of stake. Any other result may come from a Byzantine validator, so a
+    /// needs more than 1/3 of stake. Any other acceptance may come from a Byzantine validator, so a
     /// provider should use [`Self::start_session`].
     pub async fn submit(
         &self,
@@ -214,7 +178,8 @@ impl Client {
             route: self.create_route(),
             delivery: Delivery::default(),
             wave: Wave::Gradual,
-            outcomes: Err(timeout_error.clone()),
+            outcomes: GroupOutcomes::default(),
+            last_error: timeout_error.clone(),
             remaining_overloads: if is_challenge { MAX_CHALLENGE_OVERLOADS } else { usize::MAX },
         };
         let deadline = shared.get_time() + retry_timeout;
@@ -228,9 +193,9 @@ impl Client {
             if let Ok(Some(reply)) = timeout(delay, replies.recv()).await
                 && shared.with_context(|context| call.handle_reply(context, reply))
             {
-                return call.outcomes;
+                return call.into_result();
             }
         }
-        if call.wave == Wave::Gradual { call.outcomes } else { Err(timeout_error) }
+        if call.wave == Wave::Gradual { call.into_result() } else { Err(timeout_error) }
     }
 }

@@ -191,7 +191,7 @@ impl Shared {
             self.mark_failing(validator, &Rejection::NotReady);
         }
         if response.results.contains(&ItemResult::Rejected { reason: Rejection::Overloaded }) {
-            self.get_link(validator).health.lock().overloaded_at = Some(self.get_time());
+            self.get_link(validator).health.lock().record_overload(self.get_time());
         }
         let is_accepted = |result: &&ItemResult| !matches!(result, ItemResult::Rejected { .. });
         self.budget.deposit_results(response.results.iter().filter(is_accepted).count());
@@ -221,9 +221,10 @@ impl Shared {
         }
         let result =
             link.endpoint.fetch_value::<SubmitResponse>(SUBMIT_PATH, Some(body.into())).await;
-        let is_sample =
-            lane == Lane::Receipt && matches!(&result, Ok(body) if body.receipt.is_some());
-        link.health.lock().record_response(is_sample.then(|| self.get_time() - sent_at));
+        if lane == Lane::Receipt {
+            let has_receipt = matches!(&result, Ok(body) if body.receipt.is_some());
+            link.health.lock().record_response(self.get_time(), sent_at, has_receipt);
+        }
         let response = result?;
         let verified = self.verify_response(validator, submissions, &response);
         verified.map(|()| response).map_err(|cause| link.endpoint.to_invalid_response(cause))

@@ -4,6 +4,8 @@
 //! stake has answered. It anchors the clock. Later checkpoints are dated by how far the chain has
 //! advanced since, so a validator that serves every checkpoint late is recognized as stale. Only
 //! differences of commit times are used, so no wall clock needs to be right.
+//!
+//! A client that reaches at most 1/3 of stake keeps surveying, and dates checkpoints by arrival.
 
 use std::time::Duration;
 
@@ -44,6 +46,7 @@ pub struct ChainClock {
     certificate_delay: Duration,
     /// The recent duration of a round.
     round_duration: Duration,
+    first_observed_at: Option<Duration>,
     /// When the last completed survey started.
     surveyed_at: Option<Duration>,
     pub is_survey_needed: bool,
@@ -57,6 +60,7 @@ impl ChainClock {
             head_created_at: Duration::ZERO,
             certificate_delay: Duration::ZERO,
             round_duration: timing.round_interval * 2,
+            first_observed_at: None,
             surveyed_at: None,
             is_survey_needed: false,
         }
@@ -66,8 +70,16 @@ impl ChainClock {
         self.surveyed_at.is_some()
     }
 
+    /// Returns whether sessions can start: the first survey has completed, or has waited for
+    /// `survey_timeout` since its first answer. A stale status wastes work, but loses no proof.
+    pub fn is_usable(&self, now: Duration, survey_timeout: Duration) -> bool {
+        self.is_anchored()
+            || self.first_observed_at.is_some_and(|time| now >= time + survey_timeout)
+    }
+
     /// Records the newest certified checkpoint of one validator.
     pub fn observe_checkpoint(&mut self, now: Duration, stamp: Stamp) {
+        self.first_observed_at.get_or_insert(now);
         if stamp.index > self.head.index {
             self.advance_head(now, stamp);
         }

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use proofledger_types::ValidatorIndex;
 use proofledger_types::api::{ItemResult, Rejection};
+use proofledger_types::{Committee, Stake, ValidatorIndex};
 use smallvec::SmallVec;
 
 use super::{Context, NetworkView, Route, Targets};
@@ -13,7 +13,7 @@ use super::{Context, NetworkView, Route, Targets};
 pub enum Wave {
     /// One at first, and more for each validator that stayed silent or gave a doubtful result.
     Gradual,
-    /// Enough to get this result from more than 1/3 of stake.
+    /// Enough to make this result conclusive.
     Wide(ItemResult),
 }
 
@@ -23,6 +23,18 @@ enum AttemptState {
     /// No result, or a retryable rejection. The validator is asked again after all others.
     Failed,
     Answered(ItemResult),
+}
+
+/// Returns whether `result` can be believed when validators with `stake` gave it. More than 1/3
+/// includes an honest validator. But that one may be behind, so a rejection for something that it
+/// does not know yet needs a quorum, which includes an honest signer of every certificate.
+pub fn is_conclusive(committee: &Committee, result: ItemResult, stake: Stake) -> bool {
+    match result {
+        ItemResult::Rejected { reason: Rejection::UnknownSigner | Rejection::UnknownSlot } => {
+            committee.is_quorum(stake)
+        }
+        _ => committee.exceeds_one_third(stake),
+    }
 }
 
 #[derive(Debug, Default)]
@@ -57,9 +69,9 @@ impl Delivery {
         })
     }
 
-    /// Returns whether more than 1/3 of stake, and so an honest validator, answered with `result`.
+    /// Returns whether enough stake answered with `result` to make it conclusive.
     pub fn is_agreed(&self, view: &NetworkView, result: ItemResult) -> bool {
-        view.exceeds_one_third(self.iter_supporters(result))
+        is_conclusive(view.chain.committee(), result, view.sum_stake(self.iter_supporters(result)))
     }
 
     fn get_state(&self, validator: ValidatorIndex) -> Option<AttemptState> {
@@ -96,7 +108,10 @@ impl Delivery {
                 .filter(move |&validator| view.is_failing(validator) == is_failing)
         };
         let candidates = [false, true].into_iter().flat_map(iter_candidates);
-        view.select_targets(candidates, limit, view.sum_stake(self.iter_supporters(result)))
+        let supporting_stake = view.sum_stake(self.iter_supporters(result));
+        view.select_targets(candidates, limit, |committee, stake| {
+            is_conclusive(committee, result, supporting_stake + stake)
+        })
     }
 
     /// A receipt that did not count adds eight targets, because each such wave costs a checkpoint.

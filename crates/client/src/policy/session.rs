@@ -15,7 +15,7 @@ use proofledger_types::{
     Statement, ValidatorIndex,
 };
 
-use self::pending::{Pending, PendingMap, Stage};
+use self::pending::{Pending, PendingMap, Stage, UnconfirmedReceipts, get_urgent_time};
 use super::chain_clock::Stamp;
 use super::status_poller::StatusPoller;
 use super::{Context, Route, SessionEvent, SessionProgress, Targets};
@@ -100,8 +100,7 @@ pub struct Session {
     /// No entry of `pending` is due before this time.
     next_scan_at: Duration,
     scan_allowed_at: Duration,
-    /// The time of the oldest receipt that a new checkpoint could confirm.
-    oldest_receipt_at: Option<Duration>,
+    receipts: UnconfirmedReceipts,
     /// When the owed slots and a verdict may next be fetched; `Duration::MAX` during the fetch.
     owed_fetch_at: Duration,
     verdict_fetch_at: Duration,
@@ -130,7 +129,7 @@ impl Session {
             next_version: 0,
             next_scan_at: Duration::MAX,
             scan_allowed_at: Duration::ZERO,
-            oldest_receipt_at: None,
+            receipts: UnconfirmedReceipts::default(),
             owed_fetch_at: Duration::ZERO,
             verdict_fetch_at: Duration::ZERO,
             subscription: None,
@@ -228,8 +227,15 @@ impl Session {
     ) {
         let obligation = job.statement.obligation;
         let Some(pending) = find_pending(&mut self.pending, job) else { return };
+        // A certified status shows that the provider is registered, so the validator is behind.
+        let result = match result {
+            ItemResult::Rejected { reason: Rejection::UnknownSigner } => {
+                ItemResult::Rejected { reason: Rejection::NotReady }
+            }
+            other => other,
+        };
         pending.record_result(context, validator, result);
-        self.oldest_receipt_at = self.oldest_receipt_at.or(pending.receipted_at);
+        self.receipts.add_obligation(pending);
         if result == ItemResult::Receipted {
             for dissenter in pending.delivery.iter_dissenters(result) {
                 self.route.add_suspect(context, dissenter);
@@ -304,8 +310,8 @@ impl Session {
             self.actions.push(Action::Subscribe(preferred));
         }
         let is_period_needed = self.backlog.keys().next().copied() > self.opened_period;
-        // Under congestion, confirmation waits for the routine refresh.
-        let receipt_at = self.oldest_receipt_at.filter(|_| !context.view.is_congested);
+        let receipt_at =
+            self.receipts.oldest_time.filter(|_| !self.can_defer_confirmation(context));
         let needed_since = is_period_needed.then_some(Duration::ZERO).or(receipt_at);
         let (targets, query_at) = self.poller.poll_query(context, &self.route, needed_since);
         self.actions.extend(targets.into_iter().map(Action::QueryStatus));
@@ -314,6 +320,15 @@ impl Session {
         }
         let scan_at = self.next_scan_at.max(self.scan_allowed_at);
         (std::mem::take(&mut self.actions), query_at.min(scan_at).min(owed_fetch_at))
+    }
+
+    /// Under congestion, confirmation waits for the routine refresh, unless that could come after
+    /// the urgent time or the backlog waits for room in `pending`.
+    fn can_defer_confirmation(&self, context: Context) -> bool {
+        let urgent_at = get_urgent_time(context, self.receipts.earliest_deadline_round);
+        context.view.is_congested
+            && self.backlog.is_empty()
+            && context.now + context.view.timing.poll_interval < urgent_at
     }
 
     fn start_response(&mut self, context: Context, terms: &OpenChallenge, is_certified: bool) {

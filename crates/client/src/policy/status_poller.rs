@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use proofledger_types::ValidatorIndex;
+use proofledger_types::{Committee, ValidatorIndex};
 
 use super::chain_clock::Stamp;
 use super::{Context, Route, Targets};
@@ -38,7 +38,7 @@ impl StatusPoller {
         needed_since: Option<Duration>,
     ) -> (Targets, Duration) {
         let Context { now, view, .. } = context;
-        if !view.clock.is_anchored() {
+        if !view.clock.is_usable(now, view.hedge_delay) {
             return (Targets::new(), now + view.timing.query_interval);
         }
         let due_at = self.get_due_time(context, route, needed_since);
@@ -110,7 +110,8 @@ impl StatusPoller {
             .skip(self.rotation)
             .chain(route.iter_candidates(view).take(self.rotation));
         let candidates = order.filter(|other| !self.asked.contains(other));
-        let mut targets = view.select_targets(candidates, if is_wide { usize::MAX } else { 1 }, 0);
+        let limit = if is_wide { usize::MAX } else { 1 };
+        let mut targets = view.select_targets(candidates, limit, Committee::exceeds_one_third);
         if view.is_congested {
             context.budget.limit_targets(&mut targets);
         }

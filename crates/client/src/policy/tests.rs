@@ -1,5 +1,6 @@
 //! One session against randomized adversaries. `SESSION_SEED_COUNT` sets the number of runs.
 
+mod adversary;
 mod chain_model;
 mod scenario;
 mod simulation;
@@ -28,6 +29,10 @@ const SHORT_WINDOW: Scenario = Scenario {
     is_budget_empty: false,
     is_congested: false,
     evaluation_backlog: Duration::ZERO,
+    monitors_health: false,
+    receipt_delay: Duration::ZERO,
+    registration_round: 0,
+    has_one_reachable_validator: false,
 };
 const LONG_WINDOW: Scenario = Scenario {
     response_window_rounds: 300,
@@ -44,6 +49,7 @@ struct Summary {
     send_count: usize,
     query_count: usize,
     missed_count: usize,
+    congested_tick_count: usize,
     /// The seed that replays it, and the obligation.
     first_missed: Option<(u64, Obligation)>,
     proof_receipt_p99: Duration,
@@ -100,6 +106,7 @@ fn run_seeds(scenario: &Scenario) -> Summary {
         }
         assert_eq!(simulation.get_progress().pending_count, 0, "seed {seed}");
         summary.obligation_count += simulation.start_times.len();
+        summary.congested_tick_count += simulation.congested_tick_count;
         summary.send_count += simulation.send_count;
         summary.query_count += simulation.query_count;
     }
@@ -128,6 +135,61 @@ fn byzantine_third_causes_no_miss_while_the_client_sheds_load() {
 #[test]
 fn silent_third_causes_no_miss_when_the_hedge_budget_is_empty() {
     let scenario = Scenario { faults: &[Fault::Hang], is_budget_empty: true, ..SHORT_WINDOW };
+    assert_eq!(run_seeds(&scenario).first_missed, None);
+}
+
+#[test]
+fn adaptive_third_causes_no_miss_and_no_congestion_when_the_hedge_budget_is_empty() {
+    let rare_checkpoints = Scenario { checkpoint_interval_rounds: 20, ..SHORT_WINDOW };
+    for base in
+        [SHORT_WINDOW, rare_checkpoints, Scenario { proof_margins: 20..=300, ..LONG_WINDOW }]
+    {
+        let summary = run_seeds(&Scenario {
+            faults: &[Fault::Adaptive],
+            monitors_health: true,
+            is_budget_empty: true,
+            is_irregular: false,
+            ..base
+        });
+        assert_eq!((summary.first_missed, summary.congested_tick_count), (None, 0));
+    }
+}
+
+#[test]
+fn adaptive_third_causes_no_miss_in_a_congested_network() {
+    let summary = run_seeds(&Scenario {
+        faults: &[Fault::Adaptive],
+        monitors_health: true,
+        receipt_delay: Duration::from_millis(1200),
+        proof_margins: 20..=300,
+        ..LONG_WINDOW
+    });
+    assert_eq!(summary.first_missed, None);
+    assert!(summary.congested_tick_count > 0);
+}
+
+#[test]
+fn congested_client_confirms_receipts_before_they_become_urgent() {
+    let scenario = Scenario { faulty_thirds: 0, proof_margins: 80..=100, ..LONG_WINDOW };
+    let expected_count = run_seeds(&scenario).send_count;
+    let summary = run_seeds(&Scenario { is_congested: true, ..scenario });
+    assert!(summary.send_count * 100 <= expected_count * 101, "{summary:?}");
+}
+
+#[test]
+fn unknown_signer_does_not_end_a_certified_obligation() {
+    let scenario = Scenario { registration_round: 100, proof_margins: 1100..=1170, ..LONG_WINDOW };
+    assert_eq!(run_seeds(&scenario).first_missed, None);
+}
+
+#[test]
+fn one_reachable_validator_suffices() {
+    let scenario = Scenario {
+        faults: &[Fault::Refuse, Fault::Hang],
+        monitors_health: true,
+        has_one_reachable_validator: true,
+        ..LONG_WINDOW
+    };
     assert_eq!(run_seeds(&scenario).first_missed, None);
 }
 

@@ -7,13 +7,10 @@ use proofledger_types::{Chain, Checkpoint, Committee, MAX_VALIDATORS, Stake, Val
 use rand::{Rng, RngExt};
 use smallvec::SmallVec;
 
-use super::Timing;
 use super::chain_clock::ChainClock;
+use super::{Health, START_TIME, Timing};
 
 const FALLBACK_ORDER_COUNT: usize = 256;
-const INITIAL_LATENCY: Duration = Duration::from_millis(250);
-const CONGESTED_LATENCY: Duration = Duration::from_secs(1);
-const MIN_HEDGE_DELAY: Duration = Duration::from_millis(250);
 
 /// The validators of one send or query.
 pub type Targets = SmallVec<[ValidatorIndex; 4]>;
@@ -25,8 +22,8 @@ pub struct NetworkView {
     pub clock: ChainClock,
     /// How long a validator may be silent before a second one is asked.
     pub hedge_delay: Duration,
-    /// Most validators, or this process, are slow. Delay is then no sign of a fault, and every
-    /// additional send or query draws on the hedge budget.
+    /// Most of the stake, or this process, is slow or overloaded. Delay is then no sign of a fault,
+    /// and every additional send or query draws on the hedge budget.
     pub is_congested: bool,
     /// More than 1/3 of stake, and so an honest validator, has just refused items as overloaded.
     pub is_overloaded: bool,
@@ -59,26 +56,8 @@ impl NetworkView {
             last_status_at: Duration::ZERO,
             is_failing: [false; MAX_VALIDATORS],
         };
-        view.update_latencies(Vec::new());
+        view.update_health(START_TIME, std::iter::empty::<&Health>());
         view
-    }
-
-    /// Derives `hedge_delay` and `is_congested` from the stake-weighted median of the validators'
-    /// receipt latencies, which a minority cannot move.
-    pub fn update_latencies(&mut self, mut latencies: Vec<(Duration, ValidatorIndex)>) {
-        latencies.sort_unstable();
-        let total_stake = self.sum_stake(latencies.iter().map(|&(_, validator)| validator));
-        let mut stake = 0;
-        let median = latencies.iter().find(|&&(_, validator)| {
-            stake += self.chain.committee().get_stake(validator);
-            stake > total_stake / 2
-        });
-        let latency = median.map_or(INITIAL_LATENCY, |&(latency, _)| latency);
-        self.is_congested = latency > CONGESTED_LATENCY.max(10 * self.timing.round_interval);
-        // A bulk sender's hedges would turn a pause of a few rounds into an overload.
-        let min_delay = if self.is_bulk_sender { CONGESTED_LATENCY } else { Duration::ZERO };
-        self.hedge_delay =
-            (3 * latency).max(min_delay).min(self.timing.poll_interval).max(MIN_HEDGE_DELAY);
     }
 
     /// Records the newest certified checkpoint of one validator.
@@ -86,6 +65,13 @@ impl NetworkView {
         self.last_status_at = now;
         self.challenge_count = self.challenge_count.max(checkpoint.challenge_count);
         self.clock.observe_checkpoint(now, checkpoint.into());
+    }
+
+    /// Returns the hedge delay for `request_count` consecutive requests. A validator that serves the
+    /// owed slots slowly must not use up the period.
+    pub fn get_series_hedge_delay(&self, request_count: u32) -> Duration {
+        let period = self.timing.get_min_duration(self.chain.parameters().period_rounds);
+        (self.hedge_delay * request_count).min(self.hedge_delay.max(period / 16))
     }
 
     pub fn is_failing(&self, validator: ValidatorIndex) -> bool {
@@ -112,19 +98,19 @@ impl NetworkView {
         self.chain.committee().exceeds_one_third(self.sum_stake(validators))
     }
 
-    /// Takes at most `limit` of `candidates`, and stops once they and `stake` exceed 1/3.
+    /// Takes at most `limit` of `candidates`, and stops once their stake `is_enough`.
     pub fn select_targets(
         &self,
         candidates: impl Iterator<Item = ValidatorIndex>,
         limit: usize,
-        mut stake: Stake,
+        is_enough: impl Fn(&Committee, Stake) -> bool,
     ) -> Targets {
         let committee = self.chain.committee();
-        let mut targets = Targets::new();
+        let (mut targets, mut stake) = (Targets::new(), 0);
         for validator in candidates.take(limit) {
             targets.push(validator);
             stake += committee.get_stake(validator);
-            if committee.exceeds_one_third(stake) {
+            if is_enough(committee, stake) {
                 break;
             }
         }

@@ -5,5 +5,6 @@ mod customer;
 mod network;
 mod queries;
 mod session;
+mod slow_censor;
 mod submit;
 mod tls;

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use http_body_util::{BodyExt, Full};
+use http_body_util::combinators::UnsyncBoxBody;
+use http_body_util::{BodyExt, Full, StreamBody};
 use hyper::body::Incoming;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use parking_lot::Mutex;
@@ -33,6 +34,9 @@ pub enum Response {
     Body(Vec<u8>),
     Error(u16, &'static str),
     Hang,
+    Delayed(Duration, Vec<u8>),
+    /// An event stream with only keep-alive comments.
+    IdleStream,
 }
 
 pub fn encode_response(value: &impl borsh::BorshSerialize) -> Response {
@@ -75,6 +79,10 @@ impl Request {
     pub fn answer_items(&self, result: ItemResult) -> Response {
         let item_count = self.submissions.iter().map(|entry| entry.body.count_items()).sum();
         encode_response(&SubmitResponse { results: vec![result; item_count], receipt: None })
+    }
+
+    pub fn reject_items(&self, reason: Rejection) -> Response {
+        self.answer_items(ItemResult::Rejected { reason })
     }
 
     pub fn answer_status(&self, market_sequence: u64) -> Response {
@@ -121,6 +129,14 @@ impl Network {
         script: impl Fn(&Request) -> Response + Send + Sync + 'static,
     ) -> Arc<Self> {
         let parameters = Parameters { min_round_interval_ms: 10, ..Parameters::default() };
+        Self::start_with_parameters(parameters, tls, script).await
+    }
+
+    pub async fn start_with_parameters(
+        parameters: Parameters,
+        tls: Option<TlsAcceptor>,
+        script: impl Fn(&Request) -> Response + Send + Sync + 'static,
+    ) -> Arc<Self> {
         let mut genesis = SEED.build_genesis(parameters, &[1; 4], &Registry::default());
         let mut listeners = Vec::new();
         for entry in &mut genesis.validators {
@@ -171,7 +187,7 @@ impl Network {
         self: Arc<Self>,
         validator: ValidatorIndex,
         request: hyper::Request<Incoming>,
-    ) -> Result<hyper::Response<Full<Bytes>>, Infallible> {
+    ) -> Result<hyper::Response<UnsyncBoxBody<Bytes, Infallible>>, Infallible> {
         let (head, body) = request.into_parts();
         let body = body.collect().await.unwrap_or_default().to_bytes();
         let submissions =
@@ -185,9 +201,21 @@ impl Network {
                 let body = ErrorBody { code: code.into(), message: "scripted\x1b".into() };
                 (status, serde_json::to_vec(&body).unwrap())
             }
+            Response::Delayed(delay, body) => {
+                tokio::time::sleep(delay).await;
+                (200, body)
+            }
+            Response::IdleStream => {
+                let comments = futures::stream::unfold((), |()| async {
+                    tokio::time::sleep(Duration::from_secs(1)).await;
+                    Some((Ok(hyper::body::Frame::data(Bytes::from_static(b":\n\n"))), ()))
+                });
+                return Ok(hyper::Response::new(StreamBody::new(comments).boxed_unsync()));
+            }
             Response::Hang => std::future::pending().await,
         };
-        Ok(hyper::Response::builder().status(status).body(body.into()).unwrap())
+        let body = Full::from(body).boxed_unsync();
+        Ok(hyper::Response::builder().status(status).body(body).unwrap())
     }
 }
 

@@ -1,8 +1,9 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+use std::time::Duration;
 
 use futures::future::try_join_all;
-use proofledger_client::{Client, ClientError, ItemOutcome};
+use proofledger_client::{Client, ClientConfig, ClientError, ItemOutcome};
 use proofledger_types::api::*;
 use proofledger_types::*;
 
@@ -87,12 +88,15 @@ fn edit_response(request: &Request, edit: fn(&mut SubmitResponse)) -> Response {
 
 #[tokio::test]
 async fn each_faulty_answer_leads_to_a_receipt_from_another_validator() {
-    let faults: [fn(&Request) -> Response; 11] = [
+    let faults: [fn(&Request) -> Response; 14] = [
+        |request| request.reject_items(Rejection::UnknownSigner),
+        |request| request.reject_items(Rejection::InvalidEvidence),
+        |request| request.reject_items(Rejection::TooLate),
         |_| Response::Hang,
         |_| Response::Error(503, "not_ready"),
         |_| Response::Error(429, "rate_limited"),
         |_| Response::Body(vec![0xff; 64]),
-        |request| request.answer_items(ItemResult::Rejected { reason: Rejection::NotReady }),
+        |request| request.reject_items(Rejection::NotReady),
         |request| request.answer_items(ItemResult::Receipted),
         |request| request.answer_items(ItemResult::Applied),
         |request| edit_response(request, |body| body.results.clear()),
@@ -150,9 +154,46 @@ async fn only_retryable_rejections_are_retried() {
     let (_, client) = Network::start(move |request| {
         let is_early = request_count.fetch_add(1, SeqCst) < 6;
         let reason = if is_early { Rejection::FuturePeriod } else { Rejection::InvalidEvidence };
-        request.answer_items(ItemResult::Rejected { reason })
+        request.reject_items(reason)
     })
     .await;
     let outcome = submit_proof(&client, 0).await.unwrap();
     assert_eq!(outcome.result, ItemResult::Rejected { reason: Rejection::InvalidEvidence });
+}
+
+#[tokio::test]
+async fn unknown_signer_is_final_only_from_a_quorum() {
+    let rejection = ItemResult::Rejected { reason: Rejection::UnknownSigner };
+    for (rejecting_count, expected) in [(2, ItemResult::Receipted), (4, rejection)] {
+        let (_, client) = Network::start(move |request| match request.validator.0 {
+            index if index < rejecting_count => request.answer_items(rejection),
+            _ => Response::Delayed(Duration::from_millis(20), encode(&request.receipt_items())),
+        })
+        .await;
+        let outcomes = try_join_all((0..20).map(|slot| submit_proof(&client, slot))).await.unwrap();
+        assert!(outcomes.iter().all(|outcome| outcome.result == expected), "{outcomes:?}");
+    }
+}
+
+#[tokio::test]
+async fn each_item_needs_its_own_agreement_or_stays_undecided() {
+    let build_results = |reasons: [_; 2]| reasons.map(|reason| ItemResult::Rejected { reason });
+    let (network, _) = Network::start(move |request| {
+        let reason = match request.validator.0 {
+            0 => Rejection::TooLate,
+            1 => Rejection::WrongProvider,
+            _ => return Response::Error(503, "not_ready"),
+        };
+        let results = build_results([Rejection::InvalidEvidence, reason]).into();
+        encode_response(&SubmitResponse { results, receipt: None })
+    })
+    .await;
+    let retry_timeout = Duration::from_secs(5);
+    let client = network.create_client(ClientConfig { retry_timeout, ..Default::default() });
+    let submission = sign_proofs(&client, 0..2, &Evidence::Token(Digest::default()));
+    let outcomes = client.submit(vec![submission]).await.unwrap();
+    assert_eq!(
+        [outcomes[0].result, outcomes[1].result],
+        build_results([Rejection::InvalidEvidence, Rejection::Undecided])
+    );
 }

@@ -124,7 +124,7 @@ impl Session {
         status: &ProviderStatus,
     ) {
         let included_until = context.view.clock.get_inclusion_time(checkpoint.into());
-        (self.oldest_receipt_at, self.uncertified_count) = (None, 0);
+        (self.receipts, self.uncertified_count) = Default::default();
         let mut entries = std::mem::take(&mut self.pending);
         entries.retain(|&obligation, pending| {
             let standing = find_standing(obligation, pending, checkpoint, status);
@@ -135,8 +135,7 @@ impl Session {
                 self.next_scan_at = self.next_scan_at.min(pending.get_due_time(context));
             }
             if is_kept && pending.is_active() {
-                let times = self.oldest_receipt_at.into_iter().chain(pending.receipted_at);
-                self.oldest_receipt_at = times.min();
+                self.receipts.add_obligation(pending);
             }
             is_kept
         });

@@ -56,6 +56,31 @@ pub(super) struct Pending {
     postponed_until: Duration,
 }
 
+/// Summarizes the receipts that a new checkpoint could confirm.
+#[derive(Debug, Default)]
+pub(super) struct UnconfirmedReceipts {
+    pub oldest_time: Option<Duration>,
+    pub earliest_deadline_round: Option<Round>,
+}
+
+impl UnconfirmedReceipts {
+    pub fn add_obligation(&mut self, pending: &Pending) {
+        if pending.receipted_at.is_some() {
+            self.oldest_time = self.oldest_time.into_iter().chain(pending.receipted_at).min();
+            self.earliest_deadline_round =
+                self.earliest_deadline_round.into_iter().chain(pending.deadline_round).min();
+        }
+    }
+}
+
+/// Returns when it becomes too late to wait for a certified status.
+pub(super) fn get_urgent_time(context: Context, deadline_round: Option<Round>) -> Duration {
+    deadline_round.map_or(Duration::MAX, |round| {
+        let earliest_deadline = context.view.clock.get_earliest_time(round);
+        earliest_deadline.saturating_sub(context.view.timing.urgent_margin)
+    })
+}
+
 impl Pending {
     pub fn new(context: Context, slot: SlotId, seed: Digest) -> Self {
         Self {
@@ -109,16 +134,8 @@ impl Pending {
             (Stage::Delivering, Delivery::default(), None);
     }
 
-    /// Returns when it becomes too late to wait for a certified status.
-    fn get_urgent_time(&self, context: Context) -> Duration {
-        self.deadline_round.map_or(Duration::MAX, |round| {
-            let earliest_deadline = context.view.clock.get_earliest_time(round);
-            earliest_deadline.saturating_sub(context.view.timing.urgent_margin)
-        })
-    }
-
     pub fn choose_wave(&self, context: Context) -> Wave {
-        if context.now >= self.get_urgent_time(context) {
+        if context.now >= get_urgent_time(context, self.deadline_round) {
             Wave::Wide(ItemResult::Receipted)
         } else {
             Wave::Gradual
@@ -130,7 +147,7 @@ impl Pending {
         if self.stage != Stage::Delivering {
             return Duration::MAX;
         }
-        let mut urgent_at = self.get_urgent_time(context);
+        let mut urgent_at = get_urgent_time(context, self.deadline_round);
         if self.delivery.sent_at >= urgent_at {
             urgent_at = self.delivery.sent_at + context.view.timing.urgent_margin * 3 / 8;
         }
@@ -139,11 +156,13 @@ impl Pending {
     }
 
     /// Returns whether another send draws on the hedge budget, because an earlier one may count.
+    ///
+    /// Byzantine validators can empty the budget, and their receipts are worthless. So an urgent
+    /// send is exempt whatever the answers so far, unless the network is congested.
     pub fn is_speculative(&self, context: Context) -> bool {
-        let has_receipt = self.receipted_at.is_some();
         let is_at_risk =
-            self.is_censored || (!has_receipt && context.now >= self.get_urgent_time(context));
-        (has_receipt || self.delivery.is_awaiting_answer(context.view))
+            self.is_censored || context.now >= get_urgent_time(context, self.deadline_round);
+        (self.receipted_at.is_some() || self.delivery.is_awaiting_answer(context.view))
             && (!is_at_risk || context.view.is_congested)
     }
 

@@ -29,6 +29,8 @@ pub enum Fault {
     Lie,
     /// Draws another fault for each request.
     Random,
+    /// Reads the client's state and follows the run's `Adversary`.
+    Adaptive,
 }
 
 pub const BYZANTINE_FAULTS: &[Fault] =
@@ -55,6 +57,14 @@ pub struct Scenario {
     pub is_congested: bool,
     /// In every other 15 s, evaluation and therefore certificates fall up to this far behind.
     pub evaluation_backlog: Duration,
+    /// The client measures the validators and avoids outliers, as `Client` does.
+    pub monitors_health: bool,
+    /// Added to each answer of an honest validator to a submission.
+    pub receipt_delay: Duration,
+    /// Until this round, honest validators reject every submission as `unknown_signer`.
+    pub registration_round: Round,
+    /// Only the last validator in the provider's order that has at most 1/3 of stake is not faulty.
+    pub has_one_reachable_validator: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -100,10 +110,16 @@ impl Scenario {
                 faulty.insert(committee, validator);
             }
         }
+        let reachable =
+            order.iter().rfind(|&&other| !committee.exceeds_one_third(committee.get_stake(other)));
+        let is_faulty = |validator| match self.has_one_reachable_validator {
+            true => Some(&validator) != reachable,
+            false => faulty.contains(validator),
+        };
         let faults: [_; 3] = std::array::from_fn(|_| *self.faults.choose(rng).unwrap());
         let build = |validator| {
             let [submit_fault, status_fault, stream_fault] =
-                if faulty.contains(validator) { faults } else { [Fault::None; 3] };
+                if is_faulty(validator) { faults } else { [Fault::None; 3] };
             let [latency, lag] =
                 std::array::from_fn(|_| Duration::from_millis(rng.random_range(0..=60)));
             ValidatorModel { latency, lag, submit_fault, status_fault, stream_fault }

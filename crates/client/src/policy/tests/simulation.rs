@@ -1,5 +1,5 @@
-//! Runs one session against modeled validators in virtual time. No validator is ever marked as
-//! failing and no other session helps, so the session depends on its own decisions alone.
+//! Runs one session against modeled validators in virtual time. No other session helps, and
+//! without `Scenario::monitors_health` no validator is ever marked as failing.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,6 +11,7 @@ use rand::rngs::ChaCha8Rng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
+use super::adversary::{Adversary, FALSE_REJECTIONS};
 use super::chain_model::{COMMIT_ROUNDS, ChainModel, ORDERING_ROUNDS, list_owed_slots};
 use super::scenario::{BYZANTINE_FAULTS, Fault, PERIOD_COUNT, Scenario, ValidatorModel};
 use crate::policy::*;
@@ -19,12 +20,9 @@ const TICK: Duration = Duration::from_millis(10);
 const START_ROUND: usize = 20;
 /// A fetch with failover, whose first validator hangs.
 const FETCH_DELAY: Duration = Duration::from_millis(600);
-const FALSE_REJECTIONS: [Rejection; 4] = [
-    Rejection::TooLate,
-    Rejection::InvalidEvidence,
-    Rejection::Overloaded,
-    Rejection::FuturePeriod,
-];
+const MONITOR_INTERVAL: Duration = Duration::from_millis(100);
+const PROBE_DELAY: Duration = Duration::from_millis(200);
+pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 
 type Callback = Box<dyn FnOnce(&mut Simulation)>;
 
@@ -36,11 +34,14 @@ pub struct Simulation {
     pub honest_receipt_times: BTreeMap<Obligation, Duration>,
     pub send_count: usize,
     pub query_count: usize,
+    pub congested_tick_count: usize,
     now: Duration,
     rng: ChaCha8Rng,
     validators: Vec<ValidatorModel>,
     /// How far a censor's statuses are behind.
     censor_delay: Duration,
+    adversary: Adversary,
+    healths: Vec<Health>,
     scenario: Scenario,
     view: NetworkView,
     budget: HedgeBudget,
@@ -67,6 +68,9 @@ impl Simulation {
             honest_receipt_times: BTreeMap::new(),
             send_count: 0,
             query_count: 0,
+            congested_tick_count: 0,
+            adversary: Adversary::new(seed),
+            healths: vec![Health::default(); order.len()],
             validators: scenario.build_validators(view.chain.committee(), order, &mut rng),
             censor_delay: view.timing.poll_interval * (1 << rng.random_range(0..6)) / 4,
             scenario: scenario.clone(),
@@ -83,6 +87,9 @@ impl Simulation {
         simulation.view.is_congested = scenario.is_congested;
         simulation.schedule_load(scenario);
         simulation.run_tick();
+        if scenario.monitors_health {
+            simulation.monitor_health();
+        }
         let end = simulation.model.round_times[simulation.model.round_times.len() - START_ROUND];
         while let Some((time, callbacks)) = simulation.callbacks.pop_first()
             && time < end
@@ -159,6 +166,27 @@ impl Simulation {
         self.schedule_callback(self.now + TICK, Self::run_tick);
     }
 
+    fn monitor_health(&mut self) {
+        let outliers = self.view.update_health(self.now, &self.healths);
+        self.congested_tick_count += usize::from(self.view.is_congested);
+        outliers.into_iter().for_each(|validator| self.mark_failing(validator));
+        self.schedule_callback(self.now + MONITOR_INTERVAL, Self::monitor_health);
+    }
+
+    /// A validator that answers status queries passes its first probe.
+    fn mark_failing(&mut self, validator: ValidatorIndex) {
+        let status_fault = self.validators[validator.to_usize()].status_fault;
+        if self.scenario.monitors_health
+            && self.view.set_failing(validator, true)
+            && !matches!(status_fault, Fault::Hang | Fault::Refuse)
+        {
+            self.schedule_callback(self.now + PROBE_DELAY, move |simulation| {
+                simulation.healths[validator.to_usize()].latency = None;
+                simulation.view.set_failing(validator, false);
+            });
+        }
+    }
+
     fn update_session<T>(&mut self, update: impl FnOnce(&mut Session, Context) -> T) -> T {
         let context = Context { now: self.now, view: &self.view, budget: &self.budget };
         let output = update(&mut self.session, context);
@@ -233,19 +261,29 @@ impl Simulation {
         let phase_ms = (self.now - START_TIME).as_millis() as u64 % 30_000;
         let backlog = Duration::from_millis(phase_ms.saturating_sub(15_000))
             .min(self.scenario.evaluation_backlog);
+        let mut answered_at = self.now + 2 * latency;
         let delay = match self.resolve_fault(status_fault) {
             Fault::None => Some(lag + backlog),
             Fault::Censor => Some(self.censor_delay),
             Fault::Lie => Some((self.now - START_TIME) / 10),
             Fault::Refuse => None,
+            Fault::Adaptive => {
+                answered_at = self.now + self.adversary.choose_delay(&self.view);
+                Some(self.adversary.choose_status_age(&self.view, &self.model, self.now))
+            }
+            Fault::Hang if self.scenario.monitors_health => {
+                answered_at = self.now + REQUEST_TIMEOUT;
+                None
+            }
             Fault::Hang | Fault::Random => return,
         };
         let checkpoint = delay.map(|delay| {
             self.model.build_checkpoint(self.model.get_round(self.now + latency - delay))
         });
-        self.schedule_callback(self.now + 2 * latency, move |simulation| {
-            if let Some(checkpoint) = &checkpoint {
-                simulation.view.observe_checkpoint(simulation.now, checkpoint);
+        self.schedule_callback(answered_at, move |simulation| {
+            match &checkpoint {
+                Some(checkpoint) => simulation.view.observe_checkpoint(simulation.now, checkpoint),
+                None => simulation.mark_failing(validator),
             }
             handle(simulation, checkpoint.as_ref());
         });
@@ -257,9 +295,12 @@ impl Simulation {
             self.validators[validator.to_usize()];
         // A faulty validator gains the most by answering just before it would be hedged.
         let mut answered_at = self.now + self.view.hedge_delay.mul_f64(self.rng.random());
+        let round = self.model.get_round(self.now + latency);
         let result = match self.resolve_fault(submit_fault) {
+            Fault::None if round < self.scenario.registration_round => {
+                ItemResult::Rejected { reason: Rejection::UnknownSigner }
+            }
             Fault::None => {
-                let round = self.model.get_round(self.now + latency);
                 let mut result = self.model.submit_item(&job, round);
                 if self.scenario.loses_answers
                     && (round + 10) % self.model.parameters.period_rounds < 40
@@ -274,15 +315,29 @@ impl Simulation {
                         .entry(job.statement.obligation)
                         .or_insert(answered_at);
                 }
+                answered_at += self.scenario.receipt_delay;
                 result
+            }
+            Fault::Adaptive => {
+                answered_at = self.now + self.adversary.choose_delay(&self.view);
+                self.adversary.choose_result(&mut self.model, &job, round)
             }
             Fault::Censor => ItemResult::Receipted,
             Fault::Lie => {
                 ItemResult::Rejected { reason: *FALSE_REJECTIONS.choose(&mut self.rng).unwrap() }
             }
             Fault::Refuse => ItemResult::Rejected { reason: Rejection::NotReady },
+            Fault::Hang if self.scenario.monitors_health => {
+                answered_at = self.now + REQUEST_TIMEOUT;
+                ItemResult::Rejected { reason: Rejection::NotReady }
+            }
             Fault::Hang | Fault::Random => return,
         };
+        let (sent_at, has_receipt) = (self.now, result == ItemResult::Receipted);
+        self.healths[validator.to_usize()].record_request(sent_at);
+        self.schedule_callback(answered_at, move |Self { healths, now, .. }| {
+            healths[validator.to_usize()].record_response(*now, sent_at, has_receipt)
+        });
         self.schedule_update(answered_at, move |session, context| {
             session.handle_result(context, &job, validator, result)
         });

@@ -1,0 +1,96 @@
+//! Combines the answers of several validators to one group, item by item.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use proofledger_types::api::{ItemResult, Rejection};
+use proofledger_types::{Committee, Receipt, ValidatorIndex};
+
+use crate::policy::is_conclusive;
+use crate::submit_queue::Answer;
+
+/// One validator's result for one item.
+#[derive(Clone, Debug)]
+pub struct ItemOutcome {
+    pub validator: ValidatorIndex,
+    pub result: ItemResult,
+    /// The verified receipt, if the result is `Receipted`. It may list other obligations too.
+    pub receipt: Option<Arc<Receipt>>,
+}
+
+/// Whose acceptance of an item is believed. A rejection always has to be conclusive.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Trust {
+    AnyValidator,
+    /// More than 1/3 of stake, or for a filed challenge one recently audited validator.
+    OneThirdOfStake,
+}
+
+pub(crate) fn is_final(result: ItemResult) -> bool {
+    !matches!(result, ItemResult::Rejected { reason } if reason.is_retryable())
+}
+
+fn is_accepted(result: ItemResult) -> bool {
+    !matches!(result, ItemResult::Rejected { .. })
+}
+
+#[derive(Default)]
+pub(crate) struct GroupOutcomes {
+    /// The last answer of each validator.
+    answers: BTreeMap<ValidatorIndex, Answer>,
+    /// Per item, the last outcome, and whether it is settled, so that no answer replaces it.
+    items: Vec<(ItemOutcome, bool)>,
+}
+
+impl GroupOutcomes {
+    /// Returns the result that stands for the group: the worst for any item that was not settled.
+    pub fn add_answer(
+        &mut self,
+        committee: &Committee,
+        trust: Trust,
+        validator: ValidatorIndex,
+        answer: Answer,
+    ) -> ItemResult {
+        let is_settled = |index: usize| self.items.get(index).is_some_and(|item| item.1);
+        let ranked = answer.results.iter().copied().enumerate();
+        let (_, worst) = ranked
+            .min_by_key(|&(index, result)| {
+                (is_settled(index), is_final(result), is_accepted(result))
+            })
+            .expect("a group has an item");
+        self.answers.insert(validator, answer);
+        let answer = &self.answers[&validator];
+        for (index, &result) in answer.results.iter().enumerate() {
+            let supporters =
+                self.answers.iter().filter(|(_, other)| other.results[index] == result);
+            let stake = supporters.map(|(&supporter, _)| committee.get_stake(supporter)).sum();
+            let is_settled = (trust == Trust::AnyValidator && is_accepted(result))
+                || (is_final(result) && is_conclusive(committee, result, stake));
+            let receipt = answer.receipt.clone().filter(|_| result == ItemResult::Receipted);
+            let item = (ItemOutcome { validator, result, receipt }, is_settled);
+            match self.items.get_mut(index) {
+                Some((_, true)) => {}
+                Some(previous) => *previous = item,
+                None => self.items.push(item),
+            }
+        }
+        worst
+    }
+
+    pub fn is_settled(&self) -> bool {
+        !self.items.is_empty() && self.items.iter().all(|item| item.1)
+    }
+
+    /// Returns `None` if no validator answered. Unless `is_pinned`, a final rejection that is not
+    /// conclusive becomes `undecided`.
+    pub fn into_outcomes(self, is_pinned: bool) -> Option<Vec<ItemOutcome>> {
+        let outcomes = self.items.into_iter().map(|(mut outcome, is_settled)| {
+            if !is_settled && !is_pinned && is_final(outcome.result) && !is_accepted(outcome.result)
+            {
+                outcome.result = ItemResult::Rejected { reason: Rejection::Undecided };
+            }
+            outcome
+        });
+        (!self.answers.is_empty()).then(|| outcomes.collect())
+    }
+}
