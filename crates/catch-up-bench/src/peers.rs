@@ -51,7 +51,7 @@ impl Peers {
                     replies
                         .extend(self.answer_message(bytes).transpose().map(|reply| (peer, reply)));
                 }
-                TransportEvent::Disconnected(_) => {}
+                TransportEvent::Disconnected(_) | TransportEvent::Read { .. } => {}
             })?;
             for (peer, reply) in replies {
                 transport.send_frame(peer, Frame::new(&encode(&reply?)), self.delay);

@@ -6,11 +6,13 @@ use std::sync::mpsc::{self, Receiver, Sender, SyncSender, TrySendError};
 
 use parking_lot::RwLock;
 use proofledger_api::Sequencing;
-use proofledger_transport::{Frame, LinkConditions, Waker};
+use proofledger_transport::{LinkConditions, Waker};
 use proofledger_types::ValidatorIndex;
 use proofledger_types::api::{ConsensusStatus, PeerStatus, Rejection};
 use proofledger_validator::{Batch, BatchOutcome, EvaluatorReport};
 use tokio::sync::oneshot;
+
+use crate::workers::ServedRequest;
 
 /// Past this many batches that the sequencer has not seen, new ones are refused.
 const MAX_QUEUED_BATCHES: usize = 4096;
@@ -21,7 +23,7 @@ pub(crate) type Ticket = oneshot::Sender<BatchOutcome>;
 pub(crate) enum Completion {
     LogSynced,
     Reports(Vec<EvaluatorReport>),
-    Served(ValidatorIndex, Frame),
+    Served(ServedRequest),
     Links(Vec<LinkConditions>),
 }
 

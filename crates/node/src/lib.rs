@@ -16,6 +16,7 @@ mod extension;
 mod handle;
 mod metrics;
 mod node;
+mod peer_metrics;
 mod sequencer_loop;
 mod supervisor;
 mod workers;

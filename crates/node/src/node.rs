@@ -19,6 +19,7 @@ use tracing::info;
 use crate::control::read_control;
 use crate::handle::{Completion, SequencerHandle, Ticket};
 use crate::metrics::build_registry;
+use crate::peer_metrics::PeerMetrics;
 use crate::sequencer_loop::SequencerLoop;
 use crate::supervisor::Supervisor;
 use crate::workers::{RoutedEffects, WorkerContext, lower_thread_priority};
@@ -82,7 +83,8 @@ pub(crate) fn run<E: Extension>(config: &NodeConfig, control_stdin: bool) -> any
         feeds: feeds.clone(),
     };
     let sent_bytes = Counter::default();
-    let metrics = build_registry(sent_bytes.clone(), storage.clone());
+    let mut metrics = build_registry(sent_bytes.clone(), storage.clone());
+    let peer_metrics = PeerMetrics::register(&mut metrics);
     let runtime = build_runtime(config)?;
     let mut api =
         runtime.block_on(async { proofledger_api::Api::new(api_context, &config.api, metrics) });
@@ -93,7 +95,8 @@ pub(crate) fn run<E: Extension>(config: &NodeConfig, control_stdin: bool) -> any
         workers: context.spawn_workers(&supervisor, log_writer, evaluator, extension.clone())?,
         log_commands: Vec::new(),
         archive_commands: Vec::new(),
-        request_counts: vec![0; chain.committee().size()],
+        peer_metrics,
+        serving_bytes: vec![0; chain.committee().size()],
         chain,
         sequencer,
         transport,

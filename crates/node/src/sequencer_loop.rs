@@ -8,16 +8,16 @@ use std::time::{Duration, Instant, SystemTime};
 
 use prometheus_client::metrics::counter::Counter;
 use proofledger_transport::{Frame, Transport, TransportEvent};
-use proofledger_types::{Chain, ValidatorIndex, decode, encode};
-use proofledger_validator::{ArchiveCommand, Effect, LogCommand, PeerMessage, Sequencer};
-use tracing::debug;
+use proofledger_types::{Chain, ValidatorIndex};
+use proofledger_validator::{
+    ArchiveCommand, Effect, LogCommand, PeerMessage, Sequencer, estimate_answer_bytes,
+};
 
 use crate::Extension;
 use crate::handle::{Completion, PublishedStatus, SequencerHandle, SequencerInbox, Ticket};
-use crate::workers::Workers;
+use crate::peer_metrics::PeerMetrics;
+use crate::workers::{ServedRequest, Workers};
 
-/// A peer's further catch-up requests are dropped while this many are being served.
-const MAX_REQUESTS_PER_PEER: u8 = 3;
 /// The number of upcoming rounds whose leaders the API lists.
 const PUBLISHED_LEADER_COUNT: usize = 256;
 const PUBLISH_INTERVAL: Duration = Duration::from_millis(250);
@@ -31,12 +31,13 @@ pub(crate) struct SequencerLoop<E> {
     pub workers: Workers,
     pub extension: Arc<E>,
     pub sent_bytes: Counter,
+    pub peer_metrics: PeerMetrics,
     /// Commands wait here for the next sync, so the log thread wakes once a round.
     pub log_commands: Vec<LogCommand>,
     /// Commands that found the archive's queue full. This thread must not wait for the disk.
     pub archive_commands: Vec<ArchiveCommand>,
-    /// The number of each peer's requests that are being served.
-    pub request_counts: Vec<u8>,
+    /// For each peer, the estimated size of the answers that are being read from disk.
+    pub serving_bytes: Vec<usize>,
 }
 
 impl<E: Extension> SequencerLoop<E> {
@@ -47,6 +48,9 @@ impl<E: Extension> SequencerLoop<E> {
         loop {
             let now = started_at.elapsed();
             self.drain_inbox(now);
+            self.sequencer.update_unsent_bytes(|peer| {
+                self.transport.count_unsent_bytes(peer) + self.serving_bytes[peer.to_usize()]
+            });
             let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
             self.sequencer.advance(now, unix_time.as_millis() as u64);
             self.execute_effects()?;
@@ -64,6 +68,7 @@ impl<E: Extension> SequencerLoop<E> {
 
             let timeout = self.sequencer.get_next_timeout(now).saturating_sub(started_at.elapsed());
             self.transport.set_min_poll_interval(self.sequencer.get_input_interval());
+            self.transport.set_paused_peers(self.sequencer.get_throttled_peers());
             let sequencer = &mut self.sequencer;
             self.transport
                 .poll(timeout, |event| handle_event(sequencer, started_at.elapsed(), event))?;
@@ -80,9 +85,11 @@ impl<E: Extension> SequencerLoop<E> {
                         .into_iter()
                         .for_each(|report| self.sequencer.handle_report(now, report));
                 }
-                Completion::Served(peer, frame) => {
-                    self.request_counts[peer.to_usize()] -= 1;
-                    self.transport.send_frame(peer, frame, Duration::ZERO);
+                Completion::Served(ServedRequest { peer, request, answer, cpu_time }) => {
+                    self.serving_bytes[peer.to_usize()] -=
+                        estimate_answer_bytes(self.chain.limits(), request);
+                    self.sequencer.charge_served(peer, request, cpu_time);
+                    self.transport.send_frame(peer, answer, Duration::ZERO);
                 }
                 Completion::Links(links) => self.transport.set_links(&links),
             }
@@ -109,11 +116,9 @@ impl<E: Extension> SequencerLoop<E> {
                 Effect::Archive(command) => self.archive_commands.push(command),
                 Effect::Evaluate(input) => evaluator_inputs.push(input),
                 Effect::Serve { peer, request } => {
-                    let request_count = &mut self.request_counts[peer.to_usize()];
-                    if *request_count < MAX_REQUESTS_PER_PEER {
-                        *request_count += 1;
-                        self.workers.server.send((peer, request))?;
-                    }
+                    self.serving_bytes[peer.to_usize()] +=
+                        estimate_answer_bytes(self.chain.limits(), request);
+                    self.workers.server.send((peer, request))?;
                 }
                 Effect::Resolve(ticket, outcome) => {
                     // The client may have stopped waiting.
@@ -139,12 +144,12 @@ impl<E: Extension> SequencerLoop<E> {
         peers: impl IntoIterator<Item = ValidatorIndex>,
         message: &PeerMessage,
     ) {
-        let frame = Frame::new(&encode(message));
+        let frame = Frame::from_value(message);
         for peer in peers {
             if !self.extension.rewrites_messages() {
                 self.transport.send_frame(peer, frame.clone(), Duration::ZERO);
             } else if let Some((message, delay)) = self.extension.rewrite_message(peer, message) {
-                self.transport.send_frame(peer, Frame::new(&encode(&message)), delay);
+                self.transport.send_frame(peer, Frame::from_value(&message), delay);
             }
         }
     }
@@ -156,6 +161,10 @@ impl<E: Extension> SequencerLoop<E> {
         let leaders = rounds.map(|round| state.get_first_leader(&self.chain, round)).collect();
         let peers = self.sequencer.get_peer_statuses();
         *self.handle.status.write() = PublishedStatus { consensus, peers, leaders };
+        let usages = self.sequencer.iter_peer_usages();
+        for (peer, usage) in self.chain.committee().iter_validators().zip(usages) {
+            self.peer_metrics.update_peer(peer, usage, self.transport.has_duplicate_key(peer));
+        }
     }
 }
 
@@ -163,9 +172,9 @@ fn handle_event(sequencer: &mut Sequencer<Ticket>, now: Duration, event: Transpo
     match event {
         TransportEvent::Connected(peer) => sequencer.handle_connected(now, peer),
         TransportEvent::Disconnected(peer) => sequencer.handle_disconnected(now, peer),
-        TransportEvent::Message(peer, bytes) => match decode(bytes) {
-            Ok(message) => sequencer.handle_message(now, peer, message),
-            Err(error) => debug!(%peer, %error, "ignoring a malformed message"),
-        },
+        TransportEvent::Message(peer, bytes) => sequencer.handle_encoded_message(now, peer, bytes),
+        TransportEvent::Read { peer, byte_count, overhead_bytes } => {
+            sequencer.charge_read(peer, byte_count, overhead_bytes);
+        }
     }
 }

@@ -2,15 +2,17 @@
 
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
+use std::time::Duration;
 
 use proofledger_api::Feeds;
 use proofledger_storage::{LogWriter, Storage};
 use proofledger_transport::Frame;
-use proofledger_types::{Limits, ValidatorIndex, encode};
+use proofledger_types::{Limits, ValidatorIndex};
 use proofledger_validator::{
     ArchiveCommand, Evaluator, EvaluatorEffect, EvaluatorInput, EvaluatorReport, LogCommand,
     SyncRequest, serve_request,
 };
+use rustix::time::{ClockId, clock_gettime};
 
 use crate::Extension;
 use crate::handle::{Completion, SequencerHandle};
@@ -19,12 +21,20 @@ use crate::supervisor::Supervisor;
 /// The evaluator waits while this many groups of commands await the archive.
 const MAX_QUEUED_ARCHIVE_GROUPS: usize = 256;
 
-/// The queues to the worker threads. The sequencer's backlog limits bound `log` and `evaluator`.
+/// The queues to the worker threads. The sequencer's backlog limits bound `log` and `evaluator`,
+/// and the peer budgets bound `server`.
 pub(crate) struct Workers {
     pub log: Sender<Vec<LogCommand>>,
     pub evaluator: Sender<Vec<EvaluatorInput>>,
     pub archive: SyncSender<Vec<ArchiveCommand>>,
     pub server: Sender<(ValidatorIndex, SyncRequest)>,
+}
+
+pub(crate) struct ServedRequest {
+    pub peer: ValidatorIndex,
+    pub request: SyncRequest,
+    pub answer: Frame,
+    pub cpu_time: Duration,
 }
 
 /// What the worker threads share.
@@ -98,10 +108,14 @@ impl WorkerContext {
     }
 
     fn run_server(&self, requests: &Receiver<(ValidatorIndex, SyncRequest)>) -> anyhow::Result<()> {
+        let read_cpu_time = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime));
         for (peer, request) in requests {
-            let response = serve_request(&*self.storage, request, &Limits::default())?;
-            self.sequencer
-                .send_completion(Completion::Served(peer, Frame::new(&encode(&response))));
+            let start_time = read_cpu_time()?;
+            let answer =
+                Frame::from_value(&serve_request(&*self.storage, request, &Limits::default())?);
+            let cpu_time = read_cpu_time()? - start_time;
+            let served = ServedRequest { peer, request, answer, cpu_time };
+            self.sequencer.send_completion(Completion::Served(served));
         }
         Ok(())
     }

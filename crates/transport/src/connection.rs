@@ -2,14 +2,22 @@
 
 use std::collections::VecDeque;
 use std::io::{self, BufRead, ErrorKind, Read, Write};
-use std::time::Instant;
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
 
+use borsh::BorshSerialize;
 use bytes::{Buf, Bytes};
 use mio::net::TcpStream;
 use proofledger_types::ValidatorIndex;
 
+use crate::instance::{HELLO_BYTES, Hello};
+
 /// A connection with more unsent bytes is closed. The peer catches up after it reconnects.
 const MAX_QUEUED_BYTES: usize = 32 << 20;
+/// The memory that a queued frame takes beside its bytes.
+const FRAME_OVERHEAD_BYTES: usize = 96;
+/// The send queue shrinks to this many entries when it is empty.
+const RETAINED_FRAME_COUNT: usize = 64;
 /// The receive buffer shrinks to this size after a large message.
 const RETAINED_BUFFER_BYTES: usize = 256 << 10;
 const PREFIX_BYTES: usize = size_of::<u32>();
@@ -23,14 +31,24 @@ impl Frame {
     pub fn new(message: &[u8]) -> Self {
         Self([&(message.len() as u32).to_le_bytes(), message].concat().into())
     }
+
+    /// Encodes `message` directly into the frame.
+    pub fn from_value(message: &impl BorshSerialize) -> Self {
+        let length = borsh::object_length(message).expect("collection lengths fit in 32 bits");
+        let mut bytes = Vec::with_capacity(PREFIX_BYTES + length);
+        (length as u32, message).serialize(&mut bytes).expect("a vector accepts every write");
+        Self(bytes.into())
+    }
 }
 
 pub(crate) struct Connection {
     socket: TcpStream,
+    pub address: SocketAddr,
     pub session: rustls::Connection,
     /// The validator that was dialed or, after the handshake, authenticated.
     pub peer: Option<ValidatorIndex>,
-    pub is_established: bool,
+    /// `None` until the connection is established.
+    pub handshake_duration: Option<Duration>,
     /// When the connection opened or, once established, last received bytes.
     pub last_received_at: Instant,
     /// A frame was queued since the last heartbeat check.
@@ -38,6 +56,8 @@ pub(crate) struct Connection {
     received: Vec<u8>,
     queue: VecDeque<Bytes>,
     queued_bytes: usize,
+    /// The bytes read, less those of messages and those that [`Self::take_overhead`] returned.
+    overhead_bytes: isize,
 }
 
 /// Maps `WouldBlock` to `None`.
@@ -48,33 +68,52 @@ fn unless_blocked<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     }
 }
 
+/// Splits off the first message, or returns `None` if it is incomplete.
+fn split_message(bytes: &[u8], max_bytes: usize) -> io::Result<Option<(&[u8], &[u8])>> {
+    let Some((prefix, rest)) = bytes.split_first_chunk::<PREFIX_BYTES>() else { return Ok(None) };
+    let length = u32::from_le_bytes(*prefix) as usize;
+    if length > max_bytes {
+        let cause = format!("a message has {length} bytes, the limit is {max_bytes}");
+        return Err(io::Error::new(ErrorKind::InvalidData, cause));
+    }
+    Ok(rest.split_at_checked(length))
+}
+
 impl Connection {
     pub fn new(
         socket: TcpStream,
+        address: SocketAddr,
         session: rustls::Connection,
         peer: Option<ValidatorIndex>,
     ) -> Self {
         Self {
             socket,
+            address,
             session,
             peer,
-            is_established: false,
+            handshake_duration: None,
             last_received_at: Instant::now(),
             has_sent: false,
             received: Vec::new(),
             queue: VecDeque::new(),
             queued_bytes: 0,
+            overhead_bytes: 0,
         }
     }
 
-    /// Reads and decrypts up to one `buffer`. Returns whether the socket may hold more.
-    pub fn read_socket(&mut self, buffer: &mut [u8]) -> io::Result<bool> {
+    pub fn get_established_peer(&self) -> Option<ValidatorIndex> {
+        self.handshake_duration.and(self.peer)
+    }
+
+    /// Reads and decrypts up to one `buffer`. Returns the bytes read.
+    pub fn read_socket(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let mut ciphertext = match unless_blocked(self.socket.read(buffer))? {
-            None => return Ok(false),
+            None => return Ok(0),
             Some(0) => return Err(ErrorKind::UnexpectedEof.into()),
             Some(length) => &buffer[..length],
         };
-        let is_buffer_full = ciphertext.len() == buffer.len();
+        let byte_count = ciphertext.len();
+        self.overhead_bytes += byte_count as isize;
         while !ciphertext.is_empty() {
             self.session.read_tls(&mut ciphertext)?;
             let state = self.session.process_new_packets().map_err(|error| {
@@ -92,7 +131,17 @@ impl Connection {
                 reader.consume(length);
             }
         }
-        Ok(is_buffer_full)
+        Ok(byte_count)
+    }
+
+    /// Returns the first message, once it is complete.
+    pub fn take_hello(&mut self) -> io::Result<Option<Hello>> {
+        let Some((message, _)) = split_message(&self.received, HELLO_BYTES)? else {
+            return Ok(None);
+        };
+        let hello = Hello::from_bytes(message)?;
+        self.received.drain(..PREFIX_BYTES + HELLO_BYTES);
+        Ok(Some(hello))
     }
 
     /// Passes each complete message to `deliver`.
@@ -102,13 +151,8 @@ impl Connection {
         mut deliver: impl FnMut(&[u8]),
     ) -> io::Result<()> {
         let mut unread = self.received.as_slice();
-        while let Some((prefix, rest)) = unread.split_first_chunk::<PREFIX_BYTES>() {
-            let length = u32::from_le_bytes(*prefix) as usize;
-            if length > max_bytes {
-                let cause = format!("a message has {length} bytes, the limit is {max_bytes}");
-                return Err(io::Error::new(ErrorKind::InvalidData, cause));
-            }
-            let Some((message, rest)) = rest.split_at_checked(length) else { break };
+        while let Some((message, rest)) = split_message(unread, max_bytes)? {
+            self.overhead_bytes -= message.len() as isize;
             if !message.is_empty() {
                 deliver(message);
             }
@@ -121,10 +165,29 @@ impl Connection {
         Ok(())
     }
 
-    pub fn queue_frame(&mut self, Frame(bytes): Frame) {
+    /// Returns the bytes of TLS framing, length prefixes and heartbeats since the last call.
+    pub fn take_overhead(&mut self) -> usize {
+        let byte_count = (self.overhead_bytes - self.received.len() as isize).max(0);
+        self.overhead_bytes -= byte_count;
+        byte_count as usize
+    }
+
+    pub fn count_unsent_bytes(&self) -> usize {
+        self.queued_bytes + self.queue.len() * FRAME_OVERHEAD_BYTES
+    }
+
+    pub fn queue_hello(&mut self, hello: Hello) -> io::Result<()> {
+        self.queue_frame(Frame::from_value(&hello))
+    }
+
+    pub fn queue_frame(&mut self, Frame(bytes): Frame) -> io::Result<()> {
+        if self.count_unsent_bytes() + bytes.len() > MAX_QUEUED_BYTES {
+            return Err(io::Error::other(format!("over {MAX_QUEUED_BYTES} bytes are unsent")));
+        }
         self.has_sent = true;
         self.queued_bytes += bytes.len();
         self.queue.push_back(bytes);
+        Ok(())
     }
 
     /// Writes until nothing is queued or the socket is full. Returns the bytes written.
@@ -133,16 +196,12 @@ impl Connection {
         loop {
             self.encrypt_queue()?;
             if !self.session.wants_write() {
+                self.queue.shrink_to(RETAINED_FRAME_COUNT);
                 return Ok(written_bytes);
             }
             match unless_blocked(self.session.write_tls(&mut self.socket))? {
                 Some(length) => written_bytes += length,
-                None if self.queued_bytes <= MAX_QUEUED_BYTES => return Ok(written_bytes),
-                None => {
-                    return Err(io::Error::other(format!(
-                        "over {MAX_QUEUED_BYTES} bytes are unsent"
-                    )));
-                }
+                None => return Ok(written_bytes),
             }
         }
     }

@@ -4,13 +4,17 @@
 //! driven by [`Transport::poll`] on the caller's thread, so a message reaches the protocol without
 //! a thread handoff.
 
+mod config;
 mod connection;
-mod dialer;
 mod emulation;
+mod instance;
+mod resolver;
 mod tls;
 mod transport;
 
+pub use config::{TransportConfig, TransportOptions};
 pub use connection::Frame;
 pub use emulation::LinkConditions;
 pub use mio::Waker;
-pub use transport::{Transport, TransportConfig, TransportEvent};
+pub use resolver::ResolveName;
+pub use transport::{Transport, TransportEvent};

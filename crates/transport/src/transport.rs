@@ -1,42 +1,41 @@
-//! The set of connections: accepting, dialing, timeouts and the event loop.
+//! The set of connections: the event loop, reading, writing and timeouts.
 
-use std::collections::BTreeMap;
+mod handshake;
+
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use mio::net::{TcpListener, TcpStream};
+use mio::net::TcpListener;
 use mio::{Events, Interest, Poll, Token, Waker};
-use proofledger_types::{Chain, MAX_VALIDATORS, SecretSeed, ValidatorIndex};
+use proofledger_types::{MAX_VALIDATORS, ValidatorIndex};
 use tracing::{debug, warn};
 
 use crate::connection::Connection;
-use crate::dialer::Dialer;
 use crate::emulation::DelayQueue;
+use crate::instance::{InstanceHistory, InstanceId, KeyStatus};
+use crate::resolver::Resolver;
 use crate::tls::TlsContext;
-use crate::{Frame, LinkConditions};
+use crate::{Frame, LinkConditions, TransportConfig, TransportOptions};
 
 const LISTENER: Token = Token(0);
 const WAKER: Token = Token(1);
 /// Lost peers are dialed at this interval.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(200);
-const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(2);
-/// A connection is closed after this long without received bytes or a completed handshake.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
-/// Past this many unauthenticated connections, the oldest is closed.
-const MAX_HANDSHAKES: usize = MAX_VALIDATORS;
+/// The first dials wait at most this long for the probe of the own address, so that a second
+/// process with the key stops before it takes the connections of the first.
+const FIRST_PROBE_TIMEOUT: Duration = Duration::from_millis(500);
+const HEARTBEATS_PER_IDLE_TIMEOUT: u32 = 5;
+/// A handshake may take this many idle timeouts, and a dial starts after each of them.
+const MAX_ATTEMPTS_PER_PEER: u32 = 20;
+/// A slow handshake extends a connection's idle timeout to at most this multiple.
+const MAX_IDLE_TIMEOUT_FACTOR: u32 = 7;
+/// A log line about one peer and topic is not repeated within this time.
+const LOG_INTERVAL: Duration = Duration::from_secs(60);
 /// The most bytes read from one connection per poll, so that no peer can starve the others.
 const READ_BUFFER_BYTES: usize = 256 << 10;
-
-pub struct TransportConfig {
-    pub chain: Arc<Chain>,
-    pub own_index: ValidatorIndex,
-    pub transport_seed: SecretSeed,
-    pub listen_address: SocketAddr,
-    pub protocol_version: u32,
-    pub max_message_bytes: usize,
-}
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum TransportEvent<'a> {
@@ -44,38 +43,78 @@ pub enum TransportEvent<'a> {
     /// Messages sent before this event may have been lost.
     Disconnected(ValidatorIndex),
     Message(ValidatorIndex, &'a [u8]),
+    /// One read from the socket, whether or not it completed a message.
+    Read {
+        peer: ValidatorIndex,
+        byte_count: usize,
+        /// The part that is TLS framing, length prefixes and heartbeats.
+        overhead_bytes: usize,
+    },
 }
 
-#[derive(Clone, Default)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum LogTopic {
+    Failure(ErrorKind),
+    PeerDuplicate,
+    OwnDuplicate,
+}
+
+#[derive(Clone)]
 struct Peer {
     /// The established connection.
     token: Option<Token>,
-    is_dialing: bool,
+    next_dial_at: Instant,
     /// Why the last connection or attempt failed. A repeated cause is not logged again.
     last_failure: Option<ErrorKind>,
+    next_log_times: BTreeMap<LogTopic, Instant>,
+    instances: InstanceHistory,
     link: LinkConditions,
+}
+
+impl Peer {
+    fn new(next_dial_at: Instant) -> Self {
+        let (token, last_failure, next_log_times, instances, link) = Default::default();
+        Self { token, next_dial_at, last_failure, next_log_times, instances, link }
+    }
+
+    /// Returns whether a line on `topic` is due, and if so starts a new interval.
+    fn try_log(&mut self, now: Instant, topic: LogTopic) -> bool {
+        let next_log_at = self.next_log_times.entry(topic).or_insert(now);
+        let is_due = now >= *next_log_at;
+        if is_due {
+            *next_log_at = now + LOG_INTERVAL;
+        }
+        is_due
+    }
 }
 
 /// The connections of one validator.
 pub struct Transport {
     own_index: ValidatorIndex,
+    instance_id: InstanceId,
+    /// Where the probe of the own address found another process with the own key.
+    original_address: Option<SocketAddr>,
     max_message_bytes: usize,
+    idle_timeout: Duration,
     poll: Poll,
     events: Events,
     waker: Arc<Waker>,
     listener: TcpListener,
     tls: TlsContext,
-    dialer: Dialer,
+    resolver: Resolver,
     /// Tokens are never reused, so the first entry is the oldest connection.
     connections: BTreeMap<Token, Box<Connection>>,
     last_token: Token,
     peers: Vec<Peer>,
+    /// The peers whose connections are not read.
+    paused: BTreeSet<ValidatorIndex>,
     delayed: DelayQueue,
     /// Connections with bytes to read, each with whether the peer has closed it.
     readable: Vec<(Token, bool)>,
     writable: Vec<Token>,
     unreported_disconnects: Vec<ValidatorIndex>,
     read_buffer: Vec<u8>,
+    first_dial_at: Instant,
     next_maintenance_at: Instant,
     next_heartbeat_at: Instant,
     min_poll_interval: Duration,
@@ -85,13 +124,26 @@ pub struct Transport {
 
 impl Transport {
     pub fn bind(config: TransportConfig) -> io::Result<Self> {
+        Self::bind_with_options(config, TransportOptions::default())
+    }
+
+    pub fn bind_with_options(
+        config: TransportConfig,
+        options: TransportOptions,
+    ) -> io::Result<Self> {
         let poll = Poll::new()?;
         let waker = Arc::new(Waker::new(poll.registry(), WAKER)?);
         let mut listener = TcpListener::bind(config.listen_address)?;
         poll.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
         let validator_count = config.chain.committee().size();
+        let first_dial_at = Instant::now() + FIRST_PROBE_TIMEOUT;
+        let mut peers = vec![Peer::new(first_dial_at); validator_count];
+        peers[config.own_index.to_usize()].next_dial_at = Instant::now();
         Ok(Self {
             own_index: config.own_index,
+            instance_id: rand::random(),
+            original_address: None,
+            idle_timeout: options.idle_timeout,
             max_message_bytes: config.max_message_bytes,
             events: Events::with_capacity(2 * MAX_VALIDATORS),
             tls: TlsContext::new(
@@ -100,10 +152,11 @@ impl Transport {
                 config.protocol_version,
             )
             .map_err(io::Error::other)?,
-            dialer: Dialer::spawn(config.chain, waker.clone())?,
+            resolver: Resolver::new(&config.chain, options.resolve_name, waker.clone()),
             connections: BTreeMap::new(),
             last_token: WAKER,
-            peers: vec![Peer::default(); validator_count],
+            peers,
+            paused: BTreeSet::new(),
             delayed: DelayQueue::new(validator_count),
             readable: Vec::new(),
             writable: Vec::new(),
@@ -114,6 +167,7 @@ impl Transport {
             min_poll_interval: Duration::ZERO,
             last_wake_at: Instant::now(),
             sent_bytes: 0,
+            first_dial_at,
             poll,
             waker,
             listener,
@@ -128,6 +182,29 @@ impl Transport {
     /// Returns the bytes written to sockets, TLS overhead included, since the last call.
     pub fn take_sent_bytes(&mut self) -> u64 {
         std::mem::take(&mut self.sent_bytes)
+    }
+
+    /// Returns the memory that the send queue of `peer` takes.
+    pub fn count_unsent_bytes(&self, peer: ValidatorIndex) -> usize {
+        let token = self.peers[peer.to_usize()].token;
+        token.map_or(0, |token| self.connections[&token].count_unsent_bytes())
+    }
+
+    /// Returns whether two processes have recently connected with the key of `validator`.
+    pub fn has_duplicate_key(&self, validator: ValidatorIndex) -> bool {
+        self.peers[validator.to_usize()].instances.get_status(Instant::now()) != KeyStatus::Unique
+    }
+
+    /// Stops reading from exactly `peers`, so that TCP slows them and no message is lost. A paused
+    /// peer does not time out, and gets no new connection.
+    pub fn set_paused_peers(&mut self, peers: BTreeSet<ValidatorIndex>) {
+        let resumed = self.paused.difference(&peers);
+        for token in resumed.filter_map(|peer| self.peers[peer.to_usize()].token) {
+            if self.readable.iter().all(|&(other, _)| other != token) {
+                self.readable.push((token, false));
+            }
+        }
+        self.paused = peers;
     }
 
     /// Makes [`Self::poll`] sleep, within its timeout, until `interval` after the previous poll.
@@ -162,6 +239,9 @@ impl Transport {
     }
 
     /// Writes queued frames, waits up to `timeout` for activity, and reports what happened.
+    ///
+    /// Fails with [`ErrorKind::AlreadyExists`] if another process with the own key answers at the
+    /// own genesis address.
     pub fn poll(
         &mut self,
         timeout: Duration,
@@ -181,11 +261,7 @@ impl Transport {
             self.delayed.get_next_due_time().map_or(wake_at, |due_at| due_at.min(wake_at)),
         )?;
 
-        while let Some((peer, socket)) = self.dialer.poll_socket() {
-            if let Err(error) = socket.and_then(|socket| self.add_connection(socket, Some(peer))) {
-                self.record_failure(peer, &error);
-            }
-        }
+        self.handle_lookups();
         for (token, is_closed) in std::mem::take(&mut self.readable) {
             match self.read_connection(token, &mut handle_event) {
                 Ok(true) => self.readable.push((token, is_closed)),
@@ -197,7 +273,13 @@ impl Transport {
             }
         }
         self.report_disconnects(&mut handle_event);
-        Ok(())
+        let Some(address) = self.original_address else { return Ok(()) };
+        let cause = format!(
+            "another process with the key of validator {} answers at its peer_address {address}; \
+             two nodes with the same key would sign conflicting blocks",
+            self.own_index
+        );
+        Err(io::Error::new(ErrorKind::AlreadyExists, cause))
     }
 
     fn wait_for_events(&mut self, wake_at: Instant) -> io::Result<()> {
@@ -223,39 +305,6 @@ impl Transport {
         Ok(())
     }
 
-    fn accept_connections(&mut self) {
-        while let Ok((socket, address)) = self.listener.accept() {
-            let mut anonymous =
-                self.connections.iter().filter(|(_, connection)| connection.peer.is_none());
-            if let Some((&oldest, _)) =
-                anonymous.next().filter(|_| anonymous.count() + 1 >= MAX_HANDSHAKES)
-            {
-                self.connections.remove(&oldest);
-            }
-            if let Err(error) = self.add_connection(socket, None) {
-                debug!(%address, %error, "cannot accept a connection");
-            }
-        }
-    }
-
-    fn add_connection(
-        &mut self,
-        mut socket: TcpStream,
-        dialed: Option<ValidatorIndex>,
-    ) -> io::Result<()> {
-        socket.set_nodelay(true)?;
-        self.last_token.0 += 1;
-        self.poll.registry().register(
-            &mut socket,
-            self.last_token,
-            Interest::READABLE | Interest::WRITABLE,
-        )?;
-        let session = self.tls.start_session(dialed.is_some()).map_err(io::Error::other)?;
-        self.connections
-            .insert(self.last_token, Box::new(Connection::new(socket, session, dialed)));
-        Ok(())
-    }
-
     /// Returns whether the socket may hold more bytes.
     fn read_connection(
         &mut self,
@@ -263,36 +312,39 @@ impl Transport {
         handle_event: &mut impl FnMut(TransportEvent),
     ) -> io::Result<bool> {
         let Some(connection) = self.connections.get_mut(&token) else { return Ok(false) };
-        let has_more = connection.read_socket(&mut self.read_buffer)?;
-        if !connection.is_established && !connection.session.is_handshaking() {
-            let is_expected =
-                |peer: &_| connection.peer.map_or(*peer < self.own_index, |dialed| dialed == *peer);
-            let peer = self.tls.identify_peer(&connection.session).filter(is_expected);
-            let peer =
-                peer.ok_or_else(|| io::Error::other("the key belongs to an unexpected validator"))?;
-            (connection.peer, connection.is_established) = (Some(peer), true);
-            if let Some(replaced) = self.peers[peer.to_usize()].token {
-                self.close_connection(replaced, ErrorKind::ConnectionReset.into());
-            }
-            let state = &mut self.peers[peer.to_usize()];
-            *state = Peer { token: Some(token), link: state.link, ..Peer::default() };
-            self.report_disconnects(handle_event);
-            handle_event(TransportEvent::Connected(peer));
+        let established_peer = connection.get_established_peer();
+        if established_peer.is_some_and(|peer| self.paused.contains(&peer)) {
+            return Ok(false);
         }
-        let connection =
-            self.connections.get_mut(&token).expect("only another connection was closed");
-        if let Some(peer) = connection.peer.filter(|_| connection.is_established) {
+        let byte_count = connection.read_socket(&mut self.read_buffer)?;
+        if established_peer.is_none() {
+            self.writable.push(token);
+            self.advance_handshake(token, handle_event)?;
+        }
+        if byte_count > 0
+            && let Some(connection) = self.connections.get_mut(&token)
+            && let Some(peer) = connection.get_established_peer()
+        {
             connection.last_received_at = Instant::now();
-            connection.drain_messages(self.max_message_bytes, |message| {
+            let result = connection.drain_messages(self.max_message_bytes, |message| {
                 handle_event(TransportEvent::Message(peer, message));
-            })?;
+            });
+            let overhead_bytes = connection.take_overhead();
+            handle_event(TransportEvent::Read { peer, byte_count, overhead_bytes });
+            result?;
         }
-        Ok(has_more)
+        Ok(byte_count == READ_BUFFER_BYTES)
     }
 
     fn queue_frame(&mut self, token: Token, frame: Frame) {
-        self.connections.get_mut(&token).expect("a peer's token is open").queue_frame(frame);
-        self.writable.push(token);
+        let connection = self.connections.get_mut(&token).expect("a peer's token is open");
+        // A connection with queued frames is in `writable`, or waits for its socket's event.
+        if connection.count_unsent_bytes() == 0 {
+            self.writable.push(token);
+        }
+        if let Err(error) = connection.queue_frame(frame) {
+            self.close_connection(token, error);
+        }
     }
 
     fn write_connections(&mut self, now: Instant) {
@@ -314,25 +366,37 @@ impl Transport {
         self.next_maintenance_at = now + MAINTENANCE_INTERVAL;
         // A failed accept, as when descriptors run out, raises no further event.
         self.accept_connections();
-        let is_idle = |connection: &Connection| now >= connection.last_received_at + IDLE_TIMEOUT;
-        while let Some((&token, _)) =
-            self.connections.iter().find(|(_, connection)| is_idle(connection))
-        {
-            self.close_connection(token, ErrorKind::TimedOut.into());
-        }
-        for (peer, index) in self.peers.iter_mut().zip(0..).skip(self.own_index.to_usize() + 1) {
-            if peer.token.is_none() && !std::mem::replace(&mut peer.is_dialing, true) {
-                self.dialer.dial_peer(ValidatorIndex(index));
-            }
-        }
+        self.close_expired_connections(now);
+        self.dial_peers(now);
         if now >= self.next_heartbeat_at {
-            self.next_heartbeat_at = now + HEARTBEAT_INTERVAL;
-            for (&token, connection) in &mut self.connections {
-                if connection.is_established && !std::mem::take(&mut connection.has_sent) {
-                    connection.queue_frame(Frame::new(&[]));
-                    self.writable.push(token);
+            self.next_heartbeat_at = now + self.idle_timeout / HEARTBEATS_PER_IDLE_TIMEOUT;
+            for token in Vec::from_iter(self.peers.iter().filter_map(|peer| peer.token)) {
+                let connection = self.connections.get_mut(&token).expect("a peer's token is open");
+                if !std::mem::take(&mut connection.has_sent) {
+                    self.queue_frame(token, Frame::new(&[]));
                 }
             }
+        }
+    }
+
+    fn close_expired_connections(&mut self, now: Instant) {
+        let mut expired = Vec::new();
+        for (&token, connection) in &mut self.connections {
+            // The handshake measures the link: the first message follows it by a round trip.
+            let timeout = match connection.handshake_duration {
+                Some(duration) => {
+                    (self.idle_timeout + duration).min(MAX_IDLE_TIMEOUT_FACTOR * self.idle_timeout)
+                }
+                None => MAX_ATTEMPTS_PER_PEER * self.idle_timeout,
+            };
+            if connection.get_established_peer().is_some_and(|peer| self.paused.contains(&peer)) {
+                connection.last_received_at = now;
+            } else if now >= connection.last_received_at + timeout {
+                expired.push(token);
+            }
+        }
+        for token in expired {
+            self.close_connection(token, ErrorKind::TimedOut.into());
         }
     }
 
@@ -341,18 +405,29 @@ impl Transport {
         let Some(peer) = connection.peer else {
             return debug!(%error, "an inbound handshake failed");
         };
-        if connection.is_established {
+        if connection.handshake_duration.is_some() {
             self.peers[peer.to_usize()].token = None;
             self.delayed.discard_frames(peer);
             self.unreported_disconnects.push(peer);
+        }
+        if self.connections.range(token..).all(|(_, later)| later.peer != Some(peer)) {
+            self.schedule_redial(peer);
         }
         self.record_failure(peer, &error);
     }
 
     fn record_failure(&mut self, peer: ValidatorIndex, error: &io::Error) {
+        let now = Instant::now();
+        if peer == self.own_index {
+            // Many networks do not route a host's public address back to it.
+            debug!(%error, "cannot probe the own peer_address");
+            return self.finish_probe(now);
+        }
         let state = &mut self.peers[peer.to_usize()];
-        state.is_dialing = false;
-        if state.last_failure.replace(error.kind()) != Some(error.kind()) {
+        if state.last_failure != Some(error.kind())
+            && state.try_log(now, LogTopic::Failure(error.kind()))
+        {
+            state.last_failure = Some(error.kind());
             warn!(%peer, %error, "no connection to a validator");
         }
     }

@@ -100,6 +100,19 @@ define_limits! {
     blob_chunk_bytes: (backfill_checkpoints + 1) * MAX_CHECKPOINT_BYTES..=2 << 20,
     /// The ranges of commits that are being downloaded or await their turn.
     catch_up_ranges: 1..=8,
+
+    /// The estimated CPU time that each peer may cost, beside one full block per round.
+    peer_us_per_second: 4_000..=8_000,
+    /// The further CPU time that the peers in need share.
+    peer_pool_us_per_second: 20_000..=200_000,
+    /// The unused CPU time that a peer can save for its messages, and again for its requests.
+    peer_burst_us: 1_000..=10_000,
+    /// The queued messages of a throttled peer. A node stops reading before it reaches this.
+    peer_deferred_bytes: 16 << 20..=32 << 20,
+    /// The queued requests of one peer. Past this, the oldest are dropped.
+    peer_request_bytes: 32 << 10..=256 << 10,
+    /// A peer's requests wait while this much is unsent to it.
+    peer_unsent_bytes: 1..=2 << 20,
 }
 
 impl Default for Limits {

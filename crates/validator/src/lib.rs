@@ -19,6 +19,7 @@ mod error;
 mod evaluator;
 mod mempool;
 mod message;
+mod peer_budget;
 mod recovery;
 mod replication;
 mod sequencer;
@@ -35,6 +36,8 @@ pub use evaluator::{
 };
 pub use mempool::{Batch, BatchOutcome};
 pub use message::*;
+pub use peer_budget::PeerUsage;
+pub use peer_budget::cost::estimate_answer_bytes;
 pub use recovery::RecoveryPlan;
 pub use replication::{Acknowledgement, Fragment, PayloadPosition, ReplicationMessage};
 pub use sequencer::{Effect, Sequencer, extract_votes};

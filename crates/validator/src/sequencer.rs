@@ -20,6 +20,7 @@ use tracing::{debug, warn};
 
 use crate::backlog::{EvaluationBacklog, LogBacklog};
 use crate::mempool::Mempool;
+use crate::peer_budget::{PeerBudgets, cost};
 use crate::recovery::Recovery;
 use crate::replication::{Planner, Replicator, Witness};
 use crate::startup::Replay;
@@ -47,7 +48,7 @@ pub enum Effect<Ticket> {
     Log(LogCommand),
     Archive(ArchiveCommand),
     Evaluate(EvaluatorInput),
-    /// Send `peer` the result of [`crate::serve_request`]. A busy host may drop the request.
+    /// Send `peer` the result of [`crate::serve_request`].
     Serve {
         peer: ValidatorIndex,
         request: SyncRequest,
@@ -60,6 +61,7 @@ pub struct Sequencer<Ticket> {
     chain: Arc<Chain>,
     own_index: ValidatorIndex,
     consensus: Consensus,
+    budgets: PeerBudgets,
     mempool: Mempool<Ticket>,
     planner: Planner,
     replicator: Replicator,
@@ -119,6 +121,7 @@ impl<Ticket> Sequencer<Ticket> {
         let mut sequencer = Self {
             own_index,
             consensus,
+            budgets: PeerBudgets::new(chain.clone(), now),
             mempool: Mempool::new(chain.committee(), *chain.limits()),
             planner: Planner::new(chain.committee(), own_index, receipt_target),
             replicator: Replicator::default(),
@@ -152,6 +155,7 @@ impl<Ticket> Sequencer<Ticket> {
 
     /// Reports a new connection. It may replace one whose end was not reported.
     pub fn handle_connected(&mut self, now: Duration, peer: ValidatorIndex) {
+        self.budgets.charge_input(peer, cost::CONNECTION_COST);
         self.set_connected(now, peer, true);
         self.send_recovery_query(peer);
         self.consensus.handle_connected(now, peer);
@@ -164,6 +168,7 @@ impl<Ticket> Sequencer<Ticket> {
 
     fn set_connected(&mut self, now: Duration, peer: ValidatorIndex, is_connected: bool) {
         self.is_connected[peer.to_usize()] = is_connected;
+        self.budgets.clear_queues(peer);
         self.synchronizer.set_connected(peer, is_connected);
         self.planner.set_connected(peer, is_connected);
         self.next_tick_at = now;
@@ -205,6 +210,7 @@ impl<Ticket> Sequencer<Ticket> {
 
     /// Acts on the inputs since the last call. `unix_time_ms` only labels an own block.
     pub fn advance(&mut self, now: Duration, unix_time_ms: u64) {
+        self.advance_budgets(now);
         self.advance_consensus(now);
         let is_tick = now >= self.next_tick_at;
         if is_tick || self.synchronizer.has_work() {
@@ -234,6 +240,7 @@ impl<Ticket> Sequencer<Ticket> {
     pub fn get_next_timeout(&self, now: Duration) -> Duration {
         [
             self.consensus.get_next_timeout(now),
+            self.budgets.get_next_timeout(),
             self.pacing.get_next_timeout(now),
             self.replicator.next_send_at(),
             self.log.get_sync_time(self.chain.limits()),
@@ -309,10 +316,6 @@ impl<Ticket> Sequencer<Ticket> {
 
     fn is_backlog_full(&self) -> bool {
         self.count_backlog_bytes() > self.chain.limits().backlog_bytes
-    }
-
-    fn send_message(&mut self, to: ValidatorIndex, message: PeerMessage) {
-        self.effects.push_back(Effect::Send { to, message });
     }
 
     fn resolve_tickets(

@@ -1,22 +1,130 @@
-//! Routes the messages of other validators.
+//! Routes the messages of other validators, within each one's budget.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use proofledger_types::ValidatorIndex;
+use proofledger_consensus::Message;
+use proofledger_types::{ValidatorIndex, decode};
+use tracing::debug;
 
 use super::{Effect, Sequencer};
-use crate::PeerMessage;
+use crate::peer_budget::cost;
+use crate::{LogCommand, PeerMessage, PeerUsage, SyncRequest};
 
 impl<Ticket> Sequencer<Ticket> {
-    /// Handles a message from the authenticated validator `from`.
+    /// Handles a message from the authenticated validator `from`. A request, and any message of a
+    /// throttled peer, is queued for [`Self::advance`].
     pub fn handle_message(&mut self, now: Duration, from: ValidatorIndex, message: PeerMessage) {
+        if let Some(message) = self.budgets.admit_message(from, message) {
+            self.route_message(now, from, message);
+        }
+    }
+
+    /// Like [`Self::handle_message`]. A malformed message is charged and ignored.
+    pub fn handle_encoded_message(&mut self, now: Duration, from: ValidatorIndex, bytes: &[u8]) {
+        match decode(bytes) {
+            Ok(message) => self.handle_message(now, from, message),
+            Err(error) => {
+                debug!(peer = %from, %error, "ignoring a malformed message");
+                self.budgets.charge_input(from, cost::estimate_malformed(bytes.len()));
+            }
+        }
+    }
+
+    /// Charges `peer` for a socket read, of which `overhead_bytes` belong to no message.
+    pub fn charge_read(&mut self, peer: ValidatorIndex, byte_count: usize, overhead_bytes: usize) {
+        self.budgets.charge_input(peer, cost::estimate_read(byte_count, overhead_bytes));
+    }
+
+    /// Charges `peer` for the measured `cpu_time` of an [`Effect::Serve`] beyond its estimate. The
+    /// size of a stored item, which is read whole, is not known in advance.
+    pub fn charge_served(
+        &mut self,
+        peer: ValidatorIndex,
+        request: SyncRequest,
+        cpu_time: Duration,
+    ) {
+        let byte_count = cost::estimate_answer_bytes(self.chain.limits(), request);
+        let excess = cpu_time.as_nanos() as cost::Cost - cost::estimate_answer(byte_count);
+        self.budgets.charge_answer(peer, excess.max(0), 0);
+    }
+
+    /// Reports, before [`Self::advance`], the bytes that are queued or being served for each peer.
+    /// A host without send queues need not call it.
+    pub fn update_unsent_bytes(&mut self, count_bytes: impl Fn(ValidatorIndex) -> usize) {
+        self.budgets.update_unsent_bytes(count_bytes);
+    }
+
+    /// Returns the peers from which the host should not read until the next [`Self::advance`].
+    /// Otherwise their messages are dropped past `peer_deferred_bytes`.
+    pub fn get_throttled_peers(&self) -> BTreeSet<ValidatorIndex> {
+        let peers = self.budgets.iter_backlogged_peers();
+        peers.filter(|&peer| self.budgets.is_throttled(peer)).collect()
+    }
+
+    /// Iterates in the order of the committee.
+    pub fn iter_peer_usages(&self) -> impl Iterator<Item = PeerUsage> {
+        self.budgets.iter_usages()
+    }
+
+    /// Handles the queued messages that their senders can afford.
+    pub(super) fn advance_budgets(&mut self, now: Duration) {
+        self.budgets.refill_balances(now, self.consensus.highest_round());
+        for peer in Vec::from_iter(self.budgets.iter_backlogged_peers()) {
+            while let Some(message) = self.budgets.poll_message(peer) {
+                self.route_message(now, peer, message);
+            }
+        }
+    }
+
+    pub(super) fn send_message(&mut self, to: ValidatorIndex, message: PeerMessage) {
+        match message {
+            PeerMessage::Consensus(Message::FetchResponse(_)) | PeerMessage::RecoveryAnswer(_) => {
+                self.charge_answer(to, cost::count_bytes(&message));
+            }
+            // Catch-up chooses its peers and paces itself, so their chunks are prepaid.
+            PeerMessage::SyncRequest(request) => {
+                let byte_count = cost::estimate_answer_bytes(self.chain.limits(), request);
+                self.budgets.refund_cost(to, cost::estimate_answer(byte_count));
+            }
+            _ => {}
+        }
+        self.effects.push_back(Effect::Send { to, message });
+    }
+
+    fn charge_answer(&mut self, peer: ValidatorIndex, byte_count: usize) {
+        self.budgets.charge_answer(peer, cost::estimate_answer(byte_count), byte_count);
+    }
+
+    /// Only a broadcast block waits for [`Self::advance`]. The other messages are settled at once:
+    /// an answer is charged before the next request, and accepted blocks are refunded.
+    fn route_consensus_message(&mut self, now: Duration, from: ValidatorIndex, message: Message) {
+        let fetched_count = match &message {
+            Message::Block(_) => return self.consensus.handle_message(now, from, message),
+            Message::FetchResponse(envelopes) => envelopes.len(),
+            _ => 0,
+        };
+        let first_effect_index = self.effects.len();
+        self.consensus.handle_message(now, from, message);
+        self.advance_consensus(now);
+        let costs = self.effects.range(first_effect_index..).filter_map(|effect| match effect {
+            Effect::Log(LogCommand::AppendBlock(envelope)) => {
+                Some(cost::estimate_fetched_block(envelope.block.encoded_len()))
+            }
+            _ => None,
+        });
+        self.budgets.refund_cost(from, costs.take(fetched_count).sum());
+    }
+
+    fn route_message(&mut self, now: Duration, from: ValidatorIndex, message: PeerMessage) {
         match message {
             PeerMessage::Consensus(_) if self.is_backlog_full() => {}
-            PeerMessage::Consensus(message) => self.consensus.handle_message(now, from, message),
+            PeerMessage::Consensus(message) => self.route_consensus_message(now, from, message),
             PeerMessage::Replication(message) => self.handle_replication(now, from, message),
             PeerMessage::RecoveryQuery => self.answer_recovery_query(from),
             PeerMessage::RecoveryAnswer(answer) => self.handle_recovery_answer(now, from, answer),
             PeerMessage::SyncRequest(request) => {
+                self.charge_answer(from, cost::estimate_answer_bytes(self.chain.limits(), request));
                 self.effects.push_back(Effect::Serve { peer: from, request });
             }
             PeerMessage::SyncResponse(response) => {

@@ -5,6 +5,7 @@ mod cluster;
 mod corruption;
 mod durable_cluster;
 mod overload;
+mod peer_budget;
 mod peer_messages;
 mod promises;
 mod recovery;

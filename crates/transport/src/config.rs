@@ -1,0 +1,33 @@
+//! The parameters of a transport.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use proofledger_types::{Chain, SecretSeed, ValidatorIndex};
+
+use crate::resolver::{ResolveName, resolve_with_system};
+
+pub struct TransportConfig {
+    pub chain: Arc<Chain>,
+    pub own_index: ValidatorIndex,
+    pub transport_seed: SecretSeed,
+    pub listen_address: SocketAddr,
+    pub protocol_version: u32,
+    pub max_message_bytes: usize,
+}
+
+/// What tests replace. A node uses the default.
+#[derive(Clone)]
+pub struct TransportOptions {
+    /// A connection is closed after this long without received bytes, plus the duration of its
+    /// handshake. The other timeouts are multiples of it.
+    pub idle_timeout: Duration,
+    pub resolve_name: ResolveName,
+}
+
+impl Default for TransportOptions {
+    fn default() -> Self {
+        Self { idle_timeout: Duration::from_secs(10), resolve_name: Arc::new(resolve_with_system) }
+    }
+}

@@ -1,0 +1,239 @@
+//! From a dial or an accept to an established connection.
+
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use mio::net::TcpStream;
+use mio::{Interest, Token};
+use proofledger_types::{MAX_VALIDATORS, ValidatorIndex};
+use tracing::{debug, error};
+
+use super::{LogTopic, MAX_ATTEMPTS_PER_PEER, Transport, TransportEvent};
+use crate::connection::Connection;
+use crate::instance::{Hello, KeyStatus};
+
+/// The delay before a process that was refused as a duplicate dials that peer again.
+const REFUSAL_DELAY: Duration = Duration::from_secs(2);
+
+impl Transport {
+    /// Dials the higher validators that are not connected, and probes the own address.
+    ///
+    /// A pending attempt may be slow or lost. So it stays open, and another one starts beside it
+    /// after each idle timeout.
+    pub(super) fn dial_peers(&mut self, now: Instant) {
+        for peer in (self.own_index.0..self.peers.len() as u16).map(ValidatorIndex) {
+            let state = &mut self.peers[peer.to_usize()];
+            if state.token.is_none() && now >= state.next_dial_at && !self.paused.contains(&peer) {
+                state.next_dial_at = now + self.idle_timeout;
+                if self.has_connection(peer) {
+                    self.record_failure(peer, &ErrorKind::TimedOut.into());
+                }
+                if let Err(error) = self.dial_peer(peer) {
+                    self.schedule_redial(peer);
+                    self.record_failure(peer, &error);
+                }
+            }
+        }
+    }
+
+    /// Returns whether a connection to `peer` is established or being dialed.
+    fn has_connection(&self, peer: ValidatorIndex) -> bool {
+        self.connections.values().any(|connection| connection.peer == Some(peer))
+    }
+
+    /// The own address is probed only once per idle timeout.
+    pub(super) fn schedule_redial(&mut self, peer: ValidatorIndex) {
+        if peer != self.own_index {
+            self.peers[peer.to_usize()].next_dial_at = Instant::now();
+        }
+    }
+
+    fn dial_peer(&mut self, peer: ValidatorIndex) -> io::Result<()> {
+        let Some(address) = self.resolver.choose_address(peer)? else { return Ok(()) };
+        self.add_connection(TcpStream::connect(address)?, address, Some(peer))
+    }
+
+    pub(super) fn handle_lookups(&mut self) {
+        while let Some((peer, result)) = self.resolver.poll_lookup() {
+            match result {
+                Ok(false) => {}
+                Ok(true) => {
+                    self.next_maintenance_at = Instant::now();
+                    self.peers[peer.to_usize()].next_dial_at = self.next_maintenance_at;
+                }
+                Err(_) if self.peers[peer.to_usize()].token.is_some() => {}
+                Err(error) => {
+                    if !self.has_connection(peer) {
+                        self.schedule_redial(peer);
+                    }
+                    self.record_failure(peer, &error);
+                }
+            }
+        }
+    }
+
+    /// Ends the wait of the first dials for the probe of the own address.
+    pub(super) fn finish_probe(&mut self, now: Instant) {
+        for peer in self.peers.iter_mut().filter(|peer| peer.next_dial_at == self.first_dial_at) {
+            (peer.next_dial_at, self.next_maintenance_at) = (now, now);
+        }
+    }
+
+    pub(super) fn accept_connections(&mut self) {
+        while let Ok((socket, address)) = self.listener.accept() {
+            self.evict_handshake();
+            if let Err(error) = self.add_connection(socket, address, None) {
+                debug!(%address, %error, "cannot accept a connection");
+            }
+        }
+    }
+
+    /// At the limit of unauthenticated connections, closes the oldest one of the IP address that
+    /// has the most. A flood from elsewhere then cannot displace a slow handshake.
+    fn evict_handshake(&mut self) {
+        let max_count = MAX_VALIDATORS.max(self.peers.len() * MAX_ATTEMPTS_PER_PEER as usize / 2);
+        let anonymous = self.connections.iter().filter(|(_, connection)| connection.peer.is_none());
+        if self.connections.len() < max_count || anonymous.clone().count() < max_count {
+            return;
+        }
+        let mut counts_and_oldest = BTreeMap::new();
+        for (&token, connection) in anonymous {
+            counts_and_oldest.entry(connection.address.ip()).or_insert((0, token)).0 += 1;
+        }
+        if let Some((_, token)) = counts_and_oldest.into_values().max() {
+            self.connections.remove(&token);
+        }
+    }
+
+    fn add_connection(
+        &mut self,
+        mut socket: TcpStream,
+        address: SocketAddr,
+        dialed: Option<ValidatorIndex>,
+    ) -> io::Result<()> {
+        socket.set_nodelay(true)?;
+        self.last_token.0 += 1;
+        let interest = Interest::READABLE | Interest::WRITABLE;
+        self.poll.registry().register(&mut socket, self.last_token, interest)?;
+        let session = self.tls.start_session(dialed.is_some()).map_err(io::Error::other)?;
+        let mut connection = Box::new(Connection::new(socket, address, session, dialed));
+        if let Some(peer) = dialed {
+            let recipient_status = self.peers[peer.to_usize()].instances.get_status(Instant::now());
+            connection.queue_hello(Hello { instance_id: self.instance_id, recipient_status })?;
+        }
+        self.connections.insert(self.last_token, connection);
+        Ok(())
+    }
+
+    /// Establishes or closes the connection if its [`Hello`] has arrived.
+    pub(super) fn advance_handshake(
+        &mut self,
+        token: Token,
+        handle_event: &mut impl FnMut(TransportEvent),
+    ) -> io::Result<()> {
+        let (now, own_index) = (Instant::now(), self.own_index);
+        let connection = self.connections.get_mut(&token).expect("the caller read from it");
+        if connection.session.is_handshaking() {
+            return Ok(());
+        }
+        let (dialed, address) = (connection.peer, connection.address);
+        let peer = (self.tls.identify_peer(&connection.session))
+            .filter(|&peer| dialed.map_or(peer <= own_index, |dialed| dialed == peer))
+            .ok_or_else(|| io::Error::other("the key belongs to an unexpected validator"))?;
+        let Some(hello) = connection.take_hello()? else {
+            // Another attempt that completed before the reply would replace this one at the peer.
+            if dialed.is_some() {
+                let reply_timeout = self.idle_timeout + (now - connection.last_received_at);
+                self.peers[peer.to_usize()].next_dial_at = now + reply_timeout;
+                self.cancel_other_attempts(token, peer);
+            }
+            return Ok(());
+        };
+        if self.paused.contains(&peer) {
+            return Err(io::Error::new(ErrorKind::QuotaExceeded, "the peer is over its budget"));
+        }
+
+        let state = &mut self.peers[peer.to_usize()];
+        let status = match peer == own_index {
+            true => KeyStatus::Unique,
+            false => {
+                state.instances.observe_instance(now, hello.instance_id, state.token.is_some())
+            }
+        };
+        if dialed.is_none() {
+            connection
+                .queue_hello(Hello { instance_id: self.instance_id, recipient_status: status })?;
+            self.sent_bytes += connection.write_socket()? as u64;
+        }
+        if peer == own_index {
+            self.connections.remove(&token);
+            self.handle_probe(now, hello, address, dialed.is_some());
+            return Ok(());
+        }
+        self.log_duplicates(now, peer, address, status, hello.recipient_status);
+        if status == KeyStatus::Refused || hello.recipient_status == KeyStatus::Refused {
+            self.connections.remove(&token);
+            self.peers[peer.to_usize()].next_dial_at = now + REFUSAL_DELAY;
+        } else {
+            self.establish_connection(now, token, peer);
+            self.report_disconnects(handle_event);
+            handle_event(TransportEvent::Connected(peer));
+        }
+        Ok(())
+    }
+
+    fn cancel_other_attempts(&mut self, token: Token, peer: ValidatorIndex) {
+        self.connections.retain(|&other, attempt| other == token || attempt.peer != Some(peer));
+    }
+
+    fn establish_connection(&mut self, now: Instant, token: Token, peer: ValidatorIndex) {
+        if let Some(replaced) = self.peers[peer.to_usize()].token {
+            let cause = "the peer opened another connection";
+            self.close_connection(replaced, io::Error::new(ErrorKind::ConnectionReset, cause));
+        }
+        self.cancel_other_attempts(token, peer);
+        let connection = self.connections.get_mut(&token).expect("only others were closed");
+        connection.peer = Some(peer);
+        connection.handshake_duration = Some(now - connection.last_received_at);
+        let state = &mut self.peers[peer.to_usize()];
+        (state.token, state.last_failure) = (Some(token), None);
+    }
+
+    /// Handles a connection whose other end has proved that it holds the own key. Of two such
+    /// processes, the one that is not at the genesis address stops.
+    fn handle_probe(&mut self, now: Instant, hello: Hello, address: SocketAddr, is_dialer: bool) {
+        let state = &mut self.peers[self.own_index.to_usize()];
+        if hello.instance_id == self.instance_id {
+            self.finish_probe(now);
+        } else if is_dialer {
+            self.original_address = Some(address);
+        } else {
+            state.instances.record_duplicate(now);
+            if state.try_log(now, LogTopic::OwnDuplicate) {
+                error!(%address, "another process uses this validator's key; it will stop itself");
+            }
+        }
+    }
+
+    fn log_duplicates(
+        &mut self,
+        now: Instant,
+        peer: ValidatorIndex,
+        address: SocketAddr,
+        peer_status: KeyStatus,
+        own_status: KeyStatus,
+    ) {
+        let state = &mut self.peers[peer.to_usize()];
+        if peer_status != KeyStatus::Unique && state.try_log(now, LogTopic::PeerDuplicate) {
+            let other_address = state.token.map(|token| self.connections[&token].address);
+            let other_address = other_address.map(tracing::field::display);
+            error!(%peer, %address, other_address, "two processes connect with the same key");
+        }
+        // A faulty peer can make this up, so it is no reason to stop.
+        if own_status != KeyStatus::Unique && state.try_log(now, LogTopic::OwnDuplicate) {
+            error!(%peer, "a peer reports that another process uses this validator's key");
+        }
+    }
+}

@@ -1,0 +1,7 @@
+//! Transports on loopback, driven from one thread.
+
+mod connections;
+mod duplicate_keys;
+mod name_lookups;
+mod network;
+mod slow_links;

@@ -1,0 +1,219 @@
+//! Limits the CPU time, memory and answers that each peer can cost.
+//!
+//! Each peer has a token bucket of estimated CPU time. It is filled at a guaranteed rate, by the
+//! cost of a full block in each round, and from a pool that the peers in need share equally. The
+//! messages of a peer with an empty bucket wait in order, and the host stops reading more.
+//! Requests also wait until the earlier answers have been sent.
+
+mod account;
+pub(crate) mod cost;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use proofledger_types::{Chain, Round, ValidatorIndex};
+use tracing::warn;
+
+use crate::PeerMessage;
+use account::Account;
+pub use account::PeerUsage;
+use cost::Cost;
+
+const REFILL_INTERVAL: Duration = Duration::from_millis(10);
+/// A peer is logged at most once in this time.
+const LOG_INTERVAL: Duration = Duration::from_secs(10);
+/// Shorter throttling within one interval is an ordinary burst.
+const MIN_LOGGED_TIME: Duration = Duration::from_secs(1);
+
+pub(crate) struct PeerBudgets {
+    chain: Arc<Chain>,
+    /// The limit of each balance.
+    capacity: Cost,
+    accounts: Vec<Account>,
+    /// Includes every peer that is throttled or has queued requests.
+    backlogged: BTreeSet<ValidatorIndex>,
+    refilled_at: Duration,
+    refilled_round: Round,
+    next_log_at: Duration,
+}
+
+impl PeerBudgets {
+    pub fn new(chain: Arc<Chain>, now: Duration) -> Self {
+        let capacity = 1000 * chain.limits().peer_burst_us as Cost;
+        let account =
+            Account { message_balance: capacity, answer_balance: capacity, ..Account::default() };
+        Self {
+            capacity,
+            accounts: vec![account; chain.committee().size()],
+            backlogged: BTreeSet::new(),
+            refilled_at: now,
+            refilled_round: 0,
+            next_log_at: now + LOG_INTERVAL,
+            chain,
+        }
+    }
+
+    pub fn iter_usages(&self) -> impl Iterator<Item = PeerUsage> {
+        self.accounts.iter().map(|account| account.usage)
+    }
+
+    pub fn iter_backlogged_peers(&self) -> impl Iterator<Item = ValidatorIndex> {
+        self.backlogged.iter().copied()
+    }
+
+    pub fn is_throttled(&self, peer: ValidatorIndex) -> bool {
+        self.accounts[peer.to_usize()].is_throttled()
+    }
+
+    pub fn get_next_timeout(&self) -> Option<Duration> {
+        (!self.backlogged.is_empty()).then_some(self.refilled_at + REFILL_INTERVAL)
+    }
+
+    /// Returns `message` if it is to be handled now, and otherwise queues it.
+    pub fn admit_message(
+        &mut self,
+        peer: ValidatorIndex,
+        message: PeerMessage,
+    ) -> Option<PeerMessage> {
+        let (account, byte_count) =
+            (&mut self.accounts[peer.to_usize()], cost::count_bytes(&message));
+        if !account.is_throttled() {
+            return self.charge_message(peer, message, byte_count);
+        }
+        let max_bytes = self.chain.limits().peer_deferred_bytes;
+        account.usage.dropped_count +=
+            account.deferred.push_message(message, byte_count, max_bytes);
+        None
+    }
+
+    /// Returns `message` unless it is a request, which is queued.
+    fn charge_message(
+        &mut self,
+        peer: ValidatorIndex,
+        message: PeerMessage,
+        byte_count: usize,
+    ) -> Option<PeerMessage> {
+        self.charge_input(peer, cost::estimate_message(&message, byte_count));
+        if !cost::is_request(&message) {
+            return Some(message);
+        }
+        let account = &mut self.accounts[peer.to_usize()];
+        let max_bytes = self.chain.limits().peer_request_bytes;
+        account.usage.dropped_count +=
+            account.requests.push_message(message, byte_count, max_bytes);
+        self.backlogged.insert(peer);
+        None
+    }
+
+    /// Returns the next queued message or request that `peer` can afford.
+    pub fn poll_message(&mut self, peer: ValidatorIndex) -> Option<PeerMessage> {
+        let index = peer.to_usize();
+        while self.accounts[index].message_balance > 0
+            && let Some((message, byte_count)) = self.accounts[index].deferred.pop_message()
+        {
+            if let Some(message) = self.charge_message(peer, message, byte_count) {
+                return Some(message);
+            }
+        }
+        let account = &mut self.accounts[index];
+        if account.answer_balance > 0
+            && account.unsent_bytes + account.new_answer_bytes
+                < self.chain.limits().peer_unsent_bytes
+            && let Some((request, _)) = account.requests.pop_message()
+        {
+            return Some(request);
+        }
+        account.new_answer_bytes = 0;
+        if !account.is_throttled() && account.requests.is_empty() {
+            self.backlogged.remove(&peer);
+        }
+        None
+    }
+
+    /// Messages never outlive their connection. A debt does.
+    pub fn clear_queues(&mut self, peer: ValidatorIndex) {
+        let account = &mut self.accounts[peer.to_usize()];
+        (account.deferred, account.requests) = Default::default();
+    }
+
+    pub fn charge_input(&mut self, peer: ValidatorIndex, cost: Cost) {
+        let account = &mut self.accounts[peer.to_usize()];
+        account.message_balance -= cost;
+        account.usage.cpu_time += Duration::from_nanos(cost as u64);
+        if account.is_throttled() {
+            self.backlogged.insert(peer);
+        }
+    }
+
+    pub fn charge_answer(&mut self, peer: ValidatorIndex, cost: Cost, byte_count: usize) {
+        let account = &mut self.accounts[peer.to_usize()];
+        account.answer_balance -= cost;
+        account.usage.cpu_time += Duration::from_nanos(cost as u64);
+        account.new_answer_bytes += byte_count;
+        self.backlogged.insert(peer);
+    }
+
+    /// Returns to `peer` the cost of data that this validator needed.
+    pub fn refund_cost(&mut self, peer: ValidatorIndex, cost: Cost) {
+        self.accounts[peer.to_usize()].add_credit(cost, self.capacity);
+    }
+
+    pub fn update_unsent_bytes(&mut self, count_bytes: impl Fn(ValidatorIndex) -> usize) {
+        for &peer in &self.backlogged {
+            self.accounts[peer.to_usize()].unsent_bytes = count_bytes(peer);
+        }
+    }
+
+    /// Adds the credit for the time and the rounds since the last refill.
+    pub fn refill_balances(&mut self, now: Duration, round: Round) {
+        let elapsed = now.saturating_sub(self.refilled_at);
+        if elapsed < REFILL_INTERVAL {
+            return;
+        }
+        let (limits, capacity) = (self.chain.limits(), self.capacity);
+        let compute_credit =
+            |us_per_second: usize| elapsed.as_micros() as Cost * us_per_second as Cost / 1000;
+        let round_count = round.saturating_sub(self.refilled_round).min(u32::MAX.into()) as Cost;
+        let guaranteed_credit = compute_credit(limits.peer_us_per_second)
+            + round_count * cost::estimate_round(&self.chain);
+        (self.refilled_at, self.refilled_round) = (now, round);
+        for account in &mut self.accounts {
+            if account.is_throttled() || account.answer_balance <= 0 && !account.requests.is_empty()
+            {
+                account.usage.throttled_time += elapsed;
+            }
+            account.add_credit(guaranteed_credit, capacity);
+        }
+
+        // Max-min fairness: what a peer with a small deficit leaves goes to the others.
+        let mut pool = compute_credit(limits.peer_pool_us_per_second);
+        let mut recipients: Vec<_> =
+            self.accounts.iter_mut().filter(|account| account.get_deficit(capacity) > 0).collect();
+        recipients.sort_by_key(|account| -account.get_deficit(capacity));
+        while let Some(account) = recipients.pop() {
+            let credit = account.get_deficit(capacity).min(pool / (recipients.len() as Cost + 1));
+            account.add_credit(credit, capacity);
+            pool -= credit;
+        }
+        if now >= self.next_log_at {
+            self.next_log_at = now + LOG_INTERVAL;
+            self.log_throttled_peers();
+        }
+    }
+
+    fn log_throttled_peers(&mut self) {
+        let mut peers = Vec::new();
+        for (index, Account { usage, logged_usage, .. }) in self.accounts.iter_mut().enumerate() {
+            if usage.throttled_time >= logged_usage.throttled_time + MIN_LOGGED_TIME
+                || usage.dropped_count > logged_usage.dropped_count
+            {
+                peers.push(index);
+            }
+            *logged_usage = *usage;
+        }
+        if !peers.is_empty() {
+            warn!(?peers, "throttling validators that flood this one or are catching up from it");
+        }
+    }
+}

@@ -1,0 +1,101 @@
+//! The estimated CPU time of what a peer can cause, in nanoseconds.
+//!
+//! Estimates keep the budget deterministic, and a descheduled thread does not inflate them.
+
+use proofledger_consensus::Message;
+use proofledger_types::{Chain, Limits};
+
+use crate::{PeerMessage, ReplicationMessage, SyncRequest};
+
+pub(crate) type Cost = i64;
+
+/// Decoding, routing and a short reply.
+const MESSAGE_COST: Cost = 2_000;
+/// A system call, and the pass of the event loop that it causes.
+const READ_COST: Cost = 10_000;
+/// A byte of framing: the smallest TLS record has 22.
+const OVERHEAD_BYTE_COST: Cost = 16;
+/// Hashing a whole prefix, and a pass over the committee.
+const REPLICATION_COST: Cost = 8_000;
+/// A signature that is verified alone.
+const SIGNATURE_COST: Cost = 60_000;
+const BATCHED_SIGNATURE_COST: Cost = 20_000;
+/// Looking up the blocks of one request, or the summaries of one inventory.
+const LOOKUP_COST: Cost = 100_000;
+/// A TLS handshake, and the latest own block that follows it.
+pub(crate) const CONNECTION_COST: Cost = 2_000_000;
+/// A commit summary without ignored blocks, rounded up.
+const SUMMARY_BYTES: usize = 64;
+
+/// A byte costs 1 ns: half in the kernel and TLS, and half for copying and hashing it.
+fn estimate_half(byte_count: usize) -> Cost {
+    byte_count as Cost / 2
+}
+
+pub(crate) fn count_bytes(message: &PeerMessage) -> usize {
+    borsh::object_length(message).expect("collection lengths fit in 32 bits")
+}
+
+pub(crate) fn estimate_read(byte_count: usize, overhead_bytes: usize) -> Cost {
+    READ_COST + estimate_half(byte_count) + OVERHEAD_BYTE_COST * overhead_bytes as Cost
+}
+
+/// A message may fail at its last byte, after thousands of small blocks were hashed.
+pub(crate) fn estimate_malformed(byte_count: usize) -> Cost {
+    MESSAGE_COST + 8 * byte_count as Cost
+}
+
+/// The cost of a received message, apart from its answer.
+pub(super) fn estimate_message(message: &PeerMessage, byte_count: usize) -> Cost {
+    let work = match message {
+        PeerMessage::Consensus(Message::Block(_)) | PeerMessage::RecoveryAnswer(_) => {
+            SIGNATURE_COST
+        }
+        PeerMessage::Consensus(Message::FetchResponse(envelopes)) => {
+            SIGNATURE_COST + BATCHED_SIGNATURE_COST * envelopes.len() as Cost
+        }
+        PeerMessage::Replication(ReplicationMessage::Ping | ReplicationMessage::Pong) => 0,
+        PeerMessage::Replication(_) => REPLICATION_COST,
+        PeerMessage::SyncResponse(_) => LOOKUP_COST,
+        // Small fields decode more slowly than a payload.
+        PeerMessage::Consensus(Message::FetchRequest(_) | Message::HistoryRequest { .. })
+        | PeerMessage::RecoveryQuery
+        | PeerMessage::SyncRequest(_) => 2 * byte_count as Cost,
+    };
+    MESSAGE_COST + estimate_half(byte_count) + work
+}
+
+/// Returns whether `message` asks for an answer that can be much larger than itself.
+pub(super) fn is_request(message: &PeerMessage) -> bool {
+    matches!(
+        message,
+        PeerMessage::Consensus(Message::FetchRequest(_) | Message::HistoryRequest { .. })
+            | PeerMessage::RecoveryQuery
+            | PeerMessage::SyncRequest(_)
+    )
+}
+
+/// The cost of building and sending an answer, or of receiving a requested one.
+pub(crate) fn estimate_answer(byte_count: usize) -> Cost {
+    LOOKUP_COST + 2 * estimate_half(byte_count)
+}
+
+/// Returns the size that is reserved for the answer to `request` before it is read from disk.
+pub fn estimate_answer_bytes(limits: &Limits, request: SyncRequest) -> usize {
+    match request {
+        SyncRequest::Inventory { .. } => limits.catch_up_items * SUMMARY_BYTES,
+        SyncRequest::Chunk { .. } => limits.blob_chunk_bytes,
+    }
+}
+
+/// What one block adds to the cost of a fetch response.
+pub(crate) fn estimate_fetched_block(byte_count: usize) -> Cost {
+    BATCHED_SIGNATURE_COST + 2 * estimate_half(byte_count)
+}
+
+/// The cost of the full block that an honest peer may send in each round.
+pub(super) fn estimate_round(chain: &Chain) -> Cost {
+    let Limits { block_target_bytes, round_target_bytes, .. } = *chain.limits();
+    let byte_count = block_target_bytes.min(round_target_bytes / chain.committee().size());
+    READ_COST + MESSAGE_COST + SIGNATURE_COST + 2 * estimate_half(byte_count)
+}

@@ -1,0 +1,170 @@
+//! A peer that floods pays for it alone.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use proofledger_consensus::{Block, BlockEnvelope, BlockQuery, MAX_PAYLOAD_BYTES, Message};
+use proofledger_types::*;
+use proofledger_validator::*;
+
+use crate::cluster::*;
+
+const TARGET: ValidatorIndex = ValidatorIndex(0);
+/// It does not run, so the quorum needs every other validator.
+const FLOODER: ValidatorIndex = ValidatorIndex(3);
+const PING: PeerMessage = PeerMessage::Replication(ReplicationMessage::Ping);
+
+fn sign_block(network: &Network, signer: ValidatorIndex, byte_count: usize) -> BlockEnvelope {
+    let (key, payload) = (&network.keys[signer.to_usize()].signing_key, vec![0; byte_count]);
+    Arc::new(Block::sign(&network.chain, key, FLOODER, 1, 0, &[], payload.into())).into()
+}
+
+/// Starts a cluster whose target holds a block of the largest size from the flooder.
+fn start_cluster(network: &Network) -> Cluster<'_> {
+    let mut cluster = Cluster::start(network, 3);
+    let block = Message::Block(sign_block(network, FLOODER, MAX_PAYLOAD_BYTES));
+    run_flood_step(&mut cluster, &PeerMessage::Consensus(block), 1);
+    cluster
+}
+
+/// Delivers `count` copies of `message`, and returns what the target sends to the flooder.
+fn run_flood_step(cluster: &mut Cluster, message: &PeerMessage, count: usize) -> Vec<PeerMessage> {
+    let build_packet = |_| Packet { from: FLOODER, to: TARGET, message: message.clone() };
+    cluster.packets.extend((0..count).map(build_packet));
+    cluster.run_step();
+    let replies =
+        cluster.packets.iter().filter(|packet| (packet.from, packet.to) == (TARGET, FLOODER));
+    replies.map(|packet| packet.message.clone()).collect()
+}
+
+fn get_usage(cluster: &Cluster, peer: ValidatorIndex) -> PeerUsage {
+    cluster.validators[0].sequencer.iter_peer_usages().nth(peer.to_usize()).unwrap()
+}
+
+fn count_recovery_answers(replies: &[PeerMessage]) -> usize {
+    replies.iter().filter(|reply| matches!(reply, PeerMessage::RecoveryAnswer(_))).count()
+}
+
+fn list_messages(network: &Network) -> Vec<PeerMessage> {
+    let query = BlockQuery { round: 1, author: FLOODER, digest: None };
+    let forged = sign_block(network, TARGET, 0);
+    let consensus = [
+        Message::Block(sign_block(network, FLOODER, MAX_PAYLOAD_BYTES)),
+        Message::Block(forged.clone()),
+        Message::FetchResponse(vec![forged; 3]),
+        Message::FetchRequest(vec![query]),
+        Message::HistoryRequest { known_rounds: vec![0; 4] },
+    ];
+    let start = PayloadPosition { round: 5, offset: 0 };
+    let fragment = Fragment { start, provider_count: 0, bytes: vec![0].into() };
+    let replication = [
+        ReplicationMessage::Ping,
+        ReplicationMessage::Pong,
+        ReplicationMessage::Fragment { fragment, sync_delay_ms: 0 },
+        ReplicationMessage::Acknowledgement(Acknowledgement {
+            end: start,
+            digest: Digest::default(),
+        }),
+    ];
+    let blob = BlobId::SnapshotCheckpoint;
+    let mut messages = run_flood_step(&mut start_cluster(network), &PeerMessage::RecoveryQuery, 1);
+    messages.retain(|message| matches!(message, PeerMessage::RecoveryAnswer(_)));
+    messages.extend(consensus.map(PeerMessage::Consensus));
+    messages.extend(replication.map(PeerMessage::Replication));
+    messages.extend([
+        PeerMessage::RecoveryQuery,
+        PeerMessage::SyncRequest(SyncRequest::Inventory { start: 1 }),
+        PeerMessage::SyncRequest(SyncRequest::Chunk { blob, offset: 0 }),
+        PeerMessage::SyncResponse(SyncResponse::Chunk { blob, offset: 0, bytes: None }),
+    ]);
+    messages
+}
+
+#[test]
+fn flood_of_any_message_is_limited_and_throttles_only_its_sender() {
+    let network = Network::new(&[1; 4]);
+    for message in list_messages(&network) {
+        let name = format!("{:.60}", format!("{message:?}"));
+        let mut cluster = start_cluster(&network);
+        let (start_round, end_time) = (cluster.get_round(), cluster.now + Duration::from_secs(1));
+        while cluster.now < end_time {
+            let replies = run_flood_step(&mut cluster, &message, 5000);
+            let byte_count = borsh::object_length(&replies).unwrap();
+            assert!(byte_count < 9 << 20, "{name} queued {byte_count} bytes at once");
+        }
+        let usage = get_usage(&cluster, FLOODER);
+        assert!(usage.cpu_time < Duration::from_millis(280), "{name}: {usage:?}");
+        assert!(usage.throttled_time.as_millis() > 500, "{name}: {usage:?}");
+        for peer in [1, 2].map(ValidatorIndex) {
+            assert_eq!(get_usage(&cluster, peer).throttled_time, Duration::ZERO, "{name}");
+        }
+        assert!(cluster.get_round() >= start_round + 10, "{name}");
+    }
+}
+
+#[test]
+fn burst_above_the_budget_is_delayed_and_not_lost() {
+    let network = Network::new(&[1; 4]);
+    let mut cluster = start_cluster(&network);
+    let pong_counts = Vec::from_iter((0..30).map(|step| {
+        let replies = run_flood_step(&mut cluster, &PING, if step == 0 { 30_000 } else { 0 });
+        let is_pong =
+            |reply: &_| matches!(reply, PeerMessage::Replication(ReplicationMessage::Pong));
+        replies.into_iter().filter(is_pong).count()
+    }));
+    assert!(pong_counts[0] < 10_000, "{pong_counts:?}");
+    assert_eq!(pong_counts.iter().sum::<usize>(), 30_000);
+    assert!(cluster.validators[0].sequencer.get_throttled_peers().is_empty());
+}
+
+#[test]
+fn request_waits_until_earlier_answers_are_sent() {
+    let network = Network::new(&[1; 4]);
+    let mut cluster = start_cluster(&network);
+    let query = PeerMessage::RecoveryQuery;
+    assert_eq!(count_recovery_answers(&run_flood_step(&mut cluster, &query, 2)), 1);
+    for (unsent_bytes, expected_count) in [(MAX_PAYLOAD_BYTES, 0), (0, 1)] {
+        let sequencer = &mut cluster.validators[0].sequencer;
+        sequencer.update_unsent_bytes(|_| unsent_bytes);
+        assert!(sequencer.get_throttled_peers().is_empty(), "its blocks must still be read");
+        assert_eq!(
+            count_recovery_answers(&run_flood_step(&mut cluster, &query, 0)),
+            expected_count
+        );
+    }
+}
+
+#[test]
+fn malformed_bytes_and_reads_are_charged_and_a_reconnection_keeps_the_debt() {
+    let network = Network::new(&[1; 4]);
+    let mut cluster = start_cluster(&network);
+    let sequencer = &mut cluster.validators[0].sequencer;
+    sequencer.handle_encoded_message(cluster.now, FLOODER, &vec![u8::MAX; 8 << 20]);
+    (0..10_000).for_each(|_| sequencer.charge_read(ValidatorIndex(1), 1, 0));
+    sequencer.handle_disconnected(cluster.now, FLOODER);
+    sequencer.handle_connected(cluster.now, FLOODER);
+    assert_eq!(sequencer.get_throttled_peers(), [ValidatorIndex(1), FLOODER].into());
+}
+
+#[test]
+fn many_flooders_share_one_pool_and_do_not_throttle_the_quorum() {
+    let stakes = [vec![100; 3], vec![1; 30]].concat();
+    let network = Network::new(&stakes);
+    let mut cluster = Cluster::start(&network, 3);
+    let message = PeerMessage::Consensus(Message::Block(sign_block(&network, TARGET, 0)));
+    for slot in 0..250 {
+        let submission = cluster.sign_body(cluster.build_proofs([slot]));
+        cluster.validators[1].start_request(cluster.now, vec![submission]);
+        let flooders = (3..33).flat_map(|index| [ValidatorIndex(index); 20]);
+        cluster.packets.extend(flooders.map(|from| Packet {
+            from,
+            to: TARGET,
+            message: message.clone(),
+        }));
+        cluster.run_step();
+    }
+    let usages = Vec::from_iter(cluster.validators[0].sequencer.iter_peer_usages());
+    let cpu_time: Duration = usages.iter().map(|usage| usage.cpu_time).sum();
+    assert!(cpu_time < cluster.now * 3 / 4, "{cpu_time:?} in {:?}", cluster.now);
+    assert!(usages[..3].iter().all(|usage| usage.throttled_time.is_zero()), "{usages:?}");
+}
