@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_types::{Chain, CommitIndex, Committee, Digest, Round, Stake, ValidatorIndex};
 
+use crate::leader_support::LeaderSupport;
 use crate::ranking::Ranking;
 use crate::reputation::Reputation;
 use crate::{Block, BlockRef, Commit};
@@ -22,6 +23,8 @@ pub struct CommitState {
     /// The highest committed block of each author.
     latest_blocks: Vec<LatestBlock>,
     reputation: Reputation,
+    /// Must be last, because its encoding runs to the end of the input.
+    leader_support: LeaderSupport,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -41,6 +44,7 @@ impl CommitState {
             committed: BTreeMap::new(),
             latest_blocks: vec![LatestBlock::default(); chain.committee().size()],
             reputation: Reputation::new(chain.committee()),
+            leader_support: LeaderSupport::default(),
         }
     }
 
@@ -69,9 +73,14 @@ impl CommitState {
         self.time_ms = self.time_ms.max(self.compute_median_time(chain.committee(), leader));
         self.leader_round = leader.round();
         self.committed = self.committed.split_off(&(self.get_floor(chain) + 1));
+        for indirect_leader in self.leader_support.count_commit(chain.committee(), commit) {
+            self.reputation.penalize_leader(indirect_leader, self.index);
+        }
         let first_leader = self.get_first_leader(chain, leader.round());
         if first_leader != leader.author() {
             self.reputation.penalize_leader(first_leader, self.index);
+        } else if chain.genesis().version >= 2 {
+            self.leader_support.add_leader(chain.committee(), leader);
         }
         if self.is_ranking_boundary(chain) {
             self.reputation.update_demoted(chain.committee(), self.index);

@@ -17,6 +17,7 @@ mod dag;
 mod fetch_server;
 mod fetcher;
 mod intake;
+mod leader_support;
 mod message;
 mod pacemaker;
 mod ranking;

@@ -7,7 +7,8 @@ use crate::Block;
 
 /// The weight of a citation by the whole committee.
 const TOTAL_WEIGHT: u128 = 1 << 20;
-/// For how many commits a first-ranked leader that was skipped has its score halved.
+/// For how many commits a first-ranked leader that was skipped, or committed only indirectly, has
+/// its score halved.
 const PENALTY_COMMITS: CommitIndex = 1000;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -8,8 +8,8 @@ use macro_rules_attribute::apply;
 
 use crate::{Amount, BlsPublicKey, BlsSignature, Digest, Period, PublicKey, Round, Stake};
 
-/// The version of genesis and, through the chain id, of every hashed and signed format.
-pub const GENESIS_VERSION: u32 = 1;
+/// The protocol version in which a new network starts. Every version from 1 on is supported.
+pub const GENESIS_VERSION: u32 = 2;
 /// The largest committee.
 pub const MAX_VALIDATORS: usize = 256;
 
@@ -160,7 +160,7 @@ pub struct Genesis {
 /// A genesis document that cannot found a chain.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum GenesisError {
-    #[error("genesis has format version {0}, but this build reads version {GENESIS_VERSION}")]
+    #[error("genesis has format version {0}, but this build reads versions 1 to {GENESIS_VERSION}")]
     UnsupportedVersion(u32),
     #[error("{name} is {value}, but must be from {} to {}", range.start(), range.end())]
     OutOfRange { name: &'static str, value: u64, range: RangeInclusive<u64> },
@@ -172,7 +172,7 @@ pub enum GenesisError {
 
 impl Genesis {
     pub(crate) fn validate(&self) -> Result<(), GenesisError> {
-        if self.version != GENESIS_VERSION {
+        if !(1..=GENESIS_VERSION).contains(&self.version) {
             return Err(GenesisError::UnsupportedVersion(self.version));
         }
         self.parameters.validate()?;

@@ -72,3 +72,32 @@ fn restarts_before_on_and_after_each_boundary_change_no_commit() {
     assert!(restarted.consensus.commit_state() == expected.consensus.commit_state());
     assert_eq!(list_demoted(&restarted.consensus).last(), Some(&2));
 }
+
+/// The attacker's leader block and vote miss one validator, and its next block omits a vote. Two
+/// certificates remain, so each round that it leads is committed only through an anchor.
+#[test]
+fn leader_that_is_always_committed_indirectly_is_demoted() {
+    let (mut dag, attacker) = (DagBuilder::with_rounds(4, 3), 3);
+    let mut observer = Observer::observe(&dag);
+    let (mut max_close_delay, mut late_count, mut was_demoted) = (0, 0, false);
+    for round in 4..2004 {
+        let [omits_leader, omits_vote] =
+            [1, 2].map(|age| dag.get_ranking(round - age)[0] == attacker);
+        let blocks = dag.add_round(|author, parent| match (author, parent) {
+            (2, 3) => !omits_leader && !omits_vote,
+            (3, 1) => !omits_vote,
+            _ => true,
+        });
+        observer.receive_blocks(&dag, &blocks);
+        was_demoted |= !list_demoted(&observer.consensus).is_empty();
+        let close_delay = round - observer.consensus.commit_state().leader_round();
+        max_close_delay = close_delay.max(max_close_delay);
+        // A deadline that is not closed in round D + 9 cannot be certified by round D + 10.
+        late_count += usize::from(close_delay > 9);
+    }
+    assert!(
+        was_demoted,
+        "nobody was demoted in 2000 rounds; max_close_delay is {max_close_delay} rounds, and \
+         {late_count} rounds D would be certified after D + 10"
+    );
+}

@@ -28,7 +28,8 @@ pub fn build_genesis(signatures: SignatureMode, stakes: &[Stake]) -> Genesis {
         slash_amount: 1000,
         eviction_miss_count: 3,
     };
-    SEED.build_genesis(parameters, stakes, &build_registry())
+    // The published test vectors are those of a version 1 chain.
+    Genesis { version: 1, ..SEED.build_genesis(parameters, stakes, &build_registry()) }
 }
 
 pub fn build_chain(signatures: SignatureMode, stakes: &[Stake]) -> Chain {
