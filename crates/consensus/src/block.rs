@@ -115,11 +115,15 @@ impl Block {
         payload: Bytes,
         get_signature: impl FnOnce(Digest) -> Signature,
     ) -> Self {
-        let content = (&header, Digest::hash_bytes(&payload));
-        let content_digest = Digest::hash_value("proofledger/v1/block-content", &content);
+        let content_digest = hash_content(&header, Digest::hash_bytes(&payload));
         let signature = get_signature(content_digest);
         let digest = Digest::hash_value("proofledger/v1/block", &(content_digest, signature));
         Self { header, payload, signature, content_digest, digest }
+    }
+
+    pub(crate) fn to_signed_header(&self) -> SignedHeader {
+        let payload_digest = Digest::hash_bytes(&self.payload);
+        SignedHeader { header: self.header.clone(), payload_digest, signature: self.signature }
     }
 
     pub fn header(&self) -> &BlockHeader {
@@ -229,6 +233,29 @@ impl BorshDeserialize for Block {
         let (header, payload, signature) = BorshDeserialize::deserialize_reader(reader)?;
         Ok(Self::assemble(header, payload, |_| signature))
     }
+}
+
+/// Shows that an author signed a block, without the payload.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct SignedHeader {
+    pub header: BlockHeader,
+    payload_digest: Digest,
+    signature: Signature,
+}
+
+impl SignedHeader {
+    pub fn is_valid(&self, chain: &Chain) -> bool {
+        let Some(author) = chain.get_validator(self.header.author) else { return false };
+        let message = &hash_content(&self.header, self.payload_digest).0;
+        let signed =
+            SignedMessage { public_key: author.public_key, message, signature: self.signature };
+        self.header.parent_ages.len() == chain.committee().size()
+            && chain.verify_signature(Domain::Block, &signed)
+    }
+}
+
+fn hash_content(header: &BlockHeader, payload_digest: Digest) -> Digest {
+    Digest::hash_value("proofledger/v1/block-content", &(header, payload_digest))
 }
 
 fn count_parents(ages: &[u8]) -> usize {

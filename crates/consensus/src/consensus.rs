@@ -20,6 +20,8 @@ pub const DEFAULT_LEADER_TIMEOUT: Duration = Duration::from_millis(250);
 /// While rounds stall, the latest own block is repeated at this interval, because a peer may have
 /// dropped it under overload and no newer block would make that peer fetch it.
 const REBROADCAST_INTERVAL: Duration = Duration::from_secs(1);
+/// The floor is announced this often while it rises by `gc_depth`.
+const ANNOUNCEMENTS_PER_GC_DEPTH: Round = 6;
 
 #[derive(Clone)]
 pub struct Config {
@@ -60,7 +62,7 @@ impl Consensus {
         let validator_count = config.chain.committee().size();
         let mut view = View::new(config.chain, config.own_index, state);
         restore_dag(now, &mut view, logged);
-        Self {
+        let mut consensus = Self {
             signing_key: config.signing_key,
             view,
             intake: Intake::new(validator_count),
@@ -68,13 +70,16 @@ impl Consensus {
             pacemaker: Pacemaker::new(validator_count, config.leader_timeout),
             unsynced_proposal: None,
             rebroadcast_at: now + REBROADCAST_INTERVAL,
-        }
+        };
+        consensus.handle_commits_synced(consensus.view.state.leader_round());
+        consensus
     }
 
     /// Handles a message from the authenticated committee member `from`. Blocks are only queued
     /// for [`Self::advance`], and invalid ones are dropped.
     pub fn handle_message(&mut self, now: Duration, from: ValidatorIndex, message: Message) {
         let (dag, server) = (&self.view.dag, &mut self.fetch_server);
+        let limits = self.view.chain.limits();
         match message {
             Message::Block(envelope) => self.queue_block(now, from, envelope, false),
             Message::FetchResponse(envelopes) => {
@@ -83,13 +88,35 @@ impl Consensus {
                     self.queue_block(now, from, envelope, true);
                 }
             }
-            Message::FetchRequest(queries) => {
+            Message::FetchRequest(mut queries) => {
+                queries.truncate(limits.fetch_queries);
                 let nodes = select_queried(dag, queries);
-                self.view.events.extend(server.build_response(now, dag, from, nodes));
+                self.view.events.extend(server.build_response(
+                    now,
+                    dag,
+                    from,
+                    limits.fetch_response_bytes,
+                    nodes,
+                ));
+            }
+            Message::Floor(floor) => _ = self.view.record_floor(from, floor),
+            Message::Equivocation(proof) => {
+                let (author, round) = (proof.author(), proof.round());
+                if self.view.equivocators.needs_proof(author, round)
+                    && proof.is_valid(&self.view.chain)
+                {
+                    self.view.record_equivocation(author, round, || Some(*proof));
+                }
             }
             Message::HistoryRequest { known_rounds } => {
                 let nodes = select_history(dag, known_rounds);
-                self.view.events.extend(server.build_response(now, dag, from, nodes));
+                self.view.events.extend(server.build_response(
+                    now,
+                    dag,
+                    from,
+                    limits.fetch_response_bytes,
+                    nodes,
+                ));
             }
         }
     }
@@ -105,11 +132,13 @@ impl Consensus {
         self.intake.queue_block(&mut self.view, received);
     }
 
-    /// Marks `peer` as connected and sends it the latest synced own block. It may be repeated.
+    /// Marks `peer` as connected and sends it what it may have missed. It may be repeated.
     pub fn handle_connected(&mut self, _now: Duration, peer: ValidatorIndex) {
         self.view.peers[peer.to_usize()].is_connected = true;
-        let message = self.build_own_block_message();
-        self.view.events.extend(message.map(|message| Event::Send { to: peer, message }));
+        let proofs = self.view.equivocators.iter_proofs(self.view.get_shared_floor());
+        let proofs = proofs.map(|proof| Message::Equivocation(proof.into()));
+        let messages = proofs.chain(self.build_progress_messages());
+        self.view.events.extend(messages.map(|message| Event::Send { to: peer, message }));
     }
 
     pub fn handle_disconnected(&mut self, _now: Duration, peer: ValidatorIndex) {
@@ -123,13 +152,18 @@ impl Consensus {
             self.intake.process_queue(now, &mut self.view);
         }
         // A commit raises the floor, which can release blocks, which can decide another commit.
-        self.intake.waiting.release_blocks(now, &mut self.view);
+        self.intake.release_blocks(now, &mut self.view);
         while self.view.commit_leaders() {
-            self.intake.waiting.release_blocks(now, &mut self.view);
+            self.intake.release_blocks(now, &mut self.view);
+        }
+        if self.view.has_equivocators() {
+            for proof in self.view.equivocators.take_due_proofs(self.view.get_shared_floor()) {
+                self.view.events.push_back(Event::Broadcast(Message::Equivocation(proof.into())));
+            }
         }
         self.intake.fetcher.send_requests(now, &mut self.view, &self.intake.waiting);
         if now >= self.rebroadcast_at {
-            self.broadcast_message(now, self.build_own_block_message());
+            self.broadcast_messages(now, self.build_progress_messages());
         }
     }
 
@@ -187,22 +221,34 @@ impl Consensus {
     pub fn handle_proposal_synced(&mut self, now: Duration) {
         let proposal = self.unsynced_proposal.take().expect("a proposal awaits its sync");
         // The envelope has parent digests only if a peer is unlikely to derive them.
-        self.broadcast_message(now, Some(Message::Block(proposal.envelope.clone())));
+        self.broadcast_messages(now, [Message::Block(proposal.envelope.clone())]);
         self.view.accept_proposal(now, proposal);
-        self.view.end_unshared_exclusions();
         self.advance(now);
     }
 
-    fn broadcast_message(&mut self, now: Duration, message: Option<Message>) {
-        let round_interval = self.view.chain.parameters().min_round_interval();
-        self.rebroadcast_at = now + round_interval + REBROADCAST_INTERVAL;
-        self.view.events.extend(message.map(Event::Broadcast));
+    /// Reports that the commits through the leader of `leader_round` are durable.
+    pub fn handle_commits_synced(&mut self, leader_round: Round) {
+        let gc_depth = self.view.chain.parameters().gc_depth;
+        let floor = leader_round.saturating_sub(gc_depth);
+        let floor = floor - floor % gc_depth.div_ceil(ANNOUNCEMENTS_PER_GC_DEPTH);
+        if self.view.record_floor(self.view.own_index, floor) {
+            self.view.events.push_back(Event::Broadcast(Message::Floor(floor)));
+        }
     }
 
-    fn build_own_block_message(&self) -> Option<Message> {
-        let View { dag, own_index, .. } = &self.view;
-        let node = dag.find_first(dag.get_accepted_round(*own_index), *own_index)?;
-        dag.expand_node(node).map(Message::Block)
+    fn broadcast_messages(&mut self, now: Duration, messages: impl IntoIterator<Item = Message>) {
+        let round_interval = self.view.chain.parameters().min_round_interval();
+        self.rebroadcast_at = now + round_interval + REBROADCAST_INTERVAL;
+        self.view.events.extend(messages.into_iter().map(Event::Broadcast));
+    }
+
+    /// Returns the own floor and the latest synced own block.
+    fn build_progress_messages(&self) -> impl Iterator<Item = Message> + use<> {
+        let View { dag, own_index, shared_floor, .. } = &self.view;
+        let floor = Some(shared_floor.get_announced(*own_index)).filter(|&floor| floor > 0);
+        let node = dag.find_first(dag.get_accepted_round(*own_index), *own_index);
+        let block = node.and_then(|node| dag.expand_node(node));
+        floor.map(Message::Floor).into_iter().chain(block.map(Message::Block))
     }
 
     /// Applies the next commit, which catch-up has authenticated, and emits no event for it.
@@ -244,6 +290,11 @@ impl Consensus {
         &self.view.state
     }
 
+    /// The round at or below which no block is accepted or required as a parent.
+    pub fn get_shared_floor(&self) -> Round {
+        self.view.get_shared_floor()
+    }
+
     /// The highest round of an accepted block.
     pub fn highest_round(&self) -> Round {
         self.view.dag.highest_round()
@@ -272,6 +323,6 @@ impl Consensus {
     }
 
     pub fn has_equivocated(&self, author: ValidatorIndex) -> bool {
-        self.view.get_peer(author).equivocation_round.is_some()
+        self.view.equivocators.has_ever_equivocated(author)
     }
 }

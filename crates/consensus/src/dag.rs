@@ -8,9 +8,6 @@ use proofledger_types::{Committee, Digest, Round, Stake, ValidatorIndex};
 
 use crate::{Block, BlockEnvelope, BlockQuery, BlockRef};
 
-/// The limit on the payload that is kept only to serve fetches.
-const MAX_RETAINED_BYTES: usize = 32 << 20;
-
 /// The location of a node: its round and its index in that round's order of acceptance.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct NodeId {
@@ -265,12 +262,12 @@ impl Dag {
     }
 
     /// Evicts the rounds below `min_round`, and as many more as needed to leave at most
-    /// `MAX_RETAINED_BYTES` of payload at or below `floor`.
-    pub fn evict_rounds(&mut self, min_round: Round, floor: Round) {
+    /// `max_bytes` of payload at or below `floor`.
+    pub fn evict_rounds(&mut self, min_round: Round, floor: Round, max_bytes: usize) {
         let mut byte_count = 0;
         let last_evicted = (min_round..=floor).rev().find(|&round| {
             byte_count += self.get_layer(round).map_or(0, |layer| layer.payload_bytes);
-            byte_count > MAX_RETAINED_BYTES
+            byte_count > max_bytes
         });
         let round = last_evicted.map_or(min_round, |round| round + 1);
         let count = round.saturating_sub(self.lowest_round).min(self.layers.len() as Round);

@@ -5,11 +5,8 @@ use std::time::Duration;
 use proofledger_types::{Round, ValidatorIndex};
 
 use crate::dag::{Dag, Node};
-use crate::fetcher::MAX_QUERIES;
 use crate::{BlockQuery, Event, Message};
 
-/// A response ends with the block that takes it to this size.
-const RESPONSE_BYTES: usize = 4 << 20;
 /// What one peer may fetch per second. Further requests in that second are ignored.
 const MAX_BYTES_PER_SECOND: usize = 32 << 20;
 /// The charge for looking up the blocks of one request.
@@ -36,6 +33,7 @@ impl FetchServer {
         now: Duration,
         dag: &Dag,
         peer: ValidatorIndex,
+        max_bytes: usize,
         mut nodes: impl Iterator<Item = &'a Node>,
     ) -> Option<Event> {
         let usage = &mut self.usages[peer.to_usize()];
@@ -46,7 +44,7 @@ impl FetchServer {
             return None;
         }
         let (mut envelopes, mut byte_count) = (Vec::new(), 0);
-        while byte_count < RESPONSE_BYTES
+        while byte_count < max_bytes
             && let Some(envelope) = nodes.find_map(|node| dag.expand_node(node))
         {
             byte_count += envelope.compute_size();
@@ -58,7 +56,7 @@ impl FetchServer {
 }
 
 pub(crate) fn select_queried(dag: &Dag, queries: Vec<BlockQuery>) -> impl Iterator<Item = &Node> {
-    queries.into_iter().take(MAX_QUERIES).filter_map(|query| Some(dag.find_node(query)?.1))
+    queries.into_iter().filter_map(|query| Some(dag.find_node(query)?.1))
 }
 
 /// Selects nothing if the requester's gap starts below the retained rounds: it could accept none

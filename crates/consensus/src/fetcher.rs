@@ -7,11 +7,9 @@ use proofledger_types::{Round, ValidatorIndex};
 
 use crate::dag::Blocker;
 use crate::view::View;
-use crate::waiting::{WaitingBlock, WaitingSet, get_near_limit};
+use crate::waiting::{Approval, WaitingBlock, WaitingSet, get_near_limit};
 use crate::{BlockEnvelope, BlockQuery, BlockRef, Event, Message};
 
-/// The limit on the queries in one request, and on the open queries that one source causes.
-pub(crate) const MAX_QUERIES: usize = 256;
 /// How long a missing parent may take to arrive by itself.
 const FETCH_DELAY: Duration = Duration::from_millis(25);
 const MIN_SWEEP_INTERVAL: Duration = Duration::from_millis(10);
@@ -20,13 +18,9 @@ const MAX_SWEEP_INTERVAL: Duration = Duration::from_millis(100);
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(300);
 const MAX_REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 /// A block or a round that has waited this long justifies the more expensive requests.
-const STALL_TIMEOUT: Duration = Duration::from_millis(500);
+pub(crate) const STALL_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long a peer that failed to deliver is asked after the others.
 const FAILURE_PENALTY: Duration = Duration::from_secs(30);
-/// The twins that one peer may supply for one position. Further twins are rate-limited rather
-/// than refused, because an honest peer's history can contain any number of them.
-pub(crate) const MAX_TWINS_PER_SOURCE: u32 = 2;
-const EXCESS_TWIN_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy)]
 struct Request {
@@ -42,19 +36,12 @@ struct HistoryRequest {
     is_answered: bool,
 }
 
-#[derive(Clone, Default)]
-struct SourceRecord {
-    failed_at: Option<Duration>,
-    next_excess_twin_at: Duration,
-}
-
 pub(crate) struct Fetcher {
     /// Rebuilt by each sweep, so a query disappears with the last block that needs it.
     requests: BTreeMap<BlockQuery, Request>,
     history_request: Option<HistoryRequest>,
-    sources: Vec<SourceRecord>,
-    /// The number of admitted twins by round, then by author and source.
-    twin_counts: BTreeMap<Round, BTreeMap<(ValidatorIndex, ValidatorIndex), u32>>,
+    /// When each peer last failed to deliver.
+    failure_times: Vec<Option<Duration>>,
     last_sweep_at: Duration,
     next_sweep_at: Option<Duration>,
 }
@@ -64,8 +51,7 @@ impl Fetcher {
         Self {
             requests: BTreeMap::new(),
             history_request: None,
-            sources: vec![SourceRecord::default(); validator_count],
-            twin_counts: BTreeMap::new(),
+            failure_times: vec![None; validator_count],
             last_sweep_at: Duration::ZERO,
             next_sweep_at: None,
         }
@@ -73,33 +59,6 @@ impl Fetcher {
 
     pub fn next_sweep_at(&self) -> Option<Duration> {
         self.next_sweep_at
-    }
-
-    /// Returns whether a block at an occupied position was requested and is within the limits.
-    pub fn admit_twin(
-        &mut self,
-        now: Duration,
-        twin: BlockRef,
-        source: ValidatorIndex,
-        floor: Round,
-    ) -> bool {
-        if !self.requests.contains_key(&twin.into())
-            && !self.requests.contains_key(&BlockQuery::for_position(twin))
-        {
-            return false;
-        }
-        self.twin_counts = self.twin_counts.split_off(&floor);
-        let round_counts = self.twin_counts.entry(twin.round).or_default();
-        let count = round_counts.entry((twin.author, source)).or_default();
-        let next_excess_twin_at = &mut self.sources[source.to_usize()].next_excess_twin_at;
-        if *count < MAX_TWINS_PER_SOURCE {
-            *count += 1;
-        } else if now >= *next_excess_twin_at {
-            *next_excess_twin_at = now + EXCESS_TWIN_INTERVAL;
-        } else {
-            return false;
-        }
-        true
     }
 
     /// A query by digest stays open until the parent digests arrive, so that it times out and
@@ -139,7 +98,7 @@ impl Fetcher {
         self.next_sweep_at = Some(now + MAX_SWEEP_INTERVAL);
         let previous_requests = std::mem::take(&mut self.requests);
         for request in previous_requests.values().filter(|request| request.is_expired(now)) {
-            self.sources[request.peer.to_usize()].failed_at = Some(now);
+            self.failure_times[request.peer.to_usize()] = Some(now);
         }
         let sources = self.rank_sources(now, view, waiting);
         let mut visited = BTreeSet::new();
@@ -169,7 +128,7 @@ impl Fetcher {
             .filter(|&peer| view.get_peer(peer).is_connected)
             .filter(|&peer| is_stalled || !view.is_excluded(peer))
             .filter_map(|peer| {
-                let failed_at = self.sources[peer.to_usize()].failed_at;
+                let failed_at = self.failure_times[peer.to_usize()];
                 let failed_at = failed_at.filter(|&time| now < time + FAILURE_PENALTY);
                 Some((failed_at, waiting.iter_source(peer).next()?.received.received_at, peer))
             })
@@ -188,11 +147,12 @@ impl Fetcher {
         peer: ValidatorIndex,
         visited: &mut BTreeSet<BlockRef>,
     ) -> Vec<BlockQuery> {
-        let (floor, near_limit) = (view.get_floor(), get_near_limit(view));
+        let (floor, near_limit) = (view.get_shared_floor(), get_near_limit(view));
         let mut queries = BTreeSet::new();
         let (mut stack, recent): (Vec<_>, Vec<_>) = waiting
             .iter_source(peer)
             .take_while(|block| block.received.envelope.block.round() <= near_limit)
+            .filter(|block| !block.is_twin)
             .partition(|block| now >= get_fetch_time(block));
         recent.into_iter().for_each(|block| self.schedule_sweep(now, view, block));
         // An unacceptable twin may occupy a parent's position, which only the digests reveal.
@@ -203,31 +163,44 @@ impl Fetcher {
         }
         stack.retain(|block| visited.insert(block.received.envelope.block.reference()));
         stack.reverse();
-        while queries.len() < MAX_QUERIES
-            && let Some(WaitingBlock { received, blocker }) = stack.pop()
+        let max_queries = view.chain.limits().fetch_queries;
+        while queries.len() < max_queries
+            && let Some(WaitingBlock { received, blocker, approval, .. }) = stack.pop()
         {
-            if *blocker == Blocker::UnknownDigests {
+            if *approval == Approval::OverBudget {
+                continue;
+            }
+            if *blocker == Some(Blocker::UnknownDigests) {
                 queries.insert(received.envelope.block.reference().into());
                 // The likely cause is a twin by a known equivocator. Asking now saves a round trip.
-                queries.extend(received.envelope.iter_parents().filter(|parent| {
-                    parent.round > floor
-                        && view.get_peer(parent.author).equivocation_round.is_some()
-                }));
+                queries.extend(
+                    received.envelope.iter_parents().filter(|parent| {
+                        parent.round > floor && view.is_equivocator(parent.author)
+                    }),
+                );
             }
             let parents = received.envelope.iter_parents();
             for parent in
                 parents.filter(|&parent| parent.round > floor && !view.dag.contains(parent))
             {
-                match waiting.find_block(parent) {
-                    Some(block) if visited.insert(block.received.envelope.block.reference()) => {
-                        stack.push(block);
-                    }
-                    Some(_) => {}
-                    None => _ = queries.insert(parent),
+                let Some(block) = waiting.find_block(parent) else {
+                    queries.insert(parent);
+                    continue;
+                };
+                let envelope = &block.received.envelope;
+                // The source of this parent may withhold its digests, but `peer` has them too.
+                if parent.digest.is_some()
+                    && envelope.parent_digests.is_none()
+                    && is_stalled(now, block)
+                {
+                    queries.insert(parent);
+                }
+                if visited.insert(envelope.block.reference()) {
+                    stack.push(block);
                 }
             }
         }
-        queries.into_iter().take(MAX_QUERIES).collect()
+        queries.into_iter().take(max_queries).collect()
     }
 
     /// Records that `query` is needed, and returns whether to send it to `peer` now.
@@ -257,7 +230,7 @@ impl Fetcher {
         waiting: &WaitingSet,
         sources: &[ValidatorIndex],
     ) {
-        let (floor, near_limit) = (view.get_floor(), get_near_limit(view));
+        let (floor, near_limit) = (view.get_shared_floor(), get_near_limit(view));
         let known_rounds: Vec<_> = (view.chain.committee().iter_validators())
             .map(|author| view.dag.get_accepted_round(author).max(floor))
             .collect();
@@ -275,7 +248,7 @@ impl Fetcher {
             return;
         };
         // Counting the request as failed makes the next one go to another peer.
-        self.sources[peer.to_usize()].failed_at = Some(now);
+        self.failure_times[peer.to_usize()] = Some(now);
         let message = Message::HistoryRequest { known_rounds: known_rounds.clone() };
         view.events.push_back(Event::Send { to: peer, message });
         self.history_request =
@@ -290,8 +263,8 @@ impl Request {
 }
 
 /// Only the parents of a broadcast block are likely to be in transit.
-fn get_fetch_time(WaitingBlock { received, blocker }: &WaitingBlock) -> Duration {
-    let is_immediate = received.is_fetched || *blocker == Blocker::UnknownDigests;
+fn get_fetch_time(WaitingBlock { received, blocker, .. }: &WaitingBlock) -> Duration {
+    let is_immediate = received.is_fetched || *blocker == Some(Blocker::UnknownDigests);
     received.received_at + if is_immediate { Duration::ZERO } else { FETCH_DELAY }
 }
 

@@ -2,16 +2,18 @@
 
 use std::time::Duration;
 
+use crate::equivocation_budget::EquivocationBudget;
 use crate::fetcher::Fetcher;
 use crate::verification_queue::VerificationQueue;
 use crate::view::View;
-use crate::waiting::{ReceivedBlock, WaitingBlock, WaitingSet, get_near_limit};
-use crate::{BlockEnvelope, BlockQuery};
+use crate::waiting::{Approval, ReceivedBlock, WaitingBlock, WaitingSet};
+use crate::{Block, BlockEnvelope, BlockQuery, EquivocationProof};
 
 pub(crate) struct Intake {
     pub queue: VerificationQueue,
     pub waiting: WaitingSet,
     pub fetcher: Fetcher,
+    budget: EquivocationBudget,
 }
 
 impl Intake {
@@ -20,13 +22,14 @@ impl Intake {
             queue: VerificationQueue::new(validator_count),
             waiting: WaitingSet::new(validator_count),
             fetcher: Fetcher::new(validator_count),
+            budget: EquivocationBudget::default(),
         }
     }
 
     pub fn queue_block(&mut self, view: &mut View, received: ReceivedBlock) {
         let BlockEnvelope { block, parent_digests } = &received.envelope;
         if block.check_structure(&view.chain).is_err()
-            || block.round() <= view.get_floor().min(view.get_signed_round(block.author()))
+            || block.round() <= view.get_shared_floor().min(view.get_signed_round(block.author()))
             || (block.round() <= view.get_signed_round(block.author())
                 && view.dag.contains(block.reference().into()))
             || parent_digests.as_ref().is_some_and(|digests| !block.has_parent_digests(digests))
@@ -35,7 +38,7 @@ impl Intake {
         }
         let now = received.received_at;
         self.queue.push_block(received);
-        if self.queue.is_full() {
+        if self.queue.byte_count() >= view.chain.limits().unverified_bytes {
             self.process_queue(now, view);
         }
     }
@@ -47,28 +50,63 @@ impl Intake {
         }
     }
 
-    fn admit_block(&mut self, now: Duration, view: &mut View, mut received: ReceivedBlock) {
-        let (reference, floor) = (received.envelope.block.reference(), view.get_floor());
+    fn admit_block(&mut self, now: Duration, view: &mut View, received: ReceivedBlock) {
+        let (reference, floor) = (received.envelope.block.reference(), view.get_shared_floor());
         if reference.round <= floor || view.dag.contains(reference.into()) {
             return;
         }
-        let position = BlockQuery::for_position(reference);
-        if let Some(earlier) = self.waiting.remove_block(reference) {
-            received = merge_copies(earlier, received);
-        } else if view.dag.contains(position) || self.waiting.find_block(position).is_some() {
-            view.record_equivocation(reference.author, reference.round);
-            if !self.fetcher.admit_twin(now, reference, received.source, floor) {
-                return;
+        let mut block = match self.waiting.remove_block(reference) {
+            Some(earlier) => {
+                WaitingBlock { received: merge_copies(earlier.received, received), ..earlier }
+            }
+            None => {
+                let is_twin = self.detect_equivocation(view, &received.envelope.block);
+                if is_twin && !received.is_fetched {
+                    return;
+                }
+                WaitingBlock { received, blocker: None, is_twin, approval: Approval::Pending }
+            }
+        };
+        // A twin is dropped unless it is approved, and must not be requested again at once.
+        if !block.is_twin {
+            self.fetcher.complete_requests(&block.received.envelope);
+        }
+        self.waiting.arrivals.extend(view.has_equivocators().then_some(reference));
+        match view.dag.resolve_block(&block.received.envelope, floor) {
+            Ok(resolved) if !block.lacks_approval(view) => view.accept_block(now, resolved),
+            resolution => {
+                block.blocker = resolution.err();
+                self.fetcher.schedule_sweep(now, view, &block);
+                self.waiting.insert_block(view, block);
             }
         }
-        self.fetcher.complete_requests(&received.envelope);
-        match view.dag.resolve_block(&received.envelope, floor) {
-            Ok(resolved) => view.accept_block(now, resolved),
-            Err(blocker) => {
-                let block = WaitingBlock { received, blocker };
-                self.fetcher.schedule_sweep(now, view, &block);
-                self.waiting.insert_block(block, get_near_limit(view));
+    }
+
+    /// Returns whether another block occupies the position of the new `block`.
+    fn detect_equivocation(&self, view: &mut View, block: &Block) -> bool {
+        let position = BlockQuery::for_position(block.reference());
+        let occupant = match (view.dag.find_node(position), self.waiting.find_block(position)) {
+            (Some((_, node)), _) => node.envelope.as_ref(),
+            (None, Some(waiting)) => Some(&waiting.received.envelope),
+            (None, None) => return false,
+        };
+        let occupant = occupant.map(|envelope| envelope.block.clone());
+        view.record_equivocation(block.author(), block.round(), || {
+            Some(EquivocationProof::new(&*occupant?, block))
+        });
+        true
+    }
+
+    /// Accepts the waiting blocks that have become acceptable.
+    pub fn release_blocks(&mut self, now: Duration, view: &mut View) {
+        let mut is_sweep = self.fetcher.next_sweep_at().is_some_and(|time| time <= now);
+        loop {
+            self.budget.approve_blocks(now, view, &mut self.waiting, is_sweep);
+            self.waiting.release_blocks(now, view);
+            if self.waiting.arrivals.is_empty() {
+                return;
             }
+            is_sweep = false;
         }
     }
 }

@@ -6,7 +6,8 @@
 //! 2. Carry out each [`Event`] from [`Consensus::poll_event`], in order.
 //! 3. If [`Consensus::get_proposal_round`] allows a block, call [`Consensus::propose`], append the
 //!    block to the log, sync the log and call [`Consensus::handle_proposal_synced`].
-//! 4. Wait for an input or for [`Consensus::get_next_timeout`].
+//! 4. After any sync of the log, call [`Consensus::handle_commits_synced`].
+//! 5. Wait for an input or for [`Consensus::get_next_timeout`].
 
 mod block;
 mod commit;
@@ -14,6 +15,8 @@ mod commit_state;
 mod committer;
 mod consensus;
 mod dag;
+mod equivocation;
+mod equivocation_budget;
 mod fetch_server;
 mod fetcher;
 mod intake;
@@ -24,6 +27,7 @@ mod ranking;
 mod reputation;
 mod restore;
 mod secured;
+mod shared_floor;
 mod verification_queue;
 mod view;
 mod waiting;
@@ -32,4 +36,5 @@ pub use block::{Block, BlockEnvelope, BlockError, BlockHeader, BlockRef, MAX_PAY
 pub use commit::Commit;
 pub use commit_state::CommitState;
 pub use consensus::{Config, Consensus, DEFAULT_LEADER_TIMEOUT};
+pub use equivocation::EquivocationProof;
 pub use message::{BlockQuery, Event, Message};

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_types::{Digest, Round, ValidatorIndex};
 
-use crate::{BlockEnvelope, BlockRef, Commit};
+use crate::{BlockEnvelope, BlockRef, Commit, EquivocationProof};
 
 /// A consensus message. An honest validator's encoding is never above 8 MiB.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -15,9 +15,14 @@ pub enum Message {
     /// Requests specific blocks.
     FetchRequest(Vec<BlockQuery>),
     /// Requests the blocks of each author `i` above `known_rounds[i]`, lowest rounds first.
-    HistoryRequest { known_rounds: Vec<Round> },
+    HistoryRequest {
+        known_rounds: Vec<Round>,
+    },
     /// Answers either request, possibly in part.
     FetchResponse(Vec<BlockEnvelope>),
+    /// The sender has synced commits that raise its floor to at least this round.
+    Floor(Round),
+    Equivocation(Box<EquivocationProof>),
 }
 
 /// Selects one block.

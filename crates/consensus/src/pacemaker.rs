@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use proofledger_types::{Round, Stake, ValidatorIndex};
+use proofledger_types::{Round, Stake, StakeTally, ValidatorIndex};
 
 use crate::BlockRef;
 use crate::dag::Node;
@@ -14,6 +14,12 @@ const MAX_BACKFILL_ROUNDS: Round = 20;
 const STALL_ROUNDS: Round = 8;
 const ROUNDS_PER_DOUBLING: Round = 3;
 const MAX_DOUBLINGS: Round = 6;
+/// From this many uncommitted rounds, the round interval doubles every
+/// `ROUNDS_PER_INTERVAL_DOUBLING` rounds, so the DAG grows with the logarithm of a stall's duration.
+const MAX_FULL_SPEED_ROUNDS: Round = 32;
+const ROUNDS_PER_INTERVAL_DOUBLING: Round = 8;
+/// No quorum builds this far above its last leader: the interval there is 2^28 times its minimum.
+pub(crate) const MAX_UNCOMMITTED_ROUNDS: Round = 256;
 
 pub(crate) struct Pacemaker {
     leader_timeout: Duration,
@@ -43,7 +49,8 @@ impl Pacemaker {
             return Some((round, paced_time));
         }
         let wait = ParentWait { view, now, round: round - 1, timeout: self.get_timeout(view) };
-        Some((round, wait.wait_for_leader().or_else(|| wait.wait_for_votes()).unwrap_or(now)))
+        let deadline = wait.wait_for_leader().or_else(|| wait.wait_for_votes());
+        Some((round, deadline.or_else(|| wait.wait_for_citable_quorum()).unwrap_or(now)))
     }
 
     /// Like [`Self::plan_proposal`], but without the waits for the leader and for votes.
@@ -53,7 +60,11 @@ impl Pacemaker {
             return Some((round, Duration::ZERO));
         }
         let quorum_time = view.dag.get_quorum_time(round - 1)?;
-        if view.chain.committee().exceeds_one_third(view.dag.get_author_stake(round)) {
+        let excess_rounds = round.saturating_sub(view.state.leader_round() + MAX_FULL_SPEED_ROUNDS);
+        let slowdown =
+            2_u32.saturating_pow(excess_rounds.div_ceil(ROUNDS_PER_INTERVAL_DOUBLING) as u32);
+        let (committee, stake) = (view.chain.committee(), view.dag.get_author_stake(round));
+        if committee.is_quorum(stake) || (slowdown == 1 && committee.exceeds_one_third(stake)) {
             return Some((round, Duration::ZERO));
         }
         // Both starting points are no earlier than the first honest block of the previous round.
@@ -61,14 +72,19 @@ impl Pacemaker {
             Some((last_round, proposed_at)) if last_round + 1 == round => proposed_at,
             _ => quorum_time,
         };
-        Some((round, interval_start + view.chain.parameters().min_round_interval()))
+        Some((round, interval_start + slowdown * view.chain.parameters().min_round_interval()))
     }
 
     /// Round k is passed over only if round k - 1 is decided, because its blocks are the votes
     /// and certificates that the two rounds below it need.
     fn select_round(&self, view: &View) -> Round {
         let (head_round, leader_round) = (view.dag.quorum_round() + 1, view.state.leader_round());
-        let last_round = view.get_own_round().max(self.signing_floor);
+        let mut last_round = view.get_own_round();
+        // Receipts rely on each own block descending from those less than `gc_depth` below it.
+        if last_round > view.dag.get_accepted_round(view.own_index) {
+            last_round += view.chain.parameters().gc_depth - 1;
+        }
+        let last_round = last_round.max(self.signing_floor);
         let round =
             last_round.max(leader_round).saturating_add(1).max(head_round.min(leader_round + 2));
         if head_round.saturating_sub(round) > MAX_BACKFILL_ROUNDS { head_round } else { round }
@@ -140,6 +156,17 @@ impl ParentWait<'_> {
         let ranking = self.view.state.iter_ranking(&self.view.chain, self.round);
         let mut absent = ranking.take_while(|&leader| self.find_citable(leader).is_none());
         absent.find_map(|leader| self.get_deadline(leader))
+    }
+
+    /// Waits while the expected blocks can spare the proposal from citing an equivocator.
+    fn wait_for_citable_quorum(&self) -> Option<Duration> {
+        let committee = self.view.chain.committee();
+        let citable =
+            committee.iter_validators().filter(|&author| self.find_citable(author).is_some());
+        if committee.is_quorum(StakeTally::from_validators(committee, citable).stake()) {
+            return None;
+        }
+        committee.iter_validators().filter_map(|author| self.get_deadline(author)).min()
     }
 
     /// Waits while the expected blocks can complete a quorum of votes, without equivocators, for

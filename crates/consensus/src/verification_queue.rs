@@ -8,8 +8,6 @@ use crate::Block;
 use crate::view::View;
 use crate::waiting::ReceivedBlock;
 
-/// A queue of this size is processed without waiting for the end of the burst of inputs.
-const MAX_QUEUED_BYTES: usize = 8 << 20;
 /// How long a broadcast block that nothing waits for may stay queued.
 const MAX_DELAY: Duration = Duration::from_millis(20);
 /// A smaller committee cannot fill a batch that is cheaper than single verification.
@@ -35,8 +33,8 @@ impl VerificationQueue {
         self.deadline
     }
 
-    pub fn is_full(&self) -> bool {
-        self.byte_count >= MAX_QUEUED_BYTES
+    pub fn byte_count(&self) -> usize {
+        self.byte_count
     }
 
     pub fn push_block(&mut self, received: ReceivedBlock) {
@@ -71,7 +69,13 @@ impl VerificationQueue {
         let messages: Vec<_> =
             self.iter_blocks().map(|block| block.to_signed_message(chain)).collect();
         if !chain.verify_signatures(Domain::Block, &messages) {
-            self.blocks.retain(|received| received.envelope.block.verify(chain).is_ok());
+            // A source with one invalid signature is faulty, so its other blocks are not checked.
+            let mut is_faulty = vec![false; chain.committee().size()];
+            self.blocks.retain(|ReceivedBlock { envelope, source, .. }| {
+                let is_faulty = &mut is_faulty[source.to_usize()];
+                *is_faulty = *is_faulty || envelope.block.verify(chain).is_err();
+                !*is_faulty
+            });
         }
         self.blocks.sort_by_key(|received| received.envelope.block.round());
         (self.byte_count, self.deadline) = (0, None);

@@ -4,20 +4,17 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use proofledger_types::{Chain, Round, StakeTally, ValidatorIndex};
+use proofledger_types::{Chain, Round, ValidatorIndex};
 
 use crate::committer::{Committer, linearize_history};
 use crate::dag::{Dag, Node, ResolvedBlock};
+use crate::equivocation::Equivocators;
 use crate::secured::SecuredTracker;
-use crate::{Block, Commit, CommitState, Event};
+use crate::shared_floor::SharedFloor;
+use crate::{Block, Commit, CommitState, EquivocationProof, Event};
 
 /// The rounds below the last committed leader that serve fetches, if `gc_depth` is smaller.
 const MIN_RETAINED_ROUNDS: Round = 100;
-/// The length of an equivocator's exclusion, in units of `gc_depth` rounds. It is finite because
-/// an honest validator that lost its disk may equivocate once.
-const EXCLUSION_DEPTHS: Round = 10;
-/// The rounds that peers get to discover twins, and again for their next blocks to arrive.
-const EXCLUSION_DELAY_ROUNDS: Round = 3;
 
 pub(crate) fn get_lowest_retained_round(chain: &Chain, state: &CommitState) -> Round {
     state.leader_round().saturating_sub(chain.parameters().gc_depth.max(MIN_RETAINED_ROUNDS)) + 1
@@ -28,9 +25,6 @@ pub(crate) struct Peer {
     pub is_connected: bool,
     /// The highest block with a valid signature, accepted or not.
     pub latest_block: Option<Arc<Block>>,
-    /// The highest round with known twins.
-    pub equivocation_round: Option<Round>,
-    excluded_until_round: Round,
 }
 
 pub(crate) struct View {
@@ -41,6 +35,8 @@ pub(crate) struct View {
     pub peers: Vec<Peer>,
     pub events: VecDeque<Event>,
     pub secured: SecuredTracker,
+    pub shared_floor: SharedFloor,
+    pub equivocators: Equivocators,
     committer: Committer,
 }
 
@@ -54,14 +50,17 @@ impl View {
             events: VecDeque::new(),
             committer: Committer::default(),
             secured: SecuredTracker::default(),
+            shared_floor: SharedFloor::new(chain.committee()),
+            equivocators: Equivocators::new(&chain),
             chain,
         };
         view.evict_old_rounds();
         view
     }
 
-    pub fn get_floor(&self) -> Round {
-        self.state.get_floor(&self.chain)
+    /// Returns the round at or below which no block is accepted or required as a parent.
+    pub fn get_shared_floor(&self) -> Round {
+        self.shared_floor.get_floor(self.state.get_floor(&self.chain))
     }
 
     pub fn get_peer(&self, validator: ValidatorIndex) -> &Peer {
@@ -78,10 +77,17 @@ impl View {
         self.get_signed_round(self.own_index).max(self.dag.get_accepted_round(self.own_index))
     }
 
+    pub fn has_equivocators(&self) -> bool {
+        !self.equivocators.is_empty(self.get_shared_floor())
+    }
+
+    pub fn is_equivocator(&self, author: ValidatorIndex) -> bool {
+        self.equivocators.contains(author, self.get_shared_floor())
+    }
+
     /// Returns whether `author` is another validator that equivocated recently.
     pub fn is_excluded(&self, author: ValidatorIndex) -> bool {
-        author != self.own_index
-            && self.dag.quorum_round() < self.get_peer(author).excluded_until_round
+        author != self.own_index && self.equivocators.is_excluded(author, self.get_shared_floor())
     }
 
     pub fn record_signed_block(&mut self, block: &Arc<Block>) {
@@ -90,35 +96,22 @@ impl View {
         }
     }
 
-    pub fn record_equivocation(&mut self, author: ValidatorIndex, round: Round) {
-        let peer = &mut self.peers[author.to_usize()];
-        peer.excluded_until_round =
-            self.dag.quorum_round() + EXCLUSION_DEPTHS * self.chain.parameters().gc_depth;
-        if peer.equivocation_round < Some(round) {
-            peer.equivocation_round = Some(round);
+    /// Records two blocks at one position. `build_proof` runs only if the proof is needed, which
+    /// one against this validator never is.
+    pub fn record_equivocation(
+        &mut self,
+        author: ValidatorIndex,
+        round: Round,
+        build_proof: impl FnOnce() -> Option<EquivocationProof>,
+    ) {
+        if self.equivocators.record_round(author, round) {
             self.events.push_back(Event::Equivocation { author, round });
         }
-    }
-
-    /// Ends each exclusion that no quorum shares. Validators that missed the twins, or forgot them
-    /// in a restart, cite the author, so every round that it leads would have a split vote.
-    pub fn end_unshared_exclusions(&mut self) {
-        let committee = self.chain.committee();
-        let round = self.dag.quorum_round().saturating_sub(EXCLUSION_DELAY_ROUNDS);
-        for author in committee.iter_validators() {
-            let twin_round = self.get_peer(author).equivocation_round.unwrap_or(0);
-            if !self.is_excluded(author)
-                || round <= twin_round.saturating_add(EXCLUSION_DELAY_ROUNDS)
-            {
-                continue;
-            }
-            let nodes = self.dag.get_nodes(round).iter();
-            let excluding = nodes.filter(|node| !node.has_strong_parent(author));
-            let tally =
-                StakeTally::from_validators(committee, excluding.map(|node| node.reference.author));
-            if !committee.is_quorum(tally.stake()) {
-                self.peers[author.to_usize()].excluded_until_round = 0;
-            }
+        if author != self.own_index
+            && self.equivocators.needs_proof(author, round)
+            && let Some(proof) = build_proof()
+        {
+            self.equivocators.add_proof(proof);
         }
     }
 
@@ -160,13 +153,24 @@ impl View {
         self.evict_old_rounds();
     }
 
+    /// Jumps to `state`, which a quorum has certified.
     pub fn replace_state(&mut self, state: CommitState) {
+        self.shared_floor.raise_floor(state.get_floor(&self.chain));
         (self.state, self.committer) = (state, Committer::default());
         self.evict_old_rounds();
     }
 
+    /// Returns whether `floor` is above the earlier announcements of `validator`.
+    pub fn record_floor(&mut self, validator: ValidatorIndex, floor: Round) -> bool {
+        let is_new =
+            self.shared_floor.record_announcement(self.chain.committee(), validator, floor);
+        self.evict_old_rounds();
+        is_new
+    }
+
     fn evict_old_rounds(&mut self) {
-        let min_round = get_lowest_retained_round(&self.chain, &self.state);
-        self.dag.evict_rounds(min_round, self.get_floor());
+        let floor = self.get_shared_floor();
+        let min_round = get_lowest_retained_round(&self.chain, &self.state).min(floor + 1);
+        self.dag.evict_rounds(min_round, floor, self.chain.limits().retained_bytes);
     }
 }

@@ -3,16 +3,22 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use proofledger_types::{Round, ValidatorIndex};
+use proofledger_types::{Digest, Round, ValidatorIndex};
 
 use crate::dag::Blocker;
+use crate::equivocation_budget::needs_approval;
 use crate::view::View;
-use crate::{BlockEnvelope, BlockQuery, BlockRef};
+use crate::{Block, BlockEnvelope, BlockQuery, BlockRef};
 
-pub(crate) const MAX_BLOCKS_PER_SOURCE: usize = 128;
-pub(crate) const MAX_BYTES_PER_SOURCE: usize = 8 << 20;
+/// Covers the parent digests and the bookkeeping of a block.
+pub(crate) const MIN_BLOCK_COST: usize = 4 << 10;
 /// How far above the highest accepted round a block's parents are fetched individually.
 const NEAR_ROUNDS: Round = 6;
+
+/// Returns the bytes that `block` counts as in a quota or budget.
+pub(crate) fn compute_cost(block: &Block) -> usize {
+    MIN_BLOCK_COST + block.payload().len()
+}
 
 /// Returns the highest round whose blocks a few fetches can make acceptable.
 pub(crate) fn get_near_limit(view: &View) -> Round {
@@ -27,26 +33,49 @@ pub(crate) struct ReceivedBlock {
     pub is_fetched: bool,
 }
 
+/// What the equivocation budget says about a block.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Approval {
+    Pending,
+    Approved,
+    OverBudget,
+}
+
 pub(crate) struct WaitingBlock {
     pub received: ReceivedBlock,
-    pub blocker: Blocker,
+    /// `None` if the block lacks only its approval.
+    pub blocker: Option<Blocker>,
+    /// Whether the position was occupied when the block arrived.
+    pub is_twin: bool,
+    pub approval: Approval,
+}
+
+impl WaitingBlock {
+    pub fn lacks_approval(&self, view: &View) -> bool {
+        self.approval != Approval::Approved
+            && (self.is_twin || needs_approval(view, &self.received.envelope.block))
+    }
 }
 
 #[derive(Clone, Default)]
 struct SourceUsage {
     references: BTreeSet<BlockRef>,
-    byte_count: usize,
+    cost: usize,
 }
 
-/// Each source has its own quota, so a faulty peer cannot evict the blocks of another.
+/// Up to the near limit it holds what the DAG could: one block per position, and approved twins.
+/// Above that each source has its own quota, so a faulty peer cannot evict the blocks of another.
 pub(crate) struct WaitingSet {
     blocks: BTreeMap<BlockRef, WaitingBlock>,
     sources: Vec<SourceUsage>,
+    /// The blocks whose parents may have become known since the last approvals.
+    pub arrivals: BTreeSet<BlockRef>,
 }
 
 impl WaitingSet {
     pub fn new(validator_count: usize) -> Self {
-        Self { blocks: BTreeMap::new(), sources: vec![SourceUsage::default(); validator_count] }
+        let sources = vec![SourceUsage::default(); validator_count];
+        Self { blocks: BTreeMap::new(), sources, arrivals: BTreeSet::new() }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -63,56 +92,81 @@ impl WaitingSet {
         (*found == expected).then_some(block)
     }
 
+    /// Iterates over all blocks, from the lowest round.
+    pub fn iter_blocks(&self) -> impl Iterator<Item = (BlockRef, &WaitingBlock)> {
+        self.blocks.iter().map(|(&reference, block)| (reference, block))
+    }
+
     /// Iterates over the blocks that `source` sent, from the lowest round.
     pub fn iter_source(&self, source: ValidatorIndex) -> impl Iterator<Item = &WaitingBlock> {
         self.sources[source.to_usize()].references.iter().map(|reference| &self.blocks[reference])
     }
 
-    /// Inserts an absent block. Over the quota, the source keeps its blocks up to `near_limit`,
-    /// which are needed next, and its newest ones, which are needed after a catch-up.
-    pub fn insert_block(&mut self, block: WaitingBlock, near_limit: Round) {
+    pub fn set_approval(&mut self, reference: BlockRef, approval: Approval) {
+        self.blocks.entry(reference).and_modify(|block| block.approval = approval);
+    }
+
+    /// Inserts an absent block. Over the quota, the source keeps its newest blocks, which are
+    /// needed after a catch-up.
+    pub fn insert_block(&mut self, view: &View, block: WaitingBlock) {
         let ReceivedBlock { envelope, source, .. } = &block.received;
         let (reference, source) = (envelope.block.reference(), source.to_usize());
         self.sources[source].references.insert(reference);
-        self.sources[source].byte_count += envelope.compute_size();
+        self.sources[source].cost += compute_cost(&envelope.block);
         self.blocks.insert(reference, block);
-        while let SourceUsage { references, byte_count } = &self.sources[source]
-            && (references.len() > MAX_BLOCKS_PER_SOURCE || *byte_count > MAX_BYTES_PER_SOURCE)
+        let (round, author, digest) =
+            (get_near_limit(view) + 1, ValidatorIndex(0), Digest([0; 32]));
+        while let SourceUsage { references, cost } = &self.sources[source]
+            && *cost > view.chain.limits().waiting_bytes
+            && let Some(&lowest_far) = references.range(BlockRef { round, author, digest }..).next()
+            && Some(&lowest_far) != references.last()
         {
-            let lowest_far = references.iter().find(|reference| reference.round > near_limit);
-            let evicted = *lowest_far.or(references.last()).expect("the source is over its quota");
-            self.remove_block(evicted);
+            self.remove_block(lowest_far);
         }
     }
 
-    pub fn remove_block(&mut self, reference: BlockRef) -> Option<ReceivedBlock> {
-        let received = self.blocks.remove(&reference)?.received;
-        let usage = &mut self.sources[received.source.to_usize()];
+    pub fn remove_block(&mut self, reference: BlockRef) -> Option<WaitingBlock> {
+        let block = self.blocks.remove(&reference)?;
+        let usage = &mut self.sources[block.received.source.to_usize()];
         usage.references.remove(&reference);
-        usage.byte_count -= received.envelope.compute_size();
-        Some(received)
+        usage.cost -= compute_cost(&block.received.envelope.block);
+        Some(block)
     }
 
-    /// Accepts every block that has become acceptable, and drops the obsolete ones. Parents have
-    /// lower rounds than their children, so one ascending pass is enough.
+    /// Accepts every block that has become acceptable, and drops the obsolete ones and the twins
+    /// that are not approved. Parents have lower rounds than their children, so one ascending pass
+    /// is enough, unless it adds to `arrivals`.
     pub fn release_blocks(&mut self, now: Duration, view: &mut View) {
-        let floor = view.get_floor();
+        let floor = view.get_shared_floor();
         let mut released = Vec::new();
-        for (&reference, WaitingBlock { received, blocker }) in &mut self.blocks {
-            if reference.round > view.dag.highest_round() + 1 {
+        for (&reference, block) in &mut self.blocks {
+            if reference.round > get_near_limit(view) {
                 break;
             }
-            if reference.round <= floor || view.dag.contains(reference.into()) {
-                released.push(reference);
-            } else if let Blocker::MissingParent(parent) = *blocker
-                && (parent.round <= floor || view.dag.contains(parent))
+            if reference.round <= floor
+                || view.dag.contains(reference.into())
+                || (block.is_twin && block.lacks_approval(view))
             {
-                match view.dag.resolve_block(&received.envelope, floor) {
-                    Ok(resolved) => {
-                        view.accept_block(now, resolved);
-                        released.push(reference);
-                    }
-                    Err(next_blocker) => *blocker = next_blocker,
+                released.push(reference);
+                continue;
+            }
+            let is_unblocked = match block.blocker {
+                Some(Blocker::MissingParent(parent)) => {
+                    parent.round <= floor || view.dag.contains(parent)
+                }
+                Some(Blocker::UnknownDigests) => false,
+                None => !block.lacks_approval(view),
+            };
+            if !is_unblocked {
+                continue;
+            }
+            let resolution = view.dag.resolve_block(&block.received.envelope, floor);
+            block.blocker = resolution.as_ref().err().copied();
+            if let Ok(resolved) = resolution {
+                self.arrivals.extend(view.has_equivocators().then_some(reference));
+                if !block.lacks_approval(view) {
+                    view.accept_block(now, resolved);
+                    released.push(reference);
                 }
             }
         }

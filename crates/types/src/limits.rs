@@ -84,6 +84,19 @@ define_limits! {
     /// The own votes that await a certificate.
     uncertified_votes: 1..=1024,
 
+    /// The waiting blocks of one peer, from which those far above the DAG are dropped.
+    waiting_bytes: 64 << 10..=8 << 20,
+    /// The uncommitted blocks by equivocators that one block may cite, while commits do not stall.
+    equivocation_bytes: 16 << 10..=4 << 20,
+    /// The queries of one fetch request, and the open queries that one peer causes.
+    fetch_queries: 4..=256,
+    /// A fetch response ends with the block that takes it to this size.
+    fetch_response_bytes: 4 << 10..=4 << 20,
+    /// The payload below the shared floor, which is kept only to serve fetches.
+    retained_bytes: 0..=32 << 20,
+    /// The unverified blocks at which verification no longer waits for a larger batch.
+    unverified_bytes: 1..=8 << 20,
+
     /// The log writes that do not yet cause a sync.
     dirty_log_bytes: 1..=24 << 20,
     /// Catch-up pauses while this much awaits the evaluator or the disk.

@@ -75,6 +75,8 @@ impl<Ticket> EvaluationBacklog<Ticket> {
 pub(crate) struct SyncGroup {
     byte_count: usize,
     pub has_proposal: bool,
+    /// The leader round of the last commit before the sync.
+    pub leader_round: Round,
     /// To be sent once the group is durable.
     pub acknowledgements: Vec<(ValidatorIndex, Acknowledgement)>,
 }
@@ -127,8 +129,12 @@ impl LogBacklog {
         }
     }
 
-    pub fn start_sync(&mut self, now: Duration, has_proposal: bool) {
-        self.requested.push_back(SyncGroup { has_proposal, ..std::mem::take(&mut self.open) });
+    pub fn start_sync(&mut self, now: Duration, has_proposal: bool, leader_round: Round) {
+        self.requested.push_back(SyncGroup {
+            has_proposal,
+            leader_round,
+            ..std::mem::take(&mut self.open)
+        });
         (self.last_sync_at, self.acknowledgement_due_at) = (now, None);
     }
 

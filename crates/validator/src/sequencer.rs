@@ -197,6 +197,7 @@ impl<Ticket> Sequencer<Ticket> {
                 ReplicationMessage::Acknowledgement(acknowledgement),
             );
         }
+        self.consensus.handle_commits_synced(group.leader_round);
         if group.has_proposal {
             self.consensus.handle_proposal_synced(now);
             self.accompany_broadcast(now);
@@ -300,7 +301,7 @@ impl<Ticket> Sequencer<Ticket> {
     }
 
     fn start_sync(&mut self, now: Duration, has_proposal: bool) {
-        self.log.start_sync(now, has_proposal);
+        self.log.start_sync(now, has_proposal, self.leader_round);
         self.effects.push_back(Effect::Log(LogCommand::Sync));
     }
 

@@ -20,7 +20,7 @@ fn sign_orphan(dag: &DagBuilder, round: Round, variant: u64) -> BlockEnvelope {
     dag.fixture.sign_block(3, round, variant, &parents)
 }
 
-fn fill_payload(dag: &DagBuilder, envelope: BlockEnvelope) -> BlockEnvelope {
+pub fn fill_payload(dag: &DagBuilder, envelope: BlockEnvelope) -> BlockEnvelope {
     static PAYLOAD: [u8; MAX_PAYLOAD_BYTES] = [0; MAX_PAYLOAD_BYTES];
     let (Fixture { chain, keys }, header) = (&dag.fixture, envelope.block.header().clone());
     let key = &keys[header.author.to_usize()];
@@ -162,37 +162,11 @@ fn far_future_blocks_and_invented_parents_take_bounded_memory() {
     let twins = (0..2000).map(|variant| sign_orphan(&dag, 2, variant));
     assert_eq!(count_retained(&mut observer, twins), 1);
     let small_blocks = (3..5000).map(|round| sign_orphan(&dag, round, 0));
-    assert!(count_retained(&mut observer, small_blocks) <= 128);
+    assert!(count_retained(&mut observer, small_blocks) <= (8 << 20) / (4 << 10));
     let large_blocks = (5000..5020).map(|round| fill_payload(&dag, sign_orphan(&dag, round, 0)));
     assert!(count_retained(&mut observer, large_blocks) <= 4);
     assert_eq!(observer.consensus.get_latest_block(to_validator(3)).unwrap().round(), 5019);
     assert_eq!((observer.consensus.highest_round(), observer.get_proposal_round()), (0, Some(1)));
-}
-
-#[test]
-fn twins_that_cite_twins_are_fetched_at_a_bounded_rate() {
-    // Each block of validators 7 to 9 cites three new twins, so round 1 has 3^7 of them.
-    fn add_twin_tree(dag: &mut DagBuilder, author: usize, round: Round) -> BlockRef {
-        let mut parents = Vec::new();
-        if round > 1 {
-            parents.extend(dag.list_round(round - 1).into_iter().take(7));
-            parents.extend([7, 8, 9].map(|parent| add_twin_tree(dag, parent, round - 1)));
-        }
-        dag.add_block(author, round, &parents)
-    }
-    let mut dag = DagBuilder::new(Fixture::new(&[2, 2, 2, 2, 2, 2, 2, 1, 1, 1, 1]));
-    dag.add_rounds_by(&[0, 1, 2, 3, 4, 5, 6], 8);
-    let mut observer = Observer::observe(&dag);
-    let root = add_twin_tree(&mut dag, 10, 8);
-    observer.receive_message(10, Message::Block(dag.blocks[&root].clone()));
-    let start_time = observer.now;
-    while (observer.now - start_time).as_secs() < 5 {
-        observer.serve_fetches(&dag);
-    }
-    let twins = dag.blocks.values().filter(|envelope| envelope.block.author().0 >= 7);
-    let retained_count = twins.filter(|twin| Arc::strong_count(&twin.block) > 1).count();
-    // Three blocks at each of 21 positions, and four more per second.
-    assert!((21..=3 * 21 + 4 * 6).contains(&retained_count), "{retained_count} twins are retained");
 }
 
 #[test]
@@ -222,8 +196,11 @@ fn blocks_of_an_author_that_is_never_committed_are_evicted() {
         dag.add_round(|author, parent| parent != 3 || author == 3);
     }
     let mut observer = Observer::observe(&dag);
-    let restored = dag.fixture.restore_consensus(0, &observer.log, observer.now);
-    assert_eq!(restored.get_accepted_round(to_validator(3)), 300);
+    let mut restored = Observer::new(&dag, 0);
+    restored.log = observer.log.clone();
+    restored.restart();
+    assert_eq!(restored.consensus.get_accepted_round(to_validator(3)), 300);
+    (restored.log, restored.sent) = Default::default();
     (observer.log, observer.commits, observer.broadcasts) = Default::default();
     let retained = dag.blocks.values().find(|envelope| Arc::strong_count(&envelope.block) > 1);
     assert_eq!(retained.unwrap().block.round(), 199);
@@ -256,4 +233,39 @@ fn validator_joins_the_head_after_commit_sync_or_a_snapshot() {
             400
         );
     }
+}
+
+#[test]
+fn missing_parent_is_excused_only_below_the_floor_of_a_quorum() {
+    let mut dag = DagBuilder::with_gc_depth(3);
+    dag.add_rounds_by(&[0, 1, 2], 6);
+    let mut observer = Observer::observe(&dag);
+    observer.peer_floor = 0;
+    observer.restart();
+    let invented = BlockRef { round: 1, author: to_validator(3), digest: Digest::default() };
+    let child = dag.add_block(3, 4, &[dag.list_round(3), vec![invented]].concat());
+    observer.receive_message(3, Message::Block(dag.blocks[&child].clone()));
+    assert_eq!(observer.get_floor(), 1);
+    for peer in [3, 1] {
+        assert!(!observer.accepted.contains(&child));
+        observer.receive_message(peer, Message::Floor(1));
+    }
+    assert!(observer.accepted.contains(&child));
+}
+
+/// A newer block of the author keeps the chain out of every answer to a `HistoryRequest`.
+#[test]
+fn withheld_chain_above_the_quota_is_fetched_in_one_pass() {
+    let mut dag = DagBuilder::with_rounds(4, 0);
+    for round in 1..=30 {
+        let envelope = dag.fixture.sign_block(3, round, 0, &dag.list_round(round - 1));
+        dag.insert_block(fill_payload(&dag, envelope));
+        dag.add_blocks(round, &[0, 1, 2], |_, parent| parent != 3);
+    }
+    let mut observer = Observer::new(&dag, 0);
+    (1..=30).for_each(|round| observer.receive_blocks(&dag, &dag.list_blocks(round, &[0, 1, 2])));
+    let child = dag.add_block(1, 31, &dag.list_round(30));
+    observer.receive_blocks(&dag, &[child]);
+    observer.serve_fetches(&dag);
+    assert!(observer.accepted.contains(&child));
 }

@@ -4,6 +4,7 @@ mod acceptance;
 mod builder;
 mod cluster;
 mod commit_rule;
+mod equivocation;
 mod fixture;
 mod model;
 mod network;

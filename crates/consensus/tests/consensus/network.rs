@@ -44,8 +44,8 @@ enum Input {
     Message(usize, Message),
     Connected(usize),
     Disconnected(usize),
-    /// The log is durable up to this length.
-    Synced(usize),
+    /// The log is durable up to this length, which covers the leader of this round.
+    Synced(usize, Round),
     Timeout,
 }
 
@@ -179,7 +179,8 @@ impl Network {
             }
             Input::Connected(peer) => consensus.handle_connected(now, to_validator(peer)),
             Input::Disconnected(peer) => consensus.handle_disconnected(now, to_validator(peer)),
-            Input::Synced(length) => {
+            Input::Synced(length, leader_round) => {
+                consensus.handle_commits_synced(leader_round);
                 validator.synced_length = length;
                 validator.synced_round = consensus.own_round();
                 consensus.handle_proposal_synced(now);
@@ -188,6 +189,7 @@ impl Network {
         }
         consensus.advance(now);
         let mut events: Vec<_> = std::iter::from_fn(|| consensus.poll_event()).collect();
+        let leader_round = consensus.commit_state().leader_round();
         let proposal_round = consensus.get_proposal_round(now);
         if let Some(round) = proposal_round {
             assert!(round > validator.synced_round, "validator {index} signs round {round} again");
@@ -207,7 +209,7 @@ impl Network {
         events.into_iter().for_each(|event| self.handle_event(index, event));
         if proposal_round.is_some() {
             let length = self.validators[index].log.len();
-            self.schedule_input(self.now + SYNC_TIME, index, Input::Synced(length));
+            self.schedule_input(self.now + SYNC_TIME, index, Input::Synced(length, leader_round));
         }
     }
 

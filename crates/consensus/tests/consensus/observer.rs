@@ -26,6 +26,8 @@ pub struct Observer {
     pub broadcasts: Vec<Message>,
     /// The default sender of messages.
     pub peer: usize,
+    /// The floor that every peer announces at a restart.
+    pub peer_floor: Round,
     index: usize,
     fixture: Fixture,
 }
@@ -43,6 +45,7 @@ impl Observer {
             sent: Vec::new(),
             broadcasts: Vec::new(),
             peer: (index + 1) % dag.fixture.keys.len(),
+            peer_floor: Round::MAX,
             index,
             fixture: dag.fixture.clone(),
         };
@@ -61,6 +64,12 @@ impl Observer {
         self.consensus = self.fixture.restore_consensus(self.index, &self.log, self.now);
         for peer in (0..self.fixture.keys.len()).filter(|&peer| peer != self.index) {
             self.consensus.handle_connected(self.now, to_validator(peer));
+            // Peers that are far ahead make the shared floor the own one.
+            self.consensus.handle_message(
+                self.now,
+                to_validator(peer),
+                Message::Floor(self.peer_floor),
+            );
         }
         self.advance_ms(0);
     }
@@ -96,6 +105,7 @@ impl Observer {
                 self.log.push(event);
             }
             Event::Secured { block_round, by_round } => self.secured.push((block_round, by_round)),
+            Event::Send { message: Message::Floor(_), .. } => {}
             Event::Send { to, message } => self.sent.push((to.to_usize(), message)),
             Event::Broadcast(message) => self.broadcasts.push(message),
             Event::Equivocation { .. } => {}
@@ -180,7 +190,7 @@ impl Observer {
         let sent_count = self.sent.len();
         self.consensus.handle_connected(self.now, to_validator(self.peer));
         self.advance_ms(0);
-        match self.sent.drain(sent_count..).next()? {
+        match self.sent.drain(sent_count..).next_back()? {
             (_, Message::Block(envelope)) => Some(envelope),
             (_, message) => panic!("expected a block, but got {message:?}"),
         }

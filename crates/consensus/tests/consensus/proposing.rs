@@ -175,3 +175,37 @@ fn block_is_secured_by_a_quorum_of_descendants_less_than_gc_depth_above_it() {
         assert_eq!(observer.secured, Vec::from_iter(is_secured.then_some((1, citing_round))));
     }
 }
+
+#[test]
+fn nothing_is_proposed_until_the_latest_own_block_is_accepted() {
+    let mut dag = DagBuilder::with_rounds(4, 1);
+    let withheld = dag.add_round(|_, _| true)[3];
+    dag.add_round(|author, parent| parent != 3 || author == 0);
+    dag.add_blocks(4, &[1, 2, 3], |_, parent| parent != 0);
+    let mut observer = Observer::new(&dag, 0);
+    let delivered = Vec::from_iter(dag.blocks.keys().copied().filter(|&block| block != withheld));
+    observer.receive_blocks(&dag, &delivered);
+    observer.advance_ms(1000);
+    assert_eq!((observer.consensus.highest_round(), observer.get_proposal_round()), (4, None));
+    observer.receive_blocks(&dag, &[withheld]);
+    let proposal = observer.propose_block(&mut dag);
+    assert!(dag.list_parents(proposal).contains(&dag.get_reference(3, 0)));
+}
+
+#[test]
+fn round_interval_doubles_while_every_vote_splits() {
+    let mut dag = DagBuilder::with_rounds(4, 1);
+    let mut observer = Observer::observe(&dag);
+    for round in 2..120 {
+        let leader = dag.get_ranking(round - 1)[0];
+        let blocks = dag.add_round(|author, parent| parent != leader || author % 2 == leader % 2);
+        observer.receive_blocks(&dag, &blocks);
+        let due_at = observer.now + ROUND_INTERVAL * (1 << round.saturating_sub(31).div_ceil(8));
+        let times = [due_at - ROUND_INTERVAL / 2, due_at];
+        assert_eq!(
+            times.map(|time| observer.consensus.get_proposal_round(time)),
+            [None, Some(round + 1)]
+        );
+    }
+    assert!(observer.commits.is_empty());
+}

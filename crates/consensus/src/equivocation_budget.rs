@@ -1,0 +1,234 @@
+//! Limits the blocks by equivocators that one block can bring into the DAG.
+//!
+//! A block that is the first at its position is a *root*. Its cost is the size of the uncommitted
+//! blocks by equivocators that it reaches through such blocks alone. A root is accepted only within
+//! the budget, and a twin only as part of a root's cost. The cost does not depend on who sent a
+//! block or on what is already accepted, so what one validator accepts, its peers accept too.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use proofledger_types::{Round, StakeTally};
+
+use crate::fetcher::STALL_TIMEOUT;
+use crate::view::View;
+use crate::waiting::{Approval, MIN_BLOCK_COST, WaitingSet, compute_cost, get_near_limit};
+use crate::{Block, BlockRef};
+
+/// The k-th increase of the budget is followed by k times this delay, so the budget grows with the
+/// square root of a stall's duration.
+const INCREASE_DELAY: Duration = Duration::from_millis(100);
+
+fn cites_equivocator(view: &View, block: &Block) -> bool {
+    block.iter_parent_positions().any(|(_, author)| view.is_equivocator(author))
+}
+
+/// Returns whether `block`, the first at its position, must be within the budget. An equivocator's
+/// block need not be, because it is part of the cost of any block that cites it.
+pub(crate) fn needs_approval(view: &View, block: &Block) -> bool {
+    view.has_equivocators()
+        && !view.is_equivocator(block.author())
+        && cites_equivocator(view, block)
+}
+
+/// The incremental computation of one root's cost.
+struct Traversal {
+    /// The last committed leader round at the start.
+    leader_round: Round,
+    visited: BTreeSet<BlockRef>,
+    /// The visited blocks whose parents are not known yet.
+    frontier: BTreeSet<BlockRef>,
+    cost: usize,
+}
+
+impl Traversal {
+    fn new(view: &View, root: BlockRef) -> Self {
+        let leader_round = view.state.leader_round();
+        Self { leader_round, visited: BTreeSet::new(), frontier: [root].into(), cost: 0 }
+    }
+
+    /// Follows the parents that have become known until the cost exceeds `budget`.
+    fn extend_frontier(&mut self, view: &View, waiting: &WaitingSet, budget: usize) {
+        let floor = view.get_shared_floor();
+        let mut stack = Vec::from_iter(std::mem::take(&mut self.frontier));
+        let is_free = |reference: BlockRef| {
+            reference.round <= floor
+                || view.dag.find_node(reference.into()).is_some_and(|(_, node)| node.is_committed)
+        };
+        while self.cost <= budget
+            && let Some(reference) = stack.pop()
+        {
+            if is_free(reference) {
+                continue;
+            }
+            let Some((block, parents)) = find_parents(view, waiting, reference) else {
+                self.frontier.insert(reference);
+                continue;
+            };
+            if self.visited.contains(&reference) {
+                self.cost += compute_cost(block) - MIN_BLOCK_COST;
+            }
+            for parent in parents {
+                if view.is_equivocator(parent.author)
+                    && !is_free(parent)
+                    && self.visited.insert(parent)
+                {
+                    self.cost += MIN_BLOCK_COST;
+                    stack.push(parent);
+                }
+            }
+        }
+        self.frontier.extend(stack);
+    }
+}
+
+/// Returns an accepted or waiting block with its parents, if their digests are known.
+fn find_parents<'a>(
+    view: &'a View,
+    waiting: &'a WaitingSet,
+    reference: BlockRef,
+) -> Option<(&'a Block, impl Iterator<Item = BlockRef>)> {
+    let envelope = match view.dag.find_node(reference.into()) {
+        Some((_, node)) => node.get_envelope(),
+        None => {
+            let block = waiting.find_block(reference.into())?;
+            Some(&block.received.envelope)
+                .filter(|envelope| envelope.parent_digests.is_some() || block.blocker.is_none())?
+        }
+    };
+    let parents = envelope.iter_parents().filter_map(|parent| match parent.digest {
+        Some(digest) => Some(BlockRef { round: parent.round, author: parent.author, digest }),
+        None => Some(view.dag.find_node(parent)?.1.reference),
+    });
+    Some((&envelope.block, parents))
+}
+
+/// An honest validator exceeds the budget if it cited many blocks before their author was exposed.
+/// The budget therefore grows while commits stall for want of such a block.
+#[derive(Default)]
+struct Growth {
+    increase_count: u32,
+    next_increase_at: Duration,
+    /// The quorum round at the last increase.
+    increased_round: Round,
+    /// The last leader round and the quorum round when the delay began.
+    progress: (Round, Round),
+    is_exceeded: bool,
+}
+
+impl Growth {
+    fn update_count(&mut self, now: Duration, view: &View, is_exceeded: bool) {
+        if view.get_shared_floor() > self.increased_round {
+            self.increase_count = 0;
+        }
+        let (committee, round) = (view.chain.committee(), view.dag.quorum_round());
+        let signers = (committee.iter_validators())
+            .filter(|&author| author == view.own_index || view.get_signed_round(author) > round);
+        let has_live_quorum = round > self.progress.1
+            || committee.is_quorum(StakeTally::from_validators(committee, signers).stake());
+        let was_exceeded = std::mem::replace(&mut self.is_exceeded, is_exceeded);
+        if !is_exceeded || !was_exceeded || view.state.leader_round() > self.progress.0 {
+            self.progress = (view.state.leader_round(), round);
+            let timeout = STALL_TIMEOUT + view.chain.parameters().min_round_interval();
+            self.next_increase_at = self.next_increase_at.max(now + timeout);
+        } else if has_live_quorum && now >= self.next_increase_at {
+            self.increase_count += 1;
+            self.next_increase_at = now + self.increase_count * INCREASE_DELAY;
+            (self.increased_round, self.progress.1) = (round, round);
+        }
+    }
+
+    /// Returns the budget of `root`. An equivocator's block has one only if a quorum may need it.
+    fn get_budget(&self, view: &View, root: BlockRef) -> Option<usize> {
+        let is_equivocator = view.is_equivocator(root.author);
+        let multiple = self.increase_count as usize + usize::from(!is_equivocator);
+        (!is_equivocator || root.round == view.dag.quorum_round() + 1)
+            .then_some(multiple * view.chain.limits().equivocation_bytes)
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct EquivocationBudget {
+    /// One per waiting root that cites an equivocator.
+    traversals: BTreeMap<BlockRef, Traversal>,
+    /// For each validator, whether `traversals` treat it as an equivocator.
+    is_equivocator: Vec<bool>,
+    growth: Growth,
+}
+
+impl EquivocationBudget {
+    /// Sets the approval of the waiting blocks. Only a sweep examines the roots for which no block
+    /// has arrived.
+    pub fn approve_blocks(
+        &mut self,
+        now: Duration,
+        view: &View,
+        waiting: &mut WaitingSet,
+        is_sweep: bool,
+    ) {
+        let arrivals = std::mem::take(&mut waiting.arrivals);
+        if is_sweep {
+            self.sweep_traversals(now, view, waiting);
+        } else if arrivals.is_empty() {
+            return;
+        }
+        let mut traversals = std::mem::take(&mut self.traversals);
+        if !view.has_equivocators() {
+            return;
+        }
+        let validators = view.chain.committee().iter_validators();
+        let is_equivocator: Vec<_> = validators.map(|author| view.is_equivocator(author)).collect();
+        if self.is_equivocator != is_equivocator {
+            self.is_equivocator = is_equivocator;
+            traversals.clear();
+        }
+        let roots: Vec<_> = (waiting.iter_blocks())
+            .take_while(|(reference, _)| reference.round <= get_near_limit(view))
+            .filter(|(_, block)| !block.is_twin)
+            .filter_map(|(root, block)| Some((root, block, self.growth.get_budget(view, root)?)))
+            .filter(|(root, block, _)| {
+                traversals.contains_key(root)
+                    || cites_equivocator(view, &block.received.envelope.block)
+            })
+            .map(|(root, _, budget)| (root, budget))
+            .collect();
+        for (root, budget) in roots {
+            let earlier = traversals.remove(&root);
+            let is_new = earlier.is_none();
+            let mut traversal = earlier.unwrap_or_else(|| Traversal::new(view, root));
+            if is_new || is_sweep || !traversal.frontier.is_disjoint(&arrivals) {
+                traversal.extend_frontier(view, waiting, budget);
+            } else if traversal.visited.is_disjoint(&arrivals) {
+                self.traversals.insert(root, traversal);
+                continue;
+            }
+            if traversal.cost > budget {
+                waiting.set_approval(root, Approval::OverBudget);
+            } else {
+                let is_complete = traversal.frontier.is_empty();
+                let approval = if is_complete { Approval::Approved } else { Approval::Pending };
+                waiting.set_approval(root, approval);
+                for &member in traversal.visited.difference(&traversal.frontier) {
+                    waiting.set_approval(member, Approval::Approved);
+                }
+            }
+            self.traversals.insert(root, traversal);
+        }
+    }
+
+    /// Grows the budget, and restarts the oldest traversal that exceeds it, because commits may
+    /// have lowered its cost.
+    fn sweep_traversals(&mut self, now: Duration, view: &View, waiting: &WaitingSet) {
+        let exceeding = self.traversals.iter().filter(|&(&root, _)| {
+            let block = waiting.find_block(root.into());
+            block.is_some_and(|block| block.approval == Approval::OverBudget)
+        });
+        let oldest = exceeding.map(|(&root, traversal)| (traversal.leader_round, root)).min();
+        self.growth.update_count(now, view, oldest.is_some());
+        if let Some((leader_round, root)) = oldest
+            && leader_round < view.state.leader_round()
+        {
+            self.traversals.insert(root, Traversal::new(view, root));
+        }
+    }
+}

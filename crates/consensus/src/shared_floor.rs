@@ -1,0 +1,56 @@
+//! The floor that a quorum has reached, below which a block may have parents that nobody holds.
+//!
+//! The own floor would not do. A commit can rest on blocks that only this validator received, so
+//! its peers may never reach that floor without its next block, which they then could not accept.
+//! Of a quorum, more than 1/3 of stake is honest and attests its commits to the rest.
+
+use std::cmp::Reverse;
+
+use proofledger_types::{Committee, Round, ValidatorIndex};
+
+use crate::pacemaker::MAX_UNCOMMITTED_ROUNDS;
+
+pub(crate) struct SharedFloor {
+    /// The highest synced floor that each validator has announced.
+    announced: Vec<Round>,
+    quorum_floor: Round,
+}
+
+impl SharedFloor {
+    pub fn new(committee: &Committee) -> Self {
+        Self { announced: vec![0; committee.size()], quorum_floor: 0 }
+    }
+
+    pub fn get_announced(&self, validator: ValidatorIndex) -> Round {
+        self.announced[validator.to_usize()]
+    }
+
+    /// Returns whether `floor` is above the earlier announcements of `validator`.
+    pub fn record_announcement(
+        &mut self,
+        committee: &Committee,
+        validator: ValidatorIndex,
+        floor: Round,
+    ) -> bool {
+        if floor <= self.get_announced(validator) {
+            return false;
+        }
+        self.announced[validator.to_usize()] = floor;
+        let floors = self.announced.iter().copied().map(Reverse);
+        let mut floors: Vec<_> = floors.zip(committee.iter_validators()).collect();
+        let threshold = committee.find_threshold(&mut floors, Committee::is_quorum);
+        self.raise_floor(threshold.unwrap_or_default().0);
+        true
+    }
+
+    /// Records that a quorum has reached `floor`.
+    pub fn raise_floor(&mut self, floor: Round) {
+        self.quorum_floor = self.quorum_floor.max(floor);
+    }
+
+    /// Even without announcements, the quorum that built on the last leader was at most
+    /// [`MAX_UNCOMMITTED_ROUNDS`] behind it.
+    pub fn get_floor(&self, own_floor: Round) -> Round {
+        self.quorum_floor.clamp(own_floor.saturating_sub(MAX_UNCOMMITTED_ROUNDS), own_floor)
+    }
+}

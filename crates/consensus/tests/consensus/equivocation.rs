@@ -1,0 +1,153 @@
+//! Equivocation proofs, and the budget for the blocks of equivocators.
+
+use std::sync::Arc;
+
+use proofledger_consensus::{
+    Block, BlockHeader, BlockRef, EquivocationProof, MAX_PAYLOAD_BYTES, Message,
+};
+use proofledger_types::Round;
+
+use crate::acceptance::fill_payload;
+use crate::builder::DagBuilder;
+use crate::fixture::{Fixture, to_validator};
+use crate::observer::Observer;
+
+const HONEST: [usize; 7] = [0, 1, 2, 3, 4, 5, 6];
+/// The empty blocks that fit in the default budget.
+const BUDGET_BLOCK_COUNT: usize = 1024;
+
+/// Each block cites new twins by validators 7 to 9, down to `depth` rounds below it.
+fn add_twin_tree(dag: &mut DagBuilder, author: usize, round: Round, depth: Round) -> BlockRef {
+    let mut parents = dag.list_blocks(round - 1, &HONEST);
+    if depth > 0 {
+        parents.extend([7, 8, 9].map(|parent| add_twin_tree(dag, parent, round - 1, depth - 1)));
+    }
+    dag.add_block(author, round, &parents)
+}
+
+fn build_honest_rounds() -> DagBuilder {
+    let mut dag = DagBuilder::new(Fixture::new(&[3, 3, 3, 3, 3, 3, 3, 1, 1, 1, 1, 1, 1, 1]));
+    dag.add_rounds_by(&HONEST, 8);
+    dag
+}
+
+/// Returns whether `root` is accepted after its fetches have been served for `duration_seconds`.
+fn deliver_root(
+    observer: &mut Observer,
+    dag: &DagBuilder,
+    root: BlockRef,
+    duration_seconds: u64,
+) -> bool {
+    observer.receive_message(root.author.to_usize(), Message::Block(dag.blocks[&root].clone()));
+    let start_time = observer.now;
+    while (observer.now - start_time).as_secs() < duration_seconds {
+        observer.serve_fetches(dag);
+    }
+    observer.accepted.contains(&root)
+}
+
+#[test]
+fn twins_that_cite_twins_are_retained_only_within_the_budget() {
+    let mut dag = build_honest_rounds();
+    let mut observer = Observer::observe(&dag);
+    let root = add_twin_tree(&mut dag, 10, 8, 7);
+    let counts = [5, 60].map(|duration_seconds| {
+        assert!(!deliver_root(&mut observer, &dag, root, duration_seconds));
+        let twins = dag.blocks.values().filter(|envelope| envelope.block.author().0 >= 7);
+        twins.filter(|twin| Arc::strong_count(&twin.block) > 1).count()
+    });
+    assert!((21..=BUDGET_BLOCK_COUNT).contains(&counts[0]), "{counts:?} twins are retained");
+    assert_eq!(counts[0], counts[1]);
+}
+
+/// Otherwise a validator could be fed, in parts, a history that its peers refuse as a whole.
+#[test]
+fn accepted_twins_count_toward_the_budget_of_a_later_block() {
+    let mut dag = build_honest_rounds();
+    let mut observer = Observer::observe(&dag);
+    let subtrees = [7, 8, 9].map(|author| add_twin_tree(&mut dag, author, 7, 5));
+    let honest_parents = dag.list_blocks(7, &HONEST);
+    for (author, subtree) in (10..).zip(subtrees) {
+        let part = dag.add_block(author, 8, &[&honest_parents[..], &[subtree]].concat());
+        assert!(deliver_root(&mut observer, &dag, part, 1));
+    }
+    let whole = dag.add_block(13, 8, &[&honest_parents[..], &subtrees].concat());
+    assert!(!deliver_root(&mut observer, &dag, whole, 5));
+}
+
+#[test]
+fn budget_grows_only_while_a_quorum_needs_the_block() {
+    let mut dag = DagBuilder::with_rounds(4, 0);
+    for _ in 0..10 {
+        dag.add_round(|author, parent| parent != 3 || author == 3);
+    }
+    let mut observer = Observer::observe(&dag);
+    let mut parents = Vec::new();
+    for round in 1..=10 {
+        let twin = fill_payload(&dag, dag.fixture.sign_block(3, round, 0, &parents));
+        parents = [dag.list_blocks(round, &[0, 1, 2]), vec![dag.insert_block(twin)]].concat();
+    }
+    let root = dag.add_block(1, 11, &parents);
+    assert!(!deliver_root(&mut observer, &dag, root, 10));
+    let other = dag.add_block(2, 11, &parents[..3]);
+    observer.receive_blocks(&dag, &[other]);
+    assert!(deliver_root(&mut observer, &dag, root, 5));
+}
+
+#[test]
+fn only_a_valid_proof_is_adopted_and_it_is_relayed_once() {
+    let dag = DagBuilder::with_rounds(4, 0);
+    let mut observer = Observer::new(&dag, 0);
+    let sign_block = |author, variant| dag.fixture.sign_block(author, 1, variant, &[]).block;
+    let (Fixture { chain, keys }, first) = (&dag.fixture, sign_block(3, 0));
+    let sign_header = |signer: usize, header| {
+        Arc::new(Block::sign_header(chain, &keys[signer], header, "".into()))
+    };
+    let forged = sign_header(1, sign_block(3, 1).header().clone());
+    let later = sign_header(3, BlockHeader { round: 2, ..first.header().clone() });
+    let build_message =
+        |second: Arc<Block>| Message::Equivocation(EquivocationProof::new(&first, &second).into());
+    for second in [first.clone(), sign_block(2, 1), forged, later] {
+        observer.receive_message(1, build_message(second));
+    }
+    assert!(!observer.consensus.has_equivocated(to_validator(3)));
+    let message = build_message(sign_block(3, 1));
+    (1..3).for_each(|peer| observer.receive_message(peer, message.clone()));
+    assert!(observer.consensus.has_equivocated(to_validator(3)));
+    observer.consensus.handle_connected(observer.now, to_validator(2));
+    observer.advance_ms(0);
+    assert_eq!((observer.sent, observer.broadcasts), (vec![(2, message.clone())], vec![message]));
+}
+
+/// No quorum is connected, so no round begins and the floor stands still.
+#[test]
+fn one_validator_cannot_grow_the_dag_while_rounds_stall() {
+    let mut dag = DagBuilder::new(Fixture::new(&[1000, 1000, 1000, 1]));
+    dag.add_full_rounds(5);
+    let mut observer = Observer::observe(&dag);
+    let (attacker, chain) = (3, dag.fixture.chain.clone());
+    let header = dag.blocks[&dag.get_reference(5, attacker)].block.header().clone();
+    let sign_twin = |timestamp_ms| {
+        let header = BlockHeader { timestamp_ms, ..header.clone() };
+        let payload = vec![0; MAX_PAYLOAD_BYTES].into();
+        let key = &dag.fixture.keys[attacker];
+        Arc::new(Block::sign_header(&chain, key, header, payload))
+    };
+    // A child whose `parents_hash` never matches keeps a query for the attacker's position open.
+    let mut parents = dag.list_round(5);
+    parents[attacker].digest = Default::default();
+    let child = dag.fixture.sign_block(attacker, 6, 0, &parents).block;
+    observer.receive_message(attacker, Message::Block(sign_twin(1000).into()));
+    observer.receive_message(attacker, Message::Block(child.into()));
+    let mut twins = Vec::new();
+    for step in 0..1200 {
+        observer.advance_ms(50);
+        let twin = sign_twin(2000 + step);
+        twins.push(twin.reference());
+        observer.receive_message(attacker, Message::FetchResponse(vec![twin.into()]));
+    }
+    let retained = twins.into_iter().filter_map(|twin| observer.consensus.find_block(twin));
+    let retained_bytes: usize = retained.map(|envelope| envelope.block.payload().len()).sum();
+    assert_eq!(observer.consensus.highest_round(), 5);
+    assert!(retained_bytes < 64 << 20, "the DAG holds {} MiB after 60 s", retained_bytes >> 20);
+}

@@ -1,0 +1,104 @@
+//! One Byzantine validator, which never equivocates, must not halt a synchronous honest quorum.
+
+use crate::durable_cluster::*;
+use proofledger_consensus::BlockRef;
+use proofledger_types::*;
+
+fn assert_commits_resume(
+    validator_count: usize,
+    signatures: SignatureMode,
+    has_false_parent: bool,
+) {
+    let parameters = Parameters { signatures, ..Parameters::default() };
+    let gc_depth = parameters.gc_depth;
+    let (attacker, quorum_size) = (validator_count - 1, 2 * validator_count / 3 + 1);
+    // With the attacker, `voters` are exactly a quorum. `targets` hold at most 1/3 of stake.
+    let (voters, targets) = (0..quorum_size - 1, 0..validator_count - quorum_size);
+    let mut cluster = Cluster::start(parameters, &vec![1; validator_count], validator_count);
+    let state = cluster.get_consensus(0).commit_state();
+    let is_leader = |&round: &Round| {
+        state.get_first_leader(&cluster.chain, round) == to_validator(attacker)
+            && state.get_first_leader(&cluster.chain, round - 1) != to_validator(attacker)
+    };
+    let leader_round = (gc_depth + 5..).find(is_leader).unwrap();
+
+    // The attacker follows the protocol up to `leader_round` - 2. Then this test acts for it.
+    let mut parents = cluster.run_until_round(leader_round - 2);
+    cluster.run_step();
+    cluster.validators[attacker] = None;
+    for index in voters.end..attacker {
+        let now = cluster.now;
+        cluster.get_validator(index).sequencer.handle_disconnected(now, to_validator(attacker));
+    }
+    parents.pop();
+    parents.extend(has_false_parent.then_some(BlockRef {
+        round: leader_round - gc_depth,
+        author: to_validator(attacker),
+        digest: Digest([7; 32]),
+    }));
+    let withheld = cluster.sign_block(attacker, leader_round - 1, 0, &parents, &[]);
+
+    // Its leader block and its vote reach only `voters`, whose certificates are one short of a quorum.
+    let parents = cluster.run_until_round(leader_round - 1);
+    let leader = cluster.sign_block(attacker, leader_round, 0, &parents, &[]);
+    let mut parents = cluster.run_until_round(leader_round);
+    cluster.send_block(&leader, voters.clone());
+    parents.push(leader.block.reference());
+    let vote = cluster.sign_block(attacker, leader_round + 1, 0, &parents, &[]);
+    let mut parents = cluster.run_until_round(leader_round + 1);
+    cluster.send_block(&vote, voters.clone());
+    parents.push(vote.block.reference());
+    let certificate = cluster.sign_block(attacker, leader_round + 2, 0, &parents, &[]);
+
+    // Only `targets` get the last certificate, which no block will cite. They commit, their floor
+    // covers the false parent, and their next blocks descend from `withheld`.
+    let mut parents = cluster.run_until_round(leader_round + 2);
+    parents.push(withheld.block.reference());
+    let descendant = cluster.sign_block(attacker, leader_round + 3, 0, &parents, &[]);
+    let parents = cluster.run_until_round(leader_round + 3);
+    for envelope in [&certificate, &withheld, &descendant] {
+        cluster.send_block(envelope, targets.clone());
+    }
+    // A newer block keeps `certificate` out of every answer to a `HistoryRequest`.
+    let newest = cluster.sign_block(attacker, leader_round + 4, 0, &parents, &[]);
+    cluster.run_until_round(leader_round + 4);
+    cluster.send_block(&newest, voters);
+    cluster.run_step();
+    cluster.stop_validator(attacker);
+
+    let has_resumed = |cluster: &mut Cluster| {
+        cluster.get_consensus(attacker - 1).commit_state().leader_round() > leader_round + 20
+    };
+    if cluster.run_with_timeout(120, has_resumed) {
+        return;
+    }
+    assert!(!cluster.get_consensus(0).has_equivocated(to_validator(attacker)));
+    (0..attacker).for_each(|index| cluster.stop_validator(index));
+    (0..attacker).for_each(|index| cluster.start_validator(index));
+    let has_resumed = cluster.run_with_timeout(120, has_resumed);
+    let [first, last] = [0, attacker - 1].map(|index| {
+        let consensus = cluster.get_consensus(index);
+        (consensus.commit_state().leader_round(), consensus.own_round(), cluster.get_phase(index))
+    });
+    assert!(
+        has_resumed,
+        "{attacker} honest validators made no commit for 120 s, nor for 120 s after a restart of all; \
+         leader_round is {leader_round}, and (last leader, own round, phase) is {first:?} at a \
+         target and {last:?} elsewhere"
+    );
+}
+
+#[test]
+fn control_without_the_false_parent_resumes() {
+    assert_commits_resume(4, SignatureMode::Real, false);
+}
+
+#[test]
+fn one_of_four_validators_cannot_halt_the_chain() {
+    assert_commits_resume(4, SignatureMode::Real, true);
+}
+
+#[test]
+fn one_of_a_hundred_validators_cannot_halt_the_chain() {
+    assert_commits_resume(100, SignatureMode::Simulated, true);
+}
