@@ -55,7 +55,8 @@ pub(super) fn estimate_message(message: &PeerMessage, byte_count: usize) -> Cost
             SIGNATURE_COST + BATCHED_SIGNATURE_COST * envelopes.len() as Cost
         }
         PeerMessage::Replication(ReplicationMessage::Ping | ReplicationMessage::Pong) => 0,
-        PeerMessage::Replication(_) => REPLICATION_COST,
+        PeerMessage::Consensus(Message::Equivocation(_)) => 2 * SIGNATURE_COST,
+        PeerMessage::Replication(_) | PeerMessage::Consensus(Message::Floor(_)) => REPLICATION_COST,
         PeerMessage::SyncResponse(_) => LOOKUP_COST,
         // Small fields decode more slowly than a payload.
         PeerMessage::Consensus(Message::FetchRequest(_) | Message::HistoryRequest { .. })
