@@ -140,13 +140,23 @@ impl<'a> Checker<'a> {
             return Ok(expected.clone());
         }
         let uncounted = self.ledger.check_record(&record)?;
+        let is_void = record.checkpoint.closed_period.is_some_and(|closed| closed.is_void);
+        let load = &self.schedule.load;
+        let proof =
+            uncounted.proofs.iter().find(|&&(.., provider)| !is_void && load.uses_sdk(provider));
+        let response = uncounted.challenges.iter().find(|miss| load.uses_sdk(miss.provider));
+        ensure!(
+            Punctuality,
+            proof.is_none(),
+            "the SDK missed the (slot, period, provider) {proof:?}"
+        );
+        ensure!(Punctuality, response.is_none(), "the SDK missed {response:?}");
         self.penalties.check_slashes(
             &record,
             self.ledger.announcements.bound_announced_index(Round::MAX),
             self.chain.limits().slashes_per_checkpoint,
         )?;
         self.penalties.add_misses(&record, uncounted, self.chain.parameters().slash_amount)?;
-        let is_void = record.checkpoint.closed_period.is_some_and(|closed| closed.is_void);
         self.report.counters.add(Counter::VoidPeriods, is_void.into());
         self.report.counters.add(Counter::Slashes, record.slashes.len() as u64);
         let record = Arc::new(record);

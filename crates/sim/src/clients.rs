@@ -38,7 +38,8 @@ pub struct Clients {
     market_key: SigningKey,
     tasks: BTreeMap<Round, Vec<Task>>,
     round: Round,
-    next_challenge: ChallengeId,
+    /// The first challenge that no validator has published.
+    pub next_challenge: ChallengeId,
     pub cheated_obligations: BTreeSet<Obligation>,
     /// A valid proof that its provider never sent, signed with the wrong key.
     pub unauthorized_proof: Option<Submission>,
@@ -69,7 +70,9 @@ impl Clients {
             return;
         }
         let mut owed_slots = BTreeMap::<_, Vec<_>>::new();
-        for (slot, provider) in ledger.iter_owed_slots() {
+        for (slot, provider) in
+            ledger.iter_owed_slots().filter(|&(_, provider)| !self.load.uses_sdk(provider))
+        {
             let slots = owed_slots.entry(provider).or_default();
             slots.push((slots.len(), slot));
         }
@@ -117,6 +120,9 @@ impl Clients {
                 continue;
             }
             self.next_challenge = ChallengeId(challenge.0 + 1);
+            if self.load.uses_sdk(provider) {
+                continue;
+            }
             let obligation = Obligation::Response { challenge };
             let valid = ledger.build_evidence(obligation, slot, seed);
             if let Some(evidence) = self.draw_evidence(obligation, &valid, false) {

@@ -13,10 +13,10 @@ use proofledger_types::testnet::TestnetSeed;
 use proofledger_types::{Chain, Round, StakeTally, ValidatorIndex, ValidatorKeys};
 use proofledger_validator::{PeerMessage, ReplicationMessage};
 use rand::RngExt;
-use rand::seq::{IndexedRandom, SliceRandom};
+use rand::seq::SliceRandom;
 
-use crate::Random;
 use crate::byzantine::FalseWitness;
+use crate::{Random, choose_item};
 use blocks::BlockFactory;
 pub use strategy::*;
 
@@ -274,8 +274,4 @@ impl Coalition {
         }
         self.actions.push((from, to, LinkAction::Send { message, copy_count }));
     }
-}
-
-fn choose_item<T: Copy>(items: &[T], random: &mut Random) -> T {
-    *items.choose(random).expect("items is not empty")
 }

@@ -5,13 +5,14 @@ mod coalition;
 use std::time::Duration;
 
 use proofledger_types::{
-    Committee, Limits, Parameters, Round, SignatureMode, Stake, ValidatorIndex,
+    Committee, Limits, Parameters, Round, SignatureMode, Stake, StakeTally, ValidatorIndex,
 };
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 
 use crate::Random;
 use crate::schedule::*;
+use crate::sdk::PUNCTUAL_MARGIN_ROUNDS;
 use crate::time::draw_delay;
 
 /// One seed in this many uses real signatures, which cost about twenty ordinary runs.
@@ -47,6 +48,9 @@ pub fn generate_schedule(seed: u64) -> Schedule {
         delays,
         ..defaults
     };
+    if generator.0.random_bool(0.15) {
+        generator.add_sdk_providers(&mut schedule);
+    }
     schedule.faults = generator.draw_faults(&schedule, has_coalition);
     schedule
 }
@@ -136,26 +140,42 @@ impl Generator {
             cheating_probability: 0.1,
             late_probability: 0.85,
             late_rounds: self.choose_value([8, 8, 20]),
+            sdk: None,
         }
+    }
+
+    /// The SDK needs long deadlines, and blocks with room for the load.
+    fn add_sdk_providers(&mut self, Schedule { parameters, limits, load, .. }: &mut Schedule) {
+        parameters.period_rounds = PUNCTUAL_MARGIN_ROUNDS + self.0.random_range(10..=100);
+        parameters.response_window_rounds = self.choose_value([40, 80, 120, 600]);
+        let Limits { block_target_bytes, round_target_bytes, .. } = Limits::default();
+        *limits = Limits { block_target_bytes, round_target_bytes, ..*limits };
+        let provider_count = self.0.random_range(1..=load.provider_count);
+        load.sdk = Some(SdkLoad { provider_count, is_budget_exhausted: self.0.random() });
+        load.period_count = self.0.random_range(1..=2);
     }
 
     fn draw_faults(&mut self, schedule: &Schedule, has_coalition: bool) -> Vec<Fault> {
         let committee = Committee::new(schedule.stakes.clone());
         let everyone: Vec<_> = committee.iter_validators().collect();
-        let faulty = self.draw_minority(&committee, has_coalition);
+        let mut faulty = self.draw_minority(&committee, has_coalition);
+        let mut faults = Vec::new();
+        if self.0.random_bool(0.1) {
+            faulty.truncate(self.0.random_range(0..=faulty.len() / 2));
+            faults = self.draw_successive_wipes(schedule, &committee, &faulty);
+        }
         let byzantine_count = match has_coalition && self.0.random_bool(0.8) {
             true => faulty.len(),
             false => self.choose_value([0, faulty.len() / 2, faulty.len()]),
         };
         let (byzantine, disk_losers) = faulty.split_at(byzantine_count);
         let interval = schedule.parameters.min_round_interval();
-        let mut faults = Vec::new();
         let mut fault_counts = 1..=8;
         if has_coalition && !byzantine.is_empty() {
             let mut others = everyone.clone();
             others.retain(|validator| !byzantine.contains(validator));
-            (faults, fault_counts) =
-                (self.draw_coalition_faults(schedule, byzantine, &others), 0..=4);
+            faults.extend(self.draw_coalition_faults(schedule, byzantine, &others));
+            fault_counts = 0..=4;
         }
         for _ in 0..self.0.random_range(fault_counts) {
             let (kind, validators) = match self.0.random_range(0..10) {
@@ -181,6 +201,25 @@ impl Generator {
             faults.push(Fault { duration: None, ..crash });
         }
         faults
+    }
+
+    /// Wipes validators outside `faulty`. Each wipe waits until the fault model allows it.
+    fn draw_successive_wipes(
+        &mut self,
+        schedule: &Schedule,
+        committee: &Committee,
+        faulty: &[ValidatorIndex],
+    ) -> Vec<Fault> {
+        let correct = committee.iter_validators().filter(|validator| !faulty.contains(validator));
+        let correct_stake = StakeTally::from_validators(committee, correct.clone()).stake();
+        let mut targets = Vec::from_iter(correct.filter(|&validator| {
+            committee.is_quorum(correct_stake - committee.get_stake(validator))
+        }));
+        targets.shuffle(&mut self.0);
+        targets.truncate(self.0.random_range(2..=5));
+        let draw_wipe =
+            |target| self.draw_timing(schedule, FaultKind::Crash(DiskFault::Wipe), vec![target]);
+        targets.into_iter().map(draw_wipe).collect()
     }
 
     /// Draws a maximal set with less than 1/3 of stake. `prefers_small` maximizes its size.

@@ -15,8 +15,11 @@ mod generator;
 mod network;
 mod report;
 mod schedule;
+mod sdk;
 mod simulation;
 mod time;
+
+use rand::seq::IndexedRandom;
 
 pub use coalition::{Audience, Move, Occasion, ParentSelection, Strategy};
 pub use generator::generate_schedule;
@@ -27,3 +30,7 @@ pub use violation::{Property, Violation};
 
 /// A generator whose output is the same on every platform.
 type Random = rand::rngs::Xoshiro256PlusPlus;
+
+fn choose_item<T: Copy>(items: &[T], random: &mut Random) -> T {
+    *items.choose(random).expect("items is not empty")
+}

@@ -19,6 +19,7 @@ pub enum Counter {
     /// Batches that were refused as `overloaded`, by admission or by the sequencer. A request counts once.
     ShedBatches,
     CensoredRequests,
+    CensoredSdkRequests,
     Slashes,
     VoidPeriods,
     /// Blocks with an invalid payload in the agreed order.

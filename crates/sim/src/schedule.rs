@@ -69,6 +69,23 @@ pub struct Load {
     /// The others start early and repeat until a certified status confirms them.
     pub late_probability: f64,
     pub late_rounds: Round,
+    pub sdk: Option<SdkLoad>,
+}
+
+/// Providers that run the SDK's policy and must miss nothing. They need periods of at least 100
+/// rounds. Every Byzantine validator censors them for the whole run.
+#[derive(Clone, Copy, Debug)]
+pub struct SdkLoad {
+    /// They are the providers with the lowest identifiers.
+    pub provider_count: u32,
+    /// Empties the hedge budget, as the sends for thousands of further slots would.
+    pub is_budget_exhausted: bool,
+}
+
+impl Load {
+    pub(crate) fn uses_sdk(&self, provider: ProviderId) -> bool {
+        self.sdk.is_some_and(|sdk| provider.0 < sdk.provider_count)
+    }
 }
 
 /// One fault. It starts `delay` after the first `trigger` at or after `round`.
@@ -243,6 +260,7 @@ impl Schedule {
                 cheating_probability: 0.1,
                 late_probability: 0.0,
                 late_rounds: 8,
+                sdk: None,
             },
             faults: Vec::new(),
         }
@@ -271,6 +289,15 @@ impl Schedule {
     pub(crate) fn loses_disk(&self, validator: ValidatorIndex) -> bool {
         self.iter_fault_kinds(validator)
             .any(|kind| matches!(kind, FaultKind::Crash(disk) if *disk != DiskFault::PowerCut))
+    }
+
+    /// Returns whether `validator` is Byzantine, is rolled back or never restarts.
+    pub(crate) fn is_always_faulty(&self, validator: ValidatorIndex) -> bool {
+        let mut faults = self.faults.iter().filter(|fault| fault.validators.contains(&validator));
+        faults.any(|fault| match fault.kind {
+            FaultKind::Byzantine(_) | FaultKind::Crash(DiskFault::Rollback { .. }) => true,
+            _ => fault.duration.is_none(),
+        })
     }
 
     fn iter_fault_kinds(&self, validator: ValidatorIndex) -> impl Iterator<Item = &FaultKind> {

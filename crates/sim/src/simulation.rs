@@ -1,5 +1,6 @@
 //! The event loop of one run.
 
+mod api;
 mod coalition;
 mod faults;
 mod host;
@@ -26,6 +27,7 @@ use crate::network::{ConnectionId, HostId, Network, Packet};
 use crate::time::{EventQueue, draw_delay};
 use crate::violation::Checked;
 use crate::{Counter, Occasion, Random, Report, Schedule, Violation};
+use api::{Api, ApiEvent};
 use faults::FaultState;
 use host::Host;
 use progress::Progress;
@@ -55,6 +57,7 @@ enum Event {
     Occasion(ValidatorIndex, Occasion),
     /// The coalition's answers are due.
     CoalitionReply,
+    Api(ApiEvent),
     StartRound(Round),
     StartFault(usize),
     EndFault(usize),
@@ -73,6 +76,7 @@ struct Simulation<'a> {
     hosts: Vec<Host>,
     block_pool: BlockPool,
     clients: Clients,
+    api: Option<Api>,
     coalition: Option<Coalition>,
     /// One entry per fault of the schedule.
     fault_states: Vec<FaultState>,
@@ -98,6 +102,7 @@ impl<'a> Simulation<'a> {
             hosts: host_ids.map(|id| Host::new(schedule, chain.clone(), id.validator)).collect(),
             block_pool: BlockPool::default(),
             clients: Clients::new(chain.clone(), seed, load, Random::from_rng(&mut random)),
+            api: None,
             coalition: None,
             fault_states: vec![FaultState::Waiting; schedule.faults.len()],
             backups: BTreeMap::new(),
@@ -111,7 +116,8 @@ impl<'a> Simulation<'a> {
     }
 
     fn run_events(mut self) -> Checked<Report> {
-        self.clients.plan_proofs(&self.checker.ledger);
+        self.start_sdk();
+        self.plan_proofs();
         self.apply_active_faults()?;
         self.events.push(self.now, Event::CheckProgress);
         while !self.progress.is_finished {
@@ -140,6 +146,7 @@ impl<'a> Simulation<'a> {
             Event::Submit(validator, request) => self.submit_request(validator, request),
             Event::Occasion(victim, occasion) => self.handle_occasion(victim, occasion)?,
             Event::CoalitionReply => self.execute_coalition_actions()?,
+            Event::Api(event) => self.handle_api_event(event),
             Event::StartRound(round) => self.start_round(round),
             Event::StartFault(index) => self.start_fault(index)?,
             Event::EndFault(index) => self.end_fault(index)?,
@@ -148,12 +155,19 @@ impl<'a> Simulation<'a> {
         Ok(())
     }
 
+    /// Plans the proofs of the period that the reference ledger has just opened.
+    fn plan_proofs(&mut self) {
+        self.clients.plan_proofs(&self.checker.ledger);
+        self.update_sdk(|client, ledger| client.plan_proofs(ledger));
+    }
+
     fn start_round(&mut self, round: Round) {
         self.increment_counter(Counter::Rounds);
         let Checker { report, leader_round, .. } = &mut self.checker;
         report.max_uncommitted_rounds = report.max_uncommitted_rounds.max(round - *leader_round);
         self.record_health();
         self.trigger_round_faults(round);
+        self.update_sdk(|client, _| client.start_due_proofs(round));
         let get_view = |validator| self.hosts[HostId::from(validator).to_usize()].get_view();
         for (validator, request) in
             self.clients.take_requests(round, &self.checker.ledger, get_view)

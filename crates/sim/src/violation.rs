@@ -7,6 +7,8 @@ pub enum Property {
     Receipt,
     /// An admitted proof is proposed again until it is counted or too late.
     Resubmission,
+    /// A punctual provider that uses the SDK misses no proof and no challenge.
+    Punctuality,
     /// The ledger ignores no block of an honest validator.
     Validity,
     /// All validators have the same commits, commit summaries and checkpoint records.

@@ -37,7 +37,9 @@ pub fn build_hostile_messages(
     random: &mut Random,
 ) -> Vec<ReplicationMessage> {
     let mut bytes = unauthorized_proof.map(encode).unwrap_or_default();
-    bytes.extend(random.random::<[u8; 5]>());
+    if random.random() {
+        bytes.extend(random.random::<[u8; 5]>());
+    }
     let starts = [(round + 2, 0), (round, u32::MAX), (Round::MAX, 0)];
     let messages = starts.map(|(round, offset)| {
         let start = PayloadPosition { round, offset };

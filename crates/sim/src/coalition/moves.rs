@@ -7,8 +7,8 @@ use proofledger_validator::*;
 use rand::RngExt;
 use rand::seq::{IteratorRandom, SliceRandom};
 
-use super::{Coalition, choose_item};
-use crate::{Move, ParentSelection, Random};
+use super::Coalition;
+use crate::{Move, ParentSelection, Random, choose_item};
 
 const MAX_HISTORY_ROUNDS: Round = 7;
 const MAX_BLOCKS_PER_POSITION: usize = 8;

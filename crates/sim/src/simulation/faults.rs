@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use proofledger_types::{Round, ValidatorIndex, encode};
-use proofledger_validator::{PeerMessage, RecoveryAnswer};
+use proofledger_types::{Round, StakeTally, ValidatorIndex, encode};
+use proofledger_validator::{PeerMessage, RecoveryAnswer, Store};
 use tracing::info;
 
 use super::process::Input;
@@ -14,6 +14,7 @@ use crate::{Attack, Counter, Direction, DiskFault, Fault, FaultKind, Trigger};
 
 /// A fault starts this many rounds after its `round` even if its trigger has not occurred.
 const TRIGGER_TIMEOUT_ROUNDS: Round = 15;
+const MAX_DEFERRAL_ROUNDS: Round = 2000;
 const FAST_CLOCK_RATE: u32 = 8;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -78,6 +79,21 @@ impl<'a> Simulation<'a> {
 
     pub(super) fn start_fault(&mut self, index: usize) -> Checked {
         let fault = &self.schedule.faults[index];
+        if fault.kind == FaultKind::Crash(DiskFault::Wipe)
+            && self.must_defer_wipe(&fault.validators)
+        {
+            let round = self.checker.blocks.get_round();
+            ensure!(
+                Liveness,
+                round < fault.round + MAX_DEFERRAL_ROUNDS,
+                "a recovery has not ended by round {round}"
+            );
+            self.events.push(
+                self.now + self.chain.parameters().min_round_interval(),
+                Event::StartFault(index),
+            );
+            return Ok(());
+        }
         info!(?fault.kind, ?fault.validators, round = self.checker.blocks.get_round(), "a fault starts");
         self.increment_counter(Counter::Faults);
         self.fault_states[index] = FaultState::Active;
@@ -121,6 +137,22 @@ impl<'a> Simulation<'a> {
             self.reset_connections(audience);
         }
         self.apply_active_faults()
+    }
+
+    /// A validator that lost its disk counts as faulty until its recovery has ended.
+    fn must_defer_wipe(&self, targets: &[ValidatorIndex]) -> bool {
+        let committee = self.chain.committee();
+        let others = committee.iter_validators().filter(|&validator| {
+            !targets.contains(&validator) && !self.schedule.is_always_faulty(validator)
+        });
+        let (recovering, correct): (Vec<_>, Vec<_>) =
+            others.partition(|&validator| self.is_recovering(validator));
+        !recovering.is_empty()
+            && !committee.is_quorum(StakeTally::from_validators(committee, correct).stake())
+    }
+
+    pub(super) fn is_recovering(&self, validator: ValidatorIndex) -> bool {
+        matches!(self.hosts[HostId::from(validator).to_usize()].disk.read_signing_floor(), Ok(None))
     }
 
     fn crash_validator(

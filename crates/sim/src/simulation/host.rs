@@ -99,7 +99,7 @@ impl Simulation<'_> {
         // The clients trust no receipt, so a censor's false one needs no model.
         match self.get_host(validator).is_censoring() {
             true => self.increment_counter(Counter::CensoredRequests),
-            false => self.push_input(validator.into(), Input::Request(request)),
+            false => self.push_input(validator.into(), Input::Request(request, None)),
         }
     }
 

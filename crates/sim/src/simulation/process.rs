@@ -10,9 +10,11 @@ use proofledger_types::{Round, SubmissionBody, ValidatorIndex, decode};
 use proofledger_validator::*;
 use tracing::{debug, trace};
 
+use super::api::ApiEvent;
 use super::{Event, Simulation};
 use crate::disk::ArchiveWrite;
 use crate::network::HostId;
+use crate::sdk::{ApiResponse, CallId};
 use crate::time::{Clock, WorkQueue, draw_delay};
 use crate::violation::Checked;
 use crate::{Counter, Occasion, Trigger, Violation};
@@ -30,13 +32,15 @@ pub enum Input {
     Connected(ValidatorIndex),
     Disconnected(ValidatorIndex),
     Message(ValidatorIndex, Rc<[u8]>),
-    Request(SubmitRequest),
+    /// The SDK gets the response if there is a `CallId`.
+    Request(SubmitRequest, Option<CallId>),
 }
 
 struct OpenRequest {
     pending: PendingRequest,
     outcomes: Vec<Option<BatchOutcome>>,
     has_only_proofs: bool,
+    call_id: Option<CallId>,
 }
 
 pub struct Process {
@@ -167,7 +171,7 @@ impl Simulation<'_> {
                     process.sequencer.handle_message(local_time, from, message);
                 }
             }
-            Input::Request(request) => {
+            Input::Request(request, call_id) => {
                 let mut bodies = request.submissions.iter().map(|submission| &submission.body);
                 let has_only_proofs =
                     bodies.all(|body| matches!(body, SubmissionBody::Proofs { .. }));
@@ -177,9 +181,10 @@ impl Simulation<'_> {
                 process.request_count += 1;
                 let request_id = (self.checker.blocks.get_round(), process.request_count);
                 let outcomes = vec![None; batches.len()];
-                process
-                    .requests
-                    .insert(request_id, OpenRequest { pending, outcomes, has_only_proofs });
+                process.requests.insert(
+                    request_id,
+                    OpenRequest { pending, outcomes, has_only_proofs, call_id },
+                );
                 for (batch_index, batch) in batches.into_iter().enumerate() {
                     process.sequencer.handle_batch(local_time, batch, (request_id, batch_index));
                 }
@@ -202,6 +207,12 @@ impl Simulation<'_> {
         if let Some(receipt) = &response.receipt {
             debug!(?request_id, ?outcomes, ?receipt.obligations, "signed a receipt");
             self.trigger_faults(process.id.validator, Trigger::Receipt);
+        }
+        if let Some(call_id) = request.call_id {
+            self.transmit_api_event(ApiEvent::Response(
+                call_id,
+                ApiResponse::Results(response.results.clone()),
+            ));
         }
         self.checker.check_response(process.id.validator, &response, request.has_only_proofs)
     }
@@ -248,10 +259,12 @@ impl Simulation<'_> {
             }
             EvaluatorEffect::Archive(command) => self.write_archive(process, command)?,
             EvaluatorEffect::PublishChallenges(challenges) => {
+                self.stream_challenges(process.id.validator, &challenges);
                 self.clients.plan_responses(&self.checker.ledger, challenges)
             }
             EvaluatorEffect::PublishView(view) => {
                 self.checker.check_view(&view.certified)?;
+                self.record_view(&view);
                 process.view = Some(view);
             }
             EvaluatorEffect::ResetStreams => {}
@@ -316,7 +329,7 @@ impl Simulation<'_> {
         let period = self.checker.ledger.period;
         let write = self.checker.check_archive_command(command)?;
         if self.checker.ledger.period > period {
-            self.clients.plan_proofs(&self.checker.ledger);
+            self.plan_proofs();
         }
         process.archive_writes.push(self.now, self.draw_short_delay(), write);
         Ok(())

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use proofledger_types::{Round, StakeTally, ValidatorIndex};
+use proofledger_types::{Limits, Round, StakeTally, ValidatorIndex};
 
 use super::faults::FaultState;
 use super::process::Process;
@@ -14,7 +14,11 @@ use crate::violation::Checked;
 use crate::{Attack, Fault, FaultKind};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(200);
-/// The virtual time allowed for the next commit, and for catching up after the last fault.
+/// The time allowed for the next commit, in addition to `STALL_TIMEOUT_ROUNDS`. It covers the
+/// validator's fixed timeouts: a dead connection, a start and repeated requests.
+const STALL_TIMEOUT: Duration = Duration::from_secs(10);
+const STALL_TIMEOUT_ROUNDS: u32 = 20;
+/// The time allowed for catching up after the last fault.
 const LIVENESS_TIMEOUT: Duration = Duration::from_secs(60);
 /// A leader timeout of this many block delays lets every honest leader get its votes.
 const SYNCHRONOUS_TIMEOUT_DELAYS: u32 = 3;
@@ -25,6 +29,8 @@ pub struct Progress {
     last_advance: (Round, Duration),
     /// The round by which the load and every temporary fault had ended, and its time.
     target: Option<(Round, Duration)>,
+    /// The number of checkpoints at that time.
+    target_record_count: usize,
     pub is_finished: bool,
 }
 
@@ -34,21 +40,36 @@ impl Simulation<'_> {
         self.record_health();
         let (round, leader_round) = (self.checker.blocks.get_round(), self.checker.leader_round);
         let has_temporary_fault = self.iter_active_faults().any(|fault| fault.duration.is_some());
-        if has_temporary_fault || leader_round > self.progress.last_advance.0 {
+        let is_stall_excused = self
+            .iter_active_faults()
+            .any(|fault| fault.kind == FaultKind::SplitVotes)
+            || (has_temporary_fault
+                && !self
+                    .has_unaffected_quorum(|process| !self.is_recovering(process.id.validator)));
+        let round_time = self
+            .chain
+            .parameters()
+            .min_round_interval()
+            .max(self.schedule.delays.compute_block_delay())
+            .max(self.schedule.leader_timeout);
+        let timeout = LIVENESS_TIMEOUT.min(STALL_TIMEOUT + STALL_TIMEOUT_ROUNDS * round_time);
+        if is_stall_excused || leader_round > self.progress.last_advance.0 {
             self.progress.last_advance = (leader_round, self.now);
         }
         ensure!(
             Liveness,
-            self.now < self.progress.last_advance.1 + LIVENESS_TIMEOUT,
-            "no commit followed leader round {leader_round} for {LIVENESS_TIMEOUT:?}; the round is {round}"
+            self.now < self.progress.last_advance.1 + timeout,
+            "no commit followed leader round {leader_round} for {timeout:?}; the round is {round}"
         );
         let has_started =
             |state: &FaultState| matches!(state, FaultState::Active | FaultState::Ended);
         if !has_temporary_fault
             && self.fault_states.iter().all(has_started)
             && self.is_load_settled()
+            && self.progress.target.is_none()
         {
-            self.progress.target.get_or_insert((round, self.now));
+            self.progress.target = Some((round, self.now));
+            self.progress.target_record_count = self.checker.report.records.len();
         }
         let Some((target_round, target_time)) = self.progress.target else { return Ok(()) };
         let lagging = self.iter_honest_processes().find_map(|process| {
@@ -56,12 +77,25 @@ impl Simulation<'_> {
             Some((process.id.validator, deficit, process.sequencer.get_status()))
         });
         self.progress.is_finished = lagging.is_none();
+        let timeout = self.compute_catch_up_timeout();
         ensure!(
             Liveness,
-            self.now < target_time + LIVENESS_TIMEOUT,
-            "{lagging:?} did not catch up with round {target_round} in {LIVENESS_TIMEOUT:?}"
+            self.now < target_time + timeout,
+            "{lagging:?} did not catch up with round {target_round} in {timeout:?}"
         );
         Ok(())
+    }
+
+    /// Adds the rounds that a recovery must wait, and the requests that a lowered limit causes.
+    fn compute_catch_up_timeout(&self) -> Duration {
+        let mut validators = self.chain.committee().iter_validators();
+        let has_disk_loss = validators.any(|validator| self.schedule.loses_disk(validator));
+        let recovery_rounds = u32::from(has_disk_loss) * self.chain.parameters().gc_depth as u32;
+        let [batch_count, default_count] = [self.schedule.limits, Limits::default()]
+            .map(|limits| self.progress.target_record_count / limits.backfill_checkpoints);
+        // A batch takes two round trips.
+        let delay_count = recovery_rounds + 4 * (batch_count - default_count) as u32;
+        LIVENESS_TIMEOUT + delay_count * self.schedule.delays.compute_block_delay()
     }
 
     /// Returns whether the last deadline is old enough for the next record to hold its slashes.
@@ -95,24 +129,27 @@ impl Simulation<'_> {
         })
     }
 
-    pub(super) fn record_health(&mut self) {
+    fn has_unaffected_quorum(&self, is_counted: impl Fn(&&Process) -> bool) -> bool {
         let committee = self.chain.committee();
-        let unaffected = (self.iter_honest_processes().filter(|process| process.is_ready()))
+        let unaffected = (self.iter_honest_processes().filter(is_counted))
             .map(|process| process.id.validator)
             .filter(|&validator| {
                 !self.iter_active_faults().any(|fault| is_affected(fault, validator))
             });
+        committee.is_quorum(StakeTally::from_validators(committee, unaffected).stake())
+    }
+
+    pub(super) fn record_health(&mut self) {
         let min_timeout = SYNCHRONOUS_TIMEOUT_DELAYS * self.schedule.delays.compute_block_delay();
-        let health =
-            if !committee.is_quorum(StakeTally::from_validators(committee, unaffected).stake()) {
-                Health::NoQuorum
-            } else if self.schedule.leader_timeout < min_timeout
-                || self.iter_active_faults().any(can_split_votes)
-            {
-                Health::Adversarial
-            } else {
-                Health::Synchronous
-            };
+        let health = if !self.has_unaffected_quorum(|process| process.is_ready()) {
+            Health::NoQuorum
+        } else if self.schedule.leader_timeout < min_timeout
+            || self.iter_active_faults().any(can_split_votes)
+        {
+            Health::Adversarial
+        } else {
+            Health::Synchronous
+        };
         let round = self.checker.blocks.get_round();
         self.checker.lag.record_health(round, health);
         // Twins that were signed ahead split the votes of their rounds, even after the attack ends.

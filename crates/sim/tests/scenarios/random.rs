@@ -10,6 +10,7 @@ fn random_schedules_keep_every_promise() {
     use Counter::*;
     for counter in [
         CoalitionMoves,
+        CensoredSdkRequests,
         ReceiptedObligations,
         SecuredBatches,
         SecuredWithoutBlock,

@@ -1,0 +1,305 @@
+//! Punctual providers that run the SDK's own policy. This file replaces its tasks and sockets.
+
+mod censor;
+mod monitor;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use proofledger_client::policy::*;
+use proofledger_types::api::{ChallengeInfo, ItemResult, Rejection, SubmitRequest};
+use proofledger_types::testnet::TestnetSeed;
+use proofledger_types::*;
+use rand::RngExt;
+use tracing::debug;
+
+use crate::checker::ReferenceLedger;
+use crate::{Random, SdkLoad};
+pub use censor::Censor;
+use monitor::Monitor;
+
+/// A provider is punctual if it starts each proof this many rounds before its deadline.
+pub const PUNCTUAL_MARGIN_ROUNDS: Round = 100;
+/// Keeps a submission within the lowest valid `Limits::submit_bytes`.
+const MAX_PROOFS_PER_SUBMISSION: usize = 20;
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+const NOT_READY: ItemResult = ItemResult::Rejected { reason: Rejection::NotReady };
+
+pub type CallId = u64;
+
+pub enum ApiRequest {
+    Submit(SubmitRequest),
+    CertifiedStatus,
+    Readiness,
+}
+
+pub enum ApiResponse {
+    Results(Vec<ItemResult>),
+    CertifiedStatus(Rc<CertifiedStatuses>),
+    Ready,
+    Failure,
+}
+
+pub struct CertifiedStatuses {
+    pub checkpoint: Checkpoint,
+    /// Indexed by provider.
+    pub statuses: Vec<ProviderStatus>,
+}
+
+enum Purpose {
+    Submit(ProviderId, Vec<Job>),
+    Status(ProviderId),
+    Survey,
+    Probe,
+}
+
+struct Call {
+    validator: ValidatorIndex,
+    sent_at: Duration,
+    purpose: Purpose,
+}
+
+struct Provider {
+    session: Session,
+    key: SigningKey,
+    timeout_at: Duration,
+}
+
+/// One client with a session per provider.
+pub struct SdkClient {
+    seed: TestnetSeed,
+    load: SdkLoad,
+    random: Random,
+    now: Duration,
+    pub view: NetworkView,
+    budget: HedgeBudget,
+    monitor: Monitor,
+    providers: Vec<Provider>,
+    /// The SDK verifies such a list against a certificate, so its download needs no model.
+    owed_lists: BTreeMap<Digest, Arc<[OwedSlot]>>,
+    planned_proofs: BTreeSet<(Round, ProviderId, Period, Vec<SlotId>)>,
+    calls: BTreeMap<CallId, Call>,
+    call_count: CallId,
+    pub outgoing: Vec<(CallId, ValidatorIndex, ApiRequest)>,
+}
+
+impl SdkClient {
+    pub fn new(chain: Arc<Chain>, seed: TestnetSeed, load: SdkLoad, mut random: Random) -> Self {
+        let mut view = NetworkView::new(chain, &mut random);
+        (view.clock.is_survey_needed, view.session_count) = (true, load.provider_count);
+        let providers = (0..load.provider_count).map(|index| {
+            let salt = random.random();
+            Provider {
+                session: Session::new(Route::new(view.get_fallback_order(salt)[0], salt), false),
+                key: seed.derive_provider_seed(ProviderId(index)).to_signing_key(),
+                timeout_at: Duration::ZERO,
+            }
+        });
+        Self {
+            providers: providers.collect(),
+            now: START_TIME,
+            budget: HedgeBudget::default(),
+            monitor: Monitor::new(view.chain.committee().size()),
+            owed_lists: BTreeMap::new(),
+            planned_proofs: BTreeSet::new(),
+            calls: BTreeMap::new(),
+            call_count: 0,
+            outgoing: Vec::new(),
+            seed,
+            load,
+            random,
+            view,
+        }
+    }
+
+    pub fn set_time(&mut self, virtual_time: Duration) {
+        self.now = START_TIME + virtual_time;
+    }
+
+    /// Plans the proofs of the period that `ledger` has just opened. Half start in the last round
+    /// that is punctual.
+    pub fn plan_proofs(&mut self, ledger: &ReferenceLedger) {
+        let parameters = self.view.chain.parameters();
+        let deadline_round = parameters.get_deadline_round(ledger.period);
+        for provider in (0..self.load.provider_count).map(ProviderId) {
+            let owed = ledger.iter_owed_slots().filter(|&(_, owner)| owner == provider);
+            let slots = Vec::from_iter(owed.map(|(slot, _)| slot));
+            for batch in slots.chunks(self.random.random_range(1..=8)) {
+                let margin = match self.random.random() {
+                    true => PUNCTUAL_MARGIN_ROUNDS,
+                    false => {
+                        self.random.random_range(PUNCTUAL_MARGIN_ROUNDS..=parameters.period_rounds)
+                    }
+                };
+                self.planned_proofs.insert((
+                    deadline_round - margin,
+                    provider,
+                    ledger.period,
+                    batch.to_vec(),
+                ));
+            }
+            let describe_slot =
+                |slot| OwedSlot { slot, content: self.seed.derive_slot_content(slot) };
+            let owed_slots: Arc<[_]> = slots.into_iter().map(describe_slot).collect();
+            self.owed_lists.insert(hash_owed_slots(&owed_slots), owed_slots);
+        }
+    }
+
+    pub fn start_due_proofs(&mut self, round: Round) {
+        while self.planned_proofs.first().is_some_and(|planned| planned.0 <= round)
+            && let Some((_, provider, period, slots)) = self.planned_proofs.pop_first()
+        {
+            self.update_session(provider, |session, context| {
+                session.handle_proof_request(context, period, &slots)
+            });
+        }
+    }
+
+    pub fn handle_streamed_challenge(&mut self, validator: ValidatorIndex, info: &ChallengeInfo) {
+        if self.providers[info.provider.to_usize()].session.is_subscribed(validator) {
+            self.update_session(info.provider, |session, context| {
+                session.handle_streamed_challenge(context, &info.terms)
+            });
+        }
+    }
+
+    pub fn handle_tick(&mut self) {
+        while let Some((&call_id, call)) = self.calls.first_key_value()
+            && self.now >= call.sent_at + REQUEST_TIMEOUT
+        {
+            self.handle_response(call_id, ApiResponse::Failure);
+        }
+        self.monitor_validators();
+        for provider in (0..self.load.provider_count).map(ProviderId) {
+            if self.now >= self.providers[provider.to_usize()].timeout_at {
+                self.update_session(provider, Session::handle_timeout);
+            }
+        }
+    }
+
+    pub fn handle_response(&mut self, call_id: CallId, response: ApiResponse) {
+        let Some(call) = self.calls.remove(&call_id) else { return };
+        self.record_health(&call, &response);
+        match (call.purpose, response) {
+            (Purpose::Submit(provider, jobs), response) => {
+                let results = match response {
+                    ApiResponse::Results(results) => results,
+                    _ => vec![NOT_READY; jobs.len()],
+                };
+                debug!(call_id, ?results, "the SDK got results");
+                self.update_session(provider, |session, context| {
+                    for (job, result) in jobs.iter().zip(results) {
+                        session.handle_result(context, job, call.validator, result);
+                    }
+                });
+            }
+            (Purpose::Status(provider), response) => {
+                let answer = match &response {
+                    ApiResponse::CertifiedStatus(answer) => {
+                        Some((&answer.checkpoint, answer.statuses.get(provider.to_usize())))
+                    }
+                    _ => None,
+                };
+                self.update_session(provider, |session, context| {
+                    session.handle_status(context, call.validator, answer)
+                });
+            }
+            (Purpose::Survey | Purpose::Probe, _) => {}
+        }
+    }
+
+    fn update_session<T>(
+        &mut self,
+        provider: ProviderId,
+        update: impl FnOnce(&mut Session, Context) -> T,
+    ) -> T {
+        let context = Context { now: self.now, view: &self.view, budget: &self.budget };
+        let Provider { session, timeout_at, .. } = &mut self.providers[provider.to_usize()];
+        let output = update(session, context);
+        let actions;
+        (actions, *timeout_at) = session.advance(context);
+        actions.into_iter().for_each(|action| self.execute_action(provider, action));
+        output
+    }
+
+    fn execute_action(&mut self, provider: ProviderId, action: Action) {
+        match action {
+            Action::Build(jobs) => {
+                let get_period = |job: &Job| match job.statement.obligation {
+                    Obligation::Proof { period, .. } => Some(period),
+                    Obligation::Response { .. } => None,
+                };
+                let max_count =
+                    MAX_PROOFS_PER_SUBMISSION.min(self.view.chain.limits().submit_items);
+                jobs.chunk_by(|first, second| {
+                    get_period(first).is_some_and(|period| get_period(second) == Some(period))
+                })
+                .flat_map(|jobs| jobs.chunks(max_count))
+                .for_each(|jobs| self.submit_jobs(provider, jobs));
+            }
+            Action::QueryStatus(validator) => {
+                self.start_call(validator, Purpose::Status(provider), ApiRequest::CertifiedStatus);
+            }
+            Action::FetchOwedSlots { digest, .. } => {
+                let owed_slots = self.owed_lists.get(&digest).cloned();
+                self.update_session(provider, |session, context| {
+                    session.handle_owed_slots(context, digest, owed_slots)
+                });
+            }
+            Action::FetchContent(obligation, slot) => {
+                let content = Some(self.seed.derive_slot_content(slot));
+                self.update_session(provider, |session, context| {
+                    session.handle_content(context, obligation, content)
+                });
+            }
+            // Any other verdict has ended the run with a violation.
+            Action::FetchVerdicts(obligations) => {
+                let verdicts =
+                    obligations.into_iter().map(|obligation| (obligation, Verdict::NotMissing));
+                self.update_session(provider, |session, context| {
+                    session.handle_verdicts(context, verdicts.collect())
+                });
+            }
+            Action::Subscribe(validator) => debug!(%provider, %validator, "the SDK subscribes"),
+            Action::Report(_) => {}
+        }
+    }
+
+    /// `jobs` is one response, or proofs of one period.
+    fn submit_jobs(&mut self, provider: ProviderId, jobs: &[Job]) {
+        let build_evidence = |job: &Job| Evidence::Token(job.statement.compute_token());
+        let obligation = jobs[0].statement.obligation;
+        let body = match obligation {
+            Obligation::Response { challenge } => {
+                SubmissionBody::Response { provider, challenge, evidence: build_evidence(&jobs[0]) }
+            }
+            Obligation::Proof { period, .. } => {
+                let proofs = jobs
+                    .iter()
+                    .map(|job| SlotProof { slot: job.slot, evidence: build_evidence(job) });
+                SubmissionBody::Proofs { provider, period, proofs: proofs.collect() }
+            }
+        };
+        let submissions =
+            vec![body.sign(&self.view.chain, &self.providers[provider.to_usize()].key)];
+        let request = SubmitRequest { submissions, wait_for_commit: false };
+        for validator in
+            self.update_session(provider, |session, context| session.handle_built(context, jobs))
+        {
+            self.start_call(
+                validator,
+                Purpose::Submit(provider, jobs.to_vec()),
+                ApiRequest::Submit(request.clone()),
+            );
+            debug!(call_id = self.call_count, %validator, %obligation, self.view.is_congested, "the SDK submits");
+        }
+    }
+
+    fn start_call(&mut self, validator: ValidatorIndex, purpose: Purpose, request: ApiRequest) {
+        self.call_count += 1;
+        self.calls.insert(self.call_count, Call { validator, sent_at: self.now, purpose });
+        self.outgoing.push((self.call_count, validator, request));
+    }
+}

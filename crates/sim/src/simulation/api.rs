@@ -1,0 +1,171 @@
+//! Carries the SDK's requests to the validators, and their responses and challenges back.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use proofledger_types::api::ChallengeInfo;
+use proofledger_types::testnet::TestnetSeed;
+use proofledger_types::{ProviderId, ValidatorIndex};
+use proofledger_validator::CertifiedView;
+use rand::seq::IteratorRandom;
+use rand::{RngExt, SeedableRng};
+use tracing::info;
+
+use super::process::Input;
+use super::{Event, Simulation};
+use crate::checker::ReferenceLedger;
+use crate::network::HostId;
+use crate::sdk::{ApiRequest, ApiResponse, CallId, Censor, CertifiedStatuses, SdkClient};
+use crate::{Counter, Random};
+
+const TICK_INTERVAL: Duration = Duration::from_millis(20);
+/// The probability per tick that the censors change their behavior.
+const BEHAVIOR_CHANGE_PROBABILITY: f64 = 0.002;
+
+pub enum ApiEvent {
+    Tick,
+    Request(CallId, ValidatorIndex, ApiRequest),
+    Response(CallId, ApiResponse),
+    Challenge(ValidatorIndex, Box<ChallengeInfo>),
+}
+
+pub struct Api {
+    client: SdkClient,
+    censor: Censor,
+    /// The certified statuses, oldest first.
+    history: Vec<Rc<CertifiedStatuses>>,
+}
+
+impl Simulation<'_> {
+    pub(super) fn start_sdk(&mut self) {
+        let Some(load) = self.schedule.load.sdk else { return };
+        let (seed, random) = (TestnetSeed(self.schedule.seed), Random::from_rng(&mut self.random));
+        let client = SdkClient::new(self.chain.clone(), seed, load, random);
+        let censor = Censor::draw_behavior(&mut self.random);
+        info!(?censor, "the SDK starts");
+        self.api = Some(Api { client, censor, history: Vec::new() });
+        self.events.push(self.now, Event::Api(ApiEvent::Tick));
+    }
+
+    /// Calls `update` if the schedule has SDK providers, and sends the resulting requests.
+    pub(super) fn update_sdk(&mut self, update: impl FnOnce(&mut SdkClient, &ReferenceLedger)) {
+        let Some(Api { client, .. }) = &mut self.api else { return };
+        client.set_time(self.now);
+        update(client, &self.checker.ledger);
+        for (call_id, validator, request) in std::mem::take(&mut client.outgoing) {
+            self.transmit_api_event(ApiEvent::Request(call_id, validator, request));
+        }
+    }
+
+    pub(super) fn transmit_api_event(&mut self, event: ApiEvent) {
+        self.schedule_within(self.schedule.delays.latency, Event::Api(event));
+    }
+
+    pub(super) fn handle_api_event(&mut self, event: ApiEvent) {
+        match event {
+            ApiEvent::Tick => {
+                self.events.push(self.now + TICK_INTERVAL, Event::Api(ApiEvent::Tick));
+                if let Some(Api { censor, .. }) = &mut self.api
+                    && self.random.random_bool(BEHAVIOR_CHANGE_PROBABILITY)
+                {
+                    *censor = Censor::draw_behavior(&mut self.random);
+                    info!(?censor, "the censors change their behavior");
+                }
+                self.update_sdk(|client, _| client.handle_tick());
+            }
+            ApiEvent::Request(call_id, validator, request) => {
+                match self.schedule.is_honest(validator) {
+                    true => self.serve_honestly(call_id, validator, request),
+                    false => self.serve_as_censor(call_id, request),
+                }
+            }
+            ApiEvent::Response(call_id, response) => {
+                self.update_sdk(|client, _| client.handle_response(call_id, response));
+            }
+            ApiEvent::Challenge(validator, info) => {
+                self.update_sdk(|client, _| client.handle_streamed_challenge(validator, &info));
+            }
+        }
+    }
+
+    fn serve_honestly(&mut self, call_id: CallId, validator: ValidatorIndex, request: ApiRequest) {
+        let host = &self.hosts[HostId::from(validator).to_usize()];
+        let response = match (&host.process, request) {
+            (Some(_), request) if host.impairments.is_paused => {
+                let event = ApiEvent::Request(call_id, validator, request);
+                return self.events.push(self.now + 5 * TICK_INTERVAL, Event::Api(event));
+            }
+            (Some(_), ApiRequest::Submit(request)) => {
+                return self.push_input(validator.into(), Input::Request(request, Some(call_id)));
+            }
+            (Some(process), ApiRequest::CertifiedStatus) => (process.view.as_ref())
+                .map_or(ApiResponse::Failure, |view| {
+                    ApiResponse::CertifiedStatus(self.copy_statuses(view))
+                }),
+            (Some(process), ApiRequest::Readiness) if process.is_ready() => ApiResponse::Ready,
+            _ => ApiResponse::Failure,
+        };
+        self.transmit_api_event(ApiEvent::Response(call_id, response));
+    }
+
+    fn serve_as_censor(&mut self, call_id: CallId, request: ApiRequest) {
+        let Some(Api { client, censor, history }) = &self.api else { return };
+        let (response, latency) = censor.answer_request(&request, &client.view, history);
+        self.events.push(self.now + latency, Event::Api(ApiEvent::Response(call_id, response)));
+        let ApiRequest::Submit(request) = request else { return };
+        let validators = self.chain.committee().iter_validators();
+        let honest = validators.filter(|&validator| self.schedule.is_honest(validator));
+        match honest.choose(&mut self.random).filter(|_| censor.should_forward(&mut self.random)) {
+            Some(validator) => self.push_input(validator.into(), Input::Request(request, None)),
+            None => self.increment_counter(Counter::CensoredSdkRequests),
+        }
+    }
+
+    /// A reference to `view` would hide it from the validator's heap measurement.
+    fn copy_statuses(&self, view: &CertifiedView) -> Rc<CertifiedStatuses> {
+        let providers =
+            (0..).map(ProviderId).take_while(|&provider| self.schedule.load.uses_sdk(provider));
+        let statuses =
+            providers.filter_map(|provider| Some(view.statuses.prove_status(provider)?.status));
+        Rc::new(CertifiedStatuses {
+            checkpoint: view.certified.checkpoint.clone(),
+            statuses: statuses.collect(),
+        })
+    }
+
+    /// Gives the censors each status as soon as any validator has it.
+    pub(super) fn record_view(&mut self, view: &CertifiedView) {
+        let Some(mut api) = self.api.take() else { return };
+        if api
+            .history
+            .last()
+            .is_none_or(|last| last.checkpoint.index < view.certified.checkpoint.index)
+        {
+            api.history.push(self.copy_statuses(view));
+        }
+        self.api = Some(api);
+    }
+
+    /// Streams the challenges that `publisher` has committed, from it and from the censors.
+    pub(super) fn stream_challenges(
+        &mut self,
+        publisher: ValidatorIndex,
+        challenges: &[ChallengeInfo],
+    ) {
+        let (Some(&Api { censor, .. }), schedule) = (self.api.as_ref(), self.schedule) else {
+            return;
+        };
+        for &info in challenges.iter().filter(|info| schedule.load.uses_sdk(info.provider)) {
+            let is_new = info.terms.challenge >= self.clients.next_challenge;
+            for validator in self.chain.committee().iter_validators() {
+                let streamed = match schedule.is_honest(validator) {
+                    true => Some(info).filter(|_| validator == publisher),
+                    false => censor.rewrite_challenge(info).filter(|_| is_new),
+                };
+                if let Some(info) = streamed {
+                    self.transmit_api_event(ApiEvent::Challenge(validator, info.into()));
+                }
+            }
+        }
+    }
+}
