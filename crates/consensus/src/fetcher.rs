@@ -22,11 +22,35 @@ pub(crate) const STALL_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long a peer that failed to deliver is asked after the others.
 const FAILURE_PENALTY: Duration = Duration::from_secs(30);
 
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 struct Request {
     peer: ValidatorIndex,
     sent_at: Duration,
     timeout: Duration,
+    /// The other peers that were asked, once each, because commits stall.
+    hedged_peers: Vec<ValidatorIndex>,
+}
+
+/// A peer that has waiting blocks.
+#[derive(Clone, Copy)]
+struct Source {
+    peer: ValidatorIndex,
+    /// It is asked for a block unless this many better sources are.
+    fanout: usize,
+}
+
+/// For each waiting block, the sources through which a sweep has reached it.
+#[derive(Default)]
+struct Visits(BTreeMap<BlockRef, Vec<ValidatorIndex>>);
+
+impl Visits {
+    /// Returns whether `source` is to be asked for the parents of `block`.
+    fn visit_block(&mut self, source: Source, block: &WaitingBlock) -> bool {
+        let peers = self.0.entry(block.received.envelope.block.reference()).or_default();
+        let is_due = peers.len() < source.fanout && peers.last() != Some(&source.peer);
+        peers.extend(is_due.then_some(source.peer));
+        is_due
+    }
 }
 
 struct HistoryRequest {
@@ -42,6 +66,7 @@ pub(crate) struct Fetcher {
     history_request: Option<HistoryRequest>,
     /// When each peer last failed to deliver.
     failure_times: Vec<Option<Duration>>,
+    history_request_times: Vec<Option<Duration>>,
     last_sweep_at: Duration,
     next_sweep_at: Option<Duration>,
 }
@@ -52,6 +77,7 @@ impl Fetcher {
             requests: BTreeMap::new(),
             history_request: None,
             failure_times: vec![None; validator_count],
+            history_request_times: vec![None; validator_count],
             last_sweep_at: Duration::ZERO,
             next_sweep_at: None,
         }
@@ -101,14 +127,15 @@ impl Fetcher {
             self.failure_times[request.peer.to_usize()] = Some(now);
         }
         let sources = self.rank_sources(now, view, waiting);
-        let mut visited = BTreeSet::new();
-        for &peer in &sources {
-            let mut queries = self.collect_queries(now, view, waiting, peer, &mut visited);
-            queries
-                .retain(|query| self.open_request(now, peer, *query, previous_requests.get(query)));
+        let mut visited = Visits::default();
+        for &source in &sources {
+            let mut queries = self.collect_queries(now, view, waiting, source, &mut visited);
+            queries.retain(|query| {
+                self.open_request(now, view, source, *query, previous_requests.get(query))
+            });
             if !queries.is_empty() {
                 let message = Message::FetchRequest(queries);
-                view.events.push_back(Event::Send { to: peer, message });
+                view.events.push_back(Event::Send { to: source.peer, message });
             }
         }
         self.request_history(now, view, waiting, &sources);
@@ -116,12 +143,7 @@ impl Fetcher {
 
     /// Returns the peers that have waiting blocks. The first is the best one to ask: it has not
     /// failed recently, and its block arrived first, which suggests that it is near.
-    fn rank_sources(
-        &self,
-        now: Duration,
-        view: &View,
-        waiting: &WaitingSet,
-    ) -> Vec<ValidatorIndex> {
+    fn rank_sources(&self, now: Duration, view: &View, waiting: &WaitingSet) -> Vec<Source> {
         let quorum_time = view.dag.get_quorum_time(view.dag.quorum_round());
         let is_stalled = now >= quorum_time.unwrap_or_default() + STALL_TIMEOUT;
         let mut sources: Vec<_> = (view.chain.committee().iter_validators())
@@ -134,23 +156,31 @@ impl Fetcher {
             })
             .collect();
         sources.sort_unstable();
-        sources.into_iter().map(|(_, _, peer)| peer).collect()
+        // Sources that never answer would otherwise cost one timeout each.
+        let deciding_round = view.dag.quorum_round().min(view.state.leader_round() + 3);
+        let committed_at = view.dag.get_quorum_time(deciding_round).unwrap_or_default();
+        let build_source = |(_, received_at, peer): (_, Duration, _)| {
+            let stall_duration = now.saturating_sub(received_at.max(committed_at));
+            let doublings = stall_duration.as_millis() / STALL_TIMEOUT.as_millis();
+            Source { peer, fanout: 2_usize.saturating_pow(doublings as u32) }
+        };
+        sources.into_iter().map(build_source).collect()
     }
 
-    /// Returns what is missing from the history of the blocks that `peer` sent, apart from the
-    /// parents in `visited`, which a better source covers.
+    /// Returns what is missing from the history of the blocks that `source` sent, apart from what
+    /// better sources cover.
     fn collect_queries(
         &mut self,
         now: Duration,
         view: &View,
         waiting: &WaitingSet,
-        peer: ValidatorIndex,
-        visited: &mut BTreeSet<BlockRef>,
+        source: Source,
+        visited: &mut Visits,
     ) -> Vec<BlockQuery> {
         let (floor, near_limit) = (view.get_shared_floor(), get_near_limit(view));
         let mut queries = BTreeSet::new();
         let (mut stack, recent): (Vec<_>, Vec<_>) = waiting
-            .iter_source(peer)
+            .iter_source(source.peer)
             .take_while(|block| block.received.envelope.block.round() <= near_limit)
             .filter(|block| !block.is_twin)
             .partition(|block| now >= get_fetch_time(block));
@@ -161,7 +191,7 @@ impl Fetcher {
         if let Some(envelope) = envelopes.find(|envelope| envelope.parent_digests.is_none()) {
             queries.insert(envelope.block.reference().into());
         }
-        stack.retain(|block| visited.insert(block.received.envelope.block.reference()));
+        stack.retain(|block| visited.visit_block(source, block));
         stack.reverse();
         let max_queries = view.chain.limits().fetch_queries;
         while queries.len() < max_queries
@@ -188,14 +218,14 @@ impl Fetcher {
                     continue;
                 };
                 let envelope = &block.received.envelope;
-                // The source of this parent may withhold its digests, but `peer` has them too.
+                // The sender of this parent may withhold its digests, but `source` has them too.
                 if parent.digest.is_some()
                     && envelope.parent_digests.is_none()
                     && is_stalled(now, block)
                 {
                     queries.insert(parent);
                 }
-                if visited.insert(envelope.block.reference()) {
+                if visited.visit_block(source, block) {
                     stack.push(block);
                 }
             }
@@ -203,21 +233,32 @@ impl Fetcher {
         queries.into_iter().take(max_queries).collect()
     }
 
-    /// Records that `query` is needed, and returns whether to send it to `peer` now.
+    /// Records that `query` is needed, and returns whether to send it to the source now.
     fn open_request(
         &mut self,
         now: Duration,
-        peer: ValidatorIndex,
+        view: &View,
+        Source { peer, fanout }: Source,
         query: BlockQuery,
         previous: Option<&Request>,
     ) -> bool {
-        if self.requests.contains_key(&query) {
-            return false;
+        if let Some(Request { peer: first_peer, hedged_peers, .. }) = self.requests.get_mut(&query)
+        {
+            let committee = view.chain.committee();
+            let stake = hedged_peers.iter().map(|&hedged| committee.get_stake(hedged)).sum();
+            let is_hedged = hedged_peers.len() + 1 < fanout
+                && !committee.exceeds_one_third(stake)
+                && *first_peer != peer
+                && !hedged_peers.contains(&peer);
+            hedged_peers.extend(is_hedged.then_some(peer));
+            return is_hedged;
         }
         let pending = previous.filter(|request| !request.is_expired(now));
         let timeout = previous.map_or(Duration::ZERO, |request| request.timeout) + REQUEST_TIMEOUT;
-        let retry = Request { peer, sent_at: now, timeout: timeout.min(MAX_REQUEST_TIMEOUT) };
-        self.requests.insert(query, *pending.unwrap_or(&retry));
+        let hedged_peers = previous.map(|request| request.hedged_peers.clone()).unwrap_or_default();
+        let retry =
+            Request { peer, sent_at: now, timeout: timeout.min(MAX_REQUEST_TIMEOUT), hedged_peers };
+        self.requests.insert(query, pending.cloned().unwrap_or(retry));
         pending.is_none()
     }
 
@@ -228,7 +269,7 @@ impl Fetcher {
         now: Duration,
         view: &mut View,
         waiting: &WaitingSet,
-        sources: &[ValidatorIndex],
+        sources: &[Source],
     ) {
         let (floor, near_limit) = (view.get_shared_floor(), get_near_limit(view));
         let known_rounds: Vec<_> = (view.chain.committee().iter_validators())
@@ -243,12 +284,11 @@ impl Fetcher {
         let follows_gap = |block: &WaitingBlock| {
             block.received.envelope.block.round() > near_limit || is_stalled(now, block)
         };
-        let Some(&peer) = sources.iter().find(|&&peer| waiting.iter_source(peer).any(follows_gap))
-        else {
-            return;
-        };
-        // Counting the request as failed makes the next one go to another peer.
-        self.failure_times[peer.to_usize()] = Some(now);
+        let candidates = (sources.iter().map(|source| source.peer))
+            .filter(|&peer| waiting.iter_source(peer).any(follows_gap));
+        let times = &mut self.history_request_times;
+        let Some(peer) = candidates.min_by_key(|peer| times[peer.to_usize()]) else { return };
+        times[peer.to_usize()] = Some(now);
         let message = Message::HistoryRequest { known_rounds: known_rounds.clone() };
         view.events.push_back(Event::Send { to: peer, message });
         self.history_request =

@@ -269,3 +269,28 @@ fn withheld_chain_above_the_quota_is_fetched_in_one_pass() {
     observer.serve_fetches(&dag);
     assert!(observer.accepted.contains(&child));
 }
+
+#[test]
+fn sources_that_never_answer_cost_a_logarithmic_delay() {
+    let mut dag = DagBuilder::with_rounds(100, 1);
+    let (honest_source, mut observer) = (34, Observer::new(&dag, 0));
+    observer.receive_blocks(&dag, &dag.list_round(1)[..99]);
+    for source in 1..=honest_source {
+        observer.peer = source;
+        let blocks = dag.add_blocks(2, &[source], |_, _| true);
+        observer.receive_blocks(&dag, &blocks);
+    }
+    let mut peers = Vec::new();
+    while !peers.contains(&honest_source) {
+        observer.advance_ms(10);
+        peers.extend(
+            observer
+                .take_queries()
+                .into_iter()
+                .filter(|(_, query)| query.round == 1)
+                .map(|(peer, _)| peer),
+        );
+        assert!(observer.now.as_millis() >= 300 || peers.len() <= 1);
+    }
+    assert!(observer.now.as_secs() < 4, "the honest source is asked after {:?}", observer.now);
+}
