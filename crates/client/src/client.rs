@@ -8,7 +8,7 @@ use arc_swap::ArcSwap;
 use parking_lot::Mutex;
 use proofledger_types::{Chain, ValidatorIndex};
 use tokio::runtime::Handle;
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::{Notify, Semaphore, broadcast};
 use tokio::time::Instant;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
@@ -19,6 +19,7 @@ use crate::health::CheckHistory;
 use crate::policy::{Context, Health, HedgeBudget, NetworkView, Route, START_TIME, Timing};
 use crate::session::{ChunkCache, SessionLinks, SessionTimers};
 use crate::submit_queue::SubmitQueues;
+use crate::trial::TrialSubmission;
 
 /// The most concurrent fetches of owed slots and verdicts by all sessions of a client.
 const MAX_SESSION_FETCHES: usize = 256;
@@ -72,7 +73,10 @@ pub struct ClientStatistics {
 /// Everything that a client keeps per validator.
 pub(crate) struct Link {
     pub endpoint: Endpoint,
+    /// Of the requests for receipts.
     pub health: Mutex<Health>,
+    /// Of the requests that wait for a commit.
+    pub commit_health: Mutex<Health>,
     pub checks: Mutex<CheckHistory>,
     pub submit_queues: SubmitQueues,
     pub sessions: SessionLinks,
@@ -87,6 +91,8 @@ pub(crate) struct Shared {
     pub view: ArcSwap<NetworkView>,
     view_writer: Mutex<()>,
     pub budget: HedgeBudget,
+    /// Holds only the newest submission.
+    pub trials: broadcast::Sender<TrialSubmission>,
     pub verified: VerifiedCache,
     pub survey_request: Notify,
     pub session_count: AtomicU32,
@@ -160,6 +166,7 @@ impl Client {
                 config.request_timeout,
             ),
             health: Mutex::default(),
+            commit_health: Mutex::default(),
             checks: Mutex::default(),
             submit_queues: SubmitQueues::default(),
             sessions: SessionLinks::default(),
@@ -173,6 +180,7 @@ impl Client {
             view: ArcSwap::from_pointee(view),
             view_writer: Mutex::default(),
             budget: HedgeBudget::default(),
+            trials: broadcast::Sender::new(1),
             verified: VerifiedCache::default(),
             survey_request: Notify::new(),
             session_count: AtomicU32::new(0),

@@ -10,6 +10,7 @@ use tokio::time::sleep;
 
 use crate::ClientError;
 use crate::client::Shared;
+use crate::policy::Health;
 
 const MONITOR_INTERVAL: Duration = Duration::from_millis(100);
 /// A timer that fires later than this shows that the process is short of CPU.
@@ -26,6 +27,8 @@ pub(crate) struct CheckHistory {
     /// Doubles each time that the validator passes a probe and soon fails again.
     probe_delay: Duration,
     recovered_at: Duration,
+    /// It has delayed requests that wait for a commit, so its status alone cannot clear it.
+    needs_trial: bool,
     /// When one of its challenge identifiers was last audited. `None` until an audit succeeds.
     pub audited_at: Option<Duration>,
 }
@@ -70,6 +73,12 @@ impl Shared {
             for validator in outliers.into_iter().filter(|_| !is_timer_late) {
                 self.mark_failing(validator, &"silent or slow");
             }
+            let healths = self.links.iter().map(|link| link.commit_health.lock());
+            let outliers = self.view.load().find_commit_outliers(now, healths);
+            for validator in outliers.into_iter().filter(|_| !is_timer_late) {
+                self.get_link(validator).checks.lock().needs_trial = true;
+                self.mark_failing(validator, &"its submissions are not committed");
+            }
         }
     }
 
@@ -106,13 +115,22 @@ impl Shared {
         loop {
             sleep(delay).await;
             let status = link.endpoint.fetch_value::<NodeStatus>("/v1/status", None).await;
-            if status.is_ok_and(|status| status.consensus.phase == NodePhase::Ready) {
+            let needs_trial = link.checks.lock().needs_trial;
+            if status.is_ok_and(|status| status.consensus.phase == NodePhase::Ready)
+                && (!needs_trial || self.run_trial(validator).await)
+            {
                 break;
             }
             delay = (2 * delay).min(self.timing.poll_interval / 2).max(MIN_PROBE_DELAY);
         }
         link.health.lock().latency = None;
-        link.checks.lock().recovered_at = self.get_time();
+        let mut checks = link.checks.lock();
+        if std::mem::take(&mut checks.needs_trial) {
+            // The requests from before the trial may stay unanswered until their timeout.
+            *link.commit_health.lock() = Health::default();
+        }
+        checks.recovered_at = self.get_time();
+        drop(checks);
         tracing::debug!(%validator, "using validator again");
         self.update_view(|view| view.set_failing(validator, false));
     }

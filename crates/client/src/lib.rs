@@ -27,6 +27,7 @@ mod submit;
 mod submit_outcomes;
 mod submit_queue;
 mod tls;
+mod trial;
 
 pub use client::{Client, ClientConfig, ClientStatistics};
 pub use customer::MarketStatus;

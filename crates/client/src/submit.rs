@@ -11,7 +11,7 @@ use tokio::time::timeout;
 
 use crate::policy::{Context, Delivery, Route, Targets, Wave};
 use crate::submit_outcomes::{GroupOutcomes, ItemOutcome, Trust, is_final};
-use crate::submit_queue::{Group, Outgoing, Recipient, Reply, SUBMIT_PATH, to_rejection};
+use crate::submit_queue::{Group, Lane, Outgoing, Recipient, Reply, SUBMIT_PATH, to_rejection};
 use crate::{Client, ClientError};
 
 /// The most groups of one call that are in flight together.
@@ -168,6 +168,8 @@ impl Client {
         let (shared, retry_timeout) = (&self.shared, self.shared.config.retry_timeout);
         let is_challenge = matches!(group.submissions[0].body, SubmissionBody::Challenge { .. });
         shared.submission_count.fetch_add(group.submissions.len() as u64, Relaxed);
+        let is_trial_source = group.lane != Lane::Receipt && !self.is_pinned;
+        let _trial_guard = is_trial_source.then(|| shared.offer_trial(&group.submissions[0]));
         let (sender, mut replies) = mpsc::unbounded_channel();
         let outgoing = Arc::new(Outgoing { group, recipient: Recipient::Channel(sender) });
         let timeout_error =

@@ -52,7 +52,7 @@ pub(crate) enum Recipient {
 /// Submissions of one lane that stay together, in order, in one request.
 pub(crate) struct Group {
     pub submissions: SmallVec<[Submission; 1]>,
-    lane: Lane,
+    pub lane: Lane,
     weight: usize,
 }
 
@@ -193,8 +193,7 @@ impl Shared {
         if response.results.contains(&ItemResult::Rejected { reason: Rejection::Overloaded }) {
             self.get_link(validator).health.lock().record_overload(self.get_time());
         }
-        let is_accepted = |result: &&ItemResult| !matches!(result, ItemResult::Rejected { .. });
-        self.budget.deposit_results(response.results.iter().filter(is_accepted).count());
+        self.budget.deposit_results(response.results.iter().copied().filter(is_accepted).count());
         let (mut results, receipt) = (response.results.into_iter(), response.receipt.map(Arc::new));
         for outgoing in &batch {
             let results = results.by_ref().take(count_items(&outgoing.group.submissions)).collect();
@@ -216,15 +215,12 @@ impl Shared {
         // The encoding of `SubmitRequest`, without copying the submissions into one.
         let body = encode(&(submissions, lane == Lane::CommittedReceipt));
         let (link, sent_at) = (self.get_link(validator), self.get_time());
-        if lane == Lane::Receipt {
-            link.health.lock().record_request(sent_at);
-        }
+        let health = if lane == Lane::Receipt { &link.health } else { &link.commit_health };
+        health.lock().record_request(sent_at);
         let result =
             link.endpoint.fetch_value::<SubmitResponse>(SUBMIT_PATH, Some(body.into())).await;
-        if lane == Lane::Receipt {
-            let has_receipt = matches!(&result, Ok(body) if body.receipt.is_some());
-            link.health.lock().record_response(self.get_time(), sent_at, has_receipt);
-        }
+        let is_sample = matches!(&result, Ok(body) if body.results.iter().any(is_accepted));
+        health.lock().record_response(self.get_time(), sent_at, is_sample);
         let response = result?;
         let verified = self.verify_response(validator, submissions, &response);
         verified.map(|()| response).map_err(|cause| link.endpoint.to_invalid_response(cause))
@@ -245,6 +241,10 @@ impl Shared {
             _ => Err(format!("no receipt of its own for the {} receipted items", receipted.len())),
         }
     }
+}
+
+fn is_accepted(result: &ItemResult) -> bool {
+    !matches!(result, ItemResult::Rejected { .. })
 }
 
 fn count_items<'a>(submissions: impl IntoIterator<Item = &'a Submission>) -> usize {

@@ -107,6 +107,25 @@ impl NetworkView {
         delays.iter().filter(|(delay, _)| *delay > max_delay).map(|entry| entry.1).collect()
     }
 
+    /// Like the result of [`Self::update_health`], for `healths` that record the requests that wait
+    /// for a commit. A commit takes about four rounds, and up to twice as long as a receipt.
+    pub fn find_commit_outliers(
+        &self,
+        now: Duration,
+        healths: impl IntoIterator<Item = impl Deref<Target = Health>>,
+    ) -> Vec<ValidatorIndex> {
+        let committee = self.chain.committee();
+        let delays =
+            healths.into_iter().map(|health| health.get_delay(now, self.timing.poll_interval));
+        let mut delays: Vec<_> = delays.zip(committee.iter_validators()).collect();
+        let honest_delay =
+            self.find_quantile(&mut delays, |stake| committee.exceeds_one_third(stake));
+        let max_delay = (self.hedge_delay * 3 / 2)
+            .max(8 * self.timing.round_interval)
+            .max(2 * honest_delay.unwrap_or_default());
+        delays.iter().filter(|(delay, _)| *delay > max_delay).map(|entry| entry.1).collect()
+    }
+
     /// Returns the highest duration for which the stake with at least that duration `is_enough`.
     fn find_quantile(
         &self,

@@ -1,6 +1,8 @@
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
-use proofledger_client::{Client, ClientError};
+use proofledger_client::{Client, ClientConfig, ClientError};
 use proofledger_types::api::*;
 use proofledger_types::*;
 
@@ -100,4 +102,41 @@ async fn market_operation_skips_a_used_sequence_and_never_signs_an_inflated_one(
         network.list_requests("/v1/submissions").iter().filter_map(get_sequence).max(),
         Some(4)
     );
+}
+
+/// An equivocator is `ready` and accepts challenges, but its blocks are not ordered.
+#[tokio::test]
+async fn validator_that_orders_nothing_gets_only_trials_until_it_recovers() {
+    let is_excluded = Arc::new(AtomicBool::new(true));
+    let answer_count = Arc::new(AtomicUsize::new(0));
+    let (is_holding, counter) = (is_excluded.clone(), answer_count.clone());
+    let (network, _) = Network::start(move |request| match request.uri.path() {
+        "/v1/submissions" if request.validator == FIRST && is_holding.load(Relaxed) => {
+            Response::Hang
+        }
+        "/v1/submissions" => {
+            counter.fetch_add((request.validator == FIRST).into(), Relaxed);
+            request.answer_items(ItemResult::Filed { challenge: ChallengeId(7) })
+        }
+        _ => request.answer_status(0),
+    })
+    .await;
+    let request_timeout = Duration::from_secs(3600);
+    let client = network.create_client(ClientConfig { request_timeout, ..Default::default() });
+    let submit_challenge = async || {
+        let (customer, slot, nonce) = (CustomerId(0), SlotId(0), rand::random());
+        let body = SubmissionBody::Challenge { customer, slot, nonce, expiry_round: 300 };
+        let submission = body.sign(&network.chain, &derive_client_key());
+        client.submit(vec![submission]).await.unwrap()[0].validator
+    };
+    assert_ne!(submit_challenge().await, FIRST);
+    // Only the probe of an avoided validator requests a status.
+    let count_probes = || network.list_requests("/v1/status").len();
+    wait_until(async || count_probes() > 0).await;
+    wait_until(async || submit_challenge().await != FIRST && count_probes() > 1).await;
+
+    is_excluded.store(false, Relaxed);
+    wait_until(async || submit_challenge().await == FIRST).await;
+    // It was used again only after it had answered a trial, so it has answered at least twice.
+    assert!(answer_count.load(Relaxed) >= 2);
 }
