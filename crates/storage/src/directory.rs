@@ -30,6 +30,7 @@ const MAX_PAUSE: Duration = Duration::from_millis(100);
 pub fn run_paced<T>(step: impl FnOnce() -> T) -> T {
     let start = Instant::now();
     let output = step();
+    crate::progress::record_archive_step();
     std::thread::sleep(MAX_PAUSE.min(start.elapsed() * PAUSE_RATIO));
     output
 }

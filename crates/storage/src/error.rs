@@ -13,13 +13,21 @@ pub enum HistoryError {
     Gap { first: CheckpointIndex, last: CheckpointIndex },
     #[error("the history database is corrupt: row {key} of table {table} is missing or damaged")]
     Corrupt { table: &'static str, key: String },
+    #[error(
+        "the history database is closed after a damaged page or a failed write, which the log \
+         names; restart the node to repair it"
+    )]
+    PreviousFailure,
     #[error("the history database failed: {0}")]
     Database(Box<redb::Error>),
 }
 
 impl<E: Into<redb::Error>> From<E> for HistoryError {
     fn from(error: E) -> Self {
-        Self::Database(Box::new(error.into()))
+        match error.into() {
+            redb::Error::PreviousIo => Self::PreviousFailure,
+            error => Self::Database(Box::new(error)),
+        }
     }
 }
 

@@ -1,7 +1,10 @@
 //! The permanent history: checkpoints, certificates, verdicts and slashes.
 
+mod checksummed_file;
 mod records;
+mod repair;
 mod schema;
+mod slash_proof;
 mod view;
 mod writer;
 
@@ -20,9 +23,6 @@ use self::view::{Coverage, Sequence, View, flatten_rows, join_chunks};
 pub use self::writer::HistoryWriter;
 use crate::HistoryError;
 
-/// The operating system caches the file too, so a miss costs only a system call.
-const CACHE_BYTES: usize = 8 << 20;
-
 type Result<T> = std::result::Result<T, HistoryError>;
 
 /// Answers queries about certified checkpoints. Queries may read the disk.
@@ -37,9 +37,14 @@ pub struct History {
 }
 
 impl History {
-    /// Opens or creates the database file at `path`.
+    pub(crate) fn create_file(path: &Path) -> Result<()> {
+        Ok(Database::create(path)?.close()?)
+    }
+
+    /// Opens or creates the database file at `path`, which no other process may use. A damaged
+    /// file is renamed, and replaced with an empty one.
     pub fn open(path: &Path) -> Result<Self> {
-        let database = Database::builder().set_cache_size(CACHE_BYTES).create(path)?;
+        let database = repair::open_database(path)?;
         let history = Self { database, snapshot_checkpoint: Mutex::new(None) };
         let writer = history.begin_write()?;
         create_tables(&writer.0)?;

@@ -8,6 +8,7 @@ mod directory;
 mod error;
 mod history;
 mod log;
+mod progress;
 mod record_file;
 mod snapshots;
 mod storage;
@@ -16,4 +17,5 @@ mod tests;
 
 pub use error::{HistoryError, StorageError};
 pub use history::{History, HistoryWriter};
+pub use progress::count_archive_steps;
 pub use storage::{LogWriter, Storage};

@@ -15,6 +15,7 @@ use proofledger_validator::{
 use crate::directory::{Directory, HISTORY_FILE};
 use crate::error::Result;
 use crate::log::{Appender, Log};
+use crate::progress::record_archive_step;
 use crate::snapshots::{Priority, Snapshots};
 use crate::{History, HistoryError, StorageError};
 
@@ -57,7 +58,7 @@ impl Storage {
 
         let history_path = directory.path().join(HISTORY_FILE);
         if !directory.contains_file(HISTORY_FILE)? {
-            directory.create_file(&history_path, |path| Ok(History::open(&path).map(drop)?))?;
+            directory.create_file(&history_path, |path| Ok(History::create_file(&path)?))?;
         }
         let history = Arc::new(History::open(&history_path)?);
         if let Some(certified) = snapshots.get_latest_checkpoint() {
@@ -96,6 +97,7 @@ impl Storage {
                 }
                 ArchiveCommand::SaveSnapshot(snapshot) => snapshots.push(snapshot),
             }
+            record_archive_step();
         }
         match snapshots.into_iter().max_by_key(|snapshot| snapshot.certified.checkpoint.index) {
             None => writer.commit()?,

@@ -1,5 +1,6 @@
 //! These are unit tests so that the exhaustive ones can open the log without syncing it.
 
+mod damage;
 mod directory;
 mod fixtures;
 mod history;

@@ -18,6 +18,8 @@ pub use node::*;
 pub use submit::*;
 
 pub const BINARY_CONTENT_TYPE: &str = "application/vnd.proofledger.v1+borsh";
+/// The response header that says why an answer may be behind the network's state.
+pub const STALE_HEADER: &str = "proofledger-stale";
 /// The largest `limit` of a paged request.
 pub const MAX_PAGE_ITEMS: usize = 10_000;
 

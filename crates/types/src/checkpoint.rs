@@ -119,7 +119,7 @@ pub enum VerificationError {
     NoQuorum { signed: Stake, total: Stake },
     #[error("the aggregate signature for checkpoint {0} is not valid")]
     InvalidAggregateSignature(CheckpointIndex),
-    #[error("the checkpoint is from chain {actual}, expected chain {expected}")]
+    #[error("the checkpoint is from chain {actual}, but genesis describes chain {expected}")]
     WrongChain { expected: Digest, actual: Digest },
     #[error("checkpoint {0} does not have the digest that its successor or certificate names")]
     BrokenHashChain(CheckpointIndex),

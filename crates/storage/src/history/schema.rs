@@ -44,19 +44,33 @@ pub const SLASHED_SLOTS: Schema<(Period, u32, u64), Vec<SlotId>> = Schema::new("
 /// are scattered over [`SLASHES`], so an index of sequence numbers would cost a row for each.
 pub const PROVIDER_SLASHES: Schema<(u32, u64), Vec<Slash>> = Schema::new("provider_slashes");
 
+macro_rules! for_each_table {
+    ($method:ident($transaction:expr)) => {
+        RUNS.$method($transaction)?;
+        HEADERS.$method($transaction)?;
+        CERTIFICATES.$method($transaction)?;
+        TIMINGS.$method($transaction)?;
+        VERDICTS.$method($transaction)?;
+        CLOSED_PERIODS.$method($transaction)?;
+        CLOSED_CHALLENGES.$method($transaction)?;
+        MISSED_CHALLENGES.$method($transaction)?;
+        SLASHES.$method($transaction)?;
+        SLASHED_SLOTS.$method($transaction)?;
+        PROVIDER_SLASHES.$method($transaction)?;
+    };
+}
+
 /// Creates the tables that do not exist, since a read transaction cannot.
 pub fn create_tables(transaction: &WriteTransaction) -> Result<()> {
-    RUNS.open_mut(transaction)?;
-    HEADERS.open_mut(transaction)?;
-    CERTIFICATES.open_mut(transaction)?;
-    TIMINGS.open_mut(transaction)?;
-    VERDICTS.open_mut(transaction)?;
-    CLOSED_PERIODS.open_mut(transaction)?;
-    CLOSED_CHALLENGES.open_mut(transaction)?;
-    MISSED_CHALLENGES.open_mut(transaction)?;
-    SLASHES.open_mut(transaction)?;
-    SLASHED_SLOTS.open_mut(transaction)?;
-    PROVIDER_SLASHES.open_mut(transaction)?;
+    for_each_table!(open_mut(transaction));
+    Ok(())
+}
+
+/// Checks the checksum of every row.
+pub fn check_tables(transaction: &ReadTransaction) -> Result<()> {
+    if transaction.list_tables()?.next().is_some() {
+        for_each_table!(check_rows(transaction));
+    }
     Ok(())
 }
 
@@ -78,8 +92,7 @@ pub trait Key: redb::Key + for<'a> redb::Value<SelfType<'a> = Self> + Copy + 'st
 
 impl<K: redb::Key + for<'a> redb::Value<SelfType<'a> = K> + Copy + 'static> Key for K {}
 
-/// The name and types of a table. Each value ends with a checksum of its row, because redb does not
-/// verify pages when it reads them.
+/// The name and types of a table. Each value ends with a checksum of its row.
 pub struct Schema<K, V>(&'static str, PhantomData<(K, V)>);
 
 pub struct Table<T, K, V> {
@@ -101,6 +114,13 @@ impl<K: Key, V> Schema<K, V> {
 
     pub fn open_mut(self, transaction: &WriteTransaction) -> Result<WritableTable<'_, K, V>> {
         Ok(Table { rows: transaction.open_table(TableDefinition::new(self.0))?, schema: self })
+    }
+
+    fn check_rows(self, transaction: &ReadTransaction) -> Result<()>
+    where
+        V: BorshDeserialize,
+    {
+        self.open(transaction)?.iter_rows(..)?.try_for_each(|row| row.map(drop))
     }
 
     pub fn report_corruption(&self, key: K) -> HistoryError {

@@ -269,18 +269,17 @@ fn gaps_are_errors_until_they_are_backfilled() {
 }
 
 #[test]
-fn damaged_row_is_an_error() {
+fn damaged_row_in_an_intact_page_is_found_when_checksums_are_first_written() {
     let (directory, _) = create_storage(&RECORDS[..4]);
-    let path = directory.path().join("history.redb");
-    let (mut bytes, slash) = (fs::read(&path).unwrap(), encode(&RECORDS[1].slashes[5]));
-    for offset in 0..bytes.len() {
-        if bytes[offset..].starts_with(&slash) {
-            bytes[offset + size_of::<u64>()] ^= 1;
-        }
-    }
-    fs::write(path, bytes).unwrap();
-    let outcome = directory.open_storage().unwrap().0.history().list_slashes(None, 0, 10);
-    assert!(matches!(outcome, Err(HistoryError::Corrupt { table: "slashes", .. })));
+    fs::remove_file(directory.path().join("history.checksums")).unwrap();
+    let database = redb::Database::open(directory.path().join("history.redb")).unwrap();
+    let transaction = database.begin_write().unwrap();
+    let definition = redb::TableDefinition::<u64, &[u8]>::new("slashes");
+    transaction.open_table(definition).unwrap().insert(5, &[0; 8][..]).unwrap();
+    transaction.commit().unwrap();
+    drop(database);
+    assert_lists(directory.open_storage().unwrap().0.history(), &[], None);
+    assert_eq!(directory.list_files("damaged-1").len(), 1);
 }
 
 #[test]

@@ -11,7 +11,10 @@
 
 use macro_rules_attribute::apply;
 
-use crate::{Certificate, Checkpoint, Round, Slash, Verdict, VerdictProof};
+use crate::{
+    Certificate, CertifiedCheckpoint, Chain, Checkpoint, Round, Slash, Verdict, VerdictProof,
+    VerificationError, hash_slashes,
+};
 
 /// When one validator saw a checkpoint close and become certified.
 #[apply(wire_type)]
@@ -41,4 +44,20 @@ pub struct VerdictInfo {
     /// The slash of the same (slot, period), which may name another miss. It appears one or two
     /// checkpoints after the verdict.
     pub slash: Option<Slash>,
+}
+
+/// All slashes of one checkpoint. It holds their digest, and no Merkle root, so one needs the rest.
+#[apply(wire_type)]
+pub struct SlashProof {
+    pub certified: CertifiedCheckpoint,
+    pub slashes: Vec<Slash>,
+}
+
+impl SlashProof {
+    pub fn verify(&self, chain: &Chain) -> Result<(), VerificationError> {
+        self.certified.verify(chain)?;
+        let checkpoint = &self.certified.checkpoint;
+        let is_listed = hash_slashes(&self.slashes) == checkpoint.slashes_digest;
+        is_listed.then_some(()).ok_or(VerificationError::RecordMismatch(checkpoint.index))
+    }
 }

@@ -1,0 +1,104 @@
+//! Opens the history database, and replaces a damaged one with an empty one.
+//!
+//! The replay of the log restores the records after the latest snapshot, and backfill the others.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::Path;
+
+use redb::{Database, ReadableDatabase};
+use rustix::io::Errno;
+use tracing::{error, info};
+
+use super::Result;
+use super::checksummed_file::{ChecksummedFile, get_checksum_path, is_damage, write_checksums};
+use super::schema::check_tables;
+use crate::HistoryError;
+
+/// The operating system caches the file too, so a miss costs only two system calls.
+const CACHE_BYTES: usize = 8 << 20;
+/// Every start reads a file up to this size. In a larger one, the first read of a page finds damage.
+const MAX_SCANNED_BYTES: u64 = 256 << 20;
+
+pub fn open_database(path: &Path) -> Result<Database> {
+    if has_usable_checksums(path).unwrap_or(false) {
+        match open_checksummed(path) {
+            Err(error) if error.is_damage() => {}
+            result => return result,
+        }
+    }
+    match check_database(path) {
+        Err(cause) if cause.is_damage() => {
+            quarantine_database(path, &cause)?;
+            check_database(path)
+        }
+        result => result,
+    }?;
+    let checksum_path = get_checksum_path(path);
+    let partial_path = checksum_path.with_added_extension("partial");
+    let file = File::create(&partial_path)?;
+    write_checksums(path, &file)?;
+    file.sync_data()?;
+    fs::rename(partial_path, checksum_path)?;
+    File::open(path.with_file_name("."))?.sync_all()?;
+    open_checksummed(path)
+}
+
+fn open_checksummed(path: &Path) -> Result<Database> {
+    let file = ChecksummedFile::open(path)?;
+    Ok(Database::builder().set_cache_size(CACHE_BYTES).create_with_backend(file)?)
+}
+
+fn has_usable_checksums(path: &Path) -> io::Result<bool> {
+    if path.metadata()?.len() > MAX_SCANNED_BYTES {
+        return get_checksum_path(path).try_exists();
+    }
+    let (expected, mut actual) = (fs::read(get_checksum_path(path))?, Vec::new());
+    write_checksums(path, &mut actual)?;
+    Ok(actual == expected)
+}
+
+/// Checks every page against redb's own hash tree, and every row against its checksum. It creates
+/// the database if there is none.
+fn check_database(path: &Path) -> Result<()> {
+    if let Ok(mut file) = File::open(path) {
+        let byte_count = file.metadata()?.len();
+        info!(path = %path.display(), byte_count, "checking the whole history database");
+        // A read error of redb cannot be told from a write error, which is no reason to replace it.
+        let mut input = io::BufReader::with_capacity(1 << 20, &mut file);
+        io::copy(&mut input, &mut io::sink()).map_err(|cause| {
+            match Errno::from_io_error(&cause) {
+                Some(Errno::IO) => io::Error::new(io::ErrorKind::InvalidData, cause),
+                _ => cause,
+            }
+        })?;
+    }
+    let mut builder = Database::builder();
+    let database =
+        builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true).create(path)?;
+    check_tables(&database.begin_read()?)?;
+    Ok(database.close()?)
+}
+
+/// Renames the file and keeps it, because no other validator may have its records.
+fn quarantine_database(path: &Path, cause: &HistoryError) -> io::Result<()> {
+    let mut candidates = (1..).map(|number| path.with_added_extension(format!("damaged-{number}")));
+    let kept_path = candidates.find(|path| !path.exists()).expect("the range is unbounded");
+    fs::rename(path, &kept_path)?;
+    error!(
+        %cause,
+        kept_path = %kept_path.display(),
+        "the history database is damaged; rebuilding it from the log and the other validators"
+    );
+    Ok(())
+}
+
+impl HistoryError {
+    fn is_damage(&self) -> bool {
+        let Self::Database(error) = self else { return matches!(self, Self::Corrupt { .. }) };
+        match &**error {
+            redb::Error::Io(cause) => is_damage(cause),
+            error => matches!(error, redb::Error::Corrupted(_) | redb::Error::UpgradeRequired(_)),
+        }
+    }
+}

@@ -1,0 +1,156 @@
+//! Damage to the pages of the history database.
+
+use std::fs;
+use std::os::unix::fs::FileExt;
+use std::sync::LazyLock;
+
+use proofledger_types::*;
+use proofledger_validator::{ArchiveCommand, Store};
+
+use super::fixtures::*;
+use crate::Storage;
+use crate::directory::HISTORY_FILE;
+
+const PAGE_BYTES: usize = 4096;
+const MARKET: Market =
+    Market { slot_count: 900, provider_count: 3, challenges_per_checkpoint: 90, miss_interval: 13 };
+static RECORDS: LazyLock<Vec<CheckpointRecord>> = LazyLock::new(|| MARKET.build_records(24));
+
+fn archive_records(storage: &Storage, records: &[CheckpointRecord]) {
+    let build_commands = |record| [build_record_command(record), build_certificate_command(record)];
+    storage.archive(records.iter().flat_map(build_commands).collect()).unwrap();
+}
+
+/// Returns what a killed process leaves after a snapshot of all `RECORDS`, and its answers.
+fn create_directory() -> (DataDirectory, Vec<Option<Vec<u8>>>) {
+    let directory = DataDirectory::new();
+    let storage = directory.open_storage().unwrap().0;
+    archive_records(&storage, &RECORDS);
+    let snapshot = build_snapshot(RECORDS.last().unwrap().checkpoint.clone(), 10);
+    storage.archive(vec![ArchiveCommand::SaveSnapshot(snapshot)]).unwrap();
+    (directory.copy_files(), collect_answers(&storage))
+}
+
+/// Queries every table. An error gives `None`.
+fn collect_answers(storage: &Storage) -> Vec<Option<Vec<u8>>> {
+    fn encode_answer<E>(result: Result<impl borsh::BorshSerialize, E>) -> Option<Vec<u8>> {
+        result.ok().as_ref().map(encode)
+    }
+    let history = storage.history();
+    let mut answers = vec![
+        encode_answer(history.list_checkpoints(0, 10_000)),
+        encode_answer(history.list_missed_challenges(0, 10_000)),
+    ];
+    for provider in [None, Some(0), Some(1), Some(2)] {
+        answers.push(encode_answer(history.list_slashes(provider.map(ProviderId), 0, 10_000)));
+    }
+    for period in 0..8 {
+        let challenge = ChallengeId(180 * u64::from(period));
+        answers.extend([
+            encode_answer(history.list_missing_slots(period, 0, 10_000)),
+            encode_answer(history.get_verdict(Obligation::Proof { slot: SlotId(period), period })),
+            encode_answer(history.get_verdict(Obligation::Response { challenge })),
+        ]);
+    }
+    answers
+}
+
+/// Returns the offset and the bytes of several faulty writes to each page that is in use.
+fn list_faults(directory: &DataDirectory) -> Vec<(usize, Vec<u8>)> {
+    let bytes = fs::read(directory.path().join(HISTORY_FILE)).unwrap();
+    let pages = bytes.chunks(PAGE_BYTES).enumerate();
+    let flip_bit = |offset: usize| (offset, vec![bytes[offset] ^ 1 << (offset % 7)]);
+    let used_pages = pages.filter(|(_, page)| page.iter().any(|&byte| byte != 0));
+    let faults = used_pages.flat_map(|(index, _)| {
+        let start = index * PAGE_BYTES;
+        let other_page = &bytes[(index ^ 1) * PAGE_BYTES % bytes.len()..][..PAGE_BYTES];
+        [
+            (start, vec![0; PAGE_BYTES]),
+            (start, other_page.to_vec()),
+            // The entry count of a page.
+            flip_bit(start + 2),
+            flip_bit(start + index * 37 % 400),
+        ]
+    });
+    faults.chain((0..320).map(flip_bit)).collect()
+}
+
+fn write_fault(directory: &DataDirectory, (offset, bytes): &(usize, Vec<u8>)) {
+    let file = fs::File::options().write(true).open(directory.path().join(HISTORY_FILE));
+    file.unwrap().write_all_at(bytes, *offset as u64).unwrap();
+}
+
+/// Returns the number of errors among the answers, and asserts that the others are right.
+#[track_caller]
+fn count_errors(storage: &Storage, expected: &[Option<Vec<u8>>]) -> usize {
+    let answers = collect_answers(storage);
+    let mut pairs = answers.iter().zip(expected);
+    assert!(pairs.all(|(answer, expected)| answer.is_none() || answer == expected), "wrong answer");
+    answers.iter().filter(|answer| answer.is_none()).count()
+}
+
+/// Opens `directory`, backfills its gaps, and returns whether it had any.
+fn repair_history(directory: &DataDirectory, expected: &[Option<Vec<u8>>]) -> bool {
+    let storage = directory.open_storage().unwrap().0;
+    let gaps = storage.read_history_gaps().unwrap();
+    assert_eq!(count_errors(&storage, expected) == 0, gaps.is_empty());
+    for gap in &gaps {
+        archive_records(&storage, &RECORDS[gap.first_index as usize - 1..gap.last_index as usize]);
+    }
+    assert_eq!(count_errors(&storage, expected), 0);
+    !gaps.is_empty()
+}
+
+#[test]
+fn damage_before_a_start_becomes_a_gap() {
+    let (original, expected) = create_directory();
+    let repaired = list_faults(&original).into_iter().filter(|fault| {
+        let directory = original.copy_files();
+        write_fault(&directory, fault);
+        repair_history(&directory, &expected)
+    });
+    assert!(repaired.count() > 50);
+}
+
+#[test]
+fn damage_to_an_open_database_is_an_error_and_the_next_start_repairs_it() {
+    let (original, expected) = create_directory();
+    let page_faults = list_faults(&original).into_iter().filter(|fault| fault.0 >= PAGE_BYTES);
+    let detected = page_faults.filter(|fault| {
+        let directory = original.copy_files();
+        let storage = directory.open_storage().unwrap().0;
+        write_fault(&directory, fault);
+        let is_detected = count_errors(&storage, &expected) > 0;
+        if is_detected {
+            let error = storage.archive(Vec::new()).unwrap_err().to_string();
+            assert!(error.contains("restart the node"), "{error}");
+            drop(storage);
+            assert!(directory.list_files("checksums").is_empty());
+            repair_history(&directory, &expected);
+        }
+        is_detected
+    });
+    assert!(detected.count() > 50);
+}
+
+#[test]
+fn every_truncated_database_is_kept() {
+    let (directory, expected) = create_directory();
+    for (length, number) in [1, 100, 4096, 50_000].into_iter().zip(1..) {
+        let file = fs::File::options().write(true).open(directory.path().join(HISTORY_FILE));
+        file.unwrap().set_len(length).unwrap();
+        assert!(repair_history(&directory, &expected));
+        let kept_path = &directory.list_files(&format!("damaged-{number}"))[0];
+        assert_eq!(kept_path.metadata().unwrap().len(), length);
+    }
+}
+
+#[test]
+fn missing_or_damaged_checksums_cost_no_history() {
+    let (directory, expected) = create_directory();
+    let path = &directory.list_files("checksums")[0];
+    fs::remove_file(path).unwrap();
+    assert!(!repair_history(&directory, &expected));
+    fs::write(path, [1; 100]).unwrap();
+    assert!(!repair_history(&directory, &expected));
+}
