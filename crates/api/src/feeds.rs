@@ -7,11 +7,18 @@ use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use proofledger_types::ProviderId;
 use proofledger_types::api::ChallengeInfo;
 use proofledger_validator::CertifiedView;
 use tokio::sync::{Notify, watch};
+
+/// Threads of the node that make no progress.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Stall {
+    pub cause: String,
+    pub blocks_submissions: bool,
+}
 
 /// The changes that the API waits for. Every method can be called from any thread.
 #[derive(Default)]
@@ -19,6 +26,7 @@ pub struct Feeds {
     subscribers: Mutex<Subscribers>,
     certified_view: Mutex<Option<Arc<CertifiedView>>>,
     history_changes: watch::Sender<()>,
+    stall: RwLock<Option<Arc<Stall>>>,
 }
 
 type SubscriberSet = HashMap<u64, Arc<Notify>>;
@@ -47,6 +55,11 @@ impl Feeds {
         self.history_changes.send_replace(());
     }
 
+    /// Makes the validator report that it is not ready, until this is called with `None`.
+    pub fn publish_stall(&self, stall: Option<Arc<Stall>>) {
+        *self.stall.write() = stall;
+    }
+
     /// Makes every stream read its source again. Call it after a snapshot is installed.
     pub fn reset_streams(&self) {
         let providers: Vec<_> = self.subscribers.lock().by_provider.keys().copied().collect();
@@ -66,6 +79,10 @@ impl Feeds {
 
     pub(crate) fn get_certified_view(&self) -> Option<Arc<CertifiedView>> {
         self.certified_view.lock().clone()
+    }
+
+    pub(crate) fn get_stall(&self) -> Option<Arc<Stall>> {
+        self.stall.read().clone()
     }
 
     pub(crate) fn watch_history(&self) -> watch::Receiver<()> {

@@ -22,13 +22,13 @@ use std::sync::Arc;
 
 use proofledger_ledger::SharedLedger;
 use proofledger_storage::History;
-use proofledger_types::api::{ConsensusStatus, PeerStatus};
+use proofledger_types::api::{ConsensusStatus, NodePhase, PeerStatus};
 use proofledger_types::{Chain, ValidatorIndex};
 use proofledger_validator::{Admission, Batch, BatchOutcome};
 use tokio::sync::oneshot;
 
 pub use config::{ApiConfig, TlsConfig};
-pub use feeds::Feeds;
+pub use feeds::{Feeds, Stall};
 pub use routes::Api;
 pub use server::serve;
 
@@ -53,4 +53,14 @@ pub struct ApiContext {
     pub history: Arc<History>,
     pub sequencing: Arc<dyn Sequencing>,
     pub feeds: Arc<Feeds>,
+}
+
+impl ApiContext {
+    /// Returns the phase that decides which requests are refused.
+    fn get_serving_phase(&self) -> NodePhase {
+        match self.feeds.get_stall() {
+            Some(stall) if stall.blocks_submissions => NodePhase::CatchingUp,
+            _ => self.sequencing.get_consensus_status().phase,
+        }
+    }
 }

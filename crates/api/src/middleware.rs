@@ -7,8 +7,10 @@ use std::time::Instant;
 use axum::Extension;
 use axum::body::{Bytes, HttpBody, to_bytes};
 use axum::extract::{MatchedPath, Request, State};
+use axum::http::HeaderValue;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
+use proofledger_types::api::STALE_HEADER;
 
 use crate::error::ApiResult;
 use crate::limits::{Client, Resource};
@@ -29,6 +31,32 @@ pub async fn limit_routed_request(
     let route = request.extensions().get().map_or("unknown", MatchedPath::as_str).to_owned();
     let handler = async || reserve_response(&connection.client, next.run(request).await).await;
     limit_and_measure_request(&state, &connection.client, route.into(), handler).await
+}
+
+/// The extension of a response that no later commit can change.
+#[derive(Clone)]
+struct FinalAnswer;
+
+pub fn mark_final(mut response: Response) -> Response {
+    response.extensions_mut().insert(FinalAnswer);
+    response
+}
+
+/// Adds [`STALE_HEADER`] to the answers of a validator that is not ready, except final ones.
+pub async fn mark_stale(
+    State(state): State<SharedState>,
+    request: Request,
+    next: Next,
+) -> Response {
+    let initial_reason = state.describe_staleness();
+    let mut response = next.run(request).await;
+    if response.extensions().get::<FinalAnswer>().is_none()
+        && let Some(reason) = initial_reason.or_else(|| state.describe_staleness())
+    {
+        let value = reason.try_into().unwrap_or(HeaderValue::from_static("not ready"));
+        response.headers_mut().insert(STALE_HEADER, value);
+    }
+    response
 }
 
 /// Calls `handler` unless `client` is over its request rate.

@@ -18,6 +18,7 @@ use axum::routing::get;
 use axum::{Extension, Router};
 use prometheus_client::registry::Registry;
 use proofledger_types::api::{BINARY_CONTENT_TYPE, ErrorBody};
+use tokio::sync::Notify;
 use tower_service::Service;
 use utoipa::OpenApi;
 use utoipa::openapi::path::Operation;
@@ -27,7 +28,7 @@ use utoipa_axum::router::OpenApiRouter;
 use self::submit::{SUBMIT_PATH, post_submissions};
 use crate::error::{ApiError, ErrorCode};
 use crate::format::JSON_CONTENT_TYPE;
-use crate::middleware::{limit_and_measure_request, limit_routed_request};
+use crate::middleware::{limit_and_measure_request, limit_routed_request, mark_stale};
 use crate::server::ConnectionContext;
 use crate::state::{ApiState, SharedState};
 use crate::{ApiConfig, ApiContext};
@@ -47,6 +48,8 @@ struct BaseDocument;
 pub struct Api {
     /// Answers every request except a submission. The host may add layers to it.
     pub router: Router,
+    /// Notifying it makes the server read its TLS files again.
+    pub tls_reload_requests: Arc<Notify>,
     state: SharedState,
 }
 
@@ -55,7 +58,7 @@ impl Api {
     /// result, so call it inside a Tokio runtime.
     pub fn new(context: ApiContext, config: &ApiConfig, metrics: Registry) -> Self {
         let state = Arc::new(ApiState::new(context, config.clone(), metrics));
-        Self { router: build_router(state.clone()), state }
+        Self { router: build_router(state.clone()), tls_reload_requests: Arc::default(), state }
     }
 
     pub(crate) async fn answer_request(
@@ -86,6 +89,7 @@ fn build_router(state: SharedState) -> Router {
         .split_for_parts();
     let document = ([(header::CONTENT_TYPE, JSON_CONTENT_TYPE)], render_document(document));
     router
+        .route_layer(from_fn_with_state(state.clone(), mark_stale))
         .route("/v1/openapi.json", get(document))
         .merge(explorer::build_routes())
         .fallback(reject_path)

@@ -27,7 +27,7 @@ use tokio_util::sync::CancellationToken;
 use crate::config::to_duration;
 use crate::error::ApiResult;
 use crate::limits::{Client, ClientTable, Reservation, Resource};
-use crate::tls::load_acceptor;
+use crate::tls::{ServerCertificate, serve_reloads};
 use crate::work_queue::WorkQueue;
 use crate::{Api, ApiConfig};
 
@@ -140,14 +140,12 @@ impl Server {
             .max_pending_accept_reset_streams(MAX_HTTP2_STREAMS as usize)
             .initial_stream_window_size(HTTP2_STREAM_WINDOW_BYTES)
             .initial_connection_window_size(HTTP2_CONNECTION_WINDOW_BYTES);
-        let tls = config.tls.as_ref().map(load_acceptor).transpose()?;
-        Ok(Self {
-            api: Arc::new(api),
-            http,
-            tls,
-            config: config.clone(),
-            shutdown: CancellationToken::new(),
-        })
+        let certificate = config.tls.as_ref().map(ServerCertificate::load).transpose()?;
+        let reloads = serve_reloads(certificate.clone(), api.tls_reload_requests.clone());
+        let shutdown = CancellationToken::new();
+        tokio::spawn(shutdown.clone().run_until_cancelled_owned(reloads));
+        let tls = certificate.map(ServerCertificate::build_acceptor);
+        Ok(Self { api: Arc::new(api), http, tls, config: config.clone(), shutdown })
     }
 
     async fn serve_connection(

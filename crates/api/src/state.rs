@@ -61,9 +61,13 @@ impl ApiState {
     }
 
     pub fn get_node_status(&self) -> NodeStatus {
-        let ApiContext { chain, validator, ledger, sequencing, .. } = &self.context;
+        let ApiContext { chain, validator, ledger, sequencing, feeds, .. } = &self.context;
         let ledger = ledger.read().get_status();
-        let consensus = sequencing.get_consensus_status();
+        let mut consensus = sequencing.get_consensus_status();
+        if feeds.get_stall().is_some() {
+            // A phase of its own would break the binary decoder of deployed clients.
+            consensus.phase = NodePhase::CatchingUp;
+        }
         let remaining_rounds = ledger.deadline_round.saturating_sub(consensus.round);
         let paced_ms = remaining_rounds.saturating_mul(chain.parameters().min_round_interval_ms);
         NodeStatus {
@@ -81,26 +85,37 @@ impl ApiState {
         }
     }
 
-    /// Fails unless the validator is ready or its phase is one of `accepted_phases`.
-    pub fn check_phase(&self, accepted_phases: &[NodePhase]) -> ApiResult<()> {
+    /// Returns why the validator's state may be behind the network's, unless it is ready.
+    pub fn describe_staleness(&self) -> Option<String> {
         let status = self.context.sequencing.get_consensus_status();
-        let cause = match status.phase {
-            NodePhase::Ready => return Ok(()),
-            phase if accepted_phases.contains(&phase) => return Ok(()),
-            NodePhase::Starting => "is asking its peers whether its data directory is current",
-            NodePhase::CatchingUp => "is catching up",
-            NodePhase::Recovering => "is recovering from an empty or stale data directory",
-            NodePhase::Isolated => "has no connected quorum",
-        };
-        Err(ErrorCode::NotReady.with_message(format_args!(
+        let stall = self.context.feeds.get_stall();
+        let stall = stall.map(|stall| format!("is stalled: {}", stall.cause));
+        let cause = stall.as_deref().or(match status.phase {
+            NodePhase::Ready => None,
+            NodePhase::Starting => {
+                Some("is asking its peers whether its data directory is current")
+            }
+            NodePhase::CatchingUp => Some("is catching up"),
+            NodePhase::Recovering => Some("is recovering from an empty or stale data directory"),
+            NodePhase::Isolated => Some("is isolated: it has no connected quorum"),
+        })?;
+        Some(format!(
             "validator {} {cause} (commit_index {}, network_commit_index {})",
             self.context.validator, status.commit_index, status.network_commit_index
-        )))
+        ))
+    }
+
+    pub fn check_ready(&self) -> ApiResult<()> {
+        self.describe_staleness()
+            .map_or(Ok(()), |cause| Err(ErrorCode::NotReady.with_message(cause)))
     }
 
     /// Fails if the ledger and the end of the history may be those of an old or empty disk.
     pub fn check_caught_up(&self) -> ApiResult<()> {
-        self.check_phase(&[NodePhase::Isolated])
+        match self.context.get_serving_phase() {
+            NodePhase::Ready | NodePhase::Isolated => Ok(()),
+            _ => self.check_ready(),
+        }
     }
 
     /// Encodes `value`, on another thread if it is large and `format` is JSON.

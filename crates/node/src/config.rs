@@ -4,8 +4,8 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::num::{NonZeroU64, NonZeroUsize};
 use std::path::{Path, PathBuf};
 
-use anyhow::Context;
-use proofledger_api::ApiConfig;
+use anyhow::{Context, ensure};
+use proofledger_api::{ApiConfig, TlsConfig};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -83,11 +83,18 @@ impl NodeConfig {
         let text = std::fs::read_to_string(path).with_context(describe_failure)?;
         let mut config: Self = toml::from_str(&text).with_context(describe_failure)?;
         let Self { genesis_file, registry_file, key_file, data_directory, api, .. } = &mut config;
-        let tls_files =
-            api.tls.iter_mut().flat_map(|tls| [&mut tls.certificate_file, &mut tls.key_file]);
-        for file in
-            [genesis_file, registry_file, key_file, data_directory].into_iter().chain(tls_files)
-        {
+        let tls_files = api.tls.iter_mut().flat_map(|TlsConfig { certificate_file, key_file }| {
+            [("api.tls.certificate_file", certificate_file), ("api.tls.key_file", key_file)]
+        });
+        let files = [
+            ("genesis_file", genesis_file),
+            ("registry_file", registry_file),
+            ("key_file", key_file),
+            ("data_directory", data_directory),
+        ];
+        for (key, file) in files.into_iter().chain(tls_files) {
+            let is_blank = file.to_string_lossy().trim().is_empty();
+            ensure!(!is_blank, "{}: {key} is empty, expected a path", path.display());
             *file = path.with_file_name(&file);
         }
         Ok(config)

@@ -12,6 +12,7 @@ use proofledger_types::api::{ConsensusStatus, PeerStatus, Rejection};
 use proofledger_validator::{Batch, BatchOutcome, EvaluatorReport};
 use tokio::sync::oneshot;
 
+use crate::watchdog::Heartbeats;
 use crate::workers::ServedRequest;
 
 /// Past this many batches that the sequencer has not seen, new ones are refused.
@@ -43,6 +44,7 @@ pub(crate) struct SequencerHandle {
     /// Unless it is set, a batch waits for the sequencer's next wake-up, which precedes its block.
     pub is_replicating: AtomicBool,
     pub is_shedding_challenges: AtomicBool,
+    pub heartbeats: Heartbeats,
 }
 
 pub(crate) struct SequencerInbox {
@@ -61,6 +63,7 @@ impl SequencerHandle {
             status: RwLock::default(),
             is_replicating: false.into(),
             is_shedding_challenges: false.into(),
+            heartbeats: Heartbeats::default(),
         };
         (Arc::new(handle), SequencerInbox { completions, batches })
     }

@@ -7,6 +7,7 @@
 //! | `evaluator`, `verifier` | the ledger and certificates; client signature checks |
 //! | `archive` | verdict history and snapshots |
 //! | `server` | answers peers' catch-up requests from disk |
+//! | `watchdog`, `disk-usage` | detects stalled threads; measures the data directory |
 //! | main, `api` | the client API and admission |
 
 mod arguments;
@@ -19,6 +20,7 @@ mod node;
 mod peer_metrics;
 mod sequencer_loop;
 mod supervisor;
+mod watchdog;
 mod workers;
 
 pub use arguments::NodeArguments;

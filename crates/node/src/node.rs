@@ -14,14 +14,16 @@ use proofledger_validator::{
     Admission, Config, Evaluator, MAX_PEER_MESSAGE_BYTES, PEER_PROTOCOL_VERSION, Sequencer, restore,
 };
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::signal::unix::{SignalKind, signal};
 use tracing::info;
 
 use crate::control::read_control;
 use crate::handle::{Completion, SequencerHandle, Ticket};
-use crate::metrics::build_registry;
+use crate::metrics::{build_registry, track_disk_usage};
 use crate::peer_metrics::PeerMetrics;
 use crate::sequencer_loop::SequencerLoop;
 use crate::supervisor::Supervisor;
+use crate::watchdog::run_watchdog;
 use crate::workers::{RoutedEffects, WorkerContext, lower_thread_priority};
 use crate::{Extension, NodeConfig};
 
@@ -36,6 +38,9 @@ pub fn initialize(config: &NodeConfig) -> anyhow::Result<()> {
 }
 
 pub(crate) fn run<E: Extension>(config: &NodeConfig, control_stdin: bool) -> anyhow::Result<()> {
+    let runtime = build_runtime(config)?;
+    // The handler precedes the restore, which can take minutes, because SIGHUP would end it.
+    let mut hangups = runtime.block_on(async { signal(SignalKind::hangup()) })?;
     // Each provider may hold a connection.
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
@@ -85,10 +90,20 @@ pub(crate) fn run<E: Extension>(config: &NodeConfig, control_stdin: bool) -> any
     let sent_bytes = Counter::default();
     let mut metrics = build_registry(sent_bytes.clone(), storage.clone());
     let peer_metrics = PeerMetrics::register(&mut metrics);
-    let runtime = build_runtime(config)?;
+    track_disk_usage(&mut metrics, &supervisor, storage.clone())?;
     let mut api =
         runtime.block_on(async { proofledger_api::Api::new(api_context, &config.api, metrics) });
     api.router = extension.clone().wrap_router(api.router);
+    let tls_reload_requests = api.tls_reload_requests.clone();
+    runtime.spawn(async move {
+        while hangups.recv().await.is_some() {
+            tls_reload_requests.notify_one();
+        }
+    });
+    supervisor.spawn_thread("watchdog", {
+        let (handle, feeds) = (handle.clone(), feeds.clone());
+        move || run_watchdog(&handle.heartbeats, &feeds)
+    })?;
 
     let context = WorkerContext { storage, feeds, sequencer: handle.clone() };
     let mut sequencer_loop = SequencerLoop {
@@ -110,8 +125,10 @@ pub(crate) fn run<E: Extension>(config: &NodeConfig, control_stdin: bool) -> any
 }
 
 fn load_identity(config: &NodeConfig) -> anyhow::Result<Config> {
-    let chain = Arc::new(files::read_chain(&config.genesis_file)?);
-    let keys = ValidatorKeys::from_seed(&files::read_key_file(&config.key_file)?);
+    let chain =
+        Arc::new(files::read_chain(&config.genesis_file).context("cannot use genesis_file")?);
+    let seed = files::read_key_file(&config.key_file).context("cannot use key_file")?;
+    let keys = ValidatorKeys::from_seed(&seed);
     let own_index = chain.find_validator(&keys.signing_key.public_key()).with_context(|| {
         let (key_file, genesis_file) = (config.key_file.display(), config.genesis_file.display());
         format!("the key in {key_file} belongs to no validator in {genesis_file}")
@@ -134,7 +151,8 @@ fn restore_state(
 ) -> anyhow::Result<(Sequencer<Ticket>, Evaluator)> {
     let started_at = Instant::now();
     info!(validator = %identity.own_index, chain_id = %identity.chain.id(), "restoring the state from disk");
-    let registry = Arc::new(files::read_registry(&config.registry_file, &identity.chain)?);
+    let registry = files::read_registry(&config.registry_file, &identity.chain);
+    let registry = Arc::new(registry.context("cannot use registry_file")?);
     let mut routed = RoutedEffects::default();
     let (sequencer, evaluator) = restore(identity, registry, storage, Duration::ZERO, |effect| {
         routed.route_effect(feeds, effect);

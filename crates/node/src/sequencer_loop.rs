@@ -45,7 +45,9 @@ impl<E: Extension> SequencerLoop<E> {
     pub fn run(&mut self) -> anyhow::Result<()> {
         let started_at = Instant::now();
         let mut next_publish_at = Duration::ZERO;
+        let handle = self.handle.clone();
         loop {
+            let _task = handle.heartbeats.sequencer.start_task();
             let now = started_at.elapsed();
             self.drain_inbox(now);
             self.sequencer.update_unsent_bytes(|peer| {

@@ -99,6 +99,7 @@ impl WorkerContext {
         for commands in groups {
             let sync_count =
                 commands.iter().filter(|command| matches!(command, LogCommand::Sync)).count();
+            let _task = self.sequencer.heartbeats.log.start_task();
             writer.execute(commands)?;
             for _ in 0..sync_count {
                 self.sequencer.send_completion(Completion::LogSynced);
@@ -123,6 +124,7 @@ impl WorkerContext {
     fn run_archive(&self, groups: &Receiver<Vec<ArchiveCommand>>) -> anyhow::Result<()> {
         for mut commands in groups {
             commands.extend(groups.try_iter().take(MAX_QUEUED_ARCHIVE_GROUPS).flatten());
+            let _task = self.sequencer.heartbeats.archive.start_task();
             self.storage.archive(commands)?;
             self.feeds.notify_history();
         }
@@ -137,6 +139,7 @@ impl WorkerContext {
         extension: &impl Extension,
     ) -> anyhow::Result<()> {
         for input in groups.iter().flatten() {
+            let task = self.sequencer.heartbeats.evaluator.start_task();
             let mut effects = evaluator.handle_input(input)?;
             extension.rewrite_effects(&mut effects);
             let mut routed = RoutedEffects::default();
@@ -144,6 +147,7 @@ impl WorkerContext {
             if !routed.reports.is_empty() {
                 self.sequencer.send_completion(Completion::Reports(routed.reports));
             }
+            drop(task);
             if !routed.archive_commands.is_empty() {
                 archive.send(routed.archive_commands)?;
             }

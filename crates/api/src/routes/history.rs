@@ -4,7 +4,7 @@ use axum::extract::State;
 use axum::middleware::from_fn;
 use borsh::BorshSerialize;
 use proofledger_storage::{History, HistoryError};
-use proofledger_types::api::{CheckpointInfo, Explanation, Page, VerdictInfo};
+use proofledger_types::api::{CheckpointInfo, Explanation, Page, SlashProof, VerdictInfo};
 use proofledger_types::{
     CertifiedCheckpoint, ChallengeId, CheckpointIndex, MissedChallenge, Obligation, Period,
     ProviderId, Slash, SlotId,
@@ -17,7 +17,7 @@ use utoipa_axum::routes;
 use crate::error::{ApiError, ApiResult, ErrorCode};
 use crate::extract::{PageLimit, PageQuery, Path, Query};
 use crate::format::Format;
-use crate::middleware::queue_page;
+use crate::middleware::{mark_final, queue_page};
 use crate::state::{ApiState, SharedState};
 use crate::work_queue::WorkQueue;
 
@@ -69,7 +69,7 @@ async fn get_certificate(
             .get_certified_checkpoint(index)?
             .ok_or_else(|| report_uncertified("checkpoint", index))
     });
-    Ok(format.encode_response(&certified.await?))
+    Ok(mark_final(format.encode_response(&certified.await?)))
 }
 
 /// Get the certified checkpoint that closes a period.
@@ -85,7 +85,7 @@ async fn get_period_certificate(
     let certified = query_history(&state, &state.point_queries, move |history| {
         find_period_checkpoint(history, period)
     });
-    Ok(format.encode_response(&certified.await?))
+    Ok(mark_final(format.encode_response(&certified.await?)))
 }
 
 /// List the certified checkpoints.
@@ -120,7 +120,7 @@ async fn list_missing_slots(
         Ok(format
             .encode_response(&page.ok_or_else(|| report_uncertified("period", period.into()))?))
     });
-    response.await
+    response.await.map(mark_final)
 }
 
 /// List the challenges that are certified as unanswered.
@@ -203,41 +203,41 @@ async fn get_slash(
             ))
         })
     });
-    Ok(format.encode_response(&slash.await?))
+    Ok(mark_final(format.encode_response(&slash.await?)))
 }
 
 /// Get the verdict on one proof, with evidence that can be checked offline.
 #[utoipa::path(
     get, path = "/v1/periods/{period}/slots/{slot}/verdict", tag = "history",
     params(("period" = u32, Path), ("slot" = SlotId, Path)),
-    responses((status = OK, body = VerdictInfo))
+    responses((status = OK, body = VerdictDocument))
 )]
 async fn get_proof_verdict(
     State(state): State<SharedState>,
     Path((period, slot)): Path<(Period, SlotId)>,
     format: Format,
 ) -> ApiResult {
-    Ok(format.encode_response(&find_verdict(&state, Obligation::Proof { slot, period }).await?))
+    answer_verdict(&state, Obligation::Proof { slot, period }, format).await
 }
 
 /// Get the verdict on one challenge, with evidence that can be checked offline.
 #[utoipa::path(
     get, path = "/v1/challenges/{challenge}/verdict", tag = "history",
-    params(("challenge" = ChallengeId, Path)), responses((status = OK, body = VerdictInfo))
+    params(("challenge" = ChallengeId, Path)), responses((status = OK, body = VerdictDocument))
 )]
 async fn get_challenge_verdict(
     State(state): State<SharedState>,
     Path(challenge): Path<ChallengeId>,
     format: Format,
 ) -> ApiResult {
-    Ok(format.encode_response(&find_verdict(&state, Obligation::Response { challenge }).await?))
+    answer_verdict(&state, Obligation::Response { challenge }, format).await
 }
 
 /// Get the verdict on one proof, with sentences that explain it.
 #[utoipa::path(
     get, path = "/v1/periods/{period}/slots/{slot}/explanation", tag = "history",
     params(("period" = u32, Path), ("slot" = SlotId, Path)),
-    responses((status = OK, body = Explanation))
+    responses((status = OK, body = ExplanationDocument))
 )]
 async fn explain_proof_verdict(
     State(state): State<SharedState>,
@@ -250,7 +250,7 @@ async fn explain_proof_verdict(
 /// Get the verdict on one challenge, with sentences that explain it.
 #[utoipa::path(
     get, path = "/v1/challenges/{challenge}/explanation", tag = "history",
-    params(("challenge" = ChallengeId, Path)), responses((status = OK, body = Explanation))
+    params(("challenge" = ChallengeId, Path)), responses((status = OK, body = ExplanationDocument))
 )]
 async fn explain_challenge_verdict(
     State(state): State<SharedState>,
@@ -260,10 +260,45 @@ async fn explain_challenge_verdict(
     explain_verdict(&state, Obligation::Response { challenge }, format).await
 }
 
+#[derive(BorshSerialize, Serialize, utoipa::ToSchema)]
+struct VerdictDocument {
+    #[serde(flatten)]
+    info: VerdictInfo,
+    /// Authenticates `slash`. It is null if that slash's checkpoint lists more than 128.
+    #[borsh(skip)]
+    slash_proof: Option<SlashProof>,
+}
+
+#[derive(BorshSerialize, Serialize, utoipa::ToSchema)]
+struct ExplanationDocument {
+    #[serde(flatten)]
+    explanation: Explanation,
+    /// As in `VerdictDocument`.
+    #[borsh(skip)]
+    slash_proof: Option<SlashProof>,
+}
+
+async fn answer_verdict(state: &ApiState, obligation: Obligation, format: Format) -> ApiResult {
+    let info = find_verdict(state, obligation).await?;
+    let slash_proof = prove_slash(state, &info, format).await?;
+    Ok(format.encode_response(&VerdictDocument { info, slash_proof }))
+}
+
 async fn explain_verdict(state: &ApiState, obligation: Obligation, format: Format) -> ApiResult {
     let info = find_verdict(state, obligation).await?;
-    let sentences = info.explain_verdict(&state.context.chain);
-    Ok(format.encode_response(&Explanation { sentences, info }))
+    let slash_proof = prove_slash(state, &info, format).await?;
+    let explanation = Explanation { sentences: info.explain_verdict(&state.context.chain), info };
+    Ok(format.encode_response(&ExplanationDocument { explanation, slash_proof }))
+}
+
+async fn prove_slash(
+    state: &ApiState,
+    info: &VerdictInfo,
+    format: Format,
+) -> ApiResult<Option<SlashProof>> {
+    let Some(slash) = info.slash.filter(|_| format == Format::Json) else { return Ok(None) };
+    query_history(state, &state.point_queries, move |history| Ok(history.prove_slash(&slash)?))
+        .await
 }
 
 async fn find_verdict(state: &ApiState, obligation: Obligation) -> ApiResult<VerdictInfo> {
@@ -316,10 +351,10 @@ async fn list_history<T: BorshSerialize + Serialize>(
     let caught_up = state.check_caught_up();
     let response = query_history(state, &state.list_queries, move |history| {
         let page = list(history)?;
-        if page.next_cursor.is_none() {
-            caught_up?;
+        match page.next_cursor {
+            Some(_) => Ok(mark_final(format.encode_response(&page))),
+            None => caught_up.map(|()| format.encode_response(&page)),
         }
-        Ok(format.encode_response(&page))
     });
     response.await
 }

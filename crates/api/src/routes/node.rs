@@ -27,10 +27,20 @@ pub fn build_routes() -> OpenApiRouter<SharedState> {
         .routes(routes!(check_readiness))
 }
 
+#[derive(borsh::BorshSerialize, serde::Serialize, utoipa::ToSchema)]
+struct StatusDocument {
+    #[serde(flatten)]
+    status: NodeStatus,
+    /// Why the status may be behind the network's. It is null while the validator is ready.
+    #[borsh(skip)]
+    stale_reason: Option<String>,
+}
+
 /// Get the round, the open period with its seed and deadline, and the progress of a catch-up.
-#[utoipa::path(get, path = "/v1/status", tag = "node", responses((status = OK, body = NodeStatus)))]
+#[utoipa::path(get, path = "/v1/status", tag = "node", responses((status = OK, body = StatusDocument)))]
 async fn get_status(State(state): State<SharedState>, format: Format) -> Response {
-    format.encode_response(&state.get_node_status())
+    let (status, stale_reason) = (state.get_node_status(), state.describe_staleness());
+    format.encode_response(&StatusDocument { status, stale_reason })
 }
 
 /// Get the genesis document. Trust it only after comparing its chain id with a known one.
@@ -86,10 +96,10 @@ async fn check_liveness() -> &'static str {
     "live\n"
 }
 
-/// Check that the validator accepts submissions.
+/// Check that the validator is current and accepts submissions.
 #[utoipa::path(
     get, path = "/health/ready", tag = "operations", responses((status = OK, body = str))
 )]
 async fn check_readiness(State(state): State<SharedState>) -> ApiResult<&'static str> {
-    state.check_phase(&[]).map(|()| "ready\n")
+    state.check_ready().map(|()| "ready\n")
 }

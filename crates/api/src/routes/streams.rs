@@ -8,7 +8,7 @@ use std::time::Duration;
 use axum::Extension;
 use axum::body::{Body, Bytes};
 use axum::extract::State;
-use axum::http::{HeaderMap, header};
+use axum::http::{HeaderMap, HeaderName, header};
 use axum::response::IntoResponse;
 use futures::{StreamExt, stream};
 use itertools::Itertools;
@@ -62,7 +62,8 @@ async fn stream_challenges(
     state.check_caught_up()?;
     let subscription = state.context.feeds.subscribe_providers(query.providers.0);
     let cursor = choose_cursor(&headers, query.cursor)?;
-    start_stream(&connection, ChallengeSource { state, subscription }, cursor).await
+    start_stream(&connection, ChallengeSource { state: state.clone(), subscription }, state, cursor)
+        .await
 }
 
 #[derive(Default, Deserialize, IntoParams)]
@@ -86,7 +87,8 @@ async fn stream_slashes(
     headers: HeaderMap,
 ) -> ApiResult {
     state.check_caught_up()?;
-    start_stream(&connection, SlashSource(state), choose_cursor(&headers, query.cursor)?).await
+    let cursor = choose_cursor(&headers, query.cursor)?;
+    start_stream(&connection, SlashSource(state.clone()), state, cursor).await
 }
 
 /// `Last-Event-ID` overrides `query_cursor`, because a browser reconnects with the original URL.
@@ -161,6 +163,9 @@ impl EventSource for SlashSource {
 
 struct EventReader<Source> {
     source: Source,
+    state: SharedState,
+    /// The validator was not ready at the previous keep-alive, and no event has followed.
+    was_stale: bool,
     cursor: u64,
     has_backlog: bool,
     _reservation: Reservation,
@@ -188,10 +193,16 @@ impl<Source: EventSource> EventReader<Source> {
                 tokio::task::yield_now().await;
             } else if timeout_at(deadline, self.source.wait_for_events(self.cursor)).await.is_err()
             {
+                // Silence must mean that there is no event, not that this validator sees none.
+                let readiness = self.state.check_ready();
+                if std::mem::replace(&mut self.was_stale, readiness.is_err()) {
+                    readiness?;
+                }
                 return Ok(Bytes::from_static(KEEP_ALIVE_COMMENT));
             }
             let chunk = self.read_chunk().await?;
             if !chunk.is_empty() {
+                self.was_stale = false;
                 return Ok(chunk.into());
             }
         }
@@ -201,10 +212,12 @@ impl<Source: EventSource> EventReader<Source> {
 async fn start_stream(
     connection: &ConnectionContext,
     source: impl EventSource,
+    state: SharedState,
     cursor: u64,
 ) -> ApiResult {
     let _reservation = connection.client.reserve_resource(Resource::Streams, 1)?;
-    let mut reader = EventReader { source, cursor, has_backlog: false, _reservation };
+    let mut reader =
+        EventReader { source, state, was_stale: false, cursor, has_backlog: false, _reservation };
     // The first read precedes the response headers, so that its error gets an HTTP status.
     let first_chunk = Bytes::from([KEEP_ALIVE_COMMENT, &reader.read_chunk().await?].concat());
     let later_chunks = stream::try_unfold(reader, |mut reader| async move {
@@ -220,8 +233,12 @@ async fn start_stream(
     let chunks = stream::iter([first_chunk]).chain(later_chunks);
     let chunks =
         chunks.take_until(connection.shutdown.clone().cancelled_owned()).map(Ok::<_, Infallible>);
-    let headers =
-        [(header::CONTENT_TYPE, "text/event-stream"), (header::CACHE_CONTROL, "no-cache")];
+    let headers = [
+        (header::CONTENT_TYPE, "text/event-stream"),
+        (header::CACHE_CONTROL, "no-cache, no-transform"),
+        // Without it, nginx holds events until its buffer is full.
+        (HeaderName::from_static("x-accel-buffering"), "no"),
+    ];
     Ok((headers, Body::from_stream(chunks)).into_response())
 }
 

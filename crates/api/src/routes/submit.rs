@@ -112,7 +112,7 @@ fn admit_body(
         let binary_length = borsh::object_length(&request).unwrap_or(usize::MAX);
         check_size(binary_length, MAX_SUBMIT_BYTES, "bytes in the binary encoding")?;
     }
-    let is_ready = context.sequencing.get_consensus_status().phase == NodePhase::Ready;
+    let is_ready = context.get_serving_phase() == NodePhase::Ready;
     let is_shedding = context.sequencing.is_shedding_challenges();
     let (pending, batches) = context.admission.admit_request(request, is_ready, is_shedding);
     Ok((pending, batches.into_iter().map(|batch| context.sequencing.submit_batch(batch)).collect()))

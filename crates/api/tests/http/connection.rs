@@ -110,6 +110,7 @@ impl Reply {
 
     pub fn into_events(self) -> EventReader {
         assert_eq!(self.0.headers()["content-type"], "text/event-stream");
+        assert_eq!(self.0.headers()["x-accel-buffering"], "no");
         EventReader { body: self.0.into_body(), buffer: String::new() }
     }
 }

@@ -5,6 +5,7 @@ mod history;
 mod limits;
 mod node;
 mod queries;
+mod staleness;
 mod streams;
 mod submissions;
 mod transport;

@@ -14,7 +14,7 @@ use proofledger_types::testnet::TestnetSeed;
 use proofledger_types::*;
 use proofledger_validator::{Admission, Batch, BatchOutcome, CertifiedView};
 use tokio::net::TcpListener;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::task::JoinHandle;
 use tokio_util::sync::CancellationToken;
 
@@ -65,6 +65,7 @@ pub struct TestNode {
     pub feeds: Arc<Feeds>,
     /// The outcome channel of each submitted batch.
     pub tickets: mpsc::UnboundedReceiver<oneshot::Sender<BatchOutcome>>,
+    pub tls_reload_requests: Arc<Notify>,
     pub shutdown: CancellationToken,
     pub server: JoinHandle<std::io::Result<()>>,
     /// While it is `Some`, commits are not published and their records collect here, as when a
@@ -117,6 +118,7 @@ impl TestNode {
         };
         let config: ApiConfig = toml::from_str(settings).unwrap();
         let api = Api::new(context, &config, Default::default());
+        let tls_reload_requests = api.tls_reload_requests.clone();
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let (address, shutdown) = (listener.local_addr().unwrap(), CancellationToken::new());
         let signal = shutdown.clone().cancelled_owned();
@@ -126,6 +128,7 @@ impl TestNode {
             address,
             feeds,
             tickets,
+            tls_reload_requests,
             shutdown,
             server,
             skipped_records: None,
