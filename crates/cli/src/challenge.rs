@@ -42,7 +42,7 @@ pub struct ChallengeArguments {
 impl ChallengeArguments {
     pub async fn run(self) -> Result<()> {
         let Self { slot, customer, .. } = self;
-        let client = self.options.network.create_client()?;
+        let client = self.options.network.create_checked_client().await?;
         let key = files::read_key_file(&self.key)?.to_signing_key();
         let challenge = client.file_challenge(customer, &key, slot).await.with_context(|| {
             format!(

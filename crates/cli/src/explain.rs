@@ -7,12 +7,18 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use proofledger_client::Client;
 use proofledger_types::api::VerdictInfo;
-use proofledger_types::{Chain, ChallengeId, Obligation, Period, Receipt, SlotId, Verdict, files};
+use proofledger_types::{
+    Chain, ChallengeId, Obligation, Period, Receipt, SlotId, ValidatorIndex, Verdict, files,
+};
 use serde_json::json;
 
+use crate::connection::find_latest_certificate;
 use crate::output::print_json;
 use crate::query::QueryOptions;
-use crate::verify::{EVIDENCE_FILE_VERSION, EvidenceFile, find_broken_receipts, read_receipt};
+use crate::slashes::{CertifiedSlashReader, retry_false_answers};
+use crate::verify::{
+    EVIDENCE_FILE_VERSION, EvidenceFile, Verifier, check_slash, find_broken_receipts, read_receipt,
+};
 
 /// A slash is certified one or two checkpoints after its verdict.
 const SLASH_TIMEOUT: Duration = Duration::from_secs(10);
@@ -20,7 +26,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Explain why a proof or a challenge was or was not penalized, and write the evidence
 ///
-/// The verdict is verified against genesis. Anyone can check the evidence file offline with
+/// The verdict and its slash are verified against genesis. Anyone can check the evidence file with
 /// `proofledger verify`. A receipt for an obligation that is certified as missing is reported, and
 /// kept in the evidence file, as proof against the validator that signed it.
 #[derive(Args)]
@@ -56,7 +62,7 @@ pub struct ExplainArguments {
 
 impl ExplainArguments {
     pub async fn run(self) -> Result<()> {
-        let client = self.options.network.create_client()?;
+        let client = self.options.network.create_checked_client().await?;
         let obligation = self.resolve_obligation(&client).await?;
         let receipts = self.collect_receipts(client.chain(), obligation)?;
         let result = match self.wait {
@@ -89,7 +95,7 @@ impl ExplainArguments {
         Ok(match (self.slot, self.period, self.challenge) {
             (Some(slot), Some(period), _) => Obligation::Proof { slot, period },
             (Some(slot), None, _) => {
-                let open_period = client.get_latest_certificate().await?.checkpoint.period;
+                let open_period = find_latest_certificate(client).await?.0.checkpoint.period;
                 Obligation::Proof { slot, period: open_period.saturating_sub(1) }
             }
             (None, _, challenge) => {
@@ -140,10 +146,15 @@ pub async fn report_verdict(
 ) -> Result<()> {
     // Without its slash, the verdict is still worth reporting.
     let _ = tokio::time::timeout(SLASH_TIMEOUT, wait_for_slash(client, &mut info)).await;
+    if let Err(error) = verify_slash(client, &mut info).await {
+        print_diagnostic!("warning: the slash is omitted, because it is not verified: {error:#}");
+    }
     let chain = client.chain();
     let mut sentences = info.explain_verdict(chain);
     let evidence = EvidenceFile { version: EVIDENCE_FILE_VERSION, proof: info.proof, receipts };
-    let broken_receipts = find_broken_receipts(&evidence.verify(chain)?);
+    let mut verifier = Verifier::new(chain);
+    verifier.verify_evidence(&evidence)?;
+    let broken_receipts = find_broken_receipts(&verifier.findings);
     sentences.extend(broken_receipts.iter().map(|finding| finding.describe(chain)));
     if let Some(path) = &evidence_path {
         files::write_json(path, &evidence)?;
@@ -169,7 +180,41 @@ pub async fn report_verdict(
 async fn wait_for_slash(client: &Client, info: &mut VerdictInfo) -> Result<()> {
     while info.verdict == Verdict::Missing && info.slash.is_none() {
         tokio::time::sleep(POLL_INTERVAL).await;
+        // Another validator each time, so that none can hide the slash.
+        let index = rand::random_range(0..client.chain().committee().size());
+        let client = client.with_first_choice(ValidatorIndex(index as u16));
         *info = client.wait_for_verdict(info.proof.obligation).await?;
     }
+    Ok(())
+}
+
+/// Leaves in `info` only a slash that a certificate proves.
+async fn verify_slash(client: &Client, info: &mut VerdictInfo) -> Result<()> {
+    let (mut first_claim, proof) = (info.slash.take(), &info.proof);
+    if first_claim.is_none() {
+        return Ok(());
+    }
+    let fetch_slash = async |client: Client| {
+        let slash = match first_claim.take() {
+            Some(slash) => slash,
+            None => client
+                .get_verdict(proof.obligation)
+                .await?
+                .slash
+                .context("validators disagree on whether it exists")?,
+        };
+        check_slash(client.chain(), proof, &slash)?;
+        let head = client.get_latest_certificate().await?.checkpoint;
+        let mut reader = CertifiedSlashReader::new(&client, slash.sequence)
+            .with_hint(&proof.certified.checkpoint);
+        let certified = reader.read_slashes(&head).await?.unwrap_or_default();
+        ensure!(
+            certified.first() == Some(&slash),
+            "no certificate lists it as slash {}",
+            slash.sequence
+        );
+        Ok(slash)
+    };
+    info.slash = Some(retry_false_answers(client, fetch_slash).await?);
     Ok(())
 }

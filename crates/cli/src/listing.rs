@@ -42,10 +42,19 @@ pub struct ListWriter<'a> {
     output: BufWriter<Stdout>,
 }
 
+pub fn report_next_cursor(cursor: u64) {
+    print_diagnostic!("More rows follow: continue with --cursor {cursor}");
+}
+
 impl ListOptions {
+    /// Returns `--limit`, or else no limit for an export.
+    pub fn get_row_limit(&self, is_export: bool) -> usize {
+        let is_export = is_export || self.json || self.csv;
+        self.limit.map_or(if is_export { usize::MAX } else { DEFAULT_TEXT_ROW_COUNT }, Into::into)
+    }
+
     pub async fn print_list<T: ListItem>(&self, mut pager: Pager<T>) -> Result<()> {
-        let default_limit = if self.json || self.csv { usize::MAX } else { DEFAULT_TEXT_ROW_COUNT };
-        let mut remaining_count = self.limit.map_or(default_limit, Into::into);
+        let mut remaining_count = self.get_row_limit(false);
         let (mut next_cursor, mut writer) = (Some(self.cursor), None);
         while let Some(cursor) = next_cursor {
             if remaining_count == 0 {

@@ -4,6 +4,7 @@
 mod output;
 
 mod challenge;
+mod connection;
 mod demo;
 mod devnet;
 mod explain;

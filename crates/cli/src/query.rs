@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
-use proofledger_client::Client;
-use proofledger_types::api::{NodeStatus, PeerStatus};
+use proofledger_types::api::{NodePhase, NodeStatus, PeerStatus};
 use proofledger_types::{CheckpointIndex, Period, ProviderId, SlotId, ValidatorEntry};
 use serde_json::json;
 
+use crate::connection::Connection;
 use crate::listing::ListOptions;
 use crate::network::NetworkOptions;
 use crate::output::{format_duration, print_fields, print_json};
@@ -82,10 +82,11 @@ impl QueryCommand {
             Self::Validators(options) => print_validators(options).await,
             Self::Slot { slot, options } => print_slot(slot, options).await,
             Self::Missing { period: Some(period), list, network, .. } => {
-                list.print_list(network.create_client()?.list_missing_slots(period)).await
+                list.print_list(network.connect().await?.client.list_missing_slots(period)).await
             }
             Self::Missing { period: None, list, network, .. } => {
-                list.print_list(network.create_client()?.list_missed_challenges()).await
+                list.print_list(network.connect().await?.current_client.list_missed_challenges())
+                    .await
             }
             Self::Certificate { period, checkpoint, options } => {
                 print_certificate(period, checkpoint, options).await
@@ -94,13 +95,22 @@ impl QueryCommand {
     }
 }
 
-/// An operator who asks about one validator must not get the answer of another.
-fn create_pinned_client(network: &NetworkOptions) -> Result<Client> {
-    let client = network.create_client()?;
-    Ok(network.validator.map(|validator| client.with_validator(validator)).unwrap_or(client))
+#[derive(serde::Serialize)]
+struct StateDocument<T> {
+    #[serde(flatten)]
+    state: T,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    stale_reason: Option<String>,
+}
+
+fn print_state(stale_reason: Option<String>, fields: &[(&str, String)]) -> Result<()> {
+    print_fields(&[stale_reason.map(|reason| ("STALE", reason)).as_slice(), fields].concat())
 }
 
 pub fn describe_deadline(status: &NodeStatus) -> String {
+    if status.consensus.phase != NodePhase::Ready {
+        return format!("round {}: the time is unknown", status.ledger.deadline_round);
+    }
     format!(
         "round {}: not before {} from now, estimated in {}",
         status.ledger.deadline_round,
@@ -110,9 +120,9 @@ pub fn describe_deadline(status: &NodeStatus) -> String {
 }
 
 async fn print_status(options: QueryOptions) -> Result<()> {
-    let status = create_pinned_client(&options.network)?.get_status().await?;
+    let Connection { status, stale_reason, .. } = options.network.connect_pinned().await?;
     if options.json {
-        return print_json(&status);
+        return print_json(&StateDocument { state: &status, stale_reason });
     }
     let NodeStatus { consensus, ledger, .. } = &status;
     let market = format!(
@@ -120,24 +130,27 @@ async fn print_status(options: QueryOptions) -> Result<()> {
         ledger.provider_count, ledger.slot_count, ledger.customer_count
     );
     let (filed_count, closed_count) = (ledger.challenge_count, ledger.closed_challenge_count);
-    print_fields(&[
-        ("chain id", status.chain_id.to_string()),
-        ("validator", format!("{} ({:?})", status.validator, consensus.phase)),
-        ("round", consensus.round.to_string()),
-        ("evaluated commit", ledger.commit_index.to_string()),
-        ("certified checkpoint", status.certified_checkpoint_index.to_string()),
-        ("period", ledger.period.to_string()),
-        ("deadline", describe_deadline(&status)),
-        ("proofs", format!("{} of {}", ledger.proved_count, ledger.owed_count)),
-        ("challenges", format!("{filed_count} filed, {closed_count} closed")),
-        ("slashes", ledger.slash_count.to_string()),
-        ("market", market),
-        ("market sequence", ledger.market_sequence.to_string()),
-    ])
+    print_state(
+        stale_reason,
+        &[
+            ("chain id", status.chain_id.to_string()),
+            ("validator", format!("{} ({:?})", status.validator, consensus.phase)),
+            ("round", consensus.round.to_string()),
+            ("evaluated commit", ledger.commit_index.to_string()),
+            ("certified checkpoint", status.certified_checkpoint_index.to_string()),
+            ("period", ledger.period.to_string()),
+            ("deadline", describe_deadline(&status)),
+            ("proofs", format!("{} of {}", ledger.proved_count, ledger.owed_count)),
+            ("challenges", format!("{filed_count} filed, {closed_count} closed")),
+            ("slashes", ledger.slash_count.to_string()),
+            ("market", market),
+            ("market sequence", ledger.market_sequence.to_string()),
+        ],
+    )
 }
 
 async fn print_validators(options: QueryOptions) -> Result<()> {
-    let client = create_pinned_client(&options.network)?;
+    let client = options.network.connect_pinned().await?.current_client;
     let peers = client.get_validators().await?;
     if !options.json {
         print_line!("validator  stake       round       health        name")?;
@@ -164,9 +177,10 @@ async fn print_validators(options: QueryOptions) -> Result<()> {
 }
 
 async fn print_slot(slot: SlotId, options: QueryOptions) -> Result<()> {
-    let info = options.network.create_client()?.get_slot(slot).await?;
+    let Connection { current_client, stale_reason, .. } = options.network.connect().await?;
+    let info = current_client.get_slot(slot).await?;
     if options.json {
-        return print_json(&info);
+        return print_json(&StateDocument { state: &info, stale_reason });
     }
     let format_provider =
         |provider: Option<ProviderId>| provider.map_or("none".into(), |id| id.to_string());
@@ -175,15 +189,18 @@ async fn print_slot(slot: SlotId, options: QueryOptions) -> Result<()> {
         (Some(_), true) => "counted",
         (Some(_), false) => "due",
     };
-    print_fields(&[
-        ("slot", info.slot.to_string()),
-        ("commitment", info.content.commitment.to_string()),
-        ("size", format!("{} bytes", info.content.size_bytes)),
-        ("period", info.period.to_string()),
-        ("provider", format_provider(info.provider)),
-        ("proof", proof.into()),
-        ("provider in the next period", format_provider(info.next_provider)),
-    ])
+    print_state(
+        stale_reason,
+        &[
+            ("slot", info.slot.to_string()),
+            ("commitment", info.content.commitment.to_string()),
+            ("size", format!("{} bytes", info.content.size_bytes)),
+            ("period", info.period.to_string()),
+            ("provider", format_provider(info.provider)),
+            ("proof", proof.into()),
+            ("provider in the next period", format_provider(info.next_provider)),
+        ],
+    )
 }
 
 async fn print_certificate(
@@ -191,11 +208,12 @@ async fn print_certificate(
     checkpoint: Option<CheckpointIndex>,
     options: QueryOptions,
 ) -> Result<()> {
-    let client = options.network.create_client()?;
+    let connection = options.network.connect().await?;
+    let client = &connection.client;
     let certified = match (period, checkpoint) {
         (Some(period), _) => client.get_period_certificate(period).await?,
         (None, Some(index)) => client.get_certificate(index).await?,
-        (None, None) => client.get_latest_certificate().await?,
+        (None, None) => connection.get_latest_certificate().await?,
     };
     if options.json {
         return print_json(&certified);

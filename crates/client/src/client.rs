@@ -1,7 +1,7 @@
 //! The client and the state that its clones and sessions share.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
@@ -74,6 +74,8 @@ pub struct ClientStatistics {
 pub(crate) struct Link {
     pub endpoint: Endpoint,
     /// Of the requests for receipts.
+    /// The form of `endpoint` that refuses stale answers.
+    current_endpoint: OnceLock<Endpoint>,
     pub health: Mutex<Health>,
     /// Of the requests that wait for a commit.
     pub commit_health: Mutex<Health>,
@@ -144,6 +146,7 @@ pub struct Client {
     pub(crate) first_choice: ValidatorIndex,
     /// Only `first_choice` is asked, once.
     pub(crate) is_pinned: bool,
+    refuses_stale_answers: bool,
     _shutdown: Arc<DropGuard>,
 }
 
@@ -165,6 +168,7 @@ impl Client {
                 connector.clone(),
                 config.request_timeout,
             ),
+            current_endpoint: OnceLock::new(),
             health: Mutex::default(),
             commit_health: Mutex::default(),
             checks: Mutex::default(),
@@ -197,7 +201,13 @@ impl Client {
         });
         shared.spawn_task(shared.clone().monitor_validators());
         shared.spawn_task(shared.clone().run_surveys());
-        Ok(Self { shared, first_choice, is_pinned: false, _shutdown: shutdown.drop_guard().into() })
+        Ok(Self {
+            shared,
+            first_choice,
+            is_pinned: false,
+            refuses_stale_answers: false,
+            _shutdown: shutdown.drop_guard().into(),
+        })
     }
 
     pub fn chain(&self) -> &Arc<Chain> {
@@ -219,6 +229,20 @@ impl Client {
     /// If `validator` is not in genesis.
     pub fn with_validator(&self, validator: ValidatorIndex) -> Self {
         Self { is_pinned: true, ..self.with_first_choice(validator) }
+    }
+
+    /// Returns a clone whose queries fail over when a validator marks its answer as stale. If all
+    /// do, the error has the code `not_ready`.
+    pub fn refuse_stale_answers(&self) -> Self {
+        Self { refuses_stale_answers: true, ..self.clone() }
+    }
+
+    pub(crate) fn get_endpoint(&self, validator: ValidatorIndex) -> &Endpoint {
+        let Link { endpoint, current_endpoint, .. } = self.shared.get_link(validator);
+        match self.refuses_stale_answers {
+            true => current_endpoint.get_or_init(|| endpoint.refuse_stale_answers()),
+            false => endpoint,
+        }
     }
 
     pub fn get_statistics(&self) -> ClientStatistics {

@@ -13,7 +13,7 @@ use hyper::{Method, Request};
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::{Client as HttpClient, connect::HttpConnector};
 use hyper_util::rt::{TokioExecutor, TokioTimer};
-use proofledger_types::api::{BINARY_CONTENT_TYPE, ErrorBody};
+use proofledger_types::api::{BINARY_CONTENT_TYPE, ErrorBody, STALE_HEADER};
 use proofledger_types::{ValidatorIndex, decode};
 
 use crate::tls::build_tls_config;
@@ -39,10 +39,12 @@ pub(crate) fn build_connector(config: &ClientConfig) -> Result<Connector, Client
     Ok(builder.https_or_http().enable_http2().wrap_connector(tcp))
 }
 
+#[derive(Clone)]
 pub(crate) struct Endpoint {
     pub validator: ValidatorIndex,
     base_url: String,
     request_timeout: Duration,
+    refuses_stale_answers: bool,
     /// Holds one connection, which it opens on demand.
     http: HttpClient<Connector, Full<Bytes>>,
 }
@@ -62,7 +64,18 @@ impl Endpoint {
             .http2_keep_alive_interval(request_timeout)
             .http2_keep_alive_timeout(request_timeout)
             .build(connector);
-        Self { validator, base_url: api_url.trim_end_matches('/').into(), request_timeout, http }
+        Self {
+            validator,
+            base_url: api_url.trim_end_matches('/').into(),
+            request_timeout,
+            refuses_stale_answers: false,
+            http,
+        }
+    }
+
+    /// Returns an endpoint that shares the connection, and fails on an answer marked as stale.
+    pub fn refuse_stale_answers(&self) -> Self {
+        Self { refuses_stale_answers: true, ..self.clone() }
     }
 
     /// Sends a GET request, or a POST request if there is a `body`, and returns the response body.
@@ -81,6 +94,11 @@ impl Endpoint {
         let request = request.map_err(|error| self.to_transport_error(&error))?;
         let response = self.http.request(request).await;
         let (head, body) = response.map_err(|error| self.to_transport_error(&error))?.into_parts();
+        if let Some(reason) = head.headers.get(STALE_HEADER).filter(|_| self.refuses_stale_answers)
+        {
+            let (code, message) = ("not_ready".into(), reason.to_str().unwrap_or("stale").into());
+            return Err(ClientError::Api { validator: self.validator, status: 503, code, message });
+        }
         if head.status.is_success() {
             return Ok(body);
         }

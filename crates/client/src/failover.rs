@@ -34,7 +34,7 @@ impl Client {
         let (mut reported_error, mut start_count) = (None, 1);
         loop {
             for validator in candidates.by_ref().take(start_count) {
-                let attempt = fetch(&self.shared.get_link(validator).endpoint);
+                let attempt = fetch(self.get_endpoint(validator));
                 attempts.push(async move { (validator, attempt.await) });
             }
             let hedge_delay = self.shared.view.load().get_series_hedge_delay(request_count);
@@ -73,7 +73,7 @@ impl Client {
         let committee = self.chain().committee();
         let mut attempts = FuturesUnordered::new();
         for validator in self.list_candidates() {
-            let attempt = fetch(&self.shared.get_link(validator).endpoint);
+            let attempt = fetch(self.get_endpoint(validator));
             attempts.push(async move { Ok((attempt.await?, committee.get_stake(validator))) });
         }
         let timeout = self.shared.config.request_timeout;

@@ -26,7 +26,7 @@ struct PlannedOperation {
 
 impl MarketArguments {
     pub(super) async fn apply_input(&self, input: &Input<impl OperationOptions>) -> Result<()> {
-        let client = self.network.create_client()?;
+        let client = self.network.create_checked_client().await?;
         let seed = files::read_key_file(&self.key).context("cannot read the market key (--key)")?;
         let key = seed.to_signing_key();
         let (expected, actual) = (client.chain().genesis().market_public_key, key.public_key());

@@ -6,97 +6,166 @@
 use std::collections::VecDeque;
 
 use anyhow::{Context, Result, ensure};
-use proofledger_client::Client;
+use futures::{StreamExt, TryStreamExt, stream};
+use proofledger_client::{Client, ClientError};
+use proofledger_types::api::MAX_PAGE_ITEMS;
 use proofledger_types::{
-    CertifiedCheckpoint, Checkpoint, CheckpointIndex, Slash, ValidatorIndex, hash_slashes,
+    CertifiedCheckpoint, Checkpoint, CheckpointIndex, Slash, StakeTally, hash_slashes,
 };
+use rand::seq::SliceRandom;
+
+const CONCURRENT_PAGE_COUNT: usize = 8;
+/// Pages of checkpoints double from this length, so that a short list needs a short download.
+const MIN_CHECKPOINT_PAGE_ITEMS: usize = 16;
 
 pub struct CertifiedSlashReader {
     client: Client,
-    /// The sequence number of the first slash to return.
+    /// The sequence number of the next slash to return.
     cursor: u64,
-    /// The last checkpoint whose slashes have been read. The default stands for genesis.
+    /// An authenticated checkpoint with no slash from `cursor` on. The default stands for genesis.
     last_checkpoint: Checkpoint,
-    /// Authenticated successors of `last_checkpoint`.
+    /// Authenticated successors of `last_checkpoint`; at most one page.
     checkpoints: VecDeque<Checkpoint>,
-    /// Unchecked slashes, from sequence number `last_checkpoint.slash_count`.
+    checkpoint_page_items: usize,
+    /// Unchecked slashes, from sequence number `last_checkpoint.slash_count`; at most one page.
     slashes: Vec<Slash>,
 }
 
 impl CertifiedSlashReader {
-    pub async fn open(client: &Client, cursor: u64) -> Result<Self> {
-        // A binary search for the last checkpoint that precedes slash `cursor`.
-        let mut last_checkpoint = Checkpoint::default();
-        let mut end_index = client.get_latest_certificate().await?.checkpoint.index + 1;
-        while last_checkpoint.index + 1 < end_index {
-            let index = last_checkpoint.index.midpoint(end_index);
-            match client.get_certificate(index).await?.checkpoint {
-                checkpoint if checkpoint.slash_count <= cursor => last_checkpoint = checkpoint,
-                _ => end_index = index,
-            }
-        }
-        Ok(Self {
+    pub fn new(client: &Client, cursor: u64) -> Self {
+        Self {
             client: client.clone(),
             cursor,
-            last_checkpoint,
-            checkpoints: [].into(),
+            last_checkpoint: Checkpoint::default(),
+            checkpoints: VecDeque::new(),
+            checkpoint_page_items: MIN_CHECKPOINT_PAGE_ITEMS,
             slashes: Vec::new(),
-        })
-    }
-
-    /// Keeps one validator from stalling the reader with false or empty pages.
-    pub fn choose_random_validator(&mut self) {
-        let index = rand::random_range(0..self.client.chain().committee().size());
-        self.client = self.client.with_first_choice(ValidatorIndex(index as u16));
-    }
-
-    /// Returns the slashes of the next checkpoint, or `None` if it is not certified yet. It may be
-    /// called again after an error.
-    pub async fn read_slashes(&mut self) -> Result<Option<Vec<Slash>>> {
-        if self.checkpoints.is_empty() {
-            let first_index = self.last_checkpoint.index + 1;
-            self.checkpoints = fetch_checkpoints(&self.client, first_index).await?.into();
         }
-        let Some(checkpoint) = self.checkpoints.front().cloned() else { return Ok(None) };
+    }
+
+    /// Starts the search at the authenticated `checkpoint`, if that precedes the cursor.
+    pub fn with_hint(mut self, checkpoint: &Checkpoint) -> Self {
+        if checkpoint.slash_count <= self.cursor {
+            self.last_checkpoint = checkpoint.clone();
+        }
+        self
+    }
+
+    /// Returns the next slashes, or `None` after all those through the authenticated `head`. It
+    /// may be called again after an error.
+    pub async fn read_slashes(&mut self, head: &Checkpoint) -> Result<Option<Vec<Slash>>> {
+        if self.cursor >= head.slash_count {
+            return Ok(None);
+        }
+        let first_client = self.client.clone();
+        let read = async |client: Client| {
+            self.client = client;
+            self.read_checkpoint(head.index).await
+        };
+        retry_false_answers(&first_client, read).await.map(Some)
+    }
+
+    async fn read_checkpoint(&mut self, head_index: CheckpointIndex) -> Result<Vec<Slash>> {
+        let checkpoint = loop {
+            match self.checkpoints.front() {
+                Some(next) if next.slash_count > self.cursor => break next.clone(),
+                Some(_) => self.last_checkpoint = self.checkpoints.pop_front().expect("not empty"),
+                None => {
+                    self.skip_to_cursor(head_index).await?;
+                    self.fetch_checkpoints().await?;
+                }
+            }
+        };
         let first_sequence = self.last_checkpoint.slash_count;
         let count = (checkpoint.slash_count - first_sequence) as usize;
-        let mut slashes = std::mem::take(&mut self.slashes);
-        while slashes.len() < count {
-            let cursor = first_sequence + slashes.len() as u64;
-            let page = self.client.list_slashes(None).with_cursor(cursor).fetch_page().await?;
-            ensure!(!page.items.is_empty(), "the validator omitted the certified slash {cursor}");
+        let (mut slashes, client) = (std::mem::take(&mut self.slashes), self.client.clone());
+        let cursors = first_sequence + slashes.len() as u64..checkpoint.slash_count;
+        let mut pages = stream::iter(cursors.step_by(MAX_PAGE_ITEMS))
+            .map(async |cursor| client.list_slashes(None).with_cursor(cursor).fetch_page().await)
+            .buffered(CONCURRENT_PAGE_COUNT);
+        while let Some(page) = pages.try_next().await? {
             slashes.extend(page.items);
         }
         ensure!(
-            hash_slashes(&slashes[..count]) == checkpoint.slashes_digest,
+            slashes.get(..count).map(hash_slashes) == Some(checkpoint.slashes_digest),
             "the slashes from sequence {first_sequence} do not match certified checkpoint {}",
             checkpoint.index
         );
         self.slashes = slashes.split_off(count);
-        self.checkpoints.pop_front();
-        self.last_checkpoint = checkpoint;
         slashes.retain(|slash| slash.sequence >= self.cursor);
-        Ok(Some(slashes))
+        self.cursor = checkpoint.slash_count;
+        Ok(slashes)
+    }
+
+    /// An exponential, then binary, search for the last checkpoint that precedes slash `cursor`.
+    async fn skip_to_cursor(&mut self, mut end_index: CheckpointIndex) -> Result<()> {
+        let mut step = 1u64;
+        while self.last_checkpoint.index + 1 < end_index {
+            let last_index = self.last_checkpoint.index;
+            let index = last_index.saturating_add(step).min(last_index.midpoint(end_index));
+            match self.client.get_certificate(index).await?.checkpoint {
+                checkpoint if checkpoint.slash_count <= self.cursor => {
+                    self.last_checkpoint = checkpoint
+                }
+                _ => end_index = index,
+            }
+            step = step.saturating_mul(16);
+        }
+        Ok(())
+    }
+
+    /// Fetches one page of the successors of `last_checkpoint`, and authenticates it.
+    async fn fetch_checkpoints(&mut self) -> Result<()> {
+        let (client, first_index) = (&self.client, self.last_checkpoint.index + 1);
+        let pager = client.list_checkpoints().with_cursor(first_index);
+        let page = pager.with_limit(self.checkpoint_page_items).fetch_page().await?;
+        let mut checkpoints: Vec<_> = page.items.into_iter().map(|info| info.checkpoint).collect();
+        let is_consecutive =
+            checkpoints.iter().zip(first_index..).all(|(item, index)| item.index == index);
+        let last = checkpoints.pop().filter(|_| is_consecutive);
+        let last = last
+            .with_context(|| format!("the validator omitted a checkpoint from {first_index} on"))?;
+        // The page may end with invented checkpoints, so this error is no `ClientError`.
+        let CertifiedCheckpoint { checkpoint, successors, certificate } =
+            client.get_certificate(last.index).await.map_err(|error| anyhow::anyhow!("{error}"))?;
+        checkpoints.push(checkpoint);
+        let successors = [&checkpoints[1..], &successors].concat();
+        CertifiedCheckpoint { checkpoint: checkpoints[0].clone(), successors, certificate }
+            .verify(client.chain())
+            .context("the validator served false checkpoints")?;
+        ensure!(
+            first_index == 1
+                || checkpoints[0].previous_digest == self.last_checkpoint.compute_digest(),
+            "FORK: certified checkpoint {first_index} does not follow the certified one before it"
+        );
+        self.checkpoints = checkpoints.into();
+        self.checkpoint_page_items = MAX_PAGE_ITEMS.min(2 * self.checkpoint_page_items);
+        Ok(())
     }
 }
 
-/// Returns one page of authenticated checkpoints.
-async fn fetch_checkpoints(
+/// Repeats `fetch` with other first choices while its answers fail verification, until an honest
+/// validator must have been among them. A `ClientError` is final, because it follows a failover.
+pub async fn retry_false_answers<T>(
     client: &Client,
-    first_index: CheckpointIndex,
-) -> Result<Vec<Checkpoint>> {
-    let pager = client.list_checkpoints().with_cursor(first_index);
-    let mut checkpoints: Vec<_> =
-        pager.fetch_page().await?.items.into_iter().map(|info| info.checkpoint).collect();
-    let Some(last) = checkpoints.pop() else { return Ok(checkpoints) };
-    let CertifiedCheckpoint { checkpoint, successors, certificate } =
-        client.get_certificate(last.index).await?;
-    checkpoints.push(checkpoint);
-    let checkpoint = checkpoints[0].clone();
-    ensure!(checkpoint.index == first_index, "the validator omitted checkpoint {first_index}");
-    let successors = [&checkpoints[1..], &successors].concat();
-    CertifiedCheckpoint { checkpoint, successors, certificate }
-        .verify(client.chain())
-        .context("the validator served false checkpoints")?;
-    Ok(checkpoints)
+    mut fetch: impl AsyncFnMut(Client) -> Result<T>,
+) -> Result<T> {
+    let committee = client.chain().committee();
+    let mut result = fetch(client.clone()).await;
+    let is_final =
+        |result: &Result<T>| result.as_ref().err().is_none_or(|error| error.is::<ClientError>());
+    if is_final(&result) {
+        return result;
+    }
+    let mut validators: Vec<_> = committee.iter_validators().collect();
+    validators.shuffle(&mut rand::rng());
+    let mut tried = StakeTally::new(committee);
+    for validator in validators {
+        result = fetch(client.with_first_choice(validator)).await;
+        tried.insert(committee, validator);
+        if is_final(&result) || committee.exceeds_one_third(tried.stake()) {
+            break;
+        }
+    }
+    result
 }

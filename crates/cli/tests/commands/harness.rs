@@ -72,10 +72,19 @@ impl WorkingDirectory {
     }
 
     pub fn spawn_command(&self, arguments: &str) -> Process {
+        self.spawn_configured(arguments, |_| {})
+    }
+
+    pub fn spawn_configured(
+        &self,
+        arguments: &str,
+        configure: impl FnOnce(&mut Command),
+    ) -> Process {
         let log = NamedTempFile::new().unwrap();
         let open_log = || File::options().append(true).open(&log).unwrap();
-        let child = self.build_command(arguments).stdout(open_log()).stderr(open_log()).spawn();
-        Process { child: child.unwrap(), log }
+        let mut command = self.build_command(arguments);
+        configure(command.stdout(open_log()).stderr(open_log()));
+        Process { child: command.spawn().unwrap(), log }
     }
 }
 
@@ -100,9 +109,13 @@ impl Process {
         output
     }
 
+    pub fn send_signal(&self, signal: Signal) {
+        kill_process(Pid::from_child(&self.child), signal).unwrap();
+    }
+
     #[track_caller]
     pub fn stop_with_signal(&mut self, signal: Signal) -> ExitStatus {
-        kill_process(Pid::from_child(&self.child), signal).unwrap();
+        self.send_signal(signal);
         wait_until(|| self.child.try_wait().unwrap().is_some());
         self.child.wait().unwrap()
     }

@@ -5,6 +5,8 @@ mod harness;
 mod local_network;
 mod market;
 mod network;
+mod node;
 mod provider;
+mod queries;
 mod slashes;
 mod verify;

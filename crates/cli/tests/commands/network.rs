@@ -21,6 +21,13 @@ pub fn generate_contents(slot: u32) -> Vec<u8> {
 
 impl Network {
     pub fn start(proof_scheme: ProofScheme) -> Self {
+        Self::start_with(proof_scheme, |_| {})
+    }
+
+    pub fn start_with(
+        proof_scheme: ProofScheme,
+        configure: impl FnOnce(&mut DevnetConfig),
+    ) -> Self {
         let (directory, seed) = (WorkingDirectory::new(), TestnetSeed(rand::random()));
         let mut registry = seed.build_registry(2, 1, SLOT_PROVIDERS.map(ProviderId));
         for (record, slot) in registry.slots.iter_mut().zip(0..) {
@@ -45,8 +52,9 @@ impl Network {
             slash_amount: 100,
             ..Default::default()
         };
-        let config =
+        let mut config =
             DevnetConfig::new(directory.get_path(""), BINARY, seed, parameters, vec![1; 4]);
+        configure(&mut config);
         let mut devnet = Devnet::create(config, &registry).unwrap();
         devnet.start_all().unwrap();
         wait_until(|| directory.try_command("certificate").is_ok());

@@ -1,10 +1,13 @@
-//! `slashes --verify` against a validator whose answers are altered.
+//! `slashes` and `explain` against a validator whose answers are altered.
 
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 
-use proofledger_types::{ProofScheme, Slash, encode, files};
+use proofledger_types::api::{CheckpointInfo, Page};
+use proofledger_types::{Genesis, ProofScheme, Slash, encode, files};
+use serde_json::json;
 
+use crate::harness::wait_until;
 use crate::network::Network;
 
 /// Writes a genesis file whose URLs all lead to validator 0, through a proxy that alters `pattern`.
@@ -64,12 +67,46 @@ fn verified_export_equals_the_honest_one_and_refuses_an_altered_one() {
     let slash: Slash = serde_json::from_str(lines[2]).unwrap();
     start_altering_proxy(&network, "altered-slash.json", encode(&slash));
     let command = "slashes --json --genesis altered-slash.json";
-    assert!(!directory.run_command(command).starts_with(&export));
-    directory.assert_error(&format!("{command} --verify"), "do not match certified checkpoint");
+    assert!(!directory.run_command(&format!("{command} --no-verify")).starts_with(&export));
+    for options in ["", "--verify", "--limit 4", "--provider 1"] {
+        directory
+            .assert_error(&format!("{command} {options}"), "do not match certified checkpoint");
+    }
+    let explain_slash = |genesis_name| {
+        let command = format!("explain --slot {} --period 0 --validator 0", slash.slot);
+        directory.query_json(&format!("{command} --genesis {genesis_name}"))["slash"].take()
+    };
+    assert_eq!(explain_slash("altered-slash.json"), json!(null));
+    // The last byte of this pattern is part of `provider`, which the verdict does not determine.
+    start_altering_proxy(&network, "altered-provider.json", encode(&slash)[..17].to_vec());
+    assert_eq!(explain_slash("altered-provider.json"), json!(null));
+    // The empty Merkle path and the tag of the option precede the slash only in a verdict.
+    let pattern = encode(&(0u32, Some(slash)))[..22].to_vec();
+    start_altering_proxy(&network, "altered-verdict.json", pattern);
+    assert_eq!(explain_slash("altered-verdict.json"), json!(null));
 
-    let certified = directory.query_json("certificate --period 0 --validator 0");
-    let missing_root = hex::decode(certified["checkpoint"]["missing_root"].as_str().unwrap());
-    start_altering_proxy(&network, "altered-checkpoint.json", missing_root.unwrap());
+    let mut genesis: Genesis =
+        files::read_json(&directory.get_path("altered-provider.json")).unwrap();
+    genesis.validators[1..].clone_from_slice(&network.devnet.chain().genesis().validators[1..]);
+    files::write_json(&directory.get_path("one-altered.json"), &genesis).unwrap();
+    for validator in 1..4 {
+        wait_until(|| network.fetch_response(validator, "/v1/slashes").contains("\"sequence\":5"));
+    }
+    assert_eq!(explain_slash("one-altered.json"), json!(slash));
+    directory.assert_output("slashes --json --validator 0 --genesis one-altered.json", &export);
+    for endpoint in ["verdict", "explanation"] {
+        let response = network.fetch_response(0, &format!("/v1/periods/0/slots/4/{endpoint}"));
+        directory.write_file("body", response.split_once("\r\n\r\n").unwrap().1);
+        directory.assert_output("verify body", "Valid slash");
+    }
+
+    // Only a page holds two checkpoints in a row. The pattern ends with the second one's round.
+    let response = network.fetch_response(0, "/v1/checkpoints");
+    let page: Page<CheckpointInfo> =
+        serde_json::from_str(response.split_once("\r\n\r\n").unwrap().1).unwrap();
+    let index = page.items.iter().position(|info| info.checkpoint.slash_count > 0).unwrap();
+    let pattern = [&encode(&page.items[index]), &encode(&page.items[index + 1])[..80]].concat();
+    start_altering_proxy(&network, "altered-checkpoint.json", pattern);
     directory
         .assert_error("slashes --verify --genesis altered-checkpoint.json", "false checkpoints");
 }

@@ -1,19 +1,62 @@
 //! `verify` on authentic and altered files.
 
+use std::sync::LazyLock;
+
 use proofledger_types::testnet::TestnetSeed;
 use proofledger_types::*;
 use proptest::prelude::*;
 use serde_json::{Value, json};
 
-use crate::harness::WorkingDirectory;
+use crate::harness::{WorkingDirectory, assert_contains};
 
 const SEED: TestnetSeed = TestnetSeed(1);
 
+static CHAIN: LazyLock<Chain> = LazyLock::new(|| {
+    Chain::new(SEED.build_genesis(Parameters::default(), &[1; 4], &Registry::default())).unwrap()
+});
+
+fn derive_keys(validator: u16) -> ValidatorKeys {
+    ValidatorKeys::from_seed(&SEED.derive_validator_seed(ValidatorIndex(validator)))
+}
+
+/// Signs the last of `checkpoints` with the validators in the bitmap `signers`.
+fn certify_checkpoints(checkpoints: &[Checkpoint], signers: u8) -> CertifiedCheckpoint {
+    let (last, signers) = (checkpoints.last().unwrap(), Bitmap(vec![signers]));
+    let (index, digest) = (last.index, last.compute_digest());
+    let sign_share =
+        |signer| Vote::sign(&CHAIN, &derive_keys(signer as u16).bls_key, index, digest).share;
+    let shares: Vec<_> = signers.iter_ones().map(sign_share).collect();
+    let signature = CHAIN.aggregate_shares(&shares).unwrap();
+    CertifiedCheckpoint {
+        checkpoint: checkpoints[0].clone(),
+        successors: checkpoints[1..].to_vec(),
+        certificate: Certificate { index, digest, signers, signature },
+    }
+}
+
+/// Returns checkpoints 1 to 6 of a history in which checkpoint `closing_index` closes period 0.
+fn build_history(closing_index: u64) -> Vec<Checkpoint> {
+    let mut previous_digest = CHAIN.id();
+    let closed_period = ClosedPeriod { period: 0, is_void: false, slot_count: 4 };
+    let build_checkpoint = |index| {
+        let checkpoint = Checkpoint {
+            chain_id: CHAIN.id(),
+            index,
+            previous_digest,
+            period: (index >= closing_index).into(),
+            closed_period: (index == closing_index).then_some(closed_period),
+            ..Default::default()
+        };
+        previous_digest = checkpoint.compute_digest();
+        checkpoint
+    };
+    (1..=6).map(build_checkpoint).collect()
+}
+
 /// Writes genesis, and returns the evidence for `slot` in a period in which slot 1 is missing.
 fn build_evidence(directory: &WorkingDirectory, slot: u32) -> Value {
-    let genesis = SEED.build_genesis(Parameters::default(), &[1; 4], &Registry::default());
-    files::write_json(&directory.get_path("genesis.json"), &genesis).unwrap();
-    let chain = Chain::new(genesis).unwrap();
+    let chain = &*CHAIN;
+    files::write_json(&directory.get_path("genesis.json"), chain.genesis()).unwrap();
     let missing = MissingSet { slots: vec![SlotId(1)], challenges: Vec::new() };
     let mut checkpoint = Checkpoint {
         chain_id: chain.id(),
@@ -23,20 +66,15 @@ fn build_evidence(directory: &WorkingDirectory, slot: u32) -> Value {
         ..Default::default()
     };
     checkpoint.missing_root = missing.build_tree(&checkpoint).root();
-    let digest = checkpoint.compute_digest();
-    let keys = [0, 1, 2]
-        .map(|index| ValidatorKeys::from_seed(&SEED.derive_validator_seed(ValidatorIndex(index))));
-    let shares = keys.each_ref().map(|keys| Vote::sign(&chain, &keys.bls_key, 9, digest).share);
-    let signature = chain.aggregate_shares(&shares).unwrap();
-    let certificate = Certificate { index: 9, digest, signers: Bitmap(vec![0b111]), signature };
     let obligation = Obligation::Proof { slot: SlotId(slot), period: 0 };
     let proof = VerdictProof {
         obligation,
-        certified: CertifiedCheckpoint { checkpoint, successors: Vec::new(), certificate },
+        certified: certify_checkpoints(&[checkpoint], 0b111),
         chunk: VerdictChunk::Slots(missing.slots),
         path: Vec::new(),
     };
-    let receipt = Receipt::sign(&chain, ValidatorIndex(2), &keys[2].signing_key, vec![obligation]);
+    let receipt =
+        Receipt::sign(chain, ValidatorIndex(2), &derive_keys(2).signing_key, vec![obligation]);
     json!({"version": 1, "proof": proof, "receipts": [receipt]})
 }
 
@@ -113,4 +151,108 @@ fn corrupted_file_is_refused_or_gives_the_same_findings() {
             prop_assert!(output == expected || names_other_slot && !is_accusation, "{output}");
         }
     });
+}
+
+#[test]
+fn conflicting_histories_are_reported_as_a_fork() {
+    let directory = WorkingDirectory::new();
+    build_evidence(&directory, 1);
+    // The histories share only checkpoint 1.
+    let (left, right) = (build_history(2), build_history(5));
+    let certify_left =
+        |range: std::ops::Range<usize>| json!(certify_checkpoints(&left[range], 0b0111));
+    let certify_right =
+        |range: std::ops::Range<usize>| json!(certify_checkpoints(&right[range], 0b1110));
+    for (first, second, cause) in [
+        (certify_left(1..2), certify_right(1..2), "checkpoint 2 has the digests"),
+        (
+            certify_left(1..2)["certificate"].take(),
+            certify_right(1..2)["certificate"].take(),
+            "checkpoint 2 has",
+        ),
+        (certify_left(0..4), certify_right(1..2)["certificate"].take(), "checkpoint 2 has"),
+        (certify_left(4..5), certify_right(5..6), "checkpoint 5 has"),
+        (certify_left(1..2), certify_right(4..5), "checkpoints 2 and 5 both close period 0"),
+        (certify_left(1..2), certify_right(3..4), "open period decrease from 1 to 0"),
+    ] {
+        directory.write_file("first", first.to_string());
+        directory.write_file("second", second.to_string());
+        for files in ["first second", "second absent first"] {
+            let output = directory.build_command(&format!("verify {files}")).output().unwrap();
+            let text = String::from_utf8(output.stdout).unwrap();
+            assert_contains(&text, cause);
+            assert_contains(&text, "Signers of both certificates: validator 1");
+            assert_eq!(output.status.code(), Some(1));
+        }
+    }
+    directory.write_file("first", certify_left(0..3).to_string());
+    for range in [0..1, 1..2, 2..4, 5..6] {
+        directory
+            .write_file("second", json!(certify_checkpoints(&left[range], 0b1110)).to_string());
+        directory.run_command("verify first second");
+    }
+}
+
+#[test]
+fn each_field_beside_a_proof_is_checked_or_reported_as_unverified() {
+    let directory = WorkingDirectory::new();
+    let evidence = build_evidence(&directory, 1);
+    let slash =
+        json!({"sequence": 0, "slot": 1, "period": 0, "provider": 3, "amount": 1, "checkpoint": 9});
+    let mut verdict = json!({"verdict": "missing", "proof": evidence["proof"], "slash": slash});
+    let verify_document = |document: &Value| {
+        directory.write_file("file", document.to_string());
+        directory.try_command("verify file")
+    };
+    let assert_refused = |document: &Value, pointer, value, expected| {
+        let mut altered = document.clone();
+        *altered.pointer_mut(pointer).unwrap() = value;
+        assert_contains(&verify_document(&altered).unwrap_err(), expected);
+    };
+    assert_contains(&verify_document(&verdict).unwrap(), "no signature covers the field \"slash\"");
+    assert_refused(&verdict, "/slash/slot", json!(2), "do not match the proof for slot 1");
+    assert_refused(&verdict, "/slash/amount", json!(u64::MAX), "but slash_amount is");
+    assert_refused(&verdict, "/slash/checkpoint", json!(8), "slash.checkpoint is 8");
+    let mut counted =
+        json!({"verdict": "not_missing", "proof": build_evidence(&directory, 2)["proof"]});
+    counted["slash"] = slash.clone();
+    assert_refused(&counted, "/slash/slot", json!(2), "which is not missing");
+
+    let info: api::VerdictInfo = serde_json::from_value(verdict.clone()).unwrap();
+    let slashes_digest = hash_slashes(info.slash.as_slice());
+    let listing =
+        Checkpoint { chain_id: CHAIN.id(), index: 11, slashes_digest, ..Default::default() };
+    verdict["slash_proof"] =
+        json!({"certified": certify_checkpoints(&[listing], 0b111), "slashes": [slash]});
+    verdict["sentences"] = json!(info.explain_verdict(&CHAIN));
+    let output = verify_document(&verdict).unwrap();
+    assert!(output.contains("Valid slash") && !output.contains("NOT VERIFIED"), "{output}");
+    assert_refused(
+        &verdict,
+        "/sentences/0",
+        json!("It is not missing."),
+        "sentences do not follow",
+    );
+    verdict["sentences"].take();
+    assert_refused(&verdict, "/slash/provider", json!(4), "not among the certified slashes");
+    assert_refused(
+        &verdict,
+        "/slash_proof/slashes/0/provider",
+        json!(4),
+        "do not match checkpoint 11",
+    );
+
+    let response = json!({"results": [{"status": "applied"}], "receipt": evidence["receipts"][0]});
+    assert_contains(&verify_document(&response).unwrap(), "the field \"results\"");
+    assert_refused(
+        &response,
+        "/results",
+        json!(vec![api::ItemResult::Receipted; 2]),
+        "2 receipted items",
+    );
+    verdict["proof"]["certified"]["checkpoint"]["note"] = json!("forged");
+    assert_contains(&verify_document(&verdict).unwrap(), "\"proof.certified.checkpoint.note\"");
+    directory
+        .write_file("file", verdict.to_string().replacen('{', r#"{"verdict":"not_missing","#, 1));
+    directory.assert_error("verify file", "duplicate field `verdict`");
 }

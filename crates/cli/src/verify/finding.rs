@@ -1,0 +1,103 @@
+//! What `verify` reports.
+
+use std::collections::HashSet;
+
+use proofledger_types::{
+    Chain, Checkpoint, CheckpointIndex, Obligation, ProviderId, Slash, Stake, ValidatorIndex,
+    Verdict,
+};
+use serde::Serialize;
+
+/// A fact that a signature check has established, or a field that none covers.
+#[derive(Serialize)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+pub enum Finding {
+    Certificate { checkpoint: CheckpointIndex, signer_count: usize, signed_stake: Stake },
+    Checkpoint(Box<Checkpoint>),
+    Verdict { obligation: Obligation, verdict: Verdict },
+    Slash(Slash),
+    Status { provider: ProviderId, checkpoint: CheckpointIndex },
+    Receipt { validator: ValidatorIndex, obligations: Vec<Obligation> },
+    BrokenReceipt { validator: ValidatorIndex, obligation: Obligation },
+    Fork { files: [String; 2], cause: String, common_signers: Vec<ValidatorIndex> },
+    Unverified { file: String, field: String },
+}
+
+/// Returns a finding for each receipt that lists an obligation with the verdict `Missing`.
+pub fn find_broken_receipts(findings: &[Finding]) -> Vec<Finding> {
+    let missing = findings.iter().filter_map(|finding| match finding {
+        Finding::Verdict { obligation, verdict: Verdict::Missing } => Some(obligation),
+        _ => None,
+    });
+    let (missing, mut broken) = (missing.collect::<HashSet<_>>(), Vec::new());
+    for finding in findings {
+        let &Finding::Receipt { validator, ref obligations } = finding else { continue };
+        let listed = obligations.iter().filter(|obligation| missing.contains(obligation));
+        broken.extend(listed.map(|&obligation| Finding::BrokenReceipt { validator, obligation }));
+    }
+    broken
+}
+
+impl Finding {
+    pub fn describe(&self, chain: &Chain) -> String {
+        let format_validator = |validator: &ValidatorIndex| {
+            let name = &chain.genesis().validators[validator.to_usize()].name;
+            format!("validator {validator} ({name:?})")
+        };
+        match self {
+            Self::Certificate { checkpoint, signer_count, signed_stake } => format!(
+                "Valid certificate: {signer_count} of {} validators, with stake {signed_stake} of {}, \
+                 signed checkpoint {checkpoint}.",
+                chain.committee().size(),
+                chain.committee().total_stake()
+            ),
+            Self::Checkpoint(checkpoint) => describe_checkpoint(checkpoint),
+            Self::Verdict { obligation, verdict: Verdict::Missing } => {
+                format!("Valid verdict: {obligation} is MISSING.")
+            }
+            Self::Verdict { obligation, verdict: Verdict::NotMissing } => {
+                format!("Valid verdict: {obligation} is not missing.")
+            }
+            Self::Slash(Slash { sequence, slot, period, provider, amount, .. }) => format!(
+                "Valid slash: slash {sequence} burned {amount} of the collateral of provider \
+                 {provider} for slot {slot} in period {period}."
+            ),
+            Self::Status { provider, checkpoint } => {
+                format!("Valid status: provider {provider} as of checkpoint {checkpoint}.")
+            }
+            Self::Fork { files: [first, second], cause, common_signers } => format!(
+                "FORK: {first} and {second} certify conflicting histories: {cause}. Signers of both \
+                 certificates: {}.",
+                common_signers.iter().map(format_validator).collect::<Vec<_>>().join(", ")
+            ),
+            Self::Unverified { file, field } => {
+                format!("NOT VERIFIED: no signature covers the field {field:?} of {file}.")
+            }
+            Self::Receipt { validator, obligations } => {
+                let subject = match &obligations[..] {
+                    [obligation] => obligation.to_string(),
+                    _ => format!("{} obligations", obligations.len()),
+                };
+                format!("Valid receipt: {} signed for {subject}.", format_validator(validator))
+            }
+            Self::BrokenReceipt { validator, obligation } => format!(
+                "PROOF AGAINST {}: it signed a receipt for {obligation}, which is certified as \
+                 missing. An honest validator never does that.",
+                format_validator(validator)
+            ),
+        }
+    }
+}
+
+fn describe_checkpoint(checkpoint: &Checkpoint) -> String {
+    let Checkpoint { index, round, missing_proof_count, missed_challenge_count, .. } = checkpoint;
+    let period = match checkpoint.closed_period {
+        Some(closed) if closed.is_void => format!("closes period {} as void", closed.period),
+        Some(closed) => format!("closes period {}", closed.period),
+        None => format!("is in period {}", checkpoint.period),
+    };
+    format!(
+        "Checkpoint {index} (round {round}) {period}. Missing proofs: {missing_proof_count}. \
+         Missed challenges: {missed_challenge_count}."
+    )
+}

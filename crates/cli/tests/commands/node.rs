@@ -1,0 +1,125 @@
+//! A node whose disk hangs, whose settings are wrong or that gets SIGHUP.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
+use proofledger_types::{ProofScheme, ValidatorIndex};
+use rustix::fs::{CWD, Mode, mkfifoat};
+use rustix::process::Signal;
+
+use crate::harness::{WorkingDirectory, assert_contains, wait_until};
+use crate::network::Network;
+
+impl Network {
+    /// Returns the response with its headers, or nothing if the validator does not listen.
+    pub fn fetch_response(&self, validator: usize, path: &str) -> String {
+        let url = &self.devnet.chain().genesis().validators[validator].api_url;
+        let mut response = String::new();
+        let _ = TcpStream::connect(url.trim_start_matches("http://")).and_then(|mut stream| {
+            stream.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes())?;
+            stream.read_to_string(&mut response)
+        });
+        response
+    }
+
+    #[track_caller]
+    pub fn wait_for_readiness(&self, validator: usize, expected: &str) {
+        wait_until(|| self.fetch_response(validator, "/health/ready").contains(expected));
+    }
+
+    /// Stops validator 3, and returns the command that starts it.
+    fn detach_validator(&mut self) -> String {
+        let validator = self.devnet.get_validator(ValidatorIndex(3));
+        validator.kill().unwrap();
+        format!("node --config {}", validator.get_config_file().display())
+    }
+}
+
+#[test]
+fn validator_with_a_hung_archive_or_log_is_not_ready() {
+    let mut network = Network::start_with(ProofScheme::Token, |config| {
+        config.parameters.snapshot_interval_checkpoints = 4;
+        config.node_settings.insert("max_log_bytes".into(), (256 << 10).into());
+    });
+    let data_directory = network.devnet.get_validator(ValidatorIndex(3)).get_data_directory();
+    network.wait_for_readiness(3, "200 OK");
+    for (extension, thread) in [("snapshot.partial", "archive"), ("segment", "log")] {
+        // Opening a FIFO blocks. The call fails for the files that exist already.
+        for number in 1..1000 {
+            let path = data_directory.join(format!("{number:010}.{extension}"));
+            let _ = mkfifoat(CWD, path, Mode::RWXU);
+        }
+        network.wait_for_readiness(3, &format!("its {thread} thread made no progress"));
+        assert_contains(&network.fetch_response(3, "/health/ready"), "503 Service Unavailable");
+        assert_contains(&network.fetch_response(3, "/metrics"), "proofledger_ready 0");
+    }
+    let validator = network.devnet.get_validator(ValidatorIndex(3));
+    wait_until(|| validator.read_log_tail().contains("its log thread made no progress"));
+}
+
+#[test]
+fn validator_with_a_blocked_sequencer_is_not_ready_until_it_resumes() {
+    let mut network = Network::start(ProofScheme::Token);
+    let arguments = network.detach_validator();
+    let (mut reader, mut writer) = std::io::pipe().unwrap();
+    let _node = network.directory.spawn_configured(&arguments, |command| {
+        command.env("RUST_LOG", "proofledger_validator=debug").stderr(writer.try_clone().unwrap());
+    });
+    // The sequencer logs each commit, so a full pipe blocks it.
+    std::thread::spawn(move || writer.write_all(&vec![0; 4 << 20]));
+    network.wait_for_readiness(3, "its sequencer thread made no progress");
+    std::thread::spawn(move || std::io::copy(&mut reader, &mut std::io::sink()));
+    network.wait_for_readiness(3, "200 OK");
+}
+
+#[test]
+fn sighup_requests_a_certificate_reload() {
+    let mut network = Network::start(ProofScheme::Token);
+    let arguments = network.detach_validator();
+    let mut node = network.directory.spawn_command(&arguments);
+    node.wait_for_output("restoring the state");
+    node.send_signal(Signal::HUP);
+    node.wait_for_output("there is no TLS certificate to reload");
+    assert_eq!(node.stop_with_signal(Signal::TERM).code(), Some(0));
+}
+
+#[test]
+fn empty_path_is_reported_with_its_key() {
+    let directory = WorkingDirectory::new();
+    for (key, other_setting) in [
+        ("genesis_file", ""),
+        ("registry_file", ""),
+        ("key_file", ""),
+        ("data_directory", ""),
+        ("api.tls.certificate_file", "api.tls.key_file = 'key.pem'"),
+        ("api.tls.key_file", "api.tls.certificate_file = 'chain.pem'"),
+    ] {
+        directory.write_file("node.toml", format!("{key} = ''\n{other_setting}"));
+        for command in ["init", "node"] {
+            directory.assert_error(command, &format!("node.toml: {key} is empty"));
+        }
+    }
+}
+
+#[test]
+fn damaged_history_is_kept_and_rebuilt_from_the_other_validators() {
+    let mut network = Network::start_with(ProofScheme::Token, |config| {
+        config.parameters.snapshot_interval_checkpoints = 4;
+    });
+    network.collect_slashes(0);
+    let expected = network.fetch_response(0, "/v1/slashes?limit=5");
+    let validator = network.devnet.get_validator(ValidatorIndex(3));
+    validator.kill().unwrap();
+    let path = validator.get_data_directory().join("history.redb");
+    let mut bytes = std::fs::read(&path).unwrap();
+    bytes.chunks_mut(4096).skip(1).for_each(|page| page[2] ^= 0x40);
+    std::fs::write(&path, &bytes).unwrap();
+    validator.start().unwrap();
+
+    let expected_body = expected.split_once("\r\n\r\n").unwrap().1;
+    wait_until(|| network.fetch_response(3, "/v1/slashes?limit=5").ends_with(expected_body));
+    network.wait_for_readiness(3, "200 OK");
+    assert!(
+        std::fs::read(path.with_added_extension("damaged-1")).unwrap()[4096..] == bytes[4096..]
+    );
+}

@@ -1,0 +1,83 @@
+//! Queries of stale validators, and with the genesis file of another chain.
+
+use proofledger_devnet::{Control, LinkConditions};
+use proofledger_types::{ProofScheme, ValidatorIndex, files};
+
+use crate::harness::{assert_contains, wait_until};
+use crate::network::Network;
+
+const QUERIES: [&str; 8] = [
+    "status",
+    "validators",
+    "slot 0",
+    "certificate",
+    "slashes",
+    "slashes --no-verify",
+    "missing --challenges",
+    "explain --slot 0",
+];
+
+fn read_diagnostics(network: &Network, arguments: &str) -> String {
+    String::from_utf8(network.directory.build_command(arguments).output().unwrap().stderr).unwrap()
+}
+
+fn isolate_validator(network: &mut Network, isolated: usize) {
+    for (index, process) in network.devnet.validators_mut().iter_mut().enumerate() {
+        let is_cut = |peer| (index == isolated) != (peer == isolated);
+        let links =
+            (0..4).map(|peer| LinkConditions { is_cut: is_cut(peer), ..Default::default() });
+        process.set_control(Control { links: links.collect(), ..Default::default() }).unwrap();
+    }
+}
+
+#[test]
+fn queries_prefer_a_current_validator_and_otherwise_warn() {
+    let mut network = Network::start(ProofScheme::Token);
+    let mut follower = network.directory.spawn_command("slashes --follow --json --validator 3");
+    network.wait_for_readiness(3, "200 OK");
+    isolate_validator(&mut network, 3);
+    network.wait_for_readiness(3, "is isolated");
+    let period = network.directory.query_json("status --validator 3")["ledger"]["period"].clone();
+    let period = period.as_u64().unwrap() as u32;
+    network.collect_slashes(period);
+    follower.wait_for_output(&format!("\"period\":{period}"));
+
+    let directory = &network.directory;
+    directory.assert_output("status --validator 3", "validator 3 is not ready (Isolated");
+    directory.assert_output("status --validator 3", "the time is unknown");
+    assert_ne!(directory.query_json("slot 0 --validator 3")["period"], period);
+    assert_ne!(directory.query_json("certificate --validator 3")["checkpoint"]["period"], period);
+    for option in ["", "--no-verify"] {
+        let command = format!("slashes --json --validator 3 {option}");
+        directory.assert_output(&command, &format!("\"period\":{period}"));
+    }
+
+    for validator in (0..3).map(ValidatorIndex) {
+        network.devnet.get_validator(validator).kill().unwrap();
+    }
+    for query in QUERIES {
+        assert_contains(&read_diagnostics(&network, query), "warning: the answer may be stale");
+    }
+    assert!(network.directory.query_json("slot 0")["stale_reason"].is_string());
+    wait_until(|| follower.read_output().lines().last().unwrap().contains("may be stale"));
+}
+
+#[test]
+fn every_command_names_a_genesis_of_another_chain() {
+    let network = Network::start(ProofScheme::Token);
+    network.wait_for_readiness(1, "200 OK");
+    let mut genesis = network.devnet.chain().genesis().clone();
+    genesis.parameters.slash_amount += 1;
+    files::write_json(&network.directory.get_path("other.json"), &genesis).unwrap();
+    for command in QUERIES.into_iter().chain([
+        "status --validator 1",
+        "missing --period 0",
+        "slashes --follow",
+        "explain --challenge 0 --wait",
+        "challenge --customer 0 --key customer.key --slot 0",
+        "market move --slot 0 --provider 1 --key market.key",
+    ]) {
+        let command = format!("{command} --genesis other.json");
+        network.directory.assert_error(&command, "the genesis file is of another chain");
+    }
+}
