@@ -9,8 +9,9 @@ use proofledger_types::{Chain, Round, SigningKey, ValidatorIndex};
 use crate::dag::ResolvedBlock;
 use crate::fetch_server::{FetchServer, select_history, select_queried};
 use crate::intake::Intake;
-use crate::pacemaker::Pacemaker;
+use crate::pacemaker::{MAX_UNCOMMITTED_ROUNDS, Pacemaker};
 use crate::restore::restore_dag;
+use crate::shared_floor::compute_announced_floor;
 use crate::view::{View, get_lowest_retained_round};
 use crate::waiting::ReceivedBlock;
 use crate::{Block, BlockEnvelope, BlockRef, Commit, CommitState, Event, Message};
@@ -20,8 +21,6 @@ pub const DEFAULT_LEADER_TIMEOUT: Duration = Duration::from_millis(250);
 /// While rounds stall, the latest own block is repeated at this interval, because a peer may have
 /// dropped it under overload and no newer block would make that peer fetch it.
 const REBROADCAST_INTERVAL: Duration = Duration::from_secs(1);
-/// The floor is announced this often while it rises by `gc_depth`.
-const ANNOUNCEMENTS_PER_GC_DEPTH: Round = 6;
 
 #[derive(Clone)]
 pub struct Config {
@@ -45,9 +44,12 @@ pub struct Consensus {
 }
 
 impl Consensus {
-    /// Returns the lowest round that serves fetches or that a block above the floor can cite.
-    pub fn get_restore_round(chain: &Chain, state: &CommitState) -> Round {
-        let cited_round = state.get_floor(chain).saturating_sub(chain.parameters().gc_depth) + 1;
+    /// Returns the lowest round that serves fetches or that a block above the shared floor can cite.
+    /// A quorum must have committed through `certified_round`.
+    pub fn get_restore_round(chain: &Chain, state: &CommitState, certified_round: Round) -> Round {
+        let leader_round = state.leader_round().saturating_sub(MAX_UNCOMMITTED_ROUNDS);
+        let floor = compute_announced_floor(chain, leader_round.max(certified_round));
+        let cited_round = floor.saturating_sub(chain.parameters().gc_depth) + 1;
         cited_round.min(get_lowest_retained_round(chain, state))
     }
 
@@ -228,9 +230,7 @@ impl Consensus {
 
     /// Reports that the commits through the leader of `leader_round` are durable.
     pub fn handle_commits_synced(&mut self, leader_round: Round) {
-        let gc_depth = self.view.chain.parameters().gc_depth;
-        let floor = leader_round.saturating_sub(gc_depth);
-        let floor = floor - floor % gc_depth.div_ceil(ANNOUNCEMENTS_PER_GC_DEPTH);
+        let floor = compute_announced_floor(&self.view.chain, leader_round);
         if self.view.record_floor(self.view.own_index, floor) {
             self.view.events.push_back(Event::Broadcast(Message::Floor(floor)));
         }

@@ -15,9 +15,9 @@ use crate::view::View;
 use crate::waiting::{Approval, MIN_BLOCK_COST, WaitingSet, compute_cost, get_near_limit};
 use crate::{Block, BlockRef};
 
-/// The k-th increase of the budget is followed by k times this delay, so the budget grows with the
-/// square root of a stall's duration.
-const INCREASE_DELAY: Duration = Duration::from_millis(100);
+/// The budget grows at 10 MiB a second, about the rate at which one peer can supply the blocks.
+const INCREASE_BYTES: usize = 1 << 20;
+const INCREASE_INTERVAL: Duration = Duration::from_millis(100);
 
 fn cites_equivocator(view: &View, block: &Block) -> bool {
     block.iter_parent_positions().any(|(_, author)| view.is_equivocator(author))
@@ -107,7 +107,7 @@ fn find_parents<'a>(
 /// The budget therefore grows while commits stall for want of such a block.
 #[derive(Default)]
 struct Growth {
-    increase_count: u32,
+    extra_bytes: usize,
     next_increase_at: Duration,
     /// The quorum round at the last increase.
     increased_round: Round,
@@ -117,9 +117,9 @@ struct Growth {
 }
 
 impl Growth {
-    fn update_count(&mut self, now: Duration, view: &View, is_exceeded: bool) {
+    fn update_extra_bytes(&mut self, now: Duration, view: &View, is_exceeded: bool) {
         if view.get_shared_floor() > self.increased_round {
-            self.increase_count = 0;
+            self.extra_bytes = 0;
         }
         let (committee, round) = (view.chain.committee(), view.dag.quorum_round());
         let signers = (committee.iter_validators())
@@ -132,8 +132,8 @@ impl Growth {
             let timeout = STALL_TIMEOUT + view.chain.parameters().min_round_interval();
             self.next_increase_at = self.next_increase_at.max(now + timeout);
         } else if has_live_quorum && now >= self.next_increase_at {
-            self.increase_count += 1;
-            self.next_increase_at = now + self.increase_count * INCREASE_DELAY;
+            self.extra_bytes += INCREASE_BYTES;
+            self.next_increase_at = now + INCREASE_INTERVAL;
             (self.increased_round, self.progress.1) = (round, round);
         }
     }
@@ -141,9 +141,9 @@ impl Growth {
     /// Returns the budget of `root`. An equivocator's block has one only if a quorum may need it.
     fn get_budget(&self, view: &View, root: BlockRef) -> Option<usize> {
         let is_equivocator = view.is_equivocator(root.author);
-        let multiple = self.increase_count as usize + usize::from(!is_equivocator);
+        let base_bytes = if is_equivocator { 0 } else { view.chain.limits().equivocation_bytes };
         (!is_equivocator || root.round == view.dag.quorum_round() + 1)
-            .then_some(multiple * view.chain.limits().equivocation_bytes)
+            .then_some(base_bytes + self.extra_bytes)
     }
 }
 
@@ -224,7 +224,7 @@ impl EquivocationBudget {
             block.is_some_and(|block| block.approval == Approval::OverBudget)
         });
         let oldest = exceeding.map(|(&root, traversal)| (traversal.leader_round, root)).min();
-        self.growth.update_count(now, view, oldest.is_some());
+        self.growth.update_extra_bytes(now, view, oldest.is_some());
         if let Some((leader_round, root)) = oldest
             && leader_round < view.state.leader_round()
         {

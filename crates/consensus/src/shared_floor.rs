@@ -6,9 +6,19 @@
 
 use std::cmp::Reverse;
 
-use proofledger_types::{Committee, Round, ValidatorIndex};
+use proofledger_types::{Chain, Committee, Round, ValidatorIndex};
 
 use crate::pacemaker::MAX_UNCOMMITTED_ROUNDS;
+
+/// The floor is announced this often while it rises by `gc_depth`.
+const ANNOUNCEMENTS_PER_GC_DEPTH: Round = 6;
+
+/// Returns the floor that a validator announces once it has synced the leader of `leader_round`.
+pub(crate) fn compute_announced_floor(chain: &Chain, leader_round: Round) -> Round {
+    let gc_depth = chain.parameters().gc_depth;
+    let floor = leader_round.saturating_sub(gc_depth);
+    floor - floor % gc_depth.div_ceil(ANNOUNCEMENTS_PER_GC_DEPTH)
+}
 
 pub(crate) struct SharedFloor {
     /// The highest synced floor that each validator has announced.

@@ -10,7 +10,7 @@ use crate::committer::{Committer, linearize_history};
 use crate::dag::{Dag, Node, ResolvedBlock};
 use crate::equivocation::Equivocators;
 use crate::secured::SecuredTracker;
-use crate::shared_floor::SharedFloor;
+use crate::shared_floor::{SharedFloor, compute_announced_floor};
 use crate::{Block, Commit, CommitState, EquivocationProof, Event};
 
 /// The rounds below the last committed leader that serve fetches, if `gc_depth` is smaller.
@@ -155,7 +155,7 @@ impl View {
 
     /// Jumps to `state`, which a quorum has certified.
     pub fn replace_state(&mut self, state: CommitState) {
-        self.shared_floor.raise_floor(state.get_floor(&self.chain));
+        self.shared_floor.raise_floor(compute_announced_floor(&self.chain, state.leader_round()));
         (self.state, self.committer) = (state, Committer::default());
         self.evict_old_rounds();
     }

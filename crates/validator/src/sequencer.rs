@@ -96,8 +96,12 @@ impl<Ticket> Sequencer<Ticket> {
         let synchronizer = Synchronizer::new(&config, store.read_history_gaps()?, now);
         let Config { chain, own_index, keys, leader_timeout, receipt_target, .. } = config;
         let state = evaluator.commit_state().clone();
-        let blocks = store.read_blocks(Consensus::get_restore_round(&chain, &state))?;
         let leader_round = state.leader_round();
+        let certified_round =
+            (replay.outbox.get_oldest_uncertified_round().unwrap_or(leader_round))
+                .saturating_sub(chain.parameters().checkpoint_interval_rounds);
+        let blocks =
+            store.read_blocks(Consensus::get_restore_round(&chain, &state, certified_round))?;
         let new_votes =
             blocks.iter().flat_map(|logged| extract_votes(&logged.block, chain.limits())).collect();
         let signing_key = keys.signing_key;
