@@ -36,5 +36,24 @@ therefore runs from the quorum of the first round that the author has not delive
 lagging authors with one rule. In the 2 s after 32% of stake fails, the secured p99 is 496 ms if it is killed (as in the
 steady state) and 667 ms if it is paused, which is one timeout.
 
-**Known weakness.** If only some validators saw an equivocation, only they stop citing its author, so the rounds
-that it leads split until a reputation update demotes it.
+**Unshared exclusions.** If only some validators saw an equivocation, only they stopped citing its author, so the rounds
+that it led split. Relayed proofs ended that ([equivocation-budget.md](equivocation-budget.md)).
+
+## Leaders that force an indirect commit
+
+**Problem.** A leader can send its block and its vote so that some, but no quorum, of round r + 2 certifies it. It is then committed
+through an anchor, three rounds late, and the penalty covered only skipped leaders. In a constructed DAG of 2,000 rounds nobody was demoted.
+
+| Option | Outcome |
+| --- | --- |
+| Penalize when the local decision was indirect | Forks the ranking: the same leader is direct at one validator and indirect at another. Not built |
+| Stop voting for such a leader, so that the old rule penalizes it | Needs no new version, but validators that disagree split its vote, which is the harm itself. Not built |
+| **Count its certificates among the committed blocks** (804c0bd) | A function of the commits. Four tallies of two flags per validator |
+
+The count closes with the first leader of round r + 4. At r + 3 only the fastest quorum of round r + 2 is ordered, which Byzantine
+non-voters could join to frame an honest leader. At r + 5 the attacker could publish the missing certificate late, and keep two of its three rounds.
+
+**Cost alone.** Every latency, round rate and byte count of the `wide_area` benchmark's seven scenarios is identical before and after.
+
+**Compatibility.** I first took this for a local fix. The ranking decides the commit order and is part of every certified snapshot, so replaying
+a version 1 log under the new rule could diverge. The rule therefore needs genesis version 2, and the tallies are encoded without a length prefix, so a version 1 state keeps its bytes.
