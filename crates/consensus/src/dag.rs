@@ -17,8 +17,8 @@ pub(crate) struct NodeId {
 
 pub(crate) struct Node {
     pub reference: BlockRef,
-    /// `None` for a committed block that is known only from a snapshot. `parent_digests` is
-    /// omitted when each parent is the first block at its position.
+    /// `None` for a committed block that is known only from a snapshot, and for an evicted one.
+    /// `parent_digests` is omitted when each parent is the first block at its position.
     pub envelope: Option<BlockEnvelope>,
     pub is_committed: bool,
     /// The round of the latest own proposal that this block is, or descends from.
@@ -80,6 +80,8 @@ pub(crate) struct ResolvedBlock {
 
 pub(crate) struct Dag {
     committee: Committee,
+    first_layer_round: Round,
+    /// The nodes of lower rounds are only references.
     lowest_round: Round,
     layers: VecDeque<Layer>,
     accepted_rounds: Vec<Round>,
@@ -90,6 +92,7 @@ impl Dag {
     pub fn new(committee: &Committee) -> Self {
         Self {
             committee: committee.clone(),
+            first_layer_round: 1,
             lowest_round: 1,
             layers: VecDeque::new(),
             accepted_rounds: vec![0; committee.size()],
@@ -97,12 +100,13 @@ impl Dag {
         }
     }
 
+    /// The lowest round whose blocks are not evicted.
     pub fn lowest_round(&self) -> Round {
         self.lowest_round
     }
 
     pub fn highest_round(&self) -> Round {
-        self.lowest_round + self.layers.len() as Round - 1
+        self.first_layer_round + self.layers.len() as Round - 1
     }
 
     /// The highest round that has blocks from a quorum.
@@ -115,7 +119,7 @@ impl Dag {
     }
 
     fn get_layer(&self, round: Round) -> Option<&Layer> {
-        self.layers.get(round.checked_sub(self.lowest_round)?.try_into().ok()?)
+        self.layers.get(round.checked_sub(self.first_layer_round)?.try_into().ok()?)
     }
 
     /// Returns the nodes of `round` in their order of acceptance.
@@ -207,9 +211,10 @@ impl Dag {
     /// Inserts `node`, unless it is present or its round has been evicted.
     pub fn insert_node(&mut self, now: Duration, mut node: Node) {
         let BlockRef { round, author, digest } = node.reference;
-        if round < self.lowest_round || self.contains(node.reference.into()) {
+        if round < self.first_layer_round || self.contains(node.reference.into()) {
             return;
         }
+        node.envelope.take_if(|_| round < self.lowest_round);
         while self.highest_round() < round {
             self.layers.push_back(Layer {
                 nodes: Vec::with_capacity(self.committee.size()),
@@ -220,7 +225,7 @@ impl Dag {
                 payload_bytes: 0,
             });
         }
-        let layer = &mut self.layers[(round - self.lowest_round) as usize];
+        let layer = &mut self.layers[(round - self.first_layer_round) as usize];
         let first_index = &mut layer.first_indexes[author.to_usize()];
         if let Some(first_index) = *first_index {
             layer.nodes[first_index as usize].has_twin = true;
@@ -258,20 +263,32 @@ impl Dag {
     }
 
     pub fn mark_committed(&mut self, id: NodeId) {
-        self.layers[(id.round - self.lowest_round) as usize].nodes[id.index].is_committed = true;
+        self.layers[(id.round - self.first_layer_round) as usize].nodes[id.index].is_committed =
+            true;
     }
 
-    /// Evicts the rounds below `min_round`, and as many more as needed to leave at most
-    /// `max_bytes` of payload at or below `floor`.
-    pub fn evict_rounds(&mut self, min_round: Round, floor: Round, max_bytes: usize) {
+    /// Evicts the blocks below `min_round`, and as many more rounds as needed to leave at most
+    /// `max_bytes` of payload at or below `floor`. Their references stay.
+    pub fn evict_blocks(&mut self, min_round: Round, floor: Round, max_bytes: usize) {
         let mut byte_count = 0;
         let last_evicted = (min_round..=floor).rev().find(|&round| {
             byte_count += self.get_layer(round).map_or(0, |layer| layer.payload_bytes);
             byte_count > max_bytes
         });
         let round = last_evicted.map_or(min_round, |round| round + 1);
-        let count = round.saturating_sub(self.lowest_round).min(self.layers.len() as Round);
-        self.layers.drain(..count as usize);
+        for evicted_round in self.lowest_round..round.min(self.highest_round() + 1) {
+            let layer = &mut self.layers[(evicted_round - self.first_layer_round) as usize];
+            layer.nodes.iter_mut().for_each(|node| node.envelope = None);
+            layer.payload_bytes = 0;
+        }
         self.lowest_round = self.lowest_round.max(round);
+    }
+
+    /// Forgets the evicted rounds below `round`.
+    pub fn evict_references(&mut self, round: Round) {
+        let round = round.min(self.lowest_round);
+        let count = round.saturating_sub(self.first_layer_round).min(self.layers.len() as Round);
+        self.layers.drain(..count as usize);
+        self.first_layer_round = self.first_layer_round.max(round);
     }
 }

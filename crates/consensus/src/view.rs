@@ -171,6 +171,8 @@ impl View {
     fn evict_old_rounds(&mut self) {
         let floor = self.get_shared_floor();
         let min_round = get_lowest_retained_round(&self.chain, &self.state).min(floor + 1);
-        self.dag.evict_rounds(min_round, floor, self.chain.limits().retained_bytes);
+        self.dag.evict_blocks(min_round, floor, self.chain.limits().retained_bytes);
+        // A peer can accept a block above the floor only with the digests of all its parents.
+        self.dag.evict_references((floor + 1).saturating_sub(self.chain.parameters().gc_depth));
     }
 }

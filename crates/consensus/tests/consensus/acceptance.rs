@@ -294,3 +294,14 @@ fn sources_that_never_answer_cost_a_logarithmic_delay() {
     }
     assert!(observer.now.as_secs() < 4, "the honest source is asked after {:?}", observer.now);
 }
+
+#[test]
+fn block_above_the_floor_is_served_with_the_digests_of_evicted_parents() {
+    let mut dag = DagBuilder::with_gc_depth(100);
+    dag.add_full_rounds(400);
+    let consensus = Observer::observe(&dag).consensus;
+    let floor = consensus.get_shared_floor();
+    assert_eq!(consensus.find_block(dag.get_reference(floor, 1)), None);
+    let child = dag.get_reference(floor + 1, 1);
+    assert_eq!(consensus.find_block(child).as_ref(), Some(&dag.blocks[&child]));
+}
