@@ -33,6 +33,7 @@ The real remedy is a limit on the uncommitted bytes that a validator cites per a
 
 **Mistakes.**
 - Costs are computed incrementally, and at first were not recomputed when a second author was exposed. A validator then waited for ever for a twin that it kept dropping.
+- The 500 ms stall timer restarted whenever the budget sufficed for a moment, so the growth fell far below its rate. I first blamed the rate and doubled it, which changed nothing.
 - A validator relayed the proof against itself when it fetched its own twin.
 - The quota of 8 MiB per source also applied to the blocks that were needed next. A withheld chain of large blocks, with no equivocation, would have been fetched from the top
   again for every four blocks accepted. Blocks near the DAG are now bounded by position, like the DAG itself.

@@ -113,7 +113,6 @@ struct Growth {
     increased_round: Round,
     /// The last leader round and the quorum round when the delay began.
     progress: (Round, Round),
-    is_exceeded: bool,
 }
 
 impl Growth {
@@ -126,12 +125,11 @@ impl Growth {
             .filter(|&author| author == view.own_index || view.get_signed_round(author) > round);
         let has_live_quorum = round > self.progress.1
             || committee.is_quorum(StakeTally::from_validators(committee, signers).stake());
-        let was_exceeded = std::mem::replace(&mut self.is_exceeded, is_exceeded);
-        if !is_exceeded || !was_exceeded || view.state.leader_round() > self.progress.0 {
+        if view.state.leader_round() > self.progress.0 {
             self.progress = (view.state.leader_round(), round);
             let timeout = STALL_TIMEOUT + view.chain.parameters().min_round_interval();
             self.next_increase_at = self.next_increase_at.max(now + timeout);
-        } else if has_live_quorum && now >= self.next_increase_at {
+        } else if is_exceeded && has_live_quorum && now >= self.next_increase_at {
             self.extra_bytes += INCREASE_BYTES;
             self.next_increase_at = now + INCREASE_INTERVAL;
             (self.increased_round, self.progress.1) = (round, round);
