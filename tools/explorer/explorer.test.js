@@ -1,9 +1,4 @@
 // Drives the explorer in headless Chromium, on a network that `proofledger bench` runs.
-//
-// PROOFLEDGER and CHROMIUM are the paths of the two programs. If SCREENSHOT_DIRECTORY is set, each
-// test saves its last view there.
-
-/** @import { Browser, Page } from "playwright-core" */
 
 import assert from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
@@ -11,12 +6,16 @@ import { once } from "node:events";
 import { mkdtempSync, readFileSync, readdirSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
-import { after, afterEach, before, beforeEach, describe, test } from "node:test";
-import { setTimeout } from "node:timers/promises";
-import { chromium } from "playwright-core";
-
-const { PROOFLEDGER = "proofledger", CHROMIUM, SCREENSHOT_DIRECTORY } = process.env;
-const NETWORK_TIMEOUT_MS = 600_000;
+import { after, before, describe, test } from "node:test";
+import {
+  PROOFLEDGER,
+  assertCellsOnScreen,
+  getPanel,
+  page,
+  registerPageHooks,
+  retryUntilSuccess,
+  submitSearch,
+} from "./harness.js";
 
 const dataDirectory = mkdtempSync(join(tmpdir(), "proofledger-explorer-"));
 const workloadFile = join(import.meta.dirname, "outage.toml");
@@ -29,30 +28,10 @@ let genesisFile = "";
 let baseUrl = "";
 /** The missing proofs of period 0, formatted. A load generator short of CPU adds to the outage. */
 let missingCount = "";
-/** @type {Browser} */
-let browser;
-/** @type {Page} */
-let page;
-/** @type {string[]} exceptions, policy violations and requests to other origins */
-let pageFailures;
-
-/**
- * @template T
- * @param {() => Promise<T>} attempt
- */
-async function retryUntilSuccess(attempt) {
-  for (const deadline = Date.now() + NETWORK_TIMEOUT_MS; ; await setTimeout(250)) {
-    try {
-      return await attempt();
-    } catch (error) {
-      if (Date.now() > deadline || bench.exitCode !== null) throw error;
-    }
-  }
-}
 
 /** @param {string} path */
 function waitForJson(path) {
-  return retryUntilSuccess(async () => {
+  return retryUntilSuccess(bench, async () => {
     const response = await fetch(`${baseUrl}/v1/${path}`);
     const body = await response.json();
     assert.ok(response.ok, body.message);
@@ -62,7 +41,7 @@ function waitForJson(path) {
 
 /** Returns the slash of the first slot whose proof is missing in period 0. */
 function waitForOutageSlash() {
-  return retryUntilSuccess(async () => {
+  return retryUntilSuccess(bench, async () => {
     const [slot] = (await waitForJson("periods/0/missing?limit=1")).items;
     return (await waitForJson(`periods/0/slots/${slot}/verdict`)).slash ?? assert.fail("no slash");
   });
@@ -78,25 +57,9 @@ async function findOfflineProvider() {
   return [...missCounts].sort((left, right) => right[1] - left[1])[0][0];
 }
 
-/** @param {string} name */
-function getPanel(name) {
-  return page.getByRole("region", { name, exact: true });
-}
-
-/**
- * @param {string} kind
- * @param {string | number} identifier
- */
-async function submitSearch(kind, identifier) {
-  await page.getByLabel("Kind").selectOption(kind);
-  await page.getByLabel("Identifier").fill(String(identifier));
-  await page.keyboard.press("Enter");
-}
-
 describe("the explorer", () => {
   before(async () => {
-    browser = await chromium.launch({ executablePath: CHROMIUM });
-    await retryUntilSuccess(async () => {
+    await retryUntilSuccess(bench, async () => {
       genesisFile = join(dataDirectory, readdirSync(dataDirectory)[0], "genesis.json");
       baseUrl = JSON.parse(readFileSync(genesisFile, "utf8")).validators[0].api_url;
     });
@@ -108,32 +71,11 @@ describe("the explorer", () => {
 
   after(async () => {
     bench.kill("SIGINT");
-    await Promise.all([benchExit, browser?.close()]);
+    await benchExit;
     rmSync(dataDirectory, { recursive: true });
   });
 
-  beforeEach(async () => {
-    page = await browser.newPage({ viewport: { width: 1320, height: 900 } });
-    pageFailures = [];
-    page.on("pageerror", (error) => pageFailures.push(error.message));
-    page.on("console", (message) => {
-      if (/Content Security Policy|Trusted/.test(message.text())) pageFailures.push(message.text());
-    });
-    page.on("request", (request) => {
-      if (!request.url().startsWith(`${baseUrl}/`)) pageFailures.push(request.url());
-    });
-    const response = await page.goto(baseUrl);
-    assert.match(response?.headers()["content-security-policy"] ?? "", /^default-src 'none';/);
-  });
-
-  afterEach(async (context) => {
-    if (SCREENSHOT_DIRECTORY) {
-      const path = join(SCREENSHOT_DIRECTORY, `${context.name.replace(/\W+/g, "-")}.png`);
-      await page.screenshot({ path, fullPage: true });
-    }
-    await page.close();
-    assert.deepEqual(pageFailures, []);
-  });
+  registerPageHooks(() => baseUrl);
 
   test("shows progress, health and the outage", async () => {
     await getPanel("Proofs counted").getByText("of 2,000,000 owed").waitFor();
@@ -191,7 +133,9 @@ describe("the explorer", () => {
     await submitSearch("Provider", provider);
     await getPanel("Proofs counted").getByText("0 of 1,000", { exact: true }).waitFor();
     await getPanel("Slashes").getByRole("row").nth(15).waitFor();
-    await page.getByRole("row", { name: `${slot} 1,073,741,824 due`, exact: true }).waitFor();
+    await page
+      .getByRole("row", { name: new RegExp(`^${slot} 1,073,741,824 due(, slashed)?$`) })
+      .waitFor();
   });
 
   test("explains an answered and a missed challenge", async () => {
@@ -207,6 +151,7 @@ describe("the explorer", () => {
   test("names the cause of a failed search", async () => {
     for (const [kind, identifier, cause] of [
       ["Slot", "2000000", "slot 2000000 does not exist"],
+      ["Slot", "99999999999", "slot 99999999999 does not exist"],
       ["Slot", "<b>7</b>", "an identifier is a whole number"],
       ["Provider", "2000", "provider 2000 is not registered"],
       ["Challenge", "999999999", "challenge 999999999 has not been committed"],
@@ -245,6 +190,6 @@ describe("the explorer", () => {
     await page.emulateMedia({ colorScheme: "dark" });
     await page.reload();
     await getPanel("Latest slashes").getByRole("row").nth(8).waitFor();
-    assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 390);
+    await assertCellsOnScreen();
   });
 });

@@ -19,10 +19,30 @@ export class ApiError extends Error {
  * @returns {Promise<any>} the body, whose type the caller declares
  */
 export async function fetchJson(path) {
-  const response = await fetch(`v1/${path}`, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
-  const body = JSON.parse(await response.text(), reviveAmount);
-  if (!response.ok) throw new ApiError(body);
-  return body;
+  const { response, text } = await fetchText(path);
+  let body;
+  try {
+    body = JSON.parse(text, reviveAmount);
+  } catch {
+    throw new Error(`HTTP status ${response.status} without a JSON body`);
+  }
+  if (response.ok) return body;
+  throw body?.code && body.message
+    ? new ApiError(body)
+    : new Error(`HTTP status ${response.status}`);
+}
+
+/** @param {string} path relative to `/v1/` */
+async function fetchText(path) {
+  const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
+  try {
+    const response = await fetch(`v1/${path}`, { signal });
+    return { response, text: await response.text() };
+  } catch {
+    throw new Error(
+      signal.aborted ? `no response in ${REQUEST_TIMEOUT_MS / 1000} s` : "no connection",
+    );
+  }
 }
 
 /**

@@ -1,6 +1,6 @@
 // Builds elements. Strings become text nodes, never markup.
 
-/** @import { Slash } from "openapi-schema" */
+/** @import { ErrorBody, Slash } from "openapi-schema" */
 /** @typedef {Node | string} Content */
 /** @typedef {"good" | "warning" | "bad" | "neutral"} Tone */
 /**
@@ -9,10 +9,15 @@
  * @typedef {Record<string, (item: T) => Content>} Columns
  */
 
-import { ApiError, fetchJson } from "./api.js";
+import { ApiError } from "./api.js";
 import { formatNumber } from "./format.js";
 
-const PAGE_ROW_COUNT = 15;
+/** @type {Partial<Record<ErrorBody["code"], Tone>>} the errors that end without intervention */
+const ERROR_TONES = {
+  not_certified: "neutral",
+  not_ready: "warning",
+  history_incomplete: "warning",
+};
 
 /**
  * @template {keyof HTMLElementTagNameMap} Tag
@@ -35,12 +40,13 @@ export function createBlock(className, ...children) {
 }
 
 /**
- * Makes `content` the only child. Equal content is kept, with its focus and text selection.
- * @param {Element} container
- * @param {Node} content
+ * Sets the key by which a refresh recognizes `element` among its siblings.
+ * @param {string} key
+ * @param {HTMLElement} element
  */
-export function updateContent(container, content) {
-  if (!content.isEqualNode(container.firstChild)) container.replaceChildren(content);
+export function setKey(key, element) {
+  element.dataset.key = key;
+  return element;
 }
 
 /**
@@ -48,12 +54,8 @@ export function updateContent(container, content) {
  * @param {Content[]} children
  */
 export function createPanel(title, ...children) {
-  return createElement(
-    "section",
-    { ariaLabel: title },
-    createElement("h2", {}, title),
-    ...children,
-  );
+  const heading = createElement("h2", {}, title);
+  return setKey(title, createElement("section", { ariaLabel: title }, heading, ...children));
 }
 
 /**
@@ -122,10 +124,11 @@ export function createCode(text) {
 
 /** @param {unknown} error */
 export function createErrorMessage(error) {
-  return createBlock(
-    "message bad",
-    error instanceof ApiError ? error.message : `the request to the validator failed: ${error}`,
-  );
+  if (error instanceof ApiError) {
+    return createBlock(`message ${ERROR_TONES[error.code] ?? "bad"}`, error.message);
+  }
+  const cause = error instanceof Error ? error.message : error;
+  return createBlock("message bad", `the request to the validator failed: ${cause}`);
 }
 
 /** @param {Record<string, Content>} fields */
@@ -140,60 +143,31 @@ export function createFieldList(fields) {
 /**
  * @template T
  * @param {T[]} items
- * @param {Columns<T>} columns
+ * @param {Columns<T>} columns the first of which identifies a row
  */
-export function createTable(items, columns) {
-  if (items.length === 0) return createBlock("empty", "None");
+export function createTable(items, columns, emptyText = "None") {
   const headings = Object.keys(columns).map((heading) => createElement("th", {}, heading));
   const rows = items.map((item) => {
-    const cells = Object.values(columns).map((renderCell) =>
-      createElement("td", {}, renderCell(item)),
-    );
-    return createElement("tr", {}, ...cells);
+    const cells = Object.entries(columns).map(([heading, renderCell]) => {
+      const cell = createElement("td", {}, renderCell(item));
+      cell.dataset.heading = heading;
+      return cell;
+    });
+    return setKey(cells[0].textContent, createElement("tr", {}, ...cells));
   });
-  const head = createElement("thead", {}, createElement("tr", {}, ...headings));
-  return createElement("table", {}, head, createElement("tbody", {}, ...rows));
-}
-
-/**
- * Shows one page of a list at a time, so that its length does not matter.
- * @template T
- * @param {string} title
- * @param {string} path of a paged endpoint, ending in `?` or `&`
- * @param {Columns<T>} columns
- */
-export async function createPagedPanel(title, path, columns) {
-  const container = createBlock("pages");
-
-  /** @param {number[]} cursors of this page (first) and of those before it */
-  async function showPage(cursors) {
-    /** @type {{ items: T[], next_cursor: number | null }} */
-    const page = await fetchJson(`${path}cursor=${cursors[0]}&limit=${PAGE_ROW_COUNT}`);
-    const buttons = [
-      createButton("Previous", cursors.slice(1)),
-      createButton("Next", page.next_cursor === null ? [] : [page.next_cursor, ...cursors]),
-    ];
-    container.replaceChildren(createBlock("scroll", createTable(page.items, columns)));
-    if (buttons.some((button) => !button.disabled))
-      container.append(createBlock("actions", ...buttons));
+  if (rows.length === 0) {
+    const cell = createElement("td", { className: "empty", colSpan: headings.length }, emptyText);
+    rows.push(createElement("tr", {}, cell));
   }
-
-  /**
-   * @param {string} text
-   * @param {number[]} cursors
-   */
-  function createButton(text, cursors) {
-    const onclick = () => showPage(cursors).catch(showError);
-    return createElement("button", { disabled: cursors.length === 0, onclick }, text);
-  }
-
-  /** @param {unknown} error */
-  function showError(error) {
-    container.replaceChildren(createErrorMessage(error));
-  }
-
-  await showPage([0]).catch(showError);
-  return createPanel(title, container);
+  const head = createElement(
+    "thead",
+    { hidden: items.length === 0 },
+    createElement("tr", {}, ...headings),
+  );
+  return createBlock(
+    "scroll",
+    createElement("table", {}, head, createElement("tbody", {}, ...rows)),
+  );
 }
 
 /** @type {Columns<Slash>} */

@@ -1,10 +1,11 @@
 // The views that a search leads to.
 
-/** @import { CertifiedCheckpoint, ChallengeInfo, Explanation, ProviderAccount, SlotInfo } from "openapi-schema" */
+/** @import { CertifiedCheckpoint, ChallengeInfo, Explanation, ProviderAccount, Slash, SlotInfo } from "openapi-schema" */
 /** @import { Columns } from "./components.js" */
 /** @import { Network } from "./main.js" */
+/** @typedef {SlotInfo & { slash: Slash | null }} SlotState a slot with its slash in the open period */
 
-import { fetchJson, fetchOptionalJson } from "./api.js";
+import { ApiError, fetchJson, fetchOptionalJson } from "./api.js";
 import {
   SLASH_COLUMNS,
   createBadge,
@@ -15,7 +16,6 @@ import {
   createErrorMessage,
   createFieldList,
   createLink,
-  createPagedPanel,
   createPanel,
   createProgressBar,
   createStatistic,
@@ -28,10 +28,12 @@ import {
   formatSignedStake,
   hasSigned,
 } from "./format.js";
+import { renderUnknownDeadline } from "./health.js";
+import { renderPagedPanel } from "./paging.js";
 
 const VERDICTS_PER_PAGE = 3;
 
-/** @type {Columns<SlotInfo>} */
+/** @type {Columns<SlotState>} */
 const SLOT_COLUMNS = {
   Slot: (info) => createLink("slot", info.slot),
   Bytes: (info) => formatNumber(info.content.size_bytes),
@@ -49,35 +51,58 @@ const CHALLENGE_COLUMNS = {
  * @param {Network} network
  * @param {number} provider
  */
-export async function renderProvider({ status }, provider) {
+export async function renderProvider(network, provider) {
+  const { genesis, status } = network;
   /** @type {ProviderAccount} */
   const account = await fetchJson(`providers/${provider}`);
   const [slashes, slots, challenges] = await Promise.all([
-    createPagedPanel("Slashes", `slashes?provider=${provider}&`, SLASH_COLUMNS),
-    createPagedPanel(
-      `Slots owed in period ${account.period}`,
-      `providers/${provider}/slots?`,
-      SLOT_COLUMNS,
-    ),
-    createPagedPanel("Open challenges", `providers/${provider}/challenges?`, CHALLENGE_COLUMNS),
+    renderPagedPanel({
+      name: "slashes",
+      title: "Slashes",
+      path: `slashes?provider=${provider}&order=descending&`,
+      columns: SLASH_COLUMNS,
+    }),
+    renderPagedPanel({
+      name: "slots",
+      title: `Slots owed in period ${account.period}`,
+      path: `providers/${provider}/slots?`,
+      columns: SLOT_COLUMNS,
+      fetchRow: fetchSlotState,
+    }),
+    renderPagedPanel({
+      name: "challenges",
+      title: "Open challenges",
+      path: `providers/${provider}/challenges?`,
+      columns: CHALLENGE_COLUMNS,
+    }),
   ]);
+  const countdown = createStatistic(
+    "Earliest proof deadline",
+    `in ${formatDuration(status.deadline_earliest_in_ms)}`,
+    `as of round ${formatNumber(status.consensus.round)}`,
+  );
   const statistics = createBlock(
     "statistics",
-    createStatistic("Collateral", formatNumber(account.collateral)),
+    createStatistic(
+      "Collateral",
+      formatNumber(account.collateral),
+      account.collateral < genesis.parameters.slash_amount
+        ? createBadge("bad", "less than one slash")
+        : "",
+    ),
     createStatistic(
       "Proofs counted",
       `${formatNumber(account.proved_count)} of ${formatNumber(account.owed_count)}`,
       createProgressBar(account.proved_count, account.owed_count),
     ),
-    createStatistic(
-      "Earliest deadline",
-      `in ${formatDuration(status.deadline_earliest_in_ms)}`,
-      `as of round ${formatNumber(status.consensus.round)}`,
-    ),
+    status.consensus.phase === "ready" ? countdown : renderUnknownDeadline(network),
     createStatistic("Responses due", formatNumber(account.open_challenge_count)),
   );
   return [
     createBlock("note", "Public key ", createCode(account.public_key)),
+    account.owed_count === 0
+      ? createBlock("message neutral", `This provider holds no slot in period ${account.period}.`)
+      : "",
     statistics,
     slashes,
     createBlock("columns", slots, challenges),
@@ -85,24 +110,16 @@ export async function renderProvider({ status }, provider) {
 }
 
 /**
- * @param {Network} _network
+ * @param {Network} network
  * @param {number} slot
- * @param {number} lastPeriod the newest period whose verdict is shown
+ * @param {number} [lastPeriod] the newest period whose verdict is shown
  */
-export async function renderSlot(_network, slot, lastPeriod = Infinity) {
-  /** @type {SlotInfo} */
-  const info = await fetchJson(`slots/${slot}`);
-  const newestPeriod = Math.min(lastPeriod, info.period - 1);
-  const verdicts = Array.from(
-    { length: Math.min(newestPeriod + 1, VERDICTS_PER_PAGE) },
-    async (_, age) => {
-      const period = newestPeriod - age;
-      const path = `periods/${period}/slots/${slot}`;
-      const content = fetchExplanation(path).then((explanation) =>
-        renderVerdict(path, explanation),
-      );
-      return createPanel(`Verdict for period ${period}`, await content.catch(createErrorMessage));
-    },
+export async function renderSlot(network, slot, lastPeriod) {
+  const info = await fetchSlotState(await fetchJson(`slots/${slot}`));
+  const newestPeriod =
+    lastPeriod === undefined ? info.period - 1 : Math.min(lastPeriod, info.period);
+  const verdicts = Array.from({ length: Math.min(newestPeriod + 1, VERDICTS_PER_PAGE) }, (_, age) =>
+    renderProofVerdict(slot, newestPeriod - age),
   );
   const fields = createFieldList({
     [`Proof in period ${info.period}`]: renderProofState(info),
@@ -113,6 +130,8 @@ export async function renderSlot(_network, slot, lastPeriod = Infinity) {
   });
   const olderPeriod = newestPeriod - VERDICTS_PER_PAGE;
   return [
+    renderSlashMessage(info),
+    renderOwnershipMessage(network, info),
     createPanel("State", fields),
     ...(await Promise.all(verdicts)),
     olderPeriod < 0 ? "" : createVerdictLink(slot, olderPeriod, "Earlier periods"),
@@ -120,24 +139,39 @@ export async function renderSlot(_network, slot, lastPeriod = Infinity) {
 }
 
 /**
+ * @param {number} slot
+ * @param {number} period
+ */
+async function renderProofVerdict(slot, period) {
+  const path = `periods/${period}/slots/${slot}`;
+  const content = await fetchExplanation(path).then(
+    (explanation) => renderVerdict(path, explanation),
+    (error) =>
+      error instanceof ApiError && error.code === "not_found"
+        ? createBlock("message neutral", error.message)
+        : createErrorMessage(error),
+  );
+  return createPanel(`Verdict for period ${period}`, content);
+}
+
+/**
  * @param {Network} network
  * @param {number} challenge
  */
-export async function renderChallenge({ status }, challenge) {
+export async function renderChallenge(network, challenge) {
   const path = `challenges/${challenge}`;
-  const isCommitted = challenge < status.ledger.challenge_count;
+  const isCommitted = challenge < network.status.ledger.challenge_count;
   /** @type {ChallengeInfo | null} the ledger drops a challenge soon after its deadline */
   const info = await (isCommitted ? fetchOptionalJson(path, "not_found") : fetchJson(path));
   const verdict = createPanel("Verdict", renderVerdict(path, await fetchExplanation(path)));
   if (!info) return [verdict];
   const fields = createFieldList({
-    Response: info.is_answered
-      ? createBadge("good", "counted")
-      : createBadge("warning", "not counted"),
+    Response: renderResponseState(network, info),
     Slot: createLink("slot", info.slot),
     Provider: createLink("provider", info.provider),
     Period: String(info.period),
     Deadline: formatChallengeDeadline(info),
+    "Current round": formatNumber(network.status.consensus.round),
     Seed: createCode(info.seed),
   });
   return [verdict, createPanel("State", fields)];
@@ -156,7 +190,12 @@ export async function renderPeriod(network, period) {
   };
   return [
     certificate,
-    await createPagedPanel("Missing proofs", `periods/${period}/missing?`, columns),
+    await renderPagedPanel({
+      name: "missing",
+      title: "Missing proofs",
+      path: `periods/${period}/missing?`,
+      columns,
+    }),
   ];
 }
 
@@ -189,12 +228,12 @@ async function renderCertificate({ genesis }, path) {
     "Missing proofs": closed
       ? `${formatNumber(checkpoint.missing_proof_count)} of ${formatNumber(closed.slot_count)} slots`
       : "–",
-    "Missed challenges": `${formatNumber(checkpoint.missed_challenge_count)} of ${formatNumber(closedChallengeCount)}`,
+    "Missed challenges": `${formatNumber(checkpoint.missed_challenge_count)} of the ${formatNumber(closedChallengeCount)} due at this checkpoint`,
     "Missing root": createCode(checkpoint.missing_root),
     "Signed checkpoint": createLink("checkpoint", certificate.index),
     "Signed digest": createCode(certificate.digest),
     "Signed stake": formatSignedStake(genesis, certificate),
-    Signers: signers.map((signer) => signer.name).join(", "),
+    "Signers (first quorum)": signers.map((signer) => signer.name).join(", "),
     "Aggregate signature": createCode(certificate.signature),
   });
   return createPanel(
@@ -227,22 +266,94 @@ function renderVerdict(path, explanation) {
   const { index } = explanation.proof.certified.checkpoint;
   return createBlock(
     "verdict",
-    explanation.verdict === "missing"
-      ? createBadge("bad", "missing")
-      : createBadge("good", "not missing"),
+    renderVerdictBadge(explanation),
     ...explanation.sentences.map((sentence) => createElement("p", {}, sentence)),
     createBlock(
       "actions",
       createDownloadLink(`${path}/verdict`, "Download evidence"),
       createLink("checkpoint", index, `Checkpoint ${index}`),
+      ...createSlashLinks(explanation),
     ),
   );
 }
 
-/** @param {SlotInfo} info */
-function renderProofState(info) {
-  if (info.provider == null) return createBadge("neutral", "not owed");
-  return info.is_proved ? createBadge("good", "counted") : createBadge("warning", "due");
+/** @param {Explanation} explanation */
+function createSlashLinks({ slash, proof }) {
+  if (!slash) return [];
+  const { slot, period, provider } = slash;
+  const providerLink = createLink("provider", provider, `Provider ${provider}`);
+  return "response" in proof.obligation
+    ? [providerLink, createVerdictLink(slot, period, `Slot ${slot}`)]
+    : [providerLink];
+}
+
+/** @param {Explanation} explanation */
+function renderVerdictBadge({ verdict, slash, proof }) {
+  if (verdict === "missing") return createBadge("bad", "missing");
+  if (slash) return createBadge("bad", "slashed for a missed challenge");
+  if ("response" in proof.obligation) return createBadge("good", "not missing");
+  // A certificate does not distinguish a proved slot from one without a provider.
+  const isVoid = proof.certified.checkpoint.closed_period?.is_void;
+  return createBadge("neutral", isVoid ? "void" : "not missing");
+}
+
+/**
+ * @param {SlotInfo} info
+ * @returns {Promise<SlotState>}
+ */
+async function fetchSlotState(info) {
+  const path = `periods/${info.period}/slots/${info.slot}/slash`;
+  return { ...info, slash: await fetchOptionalJson(path, "not_certified") };
+}
+
+/** @param {SlotState} state */
+function renderProofState({ provider, is_proved, slash }) {
+  if (provider == null) return createBadge("neutral", "not owed");
+  const text = is_proved ? "counted" : "due";
+  if (slash) return createBadge("bad", `${text}, slashed`);
+  return createBadge(is_proved ? "good" : "warning", text);
+}
+
+/** @param {SlotState} state */
+function renderSlashMessage({ slash }) {
+  if (!slash) return "";
+  return createBlock(
+    "message bad",
+    `Slashed in period ${slash.period}: provider ${slash.provider} lost ${formatNumber(slash.amount)} of its collateral for missing `,
+    slash.challenge == null
+      ? "the proof"
+      : createLink("challenge", slash.challenge, `challenge ${slash.challenge}`),
+    ".",
+  );
+}
+
+/**
+ * @param {Network} network
+ * @param {SlotInfo} info
+ */
+function renderOwnershipMessage({ genesis }, { provider, next_provider, period }) {
+  if (next_provider != null) return "";
+  if (provider != null) {
+    return createBlock("message warning", `This slot is released when period ${period} closes.`);
+  }
+  const missCount = genesis.parameters.eviction_miss_count;
+  const misses = missCount === 1 ? "a missing proof" : `${missCount} consecutive missing proofs`;
+  const eviction = missCount === 0 ? "" : `evicted after ${misses}, or `;
+  return createBlock(
+    "message bad",
+    `No provider holds this slot, so nobody proves its data. It was ${eviction}released by the market.`,
+  );
+}
+
+/**
+ * @param {Network} network
+ * @param {ChallengeInfo} info
+ */
+function renderResponseState({ status }, { challenge, is_answered }) {
+  if (is_answered) return createBadge("good", "counted");
+  return challenge < status.ledger.closed_challenge_count
+    ? createBadge("bad", "missed")
+    : createBadge("warning", "due");
 }
 
 /** @param {ChallengeInfo} info */

@@ -1,22 +1,20 @@
-// Routes the URL fragment to a view, and polls the validator's status.
+// Renders the view that the URL fragment names, at each navigation and each second.
 
-/** @import { Genesis, NodeStatus } from "openapi-schema" */
+/** @import { Genesis, StatusDocument, PeerStatus } from "openapi-schema" */
 /** @import { Content } from "./components.js" */
-/** @typedef {{ genesis: Genesis, status: NodeStatus }} Network */
+/** @typedef {{ genesis: Genesis, status: StatusDocument, peers: PeerStatus[] }} Network */
 
-import { fetchJson } from "./api.js";
-import {
-  createBadge,
-  createBlock,
-  createElement,
-  createErrorMessage,
-  updateContent,
-} from "./components.js";
+import { ApiError, fetchJson } from "./api.js";
+import { createBadge, createBlock, createElement, createErrorMessage } from "./components.js";
 import * as details from "./details.js";
-import { formatName, formatNumber } from "./format.js";
-import { createOverview } from "./overview.js";
+import { formatTime } from "./format.js";
+import { renderIdentity, renderPhaseAlerts } from "./health.js";
+import { renderOverview } from "./overview.js";
+import { buildSearchFragment, isIdentifier, parseRoute } from "./route.js";
+import { isRefreshPaused, trackPointer, updateChildren } from "./update.js";
 
 const POLL_INTERVAL_MS = 1000;
+const SITE_TITLE = document.title;
 
 /** @type {Record<string, (network: Network, ...identifiers: number[]) => Promise<Content[]>>} */
 const VIEWS = {
@@ -30,85 +28,112 @@ const VIEWS = {
 const [main, identityArea, alertArea] = ["main", "#identity", "#alert"].map(
   (selector) => /** @type {Element} */ (document.querySelector(selector)),
 );
-const overview = createOverview();
 /** @type {Network | undefined} */
 let lastNetwork;
+/** @type {string | undefined} the route's path at the last navigation */
+let currentPath;
+/** Only the latest refresh may update the page, so a late response cannot replace a newer view. */
+let refreshCount = 0;
+/** Whether the last navigation has yet to be rendered. */
+let isNavigating = false;
+let lastUpdateTimeMs = 0;
+let pollTimer = 0;
 
 async function fetchNetwork() {
-  /** @type {NodeStatus} */
-  const status = await fetchJson("status");
+  /** @type {[StatusDocument, PeerStatus[]]} */
+  const [status, peers] = await Promise.all([fetchJson("status"), fetchJson("validators")]);
   if (lastNetwork && lastNetwork.status.chain_id !== status.chain_id) location.reload();
-  lastNetwork = { genesis: lastNetwork?.genesis ?? (await fetchJson("genesis")), status };
+  lastNetwork = { genesis: lastNetwork?.genesis ?? (await fetchJson("genesis")), status, peers };
   return lastNetwork;
 }
 
-function parseRoute() {
-  const [view = "", ...identifiers] = location.hash.slice("#/".length).split("/");
-  return { view, identifiers };
-}
-
-async function showRoute() {
-  const { view, identifiers } = parseRoute();
-  // Each navigation has its own container, so a late response cannot replace a newer view.
-  const container = createBlock("view");
-  main.replaceChildren(container);
-  if (view === "") {
-    container.append(...overview.elements);
-  } else if (Object.hasOwn(VIEWS, view) && /^\d{1,15}(\/\d{1,15})?$/.test(identifiers.join("/"))) {
-    container.append(createElement("h1", {}, `${view} ${identifiers[0]}`));
-    const content = fetchNetwork().then((network) =>
-      VIEWS[view](network, ...identifiers.map(Number)),
-    );
-    container.append(...(await content.catch((error) => [createErrorMessage(error)])));
-  } else {
-    container.append(
-      createBlock(
-        "message bad",
-        "an identifier is a whole number of at most 15 digits, such as 42",
-      ),
-    );
-  }
-}
-
 /** @param {Network} network */
-function renderIdentity({ genesis, status: { validator, consensus } }) {
-  const backfillCount = consensus.backfill_checkpoint_count;
-  return createBlock(
-    "identity",
-    `${genesis.name} · ${genesis.validators[validator].name}`,
-    createBadge(consensus.phase === "ready" ? "good" : "warning", formatName(consensus.phase)),
-    backfillCount > 0
-      ? createBadge("warning", `backfilling ${formatNumber(backfillCount)} checkpoints`)
-      : "",
-    genesis.parameters.signatures === "simulated"
-      ? createBadge("warning", "simulated signatures")
-      : "",
-  );
+async function renderRoute(network) {
+  const { view, identifiers } = parseRoute();
+  if (view === "") return renderOverview(network);
+  if (!Object.hasOwn(VIEWS, view) || identifiers.length > (view === "slot" ? 2 : 1)) {
+    return [createBlock("message bad", "the explorer has no page at this URL")];
+  }
+  if (identifiers.length === 0 || !identifiers.every(isIdentifier)) {
+    const text = "an identifier is a whole number of at most 15 digits, such as 42 or 1,500";
+    return [createBlock("message bad", text)];
+  }
+  const subject = `${view} ${Number(identifiers[0])}`;
+  const content = await VIEWS[view](network, ...identifiers.map(Number)).catch((error) => [
+    error instanceof ApiError && error.code === "invalid_parameter"
+      ? createBlock("message bad", `${subject} does not exist: the identifier is out of range`)
+      : createErrorMessage(error),
+  ]);
+  return [createElement("h1", {}, subject), ...content];
+}
+
+/**
+ * @param {Network} network
+ * @param {Content[]} content
+ */
+function showView(network, content) {
+  if (isRefreshPaused() && !isNavigating) return;
+  updateChildren(identityArea, [renderIdentity(network)]);
+  updateChildren(alertArea, renderPhaseAlerts(network));
+  updateChildren(main, [createBlock("view", ...content)]);
+  main.removeAttribute("data-outdated");
+  if (isNavigating && history.state) scrollTo(0, history.state.scrollY);
+  [isNavigating, lastUpdateTimeMs] = [false, Date.now()];
+}
+
+/** @param {unknown} error */
+function showFailure(error) {
+  const message = createErrorMessage(error);
+  if (!isNavigating) message.append(`. The figures below are from ${formatTime(lastUpdateTimeMs)}`);
+  message.append(". Retrying each second.");
+  updateChildren(identityArea, [createBadge("bad", "unreachable")]);
+  updateChildren(alertArea, [message]);
+  main.setAttribute("data-outdated", "");
 }
 
 async function refreshPage() {
+  const refreshIndex = ++refreshCount;
+  clearTimeout(pollTimer);
   try {
     const network = await fetchNetwork();
-    alertArea.replaceChildren();
-    updateContent(identityArea, renderIdentity(network));
-    if (parseRoute().view === "") await overview.refreshPanels(network);
+    const content = await renderRoute(network);
+    if (refreshIndex === refreshCount) showView(network, content);
   } catch (error) {
-    updateContent(identityArea, createBadge("bad", "unreachable"));
-    updateContent(alertArea, createErrorMessage(error));
+    if (refreshIndex === refreshCount) showFailure(error);
   }
+  if (refreshIndex === refreshCount && !document.hidden) {
+    pollTimer = window.setTimeout(refreshPage, POLL_INTERVAL_MS);
+  }
+}
+
+function handleNavigation() {
+  const { path, view, identifiers } = parseRoute();
+  if (path !== currentPath) main.replaceChildren(createBlock("empty", "Loading"));
+  currentPath = path;
+  // A focused row would otherwise stay in the table of another page.
+  /** @type {HTMLElement | null} */ (main.querySelector("td :focus"))?.blur();
+  document.title = view === "" ? SITE_TITLE : `${view} ${identifiers[0] ?? ""} · ${SITE_TITLE}`;
+  isNavigating = true;
+  refreshPage();
+}
+
+/** The browser would restore the position before the view has its content. */
+function saveScrollPosition() {
+  if (!isNavigating) history.replaceState({ scrollY }, "");
 }
 
 document.forms[0].addEventListener("submit", (event) => {
   event.preventDefault();
   const fields = new FormData(document.forms[0]);
-  const identifier = String(fields.get("identifier")).replace(/[\s,]/g, "");
-  history.pushState(null, "", `#/${fields.get("kind")}/${encodeURIComponent(identifier)}`);
-  showRoute();
+  location.hash = buildSearchFragment(String(fields.get("kind")), String(fields.get("identifier")));
 });
-addEventListener("hashchange", () => Promise.all([showRoute(), refreshPage()]));
-
-showRoute();
-for (;;) {
-  if (!document.hidden) await refreshPage();
-  await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
-}
+addEventListener("click", ({ target }) => {
+  saveScrollPosition();
+  if (target instanceof HTMLButtonElement && target.value) location.hash = target.value;
+});
+addEventListener("scrollend", saveScrollPosition);
+addEventListener("hashchange", handleNavigation);
+document.addEventListener("visibilitychange", () => document.hidden || refreshPage());
+history.scrollRestoration = "manual";
+trackPointer();
+handleNavigation();

@@ -1,8 +1,7 @@
 // The live overview of the network.
 
-/** @import { CertifiedCheckpoint, NodeStatus, Page_CheckpointInfo, Page_ProgressSample, Page_Slash, PeerStatus } from "openapi-schema" */
+/** @import { CertifiedCheckpoint, Page_CheckpointInfo, Page_ProgressSample, Page_Slash } from "openapi-schema" */
 /** @import { ProgressSample } from "./chart.js" */
-/** @import { Tone } from "./components.js" */
 /** @import { Network } from "./main.js" */
 
 import { fetchJson, fetchOptionalJson } from "./api.js";
@@ -17,7 +16,6 @@ import {
   createProgressBar,
   createStatistic,
   createTable,
-  updateContent,
 } from "./components.js";
 import {
   formatDuration,
@@ -27,60 +25,58 @@ import {
   formatTime,
   sumStake,
 } from "./format.js";
+import { rankValidators, renderUnknownDeadline } from "./health.js";
 
 const RECENT_ROW_COUNT = 8;
 const RECENT_PERIOD_COUNT = 5;
-/** A connected validator whose latest block is more than this many rounds old is lagging. */
-const MAX_LAG_ROUNDS = 10;
+/** The page's gutters and the panel's padding, in pixels. */
+const CHART_INSET = 74;
+const [MIN_CHART_WIDTH, MAX_CHART_WIDTH] = [240, 1198];
 
 /** @type {ProgressSample[]} the open period and the one before it */
 let samples = [];
 
-/** Returns the elements of the overview and the function that refreshes them. */
-export function createOverview() {
-  const panels = [
-    renderStatistics,
-    renderChart,
-    renderValidators,
-    renderPeriods,
-    renderCertificates,
-    renderSlashes,
-  ].map((render) => ({ render, container: createBlock("scroll") }));
-  const [statistics, chart, validators, periods, certificates, slashes] = panels.map(
-    (panel) => panel.container,
+/** @param {Network} network */
+export async function renderOverview(network) {
+  const [chart, periods, certificates, slashes] = await Promise.all(
+    [renderChart, renderPeriods, renderCertificates, renderSlashes].map((render) =>
+      render(network).catch(createErrorMessage),
+    ),
   );
-  validators.classList.add("limited");
   const legend = createBlock(
     "legend",
     createBlock("counted", "counted"),
     createBlock("owed", "owed"),
   );
-  const elements = [
-    statistics,
+  return [
+    renderStatistics(network),
     createPanel("Proofs received", legend, chart),
     createBlock(
       "columns",
-      createPanel("Validators", validators),
+      createPanel("Validators", renderValidators(network)),
       createPanel("Certified periods", periods),
       createPanel("Latest certificates", certificates),
       createPanel("Latest slashes", slashes),
     ),
   ];
-
-  /** @param {Network} network */
-  async function refreshPanels(network) {
-    const refreshes = panels.map(async ({ render, container }) =>
-      updateContent(container, await render(network, container).catch(createErrorMessage)),
-    );
-    await Promise.all(refreshes);
-  }
-  return { elements, refreshPanels };
 }
 
 /** @param {Network} network */
-async function renderStatistics({ genesis, status }) {
+function renderCountdown({ genesis, status }) {
   const { consensus, ledger } = status;
   const periodRounds = genesis.parameters.period_rounds;
+  return createStatistic(
+    `Period ${ledger.period} closes in about`,
+    formatDuration(status.deadline_estimated_in_ms),
+    createProgressBar(consensus.round + periodRounds - ledger.deadline_round, periodRounds),
+    `at round ${formatNumber(ledger.deadline_round)}`,
+  );
+}
+
+/** @param {Network} network */
+function renderStatistics(network) {
+  const { status } = network;
+  const { consensus, ledger } = status;
   return createBlock(
     "statistics",
     createStatistic(
@@ -89,12 +85,7 @@ async function renderStatistics({ genesis, status }) {
       `commit ${formatNumber(consensus.commit_index)}`,
       `certified checkpoint ${formatNumber(status.certified_checkpoint_index)}`,
     ),
-    createStatistic(
-      `Period ${ledger.period} closes in about`,
-      formatDuration(status.deadline_estimated_in_ms),
-      createProgressBar(consensus.round + periodRounds - ledger.deadline_round, periodRounds),
-      `at round ${formatNumber(ledger.deadline_round)}`,
-    ),
+    consensus.phase === "ready" ? renderCountdown(network) : renderUnknownDeadline(network),
     createStatistic(
       "Proofs counted",
       formatNumber(ledger.proved_count),
@@ -116,11 +107,8 @@ async function renderStatistics({ genesis, status }) {
   );
 }
 
-/**
- * @param {Network} network
- * @param {Element} container
- */
-async function renderChart({ status }, container) {
+/** @param {Network} network */
+async function renderChart({ status }) {
   const knownSamples = samples;
   const cursor = (knownSamples.at(-1)?.commit_time_ms ?? 0) + 1;
   /** @type {Page_ProgressSample} */
@@ -128,47 +116,33 @@ async function renderChart({ status }, container) {
   samples = knownSamples
     .concat(page.items)
     .filter((sample) => sample.period + 1 >= status.ledger.period);
-  return drawProofChart(samples, Math.max(container.clientWidth, 280));
+  const width = Math.min(document.body.clientWidth - CHART_INSET, MAX_CHART_WIDTH);
+  return drawProofChart(samples, Math.max(width, MIN_CHART_WIDTH));
 }
 
 /** @param {Network} network */
-async function renderValidators({ genesis, status }) {
-  /** @type {PeerStatus[]} */
-  const peers = await fetchJson("validators");
-  const totalStake = sumStake(genesis);
-  const healthyStake = sumStake(
-    genesis,
-    (index) => judgeHealth(peers[index], status)[0] === "good",
+function renderValidators(network) {
+  const validators = rankValidators(network);
+  const totalStake = sumStake(network.genesis);
+  const expectedHealth = network.status.consensus.phase === "isolated" ? "waiting" : "healthy";
+  const availableStake = validators.reduce(
+    (sum, { health, stake }) => sum + (health === expectedHealth ? stake : 0),
+    0,
   );
   const summary = createBlock(
     "summary",
-    createProgressBar(healthyStake, totalStake),
-    `${formatPercentage(healthyStake, totalStake)} of stake is healthy; a quorum is more than 2/3`,
+    createProgressBar(availableStake, totalStake),
+    `${formatPercentage(availableStake, totalStake)} of stake is ${expectedHealth}; a quorum is more than 2/3`,
   );
-  const table = createTable(
-    peers.map((peer) => ({ ...peer, ...genesis.validators[peer.validator] })),
-    {
-      Index: (peer) => String(peer.validator),
-      Name: (peer) => peer.name,
-      Stake: (peer) => `${formatNumber(peer.stake)} (${formatPercentage(peer.stake, totalStake)})`,
-      Round: (peer) => formatNumber(peer.round),
-      Health: (peer) => createBadge(...judgeHealth(peer, status)),
-    },
-  );
+  const table = createTable(validators, {
+    Index: (peer) => String(peer.validator),
+    Name: (peer) => peer.name,
+    Stake: (peer) => `${formatNumber(peer.stake)} (${formatPercentage(peer.stake, totalStake)})`,
+    Round: (peer) => formatNumber(peer.round),
+    Health: (peer) => createBadge(peer.tone, peer.health),
+  });
+  table.classList.add("limited");
   return createBlock("validators", summary, table);
-}
-
-/**
- * @param {PeerStatus} peer
- * @param {NodeStatus} status
- * @returns {[Tone, string]}
- */
-function judgeHealth(peer, status) {
-  if (peer.has_equivocated) return ["bad", "equivocated"];
-  if (!peer.is_connected && peer.validator !== status.validator) return ["bad", "disconnected"];
-  return peer.round + MAX_LAG_ROUNDS < status.consensus.round
-    ? ["warning", "lagging"]
-    : ["good", "healthy"];
 }
 
 /** @param {Network} network */
@@ -195,8 +169,9 @@ async function renderPeriods({ genesis, status: { ledger } }) {
 
 /** @param {Network} network */
 async function renderCertificates({ genesis, status }) {
+  const cursor = Math.max(0, status.certified_checkpoint_index + 1 - RECENT_ROW_COUNT);
   /** @type {Page_CheckpointInfo} */
-  const page = await fetchLastPage("checkpoints", status.certified_checkpoint_index + 1);
+  const page = await fetchJson(`checkpoints?cursor=${cursor}&limit=${RECENT_ROW_COUNT}`);
   return createTable(page.items.reverse(), {
     Checkpoint: ({ checkpoint }) => createLink("checkpoint", checkpoint.index),
     Time: ({ checkpoint }) => formatTime(checkpoint.commit_time_ms),
@@ -211,21 +186,9 @@ async function renderCertificates({ genesis, status }) {
 }
 
 async function renderSlashes() {
-  /** @type {CertifiedCheckpoint | null} */
-  const latest = await fetchOptionalJson("certificates/latest", "not_certified");
   /** @type {Page_Slash} */
-  const page = await fetchLastPage("slashes", latest?.checkpoint.slash_count ?? 0);
-  return createTable(page.items.reverse(), SLASH_COLUMNS);
-}
-
-/**
- * @param {string} path
- * @param {number} endCursor one past the last identifier
- */
-function fetchLastPage(path, endCursor) {
-  return fetchJson(
-    `${path}?cursor=${Math.max(0, endCursor - RECENT_ROW_COUNT)}&limit=${RECENT_ROW_COUNT}`,
-  );
+  const page = await fetchJson(`slashes?order=descending&limit=${RECENT_ROW_COUNT}`);
+  return createTable(page.items, SLASH_COLUMNS);
 }
 
 /** @param {number} count */

@@ -32,8 +32,12 @@ const ASSETS: &[(&str, &str, &str)] = &[
     embed_asset!("components.js", JAVASCRIPT),
     embed_asset!("details.js", JAVASCRIPT),
     embed_asset!("format.js", JAVASCRIPT),
+    embed_asset!("health.js", JAVASCRIPT),
     embed_asset!("main.js", JAVASCRIPT),
     embed_asset!("overview.js", JAVASCRIPT),
+    embed_asset!("paging.js", JAVASCRIPT),
+    embed_asset!("route.js", JAVASCRIPT),
+    embed_asset!("update.js", JAVASCRIPT),
 ];
 
 pub fn build_routes() -> Router<SharedState> {

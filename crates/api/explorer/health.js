@@ -1,0 +1,142 @@
+// The health of the committee and of this validator, which every view shows.
+
+/** @import { NodePhase, PeerStatus } from "openapi-schema" */
+/** @import { Tone } from "./components.js" */
+/** @import { Network } from "./main.js" */
+
+import { createBadge, createBlock, createStatistic } from "./components.js";
+import { formatName, formatNumber, formatPercentage, sumStake } from "./format.js";
+
+/** A connected validator whose latest block is more than this many rounds old is lagging. */
+const MAX_LAG_ROUNDS = 10;
+const MAX_NAMED_VALIDATORS = 8;
+
+/** @satisfies {Record<string, Tone>} in descending order of severity */
+const HEALTH_TONES = /** @type {const} */ ({
+  disconnected: "bad",
+  unresponsive: "bad",
+  equivocated: "bad",
+  lagging: "warning",
+  "not ready": "warning",
+  waiting: "neutral",
+  healthy: "good",
+});
+
+/**
+ * Returns the validators with their health: the worst first, then the largest stake.
+ * @param {Network} network
+ */
+export function rankValidators(network) {
+  const severities = Object.keys(HEALTH_TONES);
+  const isStalled = network.status.consensus.phase === "isolated" && isQuorumConnected(network);
+  const validators = network.peers.map((peer) => {
+    const health = classifyPeer(peer, network, isStalled);
+    return {
+      ...peer,
+      ...network.genesis.validators[peer.validator],
+      health,
+      tone: HEALTH_TONES[health],
+    };
+  });
+  return validators.sort(
+    (left, right) =>
+      severities.indexOf(left.health) - severities.indexOf(right.health) ||
+      right.stake - left.stake,
+  );
+}
+
+/** @param {Network} network */
+function isQuorumConnected({ genesis, status, peers }) {
+  const connectedStake = sumStake(
+    genesis,
+    (index) => index === status.validator || peers[index].is_connected,
+  );
+  return 3 * connectedStake > 2 * sumStake(genesis);
+}
+
+/**
+ * @param {PeerStatus} peer
+ * @param {Network} network
+ * @param {boolean} isStalled whether rounds have stopped although a quorum is connected
+ * @returns {keyof typeof HEALTH_TONES}
+ */
+function classifyPeer(peer, { status: { validator, consensus } }, isStalled) {
+  const isSelf = peer.validator === validator;
+  if (!isSelf && !peer.is_connected) return "disconnected";
+  if (isStalled && peer.round < consensus.round) return "unresponsive";
+  if (peer.has_equivocated) return "equivocated";
+  if (peer.round + MAX_LAG_ROUNDS < consensus.round) return "lagging";
+  if (consensus.phase === "isolated") return "waiting";
+  return isSelf && consensus.phase !== "ready" ? "not ready" : "healthy";
+}
+
+/** @param {Network} network */
+export function renderIdentity({ genesis, status: { validator, consensus } }) {
+  const backfillCount = consensus.backfill_checkpoint_count;
+  /** @type {Partial<Record<NodePhase, Tone>>} */
+  const phaseTones = { ready: "good", isolated: "bad" };
+  return createBlock(
+    "identity",
+    `${genesis.name} · ${genesis.validators[validator].name}`,
+    createBadge(phaseTones[consensus.phase] ?? "warning", formatName(consensus.phase)),
+    backfillCount > 0
+      ? createBadge("warning", `backfilling ${formatNumber(backfillCount)} checkpoints`)
+      : "",
+    genesis.parameters.signatures === "simulated"
+      ? createBadge("warning", "simulated signatures")
+      : "",
+  );
+}
+
+/**
+ * Returns the messages that say why the page is not current, unless the validator is ready.
+ * @param {Network} network
+ */
+export function renderPhaseAlerts(network) {
+  const { phase } = network.status.consensus;
+  if (phase === "ready") return [];
+  const quorumAlert = createBlock("message bad", describeLostQuorum(network));
+  if (phase === "isolated") return [quorumAlert];
+  const cause = network.status.stale_reason ?? `this validator is ${formatName(phase)}`;
+  const phaseAlert = createBlock(
+    "message warning",
+    `${cause}, so its figures may be out of date. Ask another validator.`,
+  );
+  return isQuorumConnected(network) ? [phaseAlert] : [quorumAlert, phaseAlert];
+}
+
+/** @param {Network} network */
+function describeLostQuorum(network) {
+  const absent = rankValidators(network).filter(
+    ({ health }) => health === "disconnected" || health === "unresponsive",
+  );
+  const names = absent.slice(0, MAX_NAMED_VALIDATORS).map(({ name }) => name);
+  if (absent.length > names.length) names.push(`${absent.length - names.length} more`);
+  const absentStake = formatPercentage(
+    absent.reduce((sum, { stake }) => sum + stake, 0),
+    sumStake(network.genesis),
+  );
+  const cause =
+    absent.length === 0
+      ? "this validator sees no new round"
+      : `this validator receives no blocks from ${new Intl.ListFormat("en-GB").format(names)} (${absentStake} of stake)`;
+  return (
+    `The quorum is lost: ${cause}. No deadline passes and nobody is slashed until more than 2/3 of ` +
+    "stake is connected. If only this validator is cut off, the others continue and this page is out of date."
+  );
+}
+
+/**
+ * Replaces a countdown, because a validator that is not ready cannot estimate it.
+ * @param {Network} network
+ */
+export function renderUnknownDeadline({ status: { consensus, ledger } }) {
+  return createStatistic(
+    `Deadline of period ${ledger.period}`,
+    "Unknown",
+    consensus.phase === "isolated"
+      ? "no quorum"
+      : `this validator is ${formatName(consensus.phase)}`,
+    `closes at round ${formatNumber(ledger.deadline_round)}`,
+  );
+}

@@ -1,0 +1,122 @@
+// What the explorer shows when providers and validators fail.
+
+import assert from "node:assert/strict";
+import { before, describe, test } from "node:test";
+import { Devnet } from "./devnet.js";
+import { assertCellsOnScreen, getPanel, openView, page } from "./harness.js";
+
+async function waitForRecovery() {
+  await page.locator("header").getByText("ready", { exact: true }).waitFor();
+  await page.locator("#alert:empty + main:not([data-outdated])").waitFor();
+}
+
+describe("after every slot is evicted", () => {
+  const devnet = new Devnet(
+    "--set period_rounds=60 --set response_window_rounds=20 --set eviction_miss_count=1",
+  );
+  before(() => devnet.waitForResponse("v1/periods/1/certificate"));
+
+  test("an evicted slot shows nothing in green", async () => {
+    await openView("slot/0/1");
+    await page.getByText("It was evicted after a missing proof").waitFor();
+    await getPanel("Verdict for period 1").getByText("not missing", { exact: true }).waitFor();
+    assert.equal(await page.locator("main .good").count(), 0);
+  });
+
+  test("the verdict of a closed period shows a slash for a challenge", async () => {
+    const path = "v1/periods/0/slots/0/explanation";
+    const json = await (await devnet.waitForResponse(path)).json();
+    [json.verdict, json.slash.challenge] = ["not_missing", 0];
+    await page.route(`**/${path}`, (route) => route.fulfill({ json }));
+    await openView("slot/0/0");
+    await page.locator(".bad").getByText("slashed for a missed challenge").waitFor();
+  });
+
+  test("every column is on screen at each width", async () => {
+    await getPanel("Certified periods").getByRole("link").first().waitFor();
+    for (const width of [1320, 1210, 1100, 768, 610, 320, 390]) {
+      await page.setViewportSize({ width, height: 800 });
+      await assertCellsOnScreen();
+    }
+    for (const path of ["provider/0", "slot/0/0", "period/0", "checkpoint/1"]) {
+      await openView(path);
+      await page.getByRole("heading", { level: 1, name: path.split("/")[0] }).waitFor();
+      await assertCellsOnScreen();
+    }
+  });
+
+  for (const [signal, health] of /** @type {const} */ ([
+    ["SIGSTOP", /unresponsive|disconnected/],
+    ["SIGKILL", /disconnected/],
+  ])) {
+    test(`${signal} of 2 of 4 validators replaces each countdown with an alert`, async () => {
+      await page.getByText("closes in about").waitFor();
+      const rows = getPanel("Validators").locator("tbody tr");
+      devnet.signalValidator(3, signal);
+      await rows.first().getByText("validator-3").waitFor();
+      assert.equal(await page.locator("#alert").innerText(), "");
+
+      devnet.signalValidator(2, signal);
+      const alert = page
+        .getByRole("alert")
+        .getByText(/quorum is lost.* validator-[23] and validator-[23] \(50% of stake\)/);
+      await alert.waitFor();
+      for (const index of [0, 1]) assert.match(await rows.nth(index).innerText(), health);
+      for (const path of ["", "provider/0"]) {
+        await openView(path);
+        await getPanel(path === "" ? "Round" : "Collateral").waitFor();
+        await alert.waitFor();
+        assert.doesNotMatch(await page.locator("main").innerText(), /\d s\b|healthy/);
+      }
+
+      for (const index of [2, 3]) {
+        if (signal === "SIGKILL") devnet.restartValidator(index);
+        else devnet.signalValidator(index, "SIGCONT");
+      }
+      await waitForRecovery();
+      await openView("");
+      await page.getByText("100% of stake is healthy").waitFor();
+    });
+  }
+
+  test("a validator that is catching up shows no countdown", async () => {
+    const json = await (await devnet.waitForResponse("v1/status")).json();
+    json.consensus.phase = "catching_up";
+    json.stale_reason = "validator 0 is stalled";
+    await page.route("**/v1/status", (route) => route.fulfill({ json }));
+    await page.getByRole("alert").getByText("is stalled, so its figures may be out").waitFor();
+    assert.equal(await page.getByText("closes in about").count(), 0);
+
+    const peers = await (await devnet.waitForResponse("v1/validators")).json();
+    for (const index of [2, 3]) peers[index].is_connected = false;
+    await page.route("**/v1/validators", (route) => route.fulfill({ json: peers }));
+    await page.getByRole("alert").getByText("The quorum is lost").waitFor();
+  });
+
+  test("each view recovers from an error page of a proxy", async () => {
+    for (const [path, panel] of [
+      ["provider/0", "Collateral"],
+      ["slot/0", "State"],
+      ["period/0", "Missing proofs"],
+      ["checkpoint/1", "Certificate"],
+    ]) {
+      await page.route(/v1\/.*\d/, (route) => route.fulfill({ status: 502, body: "<html>" }));
+      await openView(path);
+      await page.getByRole("heading", { level: 1, name: path.replace("/", " ") }).waitFor();
+      await page.getByText("HTTP status 502").waitFor();
+      await page.unrouteAll({ behavior: "wait" });
+      await getPanel(panel).waitFor();
+    }
+  });
+
+  test("a view opened during an outage appears when the validator returns", async () => {
+    await getPanel("Round").waitFor();
+    devnet.signalValidator(0, "SIGKILL");
+    await page.getByRole("alert").getByText("no connection. The figures below are from").waitFor();
+    await openView("provider/0");
+    await page.getByRole("alert").getByText("no connection. Retrying").waitFor();
+    devnet.restartValidator(0);
+    await getPanel("Collateral").waitFor();
+    await waitForRecovery();
+  });
+});
