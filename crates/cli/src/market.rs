@@ -1,6 +1,7 @@
 //! `proofledger market`.
 
 mod apply;
+mod assigned;
 
 use std::path::PathBuf;
 
@@ -12,6 +13,7 @@ use proofledger_types::{
     PublicKey, SlotContent, SlotId, SlotRecord,
 };
 
+pub use self::assigned::AssignedContents;
 use crate::network::NetworkOptions;
 use crate::rows::{CsvRecord, parse_public_key};
 use crate::table::Row;
@@ -48,7 +50,7 @@ enum MarketCommand {
     RegisterCustomer(Input<RegisterCustomer>),
     /// Add to a provider's collateral (CSV columns: provider, amount)
     AddCollateral(Input<AddCollateral>),
-    /// Create a slot at a provider (CSV columns: slot, provider, commitment, size_bytes)
+    /// Create a slot at a provider (CSV columns: provider, commitment, size_bytes; optionally slot)
     Assign(Input<AssignSlot>),
     /// Give a slot to another provider (CSV columns: slot, provider)
     Move(Input<MoveSlot>),
@@ -178,7 +180,7 @@ struct AssignSlot {
 }
 
 impl OperationOptions for AssignSlot {
-    const COLUMNS: &[&str] = SlotRecord::COLUMNS;
+    const COLUMNS: &[&str] = SlotRecord::COLUMNS.split_at(1).1;
 
     fn build_operation(&self, status: &MarketStatus) -> MarketOperation {
         let Self { provider, commitment, size_bytes } = *self;
@@ -187,7 +189,8 @@ impl OperationOptions for AssignSlot {
     }
 
     fn parse_row(row: &Row) -> Result<MarketOperation> {
-        let slot = SlotId(row.parse_integer("slot")?);
+        // `number_new_slots` replaces the 0.
+        let slot = SlotId(if row.has_value("slot") { row.parse_integer("slot")? } else { 0 });
         Ok(MarketOperation::AssignSlot { slot, record: CsvRecord::parse_row(row)? })
     }
 }

@@ -1,8 +1,12 @@
 //! `proofledger provider`.
 
+mod account;
 mod index;
 mod run;
+mod scrub;
 mod status;
+
+use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::Subcommand;
@@ -17,6 +21,7 @@ pub enum ProviderCommand {
     Run(run::RunArguments),
     Status(status::StatusArguments),
     Index(index::IndexArguments),
+    Scrub(scrub::ScrubArguments),
     /// List the slots that a provider owes in the open period
     #[command(after_help = "Example:\n  proofledger provider slots --provider 2 --due")]
     Slots {
@@ -46,13 +51,23 @@ impl ProviderCommand {
         match self {
             Self::Run(arguments) => arguments.run().await,
             Self::Status(arguments) => arguments.run().await,
-            Self::Index(arguments) => arguments.run(),
+            Self::Index(arguments) => arguments.run().await,
+            Self::Scrub(arguments) => arguments.run().await,
             Self::Slots { provider, due, list, network } => {
-                list.print_list(network.create_client()?.list_owed_slots(provider, due)).await
+                list.print_list(
+                    network.connect().await?.current_client.list_owed_slots(provider, due),
+                )
+                .await
             }
             Self::List { list, network } => {
-                list.print_list(network.create_client()?.list_providers()).await
+                list.print_list(network.connect().await?.current_client.list_providers()).await
             }
         }
+    }
+}
+
+fn print_failures(failures: &[(PathBuf, anyhow::Error)]) {
+    for (path, error) in failures {
+        print_diagnostic!("warning: skipped {}: {error:#}", path.display());
     }
 }

@@ -4,10 +4,23 @@
 //! real files, stores receipts and reports to the operator. What is owed and what has counted comes
 //! from certificates, never from local state or the wall clock, so a restart needs no recovery.
 
+mod account;
+mod batch;
+mod catalog;
+mod cleanup;
+mod directory;
+mod file_index;
+mod indexer;
+mod log_limit;
 mod metrics;
+mod metrics_server;
 mod observer;
+mod prover;
 mod receipts;
 mod risk;
+mod scheduler;
+mod scrub;
+mod slashes;
 mod slot_files;
 mod trees;
 
@@ -15,29 +28,43 @@ use std::fs::{self, File};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use proofledger_client::{Client, SessionConfig};
 use proofledger_types::{ProviderId, SigningKey};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::sync::mpsc;
+use tokio::task::spawn_blocking;
+use tokio::time::timeout;
 
+use crate::account::AccountMonitor;
+pub use crate::batch::FoundFile;
+pub use crate::directory::get_slot_path;
+pub use crate::indexer::{IndexReport, index_directories};
 use crate::metrics::Metrics;
+use crate::metrics_server::serve_metrics;
 use crate::observer::Observer;
+use crate::prover::Prover;
 use crate::receipts::ReceiptLog;
 pub use crate::receipts::find_receipts;
+pub use crate::risk::{describe_collateral_risk, is_challenge_at_risk};
+pub use crate::scrub::{FaultKind, ScrubReport, SlotFault, scrub_slots};
+pub use crate::slashes::{SlashHistory, format_slots};
 use crate::slot_files::SlotFiles;
-pub use crate::slot_files::get_slot_path;
-pub use crate::trees::TreeCache;
 
+/// A hung disk delays the start or the exit by at most this long.
+const START_TIMEOUT: Duration = Duration::from_millis(500);
+const EXIT_TIMEOUT: Duration = Duration::from_secs(10);
 /// Receipts that may wait for the disk. Further ones are dropped, so that proving continues.
 const MAX_QUEUED_RECEIPTS: usize = 16_384;
 
 pub struct AgentConfig {
     pub provider: ProviderId,
     pub key: SigningKey,
-    /// Holds one file per slot, named by the slot's identifier.
-    pub slot_directory: PathBuf,
-    /// Holds receipts and cached Merkle trees.
+    /// Searched recursively for the files of the slots.
+    pub slot_directories: Vec<PathBuf>,
+    /// Holds receipts, cached Merkle trees and the catalog of files.
     pub state_directory: PathBuf,
     /// The oldest receipts are deleted above this size.
     pub max_receipt_bytes: u64,
@@ -51,26 +78,26 @@ pub async fn run_agent(
     config: AgentConfig,
     shutdown: impl Future<Output = ()>,
 ) -> Result<()> {
-    let AgentConfig { provider, key, slot_directory, state_directory, .. } = config;
-    fs::read_dir(&slot_directory)
-        .with_context(|| format!("cannot read the slot directory {}", slot_directory.display()))?;
+    let AgentConfig { provider, key, slot_directories, state_directory, .. } = config;
+    check_slot_directories(slot_directories.clone()).await?;
     let _lock = lock_state_directory(&state_directory)
         .with_context(|| format!("cannot use the state directory {}", state_directory.display()))?;
-    let parameters = client.chain().parameters();
-    let trees = TreeCache::open(&state_directory)?;
-    let files = Arc::new(SlotFiles::new(parameters, slot_directory, trees));
-    let metrics = Metrics::default();
+    let (parameters, metrics) = (client.chain().parameters(), Metrics::default());
+    let files = SlotFiles::new(parameters, &state_directory, metrics.clone());
+    let roots = slot_directories.iter().map(std::path::absolute).collect::<Result<_, _>>()?;
+    let prover = Prover::new(files, roots, raise_descriptor_limit()?);
 
-    let receipt_log = ReceiptLog::open(&state_directory, config.max_receipt_bytes)?;
+    let receipt_log = ReceiptLog::new(&state_directory, config.max_receipt_bytes);
     let (receipt_sender, receipt_receiver) = mpsc::channel(MAX_QUEUED_RECEIPTS);
-    let lost_receipts = metrics.lost_receipts.clone();
-    let receipt_writer = tokio::task::spawn_blocking(move || {
-        receipt_log.write_receipts(receipt_receiver, &lost_receipts);
-    });
+    let receipt_metrics = metrics.clone();
+    let receipt_writer =
+        spawn_blocking(move || receipt_log.write_receipts(receipt_receiver, &receipt_metrics));
 
-    let observer = Arc::new(Observer::new(files.clone(), receipt_sender, metrics.clone()));
+    let observer = Arc::new(Observer::new(prover.clone(), receipt_sender, metrics.clone()));
+    let account = AccountMonitor::new(client, provider, &state_directory, &observer, &metrics);
     let public_key = key.public_key();
-    let session = client.start_session(SessionConfig::new(provider, key, files, observer.clone()));
+    let session =
+        client.start_session(SessionConfig::new(provider, key, prover.clone(), observer.clone()));
     tracing::info!(%provider, chain_id = %client.chain().id(), "started");
     let result = tokio::select! {
         () = shutdown => Ok(()),
@@ -79,11 +106,32 @@ pub async fn run_agent(
              check that the key file belongs to provider {provider}"
         )),
         never = risk::monitor_session(&session, parameters, &metrics) => match never {},
-        result = metrics.serve_requests(config.metrics_address) => result,
+        never = risk::monitor_chain(client, &metrics) => match never {},
+        never = account.monitor_account(&session) => match never {},
+        never = prover.run_timers() => match never {},
+        result = serve_metrics(metrics.build_registry(), config.metrics_address) => result,
     };
     observer.close_receipt_queue();
-    receipt_writer.await?;
+    timeout(EXIT_TIMEOUT, receipt_writer).await.context("the last receipts are not stored")??;
     result
+}
+
+/// Fails only if no directory is readable, because one lost disk must not stop the others.
+async fn check_slot_directories(directories: Vec<PathBuf>) -> Result<()> {
+    let check = spawn_blocking(move || {
+        let results = directories.iter().map(|path| {
+            let message = format!("cannot read the slot directory {}", path.display());
+            fs::read_dir(path).map(drop).context(message)
+        });
+        results.reduce(Result::or).unwrap_or(Ok(()))
+    });
+    timeout(START_TIMEOUT, check).await.unwrap_or(Ok(Ok(())))?
+}
+
+fn raise_descriptor_limit() -> Result<u64> {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
+    Ok(maximum.unwrap_or(u64::MAX))
 }
 
 fn lock_state_directory(state_directory: &Path) -> Result<File> {

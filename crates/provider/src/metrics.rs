@@ -1,13 +1,11 @@
 //! Prometheus metrics.
 
-use std::net::SocketAddr;
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
-use axum::http::header::CONTENT_TYPE;
 use prometheus_client::metrics::{counter::Counter, gauge};
 use prometheus_client::registry::Registry;
-use tokio::net::TcpListener;
+
+use crate::log_limit::LogLimit;
 
 type Gauge = gauge::Gauge<u64, std::sync::atomic::AtomicU64>;
 
@@ -17,10 +15,11 @@ macro_rules! define_metrics {
         #[derive(Clone, Default)]
         pub struct Metrics {
             $(#[doc = $help] pub $name: $kind,)*
+            state_log_limit: Arc<LogLimit>,
         }
 
         impl Metrics {
-            fn build_registry(&self) -> Registry {
+            pub fn build_registry(&self) -> Registry {
                 let mut registry = Registry::with_prefix("proofledger_provider");
                 $(registry.register(stringify!($name), $help, self.$name.clone());)*
                 registry
@@ -38,6 +37,20 @@ define_metrics! {
     deadline_earliest_seconds: Gauge = "The period's deadline cannot pass sooner than this",
     status_age_seconds: Gauge = "The age of the newest certified status",
     deadline_at_risk: Gauge = "1 while a deadline is at risk; the log names the cause",
+    status_stale: Gauge = "1 while the gauges of the certified status are old or unset",
+    wrong_chain: Gauge = "1 while the validators run another chain than the genesis file's",
+    challenges_at_risk: Gauge = "Open challenges with less than half of the response window left",
+    collateral_low: Gauge = "1 while the collateral is less than the slashes for one missed period",
+    slashes: Gauge = "The provider's slashes since genesis",
+    slashed_amount: Gauge = "The collateral that those slashes took",
+    recently_slashed: Gauge = "1 if there is a slash for the open period or one of the two before it",
+    evicted_slots: Gauge = "Slots that the provider has lost by eviction",
+    unavailable_files: Gauge = "Owed files that are not found, damaged or unreadable",
+    queued_disk_tasks: Gauge = "Disk tasks that wait for a thread or for their file",
+    stalled_disk_tasks: Gauge = "Running disk tasks that another thread has replaced",
+    longest_disk_call_seconds: Gauge = "The age of the oldest read in progress",
+    hashed_bytes: Counter = "Bytes of slot files that were read to build trees",
+    state_errors: Counter = "Failed reads and writes in the state directory",
     confirmed_proofs: Counter = "Proofs that a certificate shows as counted",
     confirmed_responses: Counter = "Responses that a certificate shows as counted",
     missed_obligations: Counter = "Proofs and responses certified as missing",
@@ -48,21 +61,12 @@ define_metrics! {
 }
 
 impl Metrics {
-    /// Serves `GET /metrics` at `address`, if any. Completes only with an error.
-    pub async fn serve_requests(&self, address: Option<SocketAddr>) -> Result<()> {
-        let Some(address) = address else { return std::future::pending().await };
-        let listener = TcpListener::bind(address)
-            .await
-            .with_context(|| format!("cannot listen on the metrics address {address}"))?;
-        tracing::info!("serving metrics at http://{}/metrics", listener.local_addr()?);
-        let registry = Arc::new(self.build_registry());
-        let encode_metrics = async move || {
-            let mut body = String::new();
-            prometheus_client::encoding::text::encode(&mut body, &registry)
-                .expect("a string accepts every write");
-            ([(CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], body)
-        };
-        let router = axum::Router::new().route("/metrics", axum::routing::get(encode_metrics));
-        Ok(axum::serve(listener, router).await?)
+    /// Counts and logs a failure in the state directory. Proving continues without it.
+    pub fn report_state_result(&self, result: anyhow::Result<()>) {
+        let Err(error) = result else { return };
+        self.state_errors.inc();
+        if self.state_log_limit.admit_line(&error.to_string()) {
+            tracing::error!("{error:#}; check the disk of the state directory");
+        }
     }
 }

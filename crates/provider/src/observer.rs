@@ -2,26 +2,27 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use proofledger_client::{SessionEvent, SessionObserver};
 use proofledger_types::api::Rejection;
-use proofledger_types::{Obligation, ProviderId, Receipt, Signature};
+use proofledger_types::{Obligation, OwedSlot, Period, ProviderId, Receipt, Signature};
 use tokio::sync::{Notify, mpsc::Sender};
 use tracing::{debug, error, info, warn};
 
+use crate::log_limit::LogLimit;
 use crate::metrics::Metrics;
-use crate::slot_files::SlotFiles;
+use crate::prover::Prover;
+use crate::slashes::format_slots;
 
 /// A receipt is reported once per obligation, interleaved with those on other threads.
 const RECENT_RECEIPT_COUNT: usize = 256;
-/// An unmounted disk fails every slot at every retry, so failures are logged up to this rate.
-const MAX_FAILURE_LINES_PER_WINDOW: u32 = 20;
-const FAILURE_LOG_WINDOW: Duration = Duration::from_secs(10);
+const RECENT_PERIOD_COUNT: usize = 64;
 
 pub struct Observer {
-    files: Arc<SlotFiles>,
+    prover: Arc<Prover>,
+    /// The last periods that the session opened, newest first, and the slots owed in the newest.
+    periods: Mutex<(VecDeque<Period>, Arc<[OwedSlot]>)>,
     metrics: Metrics,
     receipt_sender: Mutex<Option<Sender<Arc<Receipt>>>>,
     recent_receipts: Mutex<VecDeque<Signature>>,
@@ -30,27 +31,11 @@ pub struct Observer {
     key_rejected: Notify,
 }
 
-/// The start of the current window and the number of lines in it.
-#[derive(Default)]
-struct LogLimit(Mutex<Option<(Instant, u32)>>);
-
-impl LogLimit {
-    fn admit_line(&self) -> bool {
-        let mut window = self.0.lock();
-        window.take_if(|(start_time, _)| start_time.elapsed() > FAILURE_LOG_WINDOW);
-        let (_, line_count) = window.get_or_insert((Instant::now(), 0));
-        *line_count += 1;
-        if *line_count == MAX_FAILURE_LINES_PER_WINDOW + 1 {
-            warn!("omitting similar lines for up to {FAILURE_LOG_WINDOW:?}; the metrics count all");
-        }
-        *line_count <= MAX_FAILURE_LINES_PER_WINDOW
-    }
-}
-
 impl Observer {
-    pub fn new(files: Arc<SlotFiles>, sender: Sender<Arc<Receipt>>, metrics: Metrics) -> Self {
+    pub fn new(prover: Arc<Prover>, sender: Sender<Arc<Receipt>>, metrics: Metrics) -> Self {
         Self {
-            files,
+            prover,
+            periods: Mutex::default(),
             metrics,
             receipt_sender: Mutex::new(Some(sender)),
             recent_receipts: Mutex::default(),
@@ -67,6 +52,29 @@ impl Observer {
 
     pub fn close_receipt_queue(&self) {
         self.receipt_sender.lock().take();
+    }
+
+    pub fn has_opened_period(&self, period: Period) -> bool {
+        self.periods.lock().0.contains(&period)
+    }
+
+    /// Returns `None` unless `period` is the last that the session opened.
+    pub fn get_owed_slots(&self, period: Period) -> Option<Arc<[OwedSlot]>> {
+        let (periods, owed_slots) = &*self.periods.lock();
+        (periods.front() == Some(&period)).then(|| owed_slots.clone())
+    }
+
+    fn open_period(&self, period: Period, owed_slots: Arc<[OwedSlot]>) {
+        let (periods, previous_slots) = &mut *self.periods.lock();
+        let mut ended: Vec<_> = previous_slots.iter().map(|owed| owed.slot).collect();
+        ended.retain(|slot| owed_slots.binary_search_by_key(slot, |owed| owed.slot).is_err());
+        if !ended.is_empty() {
+            info!(period, "no longer owed: slots {}", format_slots(ended.iter()));
+        }
+        periods.push_front(period);
+        periods.truncate(RECENT_PERIOD_COUNT);
+        *previous_slots = owed_slots.clone();
+        self.prover.open_period(owed_slots);
     }
 
     fn store_receipt(&self, receipt: Arc<Receipt>) {
@@ -93,12 +101,7 @@ impl SessionObserver for Observer {
         match event {
             SessionEvent::PeriodOpened { period, deadline_round, owed_slots } => {
                 info!(period, deadline_round, owed_count = owed_slots.len(), "period opened");
-                let files = self.files.clone();
-                tokio::task::spawn_blocking(move || {
-                    if let Err(error) = files.remove_obsolete_trees(&owed_slots) {
-                        warn!(%error, "cannot remove obsolete trees from the state directory");
-                    }
-                });
+                self.open_period(period, owed_slots);
             }
             SessionEvent::ChallengeLearned { challenge, slot } => {
                 debug!(%challenge, %slot, "challenge received");
@@ -113,7 +116,7 @@ impl SessionObserver for Observer {
             }
             SessionEvent::TooLate { obligation } => {
                 self.metrics.missed_obligations.inc();
-                if self.verdict_log_limit.admit_line() {
+                if self.verdict_log_limit.admit_line(&obligation.to_string()) {
                     error!("{obligation} is certified as missing; see `proofledger explain`");
                 }
             }
@@ -122,13 +125,13 @@ impl SessionObserver for Observer {
             }
             SessionEvent::Rejected { obligation, reason } => {
                 self.metrics.rejected_obligations.inc();
-                if self.verdict_log_limit.admit_line() {
+                if self.verdict_log_limit.admit_line(&obligation.to_string()) {
                     error!("{obligation} was rejected: {reason}");
                 }
             }
             SessionEvent::EvidenceFailed { obligation, message, .. } => {
                 self.metrics.evidence_failures.inc();
-                if self.evidence_log_limit.admit_line() {
+                if self.evidence_log_limit.admit_line(&message) {
                     warn!(cause = message, "cannot build {obligation}; restore the file");
                 }
             }

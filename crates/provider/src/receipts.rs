@@ -2,13 +2,15 @@
 
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use prometheus_client::metrics::counter::Counter;
 use proofledger_types::{Obligation, Receipt};
 use tokio::sync::mpsc::Receiver;
+
+use crate::metrics::Metrics;
 
 const DIRECTORY_NAME: &str = "receipts-v1";
 /// The size limit is divided into this many segments.
@@ -23,21 +25,19 @@ pub struct ReceiptLog {
 }
 
 impl ReceiptLog {
-    pub fn open(state_directory: &Path, max_bytes: u64) -> Result<Self> {
-        let directory = state_directory.join(DIRECTORY_NAME);
-        fs::create_dir_all(&directory)
-            .with_context(|| format!("cannot create {}", directory.display()))?;
-        Ok(Self { directory, max_bytes, segment: None })
+    pub fn new(state_directory: &Path, max_bytes: u64) -> Self {
+        Self { directory: state_directory.join(DIRECTORY_NAME), max_bytes, segment: None }
     }
 
     /// Blocks until `receiver` closes. A write error loses receipts, but does not stop proving.
-    pub fn write_receipts(mut self, mut receiver: Receiver<Arc<Receipt>>, lost_receipts: &Counter) {
+    pub fn write_receipts(mut self, mut receiver: Receiver<Arc<Receipt>>, metrics: &Metrics) {
+        let message = format!("cannot store receipts in {}", self.directory.display());
+        metrics.report_state_result(fs::create_dir_all(&self.directory).context(message.clone()));
         let mut receipts = Vec::new();
         while receiver.blocking_recv_many(&mut receipts, MAX_RECEIPTS_PER_SYNC) > 0 {
-            if let Err(error) = self.append_receipts(&receipts) {
-                tracing::error!(directory = ?self.directory, %error, "cannot store receipts");
-                lost_receipts.inc_by(receipts.len() as u64);
-            }
+            let result = self.append_receipts(&receipts);
+            metrics.lost_receipts.inc_by(if result.is_err() { receipts.len() as u64 } else { 0 });
+            metrics.report_state_result(result.with_context(|| message.clone()));
             receipts.clear();
         }
     }
@@ -48,8 +48,11 @@ impl ReceiptLog {
             lines += &(serde_json::to_string(receipt)? + "\n");
         }
         let segment_bytes = (self.max_bytes / SEGMENT_COUNT).max(lines.len() as u64);
+        let is_usable = |metadata: fs::Metadata| {
+            metadata.nlink() > 0 && metadata.len() + lines.len() as u64 <= segment_bytes
+        };
         let mut segment = match self.segment.take() {
-            Some(file) if file.metadata()?.len() + lines.len() as u64 <= segment_bytes => file,
+            Some(file) if is_usable(file.metadata()?) => file,
             _ => self.create_segment(segment_bytes)?,
         };
         segment.write_all(lines.as_bytes())?;
@@ -60,11 +63,14 @@ impl ReceiptLog {
 
     /// Deletes the oldest segments until `segment_bytes` more fit, then creates the next one.
     fn create_segment(&self, segment_bytes: u64) -> io::Result<File> {
+        fs::create_dir_all(&self.directory)?;
         let segments = list_segments(&self.directory)?;
         let mut total_bytes = segment_bytes;
         for (_, path) in segments.iter().rev() {
-            total_bytes += path.metadata()?.len();
-            if total_bytes > self.max_bytes {
+            let size_bytes = path.metadata()?.len();
+            total_bytes += size_bytes;
+            // On a full disk, each attempt leaves an empty segment.
+            if total_bytes > self.max_bytes || size_bytes == 0 {
                 fs::remove_file(path)?;
             }
         }

@@ -3,13 +3,15 @@
 use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
-use proofledger_client::{ProviderSession, SessionProgress};
-use proofledger_types::Parameters;
+use proofledger_client::{Client, ProviderSession, SessionProgress};
+use proofledger_types::{Amount, OpenChallenge, Parameters, Round};
 
+use crate::log_limit::LogLimit;
 use crate::metrics::Metrics;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const WARNING_INTERVAL: Duration = Duration::from_secs(30);
+const CHAIN_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// Time for the first certified status to arrive.
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -19,6 +21,7 @@ pub async fn monitor_session(
     metrics: &Metrics,
 ) -> Infallible {
     let start_time = Instant::now();
+    metrics.status_stale.set(1);
     let (mut next_warning_time, mut confirmed_period) = (start_time, None);
     loop {
         tokio::time::sleep(POLL_INTERVAL).await;
@@ -42,7 +45,53 @@ pub async fn monitor_session(
     }
 }
 
+/// While there is no current status, checks whether the genesis file is the cause.
+pub async fn monitor_chain(client: &Client, metrics: &Metrics) -> Infallible {
+    let (expected, log_limit) = (client.chain().id(), LogLimit::default());
+    loop {
+        for validator in client.chain().committee().iter_validators() {
+            tokio::time::sleep(CHAIN_CHECK_INTERVAL).await;
+            if metrics.status_stale.get() == 0 {
+                metrics.wrong_chain.set(0);
+            } else if let Ok(status) = client.with_first_choice(validator).get_status().await {
+                let (validator, actual) = (status.validator, status.chain_id);
+                metrics.wrong_chain.set((actual != expected).into());
+                if actual != expected && log_limit.admit_line(&actual.to_string()) {
+                    tracing::error!(
+                        "the genesis file is of another chain: it describes chain {expected}, but \
+                         validator {validator} runs chain {actual}; nothing is proved until \
+                         --genesis is corrected"
+                    );
+                }
+            }
+        }
+    }
+}
+
+/// Returns whether less than half of the response window is left at `round`.
+pub fn is_challenge_at_risk(parameters: &Parameters, open: &OpenChallenge, round: Round) -> bool {
+    open.earliest_deadline_round.saturating_sub(round) < parameters.response_window_rounds / 2
+}
+
+pub fn describe_collateral_risk(
+    parameters: &Parameters,
+    collateral: Amount,
+    owed_count: u32,
+) -> Option<String> {
+    let period_cost = parameters.slash_amount.saturating_mul(owed_count.into());
+    (collateral < period_cost).then(|| {
+        format!("collateral is low: {collateral}, and one missed period costs {period_cost}")
+    })
+}
+
+fn is_stale(parameters: &Parameters, progress: &SessionProgress) -> bool {
+    let stale_rounds = parameters.checkpoint_interval_rounds
+        + parameters.response_window_rounds.min(parameters.period_rounds) / 2;
+    progress.status_age > parameters.compute_min_duration(stale_rounds)
+}
+
 fn update_gauges(metrics: &Metrics, parameters: &Parameters, progress: &SessionProgress) {
+    metrics.status_stale.set(is_stale(parameters, progress).into());
     metrics.period.set(progress.period.into());
     metrics.owed_slots.set(progress.owed_count.into());
     metrics.proved_slots.set(progress.proved_count.into());
@@ -62,9 +111,7 @@ fn describe_risk(parameters: &Parameters, progress: Option<&SessionProgress>) ->
         let advice = "check that the validators are reachable and the provider is registered";
         return Some(format!("no certified status has arrived; {advice}"));
     };
-    let stale_rounds = parameters.checkpoint_interval_rounds
-        + parameters.response_window_rounds.min(parameters.period_rounds) / 2;
-    if *status_age > parameters.compute_min_duration(stale_rounds) {
+    if is_stale(parameters, progress) {
         return Some(format!(
             "the newest certified status is {status_age:.0?} old, so challenges may be unknown; \
              check that the validators are reachable"

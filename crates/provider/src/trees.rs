@@ -1,67 +1,89 @@
 //! The cache of Bao outboard trees. A tree is 1/16 of the size of its file.
 
-use std::fs::{self, File};
+use std::fs::{self, Permissions};
 use std::io::{self, BufReader, Read, Seek};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use proofledger_types::{Digest, SlotContent, SlotId};
-
-use crate::get_slot_path;
+use tempfile::SpooledTempFile;
 
 /// The encoder makes five system calls per KiB of content when it writes to a file, so trees up to
 /// this size (files up to 2 GiB) are built in memory.
 const MAX_IN_MEMORY_TREE_BYTES: usize = 128 << 20;
+/// A partial tree of this age was left by a process that was killed.
+const MAX_PARTIAL_TREE_AGE: Duration = Duration::from_secs(3600);
 
-/// One tree file per slot. Nothing is synced: the reader verifies what it gets from a tree.
+#[derive(Clone, Copy, derive_more::Display)]
+pub enum TreeName {
+    Commitment(Digest),
+    /// Version 0.1 named trees by slot. They are read, but no longer written.
+    Slot(SlotId),
+}
+
+pub struct Tree {
+    pub content: SlotContent,
+    pub outboard: SpooledTempFile,
+}
+
+/// Nothing is synced, and the directory may be deleted at any time: the reader verifies what it
+/// gets from a tree.
 pub struct TreeCache {
     directory: PathBuf,
 }
 
 impl TreeCache {
-    pub fn open(state_directory: &Path) -> Result<Self> {
-        let directory = state_directory.join("trees-v1");
-        fs::create_dir_all(&directory)
-            .with_context(|| format!("cannot create {}", directory.display()))?;
-        Ok(Self { directory })
+    pub fn new(state_directory: &Path) -> Self {
+        Self { directory: state_directory.join("trees-v1") }
     }
 
-    pub(crate) fn open_tree(&self, slot: SlotId) -> io::Result<File> {
-        File::open(get_slot_path(&self.directory, slot))
+    pub fn get_path(&self, name: TreeName) -> PathBuf {
+        self.directory.join(name.to_string())
     }
 
-    /// Reads all of `file` and stores its tree. If its digest is not `expected_commitment`, the
-    /// previous tree stays, because it can still open the undamaged chunks.
-    pub fn build_tree(
-        &self,
-        slot: SlotId,
-        file: impl Read,
-        expected_commitment: Option<Digest>,
-    ) -> Result<SlotContent> {
-        let mut tree = tempfile::spooled_tempfile_in(MAX_IN_MEMORY_TREE_BYTES, &self.directory);
-        let mut encoder = bao::encode::Encoder::new_outboard(&mut tree);
+    /// Reads all of `file`.
+    pub fn build_tree(&self, file: impl Read) -> io::Result<Tree> {
+        // A failure shows when the tree is written.
+        let _ = fs::create_dir_all(&self.directory);
+        let mut outboard = tempfile::spooled_tempfile_in(MAX_IN_MEMORY_TREE_BYTES, &self.directory);
+        let mut encoder = bao::encode::Encoder::new_outboard(&mut outboard);
         let size_bytes = io::copy(&mut BufReader::with_capacity(1 << 18, file), &mut encoder)?;
-        let commitment = Digest::from(encoder.finalize()?);
-        let expected = expected_commitment.unwrap_or(commitment);
-        ensure!(commitment == expected, "the file has digest {commitment}, expected {expected}");
-        let mut store_tree = || {
-            // The name is fixed, so that the next build replaces what an interrupted one left.
-            let partial_path = self.directory.join(format!("{slot}.partial"));
-            tree.rewind()?;
-            io::copy(&mut tree, &mut File::create(&partial_path)?)?;
-            fs::rename(partial_path, get_slot_path(&self.directory, slot))
-        };
-        store_tree().with_context(|| format!("cannot write to {}", self.directory.display()))?;
-        Ok(SlotContent { commitment, size_bytes })
+        let content = SlotContent { commitment: encoder.finalize()?.into(), size_bytes };
+        Ok(Tree { content, outboard })
     }
 
-    pub(crate) fn remove_trees(&self, is_obsolete: impl Fn(SlotId) -> bool) -> io::Result<()> {
+    pub fn store_tree(&self, tree: &mut Tree) -> Result<()> {
+        let mut write_file = || -> io::Result<()> {
+            let mut file = tempfile::Builder::new()
+                .suffix(".partial")
+                .permissions(Permissions::from_mode(0o666))
+                .tempfile_in(&self.directory)?;
+            tree.outboard.rewind()?;
+            io::copy(&mut tree.outboard, file.as_file_mut())?;
+            file.persist(self.get_path(TreeName::Commitment(tree.content.commitment)))?;
+            Ok(())
+        };
+        write_file().with_context(|| format!("cannot write to {}", self.directory.display()))
+    }
+
+    /// Also deletes abandoned partial trees.
+    pub fn list_trees(&self) -> io::Result<Vec<TreeName>> {
+        fs::create_dir_all(&self.directory)?;
+        let mut names = Vec::new();
         for entry in fs::read_dir(&self.directory)? {
             let entry = entry?;
-            if entry.file_name().to_string_lossy().parse().is_ok_and(&is_obsolete) {
+            let name = entry.file_name().into_string().unwrap_or_default();
+            names.extend(name.parse().map(TreeName::Commitment));
+            names.extend(name.parse().map(TreeName::Slot));
+            if name.ends_with(".partial")
+                && let Ok(modified_at) = entry.metadata().and_then(|metadata| metadata.modified())
+                && modified_at.elapsed().is_ok_and(|age| age > MAX_PARTIAL_TREE_AGE)
+            {
                 fs::remove_file(entry.path())?;
             }
         }
-        Ok(())
+        Ok(names)
     }
 }

@@ -10,12 +10,18 @@ use proofledger_types::api::ItemResult;
 use proofledger_types::{MarketOperation, SigningKey, SubmissionBody, files};
 use serde_json::json;
 
-use super::{Input, MarketArguments, OperationOptions};
+use super::{AssignedContents, Input, MarketArguments, OperationOptions};
 use crate::output::print_json;
 use crate::table::read_table;
 
 /// This many operations fit one request, which a validator orders as a whole.
 const OPERATIONS_PER_BATCH: usize = 2048;
+
+struct ParsedRow {
+    operation: MarketOperation,
+    number: u64,
+    has_slot: bool,
+}
 
 struct PlannedOperation {
     operation: MarketOperation,
@@ -36,7 +42,7 @@ impl MarketArguments {
             "{path} has public key {actual}, but the market's is {expected}"
         );
 
-        let plan = plan_operations(input, client.get_market_status().await?)?;
+        let plan = plan_operations(&client, input, client.get_market_status().await?).await?;
         for batch in plan.chunks(OPERATIONS_PER_BATCH) {
             apply_batch(&client, &key, batch).await?;
         }
@@ -56,7 +62,8 @@ impl MarketArguments {
     }
 }
 
-fn plan_operations<T: OperationOptions>(
+async fn plan_operations<T: OperationOptions>(
+    client: &Client,
     input: &Input<T>,
     mut status: MarketStatus,
 ) -> Result<Vec<PlannedOperation>> {
@@ -64,13 +71,52 @@ fn plan_operations<T: OperationOptions>(
         let options = input.options.as_ref().expect("clap requires the options or the file");
         return Ok(vec![plan_operation(options.build_operation(&status), None, &mut status)?]);
     };
-    let plan = read_table(path, T::COLUMNS, |row| {
-        if row.number < input.first_row.unwrap_or(0) {
-            return Ok(None);
+    let plan_rows = async {
+        let rows = read_table(path, T::COLUMNS, |row| {
+            if row.number < input.first_row.unwrap_or(0) {
+                return Ok(None);
+            }
+            let (number, has_slot) = (row.number, row.has_value("slot"));
+            Ok(Some(ParsedRow { operation: T::parse_row(row)?, number, has_slot }))
+        })?;
+        let rows = number_new_slots(client, rows.into_iter().flatten(), status.slot_count).await?;
+        let plan = rows.into_iter().map(|ParsedRow { operation, number, .. }| {
+            plan_operation(operation, Some(number), &mut status)
+                .with_context(|| format!("{}: row {number}", path.display()))
+        });
+        plan.collect::<Result<_>>()
+    };
+    plan_rows.await.context("nothing was applied")
+}
+
+/// Gives each new slot without an identifier the next one, or omits it if its provider has a slot
+/// for that content. So a file can be applied again.
+async fn number_new_slots(
+    client: &Client,
+    rows: impl Iterator<Item = ParsedRow>,
+    slot_count: u32,
+) -> Result<Vec<ParsedRow>> {
+    let mut assigned = AssignedContents::new(client, slot_count);
+    let (mut kept_rows, mut next_slot, mut skipped_count) = (Vec::new(), slot_count, 0);
+    for mut row in rows {
+        if let MarketOperation::AssignSlot { slot, record } = &mut row.operation {
+            if !row.has_slot {
+                if assigned.match_slot(record).await? {
+                    skipped_count += 1;
+                    continue;
+                }
+                slot.0 = next_slot;
+            }
+            next_slot += 1;
         }
-        plan_operation(T::parse_row(row)?, Some(row.number), &mut status).map(Some)
-    });
-    Ok(plan.context("nothing was applied")?.into_iter().flatten().collect())
+        kept_rows.push(row);
+    }
+    if skipped_count > 0 {
+        print_diagnostic!(
+            "Skipping {skipped_count} rows whose provider has a slot for that content"
+        );
+    }
+    Ok(kept_rows)
 }
 
 /// Checks the identifiers in `operation` against `status`, then advances `status` past it.

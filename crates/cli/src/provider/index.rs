@@ -1,119 +1,145 @@
 //! `proofledger provider index`.
 
-use std::fs::{self, File};
-use std::io::{BufWriter, Write};
-use std::path::{Path, PathBuf};
+mod links;
+
+use std::io::ErrorKind;
+use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use proofledger_provider::{TreeCache, get_slot_path};
+use proofledger_provider::{FoundFile, IndexReport, index_directories};
+use proofledger_types::files::FileError;
 use proofledger_types::{ProviderId, SlotContent, SlotId, SlotRecord};
-use rayon::prelude::*;
 
+use crate::market::AssignedContents;
+use crate::network::NetworkOptions;
 use crate::output::Stdout;
-use crate::rows::CsvRecord;
 
-/// Hash a directory of files and print CSV rows for `genesis --slots` or `market assign --from-csv`
+/// Hash files and print CSV rows for `genesis --slots` or `market assign --from-csv`
 ///
-/// Either the files are named by slot identifier already, or --first-slot numbers them in order of
-/// name and --link-directory receives a symbolic link to each, for `provider run` to serve. Names
-/// that start with a dot are skipped.
+/// Directories are searched recursively, and names that start with a dot are skipped. On a running
+/// network, a file that already has a slot is not listed. The slot column is empty, so that the
+/// marketplace chooses the identifiers, unless every file is named by its slot's identifier.
 #[derive(Args)]
-#[command(after_help = "Examples:
-  proofledger provider index /srv/slots --provider 2 > slots.csv
-  proofledger provider index /data/new --provider 2 --first-slot 5000 \\
-      --link-directory /srv/slots --state-directory provider-state > new-slots.csv")]
+#[command(after_help = "Example:
+  proofledger provider index /srv/slots --provider 2 --state-directory provider-state > new-slots.csv")]
 pub struct IndexArguments {
-    /// The directory with the files
-    directory: PathBuf,
+    /// The directories with the files
+    #[arg(required = true, value_name = "DIRECTORY")]
+    directories: Vec<PathBuf>,
     /// The provider that stores the files
     #[arg(long)]
     provider: ProviderId,
-    /// The identifier of the first file; on a running network, the slot count from `status`
-    #[arg(long, value_name = "SLOT", requires = "link_directory")]
-    first_slot: Option<SlotId>,
-    /// The slot directory in which to create the links
-    #[arg(long, value_name = "DIRECTORY", requires = "first_slot")]
-    link_directory: Option<PathBuf>,
-    /// Also store the Merkle trees here, so that `provider run` need not read the files again
+    /// Store each file's location and Merkle tree here, so that neither `provider run` nor a later
+    /// `provider index` reads it again
     #[arg(long, value_name = "DIRECTORY")]
     state_directory: Option<PathBuf>,
+    /// List every file, without asking the network
+    #[arg(long)]
+    all: bool,
+    /// Number the listed files from this identifier, in order of name
+    #[arg(long, value_name = "SLOT")]
+    first_slot: Option<SlotId>,
+    /// Link the listed files into this directory, each under its identifier
+    #[arg(long, value_name = "DIRECTORY", requires = "first_slot")]
+    link_directory: Option<PathBuf>,
+    /// Give up on a file when a read has not returned for this long
+    #[arg(long, value_name = "SECONDS", default_value_t = 30)]
+    read_timeout_seconds: u64,
+    #[command(flatten)]
+    network: NetworkOptions,
 }
 
 impl IndexArguments {
-    pub fn run(self) -> Result<()> {
-        let paths = list_files(&self.directory)
-            .with_context(|| format!("cannot index {}", self.directory.display()))?;
-        let numbered = paths.iter().zip(0..).map(|(path, index)| {
-            let slot = self.choose_slot(path, index).with_context(|| format!("{path:?}"))?;
-            Ok((slot, path))
-        });
-        let mut slots = numbered.collect::<Result<Vec<_>>>()?;
-        slots.sort_unstable();
-        let trees = self.state_directory.as_deref().map(TreeCache::open).transpose()?;
-        let contents = slots.par_iter().map(|&(slot, path)| {
-            self.index_file(slot, path, trees.as_ref()).with_context(|| format!("{path:?}"))
-        });
-        let contents: Vec<_> = contents.collect::<Result<_>>()?;
-
-        let mut output = BufWriter::new(Stdout);
-        writeln!(output, "{}", SlotRecord::COLUMNS.join(","))?;
-        for ((slot, _), SlotContent { commitment, size_bytes }) in slots.iter().zip(contents) {
-            writeln!(output, "{slot},{},{commitment},{size_bytes}", self.provider)?;
-        }
-        Ok(output.flush()?)
-    }
-
-    fn choose_slot(&self, path: &Path, index: u32) -> Result<SlotId> {
-        if let Some(first_slot) = self.first_slot {
-            return first_slot
-                .0
-                .checked_add(index)
-                .map(SlotId)
-                .context("--first-slot is too large");
-        }
-        let slot = path.file_name().and_then(|name| name.to_str()?.parse().ok());
-        slot.filter(|&slot| get_slot_path(&self.directory, slot) == path).context(
-            "the name is not a slot identifier; number the files with --first-slot and --link-directory",
-        )
-    }
-
-    fn index_file(
-        &self,
-        slot: SlotId,
-        path: &Path,
-        trees: Option<&TreeCache>,
-    ) -> Result<SlotContent> {
-        ensure!(fs::metadata(path)?.is_file(), "not a regular file");
-        let file = File::open(path)?;
+    pub async fn run(self) -> Result<()> {
+        let timeout = Duration::from_secs(self.read_timeout_seconds);
+        let IndexReport { mut files, failures } =
+            index_directories(&self.directories, self.state_directory.as_deref(), timeout)?;
+        super::print_failures(&failures);
+        let file_count = files.len();
+        ensure!(file_count > 0, "found no files to index in {:?}", self.directories);
+        let slot_count = self.remove_assigned_files(&mut files).await;
+        let slots = self.choose_slots(&mut files, slot_count)?;
         if let Some(directory) = &self.link_directory {
-            link_file(&fs::canonicalize(path)?, directory, slot)?;
+            let targets = files.iter().map(|(file, _)| &*file.path);
+            links::update_links(directory, &slots.iter().copied().zip(targets).collect())
+                .with_context(|| format!("cannot create links in {}", directory.display()))?;
         }
-        if let Some(trees) = trees {
-            return trees.build_tree(slot, file, None);
+        self.print_rows(&files, &slots)?;
+        if files.len() < file_count {
+            print_diagnostic!(
+                "{} of {file_count} files have a slot already.",
+                file_count - files.len()
+            );
         }
-        let mut hasher = blake3::Hasher::new();
-        hasher.update_reader(file)?;
-        Ok(SlotContent { commitment: hasher.finalize().into(), size_bytes: hasher.count() })
+        ensure!(failures.is_empty(), "{} paths are not indexed", failures.len());
+        Ok(())
     }
-}
 
-fn list_files(directory: &Path) -> Result<Vec<PathBuf>> {
-    let names = fs::read_dir(directory)?.map(|entry| Ok(entry?.file_name()));
-    let mut names = names.collect::<Result<Vec<_>>>()?;
-    names.retain(|name| !name.as_encoded_bytes().starts_with(b"."));
-    ensure!(!names.is_empty(), "the directory has no files");
-    names.sort_unstable();
-    Ok(names.iter().map(|name| directory.join(name)).collect())
-}
-
-/// Succeeds if the link exists already, so that an interrupted run can be repeated.
-fn link_file(target: &Path, directory: &Path, slot: SlotId) -> Result<()> {
-    let link = get_slot_path(directory, slot);
-    if fs::read_link(&link).is_ok_and(|existing| existing == target) {
-        return Ok(());
+    /// Returns the network's slot count, unless there is no answer.
+    async fn remove_assigned_files(
+        &self,
+        files: &mut Vec<(FoundFile, SlotContent)>,
+    ) -> Option<u32> {
+        let fetch = async {
+            let connection = self.network.connect().await?;
+            let (client, slot_count) =
+                (connection.current_client, connection.status.ledger.slot_count);
+            let (mut assigned, mut matches) =
+                (AssignedContents::new(&client, slot_count), Vec::new());
+            for &(_, content) in files.iter() {
+                matches.push(
+                    assigned.match_slot(&SlotRecord { provider: self.provider, content }).await?,
+                );
+            }
+            let mut matches = matches.into_iter();
+            files.retain(|_| matches.next() == Some(false));
+            Ok(slot_count)
+        };
+        let warn = |error: &anyhow::Error| {
+            // Before a network is founded, there is no genesis file.
+            let is_before_founding =
+                error.downcast_ref().is_some_and(|FileError { path, cause }| {
+                    path == "genesis.json" && cause.kind() == ErrorKind::NotFound
+                });
+            if !is_before_founding {
+                print_diagnostic!(
+                    "warning: listing every file, also those that have a slot: {error:#}"
+                );
+            }
+        };
+        if self.all { None } else { fetch.await.inspect_err(warn).ok() }
     }
-    fs::create_dir_all(directory)
-        .and_then(|()| std::os::unix::fs::symlink(target, &link))
-        .with_context(|| format!("cannot create the link {}", link.display()))
+
+    /// Returns the identifiers of `files`, which it may reorder, or none.
+    fn choose_slots(
+        &self,
+        files: &mut [(FoundFile, SlotContent)],
+        slot_count: Option<u32>,
+    ) -> Result<Vec<SlotId>> {
+        if let Some(SlotId(first)) = self.first_slot {
+            let end = first.checked_add(files.len() as u32).context("--first-slot is too large")?;
+            return Ok((first..end).map(SlotId).collect());
+        }
+        let mut slots: Vec<_> = files.iter().filter_map(|(file, _)| file.slot).collect();
+        slots.sort_unstable();
+        slots.dedup();
+        let are_next = |count| slots.iter().zip(count..).all(|(slot, next)| slot.0 == next);
+        if slots.len() < files.len() || !slot_count.is_none_or(are_next) {
+            return Ok(Vec::new());
+        }
+        files.sort_unstable_by_key(|(file, _)| file.slot);
+        Ok(slots)
+    }
+
+    fn print_rows(&self, files: &[(FoundFile, SlotContent)], slots: &[SlotId]) -> Result<()> {
+        let mut writer = csv::Writer::from_writer(Stdout);
+        writer.write_record(["slot", "provider", "commitment", "size_bytes", "file"])?;
+        for (index, (file, SlotContent { commitment, size_bytes })) in files.iter().enumerate() {
+            let name = file.name.to_string_lossy();
+            writer.serialize((slots.get(index), self.provider, commitment, size_bytes, name))?;
+        }
+        Ok(writer.flush()?)
+    }
 }

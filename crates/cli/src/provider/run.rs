@@ -27,9 +27,9 @@ pub struct RunArguments {
     /// The provider's key file
     #[arg(long, value_name = "FILE")]
     key: PathBuf,
-    /// Holds one file or symbolic link per slot, named by the slot's identifier
-    #[arg(long, value_name = "DIRECTORY")]
-    slot_directory: PathBuf,
+    /// Holds the files or symbolic links, under any names and in any subdirectories; may be repeated
+    #[arg(long = "slot-directory", value_name = "DIRECTORY", required = true)]
+    slot_directories: Vec<PathBuf>,
     /// Holds receipts, and Merkle trees of 1/16 of the size of the slot files
     #[arg(long, value_name = "DIRECTORY")]
     state_directory: PathBuf,
@@ -54,7 +54,7 @@ impl RunArguments {
         let config = AgentConfig {
             provider: self.provider,
             key: files::read_key_file(&self.key)?.to_signing_key(),
-            slot_directory: self.slot_directory,
+            slot_directories: self.slot_directories,
             state_directory: self.state_directory,
             max_receipt_bytes: u64::from(self.max_receipt_mib) << 20,
             metrics_address: self.metrics_address,

@@ -2,20 +2,26 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use clap::Args;
-use proofledger_types::api::{CertifiedStatus, NodePhase};
-use proofledger_types::{OpenChallenge, ProviderId, Round};
-use serde_json::json;
+use proofledger_client::Client;
+use proofledger_provider::{
+    SlashHistory, describe_collateral_risk, format_slots, is_challenge_at_risk,
+};
+use proofledger_types::{OpenChallenge, Parameters, ProviderId, Round, Slash};
+use serde_json::{Value, json};
 
+use super::account::{Account, fetch_owed_slots};
+use crate::connection::{Connection, find_latest_certificate};
 use crate::output::{format_duration, print_fields, print_json};
 use crate::query::QueryOptions;
 
 const MAX_LISTED_CHALLENGES: usize = 20;
 
-/// Show what a provider owes, what a certificate confirms, and its open challenges
+/// Show a provider's proofs, open challenges, collateral, slashes and evicted slots
 ///
-/// The status is verified against the latest certificate of the validator that answers.
+/// The status is verified against a certificate, and marked as stale if no validator is current.
+/// The slashes are one validator's list; `proofledger slashes` verifies them.
 #[derive(Args)]
 #[command(after_help = "Example:\n  proofledger provider status --provider 2")]
 pub struct StatusArguments {
@@ -26,64 +32,156 @@ pub struct StatusArguments {
     options: QueryOptions,
 }
 
+struct StatusReport<'a> {
+    parameters: &'a Parameters,
+    account: Account,
+    history: SlashHistory,
+    /// Rounds advance ahead of certificates, so the certified round would overstate the time left.
+    round: Round,
+    stale_reason: Option<String>,
+}
+
 impl StatusArguments {
     pub async fn run(self) -> Result<()> {
-        let (provider, client) = (self.provider, self.options.network.create_client()?);
-        let CertifiedStatus { certified, statuses } =
-            client.get_certified_status(&[provider]).await?;
-        let checkpoint = certified.checkpoint;
-        let status = statuses.first().map(|proof| &proof.status).with_context(|| {
-            let count = checkpoint.provider_count;
-            format!("provider {provider} is not registered; the network has {count} providers")
-        })?;
-        // Rounds advance ahead of certificates, so the certified round would overstate the time.
-        let consensus = client.get_status().await?.consensus;
-        let round = consensus.round.max(checkpoint.commit_round);
-        let parameters = client.chain().parameters();
-        let compute_time_left = |deadline_round: Round| match consensus.phase {
-            NodePhase::Ready => {
-                parameters.compute_min_duration(deadline_round.saturating_sub(round))
-            }
-            // This validator cannot know how far ahead the others are.
-            _ => Duration::ZERO,
+        let Connection { current_client: ref client, status, stale_reason, .. } =
+            self.options.network.connect().await?;
+        let (latest, age_reason) = find_latest_certificate(client).await?;
+        let account = Account::fetch(client, self.provider).await?;
+        let (index, latest_index) = (account.checkpoint.index, latest.checkpoint.index);
+        let lag_reason = (index + 1 < latest_index).then(|| {
+            format!("the status is of checkpoint {index}, but {latest_index} is certified")
+        });
+        let report = StatusReport {
+            parameters: client.chain().parameters(),
+            history: fetch_history(client, &account).await?,
+            round: status.consensus.round.max(account.checkpoint.commit_round),
+            stale_reason: stale_reason.or(age_reason).or(lag_reason),
+            account,
         };
-        let deadline_round = parameters.get_deadline_round(checkpoint.period);
-        let confirmed_count = status.proved.iter_ones().count();
-        let due_count = status.owed_count as usize - confirmed_count;
         if self.options.json {
-            return print_json(&json!({
-                "provider": provider,
-                "collateral": status.collateral,
-                "period": checkpoint.period,
-                "owed_count": status.owed_count,
-                "confirmed_count": confirmed_count,
-                "due_count": due_count,
-                "deadline_round": deadline_round,
-                "deadline_earliest_in_ms": compute_time_left(deadline_round).as_millis(),
-                "open_challenges": status.open_challenges,
-                "checkpoint": checkpoint.index,
-                "checkpoint_round": checkpoint.round,
-                "round": round,
-            }));
+            print_json(&report.to_json())
+        } else {
+            print_fields(&report.list_fields())
         }
-        let describe_deadline = |deadline_round| {
-            let time_left = format_duration(compute_time_left(deadline_round));
-            format!("round {deadline_round}, not before {time_left} from now")
+    }
+}
+
+async fn fetch_history(
+    client: &Client,
+    Account { checkpoint, status }: &Account,
+) -> Result<SlashHistory> {
+    let mut history = SlashHistory::default();
+    history.fetch_slashes(client, status.provider, checkpoint.slash_count, |_| ()).await?;
+    if history.slash_count > 0 && client.chain().parameters().eviction_miss_count > 0 {
+        let owed_slots = fetch_owed_slots(client, status.provider).await?;
+        history.update_evictions(client, checkpoint.period, &owed_slots).await?;
+    }
+    Ok(history)
+}
+
+impl StatusReport<'_> {
+    /// A stale status cannot show how far ahead the network is.
+    fn compute_time_left(&self, deadline_round: Round) -> Option<Duration> {
+        let round_count = deadline_round.saturating_sub(self.round);
+        self.stale_reason.is_none().then(|| self.parameters.compute_min_duration(round_count))
+    }
+
+    fn describe_deadline(&self, round: Round) -> String {
+        match self.compute_time_left(round).map(format_duration) {
+            Some(time_left) => format!("round {round}, not before {time_left} from now"),
+            None => format!("round {round}, which may have passed"),
+        }
+    }
+
+    fn is_at_risk(&self, open: &OpenChallenge) -> bool {
+        is_challenge_at_risk(self.parameters, open, self.round)
+    }
+
+    fn count_challenges_at_risk(&self) -> usize {
+        self.account.status.open_challenges.iter().filter(|open| self.is_at_risk(open)).count()
+    }
+
+    /// Returns the numbers of confirmed and of due proofs.
+    fn count_proofs(&self) -> (usize, usize) {
+        let confirmed_count = self.account.status.proved.iter_ones().count();
+        (confirmed_count, self.account.status.owed_count as usize - confirmed_count)
+    }
+
+    fn describe_collateral_risk(&self) -> Option<String> {
+        let status = &self.account.status;
+        describe_collateral_risk(self.parameters, status.collateral, status.owed_count)
+    }
+
+    fn to_json(&self) -> Value {
+        let Self { account: Account { checkpoint, status }, history, .. } = self;
+        let deadline_round = self.parameters.get_deadline_round(checkpoint.period);
+        let time_left = self.compute_time_left(deadline_round).unwrap_or_default();
+        let (confirmed_count, due_count) = self.count_proofs();
+        json!({
+            "provider": status.provider,
+            "stale_reason": self.stale_reason,
+            "collateral": status.collateral,
+            "is_collateral_low": self.describe_collateral_risk().is_some(),
+            "slash_count": history.slash_count,
+            "slashed_amount": history.slashed_amount,
+            "last_slash": history.last_slash,
+            "evicted_slots": history.evicted_slots,
+            "period": checkpoint.period,
+            "owed_count": status.owed_count,
+            "confirmed_count": confirmed_count,
+            "due_count": due_count,
+            "deadline_round": deadline_round,
+            "deadline_earliest_in_ms": time_left.as_millis(),
+            "open_challenges": status.open_challenges,
+            "challenges_at_risk": self.count_challenges_at_risk(),
+            "checkpoint": checkpoint.index,
+            "checkpoint_round": checkpoint.round,
+            "round": self.round,
+        })
+    }
+
+    fn describe_slashes(&self) -> String {
+        let SlashHistory { slash_count, slashed_amount, last_slash, .. } = self.history;
+        let Some(Slash { slot, period, .. }) = last_slash else { return "none".into() };
+        format!(
+            "{slash_count}, which took {slashed_amount} of collateral; \
+             the last is for slot {slot} in period {period}"
+        )
+    }
+
+    fn list_fields(&self) -> Vec<(&'static str, String)> {
+        let Self { account: Account { checkpoint, status }, history, round, .. } = self;
+        let (confirmed_count, due_count) = self.count_proofs();
+        let currency = match &self.stale_reason {
+            Some(reason) => format!("STALE: {reason}"),
+            None => format!("the current round is {round}"),
         };
         let mut fields = vec![
-            ("provider", provider.to_string()),
-            ("certified at", format!("round {} (the current round is {round})", checkpoint.round)),
+            ("provider", status.provider.to_string()),
+            ("certified at", format!("round {} ({currency})", checkpoint.round)),
             ("collateral", status.collateral.to_string()),
-            ("period", checkpoint.period.to_string()),
-            ("deadline", describe_deadline(deadline_round)),
-            ("proofs", format!("{confirmed_count} confirmed, {due_count} due")),
-            ("open challenges", status.open_challenges.len().to_string()),
         ];
+        fields.extend(self.describe_collateral_risk().map(|risk| ("", risk)));
+        fields.push(("slashes", self.describe_slashes()));
+        if !history.evicted_slots.is_empty() {
+            fields.push(("evicted slots", format_slots(history.evicted_slots.iter())));
+        }
+        let (open_count, at_risk_count) =
+            (status.open_challenges.len(), self.count_challenges_at_risk());
+        fields.extend([
+            ("period", checkpoint.period.to_string()),
+            (
+                "deadline",
+                self.describe_deadline(self.parameters.get_deadline_round(checkpoint.period)),
+            ),
+            ("proofs", format!("{confirmed_count} confirmed, {due_count} due")),
+            ("open challenges", format!("{open_count}, {at_risk_count} at risk")),
+        ]);
         fields.extend(status.open_challenges.iter().take(MAX_LISTED_CHALLENGES).map(|open| {
-            let &OpenChallenge { challenge, slot, earliest_deadline_round, .. } = open;
-            let deadline = describe_deadline(earliest_deadline_round);
-            ("", format!("challenge {challenge} for slot {slot}: {deadline}"))
+            let deadline = self.describe_deadline(open.earliest_deadline_round);
+            let risk = if self.is_at_risk(open) { " is AT RISK" } else { "" };
+            ("", format!("challenge {} for slot {}{risk}: {deadline}", open.challenge, open.slot))
         }));
-        print_fields(&fields)
+        fields
     }
 }

@@ -95,6 +95,10 @@ pub struct Process {
 }
 
 impl Process {
+    pub fn get_pid(&self) -> Pid {
+        Pid::from_child(&self.child)
+    }
+
     pub fn read_output(&self) -> String {
         fs::read_to_string(&self.log).unwrap()
     }

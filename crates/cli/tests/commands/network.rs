@@ -28,13 +28,25 @@ impl Network {
         proof_scheme: ProofScheme,
         configure: impl FnOnce(&mut DevnetConfig),
     ) -> Self {
+        let files = SLOT_PROVIDERS.iter().zip(0..).map(|(&provider, slot)| {
+            (ProviderId(provider), format!("slots-{provider}/{slot}"), generate_contents(slot))
+        });
+        Self::start_with_files(proof_scheme, files, configure)
+    }
+
+    /// `slot_files` has the provider, file name and contents of each slot.
+    pub fn start_with_files(
+        proof_scheme: ProofScheme,
+        slot_files: impl Iterator<Item = (ProviderId, String, Vec<u8>)>,
+        configure: impl FnOnce(&mut DevnetConfig),
+    ) -> Self {
         let (directory, seed) = (WorkingDirectory::new(), TestnetSeed(rand::random()));
-        let mut registry = seed.build_registry(2, 1, SLOT_PROVIDERS.map(ProviderId));
-        for (record, slot) in registry.slots.iter_mut().zip(0..) {
-            let contents = generate_contents(slot);
-            record.content.commitment = Digest::hash_bytes(&contents);
-            record.content.size_bytes = contents.len() as u64;
-            directory.write_file(&format!("slots-{}/{slot}", record.provider), contents);
+        let mut registry = seed.build_registry(2, 1, []);
+        for (provider, name, contents) in slot_files {
+            let (commitment, size_bytes) = (Digest::hash_bytes(&contents), contents.len() as u64);
+            let content = SlotContent { commitment, size_bytes };
+            registry.slots.push(SlotRecord { provider, content });
+            directory.write_file(&name, contents);
         }
         for (name, secret_seed) in [
             ("provider-0.key", seed.derive_provider_seed(ProviderId(0))),

@@ -1,5 +1,9 @@
 //! Provider agents on real files, and the commands that report on them.
 
+mod disks;
+mod files;
+mod reports;
+
 use std::io::{Read, Write};
 use std::net::TcpStream;
 
@@ -7,7 +11,7 @@ use proofledger_types::testnet::INITIAL_COLLATERAL;
 use proofledger_types::*;
 use rustix::process::Signal;
 
-use crate::harness::{Process, WorkingDirectory, assert_contains};
+use crate::harness::{Process, WAIT_TIMEOUT, WorkingDirectory};
 use crate::network::{Network, generate_contents};
 
 const CHALLENGE_COMMAND: &str = "challenge --customer 0 --key customer.key";
@@ -30,7 +34,7 @@ fn exactly_the_deleted_and_the_overwritten_file_are_slashed_and_explained() {
     let answered = directory.query_json(&format!("{CHALLENGE_COMMAND} --slot 3"));
     assert_eq!(answered["verdict"], "not_missing");
     agents[0].wait_for_output("deadline at risk: 1 of 3 proofs for period 1");
-    assert_contains(&fetch_metrics(&agents[0]), "proofledger_provider_owed_slots 3\n");
+    assert_eq!(fetch_metric(&agents[0], "owed_slots"), 3);
 
     assert_eq!(network.collect_slashes(1), [(1, 1, 0), (1, 4, 1)]);
     directory.write_file("slots-0/1", generate_contents(1));
@@ -45,14 +49,19 @@ fn exactly_the_deleted_and_the_overwritten_file_are_slashed_and_explained() {
     assert!(agents[0].stop_with_signal(Signal::TERM).success());
 }
 
-fn fetch_metrics(agent: &Process) -> String {
+fn get_metrics_address(agent: &Process) -> String {
     let output = agent.read_output();
-    let address = output.split("metrics at http://").nth(1).unwrap().split('/').next().unwrap();
-    let mut stream = TcpStream::connect(address).unwrap();
+    output.split("metrics at http://").nth(1).unwrap().split('/').next().unwrap().into()
+}
+
+fn fetch_metric(agent: &Process, name: &str) -> u64 {
+    let mut stream = TcpStream::connect(get_metrics_address(agent)).unwrap();
+    stream.set_read_timeout(Some(WAIT_TIMEOUT)).unwrap();
     stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
     let mut response = String::new();
     stream.read_to_string(&mut response).unwrap();
-    response
+    let prefix = format!("proofledger_provider_{name} ");
+    response.lines().find_map(|line| line.strip_prefix(&prefix)).expect(name).parse().unwrap()
 }
 
 fn check_explanations(network: &Network) {

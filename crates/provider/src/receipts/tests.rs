@@ -19,7 +19,7 @@ fn count_receipts(directory: &TempDir, challenge: u64) -> usize {
 #[test]
 fn oldest_receipts_are_deleted_at_the_size_limit() {
     let directory = TempDir::new().unwrap();
-    let mut log = ReceiptLog::open(directory.path(), 16_000).unwrap();
+    let mut log = ReceiptLog::new(directory.path(), 16_000);
     for challenge in 0..200 {
         append_receipt(&mut log, challenge);
         let segments = list_segments(&log.directory).unwrap();
@@ -36,10 +36,10 @@ proptest! {
     #[test]
     fn torn_tail_hides_no_receipt_before_or_after_it(tail: Vec<u8>) {
         let directory = TempDir::new().unwrap();
-        let mut log = ReceiptLog::open(directory.path(), 1 << 20).unwrap();
+        let mut log = ReceiptLog::new(directory.path(), 1 << 20);
         append_receipt(&mut log, 1);
         log.segment.unwrap().write_all(&tail).unwrap();
-        append_receipt(&mut ReceiptLog::open(directory.path(), 1 << 20).unwrap(), 10);
+        append_receipt(&mut ReceiptLog::new(directory.path(), 1 << 20), 10);
         prop_assert_eq!([1, 10, 2].map(|challenge| count_receipts(&directory, challenge)), [1, 1, 0]);
     }
 }

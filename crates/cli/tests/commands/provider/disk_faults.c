@@ -1,0 +1,81 @@
+// An LD_PRELOAD library. A fault applies to every path that contains "faulty", while its control
+// file exists in the working directory:
+//   hang   statx, open64, opendir and read block
+//   slow   each read takes 50 ms
+//   error  each read fails with EIO after a second
+// While the control file "full" exists, each write below "state" fails with ENOSPC.
+#define _GNU_SOURCE
+#include <dirent.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <stdarg.h>
+#include <stdbool.h>
+#include <string.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+enum { MAX_DESCRIPTORS = 1 << 20, SLOW_READ_US = 50000, POLL_INTERVAL_US = 200000 };
+enum { OTHER_FILE, FAULTY_FILE, STATE_FILE };
+
+static _Atomic char descriptor_kinds[MAX_DESCRIPTORS];
+
+static bool is_active(const char *control_file) { return access(control_file, F_OK) == 0; }
+
+// `path` is volatile because Rust probes statx with NULL, against its declaration.
+static char classify_path(const char *volatile path) {
+  if (!path) return OTHER_FILE;
+  return strstr(path, "faulty") ? FAULTY_FILE : strstr(path, "state") ? STATE_FILE : OTHER_FILE;
+}
+
+static void wait_for_disk(char kind) {
+  while (kind == FAULTY_FILE && is_active("hang")) usleep(POLL_INTERVAL_US);
+}
+
+int statx(int directory, const char *path, int flags, unsigned mask, struct statx *result) {
+  wait_for_disk(classify_path(path));
+  return syscall(SYS_statx, directory, path, flags, mask, result);
+}
+
+int open64(const char *path, int flags, ...) {
+  va_list arguments;
+  va_start(arguments, flags);
+  mode_t mode = (flags & O_CREAT) || (flags & O_TMPFILE) == O_TMPFILE ? va_arg(arguments, mode_t) : 0;
+  va_end(arguments);
+  wait_for_disk(classify_path(path));
+  int descriptor = syscall(SYS_openat, AT_FDCWD, path, flags, mode);
+  if (descriptor >= 0) descriptor_kinds[descriptor] = classify_path(path);
+  return descriptor;
+}
+
+DIR *opendir(const char *path) {
+  wait_for_disk(classify_path(path));
+  int descriptor = syscall(SYS_openat, AT_FDCWD, path, O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  return descriptor < 0 ? NULL : fdopendir(descriptor);
+}
+
+int close(int descriptor) {
+  if (descriptor >= 0) descriptor_kinds[descriptor] = OTHER_FILE;
+  return syscall(SYS_close, descriptor);
+}
+
+ssize_t read(int descriptor, void *buffer, size_t size) {
+  if (descriptor_kinds[descriptor] == FAULTY_FILE) {
+    wait_for_disk(FAULTY_FILE);
+    if (is_active("slow")) usleep(SLOW_READ_US);
+    if (is_active("error")) {
+      sleep(1);
+      errno = EIO;
+      return -1;
+    }
+  }
+  return syscall(SYS_read, descriptor, buffer, size);
+}
+
+ssize_t write(int descriptor, const void *buffer, size_t size) {
+  if (descriptor_kinds[descriptor] == STATE_FILE && is_active("full")) {
+    errno = ENOSPC;
+    return -1;
+  }
+  return syscall(SYS_write, descriptor, buffer, size);
+}

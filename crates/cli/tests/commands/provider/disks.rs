@@ -1,0 +1,169 @@
+//! A daemon whose disks fail. `disk_faults.c` injects the faults.
+
+use std::fs;
+use std::net::TcpStream;
+use std::process::Command;
+
+use proofledger_types::*;
+use rustix::process::{Resource, Rlimit};
+
+use super::{fetch_metric, get_metrics_address};
+use crate::harness::{Process, wait_until};
+use crate::network::Network;
+
+/// Slots below `faulty_count` are in `slots-0/faulty`, and the others in `intact`.
+fn start_network(
+    file_count: u32,
+    faulty_count: u32,
+    proof_scheme: ProofScheme,
+    period_rounds: u64,
+) -> Network {
+    let files = (0..file_count).map(|slot| {
+        let directory = if slot < faulty_count { "slots-0/faulty" } else { "intact" };
+        (ProviderId(0), format!("{directory}/{slot}.dat"), slot.to_le_bytes().repeat(1024))
+    });
+    Network::start_with_files(proof_scheme, files, |config| {
+        config.parameters.period_rounds = period_rounds;
+        config.parameters.response_window_rounds = period_rounds.min(600);
+        config.node_settings.insert("max_log_bytes".into(), (256 << 20).into());
+        let mut compiler = Command::new("cc");
+        let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/commands/provider/disk_faults.c");
+        compiler.args(["-shared", "-fPIC", source, "-o"]).arg(config.directory.join("faults.so"));
+        assert!(compiler.status().unwrap().success());
+    })
+}
+
+fn index_files(network: &Network) {
+    let command = "provider index slots-0 intact --provider 0 --state-directory state-0 --all";
+    network.directory.run_command(command);
+}
+
+fn start_agent(network: &Network) -> Process {
+    let arguments = "provider run --provider 0 --key provider-0.key --state-directory state-0 \
+                     --slot-directory slots-0 --slot-directory intact --metrics-address 127.0.0.1:0";
+    let mut agent = network.directory.spawn_configured(arguments, |command| {
+        command.env("LD_PRELOAD", network.directory.get_path("faults.so"));
+    });
+    agent.wait_for_output("period opened");
+    agent
+}
+
+fn fetch_period(agent: &Process) -> Period {
+    agent
+        .read_output()
+        .rsplit("period opened period=")
+        .next()
+        .unwrap()
+        .split(' ')
+        .next()
+        .unwrap()
+        .parse()
+        .unwrap()
+}
+
+fn list_missing_slots(network: &Network, period: Period) -> Vec<u32> {
+    network.wait_for_deadline(period);
+    let lines =
+        network.directory.run_command(&format!("missing --period {period} --json --validator 0"));
+    lines.lines().map(|line| line.parse().unwrap()).collect()
+}
+
+/// The fault is active before the daemon starts. Both directories get challenges.
+fn check_isolation(
+    network: &Network,
+    fault: &str,
+    faulty_count: u32,
+    period_count: Period,
+) -> Process {
+    let directory = &network.directory;
+    index_files(network);
+    directory.write_file(fault, "");
+    let agent = start_agent(network);
+    let first_period = fetch_period(&agent) + 1;
+    network.wait_for_deadline(first_period - 1);
+    for period in first_period..first_period + period_count {
+        for slot in [0, 0, 0, faulty_count - period, faulty_count, 2 * faulty_count - period] {
+            directory.run_command(&format!("{} --slot {slot} --no-wait", super::CHALLENGE_COMMAND));
+        }
+        let (faulty, intact): (Vec<_>, Vec<_>) =
+            list_missing_slots(network, period).into_iter().partition(|&slot| slot < faulty_count);
+        let [queued_count, stalled_count] =
+            ["queued_disk_tasks", "stalled_disk_tasks"].map(|name| fetch_metric(&agent, name));
+        println!(
+            "period {period}: {} faulty and {} intact slots missing, {queued_count} tasks queued, {stalled_count} stalled",
+            faulty.len(),
+            intact.len()
+        );
+        assert!(intact.is_empty() && !faulty.is_empty());
+        assert!(queued_count <= 3 * u64::from(faulty_count) + 20, "closed periods are cancelled");
+    }
+    for line in directory.run_command("missing --challenges --json --validator 0").lines() {
+        assert!(serde_json::from_str::<MissedChallenge>(line).unwrap().slot.0 < faulty_count);
+    }
+    agent
+}
+
+#[test]
+fn hung_directory_costs_no_other_slot_and_is_reported() {
+    let network = start_network(1200, 600, ProofScheme::Token, 80);
+    let mut agent = check_isolation(&network, "hang", 600, 2);
+    agent.wait_for_output(".dat hangs: a read has not returned");
+
+    let directory = &network.directory;
+    let mut scrub = directory.build_command(
+        "provider scrub --provider 0 --slot-directory slots-0 --slot-directory intact \
+         --state-directory state-0 --read-timeout-seconds 1",
+    );
+    let output = scrub.env("LD_PRELOAD", directory.get_path("faults.so")).output().unwrap();
+    let report = String::from_utf8(output.stdout).unwrap();
+    assert_eq!(report.matches("is unreadable").count(), 600);
+    assert!(report.contains("600 of 1200 slots are intact"));
+
+    fs::remove_file(directory.get_path("hang")).unwrap();
+    agent.wait_for_output("confirms every proof");
+}
+
+#[test]
+fn slow_directory_costs_no_other_slot_and_keeps_proving() {
+    let network = start_network(1200, 600, ProofScheme::Token, 80);
+    let agent = check_isolation(&network, "slow", 600, 3);
+    assert!(list_missing_slots(&network, fetch_period(&agent) - 1).len() < 600);
+}
+
+/// Set `FAULT` to `hang` or `slow`, `PROOF_SCHEME` to `merkle` or `token`, and `PERIOD_ROUNDS`.
+#[test]
+#[ignore = "takes 20 periods with 60,000 files"]
+fn faulty_directory_costs_none_of_30_000_other_slots_in_20_periods() {
+    let get_variable = |name| std::env::var(name).expect(name);
+    let proof_scheme = serde_json::from_value(get_variable("PROOF_SCHEME").into()).unwrap();
+    let period_rounds = get_variable("PERIOD_ROUNDS").parse().unwrap();
+    let network = start_network(60_000, 30_000, proof_scheme, period_rounds);
+    check_isolation(&network, &get_variable("FAULT"), 30_000, 20);
+}
+
+#[test]
+fn read_error_full_state_disk_and_idle_connections_cost_no_slot() {
+    let network = start_network(100, 1, ProofScheme::Merkle, 160);
+    let directory = &network.directory;
+    directory.write_file("error", "");
+    directory.write_file("full", "");
+    let mut agent = start_agent(&network);
+    agent.wait_for_output("Input/output error");
+    fs::remove_file(directory.get_path("error")).unwrap();
+    agent.wait_for_output("confirms every proof");
+
+    let limit = Rlimit { current: Some(256), maximum: Some(256) };
+    rustix::process::prlimit(Some(agent.get_pid()), Resource::Nofile, limit).unwrap();
+    let address = get_metrics_address(&agent);
+    let _connections: Vec<_> = (0..300).map(|_| TcpStream::connect(&address).unwrap()).collect();
+    directory.write_file("error", "");
+    let failure_count = fetch_metric(&agent, "evidence_failures_total");
+    wait_until(|| fetch_metric(&agent, "evidence_failures_total") > failure_count);
+    fs::remove_file(directory.get_path("error")).unwrap();
+    assert!(list_missing_slots(&network, fetch_period(&agent)).is_empty());
+
+    assert!(fetch_metric(&agent, "state_errors_total") >= 200);
+    let line_count = agent.read_output().matches("No space left on device").count();
+    assert!((1..=20).contains(&line_count), "{line_count} lines");
+    assert!(fs::read_dir(directory.get_path("state-0/receipts-v1")).unwrap().count() <= 2);
+}

@@ -1,0 +1,124 @@
+//! `provider index`, `provider scrub`, and how the daemon finds files.
+
+use std::ffi::OsStr;
+use std::fs;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::symlink;
+
+use proofledger_types::*;
+
+use super::fetch_metric;
+use crate::harness::{WorkingDirectory, assert_contains};
+use crate::network::{Network, generate_contents};
+
+/// Returns `slot:file` for each row.
+fn summarize_rows(table: &str) -> Vec<String> {
+    let rows = csv::Reader::from_reader(table.as_bytes()).into_records().map(Result::unwrap);
+    rows.map(|row| format!("{}:{}", &row[0], &row[4])).collect()
+}
+
+#[test]
+fn index_is_recursive_and_repeatable_and_survives_bad_entries() {
+    let directory = WorkingDirectory::new();
+    for name in ["b, \"quoted\"", "a/deep/file", ".hidden", "empty"] {
+        directory.write_file(&format!("data/{name}"), name.trim_start_matches("empty"));
+    }
+    fs::write(directory.get_path("data").join(OsStr::from_bytes(b"z\xff")), "binary name").unwrap();
+    symlink("..", directory.get_path("data/a/cycle")).unwrap();
+    let _socket =
+        std::os::unix::net::UnixListener::bind(directory.get_path("data/socket")).unwrap();
+    let command = "provider index data --provider 0 --state-directory data/state";
+    let table = directory.run_command(command);
+    let expected = [":data/a/deep/file", ":data/b, \"quoted\"", ":data/empty", ":data/z\u{fffd}"];
+    assert_eq!(summarize_rows(&table), expected);
+
+    let catalog = directory.read_file("data/state/files-v1.jsonl");
+    assert_eq!(directory.run_command(command), table);
+    assert_eq!(
+        directory.read_file("data/state/files-v1.jsonl"),
+        catalog,
+        "no file is hashed again"
+    );
+    directory.write_file("data/empty", "changed");
+    directory.assert_output(command, &format!("{},7,data/empty", Digest::hash_bytes(b"changed")));
+
+    symlink("absent", directory.get_path("data/broken")).unwrap();
+    directory.assert_error(command, "skipped data/broken: No such file");
+    let output = directory.build_command(command).output().unwrap();
+    assert_eq!(summarize_rows(str::from_utf8(&output.stdout).unwrap()), expected);
+}
+
+#[test]
+fn renumbering_leaves_no_wrong_link_and_replaces_no_other_file() {
+    let directory = WorkingDirectory::new();
+    for name in ["data/a", "data/b", "slots/9"] {
+        directory.write_file(name, name);
+    }
+    let command = "provider index data --provider 0 --link-directory slots --first-slot";
+    directory.run_command(&format!("{command} 5"));
+    assert_eq!(
+        summarize_rows(&directory.run_command(&format!("{command} 6"))),
+        ["6:data/a", "7:data/b"]
+    );
+    directory.assert_error(&format!("{command} 8"), "9 exists already");
+    assert_eq!(fs::read_dir(directory.get_path("slots")).unwrap().count(), 3);
+    for (slot, expected) in [(6, "data/a"), (7, "data/b"), (9, "slots/9")] {
+        assert_eq!(directory.read_file(&format!("slots/{slot}")), expected.as_bytes());
+    }
+}
+
+#[test]
+fn added_and_renamed_files_are_found_by_commitment_and_scrubbed() {
+    let network =
+        Network::start_with(ProofScheme::Merkle, |config| config.parameters.period_rounds = 80);
+    let directory = &network.directory;
+    let rename_file =
+        |from, to| fs::rename(directory.get_path(from), directory.get_path(to)).unwrap();
+    rename_file("slots-0/1", "slots-0/77");
+    rename_file("slots-0/0", "slots-0/1");
+    let mut agent = network.start_agent(0, "--metrics-address 127.0.0.1:0");
+    agent.wait_for_output("proved_count=3");
+
+    directory.write_file("slots-0/new/large.tar", generate_contents(6).repeat(50));
+    directory.write_file("elsewhere/small.tar", generate_contents(7));
+    let index_command = "provider index slots-0 elsewhere --provider 0";
+    let table = directory.run_command(index_command);
+    assert_eq!(summarize_rows(&table), [":elsewhere/small.tar", ":slots-0/new/large.tar"]);
+    directory.write_file("new.csv", table);
+    directory.run_command("provider index elsewhere --provider 0 --state-directory state-0");
+    let commitment = Digest::default();
+    directory.run_command(&format!(
+        "market assign --provider 1 --commitment {commitment} --size-bytes 1"
+    ));
+    let assign_command = "market assign --from-csv new.csv --validator 0";
+    directory.assert_output(assign_command, "Applied 2 operations");
+    directory.assert_output(assign_command, "Applied 0 operations");
+    assert_eq!(directory.run_command(&format!("{index_command} --validator 0")).lines().count(), 1);
+    agent.wait_for_output("proved_count=5");
+
+    let hashed_bytes = fetch_metric(&agent, "hashed_bytes_total");
+    rename_file("slots-0/new", "slots-0/old");
+    let period = fetch_metric(&agent, "period") + 1;
+    agent.wait_for_output(&format!("period={period} proved_count=5"));
+    assert_eq!(fetch_metric(&agent, "hashed_bytes_total"), hashed_bytes);
+    drop(agent);
+    check_scrub(directory);
+}
+
+fn check_scrub(directory: &WorkingDirectory) {
+    let command = "provider scrub --provider 0 --slot-directory slots-0";
+    directory
+        .assert_output(&format!("{command} --slot-directory elsewhere"), "5 of 5 slots are intact");
+    let mut contents = directory.read_file("slots-0/old/large.tar");
+    contents[1_000_000] ^= 1;
+    directory.write_file("slots-0/old/large.tar", contents);
+    fs::remove_file(directory.get_path("slots-0/2")).unwrap();
+    let output =
+        directory.build_command(&format!("{command} --state-directory state-0")).output().unwrap();
+    assert_eq!(output.status.code(), Some(1));
+    for expected in
+        ["slot 2 is missing", "slot 8 is damaged", "old/large.tar: it has", "3 of 5 slots"]
+    {
+        assert_contains(str::from_utf8(&output.stdout).unwrap(), expected);
+    }
+}

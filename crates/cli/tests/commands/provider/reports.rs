@@ -1,0 +1,81 @@
+//! What the log, the metrics and `provider status` tell a provider.
+
+use proofledger_types::testnet::INITIAL_COLLATERAL;
+use proofledger_types::*;
+use serde_json::json;
+
+use super::{CHALLENGE_COMMAND, fetch_metric};
+use crate::harness::wait_until;
+use crate::network::Network;
+
+const METRICS_OPTION: &str = "--metrics-address 127.0.0.1:0";
+const STATUS_COMMAND: &str = "provider status --provider 0";
+
+#[test]
+fn slashes_and_evictions_during_an_outage_are_reported() {
+    let network = Network::start_with(ProofScheme::Token, |config| {
+        (config.parameters.period_rounds, config.parameters.eviction_miss_count) = (60, 2);
+    });
+    let directory = &network.directory;
+    let mut agent = network.start_agent(0, "");
+    agent.wait_for_output("proved_count=3");
+    wait_until(|| {
+        std::fs::read(directory.get_path("state-0/account-v1.json"))
+            .is_ok_and(|bytes| !bytes.is_empty())
+    });
+    drop(agent);
+    wait_until(|| directory.query_json(STATUS_COMMAND)["evicted_slots"] == json!([0, 1, 2]));
+    let slash_count = directory.query_json(STATUS_COMMAND)["slash_count"].as_u64().unwrap();
+    let amount = 100 * slash_count;
+
+    let mut agent = network.start_agent(0, METRICS_OPTION);
+    agent.wait_for_output("of collateral, for slots 0, 1, 2");
+    agent.wait_for_output(&format!(" to {}", INITIAL_COLLATERAL - amount));
+    agent.wait_for_output("evicted after 2 consecutive missing proofs: slots 0, 1, 2");
+    let names = ["slashes", "slashed_amount", "evicted_slots", "status_stale"];
+    assert_eq!(names.map(|name| fetch_metric(&agent, name)), [slash_count, amount, 3, 0]);
+    assert!(fetch_metric(&agent, "missed_obligations_total") >= 6);
+    directory.assert_output(STATUS_COMMAND, &format!("{slash_count}, which took {amount}"));
+    directory.assert_output(STATUS_COMMAND, "evicted slots    0, 1, 2");
+}
+
+#[test]
+fn challenge_at_risk_low_collateral_and_a_stale_status_are_reported() {
+    let mut network = Network::start_with(ProofScheme::Token, |config| {
+        config.parameters.response_window_rounds = 200;
+        config.parameters.slash_amount = INITIAL_COLLATERAL / 2;
+    });
+    let directory = &network.directory;
+    std::fs::remove_file(directory.get_path("slots-0/1")).unwrap();
+    let mut agent = network.start_agent(0, METRICS_OPTION);
+    directory.run_command(&format!("{CHALLENGE_COMMAND} --slot 1 --no-wait"));
+    agent.wait_for_output("challenge 0 for slot 1 is at risk");
+    assert_eq!(
+        ["challenges_at_risk", "collateral_low"].map(|name| fetch_metric(&agent, name)),
+        [1, 1]
+    );
+    directory.assert_output(STATUS_COMMAND, "challenge 0 for slot 1 is AT RISK");
+    directory.assert_output(STATUS_COMMAND, "collateral is low");
+    agent.wait_for_output("collateral is low");
+    agent.wait_for_output("found no file of 21000 bytes");
+
+    (0..2).for_each(|index| network.devnet.get_validator(ValidatorIndex(index)).kill().unwrap());
+    wait_until(|| directory.run_command(STATUS_COMMAND).contains("STALE"));
+    (2..4).for_each(|index| network.devnet.get_validator(ValidatorIndex(index)).kill().unwrap());
+    wait_until(|| fetch_metric(&agent, "status_stale") == 1);
+}
+
+#[test]
+fn genesis_of_another_chain_is_reported() {
+    let network = Network::start(ProofScheme::Token);
+    let mut genesis = network.devnet.chain().genesis().clone();
+    genesis.parameters.slash_amount += 1;
+    files::write_json(&network.directory.get_path("other.json"), &genesis).unwrap();
+    let expected = "the genesis file is of another chain";
+    let mut agent = network.start_agent(0, &format!("{METRICS_OPTION} --genesis other.json"));
+    agent.wait_for_output(expected);
+    assert_eq!(["wrong_chain", "status_stale"].map(|name| fetch_metric(&agent, name)), [1, 1]);
+    for command in [STATUS_COMMAND, "provider slots --provider 0", "provider list"] {
+        network.directory.assert_error(&format!("{command} --genesis other.json"), expected);
+    }
+}

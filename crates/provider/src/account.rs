@@ -1,0 +1,204 @@
+//! Reports slashes, collateral, evictions and challenges at risk.
+//!
+//! They come from the ledger and not from the session, so they cover the daemon's own outages.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use proofledger_client::{Client, ProviderSession, SessionProgress};
+use proofledger_types::api::CertifiedStatus;
+use proofledger_types::{Amount, Checkpoint, Digest, ProviderId, ProviderStatus, files};
+use serde::{Deserialize, Serialize};
+use tokio::task::JoinHandle;
+use tracing::{debug, error, warn};
+
+use crate::log_limit::LogLimit;
+use crate::metrics::Metrics;
+use crate::observer::Observer;
+use crate::risk::{describe_collateral_risk, is_challenge_at_risk};
+use crate::slashes::{SlashHistory, format_slots};
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+
+/// What has been reported. If the file is lost, old slashes are reported again.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+struct ReportedState {
+    chain_id: Digest,
+    provider: ProviderId,
+    next_slash_sequence: u64,
+    collateral: Amount,
+}
+
+pub struct AccountMonitor<'a> {
+    client: &'a Client,
+    observer: &'a Observer,
+    metrics: &'a Metrics,
+    history: SlashHistory,
+    reported: ReportedState,
+    state_file: PathBuf,
+    state_write: Option<JoinHandle<()>>,
+    log_limit: LogLimit,
+}
+
+impl<'a> AccountMonitor<'a> {
+    pub fn new(
+        client: &'a Client,
+        provider: ProviderId,
+        state_directory: &Path,
+        observer: &'a Observer,
+        metrics: &'a Metrics,
+    ) -> Self {
+        let (chain_id, state_file) = (client.chain().id(), state_directory.join("account-v1.json"));
+        let reported = files::read_json::<ReportedState>(&state_file)
+            .ok()
+            .filter(|state| (state.chain_id, state.provider) == (chain_id, provider))
+            .unwrap_or(ReportedState { chain_id, provider, next_slash_sequence: 0, collateral: 0 });
+        let (history, state_write, log_limit) = Default::default();
+        Self { client, observer, metrics, history, reported, state_file, state_write, log_limit }
+    }
+
+    /// Queries the validators in turn, and only when the session's status shows a reason to.
+    pub async fn monitor_account(mut self, session: &ProviderSession) -> Infallible {
+        let validators: Vec<_> = self.client.chain().committee().iter_validators().collect();
+        let mut query_count = self.reported.provider.to_usize();
+        let mut checked: Option<SessionProgress> = None;
+        loop {
+            tokio::time::sleep(CHECK_INTERVAL).await;
+            let Some(progress) = session.get_progress() else { continue };
+            if checked.is_some_and(|checked| !needs_check(&checked, &progress)) {
+                continue;
+            }
+            query_count += 1;
+            let client = self.client.with_first_choice(validators[query_count % validators.len()]);
+            let previous = self.reported;
+            match self.check_account(&client, &progress).await {
+                Ok(()) => checked = Some(progress),
+                Err(error) => debug!(%error, "cannot check the account"),
+            }
+            if self.reported != previous {
+                self.write_state();
+            }
+        }
+    }
+
+    fn write_state(&mut self) {
+        if self.state_write.as_ref().is_none_or(JoinHandle::is_finished) {
+            let (path, state, metrics) =
+                (self.state_file.clone(), self.reported, self.metrics.clone());
+            self.state_write = Some(tokio::task::spawn_blocking(move || {
+                metrics
+                    .report_state_result(files::write_json(&path, &state).context("cannot write"));
+            }));
+        }
+    }
+
+    async fn check_account(&mut self, client: &Client, progress: &SessionProgress) -> Result<()> {
+        self.report_collateral(progress);
+        let CertifiedStatus { certified, statuses } =
+            client.get_certified_status(&[self.reported.provider]).await?;
+        let (checkpoint, min_round) = (certified.checkpoint, progress.certified_round);
+        ensure!(checkpoint.commit_round >= min_round, "the status precedes round {min_round}");
+        self.report_challenges(&checkpoint, &statuses.first().context("no status")?.status);
+        self.report_slashes(client, &checkpoint).await?;
+        self.report_evictions(client, progress).await
+    }
+
+    fn report_collateral(
+        &mut self,
+        &SessionProgress { collateral, owed_count, .. }: &SessionProgress,
+    ) {
+        let previous = std::mem::replace(&mut self.reported.collateral, collateral);
+        if collateral < previous {
+            warn!("collateral fell by {}, from {previous} to {collateral}", previous - collateral);
+        }
+        let risk =
+            describe_collateral_risk(self.client.chain().parameters(), collateral, owed_count);
+        self.metrics.collateral_low.set(risk.is_some().into());
+        if let Some(risk) = risk.filter(|risk| self.log_limit.admit_line(risk)) {
+            warn!("{risk}");
+        }
+    }
+
+    fn report_challenges(&self, checkpoint: &Checkpoint, status: &ProviderStatus) {
+        let (parameters, round) = (self.client.chain().parameters(), checkpoint.commit_round);
+        let mut at_risk = status
+            .open_challenges
+            .iter()
+            .filter(|open| is_challenge_at_risk(parameters, open, round));
+        let challenge_count = at_risk.clone().count();
+        self.metrics.challenges_at_risk.set(challenge_count as u64);
+        let Some(first) = at_risk.next() else { return };
+        let line = format!(
+            "challenge {} for slot {} is at risk: no response has counted, and its deadline can be round {}",
+            first.challenge, first.slot, first.earliest_deadline_round
+        );
+        if self.log_limit.admit_line(&line) {
+            warn!(challenge_count, round, "{line}");
+        }
+    }
+
+    async fn report_slashes(&mut self, client: &Client, checkpoint: &Checkpoint) -> Result<()> {
+        let Self { history, reported, metrics, observer, .. } = self;
+        let (mut count, mut amount, mut slots, mut periods) =
+            (0, 0u64, BTreeSet::new(), BTreeSet::new());
+        let fetch =
+            history.fetch_slashes(client, reported.provider, checkpoint.slash_count, |slash| {
+                if slash.sequence >= reported.next_slash_sequence {
+                    (count, amount) = (count + 1, amount.saturating_add(slash.amount));
+                    slots.insert(slash.slot);
+                    periods.insert(slash.period);
+                    // The session counts the misses of the periods that it opened.
+                    metrics
+                        .missed_obligations
+                        .inc_by((!observer.has_opened_period(slash.period)).into());
+                }
+            });
+        let result = fetch.await;
+        reported.next_slash_sequence =
+            reported.next_slash_sequence.max(history.get_next_sequence());
+        metrics.slashes.set(history.slash_count);
+        metrics.slashed_amount.set(history.slashed_amount);
+        metrics.recently_slashed.set(history.is_recently_slashed(checkpoint.period).into());
+        if let (Some(first_period), Some(last_period)) = (periods.first(), periods.last()) {
+            error!(
+                first_period,
+                last_period,
+                "{count} slashes took {amount} of collateral, for slots {}; see `proofledger slashes --provider {}`",
+                format_slots(slots.iter()),
+                reported.provider
+            );
+        }
+        Ok(result?)
+    }
+
+    async fn report_evictions(
+        &mut self,
+        client: &Client,
+        progress: &SessionProgress,
+    ) -> Result<()> {
+        let period = progress.period;
+        let owed_slots =
+            self.observer.get_owed_slots(period).context("the owed slots are unknown")?;
+        let evicted = self.history.update_evictions(client, period, &owed_slots).await?;
+        self.metrics.evicted_slots.set(self.history.evicted_slots.len() as u64);
+        if !evicted.is_empty() {
+            error!(
+                "evicted after {} consecutive missing proofs: slots {}; only the marketplace can assign them again",
+                client.chain().parameters().eviction_miss_count,
+                format_slots(evicted.iter())
+            );
+        }
+        Ok(())
+    }
+}
+
+/// At zero collateral, a slash changes nothing in the status.
+fn needs_check(checked: &SessionProgress, current: &SessionProgress) -> bool {
+    current.certified_round > checked.certified_round
+        && ((current.period, current.collateral) != (checked.period, checked.collateral)
+            || current.collateral == 0
+            || current.open_challenge_count + checked.open_challenge_count > 0)
+}

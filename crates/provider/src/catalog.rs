@@ -1,0 +1,140 @@
+//! The catalog: one JSON line for each version of a file that was hashed.
+//!
+//! `provider index` and the daemon append to it concurrently. It is a cache, so appends are not
+//! synced and damaged lines are skipped.
+
+use std::collections::HashSet;
+use std::ffi::OsStr;
+use std::fs::{self, File, Metadata};
+use std::io::{self, BufRead, BufReader, BufWriter, Seek, SeekFrom, Write};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use proofledger_types::Digest;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+/// The metadata that changes when a file is written or replaced.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct FileVersion {
+    pub size_bytes: u64,
+    inode: u64,
+    mtime: (i64, i64),
+    ctime: (i64, i64),
+}
+
+impl From<&Metadata> for FileVersion {
+    fn from(metadata: &Metadata) -> Self {
+        Self {
+            size_bytes: metadata.len(),
+            inode: metadata.ino(),
+            mtime: (metadata.mtime(), metadata.mtime_nsec()),
+            ctime: (metadata.ctime(), metadata.ctime_nsec()),
+        }
+    }
+}
+
+impl FileVersion {
+    /// Returns the part that a rename does not change.
+    pub fn without_ctime(self) -> Self {
+        Self { ctime: (0, 0), ..self }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileRecord {
+    #[serde(serialize_with = "serialize_path", deserialize_with = "deserialize_path")]
+    pub path: Arc<Path>,
+    pub commitment: Digest,
+    pub version: FileVersion,
+}
+
+/// A path that is not UTF-8 is an array of bytes.
+fn serialize_path<S: Serializer>(path: &Path, serializer: S) -> Result<S::Ok, S::Error> {
+    match path.to_str() {
+        Some(text) => serializer.serialize_str(text),
+        None => serializer.serialize_bytes(path.as_os_str().as_bytes()),
+    }
+}
+
+fn deserialize_path<'a, D: Deserializer<'a>>(deserializer: D) -> Result<Arc<Path>, D::Error> {
+    let bytes = std::ffi::CString::deserialize(deserializer)?;
+    Ok(Path::new(OsStr::from_bytes(bytes.as_bytes())).into())
+}
+
+/// How much of the catalog a reader has seen.
+#[derive(Default)]
+pub struct CatalogCursor {
+    inode: u64,
+    offset: u64,
+}
+
+pub struct Catalog {
+    path: PathBuf,
+}
+
+impl Catalog {
+    pub fn new(state_directory: &Path) -> Self {
+        Self { path: state_directory.join("files-v1.jsonl") }
+    }
+
+    /// The lock excludes appends during a compaction. It is released when the file is dropped.
+    fn open_lock_file(&self) -> io::Result<File> {
+        File::options().append(true).create(true).open(self.path.with_extension("lock"))
+    }
+
+    pub fn append_record(&self, record: &FileRecord) -> Result<()> {
+        let append_line = || -> io::Result<()> {
+            let lock_file = self.open_lock_file()?;
+            lock_file.lock_shared()?;
+            let line = serde_json::to_string(record)? + "\n";
+            File::options().append(true).create(true).open(&self.path)?.write_all(line.as_bytes())
+        };
+        append_line().with_context(|| format!("cannot write to {}", self.path.display()))
+    }
+
+    /// Returns the records after `cursor`, oldest first. After a compaction it returns all.
+    pub fn read_records(&self, cursor: &mut CatalogCursor) -> Result<Vec<FileRecord>> {
+        let mut read_lines = || -> io::Result<Vec<FileRecord>> {
+            let mut file = match File::open(&self.path) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
+                result => result?,
+            };
+            let metadata = file.metadata()?;
+            if metadata.ino() != cursor.inode || metadata.len() < cursor.offset {
+                *cursor = CatalogCursor { inode: metadata.ino(), offset: 0 };
+            }
+            file.seek(SeekFrom::Start(cursor.offset))?;
+            let (mut reader, mut line, mut records) =
+                (BufReader::new(file), Vec::new(), Vec::new());
+            while reader.read_until(b'\n', &mut line)? > 0 && line.ends_with(b"\n") {
+                cursor.offset += line.len() as u64;
+                records.extend(serde_json::from_slice::<FileRecord>(&line));
+                line.clear();
+            }
+            Ok(records)
+        };
+        read_lines().with_context(|| format!("cannot read {}", self.path.display()))
+    }
+
+    /// Rewrites the catalog without `obsolete` commitments and superseded records.
+    pub fn compact_records(&self, obsolete: &HashSet<Digest>) -> Result<()> {
+        let lock_file = self.open_lock_file()?;
+        lock_file.lock()?;
+        let records = self.read_records(&mut CatalogCursor::default())?;
+        let mut seen = HashSet::new();
+        let mut newest_first: Vec<_> = records.iter().rev().collect();
+        newest_first.retain(|&record| {
+            !obsolete.contains(&record.commitment) && seen.insert((&record.path, record.commitment))
+        });
+        let partial_path = self.path.with_extension("partial");
+        let mut writer = BufWriter::new(File::create(&partial_path)?);
+        for record in newest_first.iter().rev() {
+            writeln!(writer, "{}", serde_json::to_string(record)?)?;
+        }
+        writer.into_inner()?.sync_all()?;
+        Ok(fs::rename(partial_path, &self.path)?)
+    }
+}

@@ -1,0 +1,77 @@
+//! Where the content of a slot may be. Every entry is a hint, which a proof verifies.
+
+use std::collections::{HashMap, HashSet};
+use std::path::Path;
+use std::sync::Arc;
+
+use proofledger_types::{Digest, SlotId};
+
+use crate::catalog::{FileRecord, FileVersion};
+
+/// The most paths that are kept for one commitment, and for one slot name.
+const MAX_PATH_COUNT: usize = 4;
+
+/// Its size is proportional to that of the catalog and the slot directories.
+#[derive(Default)]
+pub struct FileIndex {
+    latest_records: HashMap<Arc<Path>, FileRecord>,
+    /// A damaged file stays under its old commitment, whose tree still opens the intact chunks.
+    paths_by_commitment: HashMap<Digest, Vec<Arc<Path>>>,
+    commitments_by_version: HashMap<FileVersion, Digest>,
+    paths_by_name: HashMap<SlotId, Vec<Arc<Path>>>,
+}
+
+fn move_to_front(paths: &mut Vec<Arc<Path>>, path: &Arc<Path>) {
+    if paths.first() != Some(path) {
+        paths.retain(|other| other != path);
+        paths.truncate(MAX_PATH_COUNT - 1);
+        paths.insert(0, path.clone());
+    }
+}
+
+impl Extend<FileRecord> for FileIndex {
+    fn extend<I: IntoIterator<Item = FileRecord>>(&mut self, records: I) {
+        for record in records {
+            let FileRecord { commitment, version, .. } = record;
+            move_to_front(self.paths_by_commitment.entry(commitment).or_default(), &record.path);
+            self.commitments_by_version.insert(version.without_ctime(), commitment);
+            self.latest_records.insert(record.path.clone(), record);
+        }
+    }
+}
+
+impl FileIndex {
+    /// Records that `path`, or a link to it, is named by the identifier of `slot`.
+    pub fn insert_name(&mut self, slot: SlotId, path: &Arc<Path>) {
+        move_to_front(self.paths_by_name.entry(slot).or_default(), path);
+    }
+
+    pub fn get_record(&self, path: &Path) -> Option<&FileRecord> {
+        self.latest_records.get(path)
+    }
+
+    pub fn get_paths(&self, commitment: Digest) -> &[Arc<Path>] {
+        self.paths_by_commitment.get(&commitment).map_or(&[], Vec::as_slice)
+    }
+
+    /// Returns the commitment of a file that is unchanged, or only renamed, since it was hashed.
+    pub fn find_commitment(&self, path: &Path, version: FileVersion) -> Option<Digest> {
+        match self.get_record(path) {
+            Some(record) => (record.version == version).then_some(record.commitment),
+            None => self.commitments_by_version.get(&version.without_ctime()).copied(),
+        }
+    }
+
+    /// Returns the files to try for `slot`, the most likely first.
+    pub fn list_candidates(&self, slot: SlotId, commitment: Digest) -> Vec<Arc<Path>> {
+        let hashed = self.get_paths(commitment);
+        let named = self.paths_by_name.get(&slot).into_iter().flatten();
+        hashed.iter().chain(named.filter(|path| !hashed.contains(path))).cloned().collect()
+    }
+
+    pub fn remove_commitments(&mut self, obsolete: &HashSet<Digest>) {
+        self.latest_records.retain(|_, record| !obsolete.contains(&record.commitment));
+        self.paths_by_commitment.retain(|commitment, _| !obsolete.contains(commitment));
+        self.commitments_by_version.retain(|_, commitment| !obsolete.contains(commitment));
+    }
+}

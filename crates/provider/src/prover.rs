@@ -1,0 +1,183 @@
+//! Turns the session's evidence requests into disk tasks.
+
+mod search;
+
+use std::convert::Infallible;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use parking_lot::Mutex;
+use proofledger_client::{EvidenceError, EvidenceRequest, EvidenceScheduler};
+use proofledger_types::{OwedSlot, Round};
+
+use self::search::SearchState;
+use crate::catalog::CatalogCursor;
+use crate::cleanup::remove_obsolete_state;
+use crate::log_limit::LogLimit;
+use crate::scheduler::{DiskScheduler, IoTimer, STALL_CHECK_INTERVAL, Task, TaskClass, TaskCounts};
+use crate::slot_files::{SampleError, SlotFiles};
+
+const SHORT_TASK_LIMITS: TaskCounts = TaskCounts { running: 1024, active: 32 };
+/// Each holds a tree of up to 128 MiB in memory.
+const LONG_TASK_LIMITS: TaskCounts = TaskCounts { running: 16, active: 8 };
+/// A hung task holds two descriptors, and sockets need the rest.
+const DESCRIPTORS_PER_THREAD: u64 = 4;
+const CANCELLATION_INTERVAL: Duration = Duration::from_secs(2);
+const HUNG_CALL_DURATION: Duration = Duration::from_secs(3);
+
+pub struct Prover {
+    files: SlotFiles,
+    slot_directories: Vec<PathBuf>,
+    scheduler: Arc<DiskScheduler>,
+    /// Locked before `files.index`. No request is completed or dropped under either lock.
+    search: Mutex<SearchState>,
+    catalog_cursor: Mutex<CatalogCursor>,
+    is_cleaning_up: AtomicBool,
+    weak_self: Weak<Self>,
+}
+
+/// One attempt to build evidence from the first of `candidates`.
+struct SampleTask {
+    prover: Arc<Prover>,
+    request: EvidenceRequest,
+    candidates: Vec<Arc<Path>>,
+    class: TaskClass,
+    /// Why the earlier candidates failed.
+    failures: Vec<String>,
+}
+
+impl SampleTask {
+    fn into_entry(self) -> (Arc<Path>, Round, Self) {
+        (self.candidates[0].clone(), self.request.deadline_round(), self)
+    }
+
+    fn requeue_as(self, class: TaskClass) {
+        let scheduler = self.prover.scheduler.clone();
+        scheduler.push_tasks(class, vec![Self { class, ..self }.into_entry()]);
+    }
+}
+
+impl Task for SampleTask {
+    fn is_cancelled(&self) -> bool {
+        self.request.is_cancelled()
+    }
+
+    fn run(mut self: Box<Self>, timer: &IoTimer) {
+        let (slot, statement) = (self.request.slot(), *self.request.statement());
+        let (prover, path) = (&self.prover, &self.candidates[0]);
+        let error = match prover.files.sample_file(path, slot, &statement, self.class, timer) {
+            Ok(Some(evidence)) => {
+                prover.search.lock().record_success(statement.content);
+                return self.request.complete(Ok(evidence));
+            }
+            Ok(None) => return self.requeue_as(TaskClass::Long),
+            Err(error) => error,
+        };
+        if matches!(error, SampleError::NotRegular | SampleError::WrongSize { .. }) {
+            prover.search.lock().record_wrong_name(slot);
+        }
+        self.failures.push(format!("{}: {error}", self.candidates.remove(0).display()));
+        if !self.candidates.is_empty() {
+            return self.requeue_as(TaskClass::Short);
+        }
+        prover.search.lock().record_failure(statement.content);
+        self.request.complete(Err(EvidenceError::Failed(self.failures.join("; "))));
+    }
+}
+
+impl EvidenceScheduler for Prover {
+    fn schedule_requests(&self, requests: Vec<EvidenceRequest>) {
+        let Some(prover) = self.weak_self.upgrade().filter(|_| !requests.is_empty()) else {
+            return;
+        };
+        let mut tasks = Vec::with_capacity(requests.len());
+        for request in requests {
+            let (content, mut search) = (request.statement().content, self.search.lock());
+            let mut candidates =
+                self.files.index.lock().list_candidates(request.slot(), content.commitment);
+            candidates.sort_by_cached_key(|path| self.scheduler.is_stalled(path));
+            let Some(path) = candidates.first() else {
+                search.add_waiting_request(request);
+                continue;
+            };
+            // The operator may have added a copy of the hung file.
+            if self.scheduler.is_stalled(path) {
+                search.record_failure(content);
+            }
+            let (prover, class, failures) = (prover.clone(), TaskClass::Short, Vec::new());
+            tasks.push(SampleTask { prover, request, candidates, class, failures }.into_entry());
+        }
+        self.scheduler.push_tasks(TaskClass::Short, tasks);
+    }
+}
+
+impl Prover {
+    pub fn new(
+        files: SlotFiles,
+        slot_directories: Vec<PathBuf>,
+        descriptor_limit: u64,
+    ) -> Arc<Self> {
+        let mut short_limits = SHORT_TASK_LIMITS;
+        let max_thread_count = (descriptor_limit / DESCRIPTORS_PER_THREAD) as usize;
+        short_limits.running = short_limits.running.min(max_thread_count);
+        Arc::new_cyclic(|weak_self| Self {
+            files,
+            slot_directories,
+            scheduler: DiskScheduler::new(short_limits, LONG_TASK_LIMITS),
+            search: Mutex::default(),
+            catalog_cursor: Mutex::default(),
+            is_cleaning_up: AtomicBool::new(false),
+            weak_self: weak_self.clone(),
+        })
+    }
+
+    pub fn open_period(self: &Arc<Self>, owed_slots: Arc<[OwedSlot]>) {
+        self.search.lock().open_period(owed_slots.clone());
+        self.scheduler.remove_unused_paths(&self.slot_directories);
+        if self.is_cleaning_up.swap(true, Relaxed) {
+            return;
+        }
+        let prover = self.clone();
+        tokio::task::spawn_blocking(move || {
+            let result =
+                remove_obsolete_state(&prover.files, &prover.slot_directories, &owed_slots);
+            prover
+                .files
+                .metrics
+                .report_state_result(result.context("cannot remove obsolete trees"));
+            prover.is_cleaning_up.store(false, Relaxed);
+        });
+    }
+
+    /// Drives the timeouts of the scheduler and the search, and reports hung files.
+    pub async fn run_timers(self: &Arc<Self>) -> Infallible {
+        let (metrics, log_limit) = (&self.files.metrics, LogLimit::default());
+        let mut cancelled_at = Instant::now();
+        loop {
+            tokio::time::sleep(STALL_CHECK_INTERVAL).await;
+            self.advance_search();
+            if cancelled_at.elapsed() > CANCELLATION_INTERVAL {
+                self.scheduler.remove_cancelled_tasks();
+                cancelled_at = Instant::now();
+            }
+            let statistics = self.scheduler.detect_stalls();
+            metrics.queued_disk_tasks.set(statistics.queued_count as u64);
+            metrics.stalled_disk_tasks.set(statistics.stalled_count as u64);
+            let (duration, path) = statistics.longest_call.unzip();
+            metrics.longest_disk_call_seconds.set(duration.unwrap_or_default().as_secs());
+            if let Some(path) = path.filter(|_| duration > Some(HUNG_CALL_DURATION))
+                && log_limit.admit_line(&path.to_string_lossy())
+            {
+                tracing::warn!(
+                    stalled_count = statistics.stalled_count,
+                    "{} hangs: a read has not returned for {:.0?}; check its disk",
+                    path.display(),
+                    duration.unwrap_or_default()
+                );
+            }
+        }
+    }
+}
