@@ -43,7 +43,7 @@ fail with 1.4 s, which is longer than their whole response window.
 | Idle validators refused 224 challenges as `overloaded` in one partition, and 121 behind slow links | Challenges were shed when the own block was 600 ms late, which any slow quorum causes | Only the queue and the evaluation delay count. Both runs now refuse none, and `overload.toml` still sheds 75,000 and passes. |
 | A receipted response was never confirmed | When rounds jumped from 20 ms to 1 s, the session took a streamed challenge for invented and forgot it | The entry is suspended, and expires by rounds instead of time. The regression test then found the reverse: a forgotten, finished challenge was confirmed twice. |
 | Two submissions were confirmed with no receipt | Not determined. Two paths lead there: a verdict ended the retries after a lost answer, and the recorder ignored a receipt for a copy. | Both were fixed. |
-| Challenge p99 of 12.6 s with 5 of 16 validators equivocating | Probably: an excluded validator accepts challenges that it cannot order, and a customer's hedge is never urgent | Not fixed. Nobody is slashed by it. |
+| Challenge p99 of 12.6 s with 5 of 16 validators equivocating | An excluded validator accepts challenges that it cannot order, and only receipts counted toward its health | See [challenge-failover.md](challenge-failover.md). |
 | Unanswered challenges in stalls of 35 and 40 s | `retry_timeout` is 30 s | By design |
 
 ## An exclusion that only some validators share
