@@ -94,10 +94,15 @@ fn verified_export_equals_the_honest_one_and_refuses_an_altered_one() {
     }
     assert_eq!(explain_slash("one-altered.json"), json!(slash));
     directory.assert_output("slashes --json --validator 0 --genesis one-altered.json", &export);
-    for endpoint in ["verdict", "explanation"] {
-        let response = network.fetch_response(0, &format!("/v1/periods/0/slots/4/{endpoint}"));
+    for (path, expected) in [
+        ("/v1/periods/0/slots/4/verdict", "Valid slash"),
+        ("/v1/periods/0/slots/5/explanation", "Valid slash"),
+        ("/v1/challenges/0/verdict", "Valid slash"),
+        ("/v1/certified-status?providers=0,1", "Valid status: provider 1"),
+    ] {
+        let response = network.fetch_response(0, path);
         directory.write_file("body", response.split_once("\r\n\r\n").unwrap().1);
-        directory.assert_output("verify body", "Valid slash");
+        directory.assert_output("verify body", expected);
     }
 
     // Only a page holds two checkpoints in a row. The pattern ends with the second one's round.
