@@ -55,7 +55,8 @@ impl Pacing {
     }
 
     pub fn is_stalled(&self, now: Duration, parameters: &Parameters) -> bool {
-        let timeout = STALL_TIMEOUT + parameters.min_round_interval();
+        // A slow round must not count as a stall, or slow rounds would never end.
+        let timeout = STALL_TIMEOUT.max(2 * self.slow_interval) + parameters.min_round_interval();
         self.progress.is_none_or(|(_, reached_at)| now >= reached_at + timeout)
     }
 
@@ -105,4 +106,13 @@ impl<Ticket> Sequencer<Ticket> {
     pub(super) fn is_congested(&self, now: Duration) -> bool {
         self.evaluation.get_delay(now) > CONGESTION_DELAY
     }
+}
+
+#[test]
+fn slow_rounds_end_with_a_leader_timeout_above_the_stall_timeout() {
+    let (leader_timeout, parameters) = (2 * STALL_TIMEOUT, Parameters::default());
+    let mut pacing = Pacing::new(leader_timeout);
+    (1..20)
+        .for_each(|round| pacing.observe_round(round * leader_timeout, round.into(), &parameters));
+    assert_eq!(pacing.last_slow_round, 1 + SLOW_ROUNDS_AFTER_STALL);
 }
