@@ -82,10 +82,7 @@ impl Flood {
             ("malformed messages", Frame::new(&[u8::MAX])),
             ("duplicate blocks", encode_consensus(duplicate)),
             ("invalid signatures", encode_consensus(Message::Block(forged.clone()))),
-            (
-                "unsolicited responses",
-                encode_consensus(Message::FetchResponse(vec![forged; 50_000])),
-            ),
+            ("unsolicited responses", encode_consensus(Message::FetchResponse(vec![forged; 2048]))),
             ("fetch requests", encode_consensus(Message::FetchRequest(vec![query; 2]))),
             ("chunk requests", encode_request(SyncRequest::Chunk { blob, offset: 0 })),
         ]

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use proofledger_types::{Chain, Round, SigningKey, ValidatorIndex};
 
 use crate::dag::ResolvedBlock;
-use crate::fetch_server::{FetchServer, select_history, select_queried};
+use crate::fetch_server::{build_response, select_history, select_queried};
 use crate::intake::Intake;
 use crate::pacemaker::{MAX_UNCOMMITTED_ROUNDS, Pacemaker};
 use crate::restore::restore_dag;
@@ -37,7 +37,6 @@ pub struct Consensus {
     signing_key: SigningKey,
     view: View,
     intake: Intake,
-    fetch_server: FetchServer,
     pacemaker: Pacemaker,
     unsynced_proposal: Option<ResolvedBlock>,
     rebroadcast_at: Duration,
@@ -68,7 +67,6 @@ impl Consensus {
             signing_key: config.signing_key,
             view,
             intake: Intake::new(validator_count),
-            fetch_server: FetchServer::new(validator_count),
             pacemaker: Pacemaker::new(validator_count, config.leader_timeout),
             unsynced_proposal: None,
             rebroadcast_at: now + REBROADCAST_INTERVAL,
@@ -80,7 +78,7 @@ impl Consensus {
     /// Handles a message from the authenticated committee member `from`. Blocks are only queued
     /// for [`Self::advance`], and invalid ones are dropped.
     pub fn handle_message(&mut self, now: Duration, from: ValidatorIndex, message: Message) {
-        let (dag, server) = (&self.view.dag, &mut self.fetch_server);
+        let dag = &self.view.dag;
         let limits = self.view.chain.limits();
         match message {
             Message::Block(envelope) => self.queue_block(now, from, envelope, false),
@@ -93,13 +91,8 @@ impl Consensus {
             Message::FetchRequest(mut queries) => {
                 queries.truncate(limits.fetch_queries);
                 let nodes = select_queried(dag, queries);
-                self.view.events.extend(server.build_response(
-                    now,
-                    dag,
-                    from,
-                    limits.fetch_response_bytes,
-                    nodes,
-                ));
+                let message = build_response(dag, limits.fetch_response_bytes, nodes);
+                self.view.events.push_back(Event::Send { to: from, message });
             }
             Message::Floor(floor) => _ = self.view.record_floor(from, floor),
             Message::Equivocation(proof) => {
@@ -112,13 +105,8 @@ impl Consensus {
             }
             Message::HistoryRequest { known_rounds } => {
                 let nodes = select_history(dag, known_rounds);
-                self.view.events.extend(server.build_response(
-                    now,
-                    dag,
-                    from,
-                    limits.fetch_response_bytes,
-                    nodes,
-                ));
+                let message = build_response(dag, limits.fetch_response_bytes, nodes);
+                self.view.events.push_back(Event::Send { to: from, message });
             }
         }
     }

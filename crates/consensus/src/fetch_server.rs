@@ -1,58 +1,26 @@
-//! Answers fetch requests from the blocks in memory.
+//! Answers fetch requests from the blocks in memory. The host limits their rate.
 
-use std::time::Duration;
-
-use proofledger_types::{Round, ValidatorIndex};
+use proofledger_types::Round;
 
 use crate::dag::{Dag, Node};
-use crate::{BlockQuery, Event, Message};
+use crate::message::MAX_FETCHED_BLOCKS;
+use crate::{BlockQuery, Message};
 
-/// What one peer may fetch per second. Further requests in that second are ignored.
-const MAX_BYTES_PER_SECOND: usize = 32 << 20;
-/// The charge for looking up the blocks of one request.
-const REQUEST_COST_BYTES: usize = 64 << 10;
-
-#[derive(Clone, Default)]
-struct Usage {
-    second: u64,
-    byte_count: usize,
-}
-
-pub(crate) struct FetchServer {
-    usages: Vec<Usage>,
-}
-
-impl FetchServer {
-    pub fn new(validator_count: usize) -> Self {
-        Self { usages: vec![Usage::default(); validator_count] }
+/// Returns a response with a prefix of `nodes`. It ends with the block that reaches `max_bytes`.
+pub(crate) fn build_response<'a>(
+    dag: &Dag,
+    max_bytes: usize,
+    mut nodes: impl Iterator<Item = &'a Node>,
+) -> Message {
+    let (mut envelopes, mut byte_count) = (Vec::new(), 0);
+    while byte_count < max_bytes
+        && envelopes.len() < MAX_FETCHED_BLOCKS
+        && let Some(envelope) = nodes.find_map(|node| dag.expand_node(node))
+    {
+        byte_count += envelope.compute_size();
+        envelopes.push(envelope);
     }
-
-    /// Returns a response with a prefix of `nodes`, unless `peer` has exceeded its rate limit.
-    pub fn build_response<'a>(
-        &mut self,
-        now: Duration,
-        dag: &Dag,
-        peer: ValidatorIndex,
-        max_bytes: usize,
-        mut nodes: impl Iterator<Item = &'a Node>,
-    ) -> Option<Event> {
-        let usage = &mut self.usages[peer.to_usize()];
-        if usage.second != now.as_secs() {
-            *usage = Usage { second: now.as_secs(), byte_count: 0 };
-        }
-        if usage.byte_count >= MAX_BYTES_PER_SECOND {
-            return None;
-        }
-        let (mut envelopes, mut byte_count) = (Vec::new(), 0);
-        while byte_count < max_bytes
-            && let Some(envelope) = nodes.find_map(|node| dag.expand_node(node))
-        {
-            byte_count += envelope.compute_size();
-            envelopes.push(envelope);
-        }
-        usage.byte_count += REQUEST_COST_BYTES + byte_count;
-        Some(Event::Send { to: peer, message: Message::FetchResponse(envelopes) })
-    }
+    Message::FetchResponse(envelopes)
 }
 
 pub(crate) fn select_queried(dag: &Dag, queries: Vec<BlockQuery>) -> impl Iterator<Item = &Node> {

@@ -1,11 +1,15 @@
 //! Messages between validators, and events for the host.
 
+use std::io::{self, Read};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_types::{Digest, Round, ValidatorIndex};
 
 use crate::{BlockEnvelope, BlockRef, Commit, EquivocationProof};
+
+/// The blocks of one response. It bounds the hashes and signatures that one message can cost.
+pub(crate) const MAX_FETCHED_BLOCKS: usize = 2048;
 
 /// A consensus message. An honest validator's encoding is never above 8 MiB.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -19,10 +23,19 @@ pub enum Message {
         known_rounds: Vec<Round>,
     },
     /// Answers either request, possibly in part.
-    FetchResponse(Vec<BlockEnvelope>),
+    FetchResponse(#[borsh(deserialize_with = "read_fetched_blocks")] Vec<BlockEnvelope>),
     /// The sender has synced commits that raise its floor to at least this round.
     Floor(Round),
     Equivocation(Box<EquivocationProof>),
+}
+
+fn read_fetched_blocks(reader: &mut impl Read) -> io::Result<Vec<BlockEnvelope>> {
+    let count = u32::deserialize_reader(reader)? as usize;
+    if count > MAX_FETCHED_BLOCKS {
+        let cause = format!("a response has {count} blocks, the limit is {MAX_FETCHED_BLOCKS}");
+        return Err(io::Error::new(io::ErrorKind::InvalidData, cause));
+    }
+    (0..count).map(|_| BlockEnvelope::deserialize_reader(reader)).collect()
 }
 
 /// Selects one block.

@@ -182,11 +182,17 @@ fn responses_and_retained_payloads_are_limited_in_bytes() {
     observer.receive_message(2, Message::FetchRequest(queries.to_vec()));
     let expected = Message::FetchResponse(vec![dag.find_block(queries[1]).unwrap()]);
     assert!(observer.sent.pop() == Some((2, expected)));
-    for _ in 0..100 {
-        observer.receive_message(1, Message::HistoryRequest { known_rounds: vec![15; 4] });
-    }
-    assert_eq!(observer.sent.len(), 8);
+    observer.receive_message(1, Message::HistoryRequest { known_rounds: vec![15; 4] });
     assert!((4 << 20..8 << 20).contains(&encode(&observer.sent[0].1).len()));
+}
+
+#[test]
+fn response_with_too_many_blocks_does_not_decode() {
+    let envelope = DagBuilder::with_gc_depth(3).fixture.sign_block(3, 1, 0, &[]);
+    for (block_count, is_valid) in [(2048, true), (2049, false)] {
+        let bytes = encode(&Message::FetchResponse(vec![envelope.clone(); block_count]));
+        assert_eq!(proofledger_types::decode::<Message>(&bytes).is_ok(), is_valid);
+    }
 }
 
 #[test]

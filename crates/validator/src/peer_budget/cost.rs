@@ -5,7 +5,7 @@
 use proofledger_consensus::Message;
 use proofledger_types::{Chain, Limits};
 
-use crate::{PeerMessage, ReplicationMessage, SyncRequest};
+use crate::{PeerMessage, ReplicationMessage, SyncRequest, SyncResponse};
 
 pub(crate) type Cost = i64;
 
@@ -40,28 +40,29 @@ pub(crate) fn estimate_read(byte_count: usize, overhead_bytes: usize) -> Cost {
     READ_COST + estimate_half(byte_count) + OVERHEAD_BYTE_COST * overhead_bytes as Cost
 }
 
-/// A message may fail at its last byte, after thousands of small blocks were hashed.
+/// A message may fail at its last byte, after everything else was decoded.
 pub(crate) fn estimate_malformed(byte_count: usize) -> Cost {
-    MESSAGE_COST + 8 * byte_count as Cost
+    MESSAGE_COST + 4 * byte_count as Cost
 }
 
 /// The cost of a received message, apart from its answer.
 pub(super) fn estimate_message(message: &PeerMessage, byte_count: usize) -> Cost {
+    // Small fields decode more slowly than a payload.
+    let field_cost = 2 * byte_count as Cost;
     let work = match message {
-        PeerMessage::Consensus(Message::Block(_)) | PeerMessage::RecoveryAnswer(_) => {
-            SIGNATURE_COST
-        }
+        PeerMessage::Consensus(Message::Block(_)) => SIGNATURE_COST,
+        PeerMessage::RecoveryAnswer(_) => SIGNATURE_COST + field_cost,
         PeerMessage::Consensus(Message::FetchResponse(envelopes)) => {
             SIGNATURE_COST + BATCHED_SIGNATURE_COST * envelopes.len() as Cost
         }
         PeerMessage::Replication(ReplicationMessage::Ping | ReplicationMessage::Pong) => 0,
         PeerMessage::Consensus(Message::Equivocation(_)) => 2 * SIGNATURE_COST,
         PeerMessage::Replication(_) | PeerMessage::Consensus(Message::Floor(_)) => REPLICATION_COST,
-        PeerMessage::SyncResponse(_) => LOOKUP_COST,
-        // Small fields decode more slowly than a payload.
+        PeerMessage::SyncResponse(SyncResponse::Inventory(_)) => LOOKUP_COST + field_cost,
+        PeerMessage::SyncResponse(SyncResponse::Chunk { .. }) => LOOKUP_COST,
         PeerMessage::Consensus(Message::FetchRequest(_) | Message::HistoryRequest { .. })
         | PeerMessage::RecoveryQuery
-        | PeerMessage::SyncRequest(_) => 2 * byte_count as Cost,
+        | PeerMessage::SyncRequest(_) => field_cost,
     };
     MESSAGE_COST + estimate_half(byte_count) + work
 }
