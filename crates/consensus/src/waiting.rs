@@ -25,6 +25,19 @@ pub(crate) fn get_near_limit(view: &View) -> Round {
     view.dag.highest_round() + NEAR_ROUNDS
 }
 
+/// To join the head after a catch-up, a validator must hold one round trip of each author's blocks.
+/// So while an honest validator is far ahead, twelve quotas are divided by stake, as traffic is.
+fn compute_catch_up_quota(view: &View, source: ValidatorIndex) -> usize {
+    let (committee, near_limit) = (view.chain.committee(), get_near_limit(view));
+    let far_authors =
+        committee.iter_validators().filter(|&author| view.get_signed_round(author) > near_limit);
+    if !committee.exceeds_one_third(far_authors.map(|author| committee.get_stake(author)).sum()) {
+        return 0;
+    }
+    let factor = 12 * u128::from(committee.get_stake(source)) / u128::from(committee.total_stake());
+    factor as usize * view.chain.limits().waiting_bytes
+}
+
 pub(crate) struct ReceivedBlock {
     pub envelope: BlockEnvelope,
     /// The peer that sent the block. If it is honest, it holds the block's history.
@@ -110,7 +123,7 @@ impl WaitingSet {
     /// needed after a catch-up.
     pub fn insert_block(&mut self, view: &View, block: WaitingBlock) {
         let ReceivedBlock { envelope, source, .. } = &block.received;
-        let (reference, source) = (envelope.block.reference(), source.to_usize());
+        let (reference, peer, source) = (envelope.block.reference(), *source, source.to_usize());
         self.sources[source].references.insert(reference);
         self.sources[source].cost += compute_cost(&envelope.block);
         self.blocks.insert(reference, block);
@@ -118,6 +131,7 @@ impl WaitingSet {
             (get_near_limit(view) + 1, ValidatorIndex(0), Digest([0; 32]));
         while let SourceUsage { references, cost } = &self.sources[source]
             && *cost > view.chain.limits().waiting_bytes
+            && *cost > compute_catch_up_quota(view, peer)
             && let Some(&lowest_far) = references.range(BlockRef { round, author, digest }..).next()
             && Some(&lowest_far) != references.last()
         {

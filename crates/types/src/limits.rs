@@ -113,6 +113,8 @@ define_limits! {
     blob_chunk_bytes: (backfill_checkpoints + 1) * MAX_CHECKPOINT_BYTES..=2 << 20,
     /// The ranges of commits that are being downloaded or await their turn.
     catch_up_ranges: 1..=8,
+    /// The further ranges, and chunks per peer, that are requested at once over a slow link.
+    slow_link_chunks: 1..=32,
 
     /// The estimated CPU time that each peer may cost, beside one full block per round.
     peer_us_per_second: 4_000..=8_000,

@@ -3,6 +3,7 @@
 mod backfill;
 mod commits;
 mod downloader;
+mod round_trips;
 mod server;
 mod snapshot;
 
@@ -23,6 +24,7 @@ use crate::{
 use backfill::Backfill;
 use commits::CommitFetch;
 use downloader::Downloader;
+use round_trips::RoundTrips;
 pub use server::serve_request;
 use snapshot::SnapshotFetch;
 
@@ -31,6 +33,31 @@ const BEHIND_PROBE_INTERVAL: Duration = Duration::from_millis(300);
 /// Without a commit for this long, plus four round intervals, peers are asked whether they have any.
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 const PROGRESS_LOG_INTERVAL: Duration = Duration::from_secs(2);
+/// One more chunk is in flight for each such part of the round trip, which sustains 4 MiB/s.
+const CHUNK_INTERVAL: Duration = Duration::from_millis(500);
+/// The same for inventories, which sustains 85 commits a second.
+const INVENTORY_INTERVAL: Duration = Duration::from_secs(6);
+/// The most consecutive inventories that one probe requests.
+const MAX_PROBE_DEPTH: usize = 6;
+
+/// How requests adapt to the distance from the network.
+#[derive(Clone, Copy)]
+struct Link {
+    round_trip: Duration,
+    /// The chunks in flight beyond those of a fast link.
+    extra_chunks: usize,
+}
+
+impl Link {
+    fn new(round_trip: Duration, limits: &Limits) -> Self {
+        let chunk_count = (round_trip.as_millis() / CHUNK_INTERVAL.as_millis()) as usize;
+        Self { round_trip, extra_chunks: chunk_count.min(limits.slow_link_chunks) }
+    }
+
+    fn get_probe_depth(self) -> usize {
+        MAX_PROBE_DEPTH.min(1 + (self.round_trip.as_secs() / INVENTORY_INTERVAL.as_secs()) as usize)
+    }
+}
 
 /// Authenticated data that is ready to be applied.
 pub(crate) enum Fetched {
@@ -55,13 +82,14 @@ pub(crate) struct Synchronizer {
     claims: Vec<PeerClaims>,
     /// The highest values that more than 1/3 of stake claims, so at least one honest validator.
     network: PeerClaims,
+    round_trips: RoundTrips,
     downloader: Downloader,
     commits: CommitFetch,
     snapshot: SnapshotFetch,
     backfill: Backfill,
     /// The local commit index, and when it was reached.
     progress: (CommitIndex, Duration),
-    /// The first commit index of the last inventory request, and when it was sent.
+    /// The commit index that follows the last probe, and when it was sent.
     last_probe: (CommitIndex, Duration),
     next_log_at: Duration,
     has_new_response: bool,
@@ -75,6 +103,7 @@ impl Synchronizer {
             snapshot_threshold_commits: config.snapshot_threshold_commits,
             claims: vec![PeerClaims::default(); validator_count],
             network: PeerClaims::default(),
+            round_trips: RoundTrips::new(validator_count),
             downloader: Downloader::new(validator_count, limits.blob_chunk_bytes),
             commits: CommitFetch::new(config.chain.clone()),
             snapshot: SnapshotFetch::default(),
@@ -100,6 +129,7 @@ impl Synchronizer {
     }
 
     pub fn set_connected(&mut self, peer: ValidatorIndex, is_connected: bool) {
+        self.round_trips.forget_requests(peer);
         self.downloader.set_connected(peer, is_connected);
     }
 
@@ -143,7 +173,10 @@ impl Synchronizer {
             last_commit_index: self.find_backed_claim(|claims| claims.last_commit_index),
             snapshot_commit_index: self.find_backed_claim(|claims| claims.snapshot_commit_index),
         };
-        self.downloader.set_initial_latency(peer, now - self.last_probe.1);
+        if let Some(round_trip) = self.round_trips.record_answer(now, self.chain.committee(), peer)
+        {
+            self.downloader.set_initial_latency(peer, round_trip);
+        }
         self.commits.add_attestation(peer, summaries);
     }
 
@@ -188,6 +221,7 @@ impl Synchronizer {
                 "catching up"
             );
         }
+        let link = Link::new(self.round_trips.network(), self.chain.limits());
         let stall_timeout = STALL_TIMEOUT + 4 * self.chain.parameters().min_round_interval();
         let is_stalled =
             now >= self.progress.1 + stall_timeout && !self.commits.has_downloaded_commit();
@@ -195,10 +229,13 @@ impl Synchronizer {
         // Commits that exist but do not arrive have been pruned, so a stall also calls for a snapshot.
         let skipped_commits = self.network.snapshot_commit_index.saturating_sub(commit_index);
         let prefers_snapshot = skipped_commits >= self.snapshot_threshold_commits.max(1);
-        let mut blobs =
-            Vec::from_iter(self.snapshot.plan_blob(commit_index, prefers_snapshot || is_stalled));
+        let are_commits_overdue =
+            is_stalled && now >= self.progress.1 + stall_timeout + 3 * link.round_trip;
+        let mut blobs = Vec::from_iter(
+            self.snapshot.plan_blob(commit_index, prefers_snapshot || are_commits_overdue),
+        );
         if !prefers_snapshot || is_stalled {
-            blobs.extend(self.commits.plan_blobs());
+            blobs.extend(self.commits.plan_blobs(link));
         }
         blobs.extend(self.backfill.plan_blob());
         let claims = &self.claims;
@@ -211,33 +248,42 @@ impl Synchronizer {
             }
             BlobId::Checkpoints { .. } | BlobId::Records { .. } => true,
         };
-        let mut requests = self.downloader.plan_requests(now, &blobs, can_serve);
+        let has_late_chunk = self.downloader.has_late_chunk(now);
+        let mut requests = self.downloader.plan_requests(now, link, &blobs, can_serve);
         if self.downloader.take_snapshot_failure() {
             self.snapshot.forget_checkpoint();
         }
-        if is_behind || is_stalled {
-            let interval = if is_behind { BEHIND_PROBE_INTERVAL } else { STALL_TIMEOUT };
-            self.plan_probe(now, interval, &mut requests);
+        let interval = if is_behind { BEHIND_PROBE_INTERVAL } else { STALL_TIMEOUT };
+        let (last_end, last_probe_at) = self.last_probe;
+        let is_probe_due = now >= last_probe_at + interval.max(link.round_trip / 8);
+        match self.commits.get_probe_start(link).filter(|_| is_behind || is_stalled) {
+            Some(start) if is_probe_due || start >= last_end => {
+                self.last_probe = (start, now);
+                for _ in 0..link.get_probe_depth() {
+                    self.request_inventories(now, self.last_probe.0, &mut requests);
+                    self.last_probe.0 += self.chain.limits().catch_up_items as u64;
+                }
+            }
+            // No commit has index 0, so this only measures the round trip.
+            None if is_probe_due && has_late_chunk => {
+                self.last_probe.1 = now;
+                self.request_inventories(now, 0, &mut requests);
+            }
+            _ => {}
         }
         requests
     }
 
-    /// Asks every peer to attest the commits after the attested ones.
-    fn plan_probe(
+    /// Asks every peer to attest the commits from `start`.
+    fn request_inventories(
         &mut self,
         now: Duration,
-        interval: Duration,
+        start: CommitIndex,
         requests: &mut Vec<(ValidatorIndex, SyncRequest)>,
     ) {
-        let Some(start) = self.commits.get_probe_start() else { return };
-        let (last_start, last_probe_at) = self.last_probe;
-        let is_last_complete =
-            last_start == 0 || start >= last_start + self.chain.limits().catch_up_items as u64;
-        if is_last_complete || now >= last_probe_at + interval {
-            self.last_probe = (start, now);
-            let peers = self.downloader.iter_connected_peers();
-            requests.extend(peers.map(|peer| (peer, SyncRequest::Inventory { start })));
-        }
+        let peers = self.downloader.iter_connected_peers();
+        let peers = peers.filter(|&peer| self.round_trips.try_open_request(now, peer));
+        requests.extend(peers.map(|peer| (peer, SyncRequest::Inventory { start })));
     }
 }
 

@@ -8,8 +8,11 @@ use std::sync::Arc;
 use proofledger_consensus::Commit;
 use proofledger_types::{Chain, CommitIndex, ValidatorIndex};
 
-use super::{BlobRequest, Fetched, decode_items, measure_blob};
+use super::{BlobRequest, Fetched, Link, MAX_PROBE_DEPTH, decode_items, measure_blob};
 use crate::{BlobId, CommitSummary};
+
+/// An inventory extends the previous ones of its peer only while they name fewer ignored blocks.
+const MAX_RETAINED_IGNORED_BLOCKS: usize = 1 << 18;
 
 /// Consecutive commits that form one blob.
 struct CommitRange {
@@ -21,7 +24,7 @@ struct CommitRange {
 
 pub(super) struct CommitFetch {
     chain: Arc<Chain>,
-    /// The summaries in the last inventory of each validator.
+    /// The summaries in the last consecutive inventories of each validator.
     attestations: Vec<Vec<CommitSummary>>,
     ranges: VecDeque<CommitRange>,
     /// The attested summaries that follow `ranges`.
@@ -43,15 +46,27 @@ impl CommitFetch {
     }
 
     /// Returns the first commit to ask about, or `None` while enough are attested.
-    pub fn get_probe_start(&self) -> Option<CommitIndex> {
-        (self.attested.len() <= self.chain.limits().catch_up_items).then_some(self.next_index)
+    pub fn get_probe_start(&self, link: Link) -> Option<CommitIndex> {
+        (self.attested.len() <= link.get_probe_depth() * self.chain.limits().catch_up_items)
+            .then_some(self.next_index)
     }
 
     pub fn add_attestation(&mut self, peer: ValidatorIndex, summaries: Vec<CommitSummary>) {
-        if summaries.len() > self.chain.limits().catch_up_items {
+        let max_count = self.chain.limits().catch_up_items;
+        if !(1..=max_count).contains(&summaries.len()) {
             return;
         }
-        self.attestations[peer.to_usize()] = summaries;
+        let retained = &mut self.attestations[peer.to_usize()];
+        retained.retain(|summary| summary.index >= self.next_index);
+        let ignored_count: usize =
+            retained.iter().map(|summary| summary.ignored_blocks.len()).sum();
+        if retained.last().map(|last| last.index) != summaries[0].index.checked_sub(1)
+            || retained.len() + summaries.len() > MAX_PROBE_DEPTH * max_count
+            || ignored_count >= MAX_RETAINED_IGNORED_BLOCKS
+        {
+            retained.clear();
+        }
+        retained.extend(summaries);
         let committee = self.chain.committee();
         while let Some(summary) = self.find_summary(peer) {
             let attesters = committee
@@ -81,9 +96,9 @@ impl CommitFetch {
         self.next_index = self.next_index.max(commit_index + 1);
     }
 
-    pub fn plan_blobs(&mut self) -> impl Iterator<Item = BlobRequest> {
+    pub fn plan_blobs(&mut self, link: Link) -> impl Iterator<Item = BlobRequest> {
         let limits = self.chain.limits();
-        while self.ranges.len() < limits.catch_up_ranges
+        while self.ranges.len() < limits.catch_up_ranges + link.extra_chunks
             && let Some(start) = self.attested.front().map(|summary| summary.index)
         {
             let (count, byte_count) =

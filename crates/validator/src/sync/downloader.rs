@@ -1,15 +1,19 @@
 //! Downloads blobs in chunks, each from one peer, and prefers the peers that answer fastest.
 
-use std::collections::BTreeMap;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use proofledger_types::ValidatorIndex;
 
-use super::BlobRequest;
+use super::{BlobRequest, Link};
 use crate::{BlobId, SyncRequest};
 
-/// A chunk is due within this time plus the peer's latency.
+/// A chunk is due within this time plus the peer's latency and two round trips of the link.
 const CHUNK_TIMEOUT: Duration = Duration::from_millis(1500);
+/// The limit of that timeout without the round trips.
 const MAX_CHUNK_TIMEOUT: Duration = Duration::from_secs(10);
 /// A peer that failed gets no request for this long.
 const RETRY_DELAY: Duration = Duration::from_millis(300);
@@ -36,8 +40,8 @@ struct Download {
     peer: ValidatorIndex,
     bytes: Vec<u8>,
     max_bytes: u64,
-    /// When the outstanding chunk was requested; `None` if the next request is due.
-    requested_at: Option<Duration>,
+    /// When each of the chunks that follow `bytes` was requested.
+    request_times: VecDeque<Duration>,
 }
 
 pub(super) struct Downloader {
@@ -56,8 +60,9 @@ impl Downloader {
     /// Any change of a connection loses the requests that were in flight on it.
     pub fn set_connected(&mut self, peer: ValidatorIndex, is_connected: bool) {
         self.peers[peer.to_usize()].is_connected = is_connected;
-        let lost = self.downloads.iter().find(|(_, download)| download.peer == peer);
-        if let Some((&blob, _)) = lost {
+        while let Some((&blob, _)) =
+            self.downloads.iter().find(|(_, download)| download.peer == peer)
+        {
             self.fail_download(Duration::ZERO, blob);
         }
     }
@@ -83,6 +88,13 @@ impl Downloader {
         std::mem::take(&mut self.has_snapshot_failed)
     }
 
+    /// Returns whether a chunk is later than a fast link would deliver it.
+    pub fn has_late_chunk(&self, now: Duration) -> bool {
+        let mut times =
+            self.downloads.values().filter_map(|download| download.request_times.front());
+        times.any(|&requested_at| now >= requested_at + CHUNK_TIMEOUT)
+    }
+
     fn fail_download(&mut self, now: Duration, blob: BlobId) {
         let download = self.downloads.remove(&blob).expect("the caller found the download");
         let peer = &mut self.peers[download.peer.to_usize()];
@@ -104,7 +116,7 @@ impl Downloader {
         if (download.peer, download.bytes.len() as u64) != (peer, offset) {
             return None;
         }
-        let requested_at = download.requested_at.take()?;
+        let requested_at = download.request_times.pop_front()?;
         let max_length = (download.max_bytes - offset).min(self.chunk_bytes as u64);
         let Some(chunk) = chunk.filter(|chunk| chunk.len() as u64 <= max_length) else {
             self.fail_download(now, blob);
@@ -120,49 +132,77 @@ impl Downloader {
     }
 
     /// Makes the downloads match `blobs`, most urgent first, and returns the requests to send. A
-    /// peer serves one blob at a time.
+    /// peer serves one chunk at a time, plus `link.extra_chunks`.
     pub fn plan_requests(
         &mut self,
         now: Duration,
+        link: Link,
         blobs: &[BlobRequest],
         can_serve: impl Fn(ValidatorIndex, BlobId) -> bool,
     ) -> Vec<(ValidatorIndex, SyncRequest)> {
         self.downloads.retain(|blob, _| blobs.iter().any(|(needed, _)| needed == blob));
         let mut requests = Vec::new();
         for &(blob, max_bytes) in blobs {
-            if self.downloads.get(&blob).is_some_and(|download| self.is_overdue(now, download)) {
+            if self
+                .downloads
+                .get(&blob)
+                .is_some_and(|download| self.is_overdue(now, link, download))
+            {
                 self.fail_download(now, blob);
             }
             if !self.downloads.contains_key(&blob)
-                && let Some(peer) = self.choose_peer(now, |peer| can_serve(peer, blob))
+                && let Some(peer) = self.choose_peer(now, link, |peer| can_serve(peer, blob))
             {
                 self.downloads.insert(
                     blob,
-                    Download { peer, bytes: Vec::new(), max_bytes, requested_at: None },
+                    Download { peer, bytes: Vec::new(), max_bytes, request_times: VecDeque::new() },
                 );
             }
-            if let Some(download) = self.downloads.get_mut(&blob)
-                && download.requested_at.is_none()
-            {
-                download.requested_at = Some(now);
-                let offset = download.bytes.len() as u64;
-                requests.push((download.peer, SyncRequest::Chunk { blob, offset }));
+            while let Some(request) = self.open_request(now, link, blob) {
+                requests.push(request);
             }
         }
         requests
     }
 
-    fn is_overdue(&self, now: Duration, download: &Download) -> bool {
-        let latency = self.peers[download.peer.to_usize()].get_latency();
-        let timeout = (CHUNK_TIMEOUT + latency).min(MAX_CHUNK_TIMEOUT);
-        download.requested_at.is_some_and(|requested_at| now >= requested_at + timeout)
+    /// Returns the request for the next chunk of `blob`, if there is one and its peer has capacity.
+    fn open_request(
+        &mut self,
+        now: Duration,
+        link: Link,
+        blob: BlobId,
+    ) -> Option<(ValidatorIndex, SyncRequest)> {
+        let peer = self.downloads.get(&blob)?.peer;
+        let has_capacity = self.count_open_requests(peer) <= link.extra_chunks;
+        let download = self.downloads.get_mut(&blob)?;
+        let offset =
+            (download.bytes.len() + download.request_times.len() * self.chunk_bytes) as u64;
+        (has_capacity && offset <= download.max_bytes).then(|| {
+            download.request_times.push_back(now);
+            (peer, SyncRequest::Chunk { blob, offset })
+        })
     }
 
-    /// Returns the best idle peer, unless waiting for a much better busy one is faster. Blobs are
+    fn count_open_requests(&self, peer: ValidatorIndex) -> usize {
+        self.iter_downloads(peer).map(|download| download.request_times.len()).sum()
+    }
+
+    fn iter_downloads(&self, peer: ValidatorIndex) -> impl Iterator<Item = &Download> {
+        self.downloads.values().filter(move |download| download.peer == peer)
+    }
+
+    fn is_overdue(&self, now: Duration, link: Link, download: &Download) -> bool {
+        let latency = self.peers[download.peer.to_usize()].get_latency();
+        let timeout = (CHUNK_TIMEOUT + latency).min(MAX_CHUNK_TIMEOUT) + 2 * link.round_trip;
+        download.request_times.front().is_some_and(|&requested_at| now >= requested_at + timeout)
+    }
+
+    /// Returns the best peer with capacity, unless waiting for a much better busy one is faster. Blobs are
     /// applied in order, so one slow peer would otherwise hold back all the others.
     fn choose_peer(
         &self,
         now: Duration,
+        link: Link,
         can_serve: impl Fn(ValidatorIndex) -> bool,
     ) -> Option<ValidatorIndex> {
         let get_cost = |index: ValidatorIndex| {
@@ -170,12 +210,15 @@ impl Downloader {
             peer.get_latency() + peer.penalty
         };
         let iter_candidates = || self.iter_connected_peers().filter(|&peer| can_serve(peer));
-        let max_cost = iter_candidates().map(get_cost).min()? + UNKNOWN_LATENCY;
+        let max_cost =
+            iter_candidates().map(get_cost).min()? + UNKNOWN_LATENCY.max(link.round_trip);
+        // A download between two chunks still occupies its peer.
+        let get_load = |peer| self.count_open_requests(peer).max(self.iter_downloads(peer).count());
         iter_candidates()
             .filter(|&peer| {
                 get_cost(peer) <= max_cost && self.peers[peer.to_usize()].retry_at <= now
             })
-            .filter(|&peer| self.downloads.values().all(|download| download.peer != peer))
-            .min_by_key(|&peer| get_cost(peer))
+            .filter(|&peer| get_load(peer) <= link.extra_chunks)
+            .min_by_key(|&peer| (get_load(peer), get_cost(peer)))
     }
 }

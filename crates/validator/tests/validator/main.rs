@@ -10,6 +10,7 @@ mod peer_budget;
 mod peer_messages;
 mod promises;
 mod recovery;
+mod slow_link;
 mod submissions;
 mod twin_history_stall;
 mod witness;

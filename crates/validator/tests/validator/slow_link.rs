@@ -1,0 +1,59 @@
+//! A validator whose every message, in both directions, takes many seconds.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use proofledger_types::api::NodePhase;
+use proofledger_types::{Parameters, SignatureMode};
+
+use crate::durable_cluster::{Cluster, Packet};
+
+const SLOW_INDEX: usize = 3;
+const DELAY_SECONDS: u64 = 12;
+
+/// Restarts a validator behind the link after it has missed `missed_rounds`.
+fn check_restart(missed_rounds: u64, is_disk_erased: bool, max_round_trips: u64) {
+    let parameters = Parameters {
+        signatures: SignatureMode::Simulated,
+        min_round_interval_ms: 40,
+        checkpoint_interval_rounds: 100,
+        snapshot_interval_checkpoints: if is_disk_erased { 20 } else { 1000 },
+        ..Parameters::default()
+    };
+    let mut cluster = Cluster::start(parameters, &[1; 4], 4);
+    cluster.run_until_round(10);
+    cluster.stop_validator(SLOW_INDEX);
+    cluster.run_until_round(10 + missed_rounds);
+    if is_disk_erased {
+        cluster.erase_disk(SLOW_INDEX);
+    }
+    cluster.start_validator(SLOW_INDEX);
+
+    let mut delayed = VecDeque::new();
+    let mut last_unready_at = cluster.now;
+    let stays_ready = cluster.run_with_timeout(max_round_trips * 2 * DELAY_SECONDS, |cluster| {
+        let (now, due_at) = (cluster.now, cluster.now + Duration::from_secs(DELAY_SECONDS));
+        let is_slow = |packet: &mut Packet| [packet.from, packet.to].contains(&SLOW_INDEX);
+        delayed.extend(cluster.packets.extract_if(.., is_slow).map(|packet| (due_at, packet)));
+        while let Some((_, packet)) = delayed.pop_front_if(|(due_at, _)| *due_at <= now) {
+            cluster.packets.push(packet);
+        }
+        let status = cluster.get_validator(SLOW_INDEX).sequencer.get_status();
+        if status.phase != NodePhase::Ready || status.backfill_checkpoint_count > 0 {
+            last_unready_at = now;
+        }
+        now >= last_unready_at + Duration::from_secs(5)
+    });
+    assert!(stays_ready, "{:?}", cluster.get_validator(SLOW_INDEX).sequencer.get_status());
+}
+
+#[test]
+fn validator_behind_a_12_s_link_catches_up_by_commits() {
+    // One round trip measures the link, one brings all inventories and one all commits.
+    check_restart(1600, false, 4);
+}
+
+#[test]
+fn validator_behind_a_12_s_link_installs_a_snapshot_and_backfills() {
+    check_restart(2100, true, 10);
+}
