@@ -25,7 +25,7 @@ Each has a test that failed before its fix.
 
 | Execution | Effect | Fix |
 | --- | --- | --- |
-| The evidence for a file of one chunk does not depend on the seed. An honest author forwards it for the next period, and later admits the same bytes. Witnesses that lag by a commit take the earlier block for the promised one. | The proof is slashed if the author's next block is lost | Only a block at or above the label releases. Every own block that the author had evaluated is below its label. |
+| The evidence for a file of one chunk does not depend on the seed. An honest author forwards it for the next period, and later admits the same bytes. Witnesses that lag by a commit take the earlier block for the promised one. | The proof is slashed if the author's next block is lost | A block below the label releases only what the ledger has settled. Every own block that the author had evaluated is below its label. Never releasing for such a block was safe too, but held capacity needlessly. |
 | The author's block starts with the prefix, but is ignored | The promise ended with nothing counted | Release after evaluation, not at the commit |
 | A fragment is truncated or malformed, has a challenge, or understates `provider_count` | Acknowledged, although not all of it could be forwarded | Parse before acknowledging. This also limits a prefix to about 210 fragments, each of which hashes all of it, instead of 16,384. |
 | Every signature of a prefix is forged | Verified on the sequencer's thread in every round, because only forwarding suspended an author | Check the ledger first, and suspend for any pending submission |

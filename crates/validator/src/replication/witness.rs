@@ -59,7 +59,7 @@ impl Witness {
             }
             let Some(bytes) = store.read_commit(index)? else { break };
             let commit = decode(&bytes).map_err(|error| StoreError(error.into()))?;
-            witness.release_committed(&commit, |_, _| true);
+            witness.release_committed(&commit, |_, _, _| true);
         }
         Ok(witness)
     }
@@ -141,24 +141,29 @@ impl Witness {
 
     /// Ends the promises that the evaluated `commit` fulfills, and returns their authors and labels.
     ///
-    /// A block below the label fulfills nothing. It can precede the obligation in the order,
-    /// because the evidence for a small file does not depend on the seed.
+    /// A block below the label can precede the obligation in the order, because the evidence for a
+    /// small file does not depend on the seed. The ledger then decides, for one prefix per block,
+    /// so that the work is bounded by the size of the block.
     pub fn release_evaluated(
         &mut self,
         commit: &Commit,
         ignored_blocks: &[u32],
     ) -> Vec<(ValidatorIndex, Round)> {
-        self.release_committed(commit, |index, label| {
-            commit.blocks[index].round() >= label && !ignored_blocks.contains(&(index as u32))
+        let (admission, mut checked_index) = (self.admission.clone(), None);
+        self.release_committed(commit, |index, label, prefix| {
+            !ignored_blocks.contains(&(index as u32))
+                && (commit.blocks[index].round() >= label
+                    || checked_index.replace(index) != Some(index)
+                        && list_pending(&admission, prefix).is_empty())
         })
     }
 
     /// Removes each prefix with which a block of its author in `commit` starts, if `is_eligible`
-    /// accepts the index of the block and the label of the prefix.
+    /// accepts the index of the block, the label and the prefix.
     fn release_committed(
         &mut self,
         commit: &Commit,
-        is_eligible: impl Fn(usize, Round) -> bool,
+        mut is_eligible: impl FnMut(usize, Round, &[u8]) -> bool,
     ) -> Vec<(ValidatorIndex, Round)> {
         let mut released = Vec::new();
         for (index, block) in commit.blocks.iter().enumerate() {
@@ -167,7 +172,7 @@ impl Witness {
                 && let Some((_, submissions)) = split_payload(block.payload(), self.chain.limits())
             {
                 let removed = prefixes.extract_if(.., |&label, prefix| {
-                    is_eligible(index, label) && submissions.starts_with(prefix)
+                    submissions.starts_with(prefix) && is_eligible(index, label, prefix)
                 });
                 released.extend(removed.map(|(label, _)| (block.author(), label)));
             }
@@ -185,10 +190,8 @@ impl Witness {
         for author in &mut self.authors {
             let prefix = author.prefixes.remove(&due_label);
             author.prefixes.retain(|&label, _| label > due_label);
-            let Some(mut unread) = prefix.as_deref() else { continue };
-            let submissions = std::iter::from_fn(|| Submission::deserialize(&mut unread).ok());
-            let mut pending = submissions.collect();
-            self.admission.retain_pending(&mut pending);
+            let Some(prefix) = prefix else { continue };
+            let mut pending = list_pending(&self.admission, &prefix);
             if !pending.is_empty() {
                 author.suspended_until_round = round + SUSPENSION_ROUNDS;
                 self.admission.retain_authentic(&mut pending);
@@ -197,6 +200,14 @@ impl Witness {
         }
         due_submissions
     }
+}
+
+/// Returns the submissions of `prefix` that can still affect a verdict.
+fn list_pending(admission: &Admission, mut prefix: &[u8]) -> Vec<Submission> {
+    let mut submissions =
+        std::iter::from_fn(|| Submission::deserialize(&mut prefix).ok()).collect();
+    admission.retain_pending(&mut submissions);
+    submissions
 }
 
 /// Returns how many providers a ledger needs to know every signer of `bytes`, or `None` unless they

@@ -189,6 +189,17 @@ fn block_from_before_the_obligation_releases_no_promise() {
 }
 
 #[test]
+fn block_below_the_label_releases_only_a_settled_prefix() {
+    for (period, is_settled) in [(0, true), (9, false)] {
+        let mut cluster = start_cluster();
+        let bytes = cluster.encode_empty_proofs(1, period, 1);
+        assert!(cluster.request_promise(4, LABEL + 1, &bytes));
+        cluster.commit_submissions(&[4], &bytes);
+        assert_eq!(cluster.request_promise(4, LABEL + 1, &bytes), is_settled);
+    }
+}
+
+#[test]
 fn fragment_that_cannot_be_forwarded_is_not_acknowledged() {
     let mut cluster = start_cluster();
     let valid = cluster.encode_empty_proofs(1, 9, 1);
