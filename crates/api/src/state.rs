@@ -99,8 +99,9 @@ impl ApiState {
             NodePhase::Recovering => Some("is recovering from an empty or stale data directory"),
             NodePhase::Isolated => Some("is isolated: it has no connected quorum"),
         })?;
+        let wait = status.recovery_wait.map(|wait| format!(": {wait}")).unwrap_or_default();
         Some(format!(
-            "validator {} {cause} (commit_index {}, network_commit_index {})",
+            "validator {} {cause} (commit_index {}, network_commit_index {}){wait}",
             self.context.validator, status.commit_index, status.network_commit_index
         ))
     }

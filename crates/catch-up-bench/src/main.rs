@@ -56,7 +56,7 @@ fn main() -> Result<()> {
     let arguments = Arguments::parse();
     match arguments.node_command {
         Some(NodeCommand::Init(node)) => {
-            proofledger_node::initialize(&NodeConfig::read_file(&node.config)?)
+            proofledger_node::initialize(&NodeConfig::read_file(&node.config)?).map(drop)
         }
         Some(NodeCommand::Node(node)) => node.run(),
         None => run_benchmark(arguments),

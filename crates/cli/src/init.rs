@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::Args;
-use proofledger_node::NodeConfig;
+use proofledger_node::{Initialization, NodeConfig};
 
 /// Create a validator's data directory, once, before a new network first starts
 ///
@@ -26,9 +26,22 @@ pub struct InitArguments {
 impl InitArguments {
     pub fn run(self) -> Result<()> {
         let config = NodeConfig::read_file(&self.config)?;
-        proofledger_node::initialize(&config)?;
         let (directory, config_file) = (config.data_directory.display(), self.config.display());
-        print_diagnostic!("Initialized {directory}. Next: proofledger node --config {config_file}");
+        match proofledger_node::initialize(&config)? {
+            Initialization::Created => {
+                print_diagnostic!(
+                    "Initialized {directory}. Next: proofledger node --config {config_file}"
+                );
+            }
+            Initialization::Repeated { marker_file } => {
+                print_diagnostic!(
+                    "warning: {directory} was not initialized, because {} shows that this key may \
+                     have signed on this chain. `proofledger node --config {config_file}` recovers \
+                     from the other validators. Delete that file only to discard the whole chain.",
+                    marker_file.display()
+                );
+            }
+        }
         Ok(())
     }
 }

@@ -17,6 +17,7 @@ mod network;
 mod parameters;
 mod provider;
 mod query;
+mod recover;
 mod rows;
 mod slashes;
 mod table;
@@ -57,6 +58,7 @@ enum Command {
     /// Run a validator until SIGINT or SIGTERM
     #[command(after_help = "Example:\n  proofledger node --config node.toml")]
     Node(proofledger_node::NodeArguments),
+    Recover(recover::RecoverArguments),
     #[command(subcommand)]
     Provider(provider::ProviderCommand),
     Market(market::MarketArguments),
@@ -78,6 +80,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Genesis(arguments) => arguments.run(),
         Command::Init(arguments) => arguments.run(),
         Command::Node(arguments) => arguments.run(),
+        Command::Recover(arguments) => arguments.run(),
         Command::Provider(command) => run_async(command.run()),
         Command::Market(arguments) => run_async(arguments.run()),
         Command::Challenge(arguments) => run_async(arguments.run()),

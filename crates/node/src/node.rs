@@ -19,6 +19,7 @@ use tracing::info;
 
 use crate::control::read_control;
 use crate::handle::{Completion, SequencerHandle, Ticket};
+use crate::initialization::mark_key_as_used;
 use crate::metrics::{build_registry, track_disk_usage};
 use crate::peer_metrics::PeerMetrics;
 use crate::sequencer_loop::SequencerLoop;
@@ -29,13 +30,6 @@ use crate::{Extension, NodeConfig};
 
 /// The replay at start-up writes to the archive in groups of this many commands.
 const REPLAY_ARCHIVE_GROUP_SIZE: usize = 64;
-
-/// Creates the data directory of a validator of a new network. Without this step the node treats
-/// an empty directory as a lost disk.
-pub fn initialize(config: &NodeConfig) -> anyhow::Result<()> {
-    let Config { chain, own_index, .. } = load_identity(config)?;
-    Ok(Storage::initialize(&config.data_directory, &chain, own_index)?)
-}
 
 pub(crate) fn run<E: Extension>(config: &NodeConfig, control_stdin: bool) -> anyhow::Result<()> {
     let runtime = build_runtime(config)?;
@@ -57,6 +51,9 @@ pub(crate) fn run<E: Extension>(config: &NodeConfig, control_stdin: bool) -> any
         Storage::open(&config.data_directory, &chain, own_index, config.max_log_bytes)?;
     let feeds = Arc::new(Feeds::default());
     let (sequencer, evaluator) = restore_state(config, identity.clone(), &storage, &feeds)?;
+    if evaluator.commit_state().index() > 0 {
+        mark_key_as_used(config, &chain);
+    }
     let mut transport = bind_transport(config, &identity)?;
     let (handle, inbox) = SequencerHandle::new(transport.get_waker());
 
@@ -124,7 +121,7 @@ pub(crate) fn run<E: Extension>(config: &NodeConfig, control_stdin: bool) -> any
     runtime.block_on(serve_api(config, api, supervisor))
 }
 
-fn load_identity(config: &NodeConfig) -> anyhow::Result<Config> {
+pub(crate) fn load_identity(config: &NodeConfig) -> anyhow::Result<Config> {
     let chain =
         Arc::new(files::read_chain(&config.genesis_file).context("cannot use genesis_file")?);
     let seed = files::read_key_file(&config.key_file).context("cannot use key_file")?;
@@ -143,7 +140,7 @@ fn load_identity(config: &NodeConfig) -> anyhow::Result<Config> {
     })
 }
 
-fn restore_state(
+pub(crate) fn restore_state(
     config: &NodeConfig,
     identity: Config,
     storage: &Storage,

@@ -16,6 +16,7 @@ use crate::record_file::{RecordFile, RecordWriter};
 const FORMAT_VERSION: u32 = 1;
 const IDENTITY_FILE: &str = "identity";
 pub const HISTORY_FILE: &str = "history.redb";
+pub const CHECKSUM_EXTENSION: &str = "checksums";
 pub const SEGMENT_EXTENSION: &str = "segment";
 pub const SNAPSHOT_EXTENSION: &str = "snapshot";
 /// Added to the name of a file while it is being written or removed.
@@ -52,6 +53,22 @@ struct Identity {
     checksum_seed: u64,
 }
 
+impl Identity {
+    fn read_file(directory: &Path) -> Result<Self> {
+        let path = directory.to_owned();
+        let file = RecordFile::open(path.join(IDENTITY_FILE), 0)?;
+        let (actual, offset) = file.read_record(0)?;
+        if actual != FORMAT_VERSION {
+            return Err(StorageError::UnsupportedVersion {
+                path,
+                expected: FORMAT_VERSION,
+                actual,
+            });
+        }
+        Ok(file.read_record(offset)?.0)
+    }
+}
+
 /// An exclusive lock on an open directory.
 struct DirectoryLock(File);
 
@@ -83,7 +100,7 @@ impl Directory {
         let is_new = !directory.contains_file(IDENTITY_FILE)?;
         if is_new {
             let checksum_seed = rand::random();
-            directory.write_identity(&Identity { chain_id, validator, checksum_seed })?;
+            directory.initialize_identity(&Identity { chain_id, validator, checksum_seed })?;
         }
         directory.checksum_seed = directory.read_identity(chain_id, validator)?.checksum_seed;
         for path in directory.list_paths(PARTIAL_EXTENSION)? {
@@ -91,6 +108,38 @@ impl Directory {
         }
         directory.sync_entries()?;
         Ok((directory, is_new))
+    }
+
+    /// Returns the validator that the directory at `path` belongs to.
+    pub fn read_owner(path: &Path) -> Result<ValidatorIndex> {
+        Ok(Identity::read_file(path)?.validator)
+    }
+
+    /// Replaces the log, snapshots and history with copies from `source`, then calls `finish`.
+    /// Meanwhile there is no identity file, so a partial copy cannot be opened.
+    pub fn replace_data(&self, source: &Self, finish: impl FnOnce() -> Result<()>) -> Result<()> {
+        let identity = Identity::read_file(&self.path)?;
+        for path in [vec![self.path.join(IDENTITY_FILE)], self.list_data_paths()?].concat() {
+            access_path(&path, || fs::remove_file(&path))?;
+            self.sync_entries()?;
+        }
+        for source_path in source.list_data_paths()? {
+            let path = self.path.join(source_path.file_name().expect("a data file has a name"));
+            access_path(&path, || {
+                fs::copy(&source_path, &path).and_then(|_| File::open(&path)?.sync_all())
+            })?;
+        }
+        self.sync_entries()?;
+        finish()?;
+        self.write_identity(&Identity { checksum_seed: source.checksum_seed, ..identity })
+    }
+
+    fn list_data_paths(&self) -> Result<Vec<PathBuf>> {
+        let mut paths = vec![self.path.join(HISTORY_FILE)];
+        for extension in [SEGMENT_EXTENSION, SNAPSHOT_EXTENSION, CHECKSUM_EXTENSION] {
+            paths.extend(self.list_paths(extension)?);
+        }
+        Ok(paths)
     }
 
     pub fn path(&self) -> &Path {
@@ -170,12 +219,16 @@ impl Directory {
         Ok(paths)
     }
 
-    fn write_identity(&self, identity: &Identity) -> Result<()> {
+    fn initialize_identity(&self, identity: &Identity) -> Result<()> {
         if self.contains_file(HISTORY_FILE)? || !self.list_files(SEGMENT_EXTENSION)?.is_empty() {
             return Err(report_corruption(&self.path, "it holds data but no identity file"));
         }
         let parent = self.path.join("..");
         access_path(&parent, || File::open(&parent)?.sync_all())?;
+        self.write_identity(identity)
+    }
+
+    fn write_identity(&self, identity: &Identity) -> Result<()> {
         self.create_file(&self.path.join(IDENTITY_FILE), |path| {
             let mut writer = RecordWriter::open(path, 0, 0)?;
             writer.append_record(&FORMAT_VERSION)?;
@@ -186,16 +239,7 @@ impl Directory {
 
     fn read_identity(&self, chain_id: Digest, validator: ValidatorIndex) -> Result<Identity> {
         let path = self.path.clone();
-        let file = RecordFile::open(path.join(IDENTITY_FILE), 0)?;
-        let (actual, offset) = file.read_record(0)?;
-        if actual != FORMAT_VERSION {
-            return Err(StorageError::UnsupportedVersion {
-                path,
-                expected: FORMAT_VERSION,
-                actual,
-            });
-        }
-        match file.read_record(offset)?.0 {
+        match Identity::read_file(&path)? {
             Identity { chain_id: actual, .. } if actual != chain_id => {
                 Err(StorageError::WrongChain { path, expected: chain_id, actual })
             }

@@ -7,6 +7,7 @@
 mod directory;
 mod error;
 mod history;
+mod import;
 mod log;
 mod progress;
 mod record_file;

@@ -9,11 +9,13 @@ use proofledger_types::{
     CommitIndex, Round, ValidatorIndex,
 };
 use proofledger_validator::{
-    ArchiveCommand, CommitSummary, Fragment, HistoryGap, LogCommand, Store, StoreError, StoreResult,
+    ArchiveCommand, CommitSummary, Fragment, HistoryGap, LogCommand, RecoveryPlan, Store,
+    StoreError, StoreResult,
 };
 
 use crate::directory::{Directory, HISTORY_FILE};
 use crate::error::Result;
+use crate::import::{read_plan, remove_plan};
 use crate::log::{Appender, Log};
 use crate::progress::record_archive_step;
 use crate::snapshots::{Priority, Snapshots};
@@ -66,6 +68,16 @@ impl Storage {
         }
         let storage = Arc::new(Self { gc_depth, history, log, snapshots, directory });
         Ok((storage.clone(), LogWriter { storage, appender }))
+    }
+
+    /// Returns whether `directory` has been initialized or opened.
+    pub fn exists(directory: &Path) -> bool {
+        Directory::read_owner(directory).is_ok()
+    }
+
+    /// Closes the files, and keeps the lock.
+    pub(crate) fn into_directory(self) -> Arc<Directory> {
+        self.directory
     }
 
     pub fn history(&self) -> &Arc<History> {
@@ -136,7 +148,13 @@ impl LogWriter {
                 LogCommand::AppendFragment(author, fragment) => {
                     appender.append_fragment(author, fragment)?
                 }
-                LogCommand::SetSigningFloor(floor) => appender.set_signing_floor(floor)?,
+                LogCommand::SetSigningFloor(floor) => {
+                    appender.set_signing_floor(floor)?;
+                    if read_plan(&self.storage.directory)?.is_some() {
+                        appender.sync_records()?;
+                        remove_plan(&self.storage.directory)?;
+                    }
+                }
                 LogCommand::Sync => appender.sync_records()?,
                 LogCommand::InstallSnapshot(snapshot) => {
                     appender.sync_records()?;
@@ -166,6 +184,10 @@ impl From<HistoryError> for StoreError {
 impl Store for Storage {
     fn read_signing_floor(&self) -> StoreResult<Option<Round>> {
         Ok(self.log.get_signing_floor())
+    }
+
+    fn read_recovery_plan(&self) -> StoreResult<Option<RecoveryPlan>> {
+        Ok(read_plan(&self.directory)?)
     }
 
     fn read_blocks(&self, min_round: Round) -> StoreResult<Vec<BlockEnvelope>> {

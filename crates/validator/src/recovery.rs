@@ -183,8 +183,8 @@ impl Recovery {
         outcome.ok()
     }
 
-    /// Returns whether the floor that ends this recovery must be stored.
-    pub fn needs_stored_floor(&self) -> bool {
+    /// Returns whether the validator lacks its own current disk, with or without a plan.
+    pub fn is_disk_lost(&self) -> bool {
         self.disk_state == DiskState::Lost || self.plan.is_some()
     }
 
@@ -194,6 +194,12 @@ impl Recovery {
         consensus: &Consensus,
         is_connected: &[bool],
     ) -> Result<Round, RecoveryWait> {
+        if self.chain.committee().is_quorum(self.sum_stake(DiskState::Confirmed))
+            && self.plan.take().is_some()
+        {
+            info!("a quorum is running, so the recovery plan is not needed");
+            self.disk_state = DiskState::Lost;
+        }
         let signed_round = self.bound_signed_round()?;
         let quorum_at = *self.quorum_at.get_or_insert(now);
         if self.disk_state == DiskState::Lost {

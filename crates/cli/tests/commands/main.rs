@@ -8,5 +8,6 @@ mod network;
 mod node;
 mod provider;
 mod queries;
+mod recover;
 mod slashes;
 mod verify;

@@ -17,7 +17,7 @@ const CHECKSUM_BYTES: u64 = 4;
 const ZERO_PAGE_CRC: u32 = 0xc71c_0011;
 
 pub fn get_checksum_path(database_path: &Path) -> PathBuf {
-    database_path.with_extension("checksums")
+    database_path.with_extension(crate::directory::CHECKSUM_EXTENSION)
 }
 
 /// A page of zeros has checksum 0, so growing both files keeps them consistent.

@@ -47,6 +47,7 @@ pub struct ConsensusStatus {
     pub backfill_checkpoint_count: u64,
     /// Why the validator signs no blocks after its start. Only in JSON.
     #[borsh(skip)]
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub recovery_wait: Option<RecoveryWait>,
 }
 

@@ -99,7 +99,7 @@ impl<Ticket> Sequencer<Ticket> {
         if !self.recovery.is_active() {
             return false;
         }
-        let needs_stored_floor = self.recovery.needs_stored_floor();
+        let needs_stored_floor = self.recovery.is_disk_lost();
         let Some(floor) =
             self.recovery.poll_signing_floor(now, &self.consensus, &self.is_connected)
         else {

@@ -48,8 +48,8 @@ impl<Ticket> Sequencer<Ticket> {
             _ if self.is_dag_behind() || self.evaluation.len() >= BEHIND_COMMITS => {
                 NodePhase::CatchingUp
             }
-            DiskState::Lost => NodePhase::Recovering,
-            DiskState::Unconfirmed => NodePhase::Starting,
+            _ if self.recovery.is_disk_lost() => NodePhase::Recovering,
+            DiskState::Unconfirmed | DiskState::Lost => NodePhase::Starting,
             _ if !self.chain.committee().is_quorum(connected_stake) => NodePhase::Isolated,
             _ if self.pacing.is_stalled(now, self.chain.parameters()) => NodePhase::Isolated,
             DiskState::Confirmed => NodePhase::Ready,

@@ -3,7 +3,7 @@
 use proofledger_storage::Storage;
 use proofledger_types::api::{NodePhase, RecoveryWait};
 use proofledger_types::*;
-use proofledger_validator::PeerMessage;
+use proofledger_validator::{PeerMessage, RecoveryPlan};
 use tempfile::TempDir;
 
 use crate::durable_cluster::*;
@@ -185,4 +185,68 @@ fn late_answer_stops_a_validator_that_has_trusted_a_stale_disk() {
     cluster.stop_validator(0);
     cluster.start_validator(0);
     assert_eq!(cluster.expect_wait(0), RecoveryWait::Operator { lost_stake: 3, total_stake: 4 });
+}
+
+impl Cluster {
+    /// Does what `proofledger recover` does on an empty disk, and starts the validator.
+    fn recover_from(&mut self, index: usize, source: &TempDir, excluded: &[usize]) {
+        let disk = TempDir::new().unwrap();
+        let own = Storage::open_unshared(disk.path(), &self.chain, to_validator(index)).unwrap();
+        let source = Storage::open_source(source.path(), &self.chain).unwrap().0;
+        let excluded_validators = excluded.iter().copied().map(to_validator).collect();
+        own.prepare_recovery(Some(source), &RecoveryPlan { excluded_validators }).unwrap();
+        self.restart_with_disk(index, disk);
+    }
+}
+
+#[test]
+fn planned_recovery_keeps_the_promises_of_the_survivor_and_ends_once() {
+    let mut cluster = start_cluster(4);
+    cluster.run_bare_quorum();
+    cluster.stop_author_after_receipt();
+    let source = cluster.take_backup(2);
+    [0, 1, 3].into_iter().for_each(|index| cluster.recover_from(index, &source, &[]));
+    cluster.run_until(|cluster| (0..4).all(|index| cluster.is_ready(index)));
+    cluster.stop_validator(2);
+    cluster.stop_validator(1);
+    cluster.start_validator(1);
+    cluster.assert_receipt_holds();
+}
+
+#[test]
+fn planned_recovery_does_not_continue_from_an_outdated_survivor() {
+    let mut cluster = start_cluster(4);
+    cluster.stop_validator(3);
+    cluster.run_until_round(200);
+    (0..3).for_each(|index| cluster.stop_validator(index));
+    let [newest, outdated] = [2, 3].map(|index| cluster.take_backup(index));
+    cluster.start_validator(3);
+    (0..2).for_each(|index| cluster.recover_from(index, &outdated, &[]));
+    let validator = to_validator(2);
+    assert_eq!(cluster.expect_wait(0), RecoveryWait::Answer { validator });
+    cluster.start_validator(2);
+    let commit_index = cluster.get_consensus(2).commit_state().index();
+    assert_eq!(cluster.expect_wait(0), RecoveryWait::NewerState { validator, commit_index });
+
+    (0..2).for_each(|index| cluster.recover_from(index, &newest, &[]));
+    cluster.run_until(|cluster| cluster.get_consensus(3).own_round() > 220);
+    cluster.assert_no_equivocation();
+}
+
+#[test]
+fn planned_recovery_continues_without_an_excluded_validator() {
+    let mut cluster = start_cluster(4);
+    cluster.run_bare_quorum();
+    cluster.stop_author_after_receipt();
+    cluster.start_validator(3);
+    cluster.recover_from(1, &cluster.take_backup(3), &[0]);
+    cluster.assert_receipt_holds();
+}
+
+#[test]
+fn plan_does_not_shorten_a_recovery_in_a_running_network() {
+    let mut cluster = start_cluster(4);
+    cluster.recover_from(0, &cluster.take_backup(3), &[]);
+    cluster.run_until(|cluster| cluster.get_consensus(0).own_round() > 20);
+    assert!(cluster.get_consensus(0).own_round() > 20 + cluster.chain.parameters().gc_depth);
 }

@@ -1,0 +1,102 @@
+//! `recover`, and `init` after a disk loss.
+
+use proofledger_types::{ProofScheme, ValidatorIndex};
+use serde_json::Value;
+
+use crate::harness::{assert_contains, wait_until};
+use crate::network::Network;
+
+const LOST_VALIDATORS: [u16; 3] = [0, 1, 2];
+
+impl Network {
+    fn get_config_option(&mut self, index: u16) -> String {
+        let config_file = self.devnet.get_validator(ValidatorIndex(index)).get_config_file();
+        format!("--config {}", config_file.display())
+    }
+
+    fn kill_all(&mut self) {
+        self.devnet.validators_mut().iter_mut().for_each(|validator| validator.kill().unwrap());
+    }
+
+    /// Copies the data directory of validator 3, which must be stopped.
+    fn copy_survivor_data(&mut self, name: &str) {
+        let source = self.devnet.get_validator(ValidatorIndex(3)).get_data_directory();
+        for entry in source.read_dir().unwrap().map(Result::unwrap) {
+            let path = format!("{name}/{}", entry.file_name().display());
+            self.directory.write_file(&path, std::fs::read(entry.path()).unwrap());
+        }
+    }
+
+    fn query_consensus_status(&self) -> Value {
+        let status = self.directory.try_command("status --validator 0 --json");
+        status.map_or(Value::Null, |text| {
+            serde_json::from_str::<Value>(&text).unwrap()["consensus"].take()
+        })
+    }
+}
+
+#[test]
+fn chain_continues_from_the_only_surviving_disk() {
+    let mut network = Network::start(ProofScheme::Merkle);
+    let _agents = [0, 1].map(|provider| network.start_agent(provider, ""));
+    wait_until(|| {
+        let status = network.directory.query_json("status --validator 3");
+        status["ledger"]["settled_checkpoint_index"].as_u64() > Some(1)
+    });
+    network.devnet.get_validator(ValidatorIndex(3)).kill().unwrap();
+    network.copy_survivor_data("outdated");
+    network.devnet.get_validator(ValidatorIndex(3)).start().unwrap();
+    network.wait_for_round(175);
+    let certificate = network.directory.query_json("certificate --period 0 --validator 0");
+    network.directory.write_file("period-0.json", certificate.to_string());
+    wait_until(|| network.directory.try_command("certificate --period 0 --validator 3").is_ok());
+
+    network.kill_all();
+    network.copy_survivor_data("newest");
+    for index in LOST_VALIDATORS {
+        network.devnet.get_validator(ValidatorIndex(index)).wipe_data().unwrap();
+        let config_option = network.get_config_option(index);
+        network.directory.run_command(&format!("init {config_option}"));
+        network.devnet.get_validator(ValidatorIndex(index)).start().unwrap();
+    }
+    wait_until(|| network.query_consensus_status()["phase"] == "recovering");
+    let validator = network.devnet.get_validator(ValidatorIndex(0));
+    wait_until(|| validator.read_log_tail().contains("run `proofledger recover`"));
+    wait_until(|| network.directory.run_command("status --validator 0").contains("3 of 4 stake"));
+    assert_eq!(network.query_consensus_status()["round"], 0);
+
+    let [command, survivor_command] =
+        [0, 3].map(|index| format!("recover {}", network.get_config_option(index)));
+    network.directory.assert_error(&command, "is in use by another process");
+    network.kill_all();
+    network.directory.assert_error(&survivor_command, "needs no recovery");
+    for (options, expected) in [
+        ("", "holds no certified checkpoint"),
+        ("--from slots-0", "cannot recover from slots-0"),
+        ("--from outdated --certificate period-0.json", "which has been certified"),
+        ("--from newest --certificate genesis.json", "genesis.json holds no certificate"),
+        ("--from newest --exclude 1 2", "leaves 2 of 4 stake"),
+        ("--from newest --exclude 4", "is not the index of another validator"),
+        ("--from newest --checkpoint 1", "confirm with --checkpoint"),
+    ] {
+        network.directory.assert_error(&format!("{command} {options}"), expected);
+    }
+
+    let report = network.directory.try_command(&format!("{command} --from newest")).unwrap_err();
+    assert_contains(&report, "of validator 3");
+    let checkpoint_index = report.split_whitespace().last().unwrap();
+    for index in LOST_VALIDATORS {
+        let config_option = network.get_config_option(index);
+        network.directory.run_command(&format!(
+            "recover {config_option} --from newest --certificate period-0.json --checkpoint {checkpoint_index}"
+        ));
+    }
+    network.directory.assert_error(&format!("{command} --from outdated"), "already holds commit");
+    network.devnet.start_all().unwrap();
+    wait_until(|| network.query_consensus_status()["phase"] == "ready");
+    assert_eq!(network.collect_slashes(1), []);
+    let served = network.directory.query_json("certificate --period 0 --validator 0");
+    assert_eq!(served["checkpoint"], certificate["checkpoint"]);
+    let next = network.directory.query_json("certificate --period 1 --validator 0");
+    assert_eq!(next["checkpoint"]["closed_period"]["is_void"], false);
+}

@@ -1,0 +1,41 @@
+//! Declares, once per key and chain, that a validator has signed nothing.
+
+use std::path::PathBuf;
+
+use proofledger_storage::Storage;
+use proofledger_types::Chain;
+use proofledger_validator::Config;
+
+use crate::NodeConfig;
+use crate::node::load_identity;
+
+pub enum Initialization {
+    Created,
+    /// The marker file shows an earlier data directory, so the missing one counts as lost.
+    Repeated {
+        marker_file: PathBuf,
+    },
+}
+
+/// Creates the data directory of a validator of a new network. Without this step the node treats
+/// an empty directory as a lost disk.
+pub fn initialize(config: &NodeConfig) -> anyhow::Result<Initialization> {
+    let Config { chain, own_index, .. } = load_identity(config)?;
+    let marker_file = get_marker_file(config, &chain);
+    if marker_file.exists() && !Storage::exists(&config.data_directory) {
+        return Ok(Initialization::Repeated { marker_file });
+    }
+    Storage::initialize(&config.data_directory, &chain, own_index)?;
+    mark_key_as_used(config, &chain);
+    Ok(Initialization::Created)
+}
+
+/// Creates the marker beside the key file, where it outlives the data directory. A read-only key
+/// directory is no error: the peers also detect a repeated initialization.
+pub(crate) fn mark_key_as_used(config: &NodeConfig, chain: &Chain) {
+    let _ = std::fs::File::create_new(get_marker_file(config, chain));
+}
+
+fn get_marker_file(config: &NodeConfig, chain: &Chain) -> PathBuf {
+    config.key_file.with_added_extension(format!("{:.16}.initialized", chain.id().to_string()))
+}

@@ -1,0 +1,125 @@
+//! Offline recovery for a network whose intact validators are no quorum.
+
+use std::path::PathBuf;
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::{Context, Result, bail, ensure};
+use proofledger_api::Feeds;
+use proofledger_storage::Storage;
+use proofledger_types::{
+    Certificate, CertifiedCheckpoint, Chain, CheckpointIndex, CommitIndex, StakeTally,
+    ValidatorIndex,
+};
+use proofledger_validator::{Config, RecoveryPlan, Store};
+
+use crate::NodeConfig;
+use crate::node::{load_identity, restore_state};
+
+pub struct RecoveryRequest {
+    /// A surviving data directory. Without one, the validator's own is used.
+    pub source_directory: Option<PathBuf>,
+    /// The newest certified checkpoint of that directory, as the operator's confirmation.
+    pub checkpoint_index: Option<CheckpointIndex>,
+    /// Certificates that the continued history must contain.
+    pub certificates: Vec<Certificate>,
+    pub excluded_validators: Vec<ValidatorIndex>,
+}
+
+/// Checks `request`, and prepares the data directory for the next start. Returns a description of
+/// the state that the validator continues from.
+pub fn recover(config: &NodeConfig, mut request: RecoveryRequest) -> Result<String> {
+    let identity = load_identity(config)?;
+    let (chain, own_path) = (&identity.chain, config.data_directory.display());
+    let plan = build_plan(&identity, request.excluded_validators)?;
+    let own = Storage::open_unshared(&config.data_directory, chain, identity.own_index)?;
+    ensure!(
+        own.read_signing_floor()?.is_none() || own.read_recovery_plan()?.is_some(),
+        "{own_path} is neither empty nor known to be stale, so it needs no recovery; \
+         start `proofledger node`, which checks it against the other validators"
+    );
+    let (own_commit_index, mut newest) = replay_log(config, &identity, &own)?;
+    let (mut source, mut owner) = (None, identity.own_index);
+    if let Some(path) = &request.source_directory {
+        let (storage, source_owner) = Storage::open_source(path, chain)
+            .with_context(|| format!("cannot recover from {}", path.display()))?;
+        let (commit_index, source_newest) = replay_log(config, &identity, &storage)?;
+        ensure!(
+            commit_index >= own_commit_index,
+            "{} ends at commit {commit_index}, but {own_path} already holds commit {own_commit_index}",
+            path.display()
+        );
+        request.certificates.extend(newest.map(|certified| certified.certificate));
+        (source, owner, newest) = (Some(storage), source_owner, source_newest);
+    }
+    let newest = newest.context(
+        "the data directory holds no certified checkpoint; pass a surviving one with --from",
+    )?;
+    newest.verify(chain)?;
+    let state = describe_state(owner, &newest);
+    for certificate in &request.certificates {
+        check_certificate(chain, source.as_ref().unwrap_or(&own), certificate)
+            .with_context(|| format!("cannot continue from {state}"))?;
+    }
+    let index = newest.checkpoint.index;
+    ensure!(
+        request.checkpoint_index == Some(index),
+        "the newest certified state is {state}. Continuing can contradict any later certificate. \
+         If no validator or client holds one, confirm with --checkpoint {index}"
+    );
+    own.prepare_recovery(source, &plan)?;
+    Ok(state)
+}
+
+fn build_plan(identity: &Config, excluded: Vec<ValidatorIndex>) -> Result<RecoveryPlan> {
+    let committee = identity.chain.committee();
+    for &validator in &excluded {
+        let is_peer = committee.contains(validator) && validator != identity.own_index;
+        ensure!(is_peer, "--exclude {validator} is not the index of another validator");
+    }
+    let total_stake = committee.total_stake();
+    let stake = total_stake - StakeTally::from_validators(committee, excluded.clone()).stake();
+    ensure!(
+        committee.is_quorum(stake),
+        "--exclude leaves {stake} of {total_stake} stake, but rounds need more than 2/3"
+    );
+    Ok(RecoveryPlan { excluded_validators: excluded.into_iter().collect() })
+}
+
+/// Returns the last commit and the newest certified checkpoint of `storage`. The replay checks the
+/// log, and restores the end of the history, which a crash can lose.
+fn replay_log(
+    config: &NodeConfig,
+    identity: &Config,
+    storage: &Storage,
+) -> Result<(CommitIndex, Option<CertifiedCheckpoint>)> {
+    let (_, evaluator) = restore_state(config, identity.clone(), storage, &Feeds::default())?;
+    let certified =
+        [storage.read_snapshot_checkpoint()?, storage.history().get_latest_checkpoint()?];
+    let newest = certified.into_iter().flatten().max_by_key(|certified| certified.checkpoint.index);
+    Ok((evaluator.commit_state().index(), newest))
+}
+
+fn check_certificate(chain: &Chain, storage: &Storage, certificate: &Certificate) -> Result<()> {
+    let index = certificate.index;
+    certificate
+        .verify(chain)
+        .with_context(|| format!("invalid certificate for checkpoint {index}"))?;
+    match storage.read_checkpoint(index)? {
+        Some((checkpoint, _)) if checkpoint.compute_digest() == certificate.digest => Ok(()),
+        Some(_) => bail!("it contradicts the certificate for checkpoint {index}"),
+        None => bail!("it lacks checkpoint {index}, which has been certified"),
+    }
+}
+
+fn describe_state(owner: ValidatorIndex, certified: &CertifiedCheckpoint) -> String {
+    let checkpoint = &certified.checkpoint;
+    let age = (UNIX_EPOCH + Duration::from_millis(checkpoint.commit_time_ms)).elapsed();
+    format!(
+        "checkpoint {} of validator {owner} (round {}, period {}, committed {} s ago, digest {})",
+        checkpoint.index,
+        checkpoint.round,
+        checkpoint.period,
+        age.unwrap_or_default().as_secs(),
+        checkpoint.compute_digest()
+    )
+}
