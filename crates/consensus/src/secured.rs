@@ -7,6 +7,10 @@ use proofledger_types::{Chain, Committee, Round, Stake, StakeTally};
 use crate::dag::ResolvedBlock;
 use crate::{Block, Event};
 
+/// A block helps to secure only proposals at most this many rounds below it. That bounds how long
+/// its author's later blocks must descend from it, and thus the wait after a disk loss.
+pub const MAX_SECURING_ROUNDS: Round = 20;
+
 struct Proposal {
     round: Round,
     /// The authors that have a block that descends from the proposal.
@@ -57,6 +61,7 @@ impl SecuredTracker {
             // A leader that is gc_depth rounds above the proposal could raise the floor over it.
             if *round <= resolved.own_ancestor_round
                 && block.round() - *round < chain.parameters().gc_depth
+                && block.round() <= *round + MAX_SECURING_ROUNDS
                 && descendants.insert(committee, block.author())
             {
                 *by_round = block.round().max(*by_round);

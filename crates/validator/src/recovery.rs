@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofledger_consensus::{Block, BlockRef, Consensus};
+use proofledger_consensus::{Block, BlockRef, Consensus, MAX_SECURING_ROUNDS};
 use proofledger_types::api::RecoveryWait;
 use proofledger_types::{Chain, Committee, Round, Stake, ValidatorIndex};
 use tracing::{info, warn};
@@ -48,7 +48,7 @@ pub(crate) struct Recovery {
 /// Returns for how many rounds after an own block later ones must keep its promises to forward,
 /// and descend from it for the sake of secured blocks.
 fn get_horizon(chain: &Chain) -> Round {
-    get_promise_horizon(chain).max(chain.parameters().gc_depth)
+    get_promise_horizon(chain).max(chain.parameters().gc_depth.min(MAX_SECURING_ROUNDS))
 }
 
 impl Recovery {

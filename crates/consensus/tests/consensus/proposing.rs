@@ -10,7 +10,11 @@ use crate::observer::Observer;
 /// Returns a DAG of four validators with a complete round 1, the ranking of that round, and its
 /// last-ranked validator, which has proposed but has received nothing.
 fn start_first_round() -> (DagBuilder, Vec<usize>, Observer) {
-    let mut dag = DagBuilder::with_gc_depth(3);
+    start_first_round_with_gc_depth(3)
+}
+
+fn start_first_round_with_gc_depth(gc_depth: Round) -> (DagBuilder, Vec<usize>, Observer) {
+    let mut dag = DagBuilder::with_gc_depth(gc_depth);
     let ranking = dag.get_ranking(1);
     let mut observer = Observer::new(&dag, ranking[3]);
     dag.add_rounds_by(&ranking[..3], 1);
@@ -160,8 +164,9 @@ fn equivocator_is_cited_only_when_the_quorum_needs_it() {
 
 #[test]
 fn block_is_secured_by_a_quorum_of_descendants_less_than_gc_depth_above_it() {
-    for (citing_round, is_secured) in [(2, true), (3, true), (4, false)] {
-        let (mut dag, ranking, mut observer) = start_first_round();
+    let cases = [(3, 2, true), (3, 3, true), (3, 4, false), (60, 21, true), (60, 22, false)];
+    for (gc_depth, citing_round, is_secured) in cases {
+        let (mut dag, ranking, mut observer) = start_first_round_with_gc_depth(gc_depth);
         let own_block = dag.get_reference(1, ranking[3]);
         for round in 2..citing_round {
             dag.add_blocks(round, &ranking[..3], |_, parent| parent != ranking[3]);

@@ -1,5 +1,6 @@
 //! Lost and rolled-back disks cause no second block for a round and break no receipt.
 
+use proofledger_consensus::MAX_SECURING_ROUNDS;
 use proofledger_storage::Storage;
 use proofledger_types::api::{NodePhase, RecoveryWait};
 use proofledger_types::*;
@@ -49,7 +50,7 @@ impl Cluster {
     fn expect_wait(&mut self, index: usize) -> RecoveryWait {
         self.run_step();
         assert!(!self.run_with_timeout(60, |cluster| cluster.get_wait(index).is_none()));
-        assert_eq!(self.get_phase(index), NodePhase::Recovering);
+        assert!(matches!(self.get_phase(index), NodePhase::Recovering | NodePhase::CatchingUp));
         self.get_wait(index).unwrap()
     }
 
@@ -143,10 +144,10 @@ fn validators_with_empty_disks_do_not_restart_the_chain() {
     assert_eq!(cluster.get_wait(3), Some(expected));
 }
 
-/// A block of the lost disk can help to secure another validator's block for `gc_depth` rounds, in
+/// A block of the lost disk can help to secure another validator's block for some rounds, in
 /// which a block that does not descend from it would void that validator's receipts.
 #[test]
-fn first_block_after_a_disk_loss_is_more_than_gc_depth_above_the_last() {
+fn first_block_after_a_disk_loss_need_not_descend_from_the_last() {
     for is_initialized in [false, true] {
         let mut cluster = start_cluster(4);
         match is_initialized {
@@ -154,7 +155,7 @@ fn first_block_after_a_disk_loss_is_more_than_gc_depth_above_the_last() {
             false => cluster.restart_with_empty_disk(0),
         }
         cluster.run_until(|cluster| cluster.get_consensus(0).own_round() > 20);
-        assert!(cluster.get_consensus(0).own_round() > 20 + cluster.chain.parameters().gc_depth);
+        assert!(cluster.get_consensus(0).own_round() > 20 + MAX_SECURING_ROUNDS);
         cluster.assert_no_equivocation();
     }
 }
@@ -248,5 +249,5 @@ fn plan_does_not_shorten_a_recovery_in_a_running_network() {
     let mut cluster = start_cluster(4);
     cluster.recover_from(0, &cluster.take_backup(3), &[]);
     cluster.run_until(|cluster| cluster.get_consensus(0).own_round() > 20);
-    assert!(cluster.get_consensus(0).own_round() > 20 + cluster.chain.parameters().gc_depth);
+    assert!(cluster.get_consensus(0).own_round() > 20 + MAX_SECURING_ROUNDS);
 }
