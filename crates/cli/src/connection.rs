@@ -45,7 +45,15 @@ impl NetworkOptions {
         let client = self.create_client()?.with_validator(validator);
         let status = client.get_status().await?;
         check_chain(client.chain(), validator, &status)?;
-        Ok(Connection::new(client, status))
+        let mut connection = Connection::new(client, status);
+        // The binary status lacks the cause, which a refused stale answer carries.
+        if let Some(reason) = &mut connection.stale_reason
+            && let Err(ClientError::Api { message, .. }) =
+                connection.client.refuse_stale_answers().get_status().await
+        {
+            *reason = format!("{reason}: {message}");
+        }
+        Ok(connection)
     }
 
     /// Like [`Self::connect`], for a command that retries while no validator is reachable.
