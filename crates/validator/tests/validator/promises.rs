@@ -2,6 +2,7 @@
 //! Validator 0 is the witness among four running validators, and the tests act for the authors.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use proofledger_ledger::split_payload;
 use proofledger_types::*;
@@ -238,4 +239,22 @@ fn author_of_a_forged_submission_is_suspended() {
     assert!(cluster.run_until_proposal(DUE_ROUND).is_empty());
     assert!(!cluster.request_promise(4, DUE_ROUND, &bytes));
     assert!(cluster.request_promise(5, DUE_ROUND, &bytes));
+}
+
+#[test]
+fn acknowledgement_waits_for_the_sync_of_its_fragment() {
+    let mut cluster = start_cluster();
+    let fragment = build_fragment(LABEL, &cluster.encode_empty_proofs(1, 9, 1));
+    let message = ReplicationMessage::Fragment { fragment, sync_delay_ms: 0 };
+    let now = cluster.now + Duration::from_millis(10);
+    let sequencer = &mut cluster.get_validator(0).sequencer;
+    let has_answer = |sequencer: &mut Sequencer<()>| {
+        std::iter::from_fn(|| sequencer.poll_effect())
+            .any(|effect| matches!(effect, Effect::Send { to, .. } if to == to_validator(4)))
+    };
+    sequencer.handle_message(now, to_validator(4), PeerMessage::Replication(message));
+    sequencer.advance(now, 0);
+    assert!(!has_answer(sequencer));
+    sequencer.handle_log_synced(now);
+    assert!(has_answer(sequencer));
 }
