@@ -16,19 +16,25 @@ import time
 import tomllib
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 MUTANT_DIRECTORY = Path(__file__).resolve().parent
 REPOSITORY_ROOT = MUTANT_DIRECTORY.parents[1]
 
 
 @dataclass(frozen=True)
-class Mutant:
-    """Replacing `original` with `replacement` in `file` must make `command` fail."""
-
-    name: str
+class Edit:
     file: str
     original: str
     replacement: str
+
+
+@dataclass(frozen=True)
+class Mutant:
+    """Applying `edits` must make `command` fail."""
+
+    name: str
+    edits: list[Edit]
     command: list[str]
 
 
@@ -39,20 +45,27 @@ class Outcome(enum.Enum):
     TIMEOUT = "TIMEOUT"
 
 
+def parse_mutant(name: str, command: list[str], **fields: Any) -> Mutant:
+    """`fields` are those of one edit, or a list of edits named `edit`."""
+    return Mutant(name, [Edit(**edit) for edit in fields.get("edit", [fields])], command)
+
+
 def load_mutants(path: Path) -> list[Mutant]:
     try:
-        return [Mutant(**entry) for entry in tomllib.loads(path.read_text())["mutant"]]
+        entries = tomllib.loads(path.read_text())["mutant"]
+        return [parse_mutant(**entry) for entry in entries]
     except (OSError, KeyError, TypeError, tomllib.TOMLDecodeError) as error:
         sys.exit(f"{path}: invalid mutant file: {error!r}")
 
 
 def find_definition_error(mutant: Mutant) -> str | None:
-    source_file = REPOSITORY_ROOT / mutant.file
-    if not source_file.is_file():
-        return f"file {mutant.file} does not exist"
-    match_count = source_file.read_text().count(mutant.original)
-    if match_count != 1:
-        return f"`original` occurs {match_count} times in {mutant.file}, expected 1"
+    for edit in mutant.edits:
+        source_file = REPOSITORY_ROOT / edit.file
+        if not source_file.is_file():
+            return f"file {edit.file} does not exist"
+        match_count = source_file.read_text().count(edit.original)
+        if match_count != 1:
+            return f"`original` occurs {match_count} times in {edit.file}, expected 1"
     if mutant.command[:2] not in (["cargo", "test"], ["cargo", "run"]):
         return "`command` must start with `cargo test` or `cargo run`"
     return None
@@ -129,15 +142,17 @@ class Runner:
                 sys.exit(f"`{shlex.join(command)}` fails unmutated; see {log_file}")
 
     def run_mutant(self, mutant: Mutant) -> Outcome:
-        source_file = self.tree / mutant.file
-        source = source_file.read_text()
+        paths = [self.tree / edit.file for edit in mutant.edits]
+        sources = {path: path.read_text() for path in paths}
         log_file = self.scratch_directory / f"{mutant.name.replace('/', '_')}.log"
         start_time = time.monotonic()
-        source_file.write_text(source.replace(mutant.original, mutant.replacement))
+        for path, edit in zip(paths, mutant.edits, strict=True):
+            path.write_text(path.read_text().replace(edit.original, edit.replacement))
         try:
             outcome = self.run_test(mutant.command, log_file)
         finally:
-            source_file.write_text(source)
+            for path, source in sources.items():
+                path.write_text(source)
         seconds = time.monotonic() - start_time
         print(f"{outcome.value:<12}{seconds:4.0f} s  {mutant.name}", flush=True)
         return outcome
