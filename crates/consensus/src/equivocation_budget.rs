@@ -167,6 +167,12 @@ impl EquivocationBudget {
         let arrivals = std::mem::take(&mut waiting.arrivals);
         if is_sweep {
             self.sweep_traversals(now, view, waiting);
+            // A block that is no longer a root is not judged again, and must still be fetched.
+            let exceeding =
+                waiting.iter_blocks().filter(|(_, block)| block.approval == Approval::OverBudget);
+            for reference in Vec::from_iter(exceeding.map(|(reference, _)| reference)) {
+                waiting.set_approval(reference, Approval::Pending);
+            }
         } else if arrivals.is_empty() {
             return;
         }

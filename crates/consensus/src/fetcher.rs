@@ -27,7 +27,8 @@ struct Request {
     peer: ValidatorIndex,
     sent_at: Duration,
     timeout: Duration,
-    /// The other peers that were asked, once each, because commits stall.
+    attempt_count: u64,
+    /// The other peers that were asked because commits stall, and have not answered since.
     hedged_peers: Vec<ValidatorIndex>,
 }
 
@@ -98,6 +99,10 @@ impl Fetcher {
     }
 
     pub fn record_response(&mut self, peer: ValidatorIndex) {
+        // A response has a size limit, so the peer may have to be asked for the rest.
+        for request in self.requests.values_mut() {
+            request.hedged_peers.retain(|&hedged| hedged != peer);
+        }
         if let Some(request) = &mut self.history_request {
             request.is_answered |= request.peer == peer;
         }
@@ -255,9 +260,19 @@ impl Fetcher {
         }
         let pending = previous.filter(|request| !request.is_expired(now));
         let timeout = previous.map_or(Duration::ZERO, |request| request.timeout) + REQUEST_TIMEOUT;
-        let hedged_peers = previous.map(|request| request.hedged_peers.clone()).unwrap_or_default();
-        let retry =
-            Request { peer, sent_at: now, timeout: timeout.min(MAX_REQUEST_TIMEOUT), hedged_peers };
+        let attempt_count = previous.map_or(0, |request| request.attempt_count) + 1;
+        // A hedge can be lost, so hedges are repeated with exponential backoff.
+        let hedged_peers = previous
+            .filter(|_| attempt_count < 4 || !attempt_count.is_power_of_two())
+            .map(|request| request.hedged_peers.clone())
+            .unwrap_or_default();
+        let retry = Request {
+            peer,
+            sent_at: now,
+            timeout: timeout.min(MAX_REQUEST_TIMEOUT),
+            attempt_count,
+            hedged_peers,
+        };
         self.requests.insert(query, pending.cloned().unwrap_or(retry));
         pending.is_none()
     }

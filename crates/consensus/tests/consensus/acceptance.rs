@@ -287,7 +287,9 @@ fn sources_that_never_answer_cost_a_logarithmic_delay() {
         observer.receive_blocks(&dag, &blocks);
     }
     let mut peers = Vec::new();
-    while !peers.contains(&honest_source) {
+    // The first two answers are incomplete.
+    while peers.iter().filter(|&&peer| peer == honest_source).count() < 3 {
+        observer.receive_message(honest_source, Message::FetchResponse(Vec::new()));
         observer.advance_ms(10);
         peers.extend(
             observer
@@ -297,8 +299,8 @@ fn sources_that_never_answer_cost_a_logarithmic_delay() {
                 .map(|(peer, _)| peer),
         );
         assert!(observer.now.as_millis() >= 300 || peers.len() <= 1);
+        assert!(observer.now.as_secs() < 4, "the honest source is asked after {:?}", observer.now);
     }
-    assert!(observer.now.as_secs() < 4, "the honest source is asked after {:?}", observer.now);
 }
 
 #[test]

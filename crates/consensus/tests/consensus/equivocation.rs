@@ -151,3 +151,22 @@ fn one_validator_cannot_grow_the_dag_while_rounds_stall() {
     assert_eq!(observer.consensus.highest_round(), 5);
     assert!(retained_bytes < 64 << 20, "the DAG holds {} MiB after 60 s", retained_bytes >> 20);
 }
+
+#[test]
+fn block_that_exceeded_the_budget_is_completed_after_the_exclusion_ends() {
+    let mut dag = DagBuilder::with_gc_depth(3);
+    dag.add_rounds_by(&[0, 1, 2], 34);
+    let mut observer = Observer::observe(&dag);
+    (1..4).for_each(|peer| observer.receive_message(peer, Message::Floor(100)));
+    // The exclusion ends at floor 30, one commit from now.
+    let [first, second] = [0, 1].map(|variant| dag.fixture.sign_block(3, 1, variant, &[]).block);
+    let proof = EquivocationProof::new(&first, &second);
+    observer.receive_message(1, Message::Equivocation(proof.into()));
+    dag.add_blocks(34, &[3], |_, _| true);
+    let blocks = dag.add_blocks(35, &[3, 0, 1, 2], |author, parent| author == 3 || parent != 3);
+    for block in blocks {
+        observer.receive_message(3, Message::Block(dag.blocks[&block].clone()));
+    }
+    let root = dag.add_blocks(36, &[1], |_, _| true)[0];
+    assert!(deliver_root(&mut observer, &dag, root, 2));
+}
