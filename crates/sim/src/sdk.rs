@@ -165,6 +165,14 @@ impl SdkClient {
         }
     }
 
+    /// A restarted validator resets the connection, which fails its calls.
+    pub fn handle_reset(&mut self, validator: ValidatorIndex) {
+        let calls = self.calls.iter().filter(|(_, call)| call.validator == validator);
+        for call_id in Vec::from_iter(calls.map(|(&call_id, _)| call_id)) {
+            self.handle_response(call_id, ApiResponse::Failure);
+        }
+    }
+
     pub fn handle_tick(&mut self) {
         while let Some((&call_id, call)) = self.calls.first_key_value()
             && self.now >= call.sent_at + REQUEST_TIMEOUT

@@ -38,6 +38,13 @@ impl Coalition {
                 let round = (round + 1).saturating_sub(self.random.random_range(0..3));
                 self.send_new_blocks(round, &others);
             }
+            Move::AnnounceFloor => {
+                let floor = choose_item(
+                    &[state.commit_state().get_floor(&self.chain) + 1, Round::MAX],
+                    &mut self.random,
+                );
+                self.send_from_all_members(victim, PeerMessage::Consensus(Message::Floor(floor)));
+            }
             Move::FillWitness => self.fill_witness(victim, state),
             Move::Flood => self.flood_victim(victim, state),
             Move::Pause => {
@@ -57,7 +64,8 @@ impl Coalition {
     /// A block cannot cite the floor from the head, so an older block links the two.
     fn invent_parent(&mut self, victim: ValidatorIndex, state: &Consensus) -> Option<()> {
         let (head_round, gc_depth) = (state.own_round(), self.chain.parameters().gc_depth);
-        let floor = state.commit_state().get_floor(&self.chain);
+        let floors = [state.commit_state().get_floor(&self.chain), state.get_shared_floor()];
+        let floor = choose_item(&floors, &mut self.random);
         let round = (floor + choose_item(&[0, 1, 1, 2], &mut self.random)).max(1);
         let [author, link_author, head_author] = [(); 3].map(|()| self.choose_member());
         let invented = BlockRef { round, author, digest: Digest(self.random.random()) };
@@ -128,9 +136,13 @@ impl Coalition {
         let start = PayloadPosition { round: self.fragment_label, offset: 0 };
         let fragment = Fragment { start, provider_count: 1, bytes: self.filler.clone().into() };
         let message = ReplicationMessage::Fragment { fragment, sync_delay_ms: 0 };
+        self.send_from_all_members(victim, PeerMessage::Replication(message));
+    }
+
+    fn send_from_all_members(&mut self, victim: ValidatorIndex, message: PeerMessage) {
         self.members.shuffle(&mut self.random);
         for from in self.members.clone() {
-            self.send_copies(from, victim, PeerMessage::Replication(message.clone()), 1);
+            self.send_copies(from, victim, message.clone(), 1);
         }
     }
 

@@ -63,6 +63,8 @@ pub enum Move {
     EquivocateInHistory,
     /// Sends the victim equivocating blocks, and a child whose parents it cannot derive.
     HideParentDigests,
+    /// Announces a floor to the victim alone.
+    AnnounceFloor,
     /// Sends a new block to everyone but the victim.
     BypassVictim,
     /// Sends fragments that fill the victim's capacity. The regular blocks then commit them.

@@ -50,6 +50,7 @@ impl Generator {
                 (InventParent, 0.7),
                 (EquivocateInHistory, 0.25),
                 (HideParentDigests, 0.25),
+                (AnnounceFloor, 0.4),
                 (BypassVictim, 0.6),
                 (FillWitness, 0.5),
                 (Flood, 0.15),

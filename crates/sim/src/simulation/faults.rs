@@ -139,14 +139,17 @@ impl<'a> Simulation<'a> {
         self.apply_active_faults()
     }
 
-    /// A validator that lost its disk counts as faulty until its recovery has ended.
+    /// A validator that lost its disk counts as faulty until it has recovered, history included.
     fn must_defer_wipe(&self, targets: &[ValidatorIndex]) -> bool {
         let committee = self.chain.committee();
         let others = committee.iter_validators().filter(|&validator| {
             !targets.contains(&validator) && !self.schedule.is_always_faulty(validator)
         });
-        let (recovering, correct): (Vec<_>, Vec<_>) =
-            others.partition(|&validator| self.is_recovering(validator));
+        let (recovering, correct): (Vec<_>, Vec<_>) = others.partition(|&validator| {
+            let gaps = self.hosts[HostId::from(validator).to_usize()].disk.read_history_gaps();
+            self.is_recovering(validator)
+                || (self.schedule.loses_disk(validator) && gaps.is_ok_and(|gaps| !gaps.is_empty()))
+        });
         !recovering.is_empty()
             && !committee.is_quorum(StakeTally::from_validators(committee, correct).stake())
     }

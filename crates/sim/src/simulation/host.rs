@@ -80,6 +80,7 @@ impl Simulation<'_> {
             self.execute_evaluator_effect(&mut process, effect)?;
         }
         self.get_host(id).process = Some(process);
+        self.update_sdk(|client, _| client.handle_reset(id.validator));
         match id.is_fork {
             true => Ok(()),
             false => self.handle_occasion(id.validator, Occasion::Start),

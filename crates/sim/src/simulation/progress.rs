@@ -71,7 +71,14 @@ impl Simulation<'_> {
             self.progress.target = Some((round, self.now));
             self.progress.target_record_count = self.checker.report.records.len();
         }
-        let Some((target_round, target_time)) = self.progress.target else { return Ok(()) };
+        let is_recovering =
+            self.iter_honest_processes().any(|process| self.is_recovering(process.id.validator));
+        let Some((target_round, target_time)) = &mut self.progress.target else { return Ok(()) };
+        // A recovery lasts `gc_depth` rounds, however slow they are.
+        if is_recovering && round < *target_round + self.chain.parameters().gc_depth {
+            *target_time = self.now;
+        }
+        let (target_round, target_time) = (*target_round, *target_time);
         let lagging = self.iter_honest_processes().find_map(|process| {
             let deficit = self.find_deficit(process, target_round)?;
             Some((process.id.validator, deficit, process.sequencer.get_status()))
@@ -86,15 +93,12 @@ impl Simulation<'_> {
         Ok(())
     }
 
-    /// Adds the rounds that a recovery must wait, and the requests that a lowered limit causes.
+    /// Adds the requests that a lowered limit causes.
     fn compute_catch_up_timeout(&self) -> Duration {
-        let mut validators = self.chain.committee().iter_validators();
-        let has_disk_loss = validators.any(|validator| self.schedule.loses_disk(validator));
-        let recovery_rounds = u32::from(has_disk_loss) * self.chain.parameters().gc_depth as u32;
         let [batch_count, default_count] = [self.schedule.limits, Limits::default()]
             .map(|limits| self.progress.target_record_count / limits.backfill_checkpoints);
         // A batch takes two round trips.
-        let delay_count = recovery_rounds + 4 * (batch_count - default_count) as u32;
+        let delay_count = 4 * (batch_count - default_count) as u32;
         LIVENESS_TIMEOUT + delay_count * self.schedule.delays.compute_block_delay()
     }
 
