@@ -32,7 +32,7 @@ pub fn generate_schedule(seed: u64) -> Schedule {
         if has_small_members { generator.draw_bimodal_stakes() } else { generator.draw_stakes() };
     let parameters = generator.draw_parameters(seed);
     let delays = generator.draw_delays(parameters.min_round_interval());
-    let limits = generator.draw_limits();
+    let limits = raise_catch_up_rate(generator.draw_limits());
     let defaults = Schedule::new(seed, stakes.len());
     let mut schedule = Schedule {
         leader_timeout: delays.compute_block_delay() * generator.choose_value([1, 8, 24, 24, 32])
@@ -53,6 +53,18 @@ pub fn generate_schedule(seed: u64) -> Schedule {
     }
     schedule.faults = generator.draw_faults(&schedule, has_coalition);
     schedule
+}
+
+/// A validator can catch up only if it downloads commits and records faster than they are made.
+fn raise_catch_up_rate(limits: Limits) -> Limits {
+    let blob_chunk_bytes = limits.blob_chunk_bytes.max(8 << 10);
+    Limits {
+        backfill_checkpoints: limits.backfill_checkpoints.max(7),
+        catch_up_items: limits.catch_up_items.max(8),
+        catch_up_ranges: limits.catch_up_ranges.max((64 << 10) / blob_chunk_bytes),
+        blob_chunk_bytes,
+        ..limits
+    }
 }
 
 struct Generator(Random);

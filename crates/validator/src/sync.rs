@@ -264,8 +264,9 @@ impl Synchronizer {
                     self.last_probe.0 += self.chain.limits().catch_up_items as u64;
                 }
             }
-            // No commit has index 0, so this only measures the round trip.
-            None if is_probe_due && has_late_chunk => {
+            // No commit has index 0, so this only measures the round trip and refreshes the claims.
+            // If the attested commits were pruned, only a new claim reveals the snapshot after them.
+            None if is_probe_due && (has_late_chunk || is_stalled) => {
                 self.last_probe.1 = now;
                 self.request_inventories(now, 0, &mut requests);
             }

@@ -47,6 +47,21 @@ fn power_cut_during_a_catch_up_leaves_a_usable_disk() {
     assert!(sum_counter(&reports, Counter::InstalledSnapshots) >= 12);
 }
 
+/// The slow evaluator leaves a full window of attested commits, and no snapshot exists yet.
+#[test]
+fn catch_up_switches_to_a_new_snapshot_when_attested_commits_are_pruned() {
+    let reports = run_variants(2, |schedule| {
+        add_long_absence(schedule);
+        (schedule.retained_rounds, schedule.parameters.snapshot_interval_checkpoints) = (0, 34);
+        let limits = &mut schedule.limits;
+        (limits.backfill_checkpoints, limits.catch_up_items, limits.catch_up_ranges) = (7, 8, 1);
+        (limits.dirty_log_bytes, limits.catch_up_backlog_bytes) = (1, 1);
+        let slow_evaluator = FaultKind::SlowEvaluator(Duration::from_secs(1));
+        schedule.faults.push(Fault::new(slow_evaluator, [0], 10).with_duration_ms(20_000));
+    });
+    assert!(sum_counter(&reports, Counter::InstalledSnapshots) >= 2);
+}
+
 /// One author's padding makes the missed history about 400 MiB.
 #[test]
 fn catch_up_with_a_slow_evaluator_stays_within_a_memory_limit() {
