@@ -181,6 +181,12 @@ mod tests {
     }
 
     #[test]
+    fn slow_validator_cannot_hold_a_series_of_requests_for_most_of_a_period() {
+        let (view, _) = build_view(&[build_slow_health(START_TIME)]);
+        assert_eq!([2, 1000].map(|count| view.get_series_hedge_delay(count).as_secs()), [6, 225]);
+    }
+
+    #[test]
     fn congestion_needs_recent_evidence_from_a_majority() {
         let mut healths = vec![build_slow_health(START_TIME); 3];
         healths.push(build_slow_health(START_TIME - Duration::from_secs(60)));
