@@ -15,7 +15,7 @@ was not a hedge. Each defence against a slow validator also fires when the clien
 | The budget was a burst of 20,000 plus a fifth of the goodput. | 4,000 plus a twelfth, and half of the burst is reserved for deadlines. |
 
 Congestion is detected from signals that a minority of stake does not control directly: the stake-weighted median receipt latency,
-silence of more than 1/3 of stake, and the lag of the client's own timers.
+silence of more than 1/3 of stake, and the lag of the client's own timers. That was wrong for the median: see [slow-censor.md](slow-censor.md).
 
 ## Measurement
 
