@@ -43,6 +43,11 @@ pub fn encode_response(value: &impl borsh::BorshSerialize) -> Response {
     Response::Body(encode(value))
 }
 
+pub fn build_slot_info(slot: SlotId) -> SlotInfo {
+    let content = SEED.derive_slot_content(slot);
+    SlotInfo { slot, content, period: 0, provider: None, next_provider: None, is_proved: false }
+}
+
 pub fn format_slash_event(sequence: u64) -> String {
     let (slot, provider, challenge) = Default::default();
     let slash = Slash { sequence, slot, period: 0, provider, amount: 1, challenge, checkpoint: 1 };

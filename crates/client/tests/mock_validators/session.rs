@@ -59,16 +59,7 @@ fn answer_query(request: &Request, round: Round, counted: &BTreeSet<Obligation>)
             encode_response(&CertifiedStatus { certified, statuses: indexes.map(prove).collect() })
         }
         ["providers", index, "slots"] => {
-            let slot = index.parse().unwrap();
-            let content = SEED.derive_slot_content(slot);
-            let info = SlotInfo {
-                slot,
-                content,
-                period: 0,
-                provider: None,
-                next_provider: None,
-                is_proved: false,
-            };
+            let info = build_slot_info(index.parse().unwrap());
             let items = if request.validator == FIRST { Vec::new() } else { vec![info] };
             encode_response(&Page { items, next_cursor: None })
         }

@@ -57,14 +57,7 @@ fn answer_query(
         ["providers", _, "slots"] => {
             let start: usize = request.get_parameter("cursor").parse().unwrap();
             let end = (start + MAX_PAGE_ITEMS).min(owed_slots.len());
-            let items = owed_slots[start..end].iter().map(|&OwedSlot { slot, content }| SlotInfo {
-                slot,
-                content,
-                period: 0,
-                provider: None,
-                next_provider: None,
-                is_proved: false,
-            });
+            let items = owed_slots[start..end].iter().map(|owed| build_slot_info(owed.slot));
             let next_cursor = (end < owed_slots.len()).then_some(end as u64);
             encode_response(&Page { items: items.collect(), next_cursor })
         }
