@@ -86,7 +86,7 @@ fn genesis_reads_concatenated_files_and_numbers_their_slots() {
     directory.write_file("a.csv", format!("{header}\n2,{first},10,\"a,b\"\n2,{third},30,c\n"));
     directory
         .write_file("b.csv", format!("slot,size_bytes,commitment,provider\n1,20,{second},0\n"));
-    directory.write_file("c.csv", format!("{header}\r\n1,{first},10,d\r\n"));
+    directory.write_file("c.csv", format!("slot,{header}\r\n,1,{first},10,d\r\n"));
     for (name, parts) in
         [("all.csv", "a.csv b.csv c.csv"), ("all.json", "a.public.json b.public.json")]
     {
