@@ -34,5 +34,8 @@ trust rule to catch-up. Copying the whole directory needs neither: the result is
 messages were never sent. A quorum of answers is not enough for it, since two imports and one outdated survivor
 are a quorum of four. So it needs every validator that is not excluded.
 
+On four local processes, starting from directories that b134e3c wrote, ten successive losses of two or three disks were
+each recovered with `recover`. All validators were ready 0.17 to 0.37 s after their start, and the running provider was never slashed.
+
 A repeated `init` warns and exits with 0, because its likely caller is a provisioning script, which should go on to
 start the node.
