@@ -38,4 +38,4 @@ pub use commit_state::CommitState;
 pub use consensus::{Config, Consensus, DEFAULT_LEADER_TIMEOUT};
 pub use equivocation::EquivocationProof;
 pub use message::{BlockQuery, Event, Message};
-pub use secured::MAX_SECURING_ROUNDS;
+pub use secured::{MAX_SECURING_ROUNDS, get_securing_distance};

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use proofledger_types::{Round, Stake, StakeTally, ValidatorIndex};
 
-use crate::BlockRef;
 use crate::dag::Node;
 use crate::view::View;
+use crate::{BlockRef, get_securing_distance};
 
 /// A validator that is more rounds than this behind jumps to the head, even if commits stall.
 const MAX_BACKFILL_ROUNDS: Round = 20;
@@ -80,9 +80,10 @@ impl Pacemaker {
     fn select_round(&self, view: &View) -> Round {
         let (head_round, leader_round) = (view.dag.quorum_round() + 1, view.state.leader_round());
         let mut last_round = view.get_own_round();
-        // Receipts rely on each own block descending from those less than `gc_depth` below it.
+        // Receipts rely on each own block descending from those within the securing distance. The
+        // signing floor after a disk loss covers that distance, so a recovered validator never waits.
         if last_round > view.dag.get_accepted_round(view.own_index) {
-            last_round += view.chain.parameters().gc_depth - 1;
+            last_round += get_securing_distance(&view.chain);
         }
         let last_round = last_round.max(self.signing_floor);
         let round =

@@ -11,6 +11,12 @@ use crate::{Block, Event};
 /// its author's later blocks must descend from it, and thus the wait after a disk loss.
 pub const MAX_SECURING_ROUNDS: Round = 20;
 
+/// Returns the largest distance from a proposal to a block that helps to secure it. A leader that
+/// is `gc_depth` rounds above the proposal could raise the floor over it.
+pub fn get_securing_distance(chain: &Chain) -> Round {
+    (chain.parameters().gc_depth - 1).min(MAX_SECURING_ROUNDS)
+}
+
 struct Proposal {
     round: Round,
     /// The authors that have a block that descends from the proposal.
@@ -58,10 +64,8 @@ impl SecuredTracker {
     ) {
         let (committee, block) = (chain.committee(), &resolved.envelope.block);
         self.proposals.retain_mut(|Proposal { round, descendants, by_round }| {
-            // A leader that is gc_depth rounds above the proposal could raise the floor over it.
             if *round <= resolved.own_ancestor_round
-                && block.round() - *round < chain.parameters().gc_depth
-                && block.round() <= *round + MAX_SECURING_ROUNDS
+                && block.round() - *round <= get_securing_distance(chain)
                 && descendants.insert(committee, block.author())
             {
                 *by_round = block.round().max(*by_round);

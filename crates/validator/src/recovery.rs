@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofledger_consensus::{Block, BlockRef, Consensus, MAX_SECURING_ROUNDS};
+use proofledger_consensus::{Block, BlockRef, Consensus, get_securing_distance};
 use proofledger_types::api::RecoveryWait;
 use proofledger_types::{Chain, Committee, Round, Stake, ValidatorIndex};
 use tracing::{info, warn};
@@ -48,7 +48,7 @@ pub(crate) struct Recovery {
 /// Returns for how many rounds after an own block later ones must keep its promises to forward,
 /// and descend from it for the sake of secured blocks.
 fn get_horizon(chain: &Chain) -> Round {
-    get_promise_horizon(chain).max(chain.parameters().gc_depth.min(MAX_SECURING_ROUNDS))
+    get_promise_horizon(chain).max(get_securing_distance(chain))
 }
 
 impl Recovery {
@@ -260,7 +260,9 @@ impl Recovery {
                 return Err(RecoveryWait::NewerState { validator, commit_index });
             }
         }
-        let held_round = consensus.get_accepted_round(self.own_index).max(state.leader_round());
+        // Consensus proposes nothing within the securing distance of an unaccepted own block.
+        let expired_round = state.leader_round().saturating_sub(get_securing_distance(&self.chain));
+        let held_round = consensus.get_accepted_round(self.own_index).max(expired_round);
         match self.known_round {
             round if round > held_round => Err(RecoveryWait::History { round }),
             _ => Ok(()),

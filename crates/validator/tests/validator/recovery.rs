@@ -251,3 +251,44 @@ fn plan_does_not_shorten_a_recovery_in_a_running_network() {
     cluster.run_until(|cluster| cluster.get_consensus(0).own_round() > 20);
     assert!(cluster.get_consensus(0).own_round() > 20 + MAX_SECURING_ROUNDS);
 }
+
+impl Cluster {
+    /// Stops validator 0 after its peers have received its round 22 block, but not its round 21
+    /// block. Once its disk is lost, no validator can accept the round 22 block.
+    fn stop_after_orphan_block(&mut self) {
+        self.run_step();
+        self.run_until(|cluster| {
+            let has_proposed = cluster.get_consensus(0).own_round() == 22;
+            cluster.packets.retain(|packet| has_proposed || packet.from != 0);
+            has_proposed
+        });
+        self.run_step();
+        self.stop_validator(0);
+    }
+}
+
+#[test]
+fn orphan_block_of_a_lost_disk_does_not_halt_the_next_recovery() {
+    let mut cluster = start_cluster(4);
+    cluster.stop_after_orphan_block();
+    for index in 0..2 {
+        cluster.restart_with_empty_disk(index);
+        cluster.run_until(|cluster| cluster.is_ready(index));
+    }
+    cluster.assert_no_equivocation();
+}
+
+#[test]
+fn planned_recovery_reports_an_orphan_block_that_prevents_signing() {
+    let mut cluster = start_cluster(4);
+    cluster.stop_after_orphan_block();
+    cluster.run_until_round(30);
+    cluster.stop_validator(1);
+    cluster.recover_from(0, &cluster.take_backup(3), &[1]);
+    assert_eq!(cluster.expect_wait(0), RecoveryWait::History { round: 22 });
+    for index in [2, 3, 0] {
+        cluster.stop_validator(index);
+        cluster.start_validator(index);
+    }
+    cluster.run_until(|cluster| cluster.get_consensus(0).commit_state().leader_round() > 40);
+}
