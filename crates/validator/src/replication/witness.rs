@@ -29,6 +29,8 @@ pub(crate) struct Witness {
     authors: Vec<Author>,
     /// A lower bound on the ledger's provider count, which saves taking its lock.
     provider_count: u32,
+    /// A prefix up to this label may stem from a peer's recovery answer, which can name any author.
+    last_adopted_label: Round,
 }
 
 impl Witness {
@@ -51,7 +53,8 @@ impl Witness {
             prefix.extend_from_slice(&fragment.bytes);
         }
         authors.iter_mut().for_each(|author| author.prefixes.retain(|_, bytes| !bytes.is_empty()));
-        let mut witness = Self { chain, admission, authors, provider_count: 0 };
+        let mut witness =
+            Self { chain, admission, authors, provider_count: 0, last_adopted_label: 0 };
         // A log from peer protocol version 1 has no releases, so they follow from its commits.
         for index in (1..=state.index()).rev() {
             if !witness.exceeds_capacity() {
@@ -98,6 +101,11 @@ impl Witness {
             let end = PayloadPosition { round, offset: length as u32 };
             Acknowledgement { end, digest: Digest::hash_bytes(prefix) }
         })
+    }
+
+    /// Exempts the authors from suspension for every label that can have been promised so far.
+    pub fn mark_labels_as_adopted(&mut self, consensus: &Consensus) {
+        self.last_adopted_label = consensus.highest_round() + MAX_ROUNDS_AHEAD;
     }
 
     /// Returns the promised bytes of `author` that are labelled `round`.
@@ -193,7 +201,9 @@ impl Witness {
             let Some(prefix) = prefix else { continue };
             let mut pending = list_pending(&self.admission, &prefix);
             if !pending.is_empty() {
-                author.suspended_until_round = round + SUSPENSION_ROUNDS;
+                if due_label > self.last_adopted_label {
+                    author.suspended_until_round = round + SUSPENSION_ROUNDS;
+                }
                 self.admission.retain_authentic(&mut pending);
             }
             due_submissions.extend(pending);

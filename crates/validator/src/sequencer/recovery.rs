@@ -109,6 +109,7 @@ impl<Ticket> Sequencer<Ticket> {
         for (author, fragment) in self.recovery.take_fragments() {
             self.adopt_promise(author, fragment);
         }
+        self.witness.mark_labels_as_adopted(&self.consensus);
         if needs_stored_floor {
             self.store_signing_floor(now, Some(floor));
         }

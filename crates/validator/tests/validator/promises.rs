@@ -258,3 +258,18 @@ fn acknowledgement_waits_for_the_sync_of_its_fragment() {
     sequencer.handle_log_synced(now);
     assert!(has_answer(sequencer));
 }
+
+#[test]
+fn prefix_from_a_recovery_answer_does_not_suspend_its_alleged_author() {
+    let mut cluster = start_cluster();
+    let bytes = cluster.encode_empty_proofs(1, 9, 1);
+    cluster.restart_witness();
+    let fragments = vec![(to_validator(5), build_fragment(LABEL, &bytes))];
+    let message = PeerMessage::RecoveryAnswer(RecoveryAnswer { fragments, ..Default::default() });
+    cluster.packets.push(Packet { from: 4, to: 0, message });
+    cluster.run_until_proposal(LABEL + 2);
+    // The log does not record that the prefix was adopted.
+    cluster.restart_witness();
+    assert_eq!(cluster.run_until_proposal(DUE_ROUND), bytes);
+    assert!(cluster.request_promise(5, DUE_ROUND, &bytes));
+}
