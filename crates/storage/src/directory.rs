@@ -10,6 +10,7 @@ use proofledger_types::{Digest, ValidatorIndex};
 
 use crate::StorageError;
 use crate::error::{Result, access_path, report_corruption};
+use crate::import::remove_plan;
 use crate::record_file::{RecordFile, RecordWriter};
 
 /// The version of every format in the directory.
@@ -119,10 +120,14 @@ impl Directory {
     /// Meanwhile there is no identity file, so a partial copy cannot be opened.
     pub fn replace_data(&self, source: &Self, finish: impl FnOnce() -> Result<()>) -> Result<()> {
         let identity = Identity::read_file(&self.path)?;
-        for path in [vec![self.path.join(IDENTITY_FILE)], self.list_data_paths()?].concat() {
+        let remove_durably = |path: PathBuf| {
             access_path(&path, || fs::remove_file(&path))?;
-            self.sync_entries()?;
-        }
+            self.sync_entries()
+        };
+        remove_durably(self.path.join(IDENTITY_FILE))?;
+        // An earlier copy that could be opened without its plan would count as an intact disk.
+        remove_plan(self)?;
+        self.list_data_paths()?.into_iter().try_for_each(remove_durably)?;
         for source_path in source.list_data_paths()? {
             let path = self.path.join(source_path.file_name().expect("a data file has a name"));
             access_path(&path, || {

@@ -33,7 +33,6 @@ impl Storage {
     /// An interrupted copy leaves a directory that is refused as corrupt, or that counts as lost.
     pub fn prepare_recovery(self, source: Option<Self>, plan: &RecoveryPlan) -> Result<()> {
         let directory = self.into_directory();
-        remove_plan(&directory)?;
         match source {
             Some(source) => {
                 directory.replace_data(&source.into_directory(), || write_plan(&directory, plan))

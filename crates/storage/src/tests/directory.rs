@@ -4,7 +4,7 @@ use std::fs;
 
 use proofledger_types::ValidatorIndex;
 use proofledger_types::testnet::TestnetSeed;
-use proofledger_validator::Store;
+use proofledger_validator::{RecoveryPlan, Store};
 
 use super::fixtures::*;
 use crate::record_file::RecordWriter;
@@ -68,4 +68,21 @@ fn damaged_or_missing_identity_is_an_error() {
     assert_damage_is_detected(&path, is_corrupt);
     fs::remove_file(path).unwrap();
     assert!(is_corrupt());
+}
+
+/// Without its plan, the copy of another validator's log would pass for an intact own one.
+#[test]
+fn failed_repetition_of_an_import_keeps_the_earlier_plan() {
+    let (directory, source) = (DataDirectory::new(), DataDirectory::new());
+    Storage::initialize(source.path(), &CHAIN, VALIDATOR).unwrap();
+    let source = Storage::open_source(source.path(), &CHAIN).unwrap().0;
+    let open_own = || Storage::open_unshared(directory.path(), &CHAIN, VALIDATOR).unwrap();
+    let plan = RecoveryPlan::default();
+    open_own().prepare_recovery(Some(source), &plan).unwrap();
+
+    let (own, partial_path) = (open_own(), directory.path().join("recovery-plan.partial"));
+    fs::create_dir(&partial_path).unwrap();
+    own.prepare_recovery(None, &plan).unwrap_err();
+    fs::remove_dir(partial_path).unwrap();
+    assert_eq!(open_own().read_recovery_plan().unwrap(), Some(plan));
 }
