@@ -93,9 +93,10 @@ impl Cluster {
     fn assert_receipt_of_due_round_holds(&mut self) {
         self.run_until_proposal(DUE_ROUND - 1);
         self.obtain_receipt(0);
-        self.run_until_proposal(120);
-        let Validator { slashes, ignored_block_count, .. } = self.get_validator(0);
-        assert_eq!((slashes.as_slice(), *ignored_block_count), (&[][..], 0));
+        self.run_until_proposal(130);
+        for Validator { slashes, ignored_block_count, .. } in self.validators.iter().flatten() {
+            assert_eq!((slashes.as_slice(), *ignored_block_count), (&[][..], 0));
+        }
     }
 
     /// Logs a prefix for every author, and no release, as version 1 could.
@@ -109,7 +110,7 @@ impl Cluster {
 
 #[test]
 fn restart_does_not_revive_released_prefixes() {
-    for period in [0, 9] {
+    for (period, is_restarted) in [(0, false), (0, true), (9, false), (9, true)] {
         let mut cluster = start_cluster();
         let bytes = cluster.encode_empty_proofs(1, period, 1811);
         // Each commit frees the capacity of the label for the next group.
@@ -117,7 +118,9 @@ fn restart_does_not_revive_released_prefixes() {
             assert!(group.iter().all(|&author| cluster.request_promise(author, LABEL, &bytes)));
             cluster.commit_submissions(group, &bytes);
         }
-        cluster.restart_witness();
+        if is_restarted {
+            cluster.restart_witness();
+        }
         cluster.assert_receipt_of_due_round_holds();
     }
 }

@@ -67,6 +67,19 @@ impl Cluster {
         self.stop_validator(0);
     }
 
+    /// Runs until `index` is ready. Adoption is no guarantee, so the answers lose their fragments.
+    #[track_caller]
+    fn recover_without_adoption(&mut self, index: usize) {
+        self.run_until(|cluster| {
+            for packet in &mut cluster.packets {
+                if let PeerMessage::RecoveryAnswer(answer) = &mut packet.message {
+                    answer.fragments.clear();
+                }
+            }
+            cluster.is_ready(index)
+        });
+    }
+
     #[track_caller]
     fn assert_receipt_holds(&mut self) {
         self.run_until(|cluster| cluster.get_consensus(3).own_round() >= 130);
@@ -87,17 +100,19 @@ impl Cluster {
 fn receipt_survives_successive_disk_losses() {
     let mut cluster = start_cluster(4);
     cluster.run_bare_quorum();
+    let author_disk = cluster.take_backup(0);
     cluster.stop_author_after_receipt();
     cluster.start_validator(3);
-    cluster.run_until(|cluster| cluster.is_ready(3));
+    cluster.recover_without_adoption(3);
 
     // Validator 0 may hold a block of validator 1 for the very round that the others need.
     cluster.restart_with_empty_disk(1);
     assert_eq!(cluster.expect_wait(1), RecoveryWait::Quorum { answered_stake: 2, total_stake: 4 });
-    cluster.start_validator(0);
-    cluster.run_until(|cluster| cluster.is_ready(1));
+    // The author returns without the proof, so the receipt still rests on the witnesses alone.
+    cluster.restart_with_disk(0, author_disk);
+    cluster.recover_without_adoption(1);
     cluster.restart_with_empty_disk(2);
-    cluster.run_until(|cluster| cluster.is_ready(2));
+    cluster.recover_without_adoption(2);
     cluster.assert_receipt_holds();
 }
 
@@ -108,7 +123,7 @@ fn receipt_survives_the_loss_of_its_author_and_then_of_every_disk_in_turn() {
     cluster.stop_author_after_receipt();
     for index in [1, 2, 4, 5, 6, 3] {
         cluster.restart_with_empty_disk(index);
-        cluster.run_until(|cluster| cluster.is_ready(index));
+        cluster.recover_without_adoption(index);
     }
     cluster.assert_receipt_holds();
 }
