@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use proofledger_consensus::get_securing_distance;
 use proofledger_types::{Limits, Round, StakeTally, ValidatorIndex};
 
 use super::faults::FaultState;
@@ -74,8 +75,8 @@ impl Simulation<'_> {
         let is_recovering =
             self.iter_honest_processes().any(|process| self.is_recovering(process.id.validator));
         let Some((target_round, target_time)) = &mut self.progress.target else { return Ok(()) };
-        // A recovery lasts `gc_depth` rounds, however slow they are.
-        if is_recovering && round < *target_round + self.chain.parameters().gc_depth {
+        // A recovery lasts for the securing distance, however slow those rounds are.
+        if is_recovering && round < *target_round + get_securing_distance(&self.chain) {
             *target_time = self.now;
         }
         let (target_round, target_time) = (*target_round, *target_time);
