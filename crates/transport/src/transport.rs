@@ -34,6 +34,9 @@ const MAX_ATTEMPTS_PER_PEER: u32 = 20;
 const MAX_IDLE_TIMEOUT_FACTOR: u32 = 7;
 /// A log line about one peer and topic is not repeated within this time.
 const LOG_INTERVAL: Duration = Duration::from_secs(60);
+/// The most accepts, and the most handshake steps, per poll. Anyone can cause them, so they must not
+/// hold up established connections.
+const MAX_HANDSHAKES_PER_POLL: usize = 16;
 /// The most bytes read from one connection per poll, so that no peer can starve the others.
 const READ_BUFFER_BYTES: usize = 256 << 10;
 
@@ -262,7 +265,19 @@ impl Transport {
         )?;
 
         self.handle_lookups();
+        let mut handshake_count = 0;
         for (token, is_closed) in std::mem::take(&mut self.readable) {
+            if self
+                .connections
+                .get(&token)
+                .is_some_and(|connection| connection.handshake_duration.is_none())
+            {
+                handshake_count += 1;
+                if handshake_count > MAX_HANDSHAKES_PER_POLL {
+                    self.readable.push((token, is_closed));
+                    continue;
+                }
+            }
             match self.read_connection(token, &mut handle_event) {
                 Ok(true) => self.readable.push((token, is_closed)),
                 Ok(false) if is_closed => {

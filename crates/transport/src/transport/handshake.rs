@@ -10,7 +10,7 @@ use mio::{Interest, Token};
 use proofledger_types::{MAX_VALIDATORS, ValidatorIndex};
 use tracing::{debug, error};
 
-use super::{LogTopic, MAX_ATTEMPTS_PER_PEER, Transport, TransportEvent};
+use super::{LogTopic, MAX_ATTEMPTS_PER_PEER, MAX_HANDSHAKES_PER_POLL, Transport, TransportEvent};
 use crate::connection::Connection;
 use crate::instance::{Hello, KeyStatus};
 
@@ -82,12 +82,15 @@ impl Transport {
     }
 
     pub(super) fn accept_connections(&mut self) {
-        while let Ok((socket, address)) = self.listener.accept() {
+        for _ in 0..MAX_HANDSHAKES_PER_POLL {
+            let Ok((socket, address)) = self.listener.accept() else { return };
             self.evict_handshake();
             if let Err(error) = self.add_connection(socket, address, None) {
                 debug!(%address, %error, "cannot accept a connection");
             }
         }
+        // The listener raises no event for the rest of its queue.
+        self.next_maintenance_at = Instant::now();
     }
 
     /// At the limit of unauthenticated connections, closes the oldest one of the IP address that

@@ -115,3 +115,18 @@ fn heartbeats_count_as_overhead_and_messages_do_not() {
     network.take_events(1, 1);
     assert!(network.overhead_bytes >= 40_000);
 }
+
+#[test]
+fn burst_of_handshakes_is_spread_over_polls() {
+    let mut network = Network::connect_pair();
+    let clients = [(); 100].map(|()| TcpStream::connect(network.addresses[1]).unwrap());
+    (0..20).for_each(|_| network.poll_transports());
+    for mut client in &clients {
+        client.write_all(b"GET / HTTP/1.1\r\n\r\n").unwrap();
+        client.set_nonblocking(true).unwrap();
+    }
+    let count_alerts = || clients.iter().filter(|client| client.peek(&mut [0]).is_ok()).count();
+    network.poll_transports();
+    assert!(count_alerts() <= 16);
+    network.wait_until(|_| count_alerts() == clients.len());
+}
