@@ -35,3 +35,12 @@ groups:
         expr: proofledger_equivocating_validators > 0
         annotations:
           summary: A validator signed two blocks for one round; see /v1/validators
+      - alert: DuplicateValidatorKey
+        expr: proofledger_peer_duplicate_key > 0
+        annotations:
+          summary: "Two processes use the key of validator {{ $labels.peer }}"
+      - alert: PeerThrottled
+        expr: rate(proofledger_peer_throttled_seconds_total[5m]) > 0.5
+        for: 10m
+        annotations:
+          summary: "Validator {{ $labels.peer }} keeps exceeding its budget at {{ $labels.instance }}"
