@@ -1,5 +1,6 @@
 //! Computes the commitments of the files below some directories.
 
+use std::collections::HashSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -66,7 +67,16 @@ pub fn index_directories(
             Err(error) => report.failures.push((file.name, error)),
         }
     }
+    remove_aliases(&mut report.files);
     Ok(report)
+}
+
+/// Keeps one name of each linked file, except that every name that is a slot identifier stays.
+fn remove_aliases(files: &mut Vec<(FoundFile, SlotContent)>) {
+    let get_key = |(file, content): &(FoundFile, SlotContent)| (file.version, content.commitment);
+    let numbered = files.iter().filter(|(file, _)| file.slot.is_some());
+    let mut seen: HashSet<_> = numbered.map(get_key).collect();
+    files.retain(|entry| entry.0.slot.is_some() || seen.insert(get_key(entry)));
 }
 
 fn index_file(

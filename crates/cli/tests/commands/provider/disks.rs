@@ -18,13 +18,24 @@ fn start_network(
     proof_scheme: ProofScheme,
     period_rounds: u64,
 ) -> Network {
+    start_network_with(file_count, faulty_count, proof_scheme, |parameters| {
+        parameters.period_rounds = period_rounds;
+        parameters.response_window_rounds = period_rounds.min(600);
+    })
+}
+
+fn start_network_with(
+    file_count: u32,
+    faulty_count: u32,
+    proof_scheme: ProofScheme,
+    configure: impl FnOnce(&mut Parameters),
+) -> Network {
     let files = (0..file_count).map(|slot| {
         let directory = if slot < faulty_count { "slots-0/faulty" } else { "intact" };
         (ProviderId(0), format!("{directory}/{slot}.dat"), slot.to_le_bytes().repeat(1024))
     });
     Network::start_with_files(proof_scheme, files, |config| {
-        config.parameters.period_rounds = period_rounds;
-        config.parameters.response_window_rounds = period_rounds.min(600);
+        configure(&mut config.parameters);
         config.node_settings.insert("max_log_bytes".into(), (256 << 20).into());
         let mut compiler = Command::new("cc");
         let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/commands/provider/disk_faults.c");
@@ -128,6 +139,36 @@ fn slow_directory_costs_no_other_slot_and_keeps_proving() {
     let network = start_network(1200, 600, ProofScheme::Token, 80);
     let agent = check_isolation(&network, "slow", 600, 3);
     assert!(list_missing_slots(&network, fetch_period(&agent) - 1).len() < 600);
+}
+
+/// With 64 samples, the hung proofs outnumber what a session admits for a blocking source, and the
+/// intact ones overflow the send window.
+#[test]
+fn hung_proofs_do_not_fill_the_send_window() {
+    let network = start_network_with(750, 600, ProofScheme::Merkle, |parameters| {
+        parameters.merkle_sample_count = 64;
+    });
+    index_files(&network);
+    network.directory.write_file("hang", "");
+    let agent = start_agent(&network);
+    wait_until(|| fetch_metric(&agent, "proved_slots") == 150);
+}
+
+/// Each response takes 0.4 s, so the backlog outlasts three periods.
+#[test]
+fn backlog_of_responses_delays_no_earlier_proof() {
+    let network = start_network_with(2, 1, ProofScheme::Token, |parameters| {
+        (parameters.period_rounds, parameters.response_window_rounds) = (80, 2400);
+    });
+    index_files(&network);
+    let command = format!("{} --slot 0 --no-wait", super::CHALLENGE_COMMAND);
+    let _customers: Vec<_> = (0..40).map(|_| network.directory.spawn_command(&command)).collect();
+    wait_until(|| {
+        network.directory.query_json("certificate")["checkpoint"]["challenge_count"] == 40
+    });
+    network.directory.write_file("slow", "");
+    let agent = start_agent(&network);
+    assert!(list_missing_slots(&network, fetch_period(&agent) + 1).is_empty());
 }
 
 /// Set `FAULT` to `hang` or `slow`, `PROOF_SCHEME` to `merkle` or `token`, and `PERIOD_ROUNDS`.

@@ -24,6 +24,7 @@ fn index_is_recursive_and_repeatable_and_survives_bad_entries() {
         directory.write_file(&format!("data/{name}"), name.trim_start_matches("empty"));
     }
     fs::write(directory.get_path("data").join(OsStr::from_bytes(b"z\xff")), "binary name").unwrap();
+    symlink("empty", directory.get_path("data/link")).unwrap();
     symlink("..", directory.get_path("data/a/cycle")).unwrap();
     let _socket =
         std::os::unix::net::UnixListener::bind(directory.get_path("data/socket")).unwrap();

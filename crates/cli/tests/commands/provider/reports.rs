@@ -66,7 +66,7 @@ fn challenge_at_risk_low_collateral_and_a_stale_status_are_reported() {
 }
 
 #[test]
-fn genesis_of_another_chain_is_reported() {
+fn genesis_of_another_chain_is_reported_and_every_alert_has_its_metric() {
     let network = Network::start(ProofScheme::Token);
     let mut genesis = network.devnet.chain().genesis().clone();
     genesis.parameters.slash_amount += 1;
@@ -75,6 +75,10 @@ fn genesis_of_another_chain_is_reported() {
     let mut agent = network.start_agent(0, &format!("{METRICS_OPTION} --genesis other.json"));
     agent.wait_for_output(expected);
     assert_eq!(["wrong_chain", "status_stale"].map(|name| fetch_metric(&agent, name)), [1, 1]);
+    let alerts = include_str!("../../../../../examples/provider-alerts.yml");
+    for text in alerts.split("proofledger_provider_").skip(1) {
+        fetch_metric(&agent, text.split([' ', '[']).next().unwrap());
+    }
     for command in [STATUS_COMMAND, "provider slots --provider 0", "provider list"] {
         network.directory.assert_error(&format!("{command} --genesis other.json"), expected);
     }
