@@ -14,6 +14,8 @@ use crate::directory::list_directory;
 use crate::scheduler::{DiskScheduler, IoTimer, STALL_CHECK_INTERVAL, TaskClass, TaskCounts};
 
 const MIN_ACTIVE_TASKS: usize = 8;
+/// Waking the collector for each result would cost more than reading a small file.
+const RESULT_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// A regular file below a directory that was walked.
 pub struct FoundFile {
@@ -61,17 +63,18 @@ impl BatchRunner {
         let tasks: Vec<_> = tasks.collect();
         let mut results: Vec<_> = tasks.iter().map(|_| None).collect();
         scheduler.push_tasks(TaskClass::Short, tasks);
-        let mut checked_at = Instant::now();
-        loop {
-            match receiver.recv_timeout(STALL_CHECK_INTERVAL) {
-                Ok((index, result)) => results[index] = Some(result),
-                Err(mpsc::RecvTimeoutError::Disconnected) => break,
-                Err(_) if scheduler.detect_stalls().blocked_duration > Some(self.timeout) => break,
-                Err(_) => {}
+        let (mut checked_at, mut finished_count) = (Instant::now(), 0);
+        while finished_count < results.len() {
+            std::thread::sleep(RESULT_POLL_INTERVAL);
+            for (index, result) in receiver.try_iter() {
+                results[index] = Some(result);
+                finished_count += 1;
             }
             if checked_at.elapsed() > STALL_CHECK_INTERVAL {
-                scheduler.detect_stalls();
                 checked_at = Instant::now();
+                if scheduler.detect_stalls().blocked_duration > Some(self.timeout) {
+                    break;
+                }
             }
         }
         let fail =

@@ -32,6 +32,7 @@ pub struct ScrubArguments {
     state_directory: Option<PathBuf>,
     /// Give up on a file when a read has not returned for this long
     #[arg(long, value_name = "SECONDS", default_value_t = 30)]
+    #[arg(value_parser = clap::value_parser!(u64).range(1..))]
     read_timeout_seconds: u64,
     #[command(flatten)]
     options: QueryOptions,
