@@ -86,6 +86,8 @@ pub(crate) struct Dag {
     layers: VecDeque<Layer>,
     accepted_rounds: Vec<Round>,
     quorum_round: Round,
+    /// Up to this round, the first block at a position may differ between the log and the DAG.
+    ambiguous_round: Round,
 }
 
 impl Dag {
@@ -97,7 +99,13 @@ impl Dag {
             layers: VecDeque::new(),
             accepted_rounds: vec![0; committee.size()],
             quorum_round: 0,
+            ambiguous_round: 0,
         }
+    }
+
+    /// Records that the log holds a block of `round` that the DAG lacks.
+    pub fn mark_ambiguous(&mut self, round: Round) {
+        self.ambiguous_round = self.ambiguous_round.max(round);
     }
 
     /// The lowest round whose blocks are not evicted.
@@ -186,6 +194,7 @@ impl Dag {
                     digests.push(node.reference.digest.0);
                     own_ancestor_round = node.own_round.max(own_ancestor_round);
                     is_ambiguous |= node.has_twin || node.envelope.is_none();
+                    is_ambiguous |= parent.round <= self.ambiguous_round;
                 }
                 None if parent.round > floor => return Err(Blocker::MissingParent(parent)),
                 None => {

@@ -32,8 +32,9 @@ pub(crate) fn restore_dag(now: Duration, view: &mut View, mut logged: Vec<BlockE
         let envelope =
             envelope.expand_parents(|round, author| first_digests.get(&(round, author)).copied());
         // Only a block from catch-up whose commit record was lost can fail. It is fetched again.
-        if let Ok(resolved) = view.dag.resolve_block(&envelope, floor) {
-            view.dag.insert_node(now, Node::new(resolved.envelope, 0));
+        match view.dag.resolve_block(&envelope, floor) {
+            Ok(resolved) => view.dag.insert_node(now, Node::new(resolved.envelope, 0)),
+            Err(_) => view.dag.mark_ambiguous(envelope.block.round()),
         }
     }
 }

@@ -3,7 +3,8 @@
 use std::sync::{Arc, Weak};
 
 use proofledger_consensus::{
-    Block, BlockEnvelope, BlockQuery, BlockRef, Consensus, Event, MAX_PAYLOAD_BYTES, Message,
+    Block, BlockEnvelope, BlockQuery, BlockRef, Commit, Consensus, Event, MAX_PAYLOAD_BYTES,
+    Message,
 };
 use proofledger_types::{Digest, Round, encode};
 
@@ -312,4 +313,34 @@ fn block_above_the_floor_is_served_with_the_digests_of_evicted_parents() {
     assert_eq!(consensus.find_block(dag.get_reference(floor, 1)), None);
     let child = dag.get_reference(floor + 1, 1);
     assert_eq!(consensus.find_block(child).as_ref(), Some(&dag.blocks[&child]));
+}
+
+/// A power cut keeps a block from catch-up but loses its commit, so the restore drops the block.
+/// Its twin then takes the position, and an own block cites that twin without digests.
+#[test]
+fn own_block_is_restored_if_the_first_logged_twin_of_its_parent_was_dropped() {
+    let mut dag = DagBuilder::with_rounds(4, 0);
+    let mut observer = Observer::new(&dag, 0);
+    let run_round = |dag: &mut DagBuilder, observer: &mut Observer| {
+        let round = observer.propose_block(dag).round;
+        let blocks = dag.add_blocks(round, &[1, 2, 3], |_, _| true);
+        observer.receive_blocks(dag, &blocks);
+        observer.advance_ms(1000);
+    };
+    run_round(&mut dag, &mut observer);
+    let first_twin = dag.fixture.sign_block(3, 1, 100, &[]).block;
+    let parents = [dag.list_blocks(1, &[0, 1, 2]), vec![first_twin.reference()]].concat();
+    let second_twin = dag.fixture.sign_block(3, 2, 100, &parents).block;
+    let mut blocks =
+        Vec::from_iter(parents[..3].iter().map(|parent| dag.blocks[parent].block.clone()));
+    blocks.extend([first_twin, second_twin]);
+    observer.log.extend(blocks[3..].iter().map(|block| Event::Accepted(block.clone().into())));
+    observer.restart();
+    observer.advance_ms(1000);
+    run_round(&mut dag, &mut observer);
+    let own_block = observer.propose_block(&mut dag);
+    let previous_digest = dag.fixture.chain.id();
+    observer.sync_commit(&Arc::new(Commit { index: 1, previous_digest, blocks }));
+    observer.restart();
+    assert_eq!(observer.consensus.find_block(own_block).as_ref(), Some(&dag.blocks[&own_block]));
 }
