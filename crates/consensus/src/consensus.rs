@@ -90,7 +90,7 @@ impl Consensus {
             }
             Message::FetchRequest(mut queries) => {
                 queries.truncate(limits.fetch_queries);
-                let nodes = select_queried(dag, queries);
+                let nodes = select_queried(&self.view, queries);
                 let message = build_response(dag, limits.fetch_response_bytes, nodes);
                 self.view.events.push_back(Event::Send { to: from, message });
             }

@@ -1,9 +1,12 @@
 //! Answers fetch requests from the blocks in memory. The host limits their rate.
 
+use std::collections::BTreeSet;
+
 use proofledger_types::Round;
 
 use crate::dag::{Dag, Node};
 use crate::message::MAX_FETCHED_BLOCKS;
+use crate::view::View;
 use crate::{BlockQuery, Message};
 
 /// Returns a response with a prefix of `nodes`. It ends with the block that reaches `max_bytes`.
@@ -23,8 +26,30 @@ pub(crate) fn build_response<'a>(
     Message::FetchResponse(envelopes)
 }
 
-pub(crate) fn select_queried(dag: &Dag, queries: Vec<BlockQuery>) -> impl Iterator<Item = &Node> {
-    queries.into_iter().filter_map(|query| Some(dag.find_node(query)?.1))
+/// Selects the queried blocks, and then the overdue ancestors of the overdue ones, highest first.
+///
+/// A block is overdue if a committed leader of a higher round did not order it. Such a history was
+/// probably withheld, and would otherwise cost the requester one round trip for each of its rounds.
+pub(crate) fn select_queried(view: &View, queries: Vec<BlockQuery>) -> impl Iterator<Item = &Node> {
+    let (dag, rounds) = (&view.dag, view.get_shared_floor() + 1..view.state.leader_round());
+    let is_overdue =
+        move |node: &Node| !node.is_committed && rounds.contains(&node.reference.round);
+    let queried = Vec::from_iter(queries.into_iter().filter_map(|query| dag.find_node(query)));
+    let roots: BTreeSet<_> =
+        queried.iter().filter(|(_, node)| is_overdue(node)).map(|&(id, _)| id).collect();
+    let mut frontier = roots.clone();
+    let ancestors = std::iter::from_fn(move || {
+        loop {
+            let id = frontier.pop_last()?;
+            dag.visit_parents(dag.get_node(id), |parent_id, parent| {
+                frontier.extend(is_overdue(parent).then_some(parent_id));
+            });
+            if !roots.contains(&id) {
+                return Some(dag.get_node(id));
+            }
+        }
+    });
+    queried.into_iter().map(|(_, node)| node).chain(ancestors)
 }
 
 /// Selects nothing if the requester's gap starts below the retained rounds: it could accept none

@@ -54,6 +54,20 @@ impl Visits {
     }
 }
 
+/// Distinct queries in the order of discovery. Requests and responses are truncated, and the query
+/// for a block's parent digests must precede those for the history that is guessed without them.
+#[derive(Default)]
+struct Queries {
+    ordered: Vec<BlockQuery>,
+    members: BTreeSet<BlockQuery>,
+}
+
+impl Queries {
+    fn insert(&mut self, query: BlockQuery) {
+        self.ordered.extend(self.members.insert(query).then_some(query));
+    }
+}
+
 struct HistoryRequest {
     peer: ValidatorIndex,
     sent_at: Duration,
@@ -147,7 +161,7 @@ impl Fetcher {
     }
 
     /// Returns the peers that have waiting blocks. The first is the best one to ask: it has not
-    /// failed recently, and its block arrived first, which suggests that it is near.
+    /// equivocated or failed recently, and its block arrived first, which suggests that it is near.
     fn rank_sources(&self, now: Duration, view: &View, waiting: &WaitingSet) -> Vec<Source> {
         let quorum_time = view.dag.get_quorum_time(view.dag.quorum_round());
         let is_stalled = now >= quorum_time.unwrap_or_default() + STALL_TIMEOUT;
@@ -157,7 +171,9 @@ impl Fetcher {
             .filter_map(|peer| {
                 let failed_at = self.failure_times[peer.to_usize()];
                 let failed_at = failed_at.filter(|&time| now < time + FAILURE_PENALTY);
-                Some((failed_at, waiting.iter_source(peer).next()?.received.received_at, peer))
+                // The time of its lowest block would demote a peer for each parent that it delivers.
+                let times = waiting.iter_source(peer).map(|block| block.received.received_at);
+                Some(((view.is_excluded(peer), failed_at), times.min()?, peer))
             })
             .collect();
         sources.sort_unstable();
@@ -183,7 +199,7 @@ impl Fetcher {
         visited: &mut Visits,
     ) -> Vec<BlockQuery> {
         let (floor, near_limit) = (view.get_shared_floor(), get_near_limit(view));
-        let mut queries = BTreeSet::new();
+        let mut queries = Queries::default();
         let (mut stack, recent): (Vec<_>, Vec<_>) = waiting
             .iter_source(source.peer)
             .take_while(|block| block.received.envelope.block.round() <= near_limit)
@@ -199,7 +215,7 @@ impl Fetcher {
         stack.retain(|block| visited.visit_block(source, block));
         stack.reverse();
         let max_queries = view.chain.limits().fetch_queries;
-        while queries.len() < max_queries
+        while queries.ordered.len() < max_queries
             && let Some(WaitingBlock { received, blocker, approval, .. }) = stack.pop()
         {
             if *approval == Approval::OverBudget {
@@ -208,11 +224,9 @@ impl Fetcher {
             if *blocker == Some(Blocker::UnknownDigests) {
                 queries.insert(received.envelope.block.reference().into());
                 // The likely cause is a twin by a known equivocator. Asking now saves a round trip.
-                queries.extend(
-                    received.envelope.iter_parents().filter(|parent| {
-                        parent.round > floor && view.is_equivocator(parent.author)
-                    }),
-                );
+                (received.envelope.iter_parents())
+                    .filter(|parent| parent.round > floor && view.is_equivocator(parent.author))
+                    .for_each(|parent| queries.insert(parent));
             }
             let parents = received.envelope.iter_parents();
             for parent in
@@ -235,7 +249,7 @@ impl Fetcher {
                 }
             }
         }
-        queries.into_iter().take(max_queries).collect()
+        queries.ordered.into_iter().take(max_queries).collect()
     }
 
     /// Records that `query` is needed, and returns whether to send it to the source now.

@@ -113,7 +113,7 @@ fn twin_of_a_known_equivocator_is_fetched_in_one_round_trip() {
     observer.receive_blocks(&dag, &[twin, child]);
     observer.advance_ms(10);
     let position = BlockQuery { digest: None, ..twin.into() };
-    assert_eq!(observer.take_queries(), [(1, position), (1, child.into())]);
+    assert_eq!(observer.take_queries(), [(1, child.into()), (1, position)]);
     let envelopes = [twin, child].map(|reference| dag.blocks[&reference].clone());
     observer.receive_message(1, Message::FetchResponse(envelopes.to_vec()));
     assert!(observer.accepted.contains(&child));

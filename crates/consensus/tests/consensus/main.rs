@@ -5,6 +5,7 @@ mod builder;
 mod cluster;
 mod commit_rule;
 mod equivocation;
+mod fetching;
 mod fixture;
 mod model;
 mod network;

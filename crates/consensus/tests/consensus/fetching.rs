@@ -1,0 +1,138 @@
+//! Fetches between two real validators, of histories that are built to be slow to fetch.
+
+use proofledger_consensus::{BlockRef, Message};
+use proofledger_types::{Digest, Round};
+
+use crate::acceptance::fill_payload;
+use crate::builder::DagBuilder;
+use crate::observer::Observer;
+
+const MAX_ROUND_TRIPS: usize = 200;
+
+/// Lets `server` answer for every peer of `client`, which is validator 0, and returns the number
+/// of round trips of 100 ms until `client` accepts `root`.
+fn count_round_trips(client: &mut Observer, server: &mut Observer, root: BlockRef) -> usize {
+    for round_trip_count in 1..=MAX_ROUND_TRIPS {
+        client.advance_ms(100);
+        for (peer, request) in std::mem::take(&mut client.sent) {
+            server.sent.clear();
+            server.receive_message(0, request);
+            server.sent.drain(..).for_each(|(_, response)| client.receive_message(peer, response));
+        }
+        if client.accepted.contains(&root) {
+            return round_trip_count;
+        }
+    }
+    panic!("{root:?} is not accepted after {MAX_ROUND_TRIPS} round trips");
+}
+
+/// Adds a chain of blocks by `author` through `last_round`, on top of the blocks of `others`.
+fn add_chain(
+    dag: &mut DagBuilder,
+    author: usize,
+    others: &[usize],
+    last_round: Round,
+) -> Vec<BlockRef> {
+    let mut chain = Vec::new();
+    for round in 1..=last_round {
+        let mut parents = dag.list_blocks(round - 1, others);
+        parents.extend(chain.last());
+        chain.push(dag.add_block(author, round, &parents));
+    }
+    chain
+}
+
+/// Validator 6 reveals its chain to the server alone, through a block of validator 5. With twins
+/// the two can repeat that in every round. A newer block hides the chain from a `HistoryRequest`.
+#[test]
+fn withheld_chain_is_fetched_in_few_round_trips() {
+    const HONEST: [usize; 5] = [0, 1, 2, 3, 4];
+    for has_twins in [false, true] {
+        let mut dag = DagBuilder::with_rounds(7, 0);
+        dag.add_rounds_by(&HONEST, 56);
+        dag.add_blocks(56, &[6], |_, _| true);
+        if has_twins {
+            add_chain(&mut dag, 6, &HONEST, 55);
+        }
+        let (mut client, mut server) = (Observer::observe(&dag), Observer::new(&dag, 1));
+        server.deliver_all(&dag);
+        let chain = add_chain(&mut dag, 6, &HONEST, 55);
+        dag.add_block(5, 56, &[&dag.list_blocks(55, &HONEST)[..], &chain[54..]].concat());
+        let root = dag.add_blocks(57, &[1], |_, parent| parent != 6)[0];
+        server.deliver_all(&dag);
+        client.receive_blocks(&dag, &[root]);
+        let count = count_round_trips(&mut client, &mut server, root);
+        assert!(count <= 4, "the fetch took {count} round trips, and has_twins is {has_twins}");
+    }
+}
+
+/// The client holds an unacceptable chain of validator 9, and its peers cite a twin of the chain's
+/// last block. Two large twins fill every answer to a `HistoryRequest`.
+#[test]
+fn invented_parents_do_not_displace_the_query_for_parent_digests() {
+    let (mut dag, honest) = (DagBuilder::with_rounds(10, 0), Vec::from_iter(0..9));
+    dag.add_rounds_by(&honest, 40);
+    let (mut client, mut server) = (Observer::observe(&dag), Observer::new(&dag, 1));
+    let mut previous = None;
+    for round in 2..=40 {
+        let mut parents = dag.list_round(round - 1);
+        parents.iter_mut().for_each(|parent| parent.digest = Digest::default());
+        parents.extend(previous);
+        let orphan = dag.fixture.sign_block(9, round, 0, &parents);
+        previous = Some(orphan.block.reference());
+        client.receive_message(9, Message::Block(orphan));
+    }
+    for round in [38, 39] {
+        let twin = dag.fixture.sign_block(9, round, 0, &dag.list_blocks(round - 1, &honest));
+        dag.insert_block(fill_payload(&dag, twin));
+    }
+    dag.add_blocks(40, &[9], |_, parent| parent != 9);
+    dag.add_rounds_by(&honest[1..], 2);
+    server.deliver_all(&dag);
+    for &peer in &honest[1..] {
+        client.peer = peer;
+        client.receive_blocks(&dag, &dag.list_blocks(41, &[peer]));
+        let repeated = dag.blocks[&dag.get_reference(42, peer)].clone();
+        client.receive_message(peer, Message::Block(repeated));
+    }
+    client.advance_ms(3000);
+    assert!(count_round_trips(&mut client, &mut server, dag.get_reference(42, 1)) <= 3);
+}
+
+/// The one honest source answers with one block at a time, as it does if blocks are large.
+#[test]
+fn sources_that_never_answer_delay_only_the_first_block_of_a_chain() {
+    let (mut dag, others) = (DagBuilder::with_rounds(100, 0), Vec::from_iter(0..99));
+    dag.add_rounds_by(&others, 8);
+    let (honest_source, mut client) = (34, Observer::new(&dag, 0));
+    client.receive_blocks(&dag, &Vec::from_iter(dag.blocks.keys().copied()));
+    let chain = add_chain(&mut dag, 99, &others, 8);
+    for source in 1..=honest_source {
+        let child = dag.add_blocks(9, &[source], |_, _| true)[0];
+        client.receive_message(source, Message::Block(dag.blocks[&child].clone()));
+    }
+    while !client.accepted.contains(&chain[7]) {
+        client.advance_ms(10);
+        for (_, query) in client.take_queries().iter().filter(|(peer, _)| *peer == honest_source) {
+            let envelopes = Vec::from_iter(dag.find_block(*query));
+            client.receive_message(honest_source, Message::FetchResponse(envelopes));
+        }
+        assert!(client.now.as_secs() < 4, "the chain is incomplete after {:?}", client.now);
+    }
+}
+
+#[test]
+fn equivocator_is_asked_after_other_sources_in_a_stall() {
+    let mut dag = DagBuilder::with_rounds(7, 1);
+    let mut client = Observer::new(&dag, 0);
+    dag.add_block(6, 1, &[]);
+    client.receive_blocks(&dag, &dag.list_blocks(1, &[0, 1, 2, 3, 6]));
+    client.advance_ms(1000);
+    for source in [6, 1] {
+        let child = dag.add_blocks(2, &[source], |_, parent| parent != 6)[0];
+        client.receive_message(source, Message::Block(dag.blocks[&child].clone()));
+        client.advance_ms(1);
+    }
+    client.advance_ms(100);
+    assert_eq!(Vec::from_iter(client.take_queries().iter().map(|(peer, _)| *peer)), [1, 1]);
+}
