@@ -107,7 +107,10 @@ fn find_parents<'a>(
 /// The budget therefore grows while commits stall for want of such a block.
 #[derive(Default)]
 struct Growth {
+    /// The largest recent `stall_bytes`. A sum would let repeated short stalls raise it without limit.
     extra_bytes: usize,
+    /// The growth since the last commit.
+    stall_bytes: usize,
     next_increase_at: Duration,
     /// The quorum round at the last increase.
     increased_round: Round,
@@ -126,13 +129,15 @@ impl Growth {
         let has_live_quorum = round > self.progress.1
             || committee.is_quorum(StakeTally::from_validators(committee, signers).stake());
         if view.state.leader_round() > self.progress.0 {
-            self.progress = (view.state.leader_round(), round);
+            (self.progress, self.stall_bytes) = ((view.state.leader_round(), round), 0);
             let timeout = STALL_TIMEOUT + view.chain.parameters().min_round_interval();
             self.next_increase_at = self.next_increase_at.max(now + timeout);
         } else if is_exceeded && has_live_quorum && now >= self.next_increase_at {
-            self.extra_bytes += INCREASE_BYTES;
-            self.next_increase_at = now + INCREASE_INTERVAL;
-            (self.increased_round, self.progress.1) = (round, round);
+            self.stall_bytes += INCREASE_BYTES;
+            (self.next_increase_at, self.progress.1) = (now + INCREASE_INTERVAL, round);
+            if self.stall_bytes >= self.extra_bytes {
+                (self.extra_bytes, self.increased_round) = (self.stall_bytes, round);
+            }
         }
     }
 
@@ -196,6 +201,12 @@ impl EquivocationBudget {
             })
             .map(|(root, _, budget)| (root, budget))
             .collect();
+        // Only twins need the approval of a root, and most have it from an earlier call.
+        let twins: BTreeSet<_> = (waiting.iter_blocks())
+            .filter(|(_, block)| block.is_twin && block.approval != Approval::Approved)
+            .map(|(reference, _)| reference)
+            .take_while(|reference| reference.round <= get_near_limit(view))
+            .collect();
         for (root, budget) in roots {
             let earlier = traversals.remove(&root);
             let is_new = earlier.is_none();
@@ -212,7 +223,8 @@ impl EquivocationBudget {
                 let is_complete = traversal.frontier.is_empty();
                 let approval = if is_complete { Approval::Approved } else { Approval::Pending };
                 waiting.set_approval(root, approval);
-                for &member in traversal.visited.difference(&traversal.frontier) {
+                let members = traversal.visited.intersection(&twins);
+                for &member in members.filter(|member| !traversal.frontier.contains(member)) {
                     waiting.set_approval(member, Approval::Approved);
                 }
             }

@@ -170,3 +170,28 @@ fn block_that_exceeded_the_budget_is_completed_after_the_exclusion_ends() {
     let root = dag.add_blocks(36, &[1], |_, _| true)[0];
     assert!(deliver_root(&mut observer, &dag, root, 2));
 }
+
+/// Faulty leaders can cause a short stall in every `gc_depth` rounds, indefinitely.
+#[test]
+fn short_stalls_do_not_add_up_to_a_large_budget() {
+    let mut dag = build_honest_rounds();
+    let mut observer = Observer::observe(&dag);
+    for stall_index in 0..10 {
+        dag.add_rounds_by(&HONEST, 12);
+        observer.deliver_all(&dag);
+        let round = dag.get_highest_round() + 1;
+        let mut parents = dag.list_blocks(round - 11, &HONEST);
+        for round in round - 10..round {
+            let first = dag.fixture.sign_block(7, round, 0, &dag.list_blocks(round - 1, &HONEST));
+            observer.receive_message(7, Message::Block(first));
+            let twin = fill_payload(&dag, dag.fixture.sign_block(7, round, 0, &parents));
+            parents = [dag.list_blocks(round, &HONEST), vec![dag.insert_block(twin)]].concat();
+        }
+        // With the observer and the author of `root`, a quorum is proposing.
+        let blocks = dag.add_blocks(round, &HONEST, |_, parent| parent < 7);
+        observer.receive_blocks(&dag, &blocks[1..6]);
+        let root = dag.add_block(10, round, &parents);
+        assert!(!deliver_root(&mut observer, &dag, root, 1), "stall {stall_index} admits 20 MiB");
+        dag.blocks.retain(|reference, _| reference.author.0 < 7);
+    }
+}
