@@ -50,6 +50,12 @@ impl Committer {
         self.find_first_leader(0)
     }
 
+    /// Returns the highest round whose leader is decided but not output yet.
+    pub fn find_last_decided_round(&self) -> Option<Round> {
+        let is_decided = |next: &&RoundDecider| matches!(next.decision, Decision::Commit(_));
+        self.rounds.iter().rfind(is_decided).map(|decided| decided.round)
+    }
+
     /// Returns the leader of the first round from `start_index` that is not skipped, if decided.
     fn find_first_leader(&self, start_index: usize) -> Option<NodeId> {
         let mut decisions = self.rounds.iter().skip(start_index).map(|round| round.decision);

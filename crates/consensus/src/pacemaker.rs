@@ -10,7 +10,7 @@ use crate::{BlockRef, get_securing_distance};
 
 /// A validator that is more rounds than this behind jumps to the head, even if commits stall.
 const MAX_BACKFILL_ROUNDS: Round = 20;
-/// The number of uncommitted rounds from which the leader timeout grows.
+/// The number of consecutive undecided rounds from which the leader timeout grows.
 const STALL_ROUNDS: Round = 8;
 const ROUNDS_PER_DOUBLING: Round = 3;
 const MAX_DOUBLINGS: Round = 6;
@@ -91,10 +91,15 @@ impl Pacemaker {
         if head_round.saturating_sub(round) > MAX_BACKFILL_ROUNDS { head_round } else { round }
     }
 
+    /// A decided round shows that the timeout suffices, so a stall below it is due to faulty
+    /// leaders, which a longer timeout would help. Its leader may be faulty too, hence the slow growth.
     fn get_timeout(&self, view: &View) -> Duration {
-        let excess_rounds =
-            view.dag.quorum_round().saturating_sub(view.state.leader_round() + STALL_ROUNDS);
-        self.leader_timeout * (1 << (excess_rounds / ROUNDS_PER_DOUBLING).min(MAX_DOUBLINGS))
+        let count_rounds_above = |round| view.dag.quorum_round().saturating_sub(round);
+        let fast_doublings =
+            count_rounds_above(view.get_decided_round() + STALL_ROUNDS) / ROUNDS_PER_DOUBLING;
+        let slow_doublings = count_rounds_above(view.state.leader_round() + MAX_FULL_SPEED_ROUNDS)
+            / ROUNDS_PER_INTERVAL_DOUBLING;
+        self.leader_timeout * (1 << fast_doublings.max(slow_doublings).min(MAX_DOUBLINGS))
     }
 
     /// Records a proposal for `round` and returns its parents in author order: the newest block

@@ -77,6 +77,11 @@ impl View {
         self.get_signed_round(self.own_index).max(self.dag.get_accepted_round(self.own_index))
     }
 
+    /// Returns the highest round whose leader is decided, even if earlier rounds are not.
+    pub fn get_decided_round(&self) -> Round {
+        self.committer.find_last_decided_round().unwrap_or(0).max(self.state.leader_round())
+    }
+
     pub fn has_equivocators(&self) -> bool {
         !self.equivocators.is_empty(self.get_shared_floor())
     }

@@ -1,6 +1,6 @@
 //! The pacemaker, parent selection and secured blocks.
 
-use proofledger_consensus::{DEFAULT_LEADER_TIMEOUT, Message};
+use proofledger_consensus::{DEFAULT_LEADER_TIMEOUT, MAX_SECURING_ROUNDS, Message};
 use proofledger_types::Round;
 
 use crate::builder::DagBuilder;
@@ -213,4 +213,48 @@ fn round_interval_doubles_while_every_vote_splits() {
         );
     }
     assert!(observer.commits.is_empty());
+}
+
+/// Faulty leaders three rounds apart are each other's anchors, so nothing is output although the
+/// other rounds commit directly. A longer timeout would only let the next one delay its block more.
+#[test]
+fn timeout_grows_slowly_while_later_rounds_commit_directly() {
+    for (last_round, factor) in [(30, 1), (56, 8)] {
+        let mut dag = DagBuilder::with_rounds(4, 1);
+        for round in 2..last_round {
+            let leader = dag.get_ranking(round - 1)[0];
+            dag.add_round(|author, parent| {
+                round % 3 != 2 || parent != leader || author % 2 == leader % 2
+            });
+        }
+        let ranking = dag.get_ranking(last_round);
+        dag.add_rounds_by(&ranking[1..], 1);
+        let mut observer = Observer::new(&dag, ranking[1]);
+        observer.receive_blocks(&dag, &Vec::from_iter(dag.blocks.keys().copied()));
+        assert!(observer.commits.is_empty());
+        let timeout = factor * DEFAULT_LEADER_TIMEOUT;
+        let times = [timeout - ROUND_INTERVAL, timeout];
+        assert_eq!(
+            times.map(|time| observer.consensus.get_proposal_round(time)),
+            [None, Some(last_round + 1)]
+        );
+    }
+}
+
+/// The parents of an own block can be lost with the disk. The wait for it must end with the
+/// recovery, after which the operators may replace the next disk.
+#[test]
+fn unacceptable_own_block_delays_proposals_only_while_it_can_secure_a_block() {
+    let mut dag = DagBuilder::with_rounds(4, 1);
+    let mut observer = Observer::observe(&dag);
+    let mut parents = dag.list_round(1);
+    parents[3].digest = Default::default();
+    observer.receive_message(1, Message::Block(dag.fixture.sign_block(0, 2, 0, &parents)));
+    for round in 2..=2 + MAX_SECURING_ROUNDS {
+        assert_eq!(observer.get_proposal_round(), None);
+        let blocks = dag.add_blocks(round, &[1, 2, 3], |_, _| true);
+        observer.receive_blocks(&dag, &blocks);
+        observer.advance_ms(1000);
+    }
+    assert_eq!(observer.get_proposal_round(), Some(3 + MAX_SECURING_ROUNDS));
 }
