@@ -143,13 +143,15 @@ impl Model {
 
     /// Delivers a random subset of the DAG in a random order, with restarts and with catch-up
     /// from `expected`, and checks that the commits agree with `expected`, which it extends.
-    fn check_view(&mut self, expected: &mut Vec<Arc<Commit>>) {
+    fn check_view(&mut self, expected: &mut Vec<Arc<Commit>>, peer_floor: Round) {
         let rng = &mut self.rng;
         let (fraction, max_skew) = (rng.random_range(0.1..1.0), rng.random_range(1..600));
         let mut roots: Vec<_> = self.dag.blocks.keys().copied().collect();
         roots.retain(|_| rng.random_bool(fraction));
         roots.sort_by_cached_key(|root| root.round * 100 + rng.random_range(0..max_skew));
         let mut observer = Observer::new(&self.dag, rng.random_range(0..self.committee.size()));
+        observer.peer_floor = peer_floor;
+        observer.restart();
         let disturbance = rng.random_range(0..4);
         for root in roots {
             observer.deliver_history(&self.dag, root);
@@ -212,7 +214,9 @@ fn all_views_agree_and_secured_blocks_are_ordered() {
         let result = std::panic::catch_unwind(|| {
             let mut model = Model::generate(seed);
             let mut commits = model.proposer.commits.clone();
-            (0..VIEW_COUNT).for_each(|_| model.check_view(&mut commits));
+            (0..VIEW_COUNT).for_each(|_| model.check_view(&mut commits, Round::MAX));
+            // In this view the shared floor stays below the own floor.
+            model.check_view(&mut commits, seed % ROUND_COUNT / 2);
             check_sequence(&commits);
             model.check_secured(&commits);
             (commits.len() as u64, model.proposer.secured.len() as u64)

@@ -79,7 +79,7 @@ fn restarts_before_on_and_after_each_boundary_change_no_commit() {
 fn leader_that_is_always_committed_indirectly_is_demoted() {
     let (mut dag, attacker) = (DagBuilder::with_rounds(4, 3), 3);
     let mut observer = Observer::observe(&dag);
-    let (mut max_close_delay, mut late_count, mut was_demoted) = (0, 0, false);
+    let (mut max_close_delay, mut late_count, mut demoted_count) = (0, 0, 0);
     for round in 4..2004 {
         let [omits_leader, omits_vote] =
             [1, 2].map(|age| dag.get_ranking(round - age)[0] == attacker);
@@ -89,15 +89,17 @@ fn leader_that_is_always_committed_indirectly_is_demoted() {
             _ => true,
         });
         observer.receive_blocks(&dag, &blocks);
-        was_demoted |= !list_demoted(&observer.consensus).is_empty();
+        let demoted = list_demoted(&observer.consensus);
+        assert!(demoted.iter().all(|&index| index == attacker), "{demoted:?} are demoted");
+        demoted_count += demoted.len();
         let close_delay = round - observer.consensus.commit_state().leader_round();
         max_close_delay = close_delay.max(max_close_delay);
         // A deadline that is not closed in round D + 9 cannot be certified by round D + 10.
-        late_count += usize::from(close_delay > 9);
+        late_count += usize::from(close_delay > 9 && !demoted.is_empty());
     }
     assert!(
-        was_demoted,
-        "nobody was demoted in 2000 rounds; max_close_delay is {max_close_delay} rounds, and \
-         {late_count} rounds D would be certified after D + 10"
+        demoted_count >= 1900 && late_count == 0,
+        "the attacker is demoted in {demoted_count} of 2000 rounds, of which {late_count} rounds D \
+         would be certified after D + 10; max_close_delay is {max_close_delay} rounds"
     );
 }

@@ -66,26 +66,13 @@ fn assert_commits_resume(
     cluster.run_step();
     cluster.stop_validator(attacker);
 
-    let has_resumed = |cluster: &mut Cluster| {
-        cluster.get_consensus(attacker - 1).commit_state().leader_round() > leader_round + 20
-    };
-    if cluster.run_with_timeout(120, has_resumed) {
-        return;
-    }
-    assert!(!cluster.get_consensus(0).has_equivocated(to_validator(attacker)));
-    (0..attacker).for_each(|index| cluster.stop_validator(index));
-    (0..attacker).for_each(|index| cluster.start_validator(index));
-    let has_resumed = cluster.run_with_timeout(120, has_resumed);
-    let [first, last] = [0, attacker - 1].map(|index| {
-        let consensus = cluster.get_consensus(index);
-        (consensus.commit_state().leader_round(), consensus.own_round(), cluster.get_phase(index))
+    let has_resumed = cluster.run_with_timeout(10, |cluster| {
+        (0..attacker).all(|index| {
+            cluster.get_consensus(index).commit_state().leader_round() > leader_round + 20
+        })
     });
-    assert!(
-        has_resumed,
-        "{attacker} honest validators made no commit for 120 s, nor for 120 s after a restart of all; \
-         leader_round is {leader_round}, and (last leader, own round, phase) is {first:?} at a \
-         target and {last:?} elsewhere"
-    );
+    assert!(has_resumed, "the 20 rounds above {leader_round} are not committed everywhere in 10 s");
+    assert!(!cluster.get_consensus(0).has_equivocated(to_validator(attacker)));
 }
 
 #[test]
