@@ -106,6 +106,10 @@ impl Recovery {
         peer != self.own_index && !is_excluded && !is_settled
     }
 
+    pub fn is_peer_confirmed(&self, peer: ValidatorIndex) -> bool {
+        self.answers.get(&peer).is_some_and(|answer| answer.disk_state == DiskState::Confirmed)
+    }
+
     pub fn record_answer(&mut self, peer: ValidatorIndex, mut answer: RecoveryAnswer) {
         // The lowest informed report stays, or the round to wait for would rise with the network's.
         if let Some(earlier) = self.answers.get(&peer)

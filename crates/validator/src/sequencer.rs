@@ -82,6 +82,7 @@ pub struct Sequencer<Ticket> {
     phase: NodePhase,
     next_tick_at: Duration,
     next_query_at: Duration,
+    next_refresh_at: Duration,
     effects: VecDeque<Effect<Ticket>>,
 }
 
@@ -148,6 +149,7 @@ impl<Ticket> Sequencer<Ticket> {
             phase: NodePhase::Starting,
             next_tick_at: now,
             next_query_at: now,
+            next_refresh_at: now,
             effects: VecDeque::new(),
             chain,
         };

@@ -10,6 +10,8 @@ use crate::{Fragment, LogCommand, PayloadPosition, PeerMessage, RecoveryAnswer};
 
 /// An unanswered query is repeated at this interval.
 const QUERY_INTERVAL: Duration = Duration::from_secs(1);
+/// The same for a peer that has reported a confirmed disk. Its answers are large and rarely change.
+const REFRESH_INTERVAL: Duration = Duration::from_secs(30);
 /// The limit on the fragments in the answers of all peers together. Each gets an equal share.
 const MAX_ANSWERED_FRAGMENT_BYTES: usize = 4 << 20;
 
@@ -92,8 +94,14 @@ impl<Ticket> Sequencer<Ticket> {
     pub(super) fn advance_recovery(&mut self, now: Duration) -> bool {
         if now >= self.next_query_at {
             self.next_query_at = now + QUERY_INTERVAL;
+            let is_refresh = now >= self.next_refresh_at;
+            if is_refresh {
+                self.next_refresh_at = now + REFRESH_INTERVAL;
+            }
             for peer in self.chain.committee().iter_validators() {
-                self.send_recovery_query(peer);
+                if is_refresh || !self.recovery.is_peer_confirmed(peer) {
+                    self.send_recovery_query(peer);
+                }
             }
         }
         if !self.recovery.is_active() {

@@ -307,3 +307,19 @@ fn planned_recovery_reports_an_orphan_block_that_prevents_signing() {
     }
     cluster.run_until(|cluster| cluster.get_consensus(0).commit_state().leader_round() > 40);
 }
+
+/// The answers of all peers hold up to 4 MiB of fragments, which compete with catch-up for the link.
+#[test]
+fn running_peer_is_not_queried_every_second() {
+    let mut cluster = start_cluster(4);
+    cluster.stop_validator(3);
+    cluster.restart_with_empty_disk(0);
+    let mut query_count = 0;
+    cluster.run_with_timeout(20, |cluster| {
+        let packets = cluster.packets.iter().filter(|packet| packet.to == 1);
+        query_count +=
+            packets.filter(|packet| matches!(packet.message, PeerMessage::RecoveryQuery)).count();
+        false
+    });
+    assert!((1..=2).contains(&query_count), "query_count is {query_count}");
+}
