@@ -47,7 +47,9 @@ class Outcome(enum.Enum):
 
 def parse_mutant(name: str, command: list[str], **fields: Any) -> Mutant:
     """`fields` are those of one edit, or a list of edits named `edit`."""
-    return Mutant(name, [Edit(**edit) for edit in fields.get("edit", [fields])], command)
+    return Mutant(
+        name, [Edit(**edit) for edit in fields.get("edit", [fields])], command
+    )
 
 
 def load_mutants(path: Path) -> list[Mutant]:
