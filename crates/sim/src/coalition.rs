@@ -18,6 +18,7 @@ use rand::seq::SliceRandom;
 use crate::byzantine::FalseWitness;
 use crate::{Random, choose_item};
 use blocks::BlockFactory;
+use moves::MAX_FILLER_BYTES;
 pub use strategy::*;
 
 /// The probability per round that the audiences get new members.
@@ -42,14 +43,12 @@ pub struct Coalition {
     recipients: Vec<ValidatorIndex>,
     /// Pairs of a member and a recipient.
     connections: BTreeSet<(ValidatorIndex, ValidatorIndex)>,
-    factory: BlockFactory,
+    pub factory: BlockFactory,
     witness: FalseWitness,
     /// The last round whose regular blocks were signed or left out.
     round: Round,
     /// The last round to sign, until every running validator has committed the second round.
     pause: Option<(Round, Round)>,
-    /// The encoded submissions of every fragment and block.
-    filler: Vec<u8>,
     fragment_label: Round,
     /// Each with its member and its recipient.
     actions: Vec<(ValidatorIndex, ValidatorIndex, LinkAction)>,
@@ -73,7 +72,7 @@ impl Coalition {
         Self {
             recipients: validators.filter(|validator| !members.contains(validator)).collect(),
             connections: BTreeSet::new(),
-            factory: BlockFactory::new(chain.clone(), keys.collect(), &filler),
+            factory: BlockFactory::new(chain.clone(), keys.collect(), filler),
             witness: FalseWitness::default(),
             round: 0,
             pause: None,
@@ -83,7 +82,6 @@ impl Coalition {
             strategy,
             random,
             members,
-            filler,
         }
     }
 
@@ -102,11 +100,6 @@ impl Coalition {
     pub fn disconnect_all_except(&mut self, kept: &[ValidatorIndex]) {
         let closed = self.connections.extract_if(.., |(_, recipient)| !kept.contains(recipient));
         self.actions.extend(closed.map(|(from, to)| (from, to, LinkAction::Disconnect)));
-    }
-
-    /// Records a block that its author has synced and broadcast.
-    pub fn record_block(&mut self, reference: BlockRef) {
-        self.factory.add_citable(reference);
     }
 
     /// Reacts to `occasion` at `victim`, and returns the number of moves made.
@@ -187,6 +180,13 @@ impl Coalition {
                 ReplicationMessage::Acknowledgement(
                     self.witness.acknowledge_fragment(from, fragment),
                 )
+            }
+            PeerMessage::Replication(ReplicationMessage::Acknowledgement(_))
+                if from == self.recipients[0] =>
+            {
+                let end_round = self.round.max(self.fragment_label) + 2;
+                self.factory.filler_end_rounds.insert(member, end_round);
+                return;
             }
             _ => return,
         };

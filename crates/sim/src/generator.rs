@@ -1,6 +1,7 @@
 //! Draws random schedules within the fault model.
 
 mod coalition;
+mod limits;
 
 use std::time::Duration;
 
@@ -26,13 +27,19 @@ const LONG_ABSENCE_ROUNDS: u32 = 130;
 pub fn generate_schedule(seed: u64) -> Schedule {
     // The run seeds its own generator with `seed`, and must not repeat this sequence.
     let mut generator = Generator(Random::seed_from_u64(!seed));
-    let has_coalition = generator.0.random_bool(0.4);
-    let has_small_members = has_coalition && generator.0.random_bool(0.2);
-    let stakes =
-        if has_small_members { generator.draw_bimodal_stakes() } else { generator.draw_stakes() };
-    let parameters = generator.draw_parameters(seed);
+    let profile = match generator.0.random_range(0..100) {
+        0..32 => Profile::Coalition,
+        32..40 => Profile::ManySmallMembers,
+        40..45 => Profile::Capacity,
+        _ => Profile::NoCoalition,
+    };
+    let stakes = match profile {
+        Profile::NoCoalition | Profile::Coalition => generator.draw_stakes(),
+        Profile::ManySmallMembers | Profile::Capacity => generator.draw_bimodal_stakes(),
+    };
+    let parameters = generator.draw_parameters(seed, profile);
     let delays = generator.draw_delays(parameters.min_round_interval());
-    let limits = raise_catch_up_rate(generator.draw_limits());
+    let limits = generator.draw_limits(profile);
     let defaults = Schedule::new(seed, stakes.len());
     let mut schedule = Schedule {
         leader_timeout: delays.compute_block_delay() * generator.choose_value([1, 8, 24, 24, 32])
@@ -48,23 +55,37 @@ pub fn generate_schedule(seed: u64) -> Schedule {
         delays,
         ..defaults
     };
+    // With pruned logs and small fetch responses, only a snapshot gains on the network.
+    if limits.fetch_response_bytes < 64 << 10 {
+        schedule.snapshot_threshold_commits = schedule.snapshot_threshold_commits.min(30);
+    }
     if generator.0.random_bool(0.15) {
         generator.add_sdk_providers(&mut schedule);
     }
-    schedule.faults = generator.draw_faults(&schedule, has_coalition);
+    schedule.faults = generator.draw_faults(&schedule, profile);
+    for fault in &schedule.faults {
+        if let FaultKind::Byzantine(Attack::Coalition(strategy)) = &fault.kind {
+            schedule.max_heap_bytes +=
+                strategy.compute_heap_allowance(fault.validators.len(), &limits);
+        }
+    }
+    let mut validators = (0..schedule.stakes.len() as u16).map(ValidatorIndex);
+    let censor = validators.find(|&validator| !schedule.is_honest(validator));
+    if let Some(sdk) = &mut schedule.load.sdk {
+        sdk.first_choice = censor.filter(|_| generator.0.random_bool(0.7));
+    }
     schedule
 }
 
-/// A validator can catch up only if it downloads commits and records faster than they are made.
-fn raise_catch_up_rate(limits: Limits) -> Limits {
-    let blob_chunk_bytes = limits.blob_chunk_bytes.max(8 << 10);
-    Limits {
-        backfill_checkpoints: limits.backfill_checkpoints.max(7),
-        catch_up_items: limits.catch_up_items.max(8),
-        catch_up_ranges: limits.catch_up_ranges.max((64 << 10) / blob_chunk_bytes),
-        blob_chunk_bytes,
-        ..limits
-    }
+/// Correlates the choices that an attack needs together.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Profile {
+    NoCoalition,
+    Coalition,
+    /// The members outnumber the other validators, and so have most per-validator allowances.
+    ManySmallMembers,
+    /// Such members get their blocks committed and fill the limits, which are all low.
+    Capacity,
 }
 
 struct Generator(Random);
@@ -87,13 +108,12 @@ impl Generator {
         (0..validator_count).map(|_| self.0.random_range(stake_range.clone())).collect()
     }
 
-    /// Lets the Byzantine validators outnumber the others, which exhausts per-validator allowances.
     fn draw_bimodal_stakes(&mut self) -> Vec<Stake> {
         let small_count = self.0.random_range(4..=14);
         [vec![2 * small_count as Stake / 3 + 1; 3], vec![1; small_count]].concat()
     }
 
-    fn draw_parameters(&mut self, seed: u64) -> Parameters {
+    fn draw_parameters(&mut self, seed: u64, profile: Profile) -> Parameters {
         let checkpoint_interval_rounds: Round = self.choose_value([1, 3, 4, 5, 7, 10]);
         let is_real = seed.is_multiple_of(REAL_SIGNATURE_SEED_INTERVAL);
         Parameters {
@@ -106,27 +126,15 @@ impl Generator {
                 .0
                 .random_range(MIN_SNAPSHOT_ROUNDS..=30)
                 .div_ceil(checkpoint_interval_rounds),
-            gc_depth: self.choose_value([3, 3, 3, 4, 5, 6, 12, 60]),
+            gc_depth: match profile {
+                Profile::Capacity => self.choose_value([6, 12, 20, 60]),
+                _ => self.choose_value([3, 3, 3, 4, 5, 6, 12, 60]),
+            },
             reputation_interval_commits: self.choose_value([1, 2, 3, 7, 20]),
             challenge_lifetime_rounds: self.0.random_range(8..=16),
             eviction_miss_count: self.choose_value([0, 0, 2]),
             ..Parameters::default()
         }
-    }
-
-    /// Draws each limit log-uniformly, or one end of its range. A third of the runs keep the defaults.
-    fn draw_limits(&mut self) -> Limits {
-        let probability = self.choose_value([0.0, 0.5, 1.0]);
-        Limits::from_fn(|_, range| {
-            let (minimum, default) = range.into_inner();
-            let halving_count = self.0.random_range(0..=(default / minimum.max(1)).ilog2());
-            let upper = default >> halving_count;
-            let lowered = self.0.random_range(minimum.max(upper / 2)..=upper);
-            match self.0.random_bool(probability) {
-                true => self.choose_value([minimum, lowered, lowered]),
-                false => default,
-            }
-        })
     }
 
     fn draw_delays(&mut self, interval: Duration) -> Delays {
@@ -163,11 +171,17 @@ impl Generator {
         let Limits { block_target_bytes, round_target_bytes, .. } = Limits::default();
         *limits = Limits { block_target_bytes, round_target_bytes, ..*limits };
         let provider_count = self.0.random_range(1..=load.provider_count);
-        load.sdk = Some(SdkLoad { provider_count, is_budget_exhausted: self.0.random() });
+        load.sdk = Some(SdkLoad {
+            provider_count,
+            first_choice: None,
+            is_budget_exhausted: self.0.random(),
+        });
+        load.challenges_per_round = self.choose_value([0, 0, 1, 2]);
         load.period_count = self.0.random_range(1..=2);
     }
 
-    fn draw_faults(&mut self, schedule: &Schedule, has_coalition: bool) -> Vec<Fault> {
+    fn draw_faults(&mut self, schedule: &Schedule, profile: Profile) -> Vec<Fault> {
+        let has_coalition = profile != Profile::NoCoalition;
         let committee = Committee::new(schedule.stakes.clone());
         let everyone: Vec<_> = committee.iter_validators().collect();
         let mut faulty = self.draw_minority(&committee, has_coalition);
@@ -186,7 +200,7 @@ impl Generator {
         if has_coalition && !byzantine.is_empty() {
             let mut others = everyone.clone();
             others.retain(|validator| !byzantine.contains(validator));
-            faults.extend(self.draw_coalition_faults(schedule, byzantine, &others));
+            faults.extend(self.draw_coalition_faults(schedule, profile, byzantine, &others));
             fault_counts = 0..=4;
         }
         for _ in 0..self.0.random_range(fault_counts) {

@@ -78,6 +78,8 @@ pub struct Load {
 pub struct SdkLoad {
     /// They are the providers with the lowest identifiers.
     pub provider_count: u32,
+    /// The validator that every session tries first. With `None`, each draws its own.
+    pub first_choice: Option<ValidatorIndex>,
     /// Empties the hedge budget, as the sends for thousands of further slots would.
     pub is_budget_exhausted: bool,
 }

@@ -91,8 +91,9 @@ impl SdkClient {
         (view.clock.is_survey_needed, view.session_count) = (true, load.provider_count);
         let providers = (0..load.provider_count).map(|index| {
             let salt = random.random();
+            let first_choice = load.first_choice.unwrap_or(view.get_fallback_order(salt)[0]);
             Provider {
-                session: Session::new(Route::new(view.get_fallback_order(salt)[0], salt), false),
+                session: Session::new(Route::new(first_choice, salt), false),
                 key: seed.derive_provider_seed(ProviderId(index)).to_signing_key(),
                 timeout_at: Duration::ZERO,
             }

@@ -1,6 +1,6 @@
-//! Checks the blocks of honest validators for pacing and equivocation.
+//! Checks the blocks of honest validators for pacing and equivocation, and the width of their DAGs.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use proofledger_consensus::{Block, BlockRef};
@@ -23,6 +23,8 @@ pub struct BlockChecker {
     /// The time of the first honest proposal of each round.
     round_starts: BTreeMap<Round, Duration>,
     sent_blocks: BTreeMap<(ValidatorIndex, Round), SentBlock>,
+    /// The blocks that only their recipients can cite, by recipient, round and author.
+    uncited_blocks: BTreeMap<(ValidatorIndex, Round, ValidatorIndex), BTreeSet<Digest>>,
 }
 
 impl BlockChecker {
@@ -82,6 +84,25 @@ impl BlockChecker {
                 parent.citing_authors.insert(committee, author);
             }
         }
+        Ok(())
+    }
+
+    /// Checks a block in the DAG of `validator` that the coalition signed and does not cite. Each
+    /// other validator cites one block per position, so any more are needed by nobody.
+    pub fn check_uncited_block(
+        &mut self,
+        committee: &Committee,
+        validator: ValidatorIndex,
+        BlockRef { round, author, digest }: BlockRef,
+    ) -> Checked {
+        let digests = self.uncited_blocks.entry((validator, round, author)).or_default();
+        digests.insert(digest);
+        ensure!(
+            Memory,
+            digests.len() <= committee.size(),
+            "validator {validator} accepted {} blocks by author {author} for round {round}",
+            digests.len()
+        );
         Ok(())
     }
 

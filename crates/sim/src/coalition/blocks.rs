@@ -1,6 +1,6 @@
 //! The blocks that a coalition has seen, and those that it signs.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use proofledger_consensus::{Block, BlockEnvelope, BlockRef};
@@ -14,21 +14,32 @@ use crate::{ParentSelection, Random};
 pub struct BlockFactory {
     chain: Arc<Chain>,
     keys: BTreeMap<ValidatorIndex, SigningKey>,
-    payload: Vec<u8>,
+    /// The encoded submissions of every fragment, and of the blocks that commit them.
+    pub filler: Vec<u8>,
+    /// The round from which an author's blocks lack `filler`.
+    pub filler_end_rounds: BTreeMap<ValidatorIndex, Round>,
     /// The blocks with a complete history, which new blocks cite by default.
     citable: BTreeMap<Round, BTreeMap<ValidatorIndex, BlockRef>>,
     signed: BTreeMap<BlockRef, BlockEnvelope>,
+    /// The signed blocks that no other signed block cites.
+    uncited: BTreeSet<BlockRef>,
 }
 
 impl BlockFactory {
-    /// Every block will carry the encoded `submissions`.
     pub fn new(
         chain: Arc<Chain>,
         keys: BTreeMap<ValidatorIndex, SigningKey>,
-        submissions: &[u8],
+        filler: Vec<u8>,
     ) -> Self {
-        let payload = [&encode(&PayloadHeader::default()), submissions].concat();
-        Self { chain, keys, payload, citable: BTreeMap::new(), signed: BTreeMap::new() }
+        Self {
+            chain,
+            keys,
+            filler,
+            filler_end_rounds: BTreeMap::new(),
+            citable: BTreeMap::new(),
+            signed: BTreeMap::new(),
+            uncited: BTreeSet::new(),
+        }
     }
 
     pub fn add_citable(&mut self, reference: BlockRef) {
@@ -37,6 +48,10 @@ impl BlockFactory {
 
     pub fn find_signed(&self, reference: BlockRef) -> Option<&BlockEnvelope> {
         self.signed.get(&reference)
+    }
+
+    pub fn is_uncited(&self, reference: BlockRef) -> bool {
+        self.uncited.contains(&reference)
     }
 
     pub fn is_position_used(&self, round: Round, author: ValidatorIndex) -> bool {
@@ -70,10 +85,16 @@ impl BlockFactory {
         }
         let key = self.keys.get(&author).filter(|_| committee.is_quorum(stake))?;
         parents.sort_by_key(|parent| parent.author);
-        let (timestamp_ms, payload) = (random.random(), self.payload.clone().into());
-        let block = Block::sign(&self.chain, key, author, round, timestamp_ms, &parents, payload);
+        let mut payload = encode(&PayloadHeader::default());
+        if self.filler_end_rounds.get(&author).is_none_or(|&end_round| round < end_round) {
+            payload.extend(&self.filler);
+        }
+        let block =
+            Block::sign(&self.chain, key, author, round, random.random(), &parents, payload.into());
         let parent_digests = Some(parents.iter().map(|parent| parent.digest).collect());
         let envelope = BlockEnvelope { block: Arc::new(block), parent_digests };
+        parents.iter().for_each(|parent| _ = self.uncited.remove(parent));
+        self.uncited.insert(envelope.block.reference());
         self.signed.insert(envelope.block.reference(), envelope.clone());
         Some(envelope)
     }

@@ -14,7 +14,7 @@ const MAX_HISTORY_ROUNDS: Round = 7;
 const MAX_BLOCKS_PER_POSITION: usize = 8;
 const MAX_FLOOD_COPIES: usize = 40;
 /// Longer fragments would only make a run slower.
-const MAX_FILLER_BYTES: usize = 2048;
+pub const MAX_FILLER_BYTES: usize = 2048;
 /// A witness accepts a label at most this far above its DAG.
 const MAX_LABEL_LEAD_ROUNDS: Round = 4;
 /// A witness forwards a fragment at most this many rounds after its label.
@@ -43,7 +43,14 @@ impl Coalition {
                     &[state.commit_state().get_floor(&self.chain) + 1, Round::MAX],
                     &mut self.random,
                 );
-                self.send_from_all_members(victim, PeerMessage::Consensus(Message::Floor(floor)));
+                for from in self.members.clone() {
+                    self.send_copies(
+                        from,
+                        victim,
+                        PeerMessage::Consensus(Message::Floor(floor)),
+                        1,
+                    );
+                }
             }
             Move::FillWitness => self.fill_witness(victim, state),
             Move::Flood => self.flood_victim(victim, state),
@@ -126,23 +133,24 @@ impl Coalition {
         Some(())
     }
 
-    /// A label is used for as long as witnesses accept it.
+    /// A label is used for as long as witnesses accept it. Each member repeats its fragment until
+    /// the first recipient acknowledges it.
     fn fill_witness(&mut self, victim: ValidatorIndex, state: &Consensus) {
         let forward_rounds = MAX_FORWARD_ROUNDS.min(self.chain.parameters().gc_depth - 1);
         if self.fragment_label + forward_rounds <= state.highest_round() {
             self.fragment_label =
                 state.highest_round() + self.random.random_range(0..=MAX_LABEL_LEAD_ROUNDS);
+            self.factory.filler_end_rounds.clear();
         }
         let start = PayloadPosition { round: self.fragment_label, offset: 0 };
-        let fragment = Fragment { start, provider_count: 1, bytes: self.filler.clone().into() };
+        let fragment =
+            Fragment { start, provider_count: 1, bytes: self.factory.filler.clone().into() };
         let message = ReplicationMessage::Fragment { fragment, sync_delay_ms: 0 };
-        self.send_from_all_members(victim, PeerMessage::Replication(message));
-    }
-
-    fn send_from_all_members(&mut self, victim: ValidatorIndex, message: PeerMessage) {
         self.members.shuffle(&mut self.random);
         for from in self.members.clone() {
-            self.send_copies(from, victim, message.clone(), 1);
+            if !self.factory.filler_end_rounds.contains_key(&from) {
+                self.send_copies(from, victim, PeerMessage::Replication(message.clone()), 1);
+            }
         }
     }
 

@@ -1,5 +1,9 @@
 //! The choices from which a coalition draws its behavior.
 
+use proofledger_types::Limits;
+
+use super::MAX_FILLER_BYTES;
+
 /// A coalition draws uniformly from each list. Short lists make one run repeat a few moves often.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Strategy {
@@ -19,6 +23,16 @@ pub struct Strategy {
     /// Whether the validators outside `Audience::BareQuorum` are disconnected between messages, so
     /// that they wait for no block of a member.
     pub is_disconnecting: bool,
+}
+
+impl Strategy {
+    /// Returns the heap that the coalition's traffic may add at a validator: four blocks with a
+    /// payload per member in each of the 100 retained rounds, and the queue of one throttled peer.
+    pub(crate) fn compute_heap_allowance(&self, member_count: usize, limits: &Limits) -> u64 {
+        let count_move = |kind| usize::from(self.moves.contains(&kind));
+        let payload_bytes = count_move(Move::FillWitness) * member_count * 400 * MAX_FILLER_BYTES;
+        (payload_bytes + count_move(Move::Flood) * limits.peer_deferred_bytes) as u64
+    }
 }
 
 /// A set of recipients. Its members change rarely.

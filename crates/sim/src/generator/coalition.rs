@@ -3,17 +3,18 @@
 use proofledger_types::ValidatorIndex;
 use rand::RngExt;
 
-use super::Generator;
+use super::{Generator, Profile};
 use crate::*;
 
 impl Generator {
     pub(super) fn draw_coalition_faults(
         &mut self,
         schedule: &Schedule,
+        profile: Profile,
         members: &[ValidatorIndex],
         others: &[ValidatorIndex],
     ) -> Vec<Fault> {
-        let kind = FaultKind::Byzantine(Attack::Coalition(self.draw_strategy()));
+        let kind = FaultKind::Byzantine(Attack::Coalition(self.draw_strategy(profile)));
         let mut coalition = self.draw_timing(schedule, kind, members.to_vec());
         // Members that return to the protocol could end a stall that the others cannot end alone.
         if self.0.random_bool(0.8) {
@@ -21,7 +22,7 @@ impl Generator {
                 (1, Trigger::RoundStart, None);
         }
         let mut faults = vec![coalition];
-        for _ in 0..self.0.random_range(0..=3) {
+        for _ in 0..self.0.random_range(0..=if profile == Profile::Capacity { 8 } else { 3 }) {
             let victims = self.draw_subset(others);
             let crash = self.draw_timing(schedule, FaultKind::Crash(DiskFault::PowerCut), victims);
             let trigger =
@@ -31,12 +32,12 @@ impl Generator {
         faults
     }
 
-    fn draw_strategy(&mut self) -> Strategy {
+    fn draw_strategy(&mut self, profile: Profile) -> Strategy {
         use {Audience::*, Move::*, Occasion::*};
         let audiences =
             [Everyone, Everyone, Nobody, Nobody, BareQuorum, BareQuorum, Minority, Random];
         let selections = [ParentSelection::All, ParentSelection::All, ParentSelection::BareQuorum];
-        Strategy {
+        let strategy = Strategy {
             audiences: [(); 4].map(|()| self.draw_list(audiences)),
             parent_selections: self.draw_list(selections),
             occasions: self.draw_each([
@@ -60,6 +61,20 @@ impl Generator {
             answer_percent: self.choose_value([0, 50, 100]),
             may_equivocate: self.0.random(),
             is_disconnecting: self.0.random(),
+        };
+        match profile {
+            Profile::Capacity => Strategy {
+                audiences: [(); 4].map(|()| self.draw_list([Everyone, Everyone, BareQuorum])),
+                occasions: vec![Broadcast, UndecidedLeader, Commit, Start],
+                moves: self.draw_each([
+                    (FillWitness, 0.9),
+                    (Flood, 0.2),
+                    (EquivocateInHistory, 0.1),
+                ]),
+                may_equivocate: false,
+                ..strategy
+            },
+            _ => strategy,
         }
     }
 

@@ -37,15 +37,38 @@ impl Censor {
             [TooLate, InvalidEvidence, Overloaded, FuturePeriod, UnknownSigner, Undecided];
         let rejection = ItemResult::Rejected { reason: choose_item(&reasons, random) };
         let streams = [Stream::Correct, Stream::Correct, Stream::Silent, Stream::FalseSeeds];
-        Self {
+        let behavior = Self {
             delay_percents: [
-                choose_item(&[0, 50, 80, 80, 80, 150, 10_000], random),
+                choose_item(&[0, 50, 90, 90, 90, 150, 10_000], random),
                 choose_item(&[0, 0, 0, 80, 10_000], random),
             ],
             result: if random.random_bool(0.8) { ItemResult::Receipted } else { rejection },
             forwarding_percent: choose_item(&[0, 0, 90, 100], random),
             status_step_rounds: choose_item(&[1, 1, 10, 40, 1000], random),
             stream: choose_item(&streams, random),
+        };
+        // Half of the time, only the latency of results differs from an honest validator's.
+        match random.random() {
+            true => behavior,
+            false => Self {
+                delay_percents: [behavior.delay_percents[0], 0],
+                result: ItemResult::Receipted,
+                forwarding_percent: 100,
+                status_step_rounds: 1,
+                stream: Stream::Correct,
+            },
+        }
+    }
+
+    /// Draws one aspect again, so that what the others have built up can be exploited.
+    pub fn change_behavior(&mut self, random: &mut Random) {
+        let other = Self::draw_behavior(random);
+        match random.random_range(0..8) {
+            index @ 0..2 => self.delay_percents[index] = other.delay_percents[index],
+            2 => self.result = other.result,
+            3 => self.status_step_rounds = other.status_step_rounds,
+            4 => self.stream = other.stream,
+            _ => self.forwarding_percent = other.forwarding_percent,
         }
     }
 

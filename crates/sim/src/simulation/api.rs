@@ -20,7 +20,7 @@ use crate::{Counter, Random};
 
 const TICK_INTERVAL: Duration = Duration::from_millis(20);
 /// The probability per tick that the censors change their behavior.
-const BEHAVIOR_CHANGE_PROBABILITY: f64 = 0.002;
+const BEHAVIOR_CHANGE_PROBABILITY: f64 = 0.01;
 
 pub enum ApiEvent {
     Tick,
@@ -68,7 +68,7 @@ impl Simulation<'_> {
                 if let Some(Api { censor, .. }) = &mut self.api
                     && self.random.random_bool(BEHAVIOR_CHANGE_PROBABILITY)
                 {
-                    *censor = Censor::draw_behavior(&mut self.random);
+                    censor.change_behavior(&mut self.random);
                     info!(?censor, "the censors change their behavior");
                 }
                 self.update_sdk(|client, _| client.handle_tick());

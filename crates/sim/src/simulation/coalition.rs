@@ -50,7 +50,7 @@ impl Simulation<'_> {
         let Some(coalition) = &mut self.coalition else { return };
         match (recipient, message) {
             (None, PeerMessage::Consensus(Message::Block(envelope))) => {
-                coalition.record_block(envelope.block.reference());
+                coalition.factory.add_citable(envelope.block.reference());
                 self.report_occasion(from, Occasion::Broadcast);
             }
             (Some(member), _) if coalition.is_connected(member, from.validator) => {

@@ -297,6 +297,19 @@ impl Simulation<'_> {
     fn write_log(&mut self, process: &mut Process, mut command: LogCommand) -> Checked {
         let validator = process.id.validator;
         self.block_pool.intern_blocks(&mut command);
+        if let LogCommand::AppendBlock(envelope) = &command
+            && let reference = envelope.block.reference()
+            && self
+                .coalition
+                .as_ref()
+                .is_some_and(|coalition| coalition.factory.is_uncited(reference))
+        {
+            self.checker.blocks.check_uncited_block(
+                self.chain.committee(),
+                validator,
+                reference,
+            )?;
+        }
         match &command {
             LogCommand::AppendBlock(envelope) if envelope.block.author() == validator => {
                 let (round, header) = (envelope.block.round(), envelope.block.header());

@@ -23,6 +23,8 @@ const STALL_TIMEOUT_ROUNDS: u32 = 20;
 const LIVENESS_TIMEOUT: Duration = Duration::from_secs(60);
 /// A leader timeout of this many block delays lets every honest leader get its votes.
 const SYNCHRONOUS_TIMEOUT_DELAYS: u32 = 3;
+/// The uncommitted rounds from which the leader timeout grows.
+const TIMEOUT_GROWTH_ROUNDS: Round = 8;
 
 #[derive(Default)]
 pub struct Progress {
@@ -53,7 +55,12 @@ impl Simulation<'_> {
             .min_round_interval()
             .max(self.schedule.delays.compute_block_delay())
             .max(self.schedule.leader_timeout);
-        let timeout = LIVENESS_TIMEOUT.min(STALL_TIMEOUT + STALL_TIMEOUT_ROUNDS * round_time);
+        // A leader timeout that is too short must first double, which takes uncommitted rounds.
+        let timeout =
+            match self.is_leader_timeout_short() && round > leader_round + TIMEOUT_GROWTH_ROUNDS {
+                true => LIVENESS_TIMEOUT,
+                false => LIVENESS_TIMEOUT.min(STALL_TIMEOUT + STALL_TIMEOUT_ROUNDS * round_time),
+            };
         if is_stall_excused || leader_round > self.progress.last_advance.0 {
             self.progress.last_advance = (leader_round, self.now);
         }
@@ -144,13 +151,15 @@ impl Simulation<'_> {
         committee.is_quorum(StakeTally::from_validators(committee, unaffected).stake())
     }
 
+    fn is_leader_timeout_short(&self) -> bool {
+        self.schedule.leader_timeout
+            < SYNCHRONOUS_TIMEOUT_DELAYS * self.schedule.delays.compute_block_delay()
+    }
+
     pub(super) fn record_health(&mut self) {
-        let min_timeout = SYNCHRONOUS_TIMEOUT_DELAYS * self.schedule.delays.compute_block_delay();
         let health = if !self.has_unaffected_quorum(|process| process.is_ready()) {
             Health::NoQuorum
-        } else if self.schedule.leader_timeout < min_timeout
-            || self.iter_active_faults().any(can_split_votes)
-        {
+        } else if self.is_leader_timeout_short() || self.iter_active_faults().any(can_split_votes) {
             Health::Adversarial
         } else {
             Health::Synchronous

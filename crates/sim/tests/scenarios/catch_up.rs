@@ -54,7 +54,8 @@ fn catch_up_switches_to_a_new_snapshot_when_attested_commits_are_pruned() {
         add_long_absence(schedule);
         (schedule.retained_rounds, schedule.parameters.snapshot_interval_checkpoints) = (0, 34);
         let limits = &mut schedule.limits;
-        (limits.backfill_checkpoints, limits.catch_up_items, limits.catch_up_ranges) = (7, 8, 1);
+        (limits.backfill_checkpoints, limits.catch_up_items, limits.catch_up_ranges) = (1, 30, 1);
+        limits.blob_chunk_bytes = 2048;
         (limits.dirty_log_bytes, limits.catch_up_backlog_bytes) = (1, 1);
         let slow_evaluator = FaultKind::SlowEvaluator(Duration::from_secs(1));
         schedule.faults.push(Fault::new(slow_evaluator, [0], 10).with_duration_ms(20_000));
