@@ -180,7 +180,10 @@ impl Fetcher {
         // Sources that never answer would otherwise cost one timeout each.
         let deciding_round = view.dag.quorum_round().min(view.state.leader_round() + 3);
         let committed_at = view.dag.get_quorum_time(deciding_round).unwrap_or_default();
-        let build_source = |(_, received_at, peer): (_, Duration, _)| {
+        let build_source = |(_, _, peer)| {
+            // The oldest block counts, or each answer would reset the fanout of an honest source.
+            let times = waiting.iter_source(peer).map(|block| block.received.received_at);
+            let received_at = times.fold(now, Duration::min);
             let stall_duration = now.saturating_sub(received_at.max(committed_at));
             let doublings = stall_duration.as_millis() / STALL_TIMEOUT.as_millis();
             Source { peer, fanout: 2_usize.saturating_pow(doublings as u32) }

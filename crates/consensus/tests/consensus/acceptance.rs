@@ -344,3 +344,29 @@ fn own_block_is_restored_if_the_first_logged_twin_of_its_parent_was_dropped() {
     observer.restart();
     assert_eq!(observer.consensus.find_block(own_block).as_ref(), Some(&dag.blocks[&own_block]));
 }
+
+#[test]
+fn sources_that_never_answer_delay_a_withheld_chain_only_once() {
+    let mut dag = DagBuilder::with_rounds(31, 0);
+    let (honest_source, mut observer) = (11, Observer::new(&dag, 0));
+    for _ in 0..6 {
+        let blocks = dag.add_round(|author, parent| parent != 30 || author == 30);
+        observer.receive_blocks(&dag, &blocks[..30]);
+    }
+    let heads = dag.add_blocks(7, &Vec::from_iter(1..=honest_source), |_, _| true);
+    for head in &heads {
+        observer.receive_message(head.author.to_usize(), Message::Block(dag.blocks[head].clone()));
+    }
+    while !observer.accepted.contains(&heads[0]) {
+        observer.advance_ms(10);
+        for (peer, query) in observer.take_queries() {
+            if peer == honest_source {
+                // The answer is late, so the honest source ranks last.
+                observer.advance_ms(400);
+                let envelopes = dag.find_block(query).into_iter().collect();
+                observer.receive_message(peer, Message::FetchResponse(envelopes));
+            }
+        }
+        assert!(observer.now.as_secs() < 7, "the chain is incomplete after {:?}", observer.now);
+    }
+}
