@@ -188,6 +188,14 @@ impl Coalition {
                 self.factory.filler_end_rounds.insert(member, end_round);
                 return;
             }
+            PeerMessage::RecoveryQuery if self.strategy.answer_percent > 0 => {
+                return self.send_copies(
+                    member,
+                    from,
+                    PeerMessage::RecoveryAnswer(Default::default()),
+                    1,
+                );
+            }
             _ => return,
         };
         self.send_copies(member, from, PeerMessage::Replication(reply), 1);

@@ -35,7 +35,7 @@ pub fn generate_schedule(seed: u64) -> Schedule {
     };
     let stakes = match profile {
         Profile::NoCoalition | Profile::Coalition => generator.draw_stakes(),
-        Profile::ManySmallMembers | Profile::Capacity => generator.draw_bimodal_stakes(),
+        Profile::ManySmallMembers | Profile::Capacity => generator.draw_bimodal_stakes(profile),
     };
     let parameters = generator.draw_parameters(seed, profile);
     let delays = generator.draw_delays(parameters.min_round_interval());
@@ -108,8 +108,9 @@ impl Generator {
         (0..validator_count).map(|_| self.0.random_range(stake_range.clone())).collect()
     }
 
-    fn draw_bimodal_stakes(&mut self) -> Vec<Stake> {
-        let small_count = self.0.random_range(4..=14);
+    fn draw_bimodal_stakes(&mut self, profile: Profile) -> Vec<Stake> {
+        let small_count =
+            self.0.random_range(if profile == Profile::Capacity { 9..=14 } else { 4..=14 });
         [vec![2 * small_count as Stake / 3 + 1; 3], vec![1; small_count]].concat()
     }
 
@@ -127,7 +128,7 @@ impl Generator {
                 .random_range(MIN_SNAPSHOT_ROUNDS..=30)
                 .div_ceil(checkpoint_interval_rounds),
             gc_depth: match profile {
-                Profile::Capacity => self.choose_value([6, 12, 20, 60]),
+                Profile::Capacity => self.choose_value([12, 20, 20, 60]),
                 _ => self.choose_value([3, 3, 3, 4, 5, 6, 12, 60]),
             },
             reputation_interval_commits: self.choose_value([1, 2, 3, 7, 20]),

@@ -193,7 +193,7 @@ pub fn build_filler(chain: &Chain, seed: TestnetSeed, random: &mut Random) -> Ve
         let proofs = vec![proof.clone(); proof_count];
         encode(&SubmissionBody::Proofs { provider, period: Period::MAX, proofs }.sign(chain, &key))
     };
-    let share = limits.forwarded_bytes / random.random_range(3..=6);
+    let share = limits.forwarded_bytes / choose_item(&[3, 3, 6], random);
     let byte_count = share.min(limits.prefix_bytes).min(MAX_FILLER_BYTES);
     encode_proofs((byte_count.saturating_sub(encode_proofs(0).len()) / encode(&proof).len()).max(1))
 }

@@ -64,7 +64,8 @@ impl Generator {
         };
         match profile {
             Profile::Capacity => Strategy {
-                audiences: [(); 4].map(|()| self.draw_list([Everyone, Everyone, BareQuorum])),
+                audiences: [self.choose_value([Everyone, Everyone, BareQuorum]); 4]
+                    .map(|audience| vec![audience]),
                 occasions: vec![Broadcast, UndecidedLeader, Commit, Start],
                 moves: self.draw_each([
                     (FillWitness, 0.9),
@@ -72,6 +73,8 @@ impl Generator {
                     (EquivocateInHistory, 0.1),
                 ]),
                 may_equivocate: false,
+                move_percent: 100,
+                answer_percent: 100,
                 ..strategy
             },
             _ => strategy,

@@ -35,7 +35,7 @@ impl Generator {
 
     /// Gives all limits one order of magnitude, so that what one admits can exceed another.
     fn draw_similar_limits(&mut self) -> Limits {
-        let max_bytes = 2048 << self.0.random_range(0..4);
+        let max_bytes = 2048 << self.0.random_range(0..3);
         Limits::from_fn(|name, range| {
             let byte_count = self.0.random_range(max_bytes / 16..=max_bytes);
             let value = if name.ends_with("_bytes") { byte_count } else { byte_count / ITEM_BYTES };
