@@ -83,7 +83,7 @@ impl CommitState {
             self.leader_support.add_leader(chain.committee(), leader);
         }
         if self.is_ranking_boundary(chain) {
-            self.reputation.update_demoted(chain.committee(), self.index);
+            self.reputation.update_demoted(chain, self.index);
         }
     }
 

@@ -1,7 +1,9 @@
 //! Finds the validators that make bad leaders, from committed headers alone.
 
+use std::cmp::Reverse;
+
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofledger_types::{CommitIndex, Committee, ValidatorIndex};
+use proofledger_types::{Chain, CommitIndex, Committee, ValidatorIndex};
 
 use crate::Block;
 
@@ -48,7 +50,11 @@ impl Reputation {
 
     /// Demotes the validators with less than 3/4 of the best score, worst first. They hold at
     /// most half of the stake, so honest leaders remain however the scores are manipulated.
-    pub fn update_demoted(&mut self, committee: &Committee, commit_index: CommitIndex) {
+    ///
+    /// From genesis version 2 the latest penalties come first. Otherwise a coalition could fill that
+    /// half with honest leaders, from which it withholds certificates, and then fail with impunity.
+    pub fn update_demoted(&mut self, chain: &Chain, commit_index: CommitIndex) {
+        let committee = chain.committee();
         let best_score = self.scores.iter().copied().fold(0, u64::max);
         let mut candidates: Vec<_> = (committee.iter_validators())
             .map(|validator| {
@@ -58,15 +64,19 @@ impl Reputation {
             .filter(|&(score, _)| 4 * score < 3 * best_score)
             .collect();
         candidates.sort_unstable();
-        self.demoted.clear();
-        let mut stake_budget = committee.total_stake() / 2;
-        for (_, validator) in candidates {
-            if let Some(remainder) = stake_budget.checked_sub(committee.get_stake(validator)) {
-                stake_budget = remainder;
-                self.demoted.push(validator);
-            }
+        if chain.genesis().version >= 2 {
+            candidates.sort_by_key(|(_, validator)| {
+                Reverse(self.penalized_until[validator.to_usize()].max(commit_index))
+            });
         }
-        self.demoted.reverse();
+        let mut stake_budget = committee.total_stake() / 2;
+        candidates.retain(|&(_, validator)| {
+            let remainder = stake_budget.checked_sub(committee.get_stake(validator));
+            stake_budget = remainder.unwrap_or(stake_budget);
+            remainder.is_some()
+        });
+        candidates.sort_unstable();
+        self.demoted = candidates.into_iter().rev().map(|(_, validator)| validator).collect();
         self.scores.iter_mut().for_each(|score| *score /= 2);
     }
 }

@@ -103,3 +103,40 @@ fn leader_that_is_always_committed_indirectly_is_demoted() {
          would be certified after D + 10; max_close_delay is {max_close_delay} rounds"
     );
 }
+
+/// Validators 7 to 9 withhold their certificates from an honest leader, and as leaders four rounds
+/// later omit that of the distant validator 6. From round 300 they also split their own votes.
+#[test]
+fn coalition_gains_no_rounds_by_getting_honest_leaders_penalized() {
+    let mut dag = DagBuilder::with_rounds(10, 4);
+    let (mut observer, chain) = (Observer::observe(&dag), dag.fixture.chain.clone());
+    let mut led_count = 0;
+    for round in 5..1000 {
+        let state = observer.consensus.commit_state();
+        let get_leader = |round| state.get_first_leader(&chain, round).to_usize();
+        // For each age, whether the leader of `round - age` is deprived of its certificates.
+        let is_target: [bool; 5] = std::array::from_fn(|age| {
+            let leaders = [0, 1, 2, 3, 4, 5].map(|offset| get_leader(round - age as u64 + offset));
+            age > 0 && matches!(leaders, [0..7, 0..7, 0..6, 0..6, 7..10, 0..7])
+        });
+        let (previous_leader, leader) = (get_leader(round - 1), get_leader(round));
+        let is_omitted = |author, parent| match (author, parent) {
+            (_, 6) if is_target[3] || (is_target[4] && author == leader) => true,
+            (3..7, 7..) => round > 300 && parent == previous_leader,
+            (7.., _) if is_target[1] => parent == previous_leader,
+            (7.., _) if is_target[2] => parent == usize::from(previous_leader == 0),
+            (7.., 0..7) => !is_target.contains(&true) && (parent + round as usize) % 7 < 3,
+            _ => false,
+        };
+        let blocks =
+            dag.add_round(|author, parent| author == parent || !is_omitted(author, parent));
+        observer.receive_blocks(&dag, &blocks);
+        if round == 300 {
+            assert!(
+                list_demoted(&observer.consensus).iter().filter(|&&index| index < 7).count() == 5
+            );
+        }
+        led_count += usize::from(round >= 400 && leader >= 7);
+    }
+    assert!(led_count < 30, "the coalition leads {led_count} of 600 rounds");
+}
