@@ -20,6 +20,9 @@ It found no fork of the order, broken secured block or panic.
 For finding 2, sending what the requester's latest block does not reach would be exact, but costs the server a traversal of the whole uncommitted
 DAG per request. Sending what the server never cited would duplicate up to a third of the parents in ordinary fetches. Neither was built.
 
+In the `wide_area` benchmark, with 32% broadcasting to only half, the commit p99 went from 1,279 to 898 ms and the bytes per block from 429 to 475.
+Healthy latencies moved by about 2% or less. That covers every change since the previous measurement; the fixes were not measured alone.
+
 ## What remains
 
 These are by reading, not by test.
