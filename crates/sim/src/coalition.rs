@@ -38,7 +38,7 @@ pub struct Coalition {
     chain: Arc<Chain>,
     strategy: Strategy,
     random: Random,
-    members: Vec<ValidatorIndex>,
+    pub members: Vec<ValidatorIndex>,
     /// The other validators. An audience is a prefix.
     recipients: Vec<ValidatorIndex>,
     /// Pairs of a member and a recipient.

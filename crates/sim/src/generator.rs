@@ -65,8 +65,7 @@ pub fn generate_schedule(seed: u64) -> Schedule {
     schedule.faults = generator.draw_faults(&schedule, profile);
     for fault in &schedule.faults {
         if let FaultKind::Byzantine(Attack::Coalition(strategy)) = &fault.kind {
-            schedule.max_heap_bytes +=
-                strategy.compute_heap_allowance(fault.validators.len(), &limits);
+            schedule.max_heap_bytes += strategy.compute_heap_allowance(fault.validators.len());
         }
     }
     let mut validators = (0..schedule.stakes.len() as u16).map(ValidatorIndex);

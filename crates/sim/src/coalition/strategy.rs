@@ -1,7 +1,5 @@
 //! The choices from which a coalition draws its behavior.
 
-use proofledger_types::Limits;
-
 use super::MAX_FILLER_BYTES;
 
 /// A coalition draws uniformly from each list. Short lists make one run repeat a few moves often.
@@ -27,11 +25,10 @@ pub struct Strategy {
 
 impl Strategy {
     /// Returns the heap that the coalition's traffic may add at a validator: four blocks with a
-    /// payload per member in each of the 100 retained rounds, and the queue of one throttled peer.
-    pub(crate) fn compute_heap_allowance(&self, member_count: usize, limits: &Limits) -> u64 {
-        let count_move = |kind| usize::from(self.moves.contains(&kind));
-        let payload_bytes = count_move(Move::FillWitness) * member_count * 400 * MAX_FILLER_BYTES;
-        (payload_bytes + count_move(Move::Flood) * limits.peer_deferred_bytes) as u64
+    /// payload per member in each of the 100 retained rounds.
+    pub(crate) fn compute_heap_allowance(&self, member_count: usize) -> u64 {
+        let has_payload = self.moves.contains(&Move::FillWitness);
+        (usize::from(has_payload) * member_count * 400 * MAX_FILLER_BYTES) as u64
     }
 }
 

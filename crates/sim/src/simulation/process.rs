@@ -160,6 +160,13 @@ impl Simulation<'_> {
         match input {
             Input::Connected(peer) => process.sequencer.handle_connected(local_time, peer),
             Input::Disconnected(peer) => process.sequencer.handle_disconnected(local_time, peer),
+            // A node does not read from a throttled peer, and the coalition does not wait for it.
+            Input::Message(from, _)
+                if self
+                    .coalition
+                    .as_ref()
+                    .is_some_and(|coalition| coalition.members.contains(&from))
+                    && process.sequencer.get_throttled_peers().contains(&from) => {}
             Input::Message(from, bytes) => {
                 let message = decode(&bytes).map_err(Violation::from_error)?;
                 if let Some(reply) =
