@@ -7,7 +7,7 @@ use std::time::Duration;
 use std::{fs, io};
 
 use anyhow::{Context, Error, Result, ensure};
-use proofledger_types::SlotContent;
+use proofledger_types::{SlotContent, SlotId};
 
 use crate::batch::{BatchRunner, DirectoryWalk, FoundFile};
 use crate::catalog::{Catalog, CatalogCursor, FileRecord, FileVersion};
@@ -69,6 +69,15 @@ pub fn index_directories(
     }
     remove_aliases(&mut report.files);
     Ok(report)
+}
+
+/// Gives the stored trees of `slots` the names under which version 0.1 reads them.
+pub fn link_slot_trees(
+    state_directory: &Path,
+    mut slots: impl Iterator<Item = (SlotId, SlotContent)>,
+) -> io::Result<()> {
+    let trees = TreeCache::new(state_directory);
+    slots.try_for_each(|(slot, content)| trees.link_tree(slot, content.commitment))
 }
 
 /// Keeps one name of each linked file, except that every name that is a slot identifier stays.

@@ -41,7 +41,7 @@ use tokio::time::timeout;
 use crate::account::AccountMonitor;
 pub use crate::batch::FoundFile;
 pub use crate::directory::get_slot_path;
-pub use crate::indexer::{IndexReport, index_directories};
+pub use crate::indexer::{IndexReport, index_directories, link_slot_trees};
 use crate::metrics::Metrics;
 use crate::metrics_server::serve_metrics;
 use crate::observer::Observer;

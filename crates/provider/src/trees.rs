@@ -2,7 +2,7 @@
 
 use std::fs::{self, Permissions};
 use std::io::{self, BufReader, Read, Seek};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -19,7 +19,7 @@ const MAX_PARTIAL_TREE_AGE: Duration = Duration::from_secs(3600);
 #[derive(Clone, Copy, derive_more::Display)]
 pub enum TreeName {
     Commitment(Digest),
-    /// Version 0.1 named trees by slot. They are read, but no longer written.
+    /// Version 0.1 named trees by slot. `provider index` still creates these names, as links.
     Slot(SlotId),
 }
 
@@ -66,6 +66,17 @@ impl TreeCache {
             Ok(())
         };
         write_file().with_context(|| format!("cannot write to {}", self.directory.display()))
+    }
+
+    /// Replaces an earlier link, but no stored tree, which an owed slot may need.
+    pub fn link_tree(&self, slot: SlotId, commitment: Digest) -> io::Result<()> {
+        let path = self.get_path(TreeName::Slot(slot));
+        if path.is_symlink() {
+            fs::remove_file(&path)?;
+        } else if path.exists() {
+            return Ok(());
+        }
+        symlink(TreeName::Commitment(commitment).to_string(), path)
     }
 
     /// Also deletes abandoned partial trees.

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use proofledger_provider::{FoundFile, IndexReport, index_directories};
+use proofledger_provider::{FoundFile, IndexReport, index_directories, link_slot_trees};
 use proofledger_types::files::FileError;
 use proofledger_types::{ProviderId, SlotContent, SlotId, SlotRecord};
 
@@ -66,6 +66,12 @@ impl IndexArguments {
             let targets = files.iter().map(|(file, _)| &*file.path);
             links::update_links(directory, &slots.iter().copied().zip(targets).collect())
                 .with_context(|| format!("cannot create links in {}", directory.display()))?;
+        }
+        let numbered = slots.iter().copied().zip(files.iter().map(|&(_, content)| content));
+        if let Some(directory) = &self.state_directory
+            && let Err(error) = link_slot_trees(directory, numbered)
+        {
+            print_diagnostic!("warning: cannot link trees in {}: {error}", directory.display());
         }
         self.print_rows(&files, &slots)?;
         if files.len() < file_count {

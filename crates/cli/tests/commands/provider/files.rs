@@ -69,6 +69,23 @@ fn renumbering_leaves_no_wrong_link_and_replaces_no_other_file() {
 }
 
 #[test]
+fn trees_of_numbered_files_are_also_named_by_slot() {
+    let directory = WorkingDirectory::new();
+    for name in ["data/0", "data/10", "state/trees-v1/11"] {
+        directory.write_file(name, name);
+    }
+    let read_tree = |name: String| directory.read_file(&format!("state/trees-v1/{name}"));
+    for (options, contents) in [("", "data/10"), ("--first-slot 10", "data/0")] {
+        directory.run_command(&format!(
+            "provider index data --provider 0 --state-directory state {options}"
+        ));
+        let commitment = Digest::hash_bytes(contents.as_bytes());
+        assert_eq!(read_tree("10".into()), read_tree(commitment.to_string()));
+    }
+    assert_eq!(read_tree("11".into()), b"state/trees-v1/11");
+}
+
+#[test]
 fn added_and_renamed_files_are_found_by_commitment_and_scrubbed() {
     let network =
         Network::start_with(ProofScheme::Merkle, |config| config.parameters.period_rounds = 80);
