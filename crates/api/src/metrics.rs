@@ -115,7 +115,12 @@ fn register_status(registry: &mut Registry, state: &ApiState) {
         StakeTally::from_validators(committee, connected.chain([validator])).stake();
     let equivocator_count = peers.iter().filter(|peer| peer.has_equivocated).count() as u64;
     for (name, help, value) in [
-        ("ready", "1 while /health/ready succeeds", (consensus.phase == NodePhase::Ready).into()),
+        (
+            "ready",
+            "1 while /health/ready succeeds",
+            (consensus.phase == NodePhase::Ready && consensus.backfill_checkpoint_count == 0)
+                .into(),
+        ),
         ("round", "Highest round of an accepted block", consensus.round),
         ("commit_index", "Last ordered commit", consensus.commit_index),
         ("network_commit_index", "Target of a catch-up", consensus.network_commit_index),

@@ -30,7 +30,7 @@ pub(crate) fn is_final(result: ItemResult) -> bool {
     !matches!(result, ItemResult::Rejected { reason } if reason.is_retryable())
 }
 
-fn is_accepted(result: ItemResult) -> bool {
+pub(crate) fn is_accepted(result: ItemResult) -> bool {
     !matches!(result, ItemResult::Rejected { .. })
 }
 

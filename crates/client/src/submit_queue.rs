@@ -14,6 +14,7 @@ use crate::batch_queue::{BatchEntry, BatchQueue};
 use crate::client::Shared;
 use crate::policy::Job;
 use crate::session::Driver;
+use crate::submit_outcomes::is_accepted;
 
 pub(crate) const SUBMIT_PATH: &str = "/v1/submissions";
 /// A request also holds the number of submissions and `wait_for_commit`.
@@ -193,7 +194,9 @@ impl Shared {
         if response.results.contains(&ItemResult::Rejected { reason: Rejection::Overloaded }) {
             self.get_link(validator).health.lock().record_overload(self.get_time());
         }
-        self.budget.deposit_results(response.results.iter().copied().filter(is_accepted).count());
+        self.budget.deposit_results(
+            response.results.iter().filter(|&&result| is_accepted(result)).count(),
+        );
         let (mut results, receipt) = (response.results.into_iter(), response.receipt.map(Arc::new));
         for outgoing in &batch {
             let results = results.by_ref().take(count_items(&outgoing.group.submissions)).collect();
@@ -219,7 +222,8 @@ impl Shared {
         health.lock().record_request(sent_at);
         let result =
             link.endpoint.fetch_value::<SubmitResponse>(SUBMIT_PATH, Some(body.into())).await;
-        let is_sample = matches!(&result, Ok(body) if body.results.iter().any(is_accepted));
+        let is_sample =
+            matches!(&result, Ok(body) if body.results.iter().copied().any(is_accepted));
         health.lock().record_response(self.get_time(), sent_at, is_sample);
         let response = result?;
         let verified = self.verify_response(validator, submissions, &response);
@@ -241,10 +245,6 @@ impl Shared {
             _ => Err(format!("no receipt of its own for the {} receipted items", receipted.len())),
         }
     }
-}
-
-fn is_accepted(result: &ItemResult) -> bool {
-    !matches!(result, ItemResult::Rejected { .. })
 }
 
 fn count_items<'a>(submissions: impl IntoIterator<Item = &'a Submission>) -> usize {

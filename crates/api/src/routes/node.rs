@@ -9,7 +9,7 @@ use proofledger_types::{Genesis, ValidatorIndex};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use crate::error::ApiResult;
+use crate::error::{ApiResult, ErrorCode};
 use crate::extract::{PageQuery, Query};
 use crate::format::Format;
 use crate::metrics::render_metrics;
@@ -96,10 +96,18 @@ async fn check_liveness() -> &'static str {
     "live\n"
 }
 
-/// Check that the validator is current and accepts submissions.
+/// Check that the validator is current, accepts submissions and holds the whole history.
 #[utoipa::path(
     get, path = "/health/ready", tag = "operations", responses((status = OK, body = str))
 )]
 async fn check_readiness(State(state): State<SharedState>) -> ApiResult<&'static str> {
-    state.check_ready().map(|()| "ready\n")
+    state.check_ready()?;
+    // Whoever replaces disks in turn waits for this answer before deleting the next copy.
+    match state.context.sequencing.get_consensus_status().backfill_checkpoint_count {
+        0 => Ok("ready\n"),
+        count => Err(ErrorCode::NotReady.with_message(format_args!(
+            "validator {} is backfilling the verdicts of {count} checkpoints",
+            state.context.validator
+        ))),
+    }
 }

@@ -149,6 +149,10 @@ impl TestNode {
         *self.sequencer.is_shedding.lock() = true;
     }
 
+    pub fn set_backfill_count(&self, checkpoint_count: u64) {
+        self.sequencer.status.lock().backfill_checkpoint_count = checkpoint_count;
+    }
+
     pub fn set_phase(&self, phase: NodePhase) {
         self.sequencer.status.lock().phase = phase;
     }

@@ -38,6 +38,12 @@ async fn a_validator_that_is_behind_is_live_but_serves_no_ledger_state() {
     let node = TestNode::start("").await;
     let connection = node.connect().await;
     assert_eq!(connection.send_get("/health/ready").await.read_text().await, "ready\n");
+    node.set_backfill_count(3);
+    connection
+        .send_get("/health/ready")
+        .await
+        .assert_error(503, "not_ready", "3 checkpoints")
+        .await;
     for phase in [NodePhase::Starting, NodePhase::CatchingUp, NodePhase::Recovering] {
         node.set_phase(phase);
         assert_eq!(connection.send_get("/health/live").await.read_text().await, "live\n");
