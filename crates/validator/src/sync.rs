@@ -225,6 +225,9 @@ impl Synchronizer {
         let stall_timeout = STALL_TIMEOUT + 4 * self.chain.parameters().min_round_interval();
         let is_stalled =
             now >= self.progress.1 + stall_timeout && !self.commits.has_downloaded_commit();
+        if is_stalled {
+            self.commits.trim_first_range(commit_index);
+        }
 
         // Commits that exist but do not arrive have been pruned, so a stall also calls for a snapshot.
         let skipped_commits = self.network.snapshot_commit_index.saturating_sub(commit_index);

@@ -96,6 +96,18 @@ impl CommitFetch {
         self.next_index = self.next_index.max(commit_index + 1);
     }
 
+    /// Stops requesting the commits through `commit_index`, which peers may have pruned. It restarts
+    /// the download of the first range, if that range has any.
+    pub fn trim_first_range(&mut self, commit_index: CommitIndex) {
+        let Some(range) = self.ranges.front_mut().filter(|range| range.commits.is_empty()) else {
+            return;
+        };
+        range.summaries.retain(|summary| summary.index > commit_index);
+        let (start, count) = (range.summaries[0].index, range.summaries.len() as u32);
+        let byte_count = range.summaries.iter().map(|summary| summary.byte_count).sum();
+        range.request = (BlobId::Commits { start, count }, byte_count);
+    }
+
     pub fn plan_blobs(&mut self, link: Link) -> impl Iterator<Item = BlobRequest> {
         let limits = self.chain.limits();
         while self.ranges.len() < limits.catch_up_ranges + link.extra_chunks
@@ -142,5 +154,34 @@ impl CommitFetch {
                 return Some(Fetched::Commit(Arc::new(commit), summary.ignored_blocks));
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use proofledger_types::testnet::TestnetSeed;
+    use proofledger_types::{Digest, Parameters, Registry};
+
+    use super::*;
+
+    #[test]
+    fn trimmed_range_omits_the_commits_that_a_snapshot_covers() {
+        let genesis =
+            TestnetSeed(0).build_genesis(Parameters::default(), &[1], &Registry::default());
+        let mut fetch = CommitFetch::new(Arc::new(Chain::new(genesis).unwrap()));
+        let link = Link::new(Duration::ZERO, fetch.chain.limits());
+        let summaries = (1..=10).map(|index| CommitSummary {
+            index,
+            digest: Digest::default(),
+            byte_count: 100,
+            ignored_blocks: Vec::new(),
+        });
+        fetch.add_attestation(ValidatorIndex(0), summaries.collect());
+        assert!(fetch.plan_blobs(link).eq([(BlobId::Commits { start: 1, count: 10 }, 1000)]));
+        fetch.discard_through(7);
+        fetch.trim_first_range(7);
+        assert!(fetch.plan_blobs(link).eq([(BlobId::Commits { start: 8, count: 3 }, 300)]));
     }
 }
