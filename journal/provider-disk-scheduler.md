@@ -44,3 +44,7 @@ one hash.
 
 The figures and their command are in [docs/providers.md](../docs/providers.md#capacity). Not tried: `io_uring`, a real hung NFS
 mount, and rotating disks. The faults were injected with `LD_PRELOAD`, on one device.
+
+Isolation has a price for small files. Without a state directory, `provider index` of 60,000 files of 32 KiB takes 2.2 s instead of
+0.5 s, much of it in context switches; with one it takes 5.4 s as before. Waking the collector once per millisecond instead of once
+per file was expected to remove that cost, and gained nothing measurable (2.3 s). The scheduler's one lock is the next suspect.
