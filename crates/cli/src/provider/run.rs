@@ -8,8 +8,12 @@ use clap::Args;
 use proofledger_node::LogFormat;
 use proofledger_provider::{AgentConfig, run_agent};
 use proofledger_types::{ProviderId, files};
+use tracing_appender::non_blocking::NonBlockingBuilder;
 
 use crate::network::{NetworkOptions, listen_for_shutdown};
+
+/// Further lines are dropped, so that a blocked standard error stops no proof.
+const MAX_QUEUED_LOG_LINES: usize = 16_384;
 
 /// Prove slots and answer challenges until stopped
 ///
@@ -50,7 +54,10 @@ pub struct RunArguments {
 impl RunArguments {
     pub async fn run(self) -> Result<()> {
         let log_format = if self.json { LogFormat::Json } else { LogFormat::Text };
-        log_format.install_subscriber()?;
+        let (log_writer, _flush_guard) = NonBlockingBuilder::default()
+            .buffered_lines_limit(MAX_QUEUED_LOG_LINES)
+            .finish(std::io::stderr());
+        log_format.install_subscriber(log_writer)?;
         let config = AgentConfig {
             provider: self.provider,
             key: files::read_key_file(&self.key)?.to_signing_key(),

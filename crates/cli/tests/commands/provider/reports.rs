@@ -1,5 +1,9 @@
 //! What the log, the metrics and `provider status` tell a provider.
 
+use std::io::Write;
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+
 use proofledger_types::testnet::INITIAL_COLLATERAL;
 use proofledger_types::*;
 use serde_json::json;
@@ -82,4 +86,22 @@ fn genesis_of_another_chain_is_reported_and_every_alert_has_its_metric() {
     for command in [STATUS_COMMAND, "provider slots --provider 0", "provider list"] {
         network.directory.assert_error(&format!("{command} --genesis other.json"), expected);
     }
+}
+
+#[test]
+fn blocked_standard_error_does_not_stop_proofs() {
+    let network = Network::start_with(ProofScheme::Token, |_| {});
+    let (_reader, mut writer) = UnixStream::pair().unwrap();
+    writer.set_nonblocking(true).unwrap();
+    while writer.write(&[0; 1024]).is_ok() {}
+    writer.set_nonblocking(false).unwrap();
+    let arguments = "provider run --provider 0 --key provider-0.key \
+                     --slot-directory slots-0 --state-directory state-0";
+    let mut agent = network.directory.spawn_configured(arguments, |command| {
+        command.stderr(OwnedFd::from(writer));
+    });
+    wait_until(|| {
+        network.directory.try_command(STATUS_COMMAND).is_ok_and(|text| text.contains("3 confirmed"))
+    });
+    assert!(agent.stop_with_signal(rustix::process::Signal::TERM).success());
 }
