@@ -45,7 +45,7 @@ The findings below are the better evidence.
 ## Expectations that were wrong
 
 - With `block_votes` at 1, validators drop different votes and no checkpoint gets a quorum. The minimum is now 8.
-- A `backlog_bytes` of a few bytes drops blocks under any load, so below 32 KiB certificate lag counts from the close, as under `LostBlocks`.
+- A `backlog_bytes` of a few bytes drops blocks under any load. For certificate lag, a validator that dropped one in the last 1.5 s counts as under `LostBlocks`.
 - The new 10 s limit on a stall cannot hold while a leader timeout of 1/8 of the block delay doubles. There the earlier 60 s apply.
 - The 60 s for catching up now exclude the rounds that a recovery must wait and the requests that a lowered backfill limit adds.
 - The heap limit did not allow for the coalition's payload. Heaps of 77 MB had another cause: the simulator

@@ -321,7 +321,8 @@ impl<Ticket> Sequencer<Ticket> {
         self.evaluation.byte_count().max(self.log.count_bytes())
     }
 
-    fn is_backlog_full(&self) -> bool {
+    /// Returns whether consensus messages are being dropped.
+    pub fn is_backlog_full(&self) -> bool {
         self.count_backlog_bytes() > self.chain.limits().backlog_bytes
     }
 

@@ -21,6 +21,8 @@ use crate::{Counter, Occasion, Trigger, Violation};
 
 /// The wall clocks of consecutive validators differ by an hour, which must affect nothing.
 const CLOCK_OFFSET_MS: u64 = 3_600_000;
+/// A dropped block is broadcast again within this time.
+const REBROADCAST_TIMEOUT: Duration = Duration::from_millis(1500);
 
 /// The round in which a request was admitted, and a number that is unique within the process.
 type RequestId = (Round, u64);
@@ -49,6 +51,8 @@ pub struct Process {
     pub inbox: VecDeque<Input>,
     pub sequencer: Sequencer<Ticket>,
     pub view: Option<Arc<CertifiedView>>,
+    /// Until when it may lack a block that it dropped over `Limits::backlog_bytes`.
+    pub lossy_until: Duration,
     evaluator: Evaluator,
     admission: Admission,
     pub evaluations: WorkQueue<EvaluatorInput>,
@@ -74,6 +78,7 @@ impl Process {
             inbox: VecDeque::new(),
             sequencer,
             view: None,
+            lossy_until: Duration::ZERO,
             evaluator,
             admission: Admission::new(config.chain.clone(), id.validator, signing_key, ledger),
             evaluations: WorkQueue::new(),
@@ -175,6 +180,11 @@ impl Simulation<'_> {
                     self.send_message(process, Some(from), reply)?;
                 } else if let Some(message) = self.filter_leader_blocks(process, message) {
                     trace!(%from, "received {:.300}", format!("{message:?}"));
+                    if matches!(message, PeerMessage::Consensus(_))
+                        && process.sequencer.is_backlog_full()
+                    {
+                        process.lossy_until = self.now + REBROADCAST_TIMEOUT;
+                    }
                     process.sequencer.handle_message(local_time, from, message);
                 }
             }

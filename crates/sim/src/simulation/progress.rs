@@ -23,8 +23,6 @@ const STALL_TIMEOUT_ROUNDS: u32 = 20;
 const LIVENESS_TIMEOUT: Duration = Duration::from_secs(60);
 /// A leader timeout of this many block delays lets every honest leader get its votes.
 const SYNCHRONOUS_TIMEOUT_DELAYS: u32 = 3;
-/// Below this limit, ordinary load makes validators drop blocks, which splits votes like `LostBlocks`.
-const LOSSLESS_BACKLOG_BYTES: usize = 32 << 10;
 /// The uncommitted rounds from which the leader timeout grows.
 const TIMEOUT_GROWTH_ROUNDS: Round = 8;
 
@@ -159,10 +157,12 @@ impl Simulation<'_> {
     }
 
     pub(super) fn record_health(&mut self) {
-        let health = if !self.has_unaffected_quorum(|process| process.is_ready()) {
+        let health = if !self
+            .has_unaffected_quorum(|process| process.is_ready() && self.now >= process.lossy_until)
+        {
             Health::NoQuorum
         } else if self.is_leader_timeout_short()
-            || self.schedule.limits.backlog_bytes < LOSSLESS_BACKLOG_BYTES
+            || self.iter_honest_processes().any(|process| self.now < process.lossy_until)
             || self.iter_active_faults().any(can_split_votes)
         {
             Health::Adversarial
