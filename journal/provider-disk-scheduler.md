@@ -31,6 +31,9 @@ too, which left nothing. A task is now charged only where there was a sibling wh
 
 Tree builds are not cancelled: a file that takes longer to hash than one response window would never get its tree.
 
+At first a task read its tree itself, so a hung state disk stopped every proof, and the log blamed the slot files. The state
+directory now has its own threads. Its timeout is long (15 s by default), because giving up on a tree means reading 1.5 GB.
+
 ## Finding files
 
 A link named by slot made the provider guess identifiers. Now a name is only a hint, beside a catalog of hashed files, and a proof

@@ -65,14 +65,15 @@ fn deserialize_path<'a, D: Deserializer<'a>>(deserializer: D) -> Result<Arc<Path
 }
 
 /// How much of the catalog a reader has seen.
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 pub struct CatalogCursor {
     inode: u64,
     offset: u64,
 }
 
+#[derive(Clone)]
 pub struct Catalog {
-    path: PathBuf,
+    pub path: PathBuf,
 }
 
 impl Catalog {

@@ -42,7 +42,9 @@ impl StateDirectory {
         fs::create_dir_all(path).with_context(|| format!("cannot create {}", path.display()))?;
         let (catalog, mut index) = (Catalog::new(path), FileIndex::default());
         index.extend(catalog.read_records(&mut CatalogCursor::default())?);
-        Ok(Self { trees: TreeCache::new(path), catalog, index })
+        let trees = TreeCache::new(path);
+        trees.create_directory();
+        Ok(Self { trees, catalog, index })
     }
 }
 

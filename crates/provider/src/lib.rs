@@ -22,6 +22,8 @@ mod scheduler;
 mod scrub;
 mod slashes;
 mod slot_files;
+mod state_disk;
+mod tree_excerpt;
 mod trees;
 
 use std::fs::{self, File};

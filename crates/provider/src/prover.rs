@@ -163,6 +163,7 @@ impl Prover {
                 self.scheduler.remove_cancelled_tasks();
                 cancelled_at = Instant::now();
             }
+            self.files.state_disk.scheduler.detect_stalls();
             let statistics = self.scheduler.detect_stalls();
             metrics.queued_disk_tasks.set(statistics.queued_count as u64);
             metrics.stalled_disk_tasks.set(statistics.stalled_count as u64);

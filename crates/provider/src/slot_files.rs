@@ -14,6 +14,8 @@ use crate::catalog::{Catalog, FileRecord, FileVersion};
 use crate::file_index::FileIndex;
 use crate::metrics::Metrics;
 use crate::scheduler::{IoTimer, TaskClass};
+use crate::state_disk::StateDisk;
+use crate::tree_excerpt::{TreeExcerpt, read_excerpt};
 use crate::trees::{Tree, TreeCache, TreeName};
 
 /// Reading all of a file up to this size takes no longer than sampling it.
@@ -58,6 +60,7 @@ pub fn read_first_byte(file: &File, timer: &IoTimer) -> io::Result<()> {
 pub struct SlotFiles {
     pub trees: TreeCache,
     pub catalog: Catalog,
+    pub state_disk: StateDisk,
     pub index: Mutex<FileIndex>,
     pub metrics: Metrics,
     proof_scheme: ProofScheme,
@@ -69,7 +72,9 @@ pub struct SlotFiles {
 
 impl SlotFiles {
     pub fn new(parameters: &Parameters, state_directory: &Path, metrics: Metrics) -> Self {
+        let shortest_window = parameters.period_rounds.min(parameters.response_window_rounds);
         Self {
+            state_disk: StateDisk::new(parameters.compute_min_duration(shortest_window / 4)),
             trees: TreeCache::new(state_directory),
             catalog: Catalog::new(state_directory),
             index: Mutex::default(),
@@ -94,12 +99,10 @@ impl SlotFiles {
     ) -> Result<Option<Evidence>, SampleError> {
         let (file, version) = open_file(path, timer)?;
         let (expected, size_bytes) = (statement.content.commitment, statement.content.size_bytes);
-        for name in [TreeName::Commitment(expected), TreeName::Slot(slot)] {
-            if let Ok(tree) = timer.time_call(|| File::open(self.trees.get_path(name)))
-                && let Some(evidence) = self.open_verified_chunks(&file, tree, statement, timer)?
-            {
-                return Ok(Some(evidence));
-            }
+        if let Some(tree) = self.read_tree(slot, *statement)
+            && let Some(evidence) = self.open_verified_chunks(&file, tree, statement, timer)?
+        {
+            return Ok(Some(evidence));
         }
         if version.size_bytes != size_bytes {
             return Err(SampleError::WrongSize {
@@ -119,13 +122,15 @@ impl SlotFiles {
             read_first_byte(&file, timer)?;
             return Ok(None);
         }
-        let Tree { content, outboard } = self.hash_file(path, &file, version, timer)?;
+        let mut tree = self.build_tree(&file, timer)?;
+        let evidence = self.open_verified_chunks(&file, &mut tree.outboard, statement, timer);
+        let content = tree.content;
+        self.store_tree(path, version, tree);
         if content.commitment != expected {
             self.delay_rehash(version, content.commitment, start_time);
             return Err(SampleError::WrongDigest { expected, actual: content.commitment });
         }
-        let evidence = self.open_verified_chunks(&file, outboard, statement, timer)?;
-        evidence.ok_or(SampleError::Modified).map(Some)
+        evidence?.ok_or(SampleError::Modified).map(Some)
     }
 
     fn delay_rehash(&self, version: FileVersion, digest: Digest, start_time: Instant) {
@@ -138,29 +143,49 @@ impl SlotFiles {
         wrong_digests.insert(version, (digest, now + delay));
     }
 
-    /// Builds, catalogs and stores the tree of `file`. It is returned even if it cannot be stored.
-    pub fn hash_file(
-        &self,
-        path: &Arc<Path>,
-        file: &File,
-        version: FileVersion,
-        timer: &IoTimer,
-    ) -> io::Result<Tree> {
-        let mut tree = self.trees.build_tree(timer.wrap_reader(file))?;
+    /// A tree that hangs counts as lost.
+    fn read_tree(&self, slot: SlotId, statement: Statement) -> Option<TreeExcerpt> {
+        let (trees, parameters) = (self.trees.clone(), self.merkle_parameters.clone());
+        let names = [TreeName::Commitment(statement.content.commitment), TreeName::Slot(slot)];
+        let result = self.state_disk.run_task(&self.trees.get_path(names[0]), move || {
+            let read = |name| read_excerpt(&trees.get_path(name), &statement, &parameters).ok();
+            let excerpt = names.into_iter().find_map(read);
+            if excerpt.is_none() {
+                trees.create_directory();
+            }
+            Ok(excerpt)
+        });
+        result.map_err(|error| self.metrics.report_state_result(Err(error))).unwrap_or_default()
+    }
+
+    pub fn build_tree(&self, file: &File, timer: &IoTimer) -> io::Result<Tree> {
+        let tree = self.trees.build_tree(timer.wrap_reader(file))?;
         self.metrics.hashed_bytes.inc_by(tree.content.size_bytes);
-        let record =
-            FileRecord { path: path.clone(), commitment: tree.content.commitment, version };
-        // Not timed, because more threads do not help while the state disk is slow.
-        self.insert_record(record);
-        self.metrics.report_state_result(self.trees.store_tree(&mut tree));
         Ok(tree)
     }
 
-    pub fn insert_record(&self, record: FileRecord) {
-        if self.index.lock().get_record(&record.path) != Some(&record) {
-            self.metrics.report_state_result(self.catalog.append_record(&record));
+    pub fn store_tree(&self, path: &Arc<Path>, version: FileVersion, tree: Tree) {
+        let commitment = tree.content.commitment;
+        self.store_record(FileRecord { path: path.clone(), commitment, version }, Some(tree));
+    }
+
+    /// A failure is reported, and costs no proof.
+    pub fn store_record(&self, record: FileRecord, tree: Option<Tree>) {
+        let is_new = self.index.lock().get_record(&record.path) != Some(&record);
+        self.index.lock().extend([record.clone()]);
+        // Trees that wait for a hung disk would fill the memory.
+        if (!is_new && tree.is_none()) || self.state_disk.is_hung() {
+            return;
         }
-        self.index.lock().extend([record]);
+        let (trees, catalog, metrics) =
+            (self.trees.clone(), self.catalog.clone(), self.metrics.clone());
+        let tree_path = trees.get_path(TreeName::Commitment(record.commitment));
+        self.metrics.report_state_result(self.state_disk.run_task(&tree_path, move || {
+            if is_new {
+                metrics.report_state_result(catalog.append_record(&record));
+            }
+            tree.map_or(Ok(()), |mut tree| trees.store_tree(&mut tree))
+        }));
     }
 
     /// Returns `None` if the tree or a sampled chunk is damaged, and an error if `file` is unreadable.

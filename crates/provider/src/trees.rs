@@ -30,6 +30,7 @@ pub struct Tree {
 
 /// Nothing is synced, and the directory may be deleted at any time: the reader verifies what it
 /// gets from a tree.
+#[derive(Clone)]
 pub struct TreeCache {
     directory: PathBuf,
 }
@@ -43,10 +44,13 @@ impl TreeCache {
         self.directory.join(name.to_string())
     }
 
-    /// Reads all of `file`.
-    pub fn build_tree(&self, file: impl Read) -> io::Result<Tree> {
-        // A failure shows when the tree is written.
+    /// A failure shows when a tree is written.
+    pub fn create_directory(&self) {
         let _ = fs::create_dir_all(&self.directory);
+    }
+
+    /// Reads all of `file`. Above 2 GiB, the directory must exist.
+    pub fn build_tree(&self, file: impl Read) -> io::Result<Tree> {
         let mut outboard = tempfile::spooled_tempfile_in(MAX_IN_MEMORY_TREE_BYTES, &self.directory);
         let mut encoder = bao::encode::Encoder::new_outboard(&mut outboard);
         let size_bytes = io::copy(&mut BufReader::with_capacity(1 << 18, file), &mut encoder)?;
@@ -55,6 +59,7 @@ impl TreeCache {
     }
 
     pub fn store_tree(&self, tree: &mut Tree) -> Result<()> {
+        self.create_directory();
         let mut write_file = || -> io::Result<()> {
             let mut file = tempfile::Builder::new()
                 .suffix(".partial")

@@ -191,8 +191,11 @@ impl Prover {
     }
 
     fn read_catalog(self: &Arc<Self>, visited: &VisitedDirectories) {
-        let result = self.files.catalog.read_records(&mut self.catalog_cursor.lock());
-        self.files.metrics.report_state_result(result.map(|records| {
+        let (catalog, mut cursor) = (self.files.catalog.clone(), *self.catalog_cursor.lock());
+        let read = move || Ok((catalog.read_records(&mut cursor)?, cursor));
+        let result = self.files.state_disk.run_task(&self.files.catalog.path, read);
+        self.files.metrics.report_state_result(result.map(|(records, cursor)| {
+            *self.catalog_cursor.lock() = cursor;
             let commitments = records.iter().map(|record| record.commitment).collect();
             self.files.index.lock().extend(records);
             self.resume_requests(commitments);
@@ -262,11 +265,14 @@ impl Prover {
         let version = FileVersion::from(&metadata);
         let known_commitment = self.files.index.lock().find_commitment(path, version);
         let commitment = if let Some(commitment) = known_commitment {
-            self.files.insert_record(FileRecord { path: path.clone(), commitment, version });
+            self.files.store_record(FileRecord { path: path.clone(), commitment, version }, None);
             commitment
         } else if may_hash_file(class, version.size_bytes) {
             let (file, version) = open_file(path, timer)?;
-            self.files.hash_file(path, &file, version, timer)?.content.commitment
+            let tree = self.files.build_tree(&file, timer)?;
+            let commitment = tree.content.commitment;
+            self.files.store_tree(path, version, tree);
+            commitment
         } else {
             read_first_byte(&open_file(path, timer)?.0, timer)?;
             let step = (path.clone(), ScanStep::IdentifyFile(TaskClass::Long));

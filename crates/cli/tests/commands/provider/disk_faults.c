@@ -3,7 +3,8 @@
 //   hang   statx, open64, opendir and read block
 //   slow   each read takes 50 ms
 //   error  each read fails with EIO after a second
-// While the control file "full" exists, each write below "state" fails with ENOSPC.
+// While the control file "full" exists, each write below "state" fails with ENOSPC. While
+// "hang-state" exists, the calls below "state" block.
 #define _GNU_SOURCE
 #include <dirent.h>
 #include <errno.h>
@@ -30,6 +31,7 @@ static char classify_path(const char *volatile path) {
 
 static void wait_for_disk(char kind) {
   while (kind == FAULTY_FILE && is_active("hang")) usleep(POLL_INTERVAL_US);
+  while (kind == STATE_FILE && is_active("hang-state")) usleep(POLL_INTERVAL_US);
 }
 
 int statx(int directory, const char *path, int flags, unsigned mask, struct statx *result) {
@@ -73,6 +75,7 @@ ssize_t read(int descriptor, void *buffer, size_t size) {
 }
 
 ssize_t write(int descriptor, const void *buffer, size_t size) {
+  wait_for_disk(descriptor_kinds[descriptor]);
   if (descriptor_kinds[descriptor] == STATE_FILE && is_active("full")) {
     errno = ENOSPC;
     return -1;

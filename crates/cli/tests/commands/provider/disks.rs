@@ -208,3 +208,16 @@ fn read_error_full_state_disk_and_idle_connections_cost_no_slot() {
     assert!((1..=20).contains(&line_count), "{line_count} lines");
     assert!(fs::read_dir(directory.get_path("state-0/receipts-v1")).unwrap().count() <= 2);
 }
+
+#[test]
+fn hung_state_disk_costs_no_slot() {
+    let network = start_network(300, 1, ProofScheme::Merkle, 80);
+    let mut agent = start_agent(&network);
+    agent.wait_for_output("confirms every proof");
+    network.directory.write_file("hang-state", "");
+    let first_period = fetch_period(&agent) + 1;
+    for period in first_period..first_period + 2 {
+        assert!(list_missing_slots(&network, period).is_empty());
+    }
+    agent.wait_for_output("the state directory hangs");
+}
