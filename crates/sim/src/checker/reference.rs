@@ -33,7 +33,7 @@ struct Challenge {
     /// The first checkpoint that covers its creation.
     covering_index: CheckpointIndex,
     is_answered: bool,
-    /// The expiry of its request, or its deadline once that has passed and if it is later.
+    /// The latest expiry that its commit allowed, or its deadline once that has passed, if later.
     last_round: Round,
 }
 
@@ -221,7 +221,8 @@ impl ReferenceLedger {
                         seed,
                         covering_index,
                         is_answered: false,
-                        last_round: expiry_round,
+                        last_round: self.last_commit.2
+                            + self.chain.parameters().challenge_lifetime_rounds,
                     });
                 }
             }
