@@ -21,6 +21,8 @@ const MAX_REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 pub(crate) const STALL_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long a peer that failed to deliver is asked after the others.
 const FAILURE_PENALTY: Duration = Duration::from_secs(30);
+/// The same for history requests. It is short, because the other peers may all be faulty.
+const SILENCE_PENALTY: Duration = Duration::from_secs(8);
 
 #[derive(Clone)]
 struct Request {
@@ -69,7 +71,7 @@ impl Queries {
 }
 
 struct HistoryRequest {
-    peer: ValidatorIndex,
+    peers: Vec<ValidatorIndex>,
     sent_at: Duration,
     known_rounds: Vec<Round>,
     is_answered: bool,
@@ -81,6 +83,7 @@ pub(crate) struct Fetcher {
     history_request: Option<HistoryRequest>,
     /// When each peer last failed to deliver.
     failure_times: Vec<Option<Duration>>,
+    /// When each peer was last asked for history, plus `SILENCE_PENALTY` until it answers.
     history_request_times: Vec<Option<Duration>>,
     last_sweep_at: Duration,
     next_sweep_at: Option<Duration>,
@@ -117,8 +120,11 @@ impl Fetcher {
         for request in self.requests.values_mut() {
             request.hedged_peers.retain(|&hedged| hedged != peer);
         }
-        if let Some(request) = &mut self.history_request {
-            request.is_answered |= request.peer == peer;
+        if let Some(request) = &mut self.history_request
+            && request.peers.contains(&peer)
+        {
+            request.is_answered = true;
+            self.history_request_times[peer.to_usize()] = Some(request.sent_at);
         }
     }
 
@@ -203,8 +209,12 @@ impl Fetcher {
     ) -> Vec<BlockQuery> {
         let (floor, near_limit) = (view.get_shared_floor(), get_near_limit(view));
         let mut queries = Queries::default();
-        let (mut stack, recent): (Vec<_>, Vec<_>) = waiting
-            .iter_source(source.peer)
+        // A peer that is far ahead has no near block, but holds what the others' blocks lack.
+        let is_ahead = source.fanout > 1 && view.get_signed_round(source.peer) > near_limit;
+        let all_blocks = is_ahead.then(|| waiting.iter_blocks().map(|(_, block)| block));
+        let own_blocks = (!is_ahead).then(|| waiting.iter_source(source.peer));
+        let (mut stack, recent): (Vec<_>, Vec<_>) = (all_blocks.into_iter().flatten())
+            .chain(own_blocks.into_iter().flatten())
             .take_while(|block| block.received.envelope.block.round() <= near_limit)
             .filter(|block| !block.is_twin)
             .partition(|block| now >= get_fetch_time(block));
@@ -295,7 +305,8 @@ impl Fetcher {
     }
 
     /// Requests a gap of many rounds, which parent queries would cross at one round per round
-    /// trip. Every peer would send the same blocks, so only one request is open at a time.
+    /// trip. Every peer would send the same blocks, so one is asked, and
+    /// twice as many after each request that none of them answers.
     fn request_history(
         &mut self,
         now: Duration,
@@ -316,15 +327,27 @@ impl Fetcher {
         let follows_gap = |block: &WaitingBlock| {
             block.received.envelope.block.round() > near_limit || is_stalled(now, block)
         };
-        let candidates = (sources.iter().map(|source| source.peer))
-            .filter(|&peer| waiting.iter_source(peer).any(follows_gap));
-        let times = &mut self.history_request_times;
-        let Some(peer) = candidates.min_by_key(|peer| times[peer.to_usize()]) else { return };
-        times[peer.to_usize()] = Some(now);
-        let message = Message::HistoryRequest { known_rounds: known_rounds.clone() };
-        view.events.push_back(Event::Send { to: peer, message });
+        let mut peers: Vec<_> = (sources.iter().map(|source| source.peer))
+            .filter(|&peer| waiting.iter_source(peer).any(follows_gap))
+            .collect();
+        if peers.is_empty() {
+            return;
+        }
+        let committee = view.chain.committee();
+        // Silence from more than 1/3 of stake is due to the network, and more requests would add to it.
+        let silent = self.history_request.as_ref().filter(|previous| {
+            let stake = previous.peers.iter().map(|&peer| committee.get_stake(peer)).sum();
+            !previous.is_answered && !committee.exceeds_one_third(stake)
+        });
+        peers.sort_by_key(|peer| self.history_request_times[peer.to_usize()]);
+        peers.truncate(silent.map_or(1, |previous| 2 * previous.peers.len()));
+        for &peer in &peers {
+            self.history_request_times[peer.to_usize()] = Some(now + SILENCE_PENALTY);
+            let message = Message::HistoryRequest { known_rounds: known_rounds.clone() };
+            view.events.push_back(Event::Send { to: peer, message });
+        }
         self.history_request =
-            Some(HistoryRequest { peer, sent_at: now, known_rounds, is_answered: false });
+            Some(HistoryRequest { peers, sent_at: now, known_rounds, is_answered: false });
     }
 }
 

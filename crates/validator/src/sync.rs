@@ -93,6 +93,8 @@ pub(crate) struct Synchronizer {
     last_probe: (CommitIndex, Duration),
     next_log_at: Duration,
     has_new_response: bool,
+    /// Peers may replace their snapshots faster than one downloads, so commits are fetched too.
+    has_snapshot_failed: bool,
 }
 
 impl Synchronizer {
@@ -112,6 +114,7 @@ impl Synchronizer {
             last_probe: (0, now),
             next_log_at: now,
             has_new_response: false,
+            has_snapshot_failed: false,
         }
     }
 
@@ -237,7 +240,8 @@ impl Synchronizer {
         let mut blobs = Vec::from_iter(
             self.snapshot.plan_blob(commit_index, prefers_snapshot || are_commits_overdue),
         );
-        if !prefers_snapshot || is_stalled {
+        self.has_snapshot_failed &= prefers_snapshot;
+        if !prefers_snapshot || is_stalled || self.has_snapshot_failed {
             blobs.extend(self.commits.plan_blobs(link));
         }
         blobs.extend(self.backfill.plan_blob());
@@ -255,6 +259,7 @@ impl Synchronizer {
         let mut requests = self.downloader.plan_requests(now, link, &blobs, can_serve);
         if self.downloader.take_snapshot_failure() {
             self.snapshot.forget_checkpoint();
+            self.has_snapshot_failed = true;
         }
         let interval = if is_behind { BEHIND_PROBE_INTERVAL } else { STALL_TIMEOUT };
         let (last_end, last_probe_at) = self.last_probe;

@@ -370,3 +370,33 @@ fn sources_that_never_answer_delay_a_withheld_chain_only_once() {
         assert!(observer.now.as_secs() < 7, "the chain is incomplete after {:?}", observer.now);
     }
 }
+
+#[test]
+fn peer_that_is_far_ahead_is_asked_for_what_a_silent_source_withholds() {
+    let dag = DagBuilder::with_rounds(4, 20);
+    let mut observer = Observer::new(&dag, 0);
+    observer.receive_blocks(
+        &dag,
+        &[dag.list_blocks(1, &[0, 1, 2]), dag.list_blocks(20, &[1])].concat(),
+    );
+    observer.peer = 3;
+    observer.receive_blocks(&dag, &[dag.get_reference(2, 3)]);
+    (0..10).for_each(|_| observer.advance_ms(100));
+    let query = BlockQuery { round: 1, author: to_validator(3), digest: None };
+    assert!(observer.take_queries().contains(&(1, query)));
+}
+
+#[test]
+fn history_is_requested_from_twice_as_many_peers_after_silence() {
+    let dag = DagBuilder::with_rounds(40, 10);
+    let mut observer = Observer::new(&dag, 0);
+    for source in 1..40 {
+        observer.peer = source;
+        observer.receive_blocks(&dag, &[dag.get_reference(10, source)]);
+    }
+    let request_counts = [(); 6].map(|()| {
+        observer.advance_ms(1000);
+        observer.sent.drain(..).count()
+    });
+    assert_eq!(request_counts, [1, 2, 4, 8, 16, 1]);
+}

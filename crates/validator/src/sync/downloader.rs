@@ -23,9 +23,9 @@ const UNKNOWN_LATENCY: Duration = Duration::from_millis(500);
 #[derive(Clone, Default)]
 struct Peer {
     is_connected: bool,
-    /// The duration of its last answer, plus a timeout for each failure since.
+    /// The duration of its last answer, plus a charge for each failure since.
     latency: Option<Duration>,
-    /// A timeout for each false answer. Later answers do not reset it.
+    /// A charge for each false or broken-off answer. Later answers do not reset it.
     penalty: Duration,
     retry_at: Duration,
 }
@@ -40,6 +40,7 @@ struct Download {
     peer: ValidatorIndex,
     bytes: Vec<u8>,
     max_bytes: u64,
+    started_at: Duration,
     /// When each of the chunks that follow `bytes` was requested.
     request_times: VecDeque<Duration>,
 }
@@ -96,11 +97,29 @@ impl Downloader {
     }
 
     fn fail_download(&mut self, now: Duration, blob: BlobId) {
-        let download = self.downloads.remove(&blob).expect("the caller found the download");
+        let download = self.abort_download(blob);
         let peer = &mut self.peers[download.peer.to_usize()];
         peer.latency = Some(peer.get_latency() + CHUNK_TIMEOUT);
         self.penalize_peer(now, download.peer);
+    }
+
+    /// Honest peers prune, so a refusal is charged only the time that it wasted. A full timeout
+    /// would soon rank them after faulty peers that answer slowly.
+    fn record_refusal(&mut self, now: Duration, blob: BlobId) {
+        let Download { peer, bytes, started_at, .. } = self.abort_download(blob);
+        let peer = &mut self.peers[peer.to_usize()];
+        let charged = if bytes.is_empty() {
+            peer.latency.get_or_insert(UNKNOWN_LATENCY)
+        } else {
+            &mut peer.penalty
+        };
+        *charged += RETRY_DELAY.max(now - started_at);
+        peer.retry_at = now + RETRY_DELAY;
+    }
+
+    fn abort_download(&mut self, blob: BlobId) -> Download {
         self.has_snapshot_failed |= matches!(blob, BlobId::Snapshot(_));
+        self.downloads.remove(&blob).expect("the caller found the download")
     }
 
     /// Returns the whole blob when `chunk` is its last. A chunk that was not requested is ignored.
@@ -118,10 +137,14 @@ impl Downloader {
         }
         let requested_at = download.request_times.pop_front()?;
         let max_length = (download.max_bytes - offset).min(self.chunk_bytes as u64);
-        let Some(chunk) = chunk.filter(|chunk| chunk.len() as u64 <= max_length) else {
-            self.fail_download(now, blob);
+        let Some(chunk) = chunk else {
+            self.record_refusal(now, blob);
             return None;
         };
+        if chunk.len() as u64 > max_length {
+            self.fail_download(now, blob);
+            return None;
+        }
         self.peers[peer.to_usize()].latency = Some(now - requested_at);
         let is_last = chunk.len() < self.chunk_bytes;
         match offset {
@@ -155,7 +178,13 @@ impl Downloader {
             {
                 self.downloads.insert(
                     blob,
-                    Download { peer, bytes: Vec::new(), max_bytes, request_times: VecDeque::new() },
+                    Download {
+                        peer,
+                        bytes: Vec::new(),
+                        max_bytes,
+                        started_at: now,
+                        request_times: VecDeque::new(),
+                    },
                 );
             }
             while let Some(request) = self.open_request(now, link, blob) {
