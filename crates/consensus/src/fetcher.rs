@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use proofledger_types::{Round, ValidatorIndex};
+use proofledger_types::ValidatorIndex;
 
 use crate::dag::Blocker;
+use crate::history_fetcher::HistoryFetcher;
 use crate::view::View;
 use crate::waiting::{Approval, WaitingBlock, WaitingSet, get_near_limit};
 use crate::{BlockEnvelope, BlockQuery, BlockRef, Event, Message};
@@ -21,8 +22,6 @@ const MAX_REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 pub(crate) const STALL_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long a peer that failed to deliver is asked after the others.
 const FAILURE_PENALTY: Duration = Duration::from_secs(30);
-/// The same for history requests. It is short, because the other peers may all be faulty.
-const SILENCE_PENALTY: Duration = Duration::from_secs(8);
 
 #[derive(Clone)]
 struct Request {
@@ -70,21 +69,12 @@ impl Queries {
     }
 }
 
-struct HistoryRequest {
-    peers: Vec<ValidatorIndex>,
-    sent_at: Duration,
-    known_rounds: Vec<Round>,
-    is_answered: bool,
-}
-
 pub(crate) struct Fetcher {
     /// Rebuilt by each sweep, so a query disappears with the last block that needs it.
     requests: BTreeMap<BlockQuery, Request>,
-    history_request: Option<HistoryRequest>,
+    history: HistoryFetcher,
     /// When each peer last failed to deliver.
     failure_times: Vec<Option<Duration>>,
-    /// When each peer was last asked for history, plus `SILENCE_PENALTY` until it answers.
-    history_request_times: Vec<Option<Duration>>,
     last_sweep_at: Duration,
     next_sweep_at: Option<Duration>,
 }
@@ -93,9 +83,8 @@ impl Fetcher {
     pub fn new(validator_count: usize) -> Self {
         Self {
             requests: BTreeMap::new(),
-            history_request: None,
+            history: HistoryFetcher::new(validator_count),
             failure_times: vec![None; validator_count],
-            history_request_times: vec![None; validator_count],
             last_sweep_at: Duration::ZERO,
             next_sweep_at: None,
         }
@@ -120,12 +109,7 @@ impl Fetcher {
         for request in self.requests.values_mut() {
             request.hedged_peers.retain(|&hedged| hedged != peer);
         }
-        if let Some(request) = &mut self.history_request
-            && request.peers.contains(&peer)
-        {
-            request.is_answered = true;
-            self.history_request_times[peer.to_usize()] = Some(request.sent_at);
-        }
+        self.history.record_response(peer);
     }
 
     /// Ensures that a sweep runs when the parents of `block` are due to be fetched.
@@ -163,7 +147,13 @@ impl Fetcher {
                 view.events.push_back(Event::Send { to: source.peer, message });
             }
         }
-        self.request_history(now, view, waiting, &sources);
+        let near_limit = get_near_limit(view);
+        let follows_gap = |block: &WaitingBlock| {
+            block.received.envelope.block.round() > near_limit || is_stalled(now, block)
+        };
+        let peers = (sources.iter().map(|source| source.peer))
+            .filter(|&peer| waiting.iter_source(peer).any(follows_gap));
+        self.history.send_requests(now, view, peers);
     }
 
     /// Returns the peers that have waiting blocks. The first is the best one to ask: it has not
@@ -302,52 +292,6 @@ impl Fetcher {
         };
         self.requests.insert(query, pending.cloned().unwrap_or(retry));
         pending.is_none()
-    }
-
-    /// Requests a gap of many rounds, which parent queries would cross at one round per round
-    /// trip. Every peer would send the same blocks, so one is asked, and
-    /// twice as many after each request that none of them answers.
-    fn request_history(
-        &mut self,
-        now: Duration,
-        view: &mut View,
-        waiting: &WaitingSet,
-        sources: &[Source],
-    ) {
-        let (floor, near_limit) = (view.get_shared_floor(), get_near_limit(view));
-        let known_rounds: Vec<_> = (view.chain.committee().iter_validators())
-            .map(|author| view.dag.get_accepted_round(author).max(floor))
-            .collect();
-        if let Some(previous) = &self.history_request
-            && now < previous.sent_at + MAX_REQUEST_TIMEOUT
-            && (!previous.is_answered || previous.known_rounds == known_rounds)
-        {
-            return;
-        }
-        let follows_gap = |block: &WaitingBlock| {
-            block.received.envelope.block.round() > near_limit || is_stalled(now, block)
-        };
-        let mut peers: Vec<_> = (sources.iter().map(|source| source.peer))
-            .filter(|&peer| waiting.iter_source(peer).any(follows_gap))
-            .collect();
-        if peers.is_empty() {
-            return;
-        }
-        let committee = view.chain.committee();
-        // Silence from more than 1/3 of stake is due to the network, and more requests would add to it.
-        let silent = self.history_request.as_ref().filter(|previous| {
-            let stake = previous.peers.iter().map(|&peer| committee.get_stake(peer)).sum();
-            !previous.is_answered && !committee.exceeds_one_third(stake)
-        });
-        peers.sort_by_key(|peer| self.history_request_times[peer.to_usize()]);
-        peers.truncate(silent.map_or(1, |previous| 2 * previous.peers.len()));
-        for &peer in &peers {
-            self.history_request_times[peer.to_usize()] = Some(now + SILENCE_PENALTY);
-            let message = Message::HistoryRequest { known_rounds: known_rounds.clone() };
-            view.events.push_back(Event::Send { to: peer, message });
-        }
-        self.history_request =
-            Some(HistoryRequest { peers, sent_at: now, known_rounds, is_answered: false });
     }
 }
 

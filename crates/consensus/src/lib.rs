@@ -19,6 +19,7 @@ mod equivocation;
 mod equivocation_budget;
 mod fetch_server;
 mod fetcher;
+mod history_fetcher;
 mod intake;
 mod leader_support;
 mod message;

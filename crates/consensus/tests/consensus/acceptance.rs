@@ -400,3 +400,27 @@ fn history_is_requested_from_twice_as_many_peers_after_silence() {
     });
     assert_eq!(request_counts, [1, 2, 4, 8, 16, 1]);
 }
+
+#[test]
+fn rounds_larger_than_a_response_are_fetched_in_parallel() {
+    let mut dag = DagBuilder::with_rounds(10, 0);
+    for round in 1..=12 {
+        for author in 1..10 {
+            let envelope = dag.fixture.sign_block(author, round, 0, &dag.list_round(round - 1));
+            dag.insert_block(fill_payload(&dag, envelope));
+        }
+    }
+    let (mut server, mut observer) = (Observer::observe(&dag), Observer::new(&dag, 0));
+    let parents = Vec::from_iter(
+        dag.list_round(12).into_iter().map(|parent| BlockRef { round: 99, ..parent }),
+    );
+    observer.receive_message(3, Message::Block(dag.fixture.sign_block(3, 100, 0, &parents)));
+    for _ in 0..9 {
+        observer.advance_ms(100);
+        for (_, request) in std::mem::take(&mut observer.sent) {
+            server.receive_message(1, request);
+            observer.receive_message(3, server.sent.pop().unwrap().1);
+        }
+    }
+    assert_eq!(observer.accepted.len(), dag.blocks.len());
+}

@@ -59,11 +59,7 @@ impl Simulation<'_> {
         let timeout =
             match self.is_leader_timeout_short() && round > leader_round + TIMEOUT_GROWTH_ROUNDS {
                 true => LIVENESS_TIMEOUT,
-                false => LIVENESS_TIMEOUT.min(
-                    STALL_TIMEOUT
-                        + STALL_TIMEOUT_ROUNDS * round_time
-                        + self.estimate_fetch_time(round.saturating_sub(leader_round)),
-                ),
+                false => LIVENESS_TIMEOUT.min(STALL_TIMEOUT + STALL_TIMEOUT_ROUNDS * round_time),
             };
         if is_stall_excused || leader_round > self.progress.last_advance.0 {
             self.progress.last_advance = (leader_round, self.now);
@@ -103,25 +99,6 @@ impl Simulation<'_> {
             "{lagging:?} did not catch up with round {target_round} in {timeout:?}"
         );
         Ok(())
-    }
-
-    /// Returns the round trips that a lowered response limit adds to a fetch of `round_count` rounds.
-    fn estimate_fetch_time(&self, round_count: Round) -> Duration {
-        let measure_round = |process: &Process| -> usize {
-            (self.chain.committee().iter_validators())
-                .filter_map(|author| process.sequencer.consensus().get_latest_block(author))
-                .filter(|block| {
-                    block.round()
-                        <= process.sequencer.consensus().get_accepted_round(block.author())
-                })
-                .map(|block| block.encoded_len())
-                .sum()
-        };
-        let byte_count = round_count as usize
-            * self.iter_honest_processes().map(measure_round).max().unwrap_or(0);
-        let [response_count, default_count] = [self.schedule.limits, Limits::default()]
-            .map(|limits| byte_count / limits.fetch_response_bytes);
-        2 * (response_count - default_count) as u32 * self.schedule.delays.compute_block_delay()
     }
 
     /// Adds the requests that a lowered limit causes.
