@@ -259,10 +259,13 @@ impl Recovery {
             return Err(RecoveryWait::Answer { validator });
         }
         let state = consensus.commit_state();
-        for (&validator, &RecoveryAnswer { round, commit_index, .. }) in &self.answers {
-            if commit_index > state.index() || round > consensus.highest_round() + 1 {
-                return Err(RecoveryWait::NewerState { validator, commit_index });
-            }
+        let newer =
+            self.answers.iter().filter(|&(_, &RecoveryAnswer { round, commit_index, .. })| {
+                commit_index > state.index() || round > consensus.highest_round() + 1
+            });
+        let newest = newer.max_by_key(|(_, answer)| (answer.commit_index, answer.round));
+        if let Some((&validator, &RecoveryAnswer { commit_index, .. })) = newest {
+            return Err(RecoveryWait::NewerState { validator, commit_index });
         }
         // Consensus proposes nothing within the securing distance of an unaccepted own block.
         let expired_round = state.leader_round().saturating_sub(get_securing_distance(&self.chain));

@@ -250,6 +250,22 @@ fn planned_recovery_does_not_continue_from_an_outdated_survivor() {
 }
 
 #[test]
+fn outdated_recovery_names_the_survivor_with_the_newest_state() {
+    let mut cluster = start_cluster(7);
+    cluster.stop_validator(3);
+    cluster.run_until_round(400);
+    cluster.stop_validator(1);
+    cluster.run_until_round(450);
+    [0, 2, 4, 5, 6].into_iter().for_each(|index| cluster.stop_validator(index));
+    let outdated = cluster.take_backup(3);
+    (1..4).for_each(|index| cluster.start_validator(index));
+    [0, 4, 5, 6].into_iter().for_each(|index| cluster.recover_from(index, &outdated, &[]));
+    let (validator, commit_index) =
+        (to_validator(2), cluster.get_consensus(2).commit_state().index());
+    assert_eq!(cluster.expect_wait(0), RecoveryWait::NewerState { validator, commit_index });
+}
+
+#[test]
 fn planned_recovery_continues_without_an_excluded_validator() {
     let mut cluster = start_cluster(4);
     cluster.run_bare_quorum();
