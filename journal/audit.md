@@ -88,7 +88,7 @@ formats.md was enough: every encoding, signature and Merkle tree verified at the
 | `peak` on separate machines, a7f8470, first attempt | 100 | | | | | | stopped after 25 s: one machine had no working network, so the planned power loss would have left no quorum |
 | `peak` on separate machines, a7f8470 | 100 | power loss of 33.33% over the deadline, at up to 17,628 items/s | 900,000 | 706,279 | 72,444 | 4 | 0 |
 
-a7f8470 is the last commit that changes the product. The hour was not repeated on it.
+a7f8470 is the last commit that changes the product before 0.1.0. The hour was not repeated on it.
 
 On separate machines, each of these faults covered a deadline: power loss of 33.2% of stake, a pause, a partition, a
 one-way partition, a machine replaced by an empty one, a slow disk together with a full disk, 2% packet loss and clocks
@@ -101,3 +101,36 @@ against 321 to 331 MiB for the others.
 In one shard of the `faults` run, the earliest valid proof that was lost was due 35 rounds before its
 deadline. This client tries one validator at a time, so it needs more than the 20 rounds that suffice
 without Byzantine validators, and well under the documented 100.
+
+## Recovery, upgrade and provider faults, 49b9885
+
+A model that had written none of the product ran these checks on 9bd29b7, made the first three fixes below, and repeated them
+with the same seeds on 49b9885. It used the optimized `dev` build on loopback, with all runs sharing 5 cores.
+
+Each audit had 8 periods of 4,000 slots and 100 challenges/s. Its faults, in order: a pause, a partition without a quorum, a kill,
+a wipe of every honest disk in turn, a rollback by 470 rounds, a short rollback of every honest disk in turn, a partition of one
+validator, and a kill of all. A fault was aimed at each deadline but the last of the second audit.
+
+| Promise | Check | Result on 49b9885 |
+| --- | --- | --- |
+| Guarantees 1 to 5; a lost or stale disk signs no round twice | Audit of 7 validators, of which one censors, equivocates and votes wrongly. It ends with a kill of all and one rollback | 0 violations in 32,000 proofs and 16,803 challenges; lag 2 from the close |
+| `recover` keeps certificates and history | Audit of 5 validators that ends with the loss of 75% of stake and `recover` | 0 violations in 32,000 proofs and 16,935 challenges; lag 4 |
+| An outdated copy causes a wait, not a fork; a halt slashes nobody | 3 of 4 disks lost; `recover` from an old copy, then from the newest | It waits, then continues with no miss |
+| 0.1.0's data, evidence and clients keep working | A loaded `merkle` network of 0.1.0 is killed with half of 998 proofs due. The nodes are upgraded, then the daemon | No new slash in 1,103 challenges and 3 periods. The history is unchanged, also after a wipe, and 19 old files verify |
+| The daemon loses no intact slot | Damaged, deleted and hung state files; moved, swapped and hung slot files; read errors; 1,500 metrics connections; a blocked log | No miss, except as listed below |
+
+| Fault on 9bd29b7 | Fix |
+| --- | --- |
+| `index` no longer wrote `trees-v1/SLOT`. A daemon whose trees were linked by that name hashed 1 GiB, and missed a deadline 20 rounds after its start | f2a0b1b |
+| A full log pipe blocked the daemon, and every slot was slashed | 0b2939a |
+| `newer_state` named a peer with the same outdated copy, instead of the survivor | 999fc9b |
+| One hung tree slashed its slot in every period | d89ba56 |
+
+Not fixed:
+
+- A hung slot file with an intact, unindexed copy was slashed for two periods of 6 s before the copy was used.
+- SIGHUP ends the provider daemon, although a node survives it.
+- The daemon does not warn of a halted chain while more than 1/3 of stake answers. `provider status` does.
+- A full log pipe still blocks a validator, which then reports that it is not ready.
+
+Not checked: catch-up memory (guarantee 6), loss of unsynced writes, `recover --exclude`, and the capacity figures.
