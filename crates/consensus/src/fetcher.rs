@@ -153,7 +153,7 @@ impl Fetcher {
         };
         let peers = (sources.iter().map(|source| source.peer))
             .filter(|&peer| waiting.iter_source(peer).any(follows_gap));
-        self.history.send_requests(now, view, peers);
+        self.history.send_requests(now, view, waiting, peers);
     }
 
     /// Returns the peers that have waiting blocks. The first is the best one to ask: it has not

@@ -5,7 +5,8 @@ use std::time::Duration;
 use proofledger_types::{Round, ValidatorIndex};
 
 use crate::view::View;
-use crate::{Event, Message};
+use crate::waiting::WaitingSet;
+use crate::{BlockQuery, Event, Message};
 
 const TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a silent peer is asked after the others. It is short, because those may all be faulty.
@@ -57,11 +58,22 @@ impl HistoryFetcher {
         &mut self,
         now: Duration,
         view: &mut View,
+        waiting: &WaitingSet,
         candidates: impl Iterator<Item = ValidatorIndex>,
     ) {
         let (committee, floor) = (view.chain.committee(), view.get_shared_floor());
         let known_rounds: Vec<_> = (committee.iter_validators())
-            .map(|author| view.dag.get_accepted_round(author).max(floor))
+            .map(|author| {
+                // A waiting block would be sent again in place of one that is missing.
+                let mut round = view.dag.get_accepted_round(author).max(floor);
+                while waiting
+                    .find_block(BlockQuery { round: round + 1, author, digest: None })
+                    .is_some()
+                {
+                    round += 1;
+                }
+                round
+            })
             .collect();
         let highest_round = view.dag.highest_round();
         let (peer_count, stripe_count) = match &self.request {

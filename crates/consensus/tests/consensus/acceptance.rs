@@ -424,3 +424,14 @@ fn rounds_larger_than_a_response_are_fetched_in_parallel() {
     }
     assert_eq!(observer.accepted.len(), dag.blocks.len());
 }
+
+#[test]
+fn history_request_omits_the_waiting_blocks() {
+    let dag = DagBuilder::with_rounds(4, 3);
+    let mut observer = Observer::new(&dag, 0);
+    (1..=3).for_each(|round| observer.receive_blocks(&dag, &dag.list_blocks(round, &[1, 2])));
+    observer.advance_ms(600);
+    assert!(
+        observer.sent.contains(&(1, Message::HistoryRequest { known_rounds: vec![0, 3, 3, 0] }))
+    );
+}
