@@ -8,6 +8,7 @@ use clap::Args;
 use proofledger_node::LogFormat;
 use proofledger_provider::{AgentConfig, run_agent};
 use proofledger_types::{ProviderId, files};
+use tokio::signal::unix::{SignalKind, signal};
 use tracing_appender::non_blocking::NonBlockingBuilder;
 
 use crate::network::{NetworkOptions, listen_for_shutdown};
@@ -53,6 +54,8 @@ pub struct RunArguments {
 
 impl RunArguments {
     pub async fn run(self) -> Result<()> {
+        // Log rotation and a closed terminal send SIGHUP, whose default action would end the daemon.
+        let _hangups = signal(SignalKind::hangup())?;
         let log_format = if self.json { LogFormat::Json } else { LogFormat::Text };
         let (log_writer, _flush_guard) = NonBlockingBuilder::default()
             .buffered_lines_limit(MAX_QUEUED_LOG_LINES)

@@ -46,6 +46,7 @@ fn exactly_the_deleted_and_the_overwritten_file_are_slashed_and_explained() {
     assert_eq!(network.collect_slashes(2).len(), 2, "restored files are proved");
     let status = directory.query_json("provider status --provider 1");
     assert_eq!(status["collateral"], INITIAL_COLLATERAL - 100);
+    agents[0].send_signal(Signal::HUP);
     assert!(agents[0].stop_with_signal(Signal::TERM).success());
 }
 
