@@ -23,3 +23,17 @@
 The third attempt was my mistake. The default limits have the same ratio: 33 blocks of 2 MiB a round against a response of 4 MiB.
 Splitting by round instead was not built, because blocks more than 6 rounds ahead would be evicted while they wait for the first part.
 A timeout at least halves the parts, so a slow link is not asked for much more than a second of data.
+
+## A withheld history
+
+At 371af70, one of 100,000 schedules failed. In seed 80693, one validator cited hundreds of full blocks that its peers lacked, and the transfer
+took longer than the 11.4 s that the check allows. History answers kept repeating blocks that were already waiting.
+
+| Attempt | Longest gap between commits |
+| --- | --- |
+| Repeat at once the queries that a full response omits | Over the limit, and 89293 fails again: the duplicates use up the peer's budget |
+| **Omit waiting blocks from history requests** (c65ffcb) | 6.5 s; 9.2 s in 89293 |
+| Both | Over the limit, on a trace with 60 withheld rounds |
+
+Each attempt changes the trace, and with it the size of the attack, so the pass is not proof of a cure. The stall still lasts as long as the transfer.
+Only a limit on the uncommitted bytes that a validator cites per author would remove it.
