@@ -122,6 +122,29 @@ fn sources_that_never_answer_delay_only_the_first_block_of_a_chain() {
 }
 
 #[test]
+fn source_that_delivers_a_parent_keeps_its_rank() {
+    let (mut dag, others) = (DagBuilder::with_rounds(7, 0), Vec::from_iter(0..6));
+    dag.add_rounds_by(&others, 4);
+    let mut client = Observer::new(&dag, 0);
+    client.receive_blocks(&dag, &Vec::from_iter(dag.blocks.keys().copied()));
+    let chain = add_chain(&mut dag, 6, &others, 4);
+    for source in [1, 2] {
+        let child = dag.add_blocks(5, &[source], |_, _| true)[0];
+        client.receive_message(source, Message::Block(dag.blocks[&child].clone()));
+        client.advance_ms(1);
+    }
+    while !client.accepted.contains(&chain[3]) {
+        client.advance_ms(10);
+        for (peer, query) in client.take_queries() {
+            assert_eq!(peer, 1, "{query:?} was not sent to the first source");
+            let envelopes = Vec::from_iter(dag.find_block(query));
+            client.receive_message(peer, Message::FetchResponse(envelopes));
+        }
+        assert!(client.now.as_millis() < 300, "the chain is incomplete after {:?}", client.now);
+    }
+}
+
+#[test]
 fn equivocator_is_asked_after_other_sources_in_a_stall() {
     let mut dag = DagBuilder::with_rounds(7, 1);
     let mut client = Observer::new(&dag, 0);
