@@ -55,3 +55,32 @@ schedules kill for good only the validators that count as faulty.
 | 5747 | The disk kept one snapshot, where the real one keeps two. With a snapshot every round, it was replaced within the round trip between asking for its checkpoint and asking for its bytes, for ever. | The disk keeps two, and the `Store` contract now says so. Schedules have at least four rounds between snapshots. The limit is real: a download must be faster than the snapshot interval, unless peers still have the commits. |
 | 7146 | A backup contained an unsynced block that a later power cut dropped. The rollback brought it back beside its replacement. | A backup holds synced writes only, like a snapshot of the device. |
 | 250 | The reference ledger kept a slot's miss count when a move to the same owner overrode its eviction, and the ledger reset it. | Neither was specified. The reference was changed to match; the ledger then changed the other way (`7d81f6d`), and the reference went back. |
+
+## Review of the checks that changed after b134e3c
+
+A model that wrote none of these changes read them, up to 3ce40cb. One change hid a product fault and is reverted.
+The review found no other hidden fault, but not every check is as strict as before.
+
+| Check | Against b134e3c, under default limits | Judgment |
+| --- | --- | --- |
+| Ignored honest blocks, SDK misses, uncited twins | New | They only add failures. |
+| Equivocation after a disk loss | Stricter | Only a rollback excuses it, no longer a wipe. |
+| Certificate lag: which faults exempt | Stricter | The rounds that count are a subset of the earlier ones. |
+| Certificate lag after a dropped block | Equal below a backlog of 192 MiB | That exceeds every heap limit. The exemption trusts the product's `is_backlog_full`, so an overcounted backlog would excuse its own lag. |
+| Slash, item and challenge limits | Equal | No load reaches the defaults. A full record may defer slashes, but their order is still checked. |
+| Challenge retention (62d1d43) | Equal | The reference was wrong: the ledger of b134e3c already pruned by `max_expiry_round`. |
+| Stall timeout | Stricter | It never exceeds the earlier 60 s, and fewer faults excuse it. |
+| Stall timeout: fetch estimate (62d1d43) | Equal: it added 0 | **It hid a product fault**, which 371af70 addressed when it removed the estimate ([catch-up-starvation.md](catch-up-starvation.md)). |
+| Catch-up timeout: backfill requests | Equal | The added time is 0 under default limits. |
+| Catch-up timeout: recovery | **Looser**, by at most 20 rounds | The product now waits for these rounds, for safety. The stall timeout still applies meanwhile. |
+| A wiped validator that the quorum needs | **Looser**: the stopped validator now returns | Resuming without it could sign a round twice. `docs/recovery.md` states this wait, and the wait for a backfill between wipes. |
+| Heap limit | Equal without a coalition | A member with payload adds 800 KiB, which could hide a smaller leak. A throttled member's messages are dropped where a node delays them, so their late delivery is not simulated. |
+| SDK confirmation against an uncongested control | New; the earlier assertions are unchanged | It catches `congestion_always_defers_confirmation`. It asserts neither an absolute send count nor the absence of misses; other tests do, with other proof margins. |
+| Fetch rate limit, replaced by the peer budget | **Looser** for one peer: about 200 MB/s, from 32 MiB/s | The new tests cover more message types, many flooders and unsent bytes. They read the rate from the product's own cost estimate, and count real bytes only per step. |
+
+Two more bounds of `acceptance.rs` became looser with the product. A source may have 2,048 small blocks waiting instead of 128, within
+the same 8 MiB. Retained twins may number 1,024 instead of 87 after 5 s, but must not grow afterwards, where they grew by four a second.
+
+The review had first accepted the fetch estimate, because it is 0 under default limits. That is insufficient: a lowered limit can model
+a ratio that full blocks reach under the defaults. The same doubt applies, untested, to the backfill allowance, the exemption after a dropped block,
+`raise_catch_up_rate` and the generator's lower snapshot threshold for small fetch responses.
