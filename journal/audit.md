@@ -125,11 +125,11 @@ validator, and a kill of all. A fault was aimed at each deadline but the last of
 | A full log pipe blocked the daemon, and every slot was slashed | 0b2939a |
 | `newer_state` named a peer with the same outdated copy, instead of the survivor | 999fc9b |
 | One hung tree slashed its slot in every period | d89ba56 |
+| SIGHUP ended the provider daemon | After the repeat, with a test |
 
 Not fixed:
 
 - A hung slot file with an intact, unindexed copy was slashed for two periods of 6 s before the copy was used.
-- SIGHUP ends the provider daemon, although a node survives it.
 - The daemon does not warn of a halted chain while more than 1/3 of stake answers. `provider status` does.
 - A full log pipe still blocks a validator, which then reports that it is not ready.
 

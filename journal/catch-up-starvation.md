@@ -35,5 +35,6 @@ took longer than the 11.4 s that the check allows. History answers kept repeatin
 | **Omit waiting blocks from history requests** (c65ffcb) | 6.5 s; 9.2 s in 89293 |
 | Both | Over the limit, on a trace with 60 withheld rounds |
 
-Each attempt changes the trace, and with it the size of the attack, so the pass is not proof of a cure. The stall still lasts as long as the transfer.
+Each attempt changes the trace, and with it the size of the attack, so the pass was no cure: at c65ffcb, seed 6352 fails in the same way.
+The stall lasts as long as the transfer, and three attempts at a faster transfer only moved the failing seed.
 Only a limit on the uncommitted bytes that a validator cites per author would remove it.
