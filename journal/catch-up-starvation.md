@@ -35,6 +35,12 @@ took longer than the 11.4 s that the check allows. History answers kept repeatin
 | **Omit waiting blocks from history requests** (c65ffcb) | 6.5 s; 9.2 s in 89293 |
 | Both | Over the limit, on a trace with 60 withheld rounds |
 
-Each attempt changes the trace, and with it the size of the attack, so the pass was no cure: at c65ffcb, seed 6352 fails in the same way.
+Each attempt changes the trace, and with it the size of the attack, so the pass was no cure: at c65ffcb, 2 of 100,000 (6352 and 99012) fail in the same way.
 The stall lasts as long as the transfer, and three attempts at a faster transfer only moved the failing seed.
 Only a limit on the uncommitted bytes that a validator cites per author would remove it.
+
+## A regression from these changes
+
+The property test of corrupted traffic then left one validator behind. A peer that is far ahead was asked for the parent digests of the lowest
+waiting block, which was an unacceptable twin, instead of those of its own block. History answers had hidden that until they omitted waiting blocks.
+The query now names the source's own block. The simulator missed it, probably because its validators also catch up by commits.

@@ -210,7 +210,10 @@ impl Fetcher {
             .partition(|block| now >= get_fetch_time(block));
         recent.into_iter().for_each(|block| self.schedule_sweep(now, view, block));
         // An unacceptable twin may occupy a parent's position, which only the digests reveal.
-        let stalled = stack.iter().filter(|block| is_stalled(now, block));
+        // The block must be the source's own, because another one may be that twin.
+        let stalled = stack
+            .iter()
+            .filter(|block| block.received.source == source.peer && is_stalled(now, block));
         let mut envelopes = stalled.map(|block| &block.received.envelope);
         if let Some(envelope) = envelopes.find(|envelope| envelope.parent_digests.is_none()) {
             queries.insert(envelope.block.reference().into());
