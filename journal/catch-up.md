@@ -4,7 +4,7 @@
 
 ## The benchmark
 
-`crates/catch-up-bench` signs every submission, vote and block, and passes them through the product's consensus, evaluator and storage. Slot ownership and challenges are Zipf-distributed,
+`testing/catch-up-bench` signs every submission, vote and block, and passes them through the product's consensus, evaluator and storage. Slot ownership and challenges are Zipf-distributed,
 and every 33rd provider is offline. The generator verifies every block signature and the client signatures of every 97th commit, and checks that the number of missing proofs equals the offline providers' slots.
 
 - The first generator (3afdf27) waited for all threads after each round, and needed 231 s for 4,800 rounds on a machine with a load average above 100. Steps of five rounds took 56 s for 3,600 rounds, under less load.
