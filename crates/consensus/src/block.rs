@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use proofledger_types::{
+use proofledger_protocol::{
     Chain, Digest, Domain, Round, Signature, SignedMessage, SigningKey, Stake, ValidatorIndex,
 };
 

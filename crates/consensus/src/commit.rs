@@ -4,7 +4,7 @@ use std::io::{self, Read};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofledger_types::{CommitIndex, Digest};
+use proofledger_protocol::{CommitIndex, Digest};
 
 use crate::Block;
 

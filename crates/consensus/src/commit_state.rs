@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofledger_types::{Chain, CommitIndex, Committee, Digest, Round, Stake, ValidatorIndex};
+use proofledger_protocol::{Chain, CommitIndex, Committee, Digest, Round, Stake, ValidatorIndex};
 
 use crate::leader_support::LeaderSupport;
 use crate::ranking::Ranking;

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use proofledger_types::{Chain, Committee, Round, Stake, StakeTally, ValidatorIndex};
+use proofledger_protocol::{Chain, Committee, Round, Stake, StakeTally, ValidatorIndex};
 
 use crate::dag::{Dag, Node, NodeId};
 use crate::ranking::Ranking;

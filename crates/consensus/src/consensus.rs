@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use proofledger_types::{Chain, Round, SigningKey, ValidatorIndex};
+use proofledger_protocol::{Chain, Round, SigningKey, ValidatorIndex};
 
 use crate::dag::ResolvedBlock;
 use crate::fetch_server::{build_response, select_history, select_queried};

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use proofledger_types::{Committee, Digest, Round, Stake, ValidatorIndex};
+use proofledger_protocol::{Committee, Digest, Round, Stake, ValidatorIndex};
 
 use crate::{Block, BlockEnvelope, BlockQuery, BlockRef};
 

@@ -1,7 +1,7 @@
 //! Who has signed two blocks for one round, and the proofs that tell every other validator.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofledger_types::{Chain, Round, ValidatorIndex};
+use proofledger_protocol::{Chain, Round, ValidatorIndex};
 
 use crate::Block;
 use crate::block::SignedHeader;

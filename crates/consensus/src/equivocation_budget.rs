@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use proofledger_types::{Round, StakeTally};
+use proofledger_protocol::{Round, StakeTally};
 
 use crate::fetcher::STALL_TIMEOUT;
 use crate::view::View;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use proofledger_types::Round;
+use proofledger_protocol::Round;
 
 use crate::dag::{Dag, Node};
 use crate::message::MAX_FETCHED_BLOCKS;

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use proofledger_types::ValidatorIndex;
+use proofledger_protocol::ValidatorIndex;
 
 use crate::dag::Blocker;
 use crate::history_fetcher::HistoryFetcher;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use proofledger_types::{Round, ValidatorIndex};
+use proofledger_protocol::{Round, ValidatorIndex};
 
 use crate::view::View;
 use crate::waiting::WaitingSet;

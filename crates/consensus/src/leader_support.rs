@@ -6,7 +6,7 @@
 use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofledger_types::{Committee, Round, Stake, ValidatorIndex};
+use proofledger_protocol::{Committee, Round, Stake, ValidatorIndex};
 
 use crate::{Block, Commit};
 

@@ -4,7 +4,7 @@ use std::io::{self, Read};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofledger_types::{Digest, Round, ValidatorIndex};
+use proofledger_protocol::{Digest, Round, ValidatorIndex};
 
 use crate::{BlockEnvelope, BlockRef, Commit, EquivocationProof};
 

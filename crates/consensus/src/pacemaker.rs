@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use proofledger_types::{Round, Stake, StakeTally, ValidatorIndex};
+use proofledger_protocol::{Round, Stake, StakeTally, ValidatorIndex};
 
 use crate::dag::Node;
 use crate::view::View;

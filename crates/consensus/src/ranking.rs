@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use proofledger_types::{Committee, Digest, Round, Stake, ValidatorIndex};
+use proofledger_protocol::{Committee, Digest, Round, Stake, ValidatorIndex};
 
 /// A stake-weighted permutation, drawn one rank at a time, followed by the demoted validators.
 ///

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofledger_types::{Chain, CommitIndex, Committee, ValidatorIndex};
+use proofledger_protocol::{Chain, CommitIndex, Committee, ValidatorIndex};
 
 use crate::Block;
 

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use proofledger_types::{Chain, Committee, Round, Stake, StakeTally};
+use proofledger_protocol::{Chain, Committee, Round, Stake, StakeTally};
 
 use crate::dag::ResolvedBlock;
 use crate::{Block, Event};

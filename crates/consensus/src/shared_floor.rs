@@ -6,7 +6,7 @@
 
 use std::cmp::Reverse;
 
-use proofledger_types::{Chain, Committee, Round, ValidatorIndex};
+use proofledger_protocol::{Chain, Committee, Round, ValidatorIndex};
 
 use crate::pacemaker::MAX_UNCOMMITTED_ROUNDS;
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use proofledger_types::{Chain, Domain, Round, Stake};
+use proofledger_protocol::{Chain, Domain, Round, Stake};
 
 use crate::Block;
 use crate::view::View;

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use proofledger_types::{Chain, Round, ValidatorIndex};
+use proofledger_protocol::{Chain, Round, ValidatorIndex};
 
 use crate::committer::{Committer, linearize_history};
 use crate::dag::{Dag, Node, ResolvedBlock};

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use proofledger_types::{Digest, Round, ValidatorIndex};
+use proofledger_protocol::{Digest, Round, ValidatorIndex};
 
 use crate::dag::Blocker;
 use crate::equivocation_budget::needs_approval;

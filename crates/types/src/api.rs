@@ -10,6 +10,7 @@ mod node;
 mod submit;
 
 use macro_rules_attribute::apply;
+use proofledger_protocol::wire_type;
 
 pub use explanation::*;
 pub use history::*;

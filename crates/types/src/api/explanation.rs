@@ -1,6 +1,7 @@
 //! The sentences that explain a verdict, shared by the explorer and the command line.
 
 use macro_rules_attribute::apply;
+use proofledger_protocol::wire_type;
 
 use super::VerdictInfo;
 use crate::{

@@ -10,6 +10,7 @@
 //! | `GET /v1/slashes/stream?cursor=` | server-sent events of `Slash` |
 
 use macro_rules_attribute::apply;
+use proofledger_protocol::wire_type;
 
 use crate::{
     Certificate, CertifiedCheckpoint, Chain, Checkpoint, Round, Slash, Verdict, VerdictProof,

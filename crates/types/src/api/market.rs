@@ -1,6 +1,7 @@
 //! Providers, slots and challenges.
 
 use macro_rules_attribute::apply;
+use proofledger_protocol::wire_type;
 
 use crate::{
     Amount, CertifiedCheckpoint, OpenChallenge, Period, ProviderId, PublicKey, Round, SlotContent,

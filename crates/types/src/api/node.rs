@@ -1,6 +1,7 @@
 //! The state of one validator.
 
 use macro_rules_attribute::apply;
+use proofledger_protocol::wire_type;
 
 use crate::{CheckpointIndex, CommitIndex, Digest, Period, Round, Stake, ValidatorIndex};
 

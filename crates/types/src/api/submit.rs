@@ -1,13 +1,11 @@
 //! Submitting, and the result of each item.
 
 use macro_rules_attribute::apply;
+use proofledger_protocol::wire_type;
 
 use crate::{ChallengeId, Receipt, Submission};
 
-/// The largest binary encoding of a [`SubmitRequest`].
-pub const MAX_SUBMIT_BYTES: usize = 512 * 1024;
-/// The most items in a [`SubmitRequest`].
-pub const MAX_SUBMIT_ITEMS: usize = 4096;
+pub use crate::{MAX_SUBMIT_BYTES, MAX_SUBMIT_ITEMS};
 
 /// `POST /v1/submissions`. The response arrives when every item has a result, so challenges and
 /// market operations, which wait for their commit, delay proofs in the same request.

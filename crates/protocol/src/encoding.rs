@@ -3,6 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// Derives the binary encoding, the JSON encoding and the OpenAPI schema.
+#[doc(hidden)]
+#[macro_export]
 macro_rules! wire_type {
     ($item:item) => {
         #[derive(

@@ -3,8 +3,11 @@
 use std::ops::RangeInclusive;
 
 use crate::MAX_VALIDATORS;
-use crate::api::{MAX_SUBMIT_BYTES, MAX_SUBMIT_ITEMS};
 
+/// The largest binary encoding of a [`SubmitRequest`].
+pub const MAX_SUBMIT_BYTES: usize = 512 * 1024;
+/// The most items in a [`SubmitRequest`].
+pub const MAX_SUBMIT_ITEMS: usize = 4096;
 /// The shortest encoding of an item: a proof whose `merkle` evidence has no opening.
 const MIN_ITEM_BYTES: usize = 9;
 /// An upper bound on the encoding of a checkpoint with a certificate.
