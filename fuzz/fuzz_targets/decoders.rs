@@ -47,7 +47,7 @@ libfuzzer_sys::fuzz_target!(|input: (u8, &[u8])| {
     let ((format, bytes), chain) = (input, &GENESIS.0);
     match format {
         0 => _ = decode_prefix::<PeerMessage>(bytes),
-        1 => _ = decode_prefix::<Block>(bytes).map(|block| block.verify(chain)),
+        1 => _ = decode_prefix::<Block>(bytes).map(|block| block.verify(chain.genesis_epoch())),
         2 => _ = decode_prefix::<Commit>(bytes).map(|commit| commit.leader().round()),
         3 => _ = read_consensus_state(bytes).and_then(|state| decode_prefix::<CommitState>(&state)),
         4 => _ = decode_body::<SubmitRequest>(bytes),

@@ -108,7 +108,7 @@ pub fn render_metrics(state: &ApiState) -> String {
 fn register_status(registry: &mut Registry, state: &ApiState) {
     let NodeStatus { validator, consensus, ledger, certified_checkpoint_index, .. } =
         state.get_node_status();
-    let committee = state.context.chain.committee();
+    let committee = state.context.chain.latest_epoch().committee();
     let peers = state.context.sequencing.get_peer_statuses();
     let connected = peers.iter().filter(|peer| peer.is_connected).map(|peer| peer.validator);
     let connected_stake =

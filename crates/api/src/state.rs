@@ -69,7 +69,8 @@ impl ApiState {
             consensus.phase = NodePhase::CatchingUp;
         }
         let remaining_rounds = ledger.deadline_round.saturating_sub(consensus.round);
-        let paced_ms = remaining_rounds.saturating_mul(chain.parameters().min_round_interval_ms);
+        let paced_ms = remaining_rounds
+            .saturating_mul(chain.latest_epoch().parameters().min_round_interval_ms);
         NodeStatus {
             chain_id: chain.id(),
             validator: *validator,

@@ -68,7 +68,7 @@ impl FaultInjector {
         binary: &Path,
         leader_source: LeaderSource,
     ) -> Result<Self> {
-        let committee = monitor.client.chain().committee();
+        let committee = monitor.client.chain().latest_epoch().committee();
         let schedule =
             scenario.workload.faults.iter().enumerate().map(|(index, fault)| ScheduledFault {
                 fault: fault.clone(),
@@ -146,7 +146,7 @@ impl FaultInjector {
         if self.schedule.iter().any(is_undo_awaited) {
             return None;
         }
-        let committee = self.monitor.client.chain().committee();
+        let committee = self.monitor.client.chain().latest_epoch().committee();
         let mut validators =
             get_conditions(&self.schedule).find_largest_component(committee, |_| true);
         validators.retain(|&validator| self.monitor.faults.is_honest(validator));
@@ -228,7 +228,7 @@ impl FaultInjector {
         let conditions = get_conditions(&self.schedule);
         self.monitor.faults.publish_conditions(&conditions, &self.record.byzantine_validators);
 
-        let committee = self.monitor.client.chain().committee();
+        let committee = self.monitor.client.chain().latest_epoch().committee();
         for process in iter_processes(&mut self.devnet) {
             let validator = process.index();
             process.set_control(conditions.build_control(
@@ -259,7 +259,8 @@ impl FaultInjector {
             }
             !has_caught_up
         });
-        let (committee, round) = (monitor.client.chain().committee(), monitor.get_round());
+        let (committee, round) =
+            (monitor.client.chain().latest_epoch().committee(), monitor.get_round());
         get_conditions(&self.schedule).record_spans(record, committee, round, |validator| {
             !self.catching_up.contains_key(&validator)
         });

@@ -34,7 +34,7 @@ struct PolledState {
 impl Monitor {
     /// Starts to poll one validator per `poll_gap`, in rotation, until the runtime ends.
     pub fn start(client: Client, faults: FaultState, poll_gap: Duration) -> Arc<Self> {
-        let committee = client.chain().committee().clone();
+        let committee = client.chain().latest_epoch().committee().clone();
         let monitor = Arc::new(Self { client, faults, round: 0.into(), state: Mutex::default() });
         for validator in committee.iter_validators() {
             let timer = create_staggered_timer(validator, committee.size(), poll_gap);

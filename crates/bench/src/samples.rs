@@ -66,7 +66,7 @@ pub(crate) async fn sample_validator(
     load_start: Instant,
     samples: SharedSamples,
 ) {
-    let validator_count = monitor.client.chain().committee().size();
+    let validator_count = monitor.client.chain().latest_epoch().committee().size();
     let gap = (SAMPLE_INTERVAL / validator_count as u32).max(MIN_SAMPLE_GAP);
     let mut timer = create_staggered_timer(validator, validator_count, gap);
     let (client, mut next_index) = (monitor.client.with_validator(validator), 1);

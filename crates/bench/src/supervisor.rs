@@ -91,8 +91,10 @@ impl<'a> Supervisor<'a> {
             Scope::Validators(devnet) => (devnet.chain().clone(), Some(devnet), 50),
             Scope::Generator(chain) => (chain, None, 10),
         };
-        let faults =
-            FaultState::new(chain.committee().size(), scenario.workload.market.providers as usize);
+        let faults = FaultState::new(
+            chain.latest_epoch().committee().size(),
+            scenario.workload.market.providers as usize,
+        );
         let client = Client::new(chain, ClientConfig::default())?;
         let monitor = Monitor::start(client, faults, Duration::from_millis(poll_gap_ms));
         let leader_source =

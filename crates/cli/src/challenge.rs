@@ -53,7 +53,7 @@ impl ChallengeArguments {
         if self.no_wait {
             return Ok(print_line!("{challenge}")?);
         }
-        let parameters = client.chain().parameters();
+        let parameters = client.chain().latest_epoch().parameters();
         print_diagnostic!(
             "Filed challenge {challenge} for slot {slot}. Its verdict takes at least {}.",
             format_duration(parameters.compute_min_duration(parameters.response_window_rounds))

@@ -109,7 +109,7 @@ pub async fn find_latest_certificate(
 
 /// Returns a current validator, or else the most advanced one.
 async fn choose_validator(client: &Client) -> Result<(ValidatorIndex, NodeStatus)> {
-    let (chain, committee) = (client.chain(), client.chain().committee());
+    let (chain, committee) = (client.chain(), client.chain().latest_epoch().committee());
     let is_current = |status: &NodeStatus| describe_staleness(chain, status).is_none();
     let first = client.get_status().await?;
     if first.chain_id == chain.id() && committee.contains(first.validator) && is_current(&first) {
@@ -145,7 +145,7 @@ fn ask_all<T, F: Future<Output = Result<T, ClientError>>>(
     client: &Client,
     fetch: impl Fn(Client) -> F,
 ) -> impl Stream<Item = (ValidatorIndex, T)> {
-    let requests = client.chain().committee().iter_validators().map(|validator| {
+    let requests = client.chain().latest_epoch().committee().iter_validators().map(|validator| {
         let request = fetch(client.with_validator(validator));
         async move { Some((validator, request.await.ok()?)) }
     });
@@ -155,7 +155,7 @@ fn ask_all<T, F: Future<Output = Result<T, ClientError>>>(
 fn check_chain(chain: &Chain, validator: ValidatorIndex, status: &NodeStatus) -> Result<()> {
     let (expected, actual) = (chain.id(), status.chain_id);
     if actual != expected {
-        let url = &chain.genesis().validators[validator.to_usize()].api_url;
+        let url = &chain.get_addresses(validator).api_url;
         bail!(
             "the genesis file is of another chain: it describes chain {expected}, but validator \
              {validator} at {url} runs chain {actual}; set --genesis or PROOFLEDGER_GENESIS"
@@ -175,7 +175,7 @@ fn describe_staleness(chain: &Chain, status: &NodeStatus) -> Option<String> {
 }
 
 fn describe_excessive_age(chain: &Chain, commit_time_ms: u64) -> Option<String> {
-    let parameters = chain.parameters();
+    let parameters = chain.latest_epoch().parameters();
     let interval = parameters.compute_min_duration(parameters.checkpoint_interval_rounds);
     let age = SystemTime::UNIX_EPOCH
         .elapsed()

@@ -145,7 +145,7 @@ fn print_instructions(devnet: &mut Devnet) -> Result<()> {
         let (index, pid) = (process.index(), process.get_pid().unwrap_or_default());
         print_line!("validator {index}: process {pid}, API and explorer at {}", entry.api_url)?;
     }
-    let parameters = chain.parameters();
+    let parameters = chain.latest_epoch().parameters();
     let period = format_duration(parameters.compute_min_duration(parameters.period_rounds));
     let directory = devnet.directory().to_string_lossy();
     let directory = shlex::try_quote(&directory)?;

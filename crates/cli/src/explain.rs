@@ -181,7 +181,7 @@ async fn wait_for_slash(client: &Client, info: &mut VerdictInfo) -> Result<()> {
     while info.verdict == Verdict::Missing && info.slash.is_none() {
         tokio::time::sleep(POLL_INTERVAL).await;
         // Another validator each time, so that none can hide the slash.
-        let index = rand::random_range(0..client.chain().committee().size());
+        let index = rand::random_range(0..client.chain().latest_epoch().committee().size());
         let client = client.with_first_choice(ValidatorIndex(index as u16));
         *info = client.wait_for_verdict(info.proof.obligation).await?;
     }

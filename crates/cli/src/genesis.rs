@@ -8,8 +8,8 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use clap::{Args, ValueEnum};
 use proofledger_types::{
-    Chain, GENESIS_VERSION, Genesis, Parameters, ProofScheme, PublicKey, Registry, SignatureMode,
-    SlotRecord, ValidatorEntry, files,
+    Chain, Genesis, LATEST_PROTOCOL_VERSION, Parameters, ProofScheme, PublicKey, Registry,
+    SignatureMode, SlotRecord, ValidatorEntry, files,
 };
 
 use self::input::{Identifiers, read_records, read_validators};
@@ -89,7 +89,7 @@ impl GenesisArguments {
         let validators = read_validators(&self.validators)?;
         let registry = self.read_registry()?;
         let chain = Chain::new(Genesis {
-            version: GENESIS_VERSION,
+            version: LATEST_PROTOCOL_VERSION,
             name: self.name,
             parameters,
             validators,
@@ -123,15 +123,15 @@ impl GenesisArguments {
 }
 
 fn print_warnings(chain: &Chain) {
-    if chain.parameters().proof_scheme == ProofScheme::Token {
+    if chain.latest_epoch().parameters().proof_scheme == ProofScheme::Token {
         print_diagnostic!(
             "warning: under proof_scheme=token a provider that has lost its data can still prove"
         );
     }
-    if chain.parameters().signatures == SignatureMode::Simulated {
+    if chain.latest_epoch().parameters().signatures == SignatureMode::Simulated {
         print_diagnostic!("warning: under signatures=simulated anyone can forge any signature");
     }
-    let committee = chain.committee();
+    let committee = chain.latest_epoch().committee();
     for entry in &chain.genesis().validators {
         if !committee.is_quorum(committee.total_stake() - entry.stake) {
             print_diagnostic!(
@@ -163,7 +163,7 @@ fn print_summary(chain: &Chain, registry: &Registry) -> Result<()> {
     print_line!("chain id {}", chain.id())?;
     let (provider_count, customer_count) = (providers.len(), customers.len());
     print_line!("{provider_count} providers, {} slots, {customer_count} customers", slots.len())?;
-    let total_stake = chain.committee().total_stake();
+    let total_stake = chain.latest_epoch().committee().total_stake();
     for (index, ValidatorEntry { name, stake, .. }) in chain.genesis().validators.iter().enumerate()
     {
         print_line!("validator {index}: {name:?}, stake {stake} of {total_stake}")?;

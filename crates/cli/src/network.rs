@@ -42,8 +42,8 @@ impl NetworkOptions {
     pub fn create_client(&self) -> Result<Client> {
         let chain = self.genesis.read_chain()?;
         if let Some(validator) = self.validator {
-            let last_index = chain.committee().size() - 1;
-            let is_member = chain.committee().contains(validator);
+            let last_index = chain.latest_epoch().committee().size() - 1;
+            let is_member = chain.latest_epoch().committee().contains(validator);
             ensure!(is_member, "--validator is {validator}, but must be from 0 to {last_index}");
         }
         let root_certificate_pem = self.root_certificate.as_ref().map(|path| {

@@ -59,7 +59,7 @@ pub struct VerifyArguments {
 impl VerifyArguments {
     pub fn run(self) -> Result<()> {
         let chain = self.genesis.read_chain()?;
-        if chain.parameters().signatures == SignatureMode::Simulated {
+        if chain.latest_epoch().parameters().signatures == SignatureMode::Simulated {
             print_diagnostic!("warning: genesis has signatures=simulated, which anyone can forge");
         }
         let verify_file = |path: &PathBuf| Verifier::new(&chain).verify_file(path);

@@ -61,14 +61,28 @@ impl Flood {
     /// Returns a block of [`FLOODER`] for round 1.
     fn sign_block(&self, byte_count: usize) -> BlockEnvelope {
         let (key, payload) = (derive_keys(FLOODER).signing_key, vec![0; byte_count].into());
-        Arc::new(Block::sign(self.devnet.chain(), &key, FLOODER, 1, 0, &[], payload)).into()
+        Arc::new(Block::sign(
+            self.devnet.chain().genesis_epoch(),
+            &key,
+            FLOODER,
+            1,
+            0,
+            &[],
+            payload,
+        ))
+        .into()
     }
 
     fn build_frames(&self) -> Vec<(&'static str, Frame)> {
         let mut header = self.sign_block(0).block.header().clone();
         (header.round, header.parent_ages) = (1 << 40, vec![1; 4]);
         let wrong_key = derive_keys(TARGET).signing_key;
-        let forged = Block::sign_header(self.devnet.chain(), &wrong_key, header, Vec::new().into());
+        let forged = Block::sign_header(
+            self.devnet.chain().genesis_epoch(),
+            &wrong_key,
+            header,
+            Vec::new().into(),
+        );
         let forged = BlockEnvelope::from(Arc::new(forged));
         let query = BlockQuery { round: 1, author: FLOODER, digest: None };
         let encode_consensus = |message| Frame::from_value(&PeerMessage::Consensus(message));

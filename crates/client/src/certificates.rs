@@ -75,7 +75,7 @@ impl Shared {
 
     /// The requests are tasks, so that answers after the first 1/3 of stake still count.
     async fn survey_validators(self: &Arc<Self>) {
-        let (started_at, committee) = (self.get_time(), self.chain.committee());
+        let (started_at, committee) = (self.get_time(), self.chain.latest_epoch().committee());
         let spawn_request = |validator| {
             let shared = self.clone();
             self.runtime.spawn(async move {

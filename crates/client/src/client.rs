@@ -160,11 +160,11 @@ impl Client {
         let first_choice = config.first_choice.unwrap_or(view.get_fallback_order(0)[0]);
         check_member(&chain, first_choice)?;
         let connector = build_connector(&config)?;
-        let entries = chain.committee().iter_validators().zip(&chain.genesis().validators);
-        let links = entries.map(|(index, entry)| Link {
+        let validators = chain.latest_epoch().committee().iter_validators();
+        let links = validators.map(|index| Link {
             endpoint: Endpoint::new(
                 index,
-                &entry.api_url,
+                &chain.get_addresses(index).api_url,
                 connector.clone(),
                 config.request_timeout,
             ),
@@ -264,8 +264,8 @@ impl Client {
 }
 
 fn check_member(chain: &Chain, validator: ValidatorIndex) -> Result<(), ClientError> {
-    let size = chain.committee().size();
-    chain.committee().contains(validator).then_some(()).ok_or_else(|| {
+    let size = chain.latest_epoch().committee().size();
+    chain.latest_epoch().committee().contains(validator).then_some(()).ok_or_else(|| {
         ClientError::InvalidArgument(format!(
             "validator {validator} is not in genesis, which has {size} validators"
         ))

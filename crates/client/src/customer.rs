@@ -32,7 +32,7 @@ impl Client {
         slot: SlotId,
     ) -> Result<ChallengeId, ClientError> {
         let deadline = Instant::now() + self.shared.config.retry_timeout;
-        let lifetime = self.chain().parameters().challenge_lifetime_rounds;
+        let lifetime = self.chain().latest_epoch().parameters().challenge_lifetime_rounds;
         let mut min_round = 0;
         loop {
             let round = self.wait_for_recent_round(min_round, deadline).await?;
@@ -56,8 +56,9 @@ impl Client {
         deadline: Instant,
     ) -> Result<Round, ClientError> {
         let (shared, timing) = (&self.shared, self.shared.timing);
-        let max_age =
-            timing.get_min_duration(self.chain().parameters().challenge_lifetime_rounds) / 2;
+        let max_age = timing
+            .get_min_duration(self.chain().latest_epoch().parameters().challenge_lifetime_rounds)
+            / 2;
         while Instant::now() < deadline {
             let clock = shared.view.load().clock;
             let age = shared.get_time().saturating_sub(clock.get_current_time(clock.head));

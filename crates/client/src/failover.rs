@@ -27,7 +27,7 @@ impl Client {
     where
         F: Future<Output = Result<T, ClientError>>,
     {
-        let committee = self.chain().committee();
+        let committee = self.chain().latest_epoch().committee();
         let mut candidates = self.list_candidates().into_iter();
         let mut attempts = FuturesUnordered::new();
         let mut refusers = StakeTally::new(committee);
@@ -70,7 +70,7 @@ impl Client {
     where
         F: Future<Output = Result<T, ClientError>>,
     {
-        let committee = self.chain().committee();
+        let committee = self.chain().latest_epoch().committee();
         let mut attempts = FuturesUnordered::new();
         for validator in self.list_candidates() {
             let attempt = fetch(self.get_endpoint(validator));

@@ -52,7 +52,7 @@ impl Call<'_> {
     fn handle_reply(&mut self, context: Context, (validator, answer): Reply) -> bool {
         let result = match answer {
             Ok(answer) => self.outcomes.add_answer(
-                context.view.chain.committee(),
+                context.view.chain.latest_epoch().committee(),
                 self.trust,
                 validator,
                 answer,

@@ -82,10 +82,10 @@ fn run_scenario(signatures: SignatureMode, fault: Fault, window_ms: Range<u64>) 
 
 /// Applies `fault` to the next leaders, up to 32% of stake, and returns them.
 fn inject_fault(network: &mut Network, fault: Fault) -> Vec<usize> {
-    let (chain, state) = (&network.fixture.chain, network.get_consensus(0).commit_state());
-    let (committee, mut tally) = (chain.committee(), StakeTally::new(chain.committee()));
+    let (epoch, state) = (&network.fixture.epoch, network.get_consensus(0).commit_state());
+    let (committee, mut tally) = (epoch.committee(), StakeTally::new(epoch.committee()));
     for round in (state.leader_round() + 3..).take(256) {
-        let leader = state.get_first_leader(chain, round);
+        let leader = state.get_first_leader(epoch, round);
         if (tally.stake() + committee.get_stake(leader)) * 100 <= committee.total_stake() * 32 {
             tally.insert(committee, leader);
         }

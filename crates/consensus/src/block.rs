@@ -6,13 +6,11 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use proofledger_protocol::{
-    Chain, Digest, Domain, Round, Signature, SignedMessage, SigningKey, Stake, ValidatorIndex,
+    Digest, Domain, Epoch, Round, Signature, SignedMessage, SigningKey, Stake, ValidatorIndex,
 };
 
 use crate::BlockQuery;
 
-/// The largest payload of a valid block.
-pub const MAX_PAYLOAD_BYTES: usize = 2 << 20;
 /// The highest valid round. It leaves room for round arithmetic without overflow.
 const MAX_ROUND: Round = Round::MAX / 2;
 
@@ -59,7 +57,7 @@ pub enum BlockError {
     UnknownAuthor(ValidatorIndex),
     #[error("round is {0}, but must be from 1 to {MAX_ROUND}")]
     RoundOutOfRange(Round),
-    #[error("the payload has {0} bytes, but the limit is {MAX_PAYLOAD_BYTES}")]
+    #[error("the payload has {0} bytes, which exceeds max_payload_bytes")]
     PayloadTooLarge(usize),
     #[error("parent_ages has {actual} entries, but the committee has {expected} validators")]
     WrongAgeCount { expected: usize, actual: usize },
@@ -77,7 +75,7 @@ impl Block {
     /// # Panics
     /// Unless `parents` are by distinct committee members and 1 to 255 rounds below `round`.
     pub fn sign(
-        chain: &Chain,
+        epoch: &Epoch,
         key: &SigningKey,
         author: ValidatorIndex,
         round: Round,
@@ -87,7 +85,7 @@ impl Block {
     ) -> Self {
         let mut parents = parents.to_vec();
         parents.sort_by_key(|parent| parent.author);
-        let mut parent_ages = vec![0; chain.committee().size()];
+        let mut parent_ages = vec![0; epoch.committee().size()];
         for parent in &parents {
             let age = &mut parent_ages[parent.author.to_usize()];
             assert_eq!(*age, 0, "two parents have author {}", parent.author);
@@ -97,17 +95,19 @@ impl Block {
         let parents_hash =
             hash_parents(&Vec::from_iter(parents.iter().map(|parent| parent.digest.0)));
         let header = BlockHeader { round, author, timestamp_ms, parent_ages, parents_hash };
-        Self::sign_header(chain, key, header, payload)
+        Self::sign_header(epoch, key, header, payload)
     }
 
     /// Signs `header` and `payload` without validating them.
     pub fn sign_header(
-        chain: &Chain,
+        epoch: &Epoch,
         key: &SigningKey,
         header: BlockHeader,
         payload: Bytes,
     ) -> Self {
-        Self::assemble(header, payload, |digest| chain.sign_message(Domain::Block, key, &digest.0))
+        Self::assemble(header, payload, |digest| {
+            epoch.identity().sign_message(Domain::Block, key, &digest.0)
+        })
     }
 
     fn assemble(
@@ -167,9 +167,9 @@ impl Block {
     }
 
     /// Checks every validity rule, including the signature.
-    pub fn verify(&self, chain: &Chain) -> Result<(), BlockError> {
-        self.check_structure(chain)?;
-        if chain.verify_signature(Domain::Block, &self.to_signed_message(chain)) {
+    pub fn verify(&self, epoch: &Epoch) -> Result<(), BlockError> {
+        self.check_structure(epoch)?;
+        if epoch.identity().verify_signature(Domain::Block, &self.to_signed_message(epoch)) {
             Ok(())
         } else {
             Err(BlockError::InvalidSignature(self.author()))
@@ -177,8 +177,8 @@ impl Block {
     }
 
     /// Checks every validity rule except the signature.
-    pub(crate) fn check_structure(&self, chain: &Chain) -> Result<(), BlockError> {
-        let committee = chain.committee();
+    pub(crate) fn check_structure(&self, epoch: &Epoch) -> Result<(), BlockError> {
+        let committee = epoch.committee();
         let BlockHeader { round, author, ref parent_ages, .. } = self.header;
         if !committee.contains(author) {
             return Err(BlockError::UnknownAuthor(author));
@@ -186,14 +186,14 @@ impl Block {
         if !(1..=MAX_ROUND).contains(&round) {
             return Err(BlockError::RoundOutOfRange(round));
         }
-        if self.payload.len() > MAX_PAYLOAD_BYTES {
+        if self.payload.len() > epoch.config().max_payload_bytes {
             return Err(BlockError::PayloadTooLarge(self.payload.len()));
         }
         let (expected, actual) = (committee.size(), parent_ages.len());
         if expected != actual {
             return Err(BlockError::WrongAgeCount { expected, actual });
         }
-        let max_age = chain.parameters().gc_depth.min(round - 1);
+        let max_age = epoch.parameters().gc_depth.min(round - 1);
         let age = parent_ages.iter().copied().fold(0, u8::max);
         if Round::from(age) > max_age {
             return Err(BlockError::ParentTooOld { age, max_age });
@@ -208,9 +208,9 @@ impl Block {
     }
 
     /// The author must be a committee member.
-    pub(crate) fn to_signed_message(&self, chain: &Chain) -> SignedMessage<'_> {
+    pub(crate) fn to_signed_message(&self, epoch: &Epoch) -> SignedMessage<'_> {
         SignedMessage {
-            public_key: chain.genesis().validators[self.author().to_usize()].public_key,
+            public_key: epoch.get_member(self.author()).entry.public_key,
             message: &self.content_digest.0,
             signature: self.signature,
         }
@@ -244,13 +244,13 @@ pub(crate) struct SignedHeader {
 }
 
 impl SignedHeader {
-    pub fn is_valid(&self, chain: &Chain) -> bool {
-        let Some(author) = chain.get_validator(self.header.author) else { return false };
+    pub fn is_valid(&self, epoch: &Epoch) -> bool {
+        let Some(author) = epoch.get_validator(self.header.author) else { return false };
         let message = &hash_content(&self.header, self.payload_digest).0;
         let signed =
             SignedMessage { public_key: author.public_key, message, signature: self.signature };
-        self.header.parent_ages.len() == chain.committee().size()
-            && chain.verify_signature(Domain::Block, &signed)
+        self.header.parent_ages.len() == epoch.committee().size()
+            && epoch.identity().verify_signature(Domain::Block, &signed)
     }
 }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofledger_protocol::{Chain, CommitIndex, Committee, Digest, Round, Stake, ValidatorIndex};
+use proofledger_protocol::{CommitIndex, Committee, Digest, Epoch, Round, Stake, ValidatorIndex};
 
 use crate::leader_support::LeaderSupport;
 use crate::ranking::Ranking;
@@ -35,15 +35,15 @@ struct LatestBlock {
 
 impl CommitState {
     /// Returns the state before the first commit.
-    pub fn new(chain: &Chain) -> Self {
+    pub fn new(epoch: &Epoch) -> Self {
         Self {
             index: 0,
-            digest: chain.id(),
+            digest: epoch.chain_id(),
             leader_round: 0,
             time_ms: 0,
             committed: BTreeMap::new(),
-            latest_blocks: vec![LatestBlock::default(); chain.committee().size()],
-            reputation: Reputation::new(chain.committee()),
+            latest_blocks: vec![LatestBlock::default(); epoch.committee().size()],
+            reputation: Reputation::new(epoch.committee()),
             leader_support: LeaderSupport::default(),
         }
     }
@@ -52,7 +52,7 @@ impl CommitState {
     ///
     /// # Panics
     /// If `commit` is not the successor of the last applied commit.
-    pub fn apply_commit(&mut self, chain: &Chain, commit: &Commit) {
+    pub fn apply_commit(&mut self, epoch: &Epoch, commit: &Commit) {
         assert_eq!(
             (commit.index, commit.previous_digest),
             (self.index + 1, self.digest),
@@ -66,30 +66,30 @@ impl CommitState {
             let latest = &mut self.latest_blocks[author.to_usize()];
             if round > latest.round {
                 *latest = LatestBlock { round, timestamp_ms: block.timestamp_ms() };
-                self.reputation.count_citations(chain.committee(), block);
+                self.reputation.count_citations(epoch, block);
             }
         }
         let leader = commit.leader();
-        self.time_ms = self.time_ms.max(self.compute_median_time(chain.committee(), leader));
+        self.time_ms = self.time_ms.max(self.compute_median_time(epoch.committee(), leader));
         self.leader_round = leader.round();
-        self.committed = self.committed.split_off(&(self.get_floor(chain) + 1));
-        for indirect_leader in self.leader_support.count_commit(chain.committee(), commit) {
-            self.reputation.penalize_leader(indirect_leader, self.index);
+        self.committed = self.committed.split_off(&(self.get_floor(epoch) + 1));
+        for indirect_leader in self.leader_support.count_commit(epoch, commit) {
+            self.reputation.penalize_leader(epoch, indirect_leader, self.index);
         }
-        let first_leader = self.get_first_leader(chain, leader.round());
+        let first_leader = self.get_first_leader(epoch, leader.round());
         if first_leader != leader.author() {
-            self.reputation.penalize_leader(first_leader, self.index);
-        } else if chain.genesis().version >= 2 {
-            self.leader_support.add_leader(chain.committee(), leader);
+            self.reputation.penalize_leader(epoch, first_leader, self.index);
+        } else if epoch.config().penalizes_indirect_leaders {
+            self.leader_support.add_leader(epoch.committee(), leader);
         }
-        if self.is_ranking_boundary(chain) {
-            self.reputation.update_demoted(chain, self.index);
+        if self.is_ranking_boundary(epoch) {
+            self.reputation.update_demoted(epoch, self.index);
         }
     }
 
     /// Returns whether the last commit replaced the ranking of all later rounds.
-    pub(crate) fn is_ranking_boundary(&self, chain: &Chain) -> bool {
-        self.index.is_multiple_of(chain.parameters().reputation_interval_commits)
+    pub(crate) fn is_ranking_boundary(&self, epoch: &Epoch) -> bool {
+        self.index.is_multiple_of(epoch.parameters().reputation_interval_commits)
     }
 
     /// The validators that rank after all others, best first.
@@ -135,23 +135,23 @@ impl CommitState {
     }
 
     /// Returns the round at or below which no later commit orders a block.
-    pub fn get_floor(&self, chain: &Chain) -> Round {
-        self.leader_round.saturating_sub(chain.parameters().gc_depth)
+    pub fn get_floor(&self, epoch: &Epoch) -> Round {
+        self.leader_round.saturating_sub(epoch.parameters().gc_depth)
     }
 
     /// Returns the first-ranked validator of `round` under the current ranking.
-    pub fn get_first_leader(&self, chain: &Chain, round: Round) -> ValidatorIndex {
-        self.iter_ranking(chain, round).next().expect("a committee is not empty")
+    pub fn get_first_leader(&self, epoch: &Epoch, round: Round) -> ValidatorIndex {
+        self.iter_ranking(epoch, round).next().expect("a committee is not empty")
     }
 
     /// Iterates over all validators, from the first rank of `round` to the last.
     pub fn iter_ranking<'a>(
         &self,
-        chain: &'a Chain,
+        epoch: &'a Epoch,
         round: Round,
     ) -> impl Iterator<Item = ValidatorIndex> + use<'a> {
-        let mut ranking = self.build_ranking(chain.committee(), round);
-        std::iter::from_fn(move || ranking.draw_next(chain.committee()))
+        let mut ranking = self.build_ranking(epoch.committee(), round);
+        std::iter::from_fn(move || ranking.draw_next(epoch.committee()))
     }
 
     pub(crate) fn build_ranking(&self, committee: &Committee, round: Round) -> Ranking {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use proofledger_protocol::{Chain, Committee, Round, Stake, StakeTally, ValidatorIndex};
+use proofledger_protocol::{Committee, Epoch, Round, Stake, StakeTally, ValidatorIndex};
 
 use crate::dag::{Dag, Node, NodeId};
 use crate::ranking::Ranking;
@@ -204,12 +204,12 @@ fn collect_ancestors(dag: &Dag, anchor: NodeId, round: Round) -> Vec<&Node> {
 
 /// Orders the uncommitted history of `leader` above the floor of `state`, and marks it committed.
 pub(crate) fn linearize_history(
-    chain: &Chain,
+    epoch: &Epoch,
     dag: &mut Dag,
     state: &CommitState,
     leader: NodeId,
 ) -> Commit {
-    let floor = state.get_floor(chain);
+    let floor = state.get_floor(epoch);
     let (mut stack, mut blocks) = (vec![leader], Vec::new());
     dag.mark_committed(leader);
     while let Some(id) = stack.pop() {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use proofledger_protocol::{Chain, Round, SigningKey, ValidatorIndex};
+use proofledger_protocol::{Epoch, Round, SigningKey, ValidatorIndex};
 
 use crate::dag::ResolvedBlock;
 use crate::fetch_server::{build_response, select_history, select_queried};
@@ -24,7 +24,7 @@ const REBROADCAST_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 pub struct Config {
-    pub chain: Arc<Chain>,
+    pub epoch: Arc<Epoch>,
     pub own_index: ValidatorIndex,
     pub signing_key: SigningKey,
     /// How long after a round's quorum a block of that round is still waited for. It grows while
@@ -45,11 +45,11 @@ pub struct Consensus {
 impl Consensus {
     /// Returns the lowest round that serves fetches or that a block above the shared floor can cite.
     /// A quorum must have committed through `certified_round`.
-    pub fn get_restore_round(chain: &Chain, state: &CommitState, certified_round: Round) -> Round {
+    pub fn get_restore_round(epoch: &Epoch, state: &CommitState, certified_round: Round) -> Round {
         let leader_round = state.leader_round().saturating_sub(MAX_UNCOMMITTED_ROUNDS);
-        let floor = compute_announced_floor(chain, leader_round.max(certified_round));
-        let cited_round = floor.saturating_sub(chain.parameters().gc_depth) + 1;
-        cited_round.min(get_lowest_retained_round(chain, state))
+        let floor = compute_announced_floor(epoch, leader_round.max(certified_round));
+        let cited_round = floor.saturating_sub(epoch.parameters().gc_depth) + 1;
+        cited_round.min(get_lowest_retained_round(epoch, state))
     }
 
     /// Resumes from `state`, which reflects every logged commit. `logged` is every logged block
@@ -60,8 +60,8 @@ impl Consensus {
         logged: Vec<BlockEnvelope>,
         now: Duration,
     ) -> Self {
-        let validator_count = config.chain.committee().size();
-        let mut view = View::new(config.chain, config.own_index, state);
+        let validator_count = config.epoch.committee().size();
+        let mut view = View::new(config.epoch, config.own_index, state);
         restore_dag(now, &mut view, logged);
         let mut consensus = Self {
             signing_key: config.signing_key,
@@ -79,7 +79,7 @@ impl Consensus {
     /// for [`Self::advance`], and invalid ones are dropped.
     pub fn handle_message(&mut self, now: Duration, from: ValidatorIndex, message: Message) {
         let dag = &self.view.dag;
-        let limits = self.view.chain.limits();
+        let limits = self.view.epoch.limits();
         match message {
             Message::Block(envelope) => self.queue_block(now, from, envelope, false),
             Message::FetchResponse(envelopes) => {
@@ -98,7 +98,7 @@ impl Consensus {
             Message::Equivocation(proof) => {
                 let (author, round) = (proof.author(), proof.round());
                 if self.view.equivocators.needs_proof(author, round)
-                    && proof.is_valid(&self.view.chain)
+                    && proof.is_valid(&self.view.epoch)
                 {
                     self.view.record_equivocation(author, round, || Some(*proof));
                 }
@@ -164,7 +164,7 @@ impl Consensus {
         let Some(deadline) = queue.deadline() else { return false };
         let pace = self.pacemaker.pace_round(view).filter(|_| self.unsynced_proposal.is_none());
         let times = [Some(deadline), fetcher.next_sweep_at(), pace.map(|(_, time)| time)];
-        let committee = view.chain.committee();
+        let committee = view.epoch.committee();
         times.into_iter().flatten().any(|time| time <= now)
             || committee.is_quorum(queue.estimate_stake(view, view.dag.quorum_round() + 1))
             || committee.exceeds_one_third(queue.estimate_stake(view, self.own_round() + 1))
@@ -195,11 +195,11 @@ impl Consensus {
     /// If [`Self::get_proposal_round`] is `None`, or `payload` exceeds `MAX_PAYLOAD_BYTES`.
     pub fn propose(&mut self, now: Duration, timestamp_ms: u64, payload: Bytes) -> BlockEnvelope {
         let round = self.get_proposal_round(now).expect("the pacemaker allows no proposal now");
-        let View { chain, own_index, dag, .. } = &self.view;
+        let View { epoch, own_index, dag, .. } = &self.view;
         let parents = self.pacemaker.select_parents(now, &self.view, round);
         let key = &self.signing_key;
-        let block = Block::sign(chain, key, *own_index, round, timestamp_ms, &parents, payload);
-        block.check_structure(chain).expect("an own block is valid");
+        let block = Block::sign(epoch, key, *own_index, round, timestamp_ms, &parents, payload);
+        block.check_structure(epoch).expect("an own block is valid");
         let parent_digests = Some(parents.iter().map(|parent| parent.digest).collect());
         let envelope = BlockEnvelope { block: Arc::new(block), parent_digests };
         let resolved = dag.resolve_block(&envelope, 0).expect("the parents are in the DAG");
@@ -218,14 +218,14 @@ impl Consensus {
 
     /// Reports that the commits through the leader of `leader_round` are durable.
     pub fn handle_commits_synced(&mut self, leader_round: Round) {
-        let floor = compute_announced_floor(&self.view.chain, leader_round);
+        let floor = compute_announced_floor(&self.view.epoch, leader_round);
         if self.view.record_floor(self.view.own_index, floor) {
             self.view.events.push_back(Event::Broadcast(Message::Floor(floor)));
         }
     }
 
     fn broadcast_messages(&mut self, now: Duration, messages: impl IntoIterator<Item = Message>) {
-        let round_interval = self.view.chain.parameters().min_round_interval();
+        let round_interval = self.view.epoch.parameters().min_round_interval();
         self.rebroadcast_at = now + round_interval + REBROADCAST_INTERVAL;
         self.view.events.extend(messages.into_iter().map(Event::Broadcast));
     }

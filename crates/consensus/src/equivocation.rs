@@ -1,7 +1,7 @@
 //! Who has signed two blocks for one round, and the proofs that tell every other validator.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofledger_protocol::{Chain, Round, ValidatorIndex};
+use proofledger_protocol::{Epoch, Round, ValidatorIndex};
 
 use crate::Block;
 use crate::block::SignedHeader;
@@ -27,11 +27,11 @@ impl EquivocationProof {
         self.0[0].header.round
     }
 
-    pub(crate) fn is_valid(&self, chain: &Chain) -> bool {
+    pub(crate) fn is_valid(&self, epoch: &Epoch) -> bool {
         let [first, second] = &self.0;
         (second.header.round, second.header.author) == (self.round(), self.author())
             && first != second
-            && self.0.iter().all(|signed| signed.is_valid(chain))
+            && self.0.iter().all(|signed| signed.is_valid(epoch))
     }
 }
 
@@ -54,10 +54,10 @@ pub(crate) struct Equivocators {
 }
 
 impl Equivocators {
-    pub fn new(chain: &Chain) -> Self {
+    pub fn new(epoch: &Epoch) -> Self {
         Self {
-            interval_rounds: INTERVAL_GC_DEPTHS * chain.parameters().gc_depth,
-            records: vec![Record::default(); chain.committee().size()],
+            interval_rounds: INTERVAL_GC_DEPTHS * epoch.parameters().gc_depth,
+            records: vec![Record::default(); epoch.committee().size()],
             end_floor: 0,
         }
     }

@@ -123,14 +123,14 @@ impl Growth {
         if view.get_shared_floor() > self.increased_round {
             self.extra_bytes = 0;
         }
-        let (committee, round) = (view.chain.committee(), view.dag.quorum_round());
+        let (committee, round) = (view.epoch.committee(), view.dag.quorum_round());
         let signers = (committee.iter_validators())
             .filter(|&author| author == view.own_index || view.get_signed_round(author) > round);
         let has_live_quorum = round > self.progress.1
             || committee.is_quorum(StakeTally::from_validators(committee, signers).stake());
         if view.state.leader_round() > self.progress.0 {
             (self.progress, self.stall_bytes) = ((view.state.leader_round(), round), 0);
-            let timeout = STALL_TIMEOUT + view.chain.parameters().min_round_interval();
+            let timeout = STALL_TIMEOUT + view.epoch.parameters().min_round_interval();
             self.next_increase_at = self.next_increase_at.max(now + timeout);
         } else if is_exceeded && has_live_quorum && now >= self.next_increase_at {
             self.stall_bytes += INCREASE_BYTES;
@@ -144,7 +144,7 @@ impl Growth {
     /// Returns the budget of `root`. An equivocator's block has one only if a quorum may need it.
     fn get_budget(&self, view: &View, root: BlockRef) -> Option<usize> {
         let is_equivocator = view.is_equivocator(root.author);
-        let base_bytes = if is_equivocator { 0 } else { view.chain.limits().equivocation_bytes };
+        let base_bytes = if is_equivocator { 0 } else { view.epoch.limits().equivocation_bytes };
         (!is_equivocator || root.round == view.dag.quorum_round() + 1)
             .then_some(base_bytes + self.extra_bytes)
     }
@@ -185,7 +185,7 @@ impl EquivocationBudget {
         if !view.has_equivocators() {
             return;
         }
-        let validators = view.chain.committee().iter_validators();
+        let validators = view.epoch.committee().iter_validators();
         let is_equivocator: Vec<_> = validators.map(|author| view.is_equivocator(author)).collect();
         if self.is_equivocator != is_equivocator {
             self.is_equivocator = is_equivocator;

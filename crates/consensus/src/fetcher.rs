@@ -161,7 +161,7 @@ impl Fetcher {
     fn rank_sources(&self, now: Duration, view: &View, waiting: &WaitingSet) -> Vec<Source> {
         let quorum_time = view.dag.get_quorum_time(view.dag.quorum_round());
         let is_stalled = now >= quorum_time.unwrap_or_default() + STALL_TIMEOUT;
-        let mut sources: Vec<_> = (view.chain.committee().iter_validators())
+        let mut sources: Vec<_> = (view.epoch.committee().iter_validators())
             .filter(|&peer| view.get_peer(peer).is_connected)
             .filter(|&peer| is_stalled || !view.is_excluded(peer))
             .filter_map(|peer| {
@@ -220,7 +220,7 @@ impl Fetcher {
         }
         stack.retain(|block| visited.visit_block(source, block));
         stack.reverse();
-        let max_queries = view.chain.limits().fetch_queries;
+        let max_queries = view.epoch.limits().fetch_queries;
         while queries.ordered.len() < max_queries
             && let Some(WaitingBlock { received, blocker, approval, .. }) = stack.pop()
         {
@@ -269,7 +269,7 @@ impl Fetcher {
     ) -> bool {
         if let Some(Request { peer: first_peer, hedged_peers, .. }) = self.requests.get_mut(&query)
         {
-            let committee = view.chain.committee();
+            let committee = view.epoch.committee();
             let stake = hedged_peers.iter().map(|&hedged| committee.get_stake(hedged)).sum();
             let is_hedged = hedged_peers.len() + 1 < fanout
                 && !committee.exceeds_one_third(stake)

@@ -61,7 +61,7 @@ impl HistoryFetcher {
         waiting: &WaitingSet,
         candidates: impl Iterator<Item = ValidatorIndex>,
     ) {
-        let (committee, floor) = (view.chain.committee(), view.get_shared_floor());
+        let (committee, floor) = (view.epoch.committee(), view.get_shared_floor());
         let known_rounds: Vec<_> = (committee.iter_validators())
             .map(|author| {
                 // A waiting block would be sent again in place of one that is missing.

@@ -28,7 +28,7 @@ impl Intake {
 
     pub fn queue_block(&mut self, view: &mut View, received: ReceivedBlock) {
         let BlockEnvelope { block, parent_digests } = &received.envelope;
-        if block.check_structure(&view.chain).is_err()
+        if block.check_structure(&view.epoch).is_err()
             || block.round() <= view.get_shared_floor().min(view.get_signed_round(block.author()))
             || (block.round() <= view.get_signed_round(block.author())
                 && view.dag.contains(block.reference().into()))
@@ -38,13 +38,13 @@ impl Intake {
         }
         let now = received.received_at;
         self.queue.push_block(received);
-        if self.queue.byte_count() >= view.chain.limits().unverified_bytes {
+        if self.queue.byte_count() >= view.epoch.limits().unverified_bytes {
             self.process_queue(now, view);
         }
     }
 
     pub fn process_queue(&mut self, now: Duration, view: &mut View) {
-        for received in self.queue.take_verified(&view.chain) {
+        for received in self.queue.take_verified(&view.epoch) {
             view.record_signed_block(&received.envelope.block);
             self.admit_block(now, view, received);
         }

@@ -6,13 +6,9 @@
 use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofledger_protocol::{Committee, Round, Stake, ValidatorIndex};
+use proofledger_protocol::{Committee, Epoch, Round, Stake, ValidatorIndex};
 
 use crate::{Block, Commit};
-
-/// A leader's certificates count if they are ordered by the first leader this many rounds above it.
-/// That is one round more than the fastest ones need, for the certificates of distant validators.
-const CERTIFICATE_DEADLINE_ROUNDS: Round = 4;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct Tally {
@@ -39,19 +35,20 @@ fn is_quorum(committee: &Committee, is_member: impl Fn(usize) -> bool) -> bool {
     committee.is_quorum(members.map(|member| committee.get_stake(member)).sum::<Stake>())
 }
 
-/// The tallies of the leaders of the last [`CERTIFICATE_DEADLINE_ROUNDS`] rounds.
+/// The tallies of the leaders of the last `leader_support_rounds`.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct LeaderSupport(Vec<Tally>);
 
 impl LeaderSupport {
     /// Counts the blocks of `commit`, and returns the earlier leaders whose deadline it passes
     /// without a quorum of certificates.
-    pub fn count_commit(&mut self, committee: &Committee, commit: &Commit) -> Vec<ValidatorIndex> {
+    pub fn count_commit(&mut self, epoch: &Epoch, commit: &Commit) -> Vec<ValidatorIndex> {
+        let (committee, support_rounds) = (epoch.committee(), epoch.config().leader_support_rounds);
         for tally in &mut self.0 {
             commit.blocks.iter().for_each(|block| tally.count_block(committee, block));
         }
         let leader_round = commit.leader().round();
-        (self.0.extract_if(.., |tally| tally.round + CERTIFICATE_DEADLINE_ROUNDS <= leader_round))
+        (self.0.extract_if(.., |tally| tally.round + support_rounds <= leader_round))
             .filter(|tally| !is_quorum(committee, |author| tally.has_certified[author]))
             .map(|tally| tally.leader)
             .collect()

@@ -33,10 +33,11 @@ mod verification_queue;
 mod view;
 mod waiting;
 
-pub use block::{Block, BlockEnvelope, BlockError, BlockHeader, BlockRef, MAX_PAYLOAD_BYTES};
+pub use block::{Block, BlockEnvelope, BlockError, BlockHeader, BlockRef};
 pub use commit::Commit;
 pub use commit_state::CommitState;
 pub use consensus::{Config, Consensus, DEFAULT_LEADER_TIMEOUT};
 pub use equivocation::EquivocationProof;
 pub use message::{BlockQuery, Event, Message};
+pub use proofledger_protocol::MAX_PAYLOAD_BYTES;
 pub use secured::{MAX_SECURING_ROUNDS, get_securing_distance};

@@ -44,7 +44,7 @@ impl Pacemaker {
     /// the block must wait unless more blocks arrive.
     pub fn plan_proposal(&self, now: Duration, view: &View) -> Option<(Round, Duration)> {
         let (round, paced_time) = self.pace_round(view)?;
-        let has_quorum = view.chain.committee().is_quorum(view.dag.get_author_stake(round));
+        let has_quorum = view.epoch.committee().is_quorum(view.dag.get_author_stake(round));
         if now < paced_time || round == 1 || has_quorum {
             return Some((round, paced_time));
         }
@@ -63,7 +63,7 @@ impl Pacemaker {
         let excess_rounds = round.saturating_sub(view.state.leader_round() + MAX_FULL_SPEED_ROUNDS);
         let slowdown =
             2_u32.saturating_pow(excess_rounds.div_ceil(ROUNDS_PER_INTERVAL_DOUBLING) as u32);
-        let (committee, stake) = (view.chain.committee(), view.dag.get_author_stake(round));
+        let (committee, stake) = (view.epoch.committee(), view.dag.get_author_stake(round));
         if committee.is_quorum(stake) || (slowdown == 1 && committee.exceeds_one_third(stake)) {
             return Some((round, Duration::ZERO));
         }
@@ -72,7 +72,7 @@ impl Pacemaker {
             Some((last_round, proposed_at)) if last_round + 1 == round => proposed_at,
             _ => quorum_time,
         };
-        Some((round, interval_start + slowdown * view.chain.parameters().min_round_interval()))
+        Some((round, interval_start + slowdown * view.epoch.parameters().min_round_interval()))
     }
 
     /// Round k is passed over only if round k - 1 is decided, because its blocks are the votes
@@ -83,7 +83,7 @@ impl Pacemaker {
         // Receipts rely on each own block descending from those within the securing distance. The
         // signing floor after a disk loss covers that distance, so a recovered validator never waits.
         if last_round > view.dag.get_accepted_round(view.own_index) {
-            last_round += get_securing_distance(&view.chain);
+            last_round += get_securing_distance(&view.epoch);
         }
         let last_round = last_round.max(self.signing_floor);
         let round =
@@ -105,8 +105,8 @@ impl Pacemaker {
     /// Records a proposal for `round` and returns its parents in author order: the newest block
     /// of each author, unless an earlier proposal cites it.
     pub fn select_parents(&mut self, now: Duration, view: &View, round: Round) -> Vec<BlockRef> {
-        let committee = view.chain.committee();
-        let lowest_round = round.saturating_sub(view.chain.parameters().gc_depth);
+        let committee = view.epoch.committee();
+        let lowest_round = round.saturating_sub(view.epoch.parameters().gc_depth);
         let newest_blocks = committee.iter_validators().filter_map(|author| {
             let first_round = lowest_round.max(self.cited_rounds[author.to_usize()] + 1);
             let last_round = view.dag.get_accepted_round(author).min(round - 1);
@@ -159,14 +159,14 @@ impl ParentWait<'_> {
 
     /// Waits for the best-ranked validator whose block is present or expected.
     fn wait_for_leader(&self) -> Option<Duration> {
-        let ranking = self.view.state.iter_ranking(&self.view.chain, self.round);
+        let ranking = self.view.state.iter_ranking(&self.view.epoch, self.round);
         let mut absent = ranking.take_while(|&leader| self.find_citable(leader).is_none());
         absent.find_map(|leader| self.get_deadline(leader))
     }
 
     /// Waits while the expected blocks can spare the proposal from citing an equivocator.
     fn wait_for_citable_quorum(&self) -> Option<Duration> {
-        let committee = self.view.chain.committee();
+        let committee = self.view.epoch.committee();
         let citable =
             committee.iter_validators().filter(|&author| self.find_citable(author).is_some());
         if committee.is_quorum(StakeTally::from_validators(committee, citable).stake()) {
@@ -178,7 +178,7 @@ impl ParentWait<'_> {
     /// Waits while the expected blocks can complete a quorum of votes, without equivocators, for
     /// the best rank of the previous round that can still get one.
     fn wait_for_votes(&self) -> Option<Duration> {
-        let committee = self.view.chain.committee();
+        let committee = self.view.epoch.committee();
         let (mut voters, mut expected_stake, mut deadline) = (Vec::new(), 0, Duration::MAX);
         for author in committee.iter_validators() {
             voters.extend(self.find_citable(author));
@@ -188,7 +188,7 @@ impl ParentWait<'_> {
             }
         }
         let leader_round = self.round - 1;
-        let vote_stake = (self.view.state.iter_ranking(&self.view.chain, leader_round))
+        let vote_stake = (self.view.state.iter_ranking(&self.view.epoch, leader_round))
             .filter(|&leader| self.view.dag.find_first(leader_round, leader).is_some())
             .map(|leader| {
                 let votes = voters.iter().filter(|voter| voter.has_strong_parent(leader));

@@ -3,15 +3,9 @@
 use std::cmp::Reverse;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofledger_protocol::{Chain, CommitIndex, Committee, ValidatorIndex};
+use proofledger_protocol::{CommitIndex, Committee, Epoch, ValidatorIndex};
 
 use crate::Block;
-
-/// The weight of a citation by the whole committee.
-const TOTAL_WEIGHT: u128 = 1 << 20;
-/// For how many commits a first-ranked leader that was skipped, or committed only indirectly, has
-/// its score halved.
-const PENALTY_COMMITS: CommitIndex = 1000;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Reputation {
@@ -35,8 +29,10 @@ impl Reputation {
     }
 
     /// Counts the citations of `block`. Twins must not both be counted.
-    pub fn count_citations(&mut self, committee: &Committee, block: &Block) {
-        let scaled_stake = u128::from(committee.get_stake(block.author())) * TOTAL_WEIGHT;
+    pub fn count_citations(&mut self, epoch: &Epoch, block: &Block) {
+        let (committee, total_weight) = (epoch.committee(), epoch.config().total_citation_weight);
+        let scaled_stake =
+            u128::from(committee.get_stake(block.author())) * u128::from(total_weight);
         let weight = scaled_stake.div_ceil(committee.total_stake().into()) as u64;
         for (score, &age) in self.scores.iter_mut().zip(&block.header().parent_ages) {
             *score += if age == 1 { weight } else { 0 };
@@ -44,17 +40,23 @@ impl Reputation {
     }
 
     /// Covers a validator that splits the vote only when it leads, which barely lowers its score.
-    pub fn penalize_leader(&mut self, leader: ValidatorIndex, commit_index: CommitIndex) {
-        self.penalized_until[leader.to_usize()] = commit_index + PENALTY_COMMITS;
+    pub fn penalize_leader(
+        &mut self,
+        epoch: &Epoch,
+        leader: ValidatorIndex,
+        commit_index: CommitIndex,
+    ) {
+        self.penalized_until[leader.to_usize()] =
+            commit_index + epoch.config().leader_penalty_commits;
     }
 
     /// Demotes the validators with less than 3/4 of the best score, worst first. They hold at
     /// most half of the stake, so honest leaders remain however the scores are manipulated.
     ///
-    /// From genesis version 2 the latest penalties come first. Otherwise a coalition could fill that
+    /// From protocol version 2 the latest penalties come first. Otherwise a coalition could fill that
     /// half with honest leaders, from which it withholds certificates, and then fail with impunity.
-    pub fn update_demoted(&mut self, chain: &Chain, commit_index: CommitIndex) {
-        let committee = chain.committee();
+    pub fn update_demoted(&mut self, epoch: &Epoch, commit_index: CommitIndex) {
+        let committee = epoch.committee();
         let best_score = self.scores.iter().copied().fold(0, u64::max);
         let mut candidates: Vec<_> = (committee.iter_validators())
             .map(|validator| {
@@ -64,7 +66,7 @@ impl Reputation {
             .filter(|&(score, _)| 4 * score < 3 * best_score)
             .collect();
         candidates.sort_unstable();
-        if chain.genesis().version >= 2 {
+        if epoch.config().penalizes_indirect_leaders {
             candidates.sort_by_key(|(_, validator)| {
                 Reverse(self.penalized_until[validator.to_usize()].max(commit_index))
             });

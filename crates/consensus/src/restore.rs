@@ -9,7 +9,7 @@ use crate::view::View;
 
 /// Inserts the committed blocks of `view.state` and the blocks of `logged` into an empty DAG.
 pub(crate) fn restore_dag(now: Duration, view: &mut View, mut logged: Vec<BlockEnvelope>) {
-    let floor = view.state.get_floor(&view.chain);
+    let floor = view.state.get_floor(&view.epoch);
     // An entry without parent digests cites the first logged block at each position.
     let mut first_digests = BTreeMap::new();
     for BlockEnvelope { block, .. } in &logged {

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use proofledger_protocol::{Chain, Committee, Round, Stake, StakeTally};
+use proofledger_protocol::{Committee, Epoch, Round, Stake, StakeTally};
 
 use crate::dag::ResolvedBlock;
 use crate::{Block, Event};
@@ -13,8 +13,8 @@ pub const MAX_SECURING_ROUNDS: Round = 20;
 
 /// Returns the largest distance from a proposal to a block that helps to secure it. A leader that
 /// is `gc_depth` rounds above the proposal could raise the floor over it.
-pub fn get_securing_distance(chain: &Chain) -> Round {
-    (chain.parameters().gc_depth - 1).min(MAX_SECURING_ROUNDS)
+pub fn get_securing_distance(epoch: &Epoch) -> Round {
+    (epoch.parameters().gc_depth - 1).min(MAX_SECURING_ROUNDS)
 }
 
 struct Proposal {
@@ -32,12 +32,12 @@ pub(crate) struct SecuredTracker {
 }
 
 impl SecuredTracker {
-    pub fn add_proposal(&mut self, chain: &Chain, proposal: &ResolvedBlock) {
+    pub fn add_proposal(&mut self, epoch: &Epoch, proposal: &ResolvedBlock) {
         self.proposals.retain(|earlier| earlier.round <= proposal.own_ancestor_round);
-        if self.proposals.len() as Round == chain.parameters().gc_depth {
+        if self.proposals.len() as Round == epoch.parameters().gc_depth {
             self.proposals.pop_front();
         }
-        let descendants = StakeTally::new(chain.committee());
+        let descendants = StakeTally::new(epoch.committee());
         let round = proposal.envelope.block.round();
         self.proposals.push_back(Proposal { round, descendants, by_round: 0 });
     }
@@ -58,14 +58,14 @@ impl SecuredTracker {
 
     pub fn count_block(
         &mut self,
-        chain: &Chain,
+        epoch: &Epoch,
         resolved: &ResolvedBlock,
         events: &mut VecDeque<Event>,
     ) {
-        let (committee, block) = (chain.committee(), &resolved.envelope.block);
+        let (committee, block) = (epoch.committee(), &resolved.envelope.block);
         self.proposals.retain_mut(|Proposal { round, descendants, by_round }| {
             if *round <= resolved.own_ancestor_round
-                && block.round() - *round <= get_securing_distance(chain)
+                && block.round() - *round <= get_securing_distance(epoch)
                 && descendants.insert(committee, block.author())
             {
                 *by_round = block.round().max(*by_round);

@@ -6,7 +6,7 @@
 
 use std::cmp::Reverse;
 
-use proofledger_protocol::{Chain, Committee, Round, ValidatorIndex};
+use proofledger_protocol::{Committee, Epoch, Round, ValidatorIndex};
 
 use crate::pacemaker::MAX_UNCOMMITTED_ROUNDS;
 
@@ -14,8 +14,8 @@ use crate::pacemaker::MAX_UNCOMMITTED_ROUNDS;
 const ANNOUNCEMENTS_PER_GC_DEPTH: Round = 6;
 
 /// Returns the floor that a validator announces once it has synced the leader of `leader_round`.
-pub(crate) fn compute_announced_floor(chain: &Chain, leader_round: Round) -> Round {
-    let gc_depth = chain.parameters().gc_depth;
+pub(crate) fn compute_announced_floor(epoch: &Epoch, leader_round: Round) -> Round {
+    let gc_depth = epoch.parameters().gc_depth;
     let floor = leader_round.saturating_sub(gc_depth);
     floor - floor % gc_depth.div_ceil(ANNOUNCEMENTS_PER_GC_DEPTH)
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use proofledger_protocol::{Chain, Domain, Round, Stake};
+use proofledger_protocol::{Domain, Epoch, Round, Stake};
 
 use crate::Block;
 use crate::view::View;
@@ -57,7 +57,7 @@ impl VerificationQueue {
 
     /// Returns the stake that may have reached `round`, counting unverified and waiting blocks.
     pub fn estimate_stake(&self, view: &View, round: Round) -> Stake {
-        let committee = view.chain.committee();
+        let committee = view.epoch.committee();
         (committee.iter_validators().zip(&self.sent_rounds))
             .filter(|&(author, &sent)| sent.max(view.dag.get_accepted_round(author)) >= round)
             .map(|(author, _)| committee.get_stake(author))
@@ -65,15 +65,15 @@ impl VerificationQueue {
     }
 
     /// Empties the queue, and returns the blocks with valid signatures from the lowest round.
-    pub fn take_verified(&mut self, chain: &Chain) -> Vec<ReceivedBlock> {
+    pub fn take_verified(&mut self, epoch: &Epoch) -> Vec<ReceivedBlock> {
         let messages: Vec<_> =
-            self.iter_blocks().map(|block| block.to_signed_message(chain)).collect();
-        if !chain.verify_signatures(Domain::Block, &messages) {
+            self.iter_blocks().map(|block| block.to_signed_message(epoch)).collect();
+        if !epoch.identity().verify_signatures(Domain::Block, &messages) {
             // A source with one invalid signature is faulty, so its other blocks are not checked.
-            let mut is_faulty = vec![false; chain.committee().size()];
+            let mut is_faulty = vec![false; epoch.committee().size()];
             self.blocks.retain(|ReceivedBlock { envelope, source, .. }| {
                 let is_faulty = &mut is_faulty[source.to_usize()];
-                *is_faulty = *is_faulty || envelope.block.verify(chain).is_err();
+                *is_faulty = *is_faulty || envelope.block.verify(epoch).is_err();
                 !*is_faulty
             });
         }

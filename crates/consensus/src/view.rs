@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use proofledger_protocol::{Chain, Round, ValidatorIndex};
+use proofledger_protocol::{Epoch, Round, ValidatorIndex};
 
 use crate::committer::{Committer, linearize_history};
 use crate::dag::{Dag, Node, ResolvedBlock};
@@ -16,8 +16,8 @@ use crate::{Block, Commit, CommitState, EquivocationProof, Event};
 /// The rounds below the last committed leader that serve fetches, if `gc_depth` is smaller.
 const MIN_RETAINED_ROUNDS: Round = 100;
 
-pub(crate) fn get_lowest_retained_round(chain: &Chain, state: &CommitState) -> Round {
-    state.leader_round().saturating_sub(chain.parameters().gc_depth.max(MIN_RETAINED_ROUNDS)) + 1
+pub(crate) fn get_lowest_retained_round(epoch: &Epoch, state: &CommitState) -> Round {
+    state.leader_round().saturating_sub(epoch.parameters().gc_depth.max(MIN_RETAINED_ROUNDS)) + 1
 }
 
 #[derive(Clone, Default)]
@@ -28,7 +28,7 @@ pub(crate) struct Peer {
 }
 
 pub(crate) struct View {
-    pub chain: Arc<Chain>,
+    pub epoch: Arc<Epoch>,
     pub own_index: ValidatorIndex,
     pub state: CommitState,
     pub dag: Dag,
@@ -41,18 +41,18 @@ pub(crate) struct View {
 }
 
 impl View {
-    pub fn new(chain: Arc<Chain>, own_index: ValidatorIndex, state: CommitState) -> Self {
+    pub fn new(epoch: Arc<Epoch>, own_index: ValidatorIndex, state: CommitState) -> Self {
         let mut view = Self {
             own_index,
             state,
-            dag: Dag::new(chain.committee()),
-            peers: vec![Peer::default(); chain.committee().size()],
+            dag: Dag::new(epoch.committee()),
+            peers: vec![Peer::default(); epoch.committee().size()],
             events: VecDeque::new(),
             committer: Committer::default(),
             secured: SecuredTracker::default(),
-            shared_floor: SharedFloor::new(chain.committee()),
-            equivocators: Equivocators::new(&chain),
-            chain,
+            shared_floor: SharedFloor::new(epoch.committee()),
+            equivocators: Equivocators::new(&epoch),
+            epoch,
         };
         view.evict_old_rounds();
         view
@@ -60,7 +60,7 @@ impl View {
 
     /// Returns the round at or below which no block is accepted or required as a parent.
     pub fn get_shared_floor(&self) -> Round {
-        self.shared_floor.get_floor(self.state.get_floor(&self.chain))
+        self.shared_floor.get_floor(self.state.get_floor(&self.epoch))
     }
 
     pub fn get_peer(&self, validator: ValidatorIndex) -> &Peer {
@@ -123,7 +123,7 @@ impl View {
     /// Adds a received block to the DAG.
     pub fn accept_block(&mut self, now: Duration, resolved: ResolvedBlock) {
         self.events.push_back(Event::Accepted(resolved.envelope.clone()));
-        self.secured.count_block(&self.chain, &resolved, &mut self.events);
+        self.secured.count_block(&self.epoch, &resolved, &mut self.events);
         self.dag.insert_node(now, Node::new(resolved.envelope, resolved.own_ancestor_round));
     }
 
@@ -131,8 +131,8 @@ impl View {
     pub fn accept_proposal(&mut self, now: Duration, resolved: ResolvedBlock) {
         let round = resolved.envelope.block.round();
         self.record_signed_block(&resolved.envelope.block);
-        self.secured.count_block(&self.chain, &resolved, &mut self.events);
-        self.secured.add_proposal(&self.chain, &resolved);
+        self.secured.count_block(&self.epoch, &resolved, &mut self.events);
+        self.secured.add_proposal(&self.epoch, &resolved);
         self.dag.insert_node(now, Node::new(resolved.envelope, round));
     }
 
@@ -140,9 +140,9 @@ impl View {
     pub fn commit_leaders(&mut self) -> bool {
         let start_index = self.state.index();
         while let Some(leader) =
-            self.committer.find_next_leader(self.chain.committee(), &self.dag, &self.state)
+            self.committer.find_next_leader(self.epoch.committee(), &self.dag, &self.state)
         {
-            let commit = linearize_history(&self.chain, &mut self.dag, &self.state, leader);
+            let commit = linearize_history(&self.epoch, &mut self.dag, &self.state, leader);
             self.apply_commit(&commit);
             self.events.push_back(Event::Committed(Arc::new(commit)));
         }
@@ -151,8 +151,8 @@ impl View {
 
     /// Advances the state by `commit`, whose blocks must be marked as committed in the DAG.
     pub fn apply_commit(&mut self, commit: &Commit) {
-        self.state.apply_commit(&self.chain, commit);
-        if self.state.is_ranking_boundary(&self.chain) {
+        self.state.apply_commit(&self.epoch, commit);
+        if self.state.is_ranking_boundary(&self.epoch) {
             self.committer = Committer::default();
         }
         self.evict_old_rounds();
@@ -160,7 +160,7 @@ impl View {
 
     /// Jumps to `state`, which a quorum has certified.
     pub fn replace_state(&mut self, state: CommitState) {
-        self.shared_floor.raise_floor(compute_announced_floor(&self.chain, state.leader_round()));
+        self.shared_floor.raise_floor(compute_announced_floor(&self.epoch, state.leader_round()));
         (self.state, self.committer) = (state, Committer::default());
         self.evict_old_rounds();
     }
@@ -168,16 +168,16 @@ impl View {
     /// Returns whether `floor` is above the earlier announcements of `validator`.
     pub fn record_floor(&mut self, validator: ValidatorIndex, floor: Round) -> bool {
         let is_new =
-            self.shared_floor.record_announcement(self.chain.committee(), validator, floor);
+            self.shared_floor.record_announcement(self.epoch.committee(), validator, floor);
         self.evict_old_rounds();
         is_new
     }
 
     fn evict_old_rounds(&mut self) {
         let floor = self.get_shared_floor();
-        let min_round = get_lowest_retained_round(&self.chain, &self.state).min(floor + 1);
-        self.dag.evict_blocks(min_round, floor, self.chain.limits().retained_bytes);
+        let min_round = get_lowest_retained_round(&self.epoch, &self.state).min(floor + 1);
+        self.dag.evict_blocks(min_round, floor, self.epoch.limits().retained_bytes);
         // A peer can accept a block above the floor only with the digests of all its parents.
-        self.dag.evict_references((floor + 1).saturating_sub(self.chain.parameters().gc_depth));
+        self.dag.evict_references((floor + 1).saturating_sub(self.epoch.parameters().gc_depth));
     }
 }

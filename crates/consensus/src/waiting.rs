@@ -28,14 +28,14 @@ pub(crate) fn get_near_limit(view: &View) -> Round {
 /// To join the head after a catch-up, a validator must hold one round trip of each author's blocks.
 /// So while an honest validator is far ahead, twelve quotas are divided by stake, as traffic is.
 fn compute_catch_up_quota(view: &View, source: ValidatorIndex) -> usize {
-    let (committee, near_limit) = (view.chain.committee(), get_near_limit(view));
+    let (committee, near_limit) = (view.epoch.committee(), get_near_limit(view));
     let far_authors =
         committee.iter_validators().filter(|&author| view.get_signed_round(author) > near_limit);
     if !committee.exceeds_one_third(far_authors.map(|author| committee.get_stake(author)).sum()) {
         return 0;
     }
     let factor = 12 * u128::from(committee.get_stake(source)) / u128::from(committee.total_stake());
-    factor as usize * view.chain.limits().waiting_bytes
+    factor as usize * view.epoch.limits().waiting_bytes
 }
 
 pub(crate) struct ReceivedBlock {
@@ -130,7 +130,7 @@ impl WaitingSet {
         let (round, author, digest) =
             (get_near_limit(view) + 1, ValidatorIndex(0), Digest([0; 32]));
         while let SourceUsage { references, cost } = &self.sources[source]
-            && *cost > view.chain.limits().waiting_bytes
+            && *cost > view.epoch.limits().waiting_bytes
             && *cost > compute_catch_up_quota(view, peer)
             && let Some(&lowest_far) = references.range(BlockRef { round, author, digest }..).next()
             && Some(&lowest_far) != references.last()

@@ -116,7 +116,7 @@ impl Generator {
         let certificate = previous.records.last().map(|CheckpointRecord { checkpoint, .. }| {
             let key = ValidatorKeys::from_seed(&SEED.derive_validator_seed(ValidatorIndex(0)));
             let Vote { index, digest, share } = Vote::sign(
-                &self.chain,
+                self.chain.latest_epoch(),
                 &key.bls_key,
                 checkpoint.index,
                 checkpoint.compute_digest(),
@@ -210,8 +210,9 @@ fn run_period(generator: &mut Generator, executor: &mut Executor) -> Option<(Che
 fn main() {
     let mut generator = Generator::new(Arguments::parse());
     print_resident_memory("registry and generator");
-    let (mut executor, duration) =
-        time_call(|| Executor::new(generator.chain.clone(), generator.registry.clone()));
+    let (mut executor, duration) = time_call(|| {
+        Executor::new(generator.chain.latest_epoch().clone(), generator.registry.clone())
+    });
     print_resident_memory(&format!("genesis state in {duration:.2?}"));
     let snapshot = run_period(&mut generator, &mut executor);
     print_resident_memory("after the period");

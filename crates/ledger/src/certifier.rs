@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use proofledger_types::{
-    BlsSignature, Certificate, Chain, CheckpointIndex, Digest, Round, StakeTally, ValidatorIndex,
+    BlsSignature, Certificate, CheckpointIndex, Digest, Epoch, Round, StakeTally, ValidatorIndex,
     Vote, hash_vote,
 };
 
@@ -18,7 +18,7 @@ const OFFENDER_PAIRING_BUDGET: usize = 3;
 
 /// One validator's collection of votes. It is not part of the replicated state.
 pub struct Certifier {
-    chain: Arc<Chain>,
+    epoch: Arc<Epoch>,
     voters: Vec<Voter>,
     checkpoints: BTreeMap<CheckpointIndex, OwnCheckpoint>,
     discarded_index: CheckpointIndex,
@@ -47,9 +47,9 @@ struct OwnCheckpoint {
 }
 
 impl Certifier {
-    pub fn new(chain: Arc<Chain>) -> Self {
-        let voters = vec![Voter::default(); chain.committee().size()];
-        Self { chain, voters, checkpoints: BTreeMap::new(), discarded_index: 0, pairing_count: 0 }
+    pub fn new(epoch: Arc<Epoch>) -> Self {
+        let voters = vec![Voter::default(); epoch.committee().size()];
+        Self { epoch, voters, checkpoints: BTreeMap::new(), discarded_index: 0, pairing_count: 0 }
     }
 
     /// The number of BLS verifications so far.
@@ -62,7 +62,7 @@ impl Certifier {
         if index > self.discarded_index {
             let checkpoint =
                 OwnCheckpoint { digest, has_new_votes: true, offender_pairing_count: 0 };
-            insert_bounded(&self.chain, &mut self.checkpoints, index, checkpoint);
+            insert_bounded(&self.epoch, &mut self.checkpoints, index, checkpoint);
         }
     }
 
@@ -76,7 +76,7 @@ impl Certifier {
             return;
         }
         let share = Share { author, vote, block_round, is_verified: false };
-        insert_bounded(&self.chain, &mut voter.shares, vote.index, share);
+        insert_bounded(&self.epoch, &mut voter.shares, vote.index, share);
         if let Some(checkpoint) = self.checkpoints.get_mut(&vote.index) {
             checkpoint.has_new_votes = true;
         }
@@ -137,7 +137,7 @@ impl Certifier {
     /// Returns the shares, valid or not, for the digest that a quorum names at `index`, in
     /// ascending order of `block_round`.
     fn find_agreeing_shares(&self, index: CheckpointIndex) -> Option<Vec<Share>> {
-        let committee = self.chain.committee();
+        let committee = self.epoch.committee();
         let shares = self.voters.iter().filter_map(|voter| voter.shares.get(&index));
         let mut stakes = BTreeMap::new();
         for share in shares.clone() {
@@ -151,7 +151,7 @@ impl Certifier {
     }
 
     fn find_quorum_prefix<'a>(&self, shares: &'a [Share]) -> Option<&'a [Share]> {
-        let (committee, mut stake) = (self.chain.committee(), 0);
+        let (committee, mut stake) = (self.epoch.committee(), 0);
         let last_index = shares.iter().position(|share| {
             stake += committee.get_stake(share.author);
             committee.is_quorum(stake)
@@ -187,11 +187,11 @@ impl Certifier {
     fn certify_shares(&mut self, quorum: &[Share]) -> Option<(Certificate, Round)> {
         let (authors, signatures): (Vec<_>, Vec<_>) =
             quorum.iter().map(|share| (share.author, share.vote.share)).unzip();
-        let signature = self.chain.aggregate_shares(&signatures)?;
+        let signature = self.epoch.aggregate_shares(&signatures)?;
         let &Share { vote, block_round, .. } = quorum.last()?;
         self.verify_signature(&authors, &vote, &signature).then(|| {
             let signers =
-                StakeTally::from_validators(self.chain.committee(), authors).into_bitmap();
+                StakeTally::from_validators(self.epoch.committee(), authors).into_bitmap();
             (
                 Certificate { index: vote.index, digest: vote.digest, signers, signature },
                 block_round,
@@ -206,19 +206,19 @@ impl Certifier {
         signature: &BlsSignature,
     ) -> bool {
         self.pairing_count += 1;
-        let message = hash_vote(&self.chain, vote.index, vote.digest);
-        self.chain.verify_aggregate(authors, &message, signature)
+        let message = hash_vote(&self.epoch, vote.index, vote.digest);
+        self.epoch.verify_aggregate(authors, &message, signature)
     }
 }
 
 fn insert_bounded<T>(
-    chain: &Chain,
+    epoch: &Epoch,
     map: &mut BTreeMap<CheckpointIndex, T>,
     index: CheckpointIndex,
     value: T,
 ) {
     map.insert(index, value);
-    if map.len() > chain.limits().pending_checkpoints {
+    if map.len() > epoch.limits().pending_checkpoints {
         map.pop_first();
     }
 }

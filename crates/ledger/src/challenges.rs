@@ -10,9 +10,6 @@ use proofledger_types::{
 
 use crate::accounts::Accounts;
 
-/// Results stay available to resubmissions for this many rounds after a deadline or an expiry.
-pub const CHALLENGE_RETENTION_ROUNDS: Round = 200;
-
 /// What a customer signs. Two requests are the same challenge if all their fields are equal.
 #[derive(Clone, Copy)]
 pub struct ChallengeRequest {
@@ -183,10 +180,10 @@ impl ChallengeQueue {
         misses
     }
 
-    /// Forgets what closed and expired [`CHALLENGE_RETENTION_ROUNDS`] before `round`. A challenge
+    /// Forgets what closed and expired `retention_rounds` before `round`. A challenge
     /// outlives its request, so [`Limits::retained_challenges`] also bounds the replay set.
-    pub fn prune_history(&mut self, round: Round) {
-        let cutoff_round = round.saturating_sub(CHALLENGE_RETENTION_ROUNDS);
+    pub fn prune_history(&mut self, round: Round, retention_rounds: u64) {
+        let cutoff_round = round.saturating_sub(retention_rounds);
         while let Some(entry) = self.requests.first_entry()
             && *entry.key() <= cutoff_round
         {

@@ -3,11 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofledger_types::{Certificate, Chain, CheckpointIndex, Digest, Round, ValidatorIndex};
-
-/// For this many rounds after one of its blocks is ignored, an author's certificates are skipped
-/// unverified. This bounds the pairings that it can cause.
-pub const OFFENDER_ROUNDS: Round = 256;
+use proofledger_types::{Certificate, CheckpointIndex, Digest, Epoch, Round, ValidatorIndex};
 
 /// A quorum certified a checkpoint that this validator did not compute. The validator must stop.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -34,8 +30,12 @@ pub struct CheckpointLog {
 }
 
 impl CheckpointLog {
-    pub fn new(chain: &Chain) -> Self {
-        Self { certified_index: 0, digests: [chain.id()].into(), offense_rounds: BTreeMap::new() }
+    pub fn new(epoch: &Epoch) -> Self {
+        Self {
+            certified_index: 0,
+            digests: [epoch.chain_id()].into(),
+            offense_rounds: BTreeMap::new(),
+        }
     }
 
     pub fn certified_index(&self) -> CheckpointIndex {
@@ -55,8 +55,10 @@ impl CheckpointLog {
     }
 
     /// Returns whether the certificates of `author` are skipped at `leader_round`.
-    pub fn is_suspended(&self, author: ValidatorIndex, leader_round: Round) -> bool {
-        self.offense_rounds.get(&author).is_some_and(|round| leader_round < round + OFFENDER_ROUNDS)
+    pub fn is_suspended(&self, epoch: &Epoch, author: ValidatorIndex, leader_round: Round) -> bool {
+        self.offense_rounds
+            .get(&author)
+            .is_some_and(|round| leader_round < round + epoch.config().offender_rounds)
     }
 
     pub fn record_offense(&mut self, author: ValidatorIndex, leader_round: Round) {
@@ -69,16 +71,16 @@ impl CheckpointLog {
     /// ignored blocks.
     pub fn verify_certificate(
         &self,
-        chain: &Chain,
+        epoch: &Epoch,
         certificate: &Certificate,
         is_replay: bool,
     ) -> Result<bool, Divergence> {
         let &Certificate { index, digest: certified_digest, .. } = certificate;
         let own_digest = self.digests.get((index - self.certified_index) as usize).copied();
         if own_digest == Some(certified_digest) {
-            return Ok(is_replay || certificate.verify(chain).is_ok());
+            return Ok(is_replay || epoch.verify_certificate(certificate).is_ok());
         }
-        match certificate.verify(chain) {
+        match epoch.verify_certificate(certificate) {
             Ok(()) => Err(Divergence { index, own_digest, certified_digest }),
             Err(_) => Ok(false),
         }

@@ -4,8 +4,8 @@ use std::hint::black_box;
 
 use proofledger_types::api::{ItemResult, Rejection};
 use proofledger_types::{
-    ChallengeId, Evidence, MAX_PROOFS_PER_SUBMISSION, MarketOperation, Obligation, Period,
-    ProviderId, PublicKey, Round, SlotId, SlotProof, Statement, SubmissionBody,
+    ChallengeId, Evidence, MarketOperation, Obligation, Period, ProviderId, PublicKey, Round,
+    SlotId, SlotProof, Statement, SubmissionBody,
 };
 
 use crate::Ledger;
@@ -52,7 +52,7 @@ impl Ledger {
                 market.get_provider(provider)?.public_key
             }
             SubmissionBody::Challenge { customer, .. } => market.get_customer(customer)?.public_key,
-            SubmissionBody::Market { .. } => self.chain.genesis().market_public_key,
+            SubmissionBody::Market { .. } => self.epoch.identity().market_public_key(),
         })
     }
 
@@ -60,7 +60,10 @@ impl Ledger {
     pub fn check_item(&self, body: &SubmissionBody, item_index: usize) -> ItemCheck {
         let result = match *body {
             SubmissionBody::Proofs { provider, period, ref proofs } => {
-                match proofs.get(item_index).filter(|_| proofs.len() <= MAX_PROOFS_PER_SUBMISSION) {
+                match proofs
+                    .get(item_index)
+                    .filter(|_| proofs.len() <= self.epoch.config().max_proofs_per_submission)
+                {
                     Some(proof) => self.check_proof(provider, period, proof),
                     None => Err(Rejection::InvalidProofCount),
                 }
@@ -125,7 +128,7 @@ impl Ledger {
             },
             is_counted: period_state.proved.contains(slot.to_usize()),
             deadline_round: self
-                .filter_deadline(self.chain.parameters().get_deadline_round(period)),
+                .filter_deadline(self.epoch.parameters().get_deadline_round(period)),
         };
         self.check_evidence(&obligation, provider, evidence)
     }
@@ -173,7 +176,7 @@ impl Ledger {
             None => return Err(Rejection::TooLate),
         };
         require(provider == obligation.owner, Rejection::WrongProvider)?;
-        let is_valid = obligation.statement.verify_evidence(self.chain.parameters(), evidence);
+        let is_valid = obligation.statement.verify_evidence(self.epoch.parameters(), evidence);
         require(is_valid, Rejection::InvalidEvidence)?;
         Ok(check)
     }
@@ -197,13 +200,13 @@ impl Ledger {
             state.market.get_customer(request.customer).ok_or(Rejection::UnknownSigner)?;
         let rounds_left =
             request.expiry_round.checked_sub(leader_round).ok_or(Rejection::TooLate)?;
-        let lifetime_rounds = self.chain.parameters().challenge_lifetime_rounds;
+        let lifetime_rounds = self.epoch.parameters().challenge_lifetime_rounds;
         require(rounds_left <= lifetime_rounds, Rejection::ExpiryTooFar)?;
         let provider = self.accounts.get_owner(request.slot).ok_or(Rejection::UnknownSlot)?;
         let filed_count = state.open_period.challenge_counts.get(request.customer.to_usize());
         let has_quota = filed_count.is_some_and(|&count| count < customer.challenge_quota);
         require(has_quota, Rejection::QuotaExceeded)?;
-        let limits = self.chain.limits();
+        let limits = self.epoch.limits();
         let has_capacity = state.challenges.has_capacity(limits, &self.accounts, provider);
         require(has_capacity, Rejection::LimitExceeded)?;
         Ok(provider)
@@ -217,7 +220,12 @@ impl Ledger {
         if self.state.market.is_applied(sequence, operation) {
             return Ok(ItemCheck::Decided(ItemResult::Applied));
         }
-        self.state.market.check_operation(&self.accounts, sequence, operation)?;
+        self.state.market.check_operation(
+            self.epoch.config(),
+            &self.accounts,
+            sequence,
+            operation,
+        )?;
         Ok(ItemCheck::Admissible { deadline_round: self.get_status().deadline_round })
     }
 }

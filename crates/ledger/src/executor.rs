@@ -5,7 +5,7 @@ use std::sync::Arc;
 use parking_lot::{RwLock, RwLockWriteGuard};
 use proofledger_types::api::ChallengeInfo;
 use proofledger_types::{
-    Certificate, Chain, ChallengeId, Checkpoint, CheckpointRecord, CommitIndex, Digest, Registry,
+    Certificate, ChallengeId, Checkpoint, CheckpointRecord, CommitIndex, Digest, Epoch, Registry,
     Round, ValidatorIndex, hash_slashes,
 };
 
@@ -49,7 +49,7 @@ pub struct CommitOutput {
 /// The only writer of a [`Ledger`]. Signatures, evidence and trees are hashed outside the write
 /// lock, because admission reads the ledger on the receipt path.
 pub struct Executor {
-    chain: Arc<Chain>,
+    epoch: Arc<Epoch>,
     ledger: SharedLedger,
     log: CheckpointLog,
     status_view: Arc<StatusView>,
@@ -60,11 +60,11 @@ type Payloads<'a> = Vec<Option<ParsedPayload<'a>>>;
 
 impl Executor {
     /// Creates the state at genesis.
-    pub fn new(chain: Arc<Chain>, registry: Arc<Registry>) -> Self {
-        let mut ledger = Ledger::new(chain.clone(), registry);
+    pub fn new(epoch: Arc<Epoch>, registry: Arc<Registry>) -> Self {
+        let mut ledger = Ledger::new(epoch.clone(), registry);
         let status_view = Arc::new(StatusView::new(&mut ledger));
-        let log = CheckpointLog::new(&chain);
-        Self { chain, ledger: Arc::new(RwLock::new(ledger)), log, status_view }
+        let log = CheckpointLog::new(&epoch);
+        Self { epoch, ledger: Arc::new(RwLock::new(ledger)), log, status_view }
     }
 
     pub fn ledger(&self) -> &SharedLedger {
@@ -113,7 +113,7 @@ impl Executor {
     ) -> Result<(Vec<u8>, Arc<StatusView>), SnapshotError> {
         let registry = self.ledger.read().state.market.registry.clone();
         let (mut ledger, log, consensus_state) =
-            decode_snapshot(self.chain.clone(), registry, checkpoint, bytes)?;
+            decode_snapshot(self.epoch.clone(), registry, checkpoint, bytes)?;
         let status_view = StatusView::new(&mut ledger);
         if status_view.root() != checkpoint.provider_root {
             return Err(SnapshotError::ProviderRootMismatch(checkpoint.index));
@@ -141,7 +141,7 @@ impl Executor {
                 signatures: payload.as_ref().map_or(&[], |payload| &payload.signatures),
                 is_isolated: self.log.is_offender(author),
             });
-        let results = verify_blocks(&self.chain, &blocks.collect::<Vec<_>>());
+        let results = verify_blocks(&self.epoch, &blocks.collect::<Vec<_>>());
         (0..).zip(results).filter_map(|(index, is_valid)| (!is_valid).then_some(index)).collect()
     }
 
@@ -157,9 +157,9 @@ impl Executor {
         for (&(author, _), payload) in commit.blocks.iter().zip(payloads) {
             if let Some(certificate) = payload.as_mut().and_then(|parsed| parsed.certificate.take())
                 && certificate.index > self.log.certified_index()
-                && !self.log.is_suspended(author, commit.leader_round)
+                && !self.log.is_suspended(&self.epoch, author, commit.leader_round)
             {
-                if self.log.verify_certificate(&self.chain, &certificate, is_replay)? {
+                if self.log.verify_certificate(&self.epoch, &certificate, is_replay)? {
                     self.log.mark_certified(certificate.index);
                     ordered.push(certificate);
                 } else {
@@ -190,7 +190,7 @@ impl Executor {
         output: &mut CommitOutput,
         encode_consensus_state: impl FnOnce() -> Vec<u8>,
     ) {
-        let snapshot_interval = self.chain.parameters().snapshot_interval_checkpoints;
+        let snapshot_interval = self.epoch.parameters().snapshot_interval_checkpoints;
         let mut encode_consensus_state = Some(encode_consensus_state);
         let mut is_snapshot_due = false;
         while self.ledger.read().is_checkpoint_due() {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::RwLock;
 use proofledger_types::{
-    Chain, Checkpoint, CheckpointIndex, CheckpointRecord, ClosedPeriod, CommitIndex, Digest,
+    Checkpoint, CheckpointIndex, CheckpointRecord, ClosedPeriod, CommitIndex, Digest, Epoch,
     MissingSet, ProviderId, Registry, Round, SlotId,
 };
 
@@ -21,7 +21,7 @@ pub type SharedLedger = Arc<RwLock<Ledger>>;
 
 /// The evaluated state of the market.
 pub struct Ledger {
-    pub(crate) chain: Arc<Chain>,
+    pub(crate) epoch: Arc<Epoch>,
     pub(crate) state: State,
     pub(crate) accounts: Accounts,
 }
@@ -50,30 +50,30 @@ pub struct CommitSummary {
 }
 
 impl Ledger {
-    pub(crate) fn new(chain: Arc<Chain>, registry: Arc<Registry>) -> Self {
+    pub(crate) fn new(epoch: Arc<Epoch>, registry: Arc<Registry>) -> Self {
         let market = Market::new(registry);
         let state = State {
-            commit: CommitSummary { digest: chain.id(), ..CommitSummary::default() },
+            commit: CommitSummary { digest: epoch.chain_id(), ..CommitSummary::default() },
             checkpoint_index: 0,
-            next_checkpoint_round: chain.parameters().round_up_to_checkpoint(1),
-            open_period: PeriodState::new(0, chain.id(), 0, &market),
+            next_checkpoint_round: epoch.parameters().round_up_to_checkpoint(1),
+            open_period: PeriodState::new(0, epoch.chain_id(), 0, &market),
             previous_period: None,
             market,
             challenges: ChallengeQueue::default(),
             slasher: Slasher::default(),
         };
-        Self::from_state(chain, state)
+        Self::from_state(epoch, state)
     }
 
     /// Rebuilds the indexes over `state`. Every provider has its registered collateral.
-    pub(crate) fn from_state(chain: Arc<Chain>, state: State) -> Self {
+    pub(crate) fn from_state(epoch: Arc<Epoch>, state: State) -> Self {
         let mut accounts = Accounts::new(&state.market);
         for index in state.open_period.proved.iter_ones() {
             let placement = accounts.get_placement(SlotId(index as u32));
             accounts.mark_proved(placement.expect("a proved slot has an owner"));
         }
         state.challenges.restore_open_counts(&mut accounts);
-        Self { chain, state, accounts }
+        Self { epoch, state, accounts }
     }
 
     /// Applies the `items` of `commit`, then the announcements and slashes that follow from the
@@ -86,13 +86,16 @@ impl Ledger {
         certified_index: CheckpointIndex,
     ) {
         // Every deadline up to the previous leader round has closed; later ones may not have.
-        self.state.challenges.prune_history(self.state.commit.leader_round);
+        self.state.challenges.prune_history(
+            self.state.commit.leader_round,
+            self.epoch.config().challenge_retention_rounds,
+        );
         let &OrderedCommit { index, digest, leader_round, time_ms, .. } = commit;
         self.state.commit = CommitSummary { index, digest, leader_round, time_ms };
         items.for_each(|item| self.apply_item(item));
 
         let response_deadline_round = self.compute_response_deadline();
-        let (parameters, state) = (self.chain.parameters(), &mut self.state);
+        let (parameters, state) = (self.epoch.parameters(), &mut self.state);
         state.challenges.finish_batch(ChallengeBatch {
             seed: digest,
             period: state.open_period.period,
@@ -104,7 +107,7 @@ impl Ledger {
         });
         state.challenges.announce_batches(certified_index, response_deadline_round);
         state.open_period.record_announcement(certified_index, leader_round);
-        state.slasher.slash_misses(&mut self.accounts, certified_index, &self.chain);
+        state.slasher.slash_misses(&mut self.accounts, certified_index, &self.epoch);
     }
 
     fn apply_item(&mut self, item: &Item) {
@@ -125,8 +128,9 @@ impl Ledger {
                 }
             }
             Item::Market { sequence, ref operation } => {
-                if self.state.market.check_operation(&self.accounts, sequence, operation).is_ok() {
-                    self.state.market.apply_operation(&mut self.accounts, operation);
+                let (config, market) = (self.epoch.config(), &mut self.state.market);
+                if market.check_operation(config, &self.accounts, sequence, operation).is_ok() {
+                    market.apply_operation(config, &mut self.accounts, operation);
                 }
             }
         }
@@ -134,7 +138,7 @@ impl Ledger {
 
     /// Returns the deadline of the challenges that the last commit announces.
     pub(crate) fn compute_response_deadline(&self) -> Round {
-        let (parameters, leader_round) = (self.chain.parameters(), self.state.commit.leader_round);
+        let (parameters, leader_round) = (self.epoch.parameters(), self.state.commit.leader_round);
         parameters.round_up_to_checkpoint(leader_round + parameters.response_window_rounds)
     }
 
@@ -145,7 +149,7 @@ impl Ledger {
     /// Passes the deadlines at the next checkpoint round. The returned record lacks its roots and
     /// digests, which the caller computes outside the write lock.
     pub(crate) fn close_checkpoint(&mut self) -> CheckpointRecord {
-        let (parameters, state) = (self.chain.parameters(), &mut self.state);
+        let (parameters, state) = (self.epoch.parameters(), &mut self.state);
         let (index, round) = (state.checkpoint_index + 1, state.next_checkpoint_round);
         state.checkpoint_index = index;
         state.next_checkpoint_round = parameters.round_up_to_checkpoint(round + 1);
@@ -166,7 +170,7 @@ impl Ledger {
 
         let state = &mut self.state;
         let checkpoint = Checkpoint {
-            chain_id: self.chain.id(),
+            chain_id: self.epoch.chain_id(),
             index,
             round,
             commit_index: state.commit.index,
@@ -199,7 +203,7 @@ impl Ledger {
     fn open_next_period(&mut self, closed: ClosedPeriod, missing_slots: &[SlotId]) {
         let State { market, challenges, slasher, commit, checkpoint_index, .. } = &mut self.state;
         if !closed.is_void {
-            market.schedule_evictions(missing_slots, self.chain.parameters().eviction_miss_count);
+            market.schedule_evictions(missing_slots, self.epoch.parameters().eviction_miss_count);
         }
         self.accounts.clear_proofs();
         market.apply_pending_changes(&mut self.accounts);

@@ -22,8 +22,7 @@ mod snapshot;
 mod status_view;
 
 pub use certifier::Certifier;
-pub use challenges::CHALLENGE_RETENTION_ROUNDS;
-pub use checkpoint_log::{Divergence, OFFENDER_ROUNDS};
+pub use checkpoint_log::Divergence;
 pub use checks::ItemCheck;
 pub use executor::{CommitOutput, Executor, OrderedCommit};
 pub use ledger::{Ledger, SharedLedger};

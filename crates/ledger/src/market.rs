@@ -7,18 +7,12 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_types::api::Rejection;
 use proofledger_types::{
-    Amount, CustomerId, CustomerRecord, MarketOperation, ProviderId, ProviderRecord, Registry,
-    SlotContent, SlotId,
+    Amount, CustomerId, CustomerRecord, MarketOperation, ProtocolConfig, ProviderId,
+    ProviderRecord, Registry, SlotContent, SlotId,
 };
 
 use crate::accounts::Accounts;
 use crate::checks::require;
-
-const MAX_PROVIDERS: u32 = 1 << 24;
-const MAX_CUSTOMERS: u32 = 1 << 24;
-const MAX_SLOTS: u32 = 1 << 30;
-/// A resubmission of one of this many latest operations is recognized as applied.
-const RETAINED_OPERATION_COUNT: usize = 1 << 16;
 
 /// An owner for each of some slots. `None` is a released slot.
 pub type SlotOwners = BTreeMap<SlotId, Option<ProviderId>>;
@@ -121,6 +115,7 @@ impl Market {
 
     pub fn check_operation(
         &self,
+        config: &ProtocolConfig,
         accounts: &Accounts,
         sequence: u64,
         operation: &MarketOperation,
@@ -132,11 +127,11 @@ impl Market {
             |slot: SlotId| require(slot.0 < self.count_slots(), Rejection::UnknownSlot);
         match *operation {
             MarketOperation::RegisterProvider { provider, record } => {
-                check_new_identifier(provider.0, self.count_providers(), MAX_PROVIDERS)?;
+                check_new_identifier(provider.0, self.count_providers(), config.max_providers)?;
                 require(record.public_key.is_valid(), Rejection::InvalidPublicKey)
             }
             MarketOperation::RegisterCustomer { customer, record } => {
-                check_new_identifier(customer.0, self.count_customers(), MAX_CUSTOMERS)?;
+                check_new_identifier(customer.0, self.count_customers(), config.max_customers)?;
                 require(record.public_key.is_valid(), Rejection::InvalidPublicKey)
             }
             MarketOperation::AddCollateral { provider, amount } => {
@@ -146,7 +141,7 @@ impl Market {
             }
             MarketOperation::AssignSlot { slot, record } => {
                 get_account(record.provider)?;
-                check_new_identifier(slot.0, self.count_slots(), MAX_SLOTS)
+                check_new_identifier(slot.0, self.count_slots(), config.max_slots)
             }
             MarketOperation::MoveSlot { slot, provider } => {
                 get_account(provider)?;
@@ -157,7 +152,12 @@ impl Market {
     }
 
     /// Applies an `operation` that has passed [`Self::check_operation`].
-    pub fn apply_operation(&mut self, accounts: &mut Accounts, operation: &MarketOperation) {
+    pub fn apply_operation(
+        &mut self,
+        config: &ProtocolConfig,
+        accounts: &mut Accounts,
+        operation: &MarketOperation,
+    ) {
         match *operation {
             MarketOperation::RegisterProvider { record, .. } => {
                 self.added_providers.push(record);
@@ -178,7 +178,7 @@ impl Market {
                 self.pending_owners.insert(slot, None);
             }
         }
-        if self.recent_operations.len() == RETAINED_OPERATION_COUNT {
+        if self.recent_operations.len() == config.retained_operation_count {
             self.recent_operations.pop_front();
         }
         self.recent_operations.push_back(operation.clone());

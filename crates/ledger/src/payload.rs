@@ -69,7 +69,7 @@ pub fn parse_payload<'a>(
         bodies.iter().for_each(|body| ledger.prefetch_slots(body));
         bodies.drain(..).for_each(|body| append_items(ledger, body, &mut items));
     };
-    let header = visit_submissions(payload, ledger.chain.limits(), |body, message, signature| {
+    let header = visit_submissions(payload, ledger.epoch.limits(), |body, message, signature| {
         if !is_replay {
             let public_key = ledger.get_signer_key(&body)?;
             signatures.push(SignedMessage { public_key, message, signature });

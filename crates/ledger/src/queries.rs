@@ -17,7 +17,7 @@ impl Ledger {
             settled_checkpoint_index: state.slasher.settled_index(),
             period: state.open_period.period,
             period_seed: state.open_period.seed,
-            deadline_round: self.chain.parameters().get_deadline_round(state.open_period.period),
+            deadline_round: self.epoch.parameters().get_deadline_round(state.open_period.period),
             owed_count: self.accounts.owed_count(),
             proved_count: self.accounts.proved_count(),
             provider_count: state.market.count_providers(),
@@ -56,7 +56,7 @@ impl Ledger {
         })
     }
 
-    /// Returns a challenge until at least [`crate::CHALLENGE_RETENTION_ROUNDS`] after its deadline.
+    /// Returns a challenge until at least `challenge_retention_rounds` after its deadline.
     pub fn get_challenge(&self, id: ChallengeId) -> Option<ChallengeInfo> {
         let (challenge, batch) = self.state.challenges.get_challenge(id)?;
         Some(ChallengeInfo {

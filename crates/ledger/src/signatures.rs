@@ -1,6 +1,6 @@
 //! Verification of the client signatures of one commit.
 
-use proofledger_types::{Chain, Domain, SignedMessage};
+use proofledger_types::{Domain, Epoch, SignedMessage};
 
 use crate::parallel::map_items;
 
@@ -15,18 +15,18 @@ pub struct BlockSignatures<'a> {
 }
 
 /// Returns, for each of `blocks`, whether all its signatures are valid.
-pub fn verify_blocks(chain: &Chain, blocks: &[BlockSignatures]) -> Vec<bool> {
+pub fn verify_blocks(epoch: &Epoch, blocks: &[BlockSignatures]) -> Vec<bool> {
     let shared_blocks = blocks.iter().filter(|block| !block.is_isolated);
     let are_shared_valid =
-        verify_batches(chain, shared_blocks.flat_map(|block| block.signatures).collect());
+        verify_batches(epoch, shared_blocks.flat_map(|block| block.signatures).collect());
     let verify_block = |block: &BlockSignatures| {
         are_shared_valid && !block.is_isolated
-            || verify_batches(chain, block.signatures.iter().collect())
+            || verify_batches(epoch, block.signatures.iter().collect())
     };
     blocks.iter().map(verify_block).collect()
 }
 
-fn verify_batches(chain: &Chain, mut signatures: Vec<&SignedMessage>) -> bool {
+fn verify_batches(epoch: &Epoch, mut signatures: Vec<&SignedMessage>) -> bool {
     if signatures.is_empty() {
         return true;
     }
@@ -42,7 +42,7 @@ fn verify_batches(chain: &Chain, mut signatures: Vec<&SignedMessage>) -> bool {
     let batches: Vec<_> = signatures.chunks(signatures.len().div_ceil(batch_count)).collect();
     let verify_batch = |batch: &&[&SignedMessage]| {
         let batch: Vec<_> = batch.iter().map(|&&signed| signed).collect();
-        chain.verify_signatures(Domain::Submission, &batch)
+        epoch.identity().verify_signatures(Domain::Submission, &batch)
     };
     !map_items(&batches, batch_count > 1, verify_batch).contains(&false)
 }

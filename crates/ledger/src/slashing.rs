@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_types::{
-    Bitmap, Chain, ChallengeId, CheckpointIndex, MissedChallenge, Period, ProviderId, Slash, SlotId,
+    Bitmap, ChallengeId, CheckpointIndex, Epoch, MissedChallenge, Period, ProviderId, Slash, SlotId,
 };
 
 use crate::accounts::Accounts;
@@ -66,14 +66,14 @@ impl Slasher {
         &mut self,
         accounts: &mut Accounts,
         certified_index: CheckpointIndex,
-        chain: &Chain,
+        epoch: &Epoch,
     ) {
         self.settled_index = certified_index;
         while let Some(misses) = self.pending.front_mut()
             && misses.index <= certified_index
         {
             let checkpoint = misses.index;
-            if self.unreported.len() == chain.limits().slashes_per_checkpoint {
+            if self.unreported.len() == epoch.limits().slashes_per_checkpoint {
                 self.settled_index = checkpoint - 1;
                 return;
             }
@@ -83,7 +83,7 @@ impl Slasher {
             };
             if self.mark_slashed(slot, period) {
                 let account = accounts.edit_account(provider);
-                let amount = chain.parameters().slash_amount.min(account.collateral);
+                let amount = epoch.parameters().slash_amount.min(account.collateral);
                 account.collateral -= amount;
                 let sequence = self.slash_count;
                 let slash =

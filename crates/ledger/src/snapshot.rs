@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use borsh::BorshDeserialize;
 use proofledger_types::{
-    Amount, Chain, Checkpoint, CheckpointIndex, DecodeError, Digest, ProviderId, Registry,
+    Amount, Checkpoint, CheckpointIndex, DecodeError, Digest, Epoch, ProviderId, Registry,
     SnapshotSummary, decode, encode,
 };
 
@@ -58,14 +58,14 @@ pub fn read_consensus_state(snapshot_bytes: &[u8]) -> Option<Vec<u8>> {
 ///
 /// The digest is checked first, so only bytes that an honest validator encoded are decoded.
 pub fn decode_snapshot(
-    chain: Arc<Chain>,
+    epoch: Arc<Epoch>,
     registry: Arc<Registry>,
     checkpoint: &Checkpoint,
     bytes: &[u8],
 ) -> Result<(Ledger, CheckpointLog, Vec<u8>), SnapshotError> {
-    if checkpoint.chain_id != chain.id() {
+    if checkpoint.chain_id != epoch.chain_id() {
         return Err(SnapshotError::WrongChain {
-            expected: chain.id(),
+            expected: epoch.chain_id(),
             actual: checkpoint.chain_id,
         });
     }
@@ -76,7 +76,7 @@ pub fn decode_snapshot(
     let (consensus_state, log, mut state, changed_collateral): (_, _, State, ChangedCollateral) =
         decode(body)?;
     state.market.registry = registry;
-    let mut ledger = Ledger::from_state(chain, state);
+    let mut ledger = Ledger::from_state(epoch, state);
     for (provider, collateral) in changed_collateral {
         ledger.accounts.edit_account(provider).collateral = collateral;
     }

@@ -74,7 +74,7 @@ pub(crate) fn run<E: Extension>(config: &NodeConfig, control_stdin: bool) -> any
         chain: chain.clone(),
         validator: own_index,
         admission: Admission::new(
-            chain.clone(),
+            chain.latest_epoch().clone(),
             own_index,
             identity.keys.signing_key,
             ledger.clone(),
@@ -108,7 +108,7 @@ pub(crate) fn run<E: Extension>(config: &NodeConfig, control_stdin: bool) -> any
         log_commands: Vec::new(),
         archive_commands: Vec::new(),
         peer_metrics,
-        serving_bytes: vec![0; chain.committee().size()],
+        serving_bytes: vec![0; chain.latest_epoch().committee().size()],
         chain,
         sequencer,
         transport,
@@ -126,10 +126,12 @@ pub(crate) fn load_identity(config: &NodeConfig) -> anyhow::Result<Config> {
         Arc::new(files::read_chain(&config.genesis_file).context("cannot use genesis_file")?);
     let seed = files::read_key_file(&config.key_file).context("cannot use key_file")?;
     let keys = ValidatorKeys::from_seed(&seed);
-    let own_index = chain.find_validator(&keys.signing_key.public_key()).with_context(|| {
-        let (key_file, genesis_file) = (config.key_file.display(), config.genesis_file.display());
-        format!("the key in {key_file} belongs to no validator in {genesis_file}")
-    })?;
+    let own_index =
+        chain.latest_epoch().find_validator(&keys.signing_key.public_key()).with_context(|| {
+            let (key_file, genesis_file) =
+                (config.key_file.display(), config.genesis_file.display());
+            format!("the key in {key_file} belongs to no validator in {genesis_file}")
+        })?;
     Ok(Config {
         chain,
         own_index,

@@ -71,7 +71,7 @@ pub fn recover(config: &NodeConfig, mut request: RecoveryRequest) -> Result<Stri
 }
 
 fn build_plan(identity: &Config, excluded: Vec<ValidatorIndex>) -> Result<RecoveryPlan> {
-    let committee = identity.chain.committee();
+    let committee = identity.chain.latest_epoch().committee();
     for &validator in &excluded {
         let is_peer = committee.contains(validator) && validator != identity.own_index;
         ensure!(is_peer, "--exclude {validator} is not the index of another validator");

@@ -89,7 +89,7 @@ impl<E: Extension> SequencerLoop<E> {
                 }
                 Completion::Served(ServedRequest { peer, request, answer, cpu_time }) => {
                     self.serving_bytes[peer.to_usize()] -=
-                        estimate_answer_bytes(self.chain.limits(), request);
+                        estimate_answer_bytes(self.chain.latest_epoch().limits(), request);
                     self.sequencer.charge_served(peer, request, cpu_time);
                     self.transport.send_frame(peer, answer, Duration::ZERO);
                 }
@@ -107,7 +107,10 @@ impl<E: Extension> SequencerLoop<E> {
             match effect {
                 Effect::Send { to, message } => self.send_message([to], &message),
                 Effect::Broadcast(message) => {
-                    self.send_message(self.chain.committee().iter_validators(), &message);
+                    self.send_message(
+                        self.chain.latest_epoch().committee().iter_validators(),
+                        &message,
+                    );
                 }
                 Effect::Log(command) => {
                     self.log_commands.push(command);
@@ -119,7 +122,7 @@ impl<E: Extension> SequencerLoop<E> {
                 Effect::Evaluate(input) => evaluator_inputs.push(input),
                 Effect::Serve { peer, request } => {
                     self.serving_bytes[peer.to_usize()] +=
-                        estimate_answer_bytes(self.chain.limits(), request);
+                        estimate_answer_bytes(self.chain.latest_epoch().limits(), request);
                     self.workers.server.send((peer, request))?;
                 }
                 Effect::Resolve(ticket, outcome) => {
@@ -160,11 +163,12 @@ impl<E: Extension> SequencerLoop<E> {
         let consensus = self.sequencer.get_status();
         let state = self.sequencer.consensus().commit_state();
         let rounds = (consensus.round + 1..).take(PUBLISHED_LEADER_COUNT);
-        let leaders = rounds.map(|round| state.get_first_leader(&self.chain, round)).collect();
+        let leaders =
+            rounds.map(|round| state.get_first_leader(self.chain.latest_epoch(), round)).collect();
         let peers = self.sequencer.get_peer_statuses();
         *self.handle.status.write() = PublishedStatus { consensus, peers, leaders };
         let usages = self.sequencer.iter_peer_usages();
-        for (peer, usage) in self.chain.committee().iter_validators().zip(usages) {
+        for (peer, usage) in self.chain.latest_epoch().committee().iter_validators().zip(usages) {
             self.peer_metrics.update_peer(peer, usage, self.transport.has_duplicate_key(peer));
         }
     }

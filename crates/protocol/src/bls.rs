@@ -2,7 +2,7 @@
 
 use blst::{BLST_ERROR::BLST_SUCCESS, min_sig as backend};
 
-use crate::{Chain, Digest, SignatureMode, ValidatorIndex};
+use crate::{Digest, Epoch, SignatureMode, ValidatorIndex};
 
 const SIGNATURE_TAG: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 const POSSESSION_TAG: &[u8] = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
@@ -66,10 +66,10 @@ impl BlsSignature {
     }
 }
 
-impl Chain {
+impl Epoch {
     /// Signs the result of [`crate::hash_vote`].
     pub fn sign_share(&self, key: &BlsSecretKey, digest: &Digest) -> BlsSignature {
-        match self.parameters().signatures {
+        match self.identity().signature_mode() {
             SignatureMode::Real => {
                 BlsSignature(key.secret.sign(&digest.0, SIGNATURE_TAG, &[]).compress())
             }
@@ -79,7 +79,7 @@ impl Chain {
 
     /// Sums `shares` without verifying them. Returns `None` if there is none or one is no point.
     pub fn aggregate_shares(&self, shares: &[BlsSignature]) -> Option<BlsSignature> {
-        match self.parameters().signatures {
+        match self.identity().signature_mode() {
             SignatureMode::Real => {
                 let points: Vec<_> =
                     shares.iter().map(BlsSignature::decompress).collect::<Option<_>>()?;
@@ -101,16 +101,15 @@ impl Chain {
         digest: &Digest,
         signature: &BlsSignature,
     ) -> bool {
-        match self.parameters().signatures {
+        match self.identity().signature_mode() {
             SignatureMode::Real => signature.decompress().is_some_and(|point| {
                 let keys: Vec<_> = signers.iter().map(|&signer| self.get_bls_key(signer)).collect();
                 point.fast_aggregate_verify(true, &digest.0, SIGNATURE_TAG, &keys) == BLST_SUCCESS
             }),
             SignatureMode::Simulated => {
-                let validators = &self.genesis().validators;
                 let shares: Vec<_> = signers
                     .iter()
-                    .map(|signer| validators[signer.to_usize()].bls_public_key)
+                    .map(|&signer| self.get_member(signer).entry.bls_public_key)
                     .map(|key| key.simulate_share(digest))
                     .collect();
                 self.aggregate_shares(&shares) == Some(*signature)

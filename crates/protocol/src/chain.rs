@@ -1,79 +1,122 @@
-//! A validated genesis: the context of every signature.
+//! What one process knows about a chain: genesis, and the epochs that it has verified since.
 
-use crate::ed25519::build_namespaces;
+use std::sync::Arc;
+
+use append_only_vec::AppendOnlyVec;
+use parking_lot::Mutex;
+
 use crate::{
-    Committee, Digest, Domain, Genesis, GenesisError, LimitError, Limits, Parameters, PublicKey,
-    SignatureMode, ValidatorEntry, ValidatorIndex,
+    AddressBook, Addresses, ChainIdentity, CheckpointIndex, Digest, Epoch, EpochDescriptor,
+    EpochIndex, Genesis, GenesisError, Handover, LimitError, Limits, ValidatorIndex,
+    VerificationError,
 };
 
-/// A validated [`Genesis`] with the values derived from it.
+/// A validated [`Genesis`], an address book and the verified epochs.
 #[derive(Debug)]
 pub struct Chain {
     genesis: Genesis,
-    id: Digest,
-    committee: Committee,
-    limits: Limits,
-    namespaces: [Vec<u8>; 3],
-    /// Empty under [`SignatureMode::Simulated`].
-    bls_keys: Vec<blst::min_sig::PublicKey>,
+    address_book: AddressBook,
+    genesis_epoch: Arc<Epoch>,
+    /// Each later epoch with the handover that leads to it.
+    successors: AppendOnlyVec<(Handover, Arc<Epoch>)>,
+    append_lock: Mutex<()>,
 }
 
 impl Chain {
     /// Validates `genesis`, including every BLS proof of possession.
     pub fn new(genesis: Genesis) -> Result<Self, GenesisError> {
-        genesis.validate()?;
-        let id = Digest::hash_value("proofledger/v1/genesis", &genesis);
-        let validators = genesis.validators.iter();
-        let committee = Committee::new(validators.clone().map(|entry| entry.stake).collect());
-        let bls_keys = validators
-            .filter(|_| genesis.parameters.signatures == SignatureMode::Real)
-            .map(|entry| entry.bls_public_key.decompress().expect("validation checked the key"))
-            .collect();
-        let limits = Limits::default();
-        Ok(Self { id, committee, limits, namespaces: build_namespaces(id), bls_keys, genesis })
+        Self::from_genesis(genesis, Limits::default())
     }
 
     /// Replaces the default limits, for tests. Every validator of the network needs the same.
     pub fn with_limits(self, limits: Limits) -> Result<Self, LimitError> {
-        limits.validate().map(|()| Self { limits, ..self })
+        limits.validate()?;
+        Ok(Self::from_genesis(self.genesis, limits).expect("genesis was validated"))
     }
 
-    pub fn limits(&self) -> &Limits {
-        &self.limits
+    fn from_genesis(genesis: Genesis, limits: Limits) -> Result<Self, GenesisError> {
+        genesis.validate()?;
+        let identity = Arc::new(ChainIdentity::new(&genesis));
+        let epoch = Epoch::new(identity, EpochDescriptor::from_genesis(&genesis), limits)?;
+        Ok(Self::from_epoch(genesis, Arc::new(epoch)))
+    }
+
+    fn from_epoch(genesis: Genesis, genesis_epoch: Arc<Epoch>) -> Self {
+        let address_book = AddressBook::new(&genesis_epoch.descriptor().validators);
+        let (successors, append_lock) = Default::default();
+        Self { genesis, address_book, genesis_epoch, successors, append_lock }
+    }
+
+    /// Returns a copy that knows no handover, like a process that has just read genesis.
+    pub fn clone_at_genesis(&self) -> Self {
+        Self::from_epoch(self.genesis.clone(), self.genesis_epoch.clone())
     }
 
     /// The digest of genesis.
     pub fn id(&self) -> Digest {
-        self.id
+        self.identity().id()
+    }
+
+    pub fn identity(&self) -> &ChainIdentity {
+        self.genesis_epoch.identity()
     }
 
     pub fn genesis(&self) -> &Genesis {
         &self.genesis
     }
 
-    pub fn parameters(&self) -> &Parameters {
-        &self.genesis.parameters
+    pub fn address_book(&self) -> &AddressBook {
+        &self.address_book
     }
 
-    pub fn committee(&self) -> &Committee {
-        &self.committee
+    /// Returns the addresses of `validator`, which is an index in the latest epoch.
+    pub fn get_addresses(&self, validator: ValidatorIndex) -> &Addresses {
+        self.address_book.get_addresses(self.latest_epoch().get_member(validator).id)
     }
 
-    pub fn get_validator(&self, validator: ValidatorIndex) -> Option<&ValidatorEntry> {
-        self.genesis.validators.get(validator.to_usize())
+    pub fn genesis_epoch(&self) -> &Arc<Epoch> {
+        &self.genesis_epoch
     }
 
-    /// Returns the validator that signs blocks with `public_key`.
-    pub fn find_validator(&self, public_key: &PublicKey) -> Option<ValidatorIndex> {
-        let mut entries = self.committee.iter_validators().zip(&self.genesis.validators);
-        entries.find(|(_, entry)| entry.public_key == *public_key).map(|(index, _)| index)
+    /// The last verified epoch. The network may be in a later one.
+    pub fn latest_epoch(&self) -> &Arc<Epoch> {
+        self.find_certifying_epoch(CheckpointIndex::MAX)
     }
 
-    pub(crate) fn get_namespace(&self, domain: Domain) -> &[u8] {
-        &self.namespaces[domain as usize]
+    pub fn iter_epochs(&self) -> impl DoubleEndedIterator<Item = &Arc<Epoch>> {
+        std::iter::once(&self.genesis_epoch).chain(self.successors.iter().map(|(_, epoch)| epoch))
     }
 
-    pub(crate) fn get_bls_key(&self, validator: ValidatorIndex) -> &blst::min_sig::PublicKey {
-        &self.bls_keys[validator.to_usize()]
+    pub fn get_epoch(&self, index: EpochIndex) -> Option<&Arc<Epoch>> {
+        self.iter_epochs().rfind(|epoch| epoch.index() == index)
+    }
+
+    /// Returns the last known epoch that starts at or before `checkpoint`.
+    pub fn find_certifying_epoch(&self, checkpoint: CheckpointIndex) -> &Arc<Epoch> {
+        let has_started = |epoch: &&Arc<Epoch>| epoch.descriptor().first_checkpoint <= checkpoint;
+        self.iter_epochs().rfind(has_started).unwrap_or(&self.genesis_epoch)
+    }
+
+    /// Iterates over the verified handovers. The `i`-th closes epoch `i`.
+    pub fn iter_handovers(&self) -> impl DoubleEndedIterator<Item = &Handover> {
+        self.successors.iter().map(|(handover, _)| handover)
+    }
+
+    /// Verifies `handover` and returns the epoch that it starts. Every earlier epoch must be known.
+    /// A handover to a known epoch costs no signature check.
+    pub fn add_handover(&self, handover: &Handover) -> Result<&Arc<Epoch>, VerificationError> {
+        let _guard = self.append_lock.lock();
+        let Handover { certified, next_epoch } = handover;
+        match self.get_epoch(next_epoch.index) {
+            Some(known) if known.descriptor().compute_digest() == next_epoch.compute_digest() => {
+                Ok(known)
+            }
+            Some(_) => Err(VerificationError::InvalidHandover(certified.checkpoint.index)),
+            None => {
+                let epoch = self.latest_epoch().verify_handover(handover)?;
+                self.successors.push((handover.clone(), Arc::new(epoch)));
+                Ok(self.latest_epoch())
+            }
+        }
     }
 }

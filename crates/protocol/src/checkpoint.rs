@@ -4,7 +4,7 @@ use macro_rules_attribute::apply;
 
 use crate::{
     Bitmap, BlsSecretKey, BlsSignature, Chain, ChallengeId, CheckpointIndex, CommitIndex, Digest,
-    Obligation, Period, Round, Stake, ValidatorIndex,
+    Epoch, EpochIndex, Obligation, Period, ProtocolVersion, Round, Stake, ValidatorIndex,
 };
 
 /// A period whose deadline passed at a checkpoint.
@@ -28,7 +28,7 @@ pub struct SnapshotSummary {
 }
 
 /// What validators sign: a link of the hash chain of verdicts.
-#[apply(wire_type)]
+#[apply(json_type)]
 #[derive(Default)]
 pub struct Checkpoint {
     pub chain_id: Digest,
@@ -67,11 +67,44 @@ pub struct Checkpoint {
     pub provider_root: Digest,
     /// Present at snapshot checkpoints.
     pub snapshot: Option<SnapshotSummary>,
+    /// Absent in protocol version 1, unless the checkpoint closes an epoch.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub extension: Option<CheckpointExtension>,
+}
+
+impl_tagged_encoding!(Checkpoint {
+    chain_id, index, previous_digest, round, commit_index, commit_digest, commit_round,
+    commit_time_ms, period, period_seed, closed_period, challenge_count, closed_challenge_start,
+    closed_challenge_end, missing_proof_count, missed_challenge_count, missing_root, slash_count,
+    slashes_digest, provider_count, provider_root; snapshot, extension
+});
+
+/// The fields of a checkpoint that format version 1 lacks.
+#[apply(wire_type)]
+#[derive(Default)]
+pub struct CheckpointExtension {
+    /// The epoch whose committee certifies the checkpoint.
+    pub epoch: EpochIndex,
+    pub protocol_version: ProtocolVersion,
+    /// The digest of the next `EpochDescriptor`, if this is the last checkpoint of `epoch`.
+    pub next_epoch: Option<Digest>,
 }
 
 impl Checkpoint {
     pub fn compute_digest(&self) -> Digest {
         Digest::hash_value("proofledger/v1/checkpoint", self)
+    }
+
+    pub fn get_epoch(&self) -> EpochIndex {
+        self.extension.as_ref().map_or(EpochIndex(0), |extension| extension.epoch)
+    }
+
+    pub fn get_protocol_version(&self) -> ProtocolVersion {
+        self.extension.as_ref().map_or(1, |extension| extension.protocol_version)
+    }
+
+    pub fn get_next_epoch_digest(&self) -> Option<Digest> {
+        self.extension.as_ref()?.next_epoch
     }
 }
 
@@ -85,15 +118,15 @@ pub struct Vote {
 }
 
 impl Vote {
-    pub fn sign(chain: &Chain, key: &BlsSecretKey, index: CheckpointIndex, digest: Digest) -> Self {
-        Self { index, digest, share: chain.sign_share(key, &hash_vote(chain, index, digest)) }
+    pub fn sign(epoch: &Epoch, key: &BlsSecretKey, index: CheckpointIndex, digest: Digest) -> Self {
+        Self { index, digest, share: epoch.sign_share(key, &hash_vote(epoch, index, digest)) }
     }
 }
 
 /// Returns the message that votes and certificates sign. It binds the index and the chain, so that
 /// a replayed certificate cannot pass for evidence that a validator has diverged.
-pub fn hash_vote(chain: &Chain, index: CheckpointIndex, digest: Digest) -> Digest {
-    Digest::hash_value("proofledger/v1/vote", &(chain.id(), index, digest))
+pub fn hash_vote(epoch: &Epoch, index: CheckpointIndex, digest: Digest) -> Digest {
+    Digest::hash_value("proofledger/v1/vote", &(epoch.chain_id(), index, digest))
 }
 
 /// A quorum's signature over one checkpoint digest. It also covers every earlier checkpoint.
@@ -109,7 +142,7 @@ pub struct Certificate {
 /// The reason why a receipt, certificate, status or verdict is not authentic.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum VerificationError {
-    #[error("validator {0} is not in genesis")]
+    #[error("validator {0} is not in the committee")]
     UnknownValidator(ValidatorIndex),
     #[error("the receipt signature is not valid for validator {0} on this chain")]
     InvalidReceiptSignature(ValidatorIndex),
@@ -129,30 +162,18 @@ pub enum VerificationError {
     NotDecided { index: CheckpointIndex, obligation: Obligation },
     #[error("the verdicts or slashes do not match checkpoint {0}")]
     RecordMismatch(CheckpointIndex),
+    #[error(
+        "the checkpoint is from epoch {actual}, but the known handovers lead to epoch {expected}"
+    )]
+    WrongEpoch { expected: EpochIndex, actual: EpochIndex },
+    #[error("checkpoint {0} does not hand over to the given epoch")]
+    InvalidHandover(CheckpointIndex),
 }
 
 impl Certificate {
     /// Checks that a quorum signed `digest` as checkpoint `index` of `chain`.
     pub fn verify(&self, chain: &Chain) -> Result<(), VerificationError> {
-        let committee = chain.committee();
-        let (expected, actual) = (committee.size().div_ceil(8), self.signers.0.len());
-        if expected != actual {
-            return Err(VerificationError::SignerBitmapLength { expected, actual });
-        }
-        let signers: Vec<_> =
-            self.signers.iter_ones().map(|index| ValidatorIndex(index as u16)).collect();
-        if let Some(&unknown) = signers.iter().find(|&&signer| !committee.contains(signer)) {
-            return Err(VerificationError::UnknownValidator(unknown));
-        }
-        let signed = signers.iter().map(|&signer| committee.get_stake(signer)).sum();
-        if !committee.is_quorum(signed) {
-            return Err(VerificationError::NoQuorum { signed, total: committee.total_stake() });
-        }
-        let message = hash_vote(chain, self.index, self.digest);
-        if !chain.verify_aggregate(&signers, &message, &self.signature) {
-            return Err(VerificationError::InvalidAggregateSignature(self.index));
-        }
-        Ok(())
+        chain.find_certifying_epoch(self.index).verify_certificate(self)
     }
 }
 
@@ -167,21 +188,59 @@ pub struct CertifiedCheckpoint {
 
 impl CertifiedCheckpoint {
     pub fn verify(&self, chain: &Chain) -> Result<(), VerificationError> {
-        let (expected, actual) = (chain.id(), self.checkpoint.chain_id);
+        chain.find_certifying_epoch(self.checkpoint.index).verify_checkpoint(self)
+    }
+}
+
+impl Epoch {
+    /// Checks that a quorum of this epoch signed `certificate`.
+    pub fn verify_certificate(&self, certificate: &Certificate) -> Result<(), VerificationError> {
+        let committee = self.committee();
+        let (expected, actual) = (committee.size().div_ceil(8), certificate.signers.0.len());
+        if expected != actual {
+            return Err(VerificationError::SignerBitmapLength { expected, actual });
+        }
+        let signers: Vec<_> =
+            certificate.signers.iter_ones().map(|index| ValidatorIndex(index as u16)).collect();
+        if let Some(&unknown) = signers.iter().find(|&&signer| !committee.contains(signer)) {
+            return Err(VerificationError::UnknownValidator(unknown));
+        }
+        let signed = signers.iter().map(|&signer| committee.get_stake(signer)).sum();
+        if !committee.is_quorum(signed) {
+            return Err(VerificationError::NoQuorum { signed, total: committee.total_stake() });
+        }
+        let message = hash_vote(self, certificate.index, certificate.digest);
+        if !self.verify_aggregate(&signers, &message, &certificate.signature) {
+            return Err(VerificationError::InvalidAggregateSignature(certificate.index));
+        }
+        Ok(())
+    }
+
+    /// Checks that `certified` is a checkpoint of this epoch.
+    pub fn verify_checkpoint(
+        &self,
+        certified: &CertifiedCheckpoint,
+    ) -> Result<(), VerificationError> {
+        let (expected, actual) = (self.chain_id(), certified.checkpoint.chain_id);
         if expected != actual {
             return Err(VerificationError::WrongChain { expected, actual });
         }
-        let mut last = &self.checkpoint;
-        for successor in &self.successors {
+        let (expected, actual) = (self.index(), certified.checkpoint.get_epoch());
+        if expected != actual {
+            return Err(VerificationError::WrongEpoch { expected, actual });
+        }
+        let mut last = &certified.checkpoint;
+        for successor in &certified.successors {
             if successor.previous_digest != last.compute_digest() {
                 return Err(VerificationError::BrokenHashChain(last.index));
             }
             last = successor;
         }
-        if (self.certificate.index, self.certificate.digest) != (last.index, last.compute_digest())
+        if (certified.certificate.index, certified.certificate.digest)
+            != (last.index, last.compute_digest())
         {
             return Err(VerificationError::BrokenHashChain(last.index));
         }
-        self.certificate.verify(chain)
+        self.verify_certificate(&certified.certificate)
     }
 }

@@ -6,7 +6,7 @@ use commonware_cryptography_curve25519::signing as backend;
 use commonware_parallel::Sequential;
 use curve25519_dalek::edwards::CompressedEdwardsY;
 
-use crate::{Chain, Digest, SignatureMode};
+use crate::{ChainIdentity, Digest, SignatureMode};
 
 /// Smaller batches cost more per signature than single verification.
 const MIN_BATCH_SIZE: usize = 5;
@@ -71,10 +71,10 @@ pub struct SignedMessage<'a> {
     pub signature: Signature,
 }
 
-impl Chain {
+impl ChainIdentity {
     /// Signs `length(namespace) || namespace || message`, where the length is one byte.
     pub fn sign_message(&self, domain: Domain, key: &SigningKey, message: &[u8]) -> Signature {
-        match self.parameters().signatures {
+        match self.signature_mode() {
             SignatureMode::Real => {
                 let signature = key.secret.sign(self.get_namespace(domain), message);
                 Signature(signature.as_ref().try_into().expect("a signature has 64 bytes"))
@@ -86,7 +86,7 @@ impl Chain {
     #[must_use]
     pub fn verify_signature(&self, domain: Domain, signed: &SignedMessage) -> bool {
         let SignedMessage { public_key, message, signature } = signed;
-        match self.parameters().signatures {
+        match self.signature_mode() {
             SignatureMode::Real => to_backend::<backend::VerifyingKey>(&public_key.0).verify(
                 self.get_namespace(domain),
                 message,
@@ -101,8 +101,7 @@ impl Chain {
     /// Returns whether every signature of `batch` is valid. An empty batch is valid.
     #[must_use]
     pub fn verify_signatures(&self, domain: Domain, batch: &[SignedMessage]) -> bool {
-        if batch.len() < MIN_BATCH_SIZE || self.parameters().signatures == SignatureMode::Simulated
-        {
+        if batch.len() < MIN_BATCH_SIZE || self.signature_mode() == SignatureMode::Simulated {
             return batch.iter().all(|signed| self.verify_signature(domain, signed));
         }
         let namespace = self.get_namespace(domain);

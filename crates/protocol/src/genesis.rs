@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use macro_rules_attribute::apply;
 
-use crate::{Amount, BlsPublicKey, BlsSignature, Digest, Period, PublicKey, Round, Stake};
+use crate::{
+    Amount, BlsPublicKey, BlsSignature, Digest, LATEST_PROTOCOL_VERSION, Period, ProtocolVersion,
+    PublicKey, Round, Stake,
+};
 
-/// The protocol version in which a new network starts. Every version from 1 on is supported.
-pub const GENESIS_VERSION: u32 = 2;
 /// The largest committee.
 pub const MAX_VALIDATORS: usize = 256;
 
@@ -147,7 +148,8 @@ pub struct ValidatorEntry {
 #[apply(wire_type)]
 #[serde(deny_unknown_fields)]
 pub struct Genesis {
-    pub version: u32,
+    /// The protocol version of epoch 0.
+    pub version: ProtocolVersion,
     pub name: String,
     pub parameters: Parameters,
     pub validators: Vec<ValidatorEntry>,
@@ -160,7 +162,9 @@ pub struct Genesis {
 /// A genesis document that cannot found a chain.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum GenesisError {
-    #[error("genesis has format version {0}, but this build reads versions 1 to {GENESIS_VERSION}")]
+    #[error(
+        "genesis has format version {0}, but this build reads versions 1 to {LATEST_PROTOCOL_VERSION}"
+    )]
     UnsupportedVersion(u32),
     #[error("{name} is {value}, but must be from {} to {}", range.start(), range.end())]
     OutOfRange { name: &'static str, value: u64, range: RangeInclusive<u64> },
@@ -172,39 +176,41 @@ pub enum GenesisError {
 
 impl Genesis {
     pub(crate) fn validate(&self) -> Result<(), GenesisError> {
-        if !(1..=GENESIS_VERSION).contains(&self.version) {
+        if !(1..=LATEST_PROTOCOL_VERSION).contains(&self.version) {
             return Err(GenesisError::UnsupportedVersion(self.version));
         }
-        self.parameters.validate()?;
-        check_range(
-            "the validator count",
-            self.validators.len() as u64,
-            1..=MAX_VALIDATORS as u64,
-        )?;
         if !self.market_public_key.is_valid() {
             return Err(GenesisError::InvalidMarketKey);
         }
-        let mut seen_keys = HashSet::new();
-        for (index, entry) in self.validators.iter().enumerate() {
-            let keys: [&[u8]; 3] =
-                [&entry.public_key.0, &entry.transport_public_key.0, &entry.bls_public_key.0];
-            let cause = if !(1..=1 << 53).contains(&entry.stake) {
-                "has a stake outside the range from 1 to 2^53"
-            } else if !keys.into_iter().all(|key| seen_keys.insert(key)) {
-                "repeats a public key"
-            } else if !entry.public_key.is_valid() || !entry.transport_public_key.is_valid() {
-                "has an invalid Ed25519 key"
-            } else if self.parameters.signatures == SignatureMode::Real
-                && !entry.bls_public_key.verify_possession(&entry.bls_proof_of_possession)
-            {
-                "has an invalid BLS key or proof of possession"
-            } else {
-                continue;
-            };
-            return Err(GenesisError::InvalidValidator { index, name: entry.name.clone(), cause });
-        }
         Ok(())
     }
+}
+
+pub(crate) fn validate_validators<'a>(
+    entries: impl ExactSizeIterator<Item = &'a ValidatorEntry>,
+    signature_mode: SignatureMode,
+) -> Result<(), GenesisError> {
+    check_range("the validator count", entries.len() as u64, 1..=MAX_VALIDATORS as u64)?;
+    let mut seen_keys = HashSet::new();
+    for (index, entry) in entries.enumerate() {
+        let keys: [&[u8]; 3] =
+            [&entry.public_key.0, &entry.transport_public_key.0, &entry.bls_public_key.0];
+        let cause = if !(1..=1 << 53).contains(&entry.stake) {
+            "has a stake outside the range from 1 to 2^53"
+        } else if !keys.into_iter().all(|key| seen_keys.insert(key)) {
+            "repeats a public key"
+        } else if !entry.public_key.is_valid() || !entry.transport_public_key.is_valid() {
+            "has an invalid Ed25519 key"
+        } else if signature_mode == SignatureMode::Real
+            && !entry.bls_public_key.verify_possession(&entry.bls_proof_of_possession)
+        {
+            "has an invalid BLS key or proof of possession"
+        } else {
+            continue;
+        };
+        return Err(GenesisError::InvalidValidator { index, name: entry.name.clone(), cause });
+    }
+    Ok(())
 }
 
 fn check_range(

@@ -46,7 +46,17 @@ macro_rules! identifier_type {
 }
 
 identifier_type!(
-    /// The position of a validator in genesis.
+    /// An epoch. Genesis defines epoch 0.
+    EpochIndex,
+    u32
+);
+identifier_type!(
+    /// A validator, in every epoch. Those of genesis are numbered in its order.
+    ValidatorId,
+    u16
+);
+identifier_type!(
+    /// The position of a validator in the committee of one epoch.
     ValidatorIndex,
     u16
 );

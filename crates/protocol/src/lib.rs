@@ -6,15 +6,19 @@
 #[macro_use]
 mod encoding;
 
+mod address_book;
 mod bitmap;
 mod bls;
 mod chain;
 mod checkpoint;
 mod committee;
+mod config;
 mod digest;
 mod ed25519;
+mod epoch;
 mod evidence;
 mod genesis;
+mod identity;
 mod ids;
 mod keys;
 mod limits;
@@ -25,16 +29,20 @@ mod status;
 mod submission;
 mod verdict;
 
+pub use address_book::*;
 pub use bitmap::Bitmap;
 pub use bls::{BlsPublicKey, BlsSecretKey, BlsSignature};
 pub use chain::Chain;
 pub use checkpoint::*;
 pub use committee::{Committee, StakeTally};
+pub use config::*;
 pub use digest::Digest;
 pub use ed25519::{Domain, PublicKey, Signature, SignedMessage, SigningKey};
 pub use encoding::{DecodeError, decode, encode};
+pub use epoch::*;
 pub use evidence::*;
 pub use genesis::*;
+pub use identity::ChainIdentity;
 pub use ids::*;
 pub use keys::{SecretSeed, ValidatorKeys};
 pub use limits::{LimitError, Limits, MAX_CHECKPOINT_BYTES, MAX_SUBMIT_BYTES, MAX_SUBMIT_ITEMS};

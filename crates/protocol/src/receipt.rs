@@ -3,7 +3,7 @@
 use macro_rules_attribute::apply;
 
 use crate::{
-    Chain, ChallengeId, Domain, Period, Signature, SignedMessage, SigningKey, SlotId,
+    Chain, ChallengeId, Domain, Epoch, Period, Signature, SignedMessage, SigningKey, SlotId,
     ValidatorIndex, VerificationError, encode,
 };
 
@@ -41,24 +41,28 @@ pub struct Receipt {
 
 impl Receipt {
     pub fn sign(
-        chain: &Chain,
+        epoch: &Epoch,
         validator: ValidatorIndex,
         key: &SigningKey,
         obligations: Vec<Obligation>,
     ) -> Self {
-        let signature =
-            chain.sign_message(Domain::Receipt, key, &encode(&(validator, &obligations)));
+        let signature = epoch.identity().sign_message(
+            Domain::Receipt,
+            key,
+            &encode(&(validator, &obligations)),
+        );
         Self { validator, obligations, signature }
     }
 
     pub fn verify(&self, chain: &Chain) -> Result<(), VerificationError> {
         let entry = chain
+            .latest_epoch()
             .get_validator(self.validator)
             .ok_or(VerificationError::UnknownValidator(self.validator))?;
         let message = &encode(&(self.validator, &self.obligations));
         let signed =
             SignedMessage { public_key: entry.public_key, message, signature: self.signature };
-        if !chain.verify_signature(Domain::Receipt, &signed) {
+        if !chain.identity().verify_signature(Domain::Receipt, &signed) {
             return Err(VerificationError::InvalidReceiptSignature(self.validator));
         }
         Ok(())

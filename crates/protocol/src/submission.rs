@@ -3,8 +3,9 @@
 use macro_rules_attribute::apply;
 
 use crate::{
-    Amount, Chain, ChallengeId, CustomerId, CustomerRecord, Domain, Evidence, Obligation, Period,
-    ProviderId, ProviderRecord, Round, Signature, SigningKey, SlotId, SlotRecord, encode,
+    Amount, Chain, ChainIdentity, ChallengeId, CustomerId, CustomerRecord, Domain, Evidence,
+    Obligation, Period, ProviderId, ProviderRecord, Round, Signature, SigningKey, SlotId,
+    SlotRecord, encode,
 };
 
 /// The most proofs under one signature.
@@ -64,8 +65,13 @@ impl SubmissionBody {
     }
 
     pub fn sign(self, chain: &Chain, key: &SigningKey) -> Submission {
-        let signature = chain.sign_message(Domain::Submission, key, &encode(&self));
-        Submission { body: self, signature }
+        chain.identity().sign_submission(self, key)
+    }
+}
+
+impl ChainIdentity {
+    pub fn sign_submission(&self, body: SubmissionBody, key: &SigningKey) -> Submission {
+        Submission { signature: self.sign_message(Domain::Submission, key, &encode(&body)), body }
     }
 }
 

@@ -62,7 +62,8 @@ impl<'a> AccountMonitor<'a> {
 
     /// Queries the validators in turn, and only when the session's status shows a reason to.
     pub async fn monitor_account(mut self, session: &ProviderSession) -> Infallible {
-        let validators: Vec<_> = self.client.chain().committee().iter_validators().collect();
+        let validators: Vec<_> =
+            self.client.chain().latest_epoch().committee().iter_validators().collect();
         let mut query_count = self.reported.provider.to_usize();
         let mut checked: Option<SessionProgress> = None;
         loop {
@@ -114,8 +115,11 @@ impl<'a> AccountMonitor<'a> {
         if collateral < previous {
             warn!("collateral fell by {}, from {previous} to {collateral}", previous - collateral);
         }
-        let risk =
-            describe_collateral_risk(self.client.chain().parameters(), collateral, owed_count);
+        let risk = describe_collateral_risk(
+            self.client.chain().latest_epoch().parameters(),
+            collateral,
+            owed_count,
+        );
         self.metrics.collateral_low.set(risk.is_some().into());
         if let Some(risk) = risk.filter(|risk| self.log_limit.admit_line(risk)) {
             warn!("{risk}");
@@ -123,7 +127,8 @@ impl<'a> AccountMonitor<'a> {
     }
 
     fn report_challenges(&self, checkpoint: &Checkpoint, status: &ProviderStatus) {
-        let (parameters, round) = (self.client.chain().parameters(), checkpoint.commit_round);
+        let (parameters, round) =
+            (self.client.chain().latest_epoch().parameters(), checkpoint.commit_round);
         let mut at_risk = status
             .open_challenges
             .iter()
@@ -187,7 +192,7 @@ impl<'a> AccountMonitor<'a> {
         if !evicted.is_empty() {
             error!(
                 "evicted after {} consecutive missing proofs: slots {}; only the marketplace can assign them again",
-                client.chain().parameters().eviction_miss_count,
+                client.chain().latest_epoch().parameters().eviction_miss_count,
                 format_slots(evicted.iter())
             );
         }

@@ -84,7 +84,7 @@ pub async fn run_agent(
     check_slot_directories(slot_directories.clone()).await?;
     let _lock = lock_state_directory(&state_directory)
         .with_context(|| format!("cannot use the state directory {}", state_directory.display()))?;
-    let (parameters, metrics) = (client.chain().parameters(), Metrics::default());
+    let (parameters, metrics) = (client.chain().latest_epoch().parameters(), Metrics::default());
     let files = SlotFiles::new(parameters, &state_directory, metrics.clone());
     let roots = slot_directories.iter().map(std::path::absolute).collect::<Result<_, _>>()?;
     let prover = Prover::new(files, roots, raise_descriptor_limit()?);

@@ -49,7 +49,7 @@ pub async fn monitor_session(
 pub async fn monitor_chain(client: &Client, metrics: &Metrics) -> Infallible {
     let (expected, log_limit) = (client.chain().id(), LogLimit::default());
     loop {
-        for validator in client.chain().committee().iter_validators() {
+        for validator in client.chain().latest_epoch().committee().iter_validators() {
             tokio::time::sleep(CHAIN_CHECK_INTERVAL).await;
             if metrics.status_stale.get() == 0 {
                 metrics.wrong_chain.set(0);

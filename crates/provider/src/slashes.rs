@@ -67,7 +67,7 @@ impl SlashHistory {
         period: Period,
         owed_slots: &[OwedSlot],
     ) -> Result<Vec<SlotId>, ClientError> {
-        let miss_count = client.chain().parameters().eviction_miss_count;
+        let miss_count = client.chain().latest_epoch().parameters().eviction_miss_count;
         let is_owed = |slot| owed_slots.binary_search_by_key(&slot, |owed| owed.slot).is_ok();
         let has_ended = |&(last, length): &(Slash, u32)| {
             (1..=length).contains(&miss_count) && last.period < period && !is_owed(last.slot)

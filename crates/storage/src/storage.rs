@@ -40,7 +40,8 @@ impl Storage {
             return Err(StorageError::AlreadyInitialized(directory.to_owned()));
         };
         let log = Log::open(Arc::new(locked), 0)?;
-        let mut appender = Appender::open(Arc::new(log), chain.parameters().gc_depth)?;
+        let mut appender =
+            Appender::open(Arc::new(log), chain.latest_epoch().parameters().gc_depth)?;
         appender.set_signing_floor(Some(0))?;
         appender.sync_records()
     }
@@ -52,7 +53,7 @@ impl Storage {
         validator: ValidatorIndex,
         max_log_bytes: u64,
     ) -> Result<(Arc<Self>, LogWriter)> {
-        let gc_depth = chain.parameters().gc_depth;
+        let gc_depth = chain.latest_epoch().parameters().gc_depth;
         let directory = Arc::new(Directory::open(directory, chain.id(), validator)?.0);
         let snapshots = Snapshots::open(directory.clone())?;
         let log = Arc::new(Log::open(directory.clone(), max_log_bytes)?);

@@ -36,8 +36,8 @@ pub(crate) struct Resolver {
 
 impl Resolver {
     pub fn new(chain: &Chain, resolve_name: ResolveName, waker: Arc<Waker>) -> Self {
-        let entries = (chain.genesis().validators.iter())
-            .map(|validator| validator.peer_address.clone())
+        let entries = (chain.latest_epoch().committee().iter_validators())
+            .map(|validator| chain.get_addresses(validator).peer_address.clone())
             .map(|name| Entry { name, addresses: Vec::new(), is_resolving: false })
             .collect();
         let (sender, results) = mpsc::channel();

@@ -84,10 +84,9 @@ impl CommitteeVerifier {
     fn find_validator(&self, der: &CertificateDer) -> Result<ValidatorIndex, Error> {
         let key =
             der.strip_prefix(PUBLIC_KEY_PREFIX).and_then(|key| key.try_into().ok()).map(PublicKey);
-        let mut validators = self.chain.genesis().validators.iter();
-        let index = validators.position(|entry| Some(entry.transport_public_key) == key);
-        index
-            .map(|index| ValidatorIndex(index as u16))
+        self.chain
+            .latest_epoch()
+            .find_member(|member| Some(member.entry.transport_public_key) == key)
             .ok_or_else(|| Error::General("the peer's transport key is not in genesis".into()))
     }
 }

@@ -138,7 +138,7 @@ impl Transport {
         let waker = Arc::new(Waker::new(poll.registry(), WAKER)?);
         let mut listener = TcpListener::bind(config.listen_address)?;
         poll.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
-        let validator_count = config.chain.committee().size();
+        let validator_count = config.chain.latest_epoch().committee().size();
         let first_dial_at = Instant::now() + FIRST_PROBE_TIMEOUT;
         let mut peers = vec![Peer::new(first_dial_at); validator_count];
         peers[config.own_index.to_usize()].next_dial_at = Instant::now();

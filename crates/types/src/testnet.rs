@@ -1,9 +1,9 @@
 //! Reproducible keys and genesis for test networks. Anyone who knows the seed has every secret.
 
 use crate::{
-    Amount, CustomerId, CustomerRecord, Digest, GENESIS_VERSION, Genesis, Parameters, ProviderId,
-    ProviderRecord, Registry, SecretSeed, SlotContent, SlotId, SlotRecord, Stake, ValidatorIndex,
-    ValidatorKeys,
+    Amount, CustomerId, CustomerRecord, Digest, Genesis, LATEST_PROTOCOL_VERSION, Parameters,
+    ProviderId, ProviderRecord, Registry, SecretSeed, SlotContent, SlotId, SlotRecord, Stake,
+    ValidatorIndex, ValidatorKeys,
 };
 
 /// The collateral that each provider of a test network starts with.
@@ -77,7 +77,7 @@ impl TestnetSeed {
                 .build_entry(format!("validator-{index}"), stake)
         });
         Genesis {
-            version: GENESIS_VERSION,
+            version: LATEST_PROTOCOL_VERSION,
             name: format!("testnet-{}", self.0),
             parameters,
             validators: validators.collect(),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use proofledger_ledger::{ItemCheck, Ledger, SharedLedger};
 use proofledger_types::api::{ItemResult, Rejection, SubmitRequest, SubmitResponse};
 use proofledger_types::{
-    Chain, Domain, Receipt, SignedMessage, SigningKey, Submission, SubmissionBody, ValidatorIndex,
+    Domain, Epoch, Receipt, SignedMessage, SigningKey, Submission, SubmissionBody, ValidatorIndex,
     encode,
 };
 
@@ -14,7 +14,7 @@ use crate::mempool::{Batch, BatchOutcome, Priority};
 /// The client-facing part of a validator. It is cheap to clone and may run on any thread.
 #[derive(Clone)]
 pub struct Admission {
-    chain: Arc<Chain>,
+    epoch: Arc<Epoch>,
     own_index: ValidatorIndex,
     signing_key: Arc<SigningKey>,
     ledger: SharedLedger,
@@ -38,12 +38,12 @@ fn reject(reason: Rejection) -> ItemResult {
 
 impl Admission {
     pub fn new(
-        chain: Arc<Chain>,
+        epoch: Arc<Epoch>,
         own_index: ValidatorIndex,
         signing_key: SigningKey,
         ledger: SharedLedger,
     ) -> Self {
-        Self { chain, own_index, signing_key: Arc::new(signing_key), ledger }
+        Self { epoch, own_index, signing_key: Arc::new(signing_key), ledger }
     }
 
     /// Checks each item against the evaluated state. The host passes each of the (at most three)
@@ -132,7 +132,7 @@ impl Admission {
         }
         drop(ledger);
         let receipt = (!obligations.is_empty())
-            .then(|| Receipt::sign(&self.chain, self.own_index, &self.signing_key, obligations));
+            .then(|| Receipt::sign(&self.epoch, self.own_index, &self.signing_key, obligations));
         SubmitResponse { results, receipt }
     }
 
@@ -182,9 +182,10 @@ impl Admission {
             .collect();
         drop(ledger);
         let batch: Vec<_> = messages.iter().flatten().copied().collect();
-        let are_all_valid = self.chain.verify_signatures(Domain::Submission, &batch);
-        let is_valid =
-            |signed| are_all_valid || self.chain.verify_signature(Domain::Submission, signed);
+        let are_all_valid = self.epoch.identity().verify_signatures(Domain::Submission, &batch);
+        let is_valid = |signed| {
+            are_all_valid || self.epoch.identity().verify_signature(Domain::Submission, signed)
+        };
         messages
             .iter()
             .map(|message| match message {

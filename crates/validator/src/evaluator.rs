@@ -7,8 +7,8 @@ use proofledger_consensus::{Commit, CommitState};
 use proofledger_ledger::{Certifier, Executor, OrderedCommit, SharedLedger, StatusView};
 use proofledger_types::api::{CertificateTiming, ChallengeInfo};
 use proofledger_types::{
-    BlsSecretKey, Certificate, CertifiedCheckpoint, Chain, Checkpoint, CheckpointIndex,
-    CommitIndex, Registry, Round, ValidatorIndex, Vote, decode, encode,
+    BlsSecretKey, Certificate, CertifiedCheckpoint, Checkpoint, CheckpointIndex, CommitIndex,
+    Epoch, Registry, Round, ValidatorIndex, Vote, decode, encode,
 };
 
 use crate::{ArchiveCommand, FatalError, Snapshot};
@@ -84,7 +84,7 @@ struct Unsettled {
 }
 
 pub struct Evaluator {
-    chain: Arc<Chain>,
+    epoch: Arc<Epoch>,
     bls_key: BlsSecretKey,
     executor: Executor,
     certifier: Certifier,
@@ -95,15 +95,15 @@ pub struct Evaluator {
 }
 
 impl Evaluator {
-    pub fn new(chain: Arc<Chain>, registry: Arc<Registry>, bls_key: BlsSecretKey) -> Self {
+    pub fn new(epoch: Arc<Epoch>, registry: Arc<Registry>, bls_key: BlsSecretKey) -> Self {
         Self {
             bls_key,
-            executor: Executor::new(chain.clone(), registry),
-            certifier: Certifier::new(chain.clone()),
-            commit_state: CommitState::new(&chain),
+            executor: Executor::new(epoch.clone(), registry),
+            certifier: Certifier::new(epoch.clone()),
+            commit_state: CommitState::new(&epoch),
             unsettled: VecDeque::new(),
             effects: Vec::new(),
-            chain,
+            epoch,
         }
     }
 
@@ -144,7 +144,7 @@ impl Evaluator {
         commit: &Commit,
         source: &CommitSource,
     ) -> Result<(), FatalError> {
-        self.commit_state.apply_commit(&self.chain, commit);
+        self.commit_state.apply_commit(&self.epoch, commit);
         let state = &self.commit_state;
         let (closed_round, known_ignored) = match source {
             CommitSource::Decided { closed_round } => (*closed_round, None),
@@ -205,7 +205,7 @@ impl Evaluator {
 
     fn vote_for_checkpoint(&mut self, checkpoint: &Checkpoint, closed_round: Round) {
         let vote =
-            Vote::sign(&self.chain, &self.bls_key, checkpoint.index, checkpoint.compute_digest());
+            Vote::sign(&self.epoch, &self.bls_key, checkpoint.index, checkpoint.compute_digest());
         self.certifier.add_checkpoint(vote.index, vote.digest);
         self.send_report(EvaluatorReport::Voted { vote, checkpoint_round: checkpoint.round });
         let checkpoint = checkpoint.clone();

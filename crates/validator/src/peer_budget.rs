@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use proofledger_types::{Chain, Round, ValidatorIndex};
+use proofledger_types::{Epoch, Round, ValidatorIndex};
 use tracing::warn;
 
 use crate::PeerMessage;
@@ -27,7 +27,7 @@ const LOG_INTERVAL: Duration = Duration::from_secs(10);
 const MIN_LOGGED_TIME: Duration = Duration::from_secs(1);
 
 pub(crate) struct PeerBudgets {
-    chain: Arc<Chain>,
+    epoch: Arc<Epoch>,
     /// The limit of each balance.
     capacity: Cost,
     accounts: Vec<Account>,
@@ -39,18 +39,18 @@ pub(crate) struct PeerBudgets {
 }
 
 impl PeerBudgets {
-    pub fn new(chain: Arc<Chain>, now: Duration) -> Self {
-        let capacity = 1000 * chain.limits().peer_burst_us as Cost;
+    pub fn new(epoch: Arc<Epoch>, now: Duration) -> Self {
+        let capacity = 1000 * epoch.limits().peer_burst_us as Cost;
         let account =
             Account { message_balance: capacity, answer_balance: capacity, ..Account::default() };
         Self {
             capacity,
-            accounts: vec![account; chain.committee().size()],
+            accounts: vec![account; epoch.committee().size()],
             backlogged: BTreeSet::new(),
             refilled_at: now,
             refilled_round: 0,
             next_log_at: now + LOG_INTERVAL,
-            chain,
+            epoch,
         }
     }
 
@@ -81,7 +81,7 @@ impl PeerBudgets {
         if !account.is_throttled() {
             return self.charge_message(peer, message, byte_count);
         }
-        let max_bytes = self.chain.limits().peer_deferred_bytes;
+        let max_bytes = self.epoch.limits().peer_deferred_bytes;
         account.usage.dropped_count +=
             account.deferred.push_message(message, byte_count, max_bytes);
         None
@@ -99,7 +99,7 @@ impl PeerBudgets {
             return Some(message);
         }
         let account = &mut self.accounts[peer.to_usize()];
-        let max_bytes = self.chain.limits().peer_request_bytes;
+        let max_bytes = self.epoch.limits().peer_request_bytes;
         account.usage.dropped_count +=
             account.requests.push_message(message, byte_count, max_bytes);
         self.backlogged.insert(peer);
@@ -119,7 +119,7 @@ impl PeerBudgets {
         let account = &mut self.accounts[index];
         if account.answer_balance > 0
             && account.unsent_bytes + account.new_answer_bytes
-                < self.chain.limits().peer_unsent_bytes
+                < self.epoch.limits().peer_unsent_bytes
             && let Some((request, _)) = account.requests.pop_message()
         {
             return Some(request);
@@ -171,12 +171,12 @@ impl PeerBudgets {
         if elapsed < REFILL_INTERVAL {
             return;
         }
-        let (limits, capacity) = (self.chain.limits(), self.capacity);
+        let (limits, capacity) = (self.epoch.limits(), self.capacity);
         let compute_credit =
             |us_per_second: usize| elapsed.as_micros() as Cost * us_per_second as Cost / 1000;
         let round_count = round.saturating_sub(self.refilled_round).min(u32::MAX.into()) as Cost;
         let guaranteed_credit = compute_credit(limits.peer_us_per_second)
-            + round_count * cost::estimate_round(&self.chain);
+            + round_count * cost::estimate_round(&self.epoch);
         (self.refilled_at, self.refilled_round) = (now, round);
         for account in &mut self.accounts {
             if account.is_throttled() || account.answer_balance <= 0 && !account.requests.is_empty()

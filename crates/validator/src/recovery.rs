@@ -10,7 +10,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_consensus::{Block, BlockRef, Consensus, get_securing_distance};
 use proofledger_types::api::RecoveryWait;
-use proofledger_types::{Chain, Committee, Round, Stake, ValidatorIndex};
+use proofledger_types::{Committee, Epoch, Round, Stake, ValidatorIndex};
 use tracing::{info, warn};
 
 use crate::replication::get_promise_horizon;
@@ -28,7 +28,7 @@ pub struct RecoveryPlan {
 }
 
 pub(crate) struct Recovery {
-    chain: Arc<Chain>,
+    epoch: Arc<Epoch>,
     own_index: ValidatorIndex,
     disk_state: DiskState,
     plan: Option<RecoveryPlan>,
@@ -47,14 +47,14 @@ pub(crate) struct Recovery {
 
 /// Returns for how many rounds after an own block later ones must keep its promises to forward,
 /// and descend from it for the sake of secured blocks.
-fn get_horizon(chain: &Chain) -> Round {
-    get_promise_horizon(chain).max(get_securing_distance(chain))
+fn get_horizon(epoch: &Epoch) -> Round {
+    get_promise_horizon(epoch).max(get_securing_distance(epoch))
 }
 
 impl Recovery {
     /// `signing_floor` is the stored one.
     pub fn new(
-        chain: Arc<Chain>,
+        epoch: Arc<Epoch>,
         own_index: ValidatorIndex,
         consensus: &Consensus,
         signing_floor: Option<Round>,
@@ -69,10 +69,10 @@ impl Recovery {
         let signing_floor = signing_floor.filter(|_| plan.is_none());
         // Own blocks below the horizon may have been pruned, and bind no later block.
         let pruned_round =
-            consensus.commit_state().leader_round().saturating_sub(get_horizon(&chain));
+            consensus.commit_state().leader_round().saturating_sub(get_horizon(&epoch));
         let logged_round = consensus.own_round().max(pruned_round);
         Self {
-            chain,
+            epoch,
             own_index,
             disk_state: if is_disk_lost { DiskState::Lost } else { DiskState::Unconfirmed },
             plan,
@@ -131,7 +131,7 @@ impl Recovery {
     }
 
     pub fn record_proposal(&mut self, proposal: BlockRef) {
-        let horizon = get_horizon(&self.chain);
+        let horizon = get_horizon(&self.epoch);
         self.proposals.retain(|earlier| earlier.round + horizon >= proposal.round);
         self.proposals.push_back(proposal);
     }
@@ -141,9 +141,9 @@ impl Recovery {
         let proposed_round = self.proposals.back().map_or(0, |proposal| proposal.round);
         block.author() == self.own_index
             && block.round() > self.known_round
-            && block.round() >= proposed_round.saturating_sub(get_horizon(&self.chain))
+            && block.round() >= proposed_round.saturating_sub(get_horizon(&self.epoch))
             && !self.proposals.contains(&block.reference())
-            && block.verify(&self.chain).is_ok()
+            && block.verify(&self.epoch).is_ok()
     }
 
     /// Notes an own block that this process did not sign. Returns true when it is the first
@@ -198,7 +198,7 @@ impl Recovery {
         consensus: &Consensus,
         is_connected: &[bool],
     ) -> Result<Round, RecoveryWait> {
-        if self.chain.committee().is_quorum(self.sum_stake(DiskState::Confirmed))
+        if self.epoch.committee().is_quorum(self.sum_stake(DiskState::Confirmed))
             && self.plan.take().is_some()
         {
             info!("a quorum is running, so the recovery plan is not needed");
@@ -207,7 +207,7 @@ impl Recovery {
         let signed_round = self.bound_signed_round()?;
         let quorum_at = *self.quorum_at.get_or_insert(now);
         if self.disk_state == DiskState::Lost {
-            let round = signed_round.saturating_add(get_horizon(&self.chain));
+            let round = signed_round.saturating_add(get_horizon(&self.epoch));
             let has_passed = consensus.highest_round() > round;
             return has_passed.then_some(round).ok_or(RecoveryWait::NetworkProgress { round });
         }
@@ -230,7 +230,7 @@ impl Recovery {
     /// A round r block takes a quorum of round r - 1 blocks, so in every quorum of answers a correct
     /// validator reports at least r - 1. Taking the lowest quorum discards inflated reports.
     fn bound_signed_round(&self) -> Result<Round, RecoveryWait> {
-        let committee = self.chain.committee();
+        let committee = self.epoch.committee();
         let informed = self.iter_reports().filter(|&(_, state, _)| state != DiskState::Lost);
         let mut rounds: Vec<_> = informed.map(|(validator, _, round)| (round, validator)).collect();
         if let Some(round) = committee.find_threshold(&mut rounds, Committee::is_quorum) {
@@ -248,7 +248,7 @@ impl Recovery {
     /// Returns a peer whose answer is worth a delay: a connected one, or any if the validators that
     /// have answered may all have started from backups.
     fn find_expected_peer(&self, is_connected: &[bool]) -> Option<ValidatorIndex> {
-        let committee = self.chain.committee();
+        let committee = self.epoch.committee();
         let is_network_running = committee.exceeds_one_third(self.sum_stake(DiskState::Confirmed));
         self.iter_unanswered().find(|&peer| !is_network_running || is_connected[peer.to_usize()])
     }
@@ -268,7 +268,7 @@ impl Recovery {
             return Err(RecoveryWait::NewerState { validator, commit_index });
         }
         // Consensus proposes nothing within the securing distance of an unaccepted own block.
-        let expired_round = state.leader_round().saturating_sub(get_securing_distance(&self.chain));
+        let expired_round = state.leader_round().saturating_sub(get_securing_distance(&self.epoch));
         let held_round = consensus.get_accepted_round(self.own_index).max(expired_round);
         match self.known_round {
             round if round > held_round => Err(RecoveryWait::History { round }),
@@ -277,7 +277,7 @@ impl Recovery {
     }
 
     fn iter_unanswered(&self) -> impl Iterator<Item = ValidatorIndex> {
-        let validators = self.chain.committee().iter_validators();
+        let validators = self.epoch.committee().iter_validators();
         validators.filter(|peer| self.needs_answer(*peer) && !self.answers.contains_key(peer))
     }
 
@@ -290,6 +290,6 @@ impl Recovery {
 
     fn sum_stake(&self, disk_state: DiskState) -> Stake {
         let matching = self.iter_reports().filter(|&(_, state, _)| state == disk_state);
-        matching.map(|(validator, ..)| self.chain.committee().get_stake(validator)).sum()
+        matching.map(|(validator, ..)| self.epoch.committee().get_stake(validator)).sum()
     }
 }

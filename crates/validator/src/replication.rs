@@ -15,7 +15,7 @@ mod witness;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use proofledger_types::{Chain, Digest, Round};
+use proofledger_types::{Digest, Epoch, Round};
 
 pub(crate) use plan::Planner;
 pub(crate) use replicator::Replicator;
@@ -24,14 +24,9 @@ pub(crate) use witness::Witness;
 /// A witness refuses a fragment that is labelled more than this far above its DAG.
 const MAX_ROUNDS_AHEAD: Round = 4;
 
-/// Returns the number of rounds from a fragment's label to the block that must forward it.
-pub(crate) fn get_forward_distance(chain: &Chain) -> Round {
-    (chain.parameters().gc_depth - 1).min(16)
-}
-
 /// Returns how far above its DAG a witness can have made promises.
-pub(crate) fn get_promise_horizon(chain: &Chain) -> Round {
-    MAX_ROUNDS_AHEAD + get_forward_distance(chain)
+pub(crate) fn get_promise_horizon(epoch: &Epoch) -> Round {
+    MAX_ROUNDS_AHEAD + epoch.config().promise_rounds
 }
 
 /// A position in the submissions of the author's first block from `round` on.

@@ -15,7 +15,7 @@ use std::time::Duration;
 use proofledger_consensus::{Block, BlockEnvelope, Consensus, Event};
 use proofledger_ledger::split_payload;
 use proofledger_types::api::{NodePhase, Rejection};
-use proofledger_types::{Chain, Limits, Round, ValidatorIndex};
+use proofledger_types::{Epoch, Limits, Round, ValidatorIndex};
 use tracing::{debug, warn};
 
 use crate::backlog::{EvaluationBacklog, LogBacklog};
@@ -58,7 +58,7 @@ pub enum Effect<Ticket> {
 
 /// The ordering part of a validator. Every `now` is monotonic time.
 pub struct Sequencer<Ticket> {
-    chain: Arc<Chain>,
+    epoch: Arc<Epoch>,
     own_index: ValidatorIndex,
     consensus: Consensus,
     budgets: PeerBudgets,
@@ -95,25 +95,26 @@ impl<Ticket> Sequencer<Ticket> {
         now: Duration,
     ) -> StoreResult<Self> {
         let synchronizer = Synchronizer::new(&config, store.read_history_gaps()?, now);
-        let Config { chain, own_index, keys, leader_timeout, receipt_target, .. } = config;
+        let epoch = config.chain.latest_epoch().clone();
+        let Config { own_index, keys, leader_timeout, receipt_target, .. } = config;
         let state = evaluator.commit_state().clone();
         let leader_round = state.leader_round();
         let certified_round =
             (replay.outbox.get_oldest_uncertified_round().unwrap_or(leader_round))
-                .saturating_sub(chain.parameters().checkpoint_interval_rounds);
+                .saturating_sub(epoch.parameters().checkpoint_interval_rounds);
         let blocks =
-            store.read_blocks(Consensus::get_restore_round(&chain, &state, certified_round))?;
+            store.read_blocks(Consensus::get_restore_round(&epoch, &state, certified_round))?;
         let new_votes =
-            blocks.iter().flat_map(|logged| extract_votes(&logged.block, chain.limits())).collect();
+            blocks.iter().flat_map(|logged| extract_votes(&logged.block, epoch.limits())).collect();
         let signing_key = keys.signing_key;
         let admission = Admission::new(
-            chain.clone(),
+            epoch.clone(),
             own_index,
             signing_key.clone(),
             evaluator.ledger().clone(),
         );
         let consensus_config = proofledger_consensus::Config {
-            chain: chain.clone(),
+            epoch: epoch.clone(),
             own_index,
             signing_key,
             leader_timeout,
@@ -121,14 +122,14 @@ impl<Ticket> Sequencer<Ticket> {
         let consensus = Consensus::new(consensus_config, state, blocks, now);
         let (signing_floor, plan) = (store.read_signing_floor()?, store.read_recovery_plan()?);
         let recovery =
-            Recovery::new(chain.clone(), own_index, &consensus, signing_floor, plan, now);
-        let witness = Witness::restore(chain.clone(), admission, &consensus, store)?;
+            Recovery::new(epoch.clone(), own_index, &consensus, signing_floor, plan, now);
+        let witness = Witness::restore(epoch.clone(), admission, &consensus, store)?;
         let mut sequencer = Self {
             own_index,
             consensus,
-            budgets: PeerBudgets::new(chain.clone(), now),
-            mempool: Mempool::new(chain.committee(), *chain.limits()),
-            planner: Planner::new(chain.committee(), own_index, receipt_target),
+            budgets: PeerBudgets::new(epoch.clone(), now),
+            mempool: Mempool::new(epoch.committee(), *epoch.limits()),
+            planner: Planner::new(epoch.committee(), own_index, receipt_target),
             replicator: Replicator::default(),
             replication_paused_until: now,
             witness,
@@ -141,7 +142,7 @@ impl<Ticket> Sequencer<Ticket> {
             is_archive_busy: false,
             new_votes,
             leader_round,
-            is_connected: chain
+            is_connected: epoch
                 .committee()
                 .iter_validators()
                 .map(|peer| peer == own_index)
@@ -151,7 +152,7 @@ impl<Ticket> Sequencer<Ticket> {
             next_query_at: now,
             next_refresh_at: now,
             effects: VecDeque::new(),
-            chain,
+            epoch,
         };
         for summary in replay.new_summaries {
             sequencer.append_summary(summary);
@@ -228,7 +229,7 @@ impl<Ticket> Sequencer<Ticket> {
             self.propose_block(now, unix_time_ms, round);
         }
         self.send_fragments(now, now);
-        if self.log.get_sync_time(self.chain.limits()).is_some_and(|sync_time| now >= sync_time) {
+        if self.log.get_sync_time(self.epoch.limits()).is_some_and(|sync_time| now >= sync_time) {
             self.start_sync(now, false);
         }
         if is_tick || has_recovered {
@@ -250,7 +251,7 @@ impl<Ticket> Sequencer<Ticket> {
             self.budgets.get_next_timeout(),
             self.pacing.get_next_timeout(now),
             self.replicator.next_send_at(),
-            self.log.get_sync_time(self.chain.limits()),
+            self.log.get_sync_time(self.epoch.limits()),
         ]
         .into_iter()
         .flatten()
@@ -292,7 +293,7 @@ impl<Ticket> Sequencer<Ticket> {
                 }
             }
         }
-        self.pacing.observe_round(now, self.consensus.highest_round(), self.chain.parameters());
+        self.pacing.observe_round(now, self.consensus.highest_round(), self.epoch.parameters());
     }
 
     fn propose_block(&mut self, now: Duration, unix_time_ms: u64, round: Round) {
@@ -312,7 +313,7 @@ impl<Ticket> Sequencer<Ticket> {
     }
 
     fn append_block(&mut self, envelope: BlockEnvelope) {
-        self.new_votes.extend(extract_votes(&envelope.block, self.chain.limits()));
+        self.new_votes.extend(extract_votes(&envelope.block, self.epoch.limits()));
         self.log.add_bytes(envelope.block.encoded_len());
         self.effects.push_back(Effect::Log(LogCommand::AppendBlock(envelope)));
     }
@@ -323,7 +324,7 @@ impl<Ticket> Sequencer<Ticket> {
 
     /// Returns whether consensus messages are being dropped.
     pub fn is_backlog_full(&self) -> bool {
-        self.count_backlog_bytes() > self.chain.limits().backlog_bytes
+        self.count_backlog_bytes() > self.epoch.limits().backlog_bytes
     }
 
     fn resolve_tickets(

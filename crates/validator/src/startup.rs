@@ -44,7 +44,8 @@ pub fn restore<Ticket>(
     now: Duration,
     mut handle_effect: impl FnMut(EvaluatorEffect) -> StoreResult<()>,
 ) -> Result<(Sequencer<Ticket>, Evaluator), FatalError> {
-    let mut evaluator = Evaluator::new(config.chain.clone(), registry, config.keys.bls_key.clone());
+    let mut evaluator =
+        Evaluator::new(config.chain.genesis_epoch().clone(), registry, config.keys.bls_key.clone());
     let mut replay = Replay::default();
     let mut evaluate_input = |evaluator: &mut Evaluator, input| {
         let mut ignored = Vec::new();
@@ -54,7 +55,7 @@ pub fn restore<Ticket>(
                     ignored = ignored_blocks;
                 }
                 EvaluatorEffect::Report(report) => {
-                    replay.outbox.handle_report(report, config.chain.limits())
+                    replay.outbox.handle_report(report, config.chain.genesis_epoch().limits())
                 }
                 effect => handle_effect(effect)?,
             }

@@ -14,7 +14,7 @@ use std::time::Duration;
 use borsh::BorshDeserialize;
 use proofledger_consensus::{Commit, CommitState};
 use proofledger_types::{
-    Chain, Checkpoint, CheckpointIndex, CommitIndex, Committee, Limits, ValidatorIndex,
+    Checkpoint, CheckpointIndex, CommitIndex, Committee, Epoch, Limits, ValidatorIndex,
 };
 use tracing::{debug, info};
 
@@ -77,7 +77,7 @@ struct PeerClaims {
 }
 
 pub(crate) struct Synchronizer {
-    chain: Arc<Chain>,
+    epoch: Arc<Epoch>,
     snapshot_threshold_commits: u64,
     claims: Vec<PeerClaims>,
     /// The highest values that more than 1/3 of stake claims, so at least one honest validator.
@@ -99,15 +99,16 @@ pub(crate) struct Synchronizer {
 
 impl Synchronizer {
     pub fn new(config: &Config, gaps: Vec<HistoryGap>, now: Duration) -> Self {
-        let (validator_count, limits) = (config.chain.committee().size(), *config.chain.limits());
+        let (validator_count, limits) =
+            (config.chain.latest_epoch().committee().size(), *config.chain.latest_epoch().limits());
         Self {
-            chain: config.chain.clone(),
+            epoch: config.chain.latest_epoch().clone(),
             snapshot_threshold_commits: config.snapshot_threshold_commits,
             claims: vec![PeerClaims::default(); validator_count],
             network: PeerClaims::default(),
             round_trips: RoundTrips::new(validator_count),
             downloader: Downloader::new(validator_count, limits.blob_chunk_bytes),
-            commits: CommitFetch::new(config.chain.clone()),
+            commits: CommitFetch::new(config.chain.latest_epoch().clone()),
             snapshot: SnapshotFetch::default(),
             backfill: Backfill::new(limits, gaps),
             progress: (0, now),
@@ -156,11 +157,11 @@ impl Synchronizer {
         let outcome = match blob {
             BlobId::Commits { .. } => self.commits.handle_blob(blob, &bytes),
             BlobId::SnapshotCheckpoint => {
-                self.snapshot.handle_checkpoint(&self.chain, &bytes, self.progress.0)
+                self.snapshot.handle_checkpoint(&self.epoch, &bytes, self.progress.0)
             }
             BlobId::Snapshot(_) => self.snapshot.handle_state(bytes),
             BlobId::Checkpoints { .. } | BlobId::Records { .. } => {
-                self.backfill.handle_blob(&self.chain, blob, &bytes)
+                self.backfill.handle_blob(&self.epoch, blob, &bytes)
             }
         };
         if outcome.is_none() {
@@ -176,7 +177,7 @@ impl Synchronizer {
             last_commit_index: self.find_backed_claim(|claims| claims.last_commit_index),
             snapshot_commit_index: self.find_backed_claim(|claims| claims.snapshot_commit_index),
         };
-        if let Some(round_trip) = self.round_trips.record_answer(now, self.chain.committee(), peer)
+        if let Some(round_trip) = self.round_trips.record_answer(now, self.epoch.committee(), peer)
         {
             self.downloader.set_initial_latency(peer, round_trip);
         }
@@ -185,7 +186,7 @@ impl Synchronizer {
 
     /// Returns the highest value that more than 1/3 of stake claims to have reached.
     fn find_backed_claim(&self, get_value: impl Fn(&PeerClaims) -> CommitIndex) -> CommitIndex {
-        let committee = self.chain.committee();
+        let committee = self.epoch.committee();
         let values = self.claims.iter().map(get_value).map(Reverse);
         let mut values: Vec<_> = values.zip(committee.iter_validators()).collect();
         committee.find_threshold(&mut values, Committee::exceeds_one_third).unwrap_or_default().0
@@ -224,8 +225,8 @@ impl Synchronizer {
                 "catching up"
             );
         }
-        let link = Link::new(self.round_trips.network(), self.chain.limits());
-        let stall_timeout = STALL_TIMEOUT + 4 * self.chain.parameters().min_round_interval();
+        let link = Link::new(self.round_trips.network(), self.epoch.limits());
+        let stall_timeout = STALL_TIMEOUT + 4 * self.epoch.parameters().min_round_interval();
         let is_stalled =
             now >= self.progress.1 + stall_timeout && !self.commits.has_downloaded_commit();
         if is_stalled {
@@ -269,7 +270,7 @@ impl Synchronizer {
                 self.last_probe = (start, now);
                 for _ in 0..link.get_probe_depth() {
                     self.request_inventories(now, self.last_probe.0, &mut requests);
-                    self.last_probe.0 += self.chain.limits().catch_up_items as u64;
+                    self.last_probe.0 += self.epoch.limits().catch_up_items as u64;
                 }
             }
             // No commit has index 0, so this only measures the round trip and refreshes the claims.

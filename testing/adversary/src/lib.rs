@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use proofledger_consensus::{Block, BlockEnvelope, Message};
-use proofledger_types::{BlsSignature, Chain, Digest, Round, ValidatorIndex, ValidatorKeys, Vote};
+use proofledger_types::{BlsSignature, Digest, Epoch, Round, ValidatorIndex, ValidatorKeys, Vote};
 use proofledger_validator::PeerMessage;
 
 /// The behaviors that are switched on.
@@ -22,7 +22,7 @@ pub struct Behaviors {
 }
 
 pub struct Adversary {
-    chain: Arc<Chain>,
+    epoch: Arc<Epoch>,
     own_index: ValidatorIndex,
     keys: ValidatorKeys,
     pub behaviors: Behaviors,
@@ -31,8 +31,8 @@ pub struct Adversary {
 }
 
 impl Adversary {
-    pub fn new(chain: Arc<Chain>, own_index: ValidatorIndex, keys: ValidatorKeys) -> Self {
-        Self { chain, own_index, keys, behaviors: Behaviors::default(), twin: None }
+    pub fn new(epoch: Arc<Epoch>, own_index: ValidatorIndex, keys: ValidatorKeys) -> Self {
+        Self { epoch, own_index, keys, behaviors: Behaviors::default(), twin: None }
     }
 
     /// Returns what to send to `peer` instead of `message`, and after what extra delay.
@@ -59,7 +59,7 @@ impl Adversary {
             if round % 3 == 0 {
                 return None;
             }
-            delay = 3 * self.chain.parameters().min_round_interval();
+            delay = 3 * self.epoch.parameters().min_round_interval();
         }
         Some((PeerMessage::Consensus(Message::Block(envelope)), delay))
     }
@@ -68,7 +68,7 @@ impl Adversary {
     pub fn rewrite_vote(&self, vote: &mut Vote) {
         if self.behaviors.bad_votes {
             let wrong_digest = Digest::hash_bytes(&vote.digest.0);
-            let wrong_vote = Vote::sign(&self.chain, &self.keys.bls_key, vote.index, wrong_digest);
+            let wrong_vote = Vote::sign(&self.epoch, &self.keys.bls_key, vote.index, wrong_digest);
             match (vote.index + u64::from(self.own_index.0)) % 3 {
                 0 => *vote = wrong_vote,
                 1 => vote.share = wrong_vote.share,
@@ -79,7 +79,7 @@ impl Adversary {
 
     /// Splits the committee into halves of about equal stake, differently every four rounds.
     fn is_in_second_half(&self, peer: ValidatorIndex, round: Round) -> bool {
-        let committee = self.chain.committee();
+        let committee = self.epoch.committee();
         let total = u128::from(committee.total_stake());
         let earlier = committee.iter_validators().take(peer.to_usize());
         let start: u128 = earlier.map(|validator| u128::from(committee.get_stake(validator))).sum();
@@ -93,7 +93,7 @@ impl Adversary {
             let mut header = block.header().clone();
             header.timestamp_ms ^= 1;
             Arc::new(Block::sign_header(
-                &self.chain,
+                &self.epoch,
                 &self.keys.signing_key,
                 header,
                 block.payload().clone(),

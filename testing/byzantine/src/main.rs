@@ -35,7 +35,7 @@ impl Byzantine {
 impl Extension for Byzantine {
     fn new(config: &Config) -> Self {
         Self(Mutex::new(Adversary::new(
-            config.chain.clone(),
+            config.chain.genesis_epoch().clone(),
             config.own_index,
             config.keys.clone(),
         )))

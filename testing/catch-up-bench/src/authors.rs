@@ -91,11 +91,19 @@ impl Authors {
     }
 
     fn sign_blocks(&mut self, round: Round, payloads: Vec<Vec<u8>>) -> Vec<Arc<Block>> {
-        let timestamp_ms = round * self.chain.parameters().min_round_interval_ms;
+        let timestamp_ms = round * self.chain.genesis_epoch().parameters().min_round_interval_ms;
         let parents: Vec<_> = self.last_blocks.iter().map(|block| block.reference()).collect();
         let blocks = self.validator_keys.iter().zip(payloads).map(|((author, keys), payload)| {
             let (key, payload) = (&keys.signing_key, payload.into());
-            Arc::new(Block::sign(&self.chain, key, *author, round, timestamp_ms, &parents, payload))
+            Arc::new(Block::sign(
+                self.chain.genesis_epoch(),
+                key,
+                *author,
+                round,
+                timestamp_ms,
+                &parents,
+                payload,
+            ))
         });
         self.last_blocks = blocks.collect();
         self.last_blocks.clone()
@@ -107,8 +115,9 @@ impl Authors {
         feedback: &Feedback,
         bodies: impl Iterator<Item = &'a SubmissionBody>,
     ) -> Vec<u8> {
-        let sign_vote =
-            |vote: &Vote| Vote::sign(&self.chain, &keys.bls_key, vote.index, vote.digest);
+        let sign_vote = |vote: &Vote| {
+            Vote::sign(self.chain.genesis_epoch(), &keys.bls_key, vote.index, vote.digest)
+        };
         let votes = feedback.votes.iter().map(sign_vote).collect();
         let mut payload =
             encode(&PayloadHeader { votes, certificate: feedback.certificate.clone() });

@@ -67,14 +67,15 @@ fn generate_history(
 ) -> Result<GeneratedHistory> {
     let keys = derive_keys(ABSENT_VALIDATOR);
     let config = Config {
-        chain: chain.clone(),
+        epoch: chain.genesis_epoch().clone(),
         own_index: ABSENT_VALIDATOR,
         signing_key: keys.signing_key,
         leader_timeout: DEFAULT_LEADER_TIMEOUT,
     };
-    let mut consensus = Consensus::new(config, CommitState::new(chain), Vec::new(), Duration::ZERO);
+    let mut consensus =
+        Consensus::new(config, CommitState::new(chain.genesis_epoch()), Vec::new(), Duration::ZERO);
     let mut authors = Authors::new(scenario, chain.clone(), registry.clone());
-    let evaluator = Evaluator::new(chain.clone(), registry.clone(), keys.bls_key);
+    let evaluator = Evaluator::new(chain.genesis_epoch().clone(), registry.clone(), keys.bls_key);
     let mut recorder = Recorder { evaluator, storage, log_writer, feedback: Feedback::default() };
 
     let (mut blocks, mut events) = (Vec::new(), Vec::new());

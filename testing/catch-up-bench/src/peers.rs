@@ -61,7 +61,8 @@ impl Peers {
 
     fn answer_message(&self, bytes: &[u8]) -> Result<Option<PeerMessage>> {
         let PeerMessage::SyncRequest(request) = decode(bytes)? else { return Ok(None) };
-        let mut reply = serve_request(&*self.storage, request, self.chain.limits())?;
+        let mut reply =
+            serve_request(&*self.storage, request, self.chain.genesis_epoch().limits())?;
         if let PeerMessage::SyncResponse(SyncResponse::Inventory(inventory)) = &mut reply
             && !self.offers_snapshot.load(Ordering::Relaxed)
         {

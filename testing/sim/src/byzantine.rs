@@ -33,7 +33,7 @@ impl Attacker {
             attacks: Vec::new(),
             witness: FalseWitness::default(),
             forger: BlockForger::new(chain.clone(), keys.clone()),
-            adversary: Adversary::new(chain, validator, keys),
+            adversary: Adversary::new(chain.genesis_epoch().clone(), validator, keys),
         }
     }
 

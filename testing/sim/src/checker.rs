@@ -44,8 +44,11 @@ pub struct Checker<'a> {
 
 impl<'a> Checker<'a> {
     pub fn new(schedule: &'a Schedule, chain: Arc<Chain>, registry: &Registry) -> Self {
-        let is_honest =
-            chain.committee().iter_validators().map(|validator| schedule.is_honest(validator));
+        let is_honest = chain
+            .genesis_epoch()
+            .committee()
+            .iter_validators()
+            .map(|validator| schedule.is_honest(validator));
         Self {
             schedule,
             commit_digests: BTreeMap::new(),
@@ -83,7 +86,7 @@ impl<'a> Checker<'a> {
         );
         if self.schedule.is_honest(validator) {
             self.lag.record_commit(
-                self.chain.committee(),
+                self.chain.genesis_epoch().committee(),
                 validator,
                 index,
                 self.blocks.get_round(),
@@ -154,9 +157,13 @@ impl<'a> Checker<'a> {
         self.penalties.check_slashes(
             &record,
             self.ledger.announcements.bound_announced_index(Round::MAX),
-            self.chain.limits().slashes_per_checkpoint,
+            self.chain.genesis_epoch().limits().slashes_per_checkpoint,
         )?;
-        self.penalties.add_misses(&record, uncounted, self.chain.parameters().slash_amount)?;
+        self.penalties.add_misses(
+            &record,
+            uncounted,
+            self.chain.genesis_epoch().parameters().slash_amount,
+        )?;
         self.report.counters.add(Counter::VoidPeriods, is_void.into());
         self.report.counters.add(Counter::Slashes, record.slashes.len() as u64);
         let record = Arc::new(record);

@@ -106,7 +106,7 @@ impl Clients {
             proofs.extend(evidence.map(|evidence| SlotProof { slot, evidence }));
         }
         if !proofs.is_empty() {
-            let deadline_round = self.chain.parameters().get_deadline_round(period);
+            let deadline_round = self.chain.genesis_epoch().parameters().get_deadline_round(period);
             let body = SubmissionBody::Proofs { provider, period, proofs };
             self.plan_obligation(body, deadline_round, status_bits);
         }
@@ -157,7 +157,7 @@ impl Clients {
         // A second attempt would hide a broken receipt for the first.
         let (round, attempt_count) = match self.random.random_bool(self.load.late_probability) {
             true => ((deadline_round + 1).saturating_sub(offset), 1),
-            false => (self.round + offset, self.chain.committee().size() + 1),
+            false => (self.round + offset, self.chain.genesis_epoch().committee().size() + 1),
         };
         self.add_task(round, body, attempt_count, status_bits);
     }
@@ -187,7 +187,9 @@ impl Clients {
     }
 
     fn draw_validator(&mut self) -> ValidatorIndex {
-        ValidatorIndex(self.random.random_range(0..self.chain.committee().size() as u16))
+        ValidatorIndex(
+            self.random.random_range(0..self.chain.genesis_epoch().committee().size() as u16),
+        )
     }
 
     /// Returns the requests to send during `round`. `get_view` gives a validator's certified view.
@@ -210,7 +212,8 @@ impl Clients {
             }
             self.append_submission(&mut requests, task.target, task.submission.clone());
             task.attempt_count -= 1;
-            task.target.0 = (task.target.0 + 1) % self.chain.committee().size() as u16;
+            task.target.0 =
+                (task.target.0 + 1) % self.chain.genesis_epoch().committee().size() as u16;
             if task.attempt_count > 0 {
                 self.tasks.entry(round + RETRY_ROUNDS).or_default().push(task);
             }
@@ -235,9 +238,9 @@ impl Clients {
             let submissions = request.submissions.iter().chain([&submission]);
             *validator == target
                 && submissions.clone().map(|each| each.body.count_items()).sum::<usize>()
-                    <= self.chain.limits().submit_items
+                    <= self.chain.genesis_epoch().limits().submit_items
                 && submissions.map(|each| encode(each).len()).sum::<usize>()
-                    <= self.chain.limits().submit_bytes
+                    <= self.chain.genesis_epoch().limits().submit_bytes
         });
         match joinable.filter(|_| self.random.random()) {
             Some((_, request)) => request.submissions.push(submission),
@@ -252,7 +255,7 @@ impl Clients {
     }
 
     fn plan_challenges(&mut self, ledger: &ReferenceLedger) {
-        let lifetime_rounds = self.chain.parameters().challenge_lifetime_rounds;
+        let lifetime_rounds = self.chain.genesis_epoch().parameters().challenge_lifetime_rounds;
         for _ in 0..self.load.challenges_per_round {
             let body = SubmissionBody::Challenge {
                 customer: CUSTOMER,

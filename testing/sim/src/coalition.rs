@@ -68,7 +68,7 @@ impl Coalition {
             true => moves::build_filler(&chain, seed, &mut random),
             false => Vec::new(),
         };
-        let validators = chain.committee().iter_validators();
+        let validators = chain.genesis_epoch().committee().iter_validators();
         Self {
             recipients: validators.filter(|validator| !members.contains(validator)).collect(),
             connections: BTreeSet::new(),
@@ -146,7 +146,8 @@ impl Coalition {
         }
         let is_led_by_member = |age: &usize| {
             let round = self.round.saturating_sub(*age as Round);
-            self.members.contains(&state.commit_state().get_first_leader(&self.chain, round))
+            self.members
+                .contains(&state.commit_state().get_first_leader(self.chain.genesis_epoch(), round))
         };
         let audiences = &self.strategy.audiences[(0..3).find(is_led_by_member).unwrap_or(3)];
         let audience = choose_item(audiences, &mut self.random);
@@ -228,7 +229,7 @@ impl Coalition {
     }
 
     fn list_audience(&mut self, audience: Audience) -> Vec<ValidatorIndex> {
-        let committee = self.chain.committee();
+        let committee = self.chain.genesis_epoch().committee();
         let member_stake = StakeTally::from_validators(committee, self.members.clone()).stake();
         let (mut recipients, mut stake) = (self.recipients.clone(), 0);
         recipients.retain(|&recipient| {

@@ -102,7 +102,7 @@ impl SdkClient {
             providers: providers.collect(),
             now: START_TIME,
             budget: HedgeBudget::default(),
-            monitor: Monitor::new(view.chain.committee().size()),
+            monitor: Monitor::new(view.chain.genesis_epoch().committee().size()),
             owed_lists: BTreeMap::new(),
             planned_proofs: BTreeSet::new(),
             calls: BTreeMap::new(),
@@ -122,7 +122,7 @@ impl SdkClient {
     /// Plans the proofs of the period that `ledger` has just opened. Half start in the last round
     /// that is punctual.
     pub fn plan_proofs(&mut self, ledger: &ReferenceLedger) {
-        let parameters = self.view.chain.parameters();
+        let parameters = self.view.chain.genesis_epoch().parameters();
         let deadline_round = parameters.get_deadline_round(ledger.period);
         for provider in (0..self.load.provider_count).map(ProviderId) {
             let owed = ledger.iter_owed_slots().filter(|&(_, owner)| owner == provider);
@@ -240,8 +240,8 @@ impl SdkClient {
                     Obligation::Proof { period, .. } => Some(period),
                     Obligation::Response { .. } => None,
                 };
-                let max_count =
-                    MAX_PROOFS_PER_SUBMISSION.min(self.view.chain.limits().submit_items);
+                let max_count = MAX_PROOFS_PER_SUBMISSION
+                    .min(self.view.chain.genesis_epoch().limits().submit_items);
                 jobs.chunk_by(|first, second| {
                     get_period(first).is_some_and(|period| get_period(second) == Some(period))
                 })

@@ -93,7 +93,8 @@ impl<'a> Simulation<'a> {
         let (chain, registry) = schedule.build_chain();
         let chain = Arc::new(chain);
         let mut random = Random::seed_from_u64(schedule.seed);
-        let host_ids = chain.committee().iter_validators().flat_map(HostId::list_instances);
+        let host_ids =
+            chain.genesis_epoch().committee().iter_validators().flat_map(HostId::list_instances);
         Self {
             schedule,
             now: Duration::ZERO,
@@ -125,7 +126,7 @@ impl<'a> Simulation<'a> {
             self.now = time;
             info_span!("at", ?time).in_scope(|| self.handle_event(event))?;
         }
-        for validator in self.chain.committee().iter_validators() {
+        for validator in self.chain.genesis_epoch().committee().iter_validators() {
             self.stop_process(validator.into())?;
         }
         let Checker { mut report, lag, blocks, .. } = self.checker;
@@ -173,7 +174,7 @@ impl<'a> Simulation<'a> {
             self.clients.take_requests(round, &self.checker.ledger, get_view)
         {
             self.schedule_within(
-                self.chain.parameters().min_round_interval(),
+                self.chain.genesis_epoch().parameters().min_round_interval(),
                 Event::Submit(validator, request),
             );
         }

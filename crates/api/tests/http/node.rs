@@ -90,7 +90,7 @@ impl TestNode {
         let slot_providers = (0..SLOT_COUNT).map(|slot| ProviderId(slot % PROVIDER_COUNT));
         let registry = SEED.build_registry(PROVIDER_COUNT, 1, slot_providers);
         let chain = Arc::new(Chain::new(SEED.build_genesis(parameters, &[5], &registry)).unwrap());
-        let executor = Executor::new(chain.clone(), Arc::new(registry));
+        let executor = Executor::new(chain.genesis_epoch().clone(), Arc::new(registry));
         let ledger = executor.ledger().clone();
         let directory = tempfile::tempdir().unwrap();
         let history = Arc::new(History::open(&directory.path().join("history")).unwrap());
@@ -106,7 +106,7 @@ impl TestNode {
             chain: chain.clone(),
             validator: VALIDATOR,
             admission: Admission::new(
-                chain.clone(),
+                chain.genesis_epoch().clone(),
                 VALIDATOR,
                 derive_keys().signing_key,
                 ledger.clone(),
@@ -225,7 +225,7 @@ impl TestNode {
 
     fn sign_certificate(&self, checkpoint: &Checkpoint) -> Certificate {
         let (index, digest) = (checkpoint.index, checkpoint.compute_digest());
-        let vote = Vote::sign(&self.chain, &derive_keys().bls_key, index, digest);
+        let vote = Vote::sign(self.chain.genesis_epoch(), &derive_keys().bls_key, index, digest);
         Certificate { index, digest, signers: Bitmap(vec![1]), signature: vote.share }
     }
 

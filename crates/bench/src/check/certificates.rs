@@ -110,7 +110,7 @@ pub(super) fn check_certificate_lags(
         earliest_round = certified_rounds.chain(earliest_round).min();
         let Some(certified_round) = earliest_round else { continue };
         let closed_round = timings
-            .and_then(|timings| find_closed_round(chain.committee(), timings))
+            .and_then(|timings| find_closed_round(chain.latest_epoch().committee(), timings))
             .unwrap_or(commit_round);
         let lag = CertificateLag {
             from_deadline: certified_round.saturating_sub(round),

@@ -105,8 +105,10 @@ impl Fixture {
                     (SlotId(FIRST_CHALLENGED_SLOT + challenge.0 as u32), Some(challenge))
                 }
             };
-            let (provider, amount) =
-                (self.scenario.market.get_provider(slot), self.chain.parameters().slash_amount);
+            let (provider, amount) = (
+                self.scenario.market.get_provider(slot),
+                self.chain.genesis_epoch().parameters().slash_amount,
+            );
             Slash { sequence, slot, period: 0, provider, amount, challenge, checkpoint: 1 }
         };
         obligations.iter().zip(0..).map(build_slash).collect()
@@ -193,9 +195,9 @@ impl Fixture {
             let keys = ValidatorKeys::from_seed(
                 &self.scenario.seed.derive_validator_seed(ValidatorIndex(signer)),
             );
-            Vote::sign(&self.chain, &keys.bls_key, index, digest).share
+            Vote::sign(self.chain.genesis_epoch(), &keys.bls_key, index, digest).share
         });
-        let signature = self.chain.aggregate_shares(&shares).unwrap();
+        let signature = self.chain.genesis_epoch().aggregate_shares(&shares).unwrap();
         let certificate = Certificate { index, digest, signers: Bitmap(vec![0b111]), signature };
         CertifiedCheckpoint { checkpoint, successors: Vec::new(), certificate }
     }
@@ -281,8 +283,12 @@ fn censor_excuses_neither_a_void_period_nor_a_late_certificate() {
         let workload = Workload::parse(&text).unwrap();
         let victims = Victims { validators: vec![ValidatorIndex(0)], providers: Vec::new() };
         let conditions = Conditions(vec![(&workload.faults[0], &victims)]);
-        conditions
-            .record_spans(&mut fixture.history.faults, fixture.chain.committee(), 1, |_| true);
+        conditions.record_spans(
+            &mut fixture.history.faults,
+            fixture.chain.genesis_epoch().committee(),
+            1,
+            |_| true,
+        );
     };
     let misses = [name_response(IGNORED_CHALLENGE)];
     for (kind, escaped_count, late_count) in [("censor", 4, 1), ("withhold", 0, 0)] {

@@ -257,7 +257,8 @@ fn check_balances(
     ledger: &LedgerHistory,
     findings: &mut Findings,
 ) {
-    let (balances, amount) = (&history.ledger.balances, chain.parameters().slash_amount);
+    let (balances, amount) =
+        (&history.ledger.balances, chain.latest_epoch().parameters().slash_amount);
     if balances.len() != scenario.workload.market.providers as usize {
         return findings.errors.push("the balances were not fetched".to_owned());
     }

@@ -65,11 +65,11 @@ impl LeaderSource {
                     fault.at_second.unwrap_or(0.0) / workload.get_min_duration(1).as_secs_f64();
                 let rounds = (fault.at_round.unwrap_or(estimated_round as u64) + 1..)
                     .take(LEADER_ROUND_COUNT);
-                let state = CommitState::new(chain);
-                rounds.map(|round| state.get_first_leader(chain, round)).collect()
+                let state = CommitState::new(chain.latest_epoch());
+                rounds.map(|round| state.get_first_leader(chain.latest_epoch(), round)).collect()
             }
         };
-        Some(select_by_stake(chain.committee(), fault, leaders))
+        Some(select_by_stake(chain.latest_epoch().committee(), fault, leaders))
     }
 }
 

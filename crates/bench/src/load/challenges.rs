@@ -80,7 +80,8 @@ impl Worker {
         slot: SlotId,
     ) -> Result<ChallengeId, ClientError> {
         let (chain, monitor) = (self.client.chain(), &self.context.monitor);
-        let expiry_round = monitor.get_round() + chain.parameters().challenge_lifetime_rounds / 2;
+        let expiry_round =
+            monitor.get_round() + chain.latest_epoch().parameters().challenge_lifetime_rounds / 2;
         let submission =
             SubmissionBody::Challenge { customer, slot, nonce: rand::random(), expiry_round }
                 .sign(chain, &self.context.customer_keys[customer.to_usize()]);

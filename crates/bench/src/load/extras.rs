@@ -158,6 +158,7 @@ impl Worker {
         let others = self
             .client
             .chain()
+            .latest_epoch()
             .committee()
             .iter_validators()
             .filter(|&validator| validator != first_choice);

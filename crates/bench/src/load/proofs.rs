@@ -133,7 +133,8 @@ impl Worker {
         let monitor = &self.context.monitor;
         let is_byzantine = monitor.faults.is_byzantine_fault_active();
         let margin = if is_byzantine { BYZANTINE_MARGIN_ROUNDS } else { PROTECTED_MARGIN_ROUNDS };
-        let deadline_round = self.client.chain().parameters().get_deadline_round(period);
+        let deadline_round =
+            self.client.chain().latest_epoch().parameters().get_deadline_round(period);
         let timing = if monitor.get_round() + margin <= deadline_round {
             Flags::ON_TIME
         } else {

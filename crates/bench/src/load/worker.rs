@@ -68,7 +68,7 @@ impl Worker {
                 .workload
                 .load
                 .validator_distribution
-                .build_sampler(chain.committee().size()),
+                .build_sampler(chain.latest_epoch().committee().size()),
             choice_source: scenario.get_random_source("first choice"),
             session_periods: Mutex::new(vec![None; provider_count]),
             context,

@@ -31,7 +31,7 @@ impl Account {
 
 /// Returns the slots that `provider` owes, verified against a certificate.
 pub async fn fetch_owed_slots(client: &Client, provider: ProviderId) -> Result<Vec<OwedSlot>> {
-    let size = client.chain().committee().size() as u16;
+    let size = client.chain().latest_epoch().committee().size() as u16;
     let mut client = client.clone();
     for _ in 0..MAX_LIST_ATTEMPTS {
         let expected_digest = Account::fetch(&client, provider).await?.status.owed_digest;
@@ -43,8 +43,10 @@ pub async fn fetch_owed_slots(client: &Client, provider: ProviderId) -> Result<V
         if hash_owed_slots(&slots) == expected_digest {
             return Ok(slots);
         }
-        tokio::time::sleep(client.chain().parameters().compute_min_duration(RETRY_DELAY_ROUNDS))
-            .await;
+        tokio::time::sleep(
+            client.chain().latest_epoch().parameters().compute_min_duration(RETRY_DELAY_ROUNDS),
+        )
+        .await;
         client = client.with_first_choice(ValidatorIndex(rand::random_range(0..size)));
     }
     bail!(

@@ -52,7 +52,7 @@ impl StatusArguments {
             format!("the status is of checkpoint {index}, but {latest_index} is certified")
         });
         let report = StatusReport {
-            parameters: client.chain().parameters(),
+            parameters: client.chain().latest_epoch().parameters(),
             history: fetch_history(client, &account).await?,
             round: status.consensus.round.max(account.checkpoint.commit_round),
             stale_reason: stale_reason.or(age_reason).or(lag_reason),
@@ -72,7 +72,8 @@ async fn fetch_history(
 ) -> Result<SlashHistory> {
     let mut history = SlashHistory::default();
     history.fetch_slashes(client, status.provider, checkpoint.slash_count, |_| ()).await?;
-    if history.slash_count > 0 && client.chain().parameters().eviction_miss_count > 0 {
+    if history.slash_count > 0 && client.chain().latest_epoch().parameters().eviction_miss_count > 0
+    {
         let owed_slots = fetch_owed_slots(client, status.provider).await?;
         history.update_evictions(client, checkpoint.period, &owed_slots).await?;
     }

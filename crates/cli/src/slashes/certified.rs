@@ -150,7 +150,7 @@ pub async fn retry_false_answers<T>(
     client: &Client,
     mut fetch: impl AsyncFnMut(Client) -> Result<T>,
 ) -> Result<T> {
-    let committee = client.chain().committee();
+    let committee = client.chain().latest_epoch().committee();
     let mut result = fetch(client.clone()).await;
     let is_final =
         |result: &Result<T>| result.as_ref().err().is_none_or(|error| error.is::<ClientError>());

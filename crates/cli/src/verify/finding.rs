@@ -48,8 +48,8 @@ impl Finding {
             Self::Certificate { checkpoint, signer_count, signed_stake } => format!(
                 "Valid certificate: {signer_count} of {} validators, with stake {signed_stake} of {}, \
                  signed checkpoint {checkpoint}.",
-                chain.committee().size(),
-                chain.committee().total_stake()
+                chain.latest_epoch().committee().size(),
+                chain.latest_epoch().committee().total_stake()
             ),
             Self::Checkpoint(checkpoint) => describe_checkpoint(checkpoint),
             Self::Verdict { obligation, verdict: Verdict::Missing } => {

@@ -22,7 +22,7 @@ pub fn check_slash(chain: &Chain, proof: &VerdictProof, slash: &Slash) -> Result
         "slash has slot {slot}, period {period} and provider {provider}, which do not match \
          {obligation}"
     );
-    let max_amount = chain.parameters().slash_amount;
+    let max_amount = chain.latest_epoch().parameters().slash_amount;
     ensure!(amount <= max_amount, "slash.amount is {amount}, but slash_amount is {max_amount}");
     let cause = challenge
         .map_or(Obligation::Proof { slot, period }, |challenge| Obligation::Response { challenge });

@@ -39,7 +39,7 @@ fn genesis_holds_the_given_rows_and_parameters() {
 
     let chain = files::read_chain(&directory.get_path("genesis.json")).unwrap();
     let registry = files::read_registry(&directory.get_path("registry.bin"), &chain).unwrap();
-    assert_eq!(chain.parameters().slash_amount, 7);
+    assert_eq!(chain.genesis_epoch().parameters().slash_amount, 7);
     assert_eq!(registry.providers[1].collateral, 1_250_000);
     assert_eq!(registry.customers[1].challenge_quota, 5000);
     let content = registry.slots[5].content;

@@ -89,7 +89,9 @@ impl Network {
     }
 
     pub fn wait_for_deadline(&self, period: Period) {
-        self.wait_for_round(self.devnet.chain().parameters().get_deadline_round(period));
+        self.wait_for_round(
+            self.devnet.chain().genesis_epoch().parameters().get_deadline_round(period),
+        );
     }
 
     /// Returns `(period, slot, provider)` of every slash for the checkpoints up to the end of `period`.

@@ -84,7 +84,8 @@ fn check_explanations(network: &Network) {
 
     let key = network.seed.derive_validator_seed(ValidatorIndex(2)).to_signing_key();
     let obligations = vec![Obligation::Proof { slot: SlotId(1), period: 1 }];
-    let receipt = Receipt::sign(network.devnet.chain(), ValidatorIndex(2), &key, obligations);
+    let receipt =
+        Receipt::sign(network.devnet.chain().genesis_epoch(), ValidatorIndex(2), &key, obligations);
     let receipt_file = "censored/receipts-v1/0.jsonl";
     directory.write_file(receipt_file, serde_json::to_vec(&receipt).unwrap());
     for source in [&format!("--receipt {receipt_file}"), "--state-directory censored"] {

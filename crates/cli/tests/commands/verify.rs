@@ -23,10 +23,11 @@ fn derive_keys(validator: u16) -> ValidatorKeys {
 fn certify_checkpoints(checkpoints: &[Checkpoint], signers: u8) -> CertifiedCheckpoint {
     let (last, signers) = (checkpoints.last().unwrap(), Bitmap(vec![signers]));
     let (index, digest) = (last.index, last.compute_digest());
-    let sign_share =
-        |signer| Vote::sign(&CHAIN, &derive_keys(signer as u16).bls_key, index, digest).share;
+    let sign_share = |signer| {
+        Vote::sign(CHAIN.genesis_epoch(), &derive_keys(signer as u16).bls_key, index, digest).share
+    };
     let shares: Vec<_> = signers.iter_ones().map(sign_share).collect();
-    let signature = CHAIN.aggregate_shares(&shares).unwrap();
+    let signature = CHAIN.genesis_epoch().aggregate_shares(&shares).unwrap();
     CertifiedCheckpoint {
         checkpoint: checkpoints[0].clone(),
         successors: checkpoints[1..].to_vec(),
@@ -73,8 +74,12 @@ fn build_evidence(directory: &WorkingDirectory, slot: u32) -> Value {
         chunk: VerdictChunk::Slots(missing.slots),
         path: Vec::new(),
     };
-    let receipt =
-        Receipt::sign(chain, ValidatorIndex(2), &derive_keys(2).signing_key, vec![obligation]);
+    let receipt = Receipt::sign(
+        chain.genesis_epoch(),
+        ValidatorIndex(2),
+        &derive_keys(2).signing_key,
+        vec![obligation],
+    );
     json!({"version": 1, "proof": proof, "receipts": [receipt]})
 }
 

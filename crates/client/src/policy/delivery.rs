@@ -71,7 +71,11 @@ impl Delivery {
 
     /// Returns whether enough stake answered with `result` to make it conclusive.
     pub fn is_agreed(&self, view: &NetworkView, result: ItemResult) -> bool {
-        is_conclusive(view.chain.committee(), result, view.sum_stake(self.iter_supporters(result)))
+        is_conclusive(
+            view.chain.latest_epoch().committee(),
+            result,
+            view.sum_stake(self.iter_supporters(result)),
+        )
     }
 
     fn get_state(&self, validator: ValidatorIndex) -> Option<AttemptState> {
@@ -90,7 +94,7 @@ impl Delivery {
 
     /// Returns whether every validator has answered or is in flight.
     pub fn is_exhausted(&self, view: &NetworkView) -> bool {
-        self.attempts.len() == view.chain.committee().size()
+        self.attempts.len() == view.chain.latest_epoch().committee().size()
             && self.iter_validators(AttemptState::Failed).next().is_none()
     }
 
@@ -150,7 +154,7 @@ impl Delivery {
                 let failed = self.iter_validators(AttemptState::Failed);
                 let is_network_failing = view
                     .exceeds_one_third(failed.filter(|&other| other != validator))
-                    || self.attempts.len() == view.chain.committee().size();
+                    || self.attempts.len() == view.chain.latest_epoch().committee().size();
                 if reason != Rejection::NotReady || is_network_failing {
                     let step = if reason == Rejection::Overloaded { 2 } else { 1 };
                     self.failure_count += if self.is_awaiting_answer(view) { 0 } else { step };

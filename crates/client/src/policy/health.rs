@@ -69,7 +69,7 @@ impl NetworkView {
         now: Duration,
         healths: impl IntoIterator<Item = impl Deref<Target = Health>>,
     ) -> Vec<ValidatorIndex> {
-        let committee = self.chain.committee();
+        let committee = self.chain.latest_epoch().committee();
         let congested_latency = CONGESTED_LATENCY.max(10 * self.timing.round_interval);
         let (mut latencies, mut delays) = (Vec::new(), Vec::new());
         let (mut overloaded_stake, mut slow_stake, mut fast_stake) = (0, 0, 0);
@@ -114,7 +114,7 @@ impl NetworkView {
         now: Duration,
         healths: impl IntoIterator<Item = impl Deref<Target = Health>>,
     ) -> Vec<ValidatorIndex> {
-        let committee = self.chain.committee();
+        let committee = self.chain.latest_epoch().committee();
         let delays =
             healths.into_iter().map(|health| health.get_delay(now, self.timing.poll_interval));
         let mut delays: Vec<_> = delays.zip(committee.iter_validators()).collect();
@@ -135,7 +135,7 @@ impl NetworkView {
         durations.sort_unstable();
         let mut stake = 0;
         durations.iter().rev().find_map(|&(duration, validator)| {
-            stake += self.chain.committee().get_stake(validator);
+            stake += self.chain.latest_epoch().committee().get_stake(validator);
             is_enough(stake).then_some(duration)
         })
     }

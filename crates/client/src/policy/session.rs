@@ -159,7 +159,7 @@ impl Session {
 
     /// Returns a lower bound on the deadline of `job`, or `None` if its delivery has ended.
     pub fn get_deadline_round(&mut self, context: Context, job: &Job) -> Option<Round> {
-        let window_rounds = context.view.chain.parameters().response_window_rounds;
+        let window_rounds = context.view.chain.latest_epoch().parameters().response_window_rounds;
         let streamed_round = context.view.clock.head.commit_round + window_rounds;
         Some(find_pending(&mut self.pending, job)?.deadline_round.unwrap_or(streamed_round))
     }

@@ -98,7 +98,7 @@ impl StatusPoller {
         let overdue_at =
             refresh_at.map_or(self.check_started_at + interval, |time| time + interval / 2);
         let is_wide = !self.asked.is_empty() && now >= overdue_at;
-        if self.asked.len() == view.chain.committee().size() {
+        if self.asked.len() == view.chain.latest_epoch().committee().size() {
             self.asked.clear();
         }
         let rotated = route.iter_candidates(view).nth(self.rotation);

@@ -40,8 +40,9 @@ pub struct NetworkView {
 
 impl NetworkView {
     pub fn new(chain: Arc<Chain>, rng: &mut impl Rng) -> Self {
-        let timing = Timing::new(chain.parameters());
-        let orders = (0..FALLBACK_ORDER_COUNT).map(|_| shuffle_by_stake(chain.committee(), rng));
+        let timing = Timing::new(chain.latest_epoch().parameters());
+        let orders = (0..FALLBACK_ORDER_COUNT)
+            .map(|_| shuffle_by_stake(chain.latest_epoch().committee(), rng));
         let mut view = Self {
             fallback_orders: orders.collect(),
             chain,
@@ -70,7 +71,8 @@ impl NetworkView {
     /// Returns the hedge delay for `request_count` consecutive requests. A validator that serves the
     /// owed slots slowly must not use up the period.
     pub fn get_series_hedge_delay(&self, request_count: u32) -> Duration {
-        let period = self.timing.get_min_duration(self.chain.parameters().period_rounds);
+        let period =
+            self.timing.get_min_duration(self.chain.latest_epoch().parameters().period_rounds);
         (self.hedge_delay * request_count).min(self.hedge_delay.max(period / 16))
     }
 
@@ -90,12 +92,15 @@ impl NetworkView {
 
     /// Sums the stake of `validators`, which must be distinct.
     pub fn sum_stake(&self, validators: impl IntoIterator<Item = ValidatorIndex>) -> Stake {
-        validators.into_iter().map(|validator| self.chain.committee().get_stake(validator)).sum()
+        validators
+            .into_iter()
+            .map(|validator| self.chain.latest_epoch().committee().get_stake(validator))
+            .sum()
     }
 
     /// Returns whether `validators`, which must be distinct, include an honest one.
     pub fn exceeds_one_third(&self, validators: impl IntoIterator<Item = ValidatorIndex>) -> bool {
-        self.chain.committee().exceeds_one_third(self.sum_stake(validators))
+        self.chain.latest_epoch().committee().exceeds_one_third(self.sum_stake(validators))
     }
 
     /// Takes at most `limit` of `candidates`, and stops once their stake `is_enough`.
@@ -105,7 +110,7 @@ impl NetworkView {
         limit: usize,
         is_enough: impl Fn(&Committee, Stake) -> bool,
     ) -> Targets {
-        let committee = self.chain.committee();
+        let committee = self.chain.latest_epoch().committee();
         let (mut targets, mut stake) = (Targets::new(), 0);
         for validator in candidates.take(limit) {
             targets.push(validator);

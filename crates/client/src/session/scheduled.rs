@@ -136,7 +136,8 @@ impl Driver {
 
     /// If the window is full, waits for a change and returns false.
     fn try_enter_window(&self, job: Job) -> bool {
-        let (window, parameters) = (self.get_window(), self.client.chain().parameters());
+        let (window, parameters) =
+            (self.get_window(), self.client.chain().latest_epoch().parameters());
         let capacity = match parameters.proof_scheme {
             ProofScheme::Token => MAX_UNRECEIPTED_TOKENS,
             ProofScheme::Merkle => {

@@ -77,7 +77,12 @@ impl Request {
             .collect();
         let (results, keys) =
             (vec![ItemResult::Receipted; obligations.len()], derive_keys(self.validator));
-        let receipt = Receipt::sign(&self.chain, self.validator, &keys.signing_key, obligations);
+        let receipt = Receipt::sign(
+            self.chain.genesis_epoch(),
+            self.validator,
+            &keys.signing_key,
+            obligations,
+        );
         SubmitResponse { results, receipt: Some(receipt) }
     }
 
@@ -105,10 +110,13 @@ impl Request {
     pub fn certify_checkpoint(&self, checkpoint: Checkpoint) -> CertifiedCheckpoint {
         let checkpoint = Checkpoint { chain_id: self.chain.id(), ..checkpoint };
         let (index, digest) = (checkpoint.index, checkpoint.compute_digest());
-        let sign =
-            |signer| Vote::sign(&self.chain, &derive_keys(signer).bls_key, index, digest).share;
-        let shares: Vec<_> = self.chain.committee().iter_validators().map(sign).collect();
-        let signature = self.chain.aggregate_shares(&shares).unwrap();
+        let sign = |signer| {
+            Vote::sign(self.chain.genesis_epoch(), &derive_keys(signer).bls_key, index, digest)
+                .share
+        };
+        let shares: Vec<_> =
+            self.chain.genesis_epoch().committee().iter_validators().map(sign).collect();
+        let signature = self.chain.genesis_epoch().aggregate_shares(&shares).unwrap();
         let certificate = Certificate { index, digest, signers: Bitmap(vec![0b1111]), signature };
         CertifiedCheckpoint { checkpoint, successors: Vec::new(), certificate }
     }

@@ -23,9 +23,9 @@ fn sign_orphan(dag: &DagBuilder, round: Round, variant: u64) -> BlockEnvelope {
 
 pub fn fill_payload(dag: &DagBuilder, envelope: BlockEnvelope) -> BlockEnvelope {
     static PAYLOAD: [u8; MAX_PAYLOAD_BYTES] = [0; MAX_PAYLOAD_BYTES];
-    let (Fixture { chain, keys }, header) = (&dag.fixture, envelope.block.header().clone());
+    let (Fixture { epoch, keys }, header) = (&dag.fixture, envelope.block.header().clone());
     let key = &keys[header.author.to_usize()];
-    let block = Arc::new(Block::sign_header(chain, key, header, PAYLOAD[..].into()));
+    let block = Arc::new(Block::sign_header(epoch, key, header, PAYLOAD[..].into()));
     BlockEnvelope { block, ..envelope }
 }
 
@@ -339,7 +339,7 @@ fn own_block_is_restored_if_the_first_logged_twin_of_its_parent_was_dropped() {
     observer.advance_ms(1000);
     run_round(&mut dag, &mut observer);
     let own_block = observer.propose_block(&mut dag);
-    let previous_digest = dag.fixture.chain.id();
+    let previous_digest = dag.fixture.epoch.chain_id();
     observer.sync_commit(&Arc::new(Commit { index: 1, previous_digest, blocks }));
     observer.restart();
     assert_eq!(observer.consensus.find_block(own_block).as_ref(), Some(&dag.blocks[&own_block]));

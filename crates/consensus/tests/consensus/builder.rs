@@ -36,8 +36,8 @@ impl DagBuilder {
 
     /// Returns the validators by rank, as they are ranked before the first commit.
     pub fn get_ranking(&self, round: Round) -> Vec<usize> {
-        let chain = &self.fixture.chain;
-        CommitState::new(chain).iter_ranking(chain, round).map(|index| index.to_usize()).collect()
+        let epoch = &self.fixture.epoch;
+        CommitState::new(epoch).iter_ranking(epoch, round).map(|index| index.to_usize()).collect()
     }
 
     pub fn list_round(&self, round: Round) -> Vec<BlockRef> {

@@ -132,7 +132,7 @@ fn timeout_grows_until_a_slow_network_commits() {
 #[test]
 fn equivocators_are_detected_and_then_cost_no_rounds() {
     let mut network = start_local_network(&[1; 7]);
-    let Fixture { chain, keys } = network.fixture.clone();
+    let Fixture { epoch, keys } = network.fixture.clone();
     network.links = Box::new(move |from, to, message| {
         if let Message::Block(envelope) = message
             && from >= 5
@@ -140,7 +140,7 @@ fn equivocators_are_detected_and_then_cost_no_rounds() {
         {
             let header = envelope.block.header().clone();
             envelope.block =
-                Arc::new(Block::sign_header(&chain, &keys[from], header, "twin".into()));
+                Arc::new(Block::sign_header(&epoch, &keys[from], header, "twin".into()));
         }
         Some(Duration::from_millis(5))
     });

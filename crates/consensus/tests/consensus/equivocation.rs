@@ -99,9 +99,9 @@ fn only_a_valid_proof_is_adopted_and_it_is_relayed_once() {
     let dag = DagBuilder::with_rounds(4, 0);
     let mut observer = Observer::new(&dag, 0);
     let sign_block = |author, variant| dag.fixture.sign_block(author, 1, variant, &[]).block;
-    let (Fixture { chain, keys }, first) = (&dag.fixture, sign_block(3, 0));
+    let (Fixture { epoch, keys }, first) = (&dag.fixture, sign_block(3, 0));
     let sign_header = |signer: usize, header| {
-        Arc::new(Block::sign_header(chain, &keys[signer], header, "".into()))
+        Arc::new(Block::sign_header(epoch, &keys[signer], header, "".into()))
     };
     let forged = sign_header(1, sign_block(3, 1).header().clone());
     let later = sign_header(3, BlockHeader { round: 2, ..first.header().clone() });
@@ -125,13 +125,13 @@ fn one_validator_cannot_grow_the_dag_while_rounds_stall() {
     let mut dag = DagBuilder::new(Fixture::new(&[1000, 1000, 1000, 1]));
     dag.add_full_rounds(5);
     let mut observer = Observer::observe(&dag);
-    let (attacker, chain) = (3, dag.fixture.chain.clone());
+    let (attacker, epoch) = (3, dag.fixture.epoch.clone());
     let header = dag.blocks[&dag.get_reference(5, attacker)].block.header().clone();
     let sign_twin = |timestamp_ms| {
         let header = BlockHeader { timestamp_ms, ..header.clone() };
         let payload = vec![0; MAX_PAYLOAD_BYTES].into();
         let key = &dag.fixture.keys[attacker];
-        Arc::new(Block::sign_header(&chain, key, header, payload))
+        Arc::new(Block::sign_header(&epoch, key, header, payload))
     };
     // A child whose `parents_hash` never matches keeps a query for the attacker's position open.
     let mut parents = dag.list_round(5);

@@ -33,13 +33,13 @@ fn add_chain(
     others: &[usize],
     last_round: Round,
 ) -> Vec<BlockRef> {
-    let mut chain = Vec::new();
+    let mut epoch = Vec::new();
     for round in 1..=last_round {
         let mut parents = dag.list_blocks(round - 1, others);
-        parents.extend(chain.last());
-        chain.push(dag.add_block(author, round, &parents));
+        parents.extend(epoch.last());
+        epoch.push(dag.add_block(author, round, &parents));
     }
-    chain
+    epoch
 }
 
 /// Validator 6 reveals its chain to the server alone, through a block of validator 5. With twins
@@ -56,8 +56,8 @@ fn withheld_chain_is_fetched_in_few_round_trips() {
         }
         let (mut client, mut server) = (Observer::observe(&dag), Observer::new(&dag, 1));
         server.deliver_all(&dag);
-        let chain = add_chain(&mut dag, 6, &HONEST, 55);
-        dag.add_block(5, 56, &[&dag.list_blocks(55, &HONEST)[..], &chain[54..]].concat());
+        let epoch = add_chain(&mut dag, 6, &HONEST, 55);
+        dag.add_block(5, 56, &[&dag.list_blocks(55, &HONEST)[..], &epoch[54..]].concat());
         let root = dag.add_blocks(57, &[1], |_, parent| parent != 6)[0];
         server.deliver_all(&dag);
         client.receive_blocks(&dag, &[root]);
@@ -106,12 +106,12 @@ fn sources_that_never_answer_delay_only_the_first_block_of_a_chain() {
     dag.add_rounds_by(&others, 8);
     let (honest_source, mut client) = (34, Observer::new(&dag, 0));
     client.receive_blocks(&dag, &Vec::from_iter(dag.blocks.keys().copied()));
-    let chain = add_chain(&mut dag, 99, &others, 8);
+    let epoch = add_chain(&mut dag, 99, &others, 8);
     for source in 1..=honest_source {
         let child = dag.add_blocks(9, &[source], |_, _| true)[0];
         client.receive_message(source, Message::Block(dag.blocks[&child].clone()));
     }
-    while !client.accepted.contains(&chain[7]) {
+    while !client.accepted.contains(&epoch[7]) {
         client.advance_ms(10);
         for (_, query) in client.take_queries().iter().filter(|(peer, _)| *peer == honest_source) {
             let envelopes = Vec::from_iter(dag.find_block(*query));
@@ -127,13 +127,13 @@ fn source_that_delivers_a_parent_keeps_its_rank() {
     dag.add_rounds_by(&others, 4);
     let mut client = Observer::new(&dag, 0);
     client.receive_blocks(&dag, &Vec::from_iter(dag.blocks.keys().copied()));
-    let chain = add_chain(&mut dag, 6, &others, 4);
+    let epoch = add_chain(&mut dag, 6, &others, 4);
     for source in [1, 2] {
         let child = dag.add_blocks(5, &[source], |_, _| true)[0];
         client.receive_message(source, Message::Block(dag.blocks[&child].clone()));
         client.advance_ms(1);
     }
-    while !client.accepted.contains(&chain[3]) {
+    while !client.accepted.contains(&epoch[3]) {
         client.advance_ms(10);
         for (peer, query) in client.take_queries() {
             assert_eq!(peer, 1, "{query:?} was not sent to the first source");

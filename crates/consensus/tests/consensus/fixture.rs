@@ -8,14 +8,14 @@ use proofledger_consensus::{
 };
 use proofledger_types::testnet::TestnetSeed;
 use proofledger_types::{
-    Chain, Parameters, Round, SignatureMode, SigningKey, Stake, ValidatorIndex,
+    Chain, Epoch, Parameters, Round, SignatureMode, SigningKey, Stake, ValidatorIndex,
 };
 
 pub const ROUND_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Clone)]
 pub struct Fixture {
-    pub chain: Arc<Chain>,
+    pub epoch: Arc<Epoch>,
     pub keys: Vec<SigningKey>,
 }
 
@@ -35,10 +35,10 @@ impl Fixture {
         };
         edit(&mut parameters);
         let genesis = seed.build_genesis(parameters, stakes, &seed.build_registry(0, 0, []));
-        let chain = Arc::new(Chain::new(genesis).unwrap());
-        let validators = chain.committee().iter_validators();
+        let epoch = Chain::new(genesis).unwrap().genesis_epoch().clone();
+        let validators = epoch.committee().iter_validators();
         let keys = validators.map(|index| seed.derive_validator_seed(index).to_signing_key());
-        Self { keys: keys.collect(), chain }
+        Self { keys: keys.collect(), epoch }
     }
 
     /// Signs a block whose `timestamp_ms` is `variant`, which tells twins apart.
@@ -50,7 +50,7 @@ impl Fixture {
         parents: &[BlockRef],
     ) -> BlockEnvelope {
         let (key, author) = (&self.keys[author], to_validator(author));
-        let block = Block::sign(&self.chain, key, author, round, variant, parents, "".into());
+        let block = Block::sign(&self.epoch, key, author, round, variant, parents, "".into());
         let mut parents = parents.to_vec();
         parents.sort_by_key(|parent| parent.author);
         let parent_digests = Some(parents.iter().map(|parent| parent.digest).collect());
@@ -59,22 +59,22 @@ impl Fixture {
 
     /// Starts validator `index` from the `Accepted` and `Committed` events in `log`.
     pub fn restore_consensus(&self, index: usize, log: &[Event], now: Duration) -> Consensus {
-        let (mut state, mut blocks) = (CommitState::new(&self.chain), Vec::new());
+        let (mut state, mut blocks) = (CommitState::new(&self.epoch), Vec::new());
         for event in log {
             match event {
-                Event::Committed(commit) => state.apply_commit(&self.chain, commit),
+                Event::Committed(commit) => state.apply_commit(&self.epoch, commit),
                 Event::Accepted(envelope) => blocks.push(envelope.clone()),
                 _ => {}
             }
         }
-        let restore_round = Consensus::get_restore_round(&self.chain, &state, 0);
+        let restore_round = Consensus::get_restore_round(&self.epoch, &state, 0);
         blocks.retain(|envelope| envelope.block.round() >= restore_round);
         Consensus::new(self.build_config(index), state, blocks, now)
     }
 
     pub fn build_config(&self, index: usize) -> Config {
         Config {
-            chain: self.chain.clone(),
+            epoch: self.epoch.clone(),
             own_index: to_validator(index),
             signing_key: self.keys[index].clone(),
             leader_timeout: DEFAULT_LEADER_TIMEOUT,

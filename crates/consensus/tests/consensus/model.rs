@@ -82,7 +82,7 @@ impl Model {
             }
         }
         if self.hides_proposer {
-            let gc_depth = self.dag.fixture.chain.parameters().gc_depth;
+            let gc_depth = self.dag.fixture.epoch.parameters().gc_depth;
             self.visibilities.fill(1.0);
             self.visibilities[PROPOSER] = if round.is_multiple_of(gc_depth) { 0.7 } else { 0.0 };
         }
@@ -112,7 +112,7 @@ impl Model {
     }
 
     fn draw_parents(&mut self, author: usize, round: Round) -> Vec<BlockRef> {
-        let gc_depth = self.dag.fixture.chain.parameters().gc_depth;
+        let gc_depth = self.dag.fixture.epoch.parameters().gc_depth;
         let mut candidates: Vec<_> = (0..self.committee.size())
             .map(|parent| {
                 let is_required = parent == author && !self.byzantine.contains(&author);
@@ -193,8 +193,8 @@ impl Model {
 }
 
 pub fn build_snapshot(dag: &DagBuilder, commits: &[Arc<Commit>]) -> CommitState {
-    let mut state = CommitState::new(&dag.fixture.chain);
-    commits.iter().for_each(|commit| state.apply_commit(&dag.fixture.chain, commit));
+    let mut state = CommitState::new(&dag.fixture.epoch);
+    commits.iter().for_each(|commit| state.apply_commit(&dag.fixture.epoch, commit));
     decode(&encode(&state)).unwrap()
 }
 

@@ -75,7 +75,7 @@ impl Observer {
     }
 
     pub fn get_floor(&self) -> Round {
-        self.consensus.commit_state().get_floor(&self.fixture.chain)
+        self.consensus.commit_state().get_floor(&self.fixture.epoch)
     }
 
     pub fn get_proposal_round(&self) -> Option<Round> {

@@ -109,11 +109,11 @@ fn leader_that_is_always_committed_indirectly_is_demoted() {
 #[test]
 fn coalition_gains_no_rounds_by_getting_honest_leaders_penalized() {
     let mut dag = DagBuilder::with_rounds(10, 4);
-    let (mut observer, chain) = (Observer::observe(&dag), dag.fixture.chain.clone());
+    let (mut observer, epoch) = (Observer::observe(&dag), dag.fixture.epoch.clone());
     let mut led_count = 0;
     for round in 5..1000 {
         let state = observer.consensus.commit_state();
-        let get_leader = |round| state.get_first_leader(&chain, round).to_usize();
+        let get_leader = |round| state.get_first_leader(&epoch, round).to_usize();
         // For each age, whether the leader of `round - age` is deprived of its certificates.
         let is_target: [bool; 5] = std::array::from_fn(|age| {
             let leaders = [0, 1, 2, 3, 4, 5].map(|offset| get_leader(round - age as u64 + offset));

@@ -18,13 +18,13 @@ use crate::observer::Observer;
 fn each_validity_rule_rejects_a_block_that_breaks_it() {
     let mut dag = DagBuilder::with_gc_depth(3);
     dag.add_full_rounds(5);
-    let Fixture { chain, keys } = &dag.fixture;
+    let Fixture { epoch, keys } = &dag.fixture;
     let valid = &dag.blocks[&dag.get_reference(5, 0)].block;
     let verify = |payload_bytes, edit: fn(&mut BlockHeader)| {
         let mut header = valid.header().clone();
         edit(&mut header);
-        Block::sign_header(chain, &keys[0], header, vec![0; payload_bytes].into())
-            .verify(chain)
+        Block::sign_header(epoch, &keys[0], header, vec![0; payload_bytes].into())
+            .verify(epoch)
             .err()
     };
     use BlockError::*;
@@ -117,12 +117,12 @@ proptest! {
         let mut observer = Observer::observe(&dag);
         let next = dag.add_round(|_, _| true)[1];
         if let Some(header) = decode_edited(dag.blocks[&next].block.header(), &edits) {
-            let Fixture { chain, keys } = &dag.fixture;
-            let block = Arc::new(Block::sign_header(chain, &keys[1], header, "".into()));
+            let Fixture { epoch, keys } = &dag.fixture;
+            let block = Arc::new(Block::sign_header(epoch, &keys[1], header, "".into()));
             prop_assert_eq!(block.encoded_len(), encode(&block).len());
             observer.receive_message(1, Message::Block(block.clone().into()));
             observer.serve_fetches(&dag);
-            prop_assert!(block.verify(chain).is_ok() || !observer.accepted.contains(&block.reference()));
+            prop_assert!(block.verify(epoch).is_ok() || !observer.accepted.contains(&block.reference()));
         }
     }
 

@@ -21,7 +21,7 @@ impl Fixture {
         let parameters = Parameters { signatures, ..Parameters::default() };
         let genesis = SEED.build_genesis(parameters, stakes, &Registry::default());
         let chain = Arc::new(Chain::new(genesis).unwrap());
-        Self { certifier: Certifier::new(chain.clone()), chain }
+        Self { certifier: Certifier::new(chain.genesis_epoch().clone()), chain }
     }
 
     /// Adds `vote` in a block at round `100 + author`, and polls.

@@ -1,6 +1,6 @@
 //! Filing, announcement, answers and retention of challenges.
 
-use proofledger_ledger::{CHALLENGE_RETENTION_ROUNDS, ItemCheck};
+use proofledger_ledger::ItemCheck;
 use proofledger_types::api::{ItemResult, Rejection};
 use proofledger_types::*;
 
@@ -87,7 +87,7 @@ fn replayed_challenge_is_never_filed_again_even_after_it_is_forgotten() {
     let duplicates = [build_challenge(0, 0, 60), build_challenge(0, 0, 60)];
     harness.commit_bodies(10, &duplicates);
     harness.commit_certificate(13, 1);
-    for round in 14..=61 + CHALLENGE_RETENTION_ROUNDS {
+    for round in 14..=61 + ProtocolConfig::default().challenge_retention_rounds {
         assert_eq!(harness.check_item(&duplicates[0]), FIRST_FILED, "round {round}");
         harness.commit_bodies(round, &duplicates);
     }

@@ -33,7 +33,7 @@ pub fn build_registry() -> Registry {
 
 pub fn sign_vote(chain: &Chain, author: u16, index: CheckpointIndex, digest: Digest) -> Vote {
     let keys = ValidatorKeys::from_seed(&SEED.derive_validator_seed(ValidatorIndex(author)));
-    Vote::sign(chain, &keys.bls_key, index, digest)
+    Vote::sign(chain.genesis_epoch(), &keys.bls_key, index, digest)
 }
 
 pub fn derive_commit_digest(leader_round: Round) -> Digest {
@@ -103,7 +103,7 @@ impl Harness {
     }
 
     fn from_genesis(chain: Arc<Chain>, registry: Arc<Registry>) -> Self {
-        let executor = Executor::new(chain.clone(), registry.clone());
+        let executor = Executor::new(chain.genesis_epoch().clone(), registry.clone());
         Self { chain, registry, executor, records: Vec::new() }
     }
 
@@ -229,7 +229,7 @@ impl Harness {
         payloads: &[Vec<u8>],
         known_ignored_blocks: Option<&[u32]>,
     ) -> Result<CommitOutput, Divergence> {
-        let authors = self.chain.committee().iter_validators().cycle();
+        let authors = self.chain.genesis_epoch().committee().iter_validators().cycle();
         let commit = OrderedCommit {
             index: self.get_status().commit_index + 1,
             digest: derive_commit_digest(leader_round),
@@ -254,7 +254,7 @@ impl Harness {
         leader_round: Round,
         bodies: &[SubmissionBody],
     ) -> CommitOutput {
-        let blocks = bodies.chunks(self.chain.limits().block_items);
+        let blocks = bodies.chunks(self.chain.genesis_epoch().limits().block_items);
         let payloads: Vec<_> = blocks.map(|block| self.build_payload(None, block)).collect();
         let output = self.commit_payloads(leader_round, &payloads);
         assert!(output.ignored_blocks.is_empty());

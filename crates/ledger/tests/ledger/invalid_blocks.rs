@@ -29,7 +29,11 @@ fn invalid_block_is_ignored_whole_and_affects_no_other_block() {
             valid[..valid.len() - 1].to_vec(),
             [&valid[..], &[0]].concat(),
             harness.build_payload(None, &[proof.clone(), replace_provider(proof, 2)]),
-            [&oversized_header, split_payload(&valid, harness.chain.limits()).unwrap().1].concat(),
+            [
+                &oversized_header,
+                split_payload(&valid, harness.chain.genesis_epoch().limits()).unwrap().1,
+            ]
+            .concat(),
             Vec::new(),
             harness.build_payload(None, &[harness.build_proofs(&[2])]),
         ];
@@ -85,9 +89,9 @@ fn invalid_certificate_slashes_nothing_and_suspends_only_its_author() {
     assert_eq!((output.ignored_blocks, harness.get_status().slash_count), (vec![0], 0));
 
     let payloads = [second, first];
-    harness.commit_payloads(120 + OFFENDER_ROUNDS, &payloads);
+    harness.commit_payloads(120 + ProtocolConfig::default().offender_rounds, &payloads);
     assert_eq!(harness.get_status().settled_checkpoint_index, 10);
-    harness.commit_payloads(121 + OFFENDER_ROUNDS, &payloads);
+    harness.commit_payloads(121 + ProtocolConfig::default().offender_rounds, &payloads);
     assert_eq!(harness.get_status().settled_checkpoint_index, 11);
 }
 

@@ -63,7 +63,7 @@ fn is_valid_token(obligation: Obligation, seed: Digest, slot: SlotId, evidence: 
 impl Model {
     pub fn new(chain: &Chain, registry: &Registry) -> Self {
         let mut model = Self {
-            parameters: chain.parameters().clone(),
+            parameters: chain.genesis_epoch().parameters().clone(),
             collateral: registry.providers.iter().map(|record| record.collateral).collect(),
             quotas: registry.customers.iter().map(|record| record.challenge_quota).collect(),
             slot_count: registry.slots.len(),

@@ -66,7 +66,15 @@ impl DataDirectory {
 
 pub fn build_block(round: Round, author: u16, payload_bytes: usize) -> Arc<Block> {
     let payload = vec![round as u8 | 1; payload_bytes].into();
-    Arc::new(Block::sign(&CHAIN, &KEYS.signing_key, ValidatorIndex(author), round, 0, &[], payload))
+    Arc::new(Block::sign(
+        CHAIN.genesis_epoch(),
+        &KEYS.signing_key,
+        ValidatorIndex(author),
+        round,
+        0,
+        &[],
+        payload,
+    ))
 }
 
 /// Builds the commands of `rounds`, each with a commit of the same index and a sync. A commit has
@@ -95,8 +103,12 @@ pub fn build_log_commands(rounds: RangeInclusive<Round>, payload_bytes: usize) -
 }
 
 pub fn sign_certificate(checkpoint: &Checkpoint) -> Certificate {
-    let Vote { index, digest, share } =
-        Vote::sign(&CHAIN, &KEYS.bls_key, checkpoint.index, checkpoint.compute_digest());
+    let Vote { index, digest, share } = Vote::sign(
+        CHAIN.genesis_epoch(),
+        &KEYS.bls_key,
+        checkpoint.index,
+        checkpoint.compute_digest(),
+    );
     Certificate { index, digest, signers: Bitmap(vec![1]), signature: share }
 }
 

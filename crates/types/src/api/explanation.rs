@@ -107,7 +107,7 @@ impl VerdictInfo {
 }
 
 fn describe_certificate(proof: &VerdictProof, chain: &Chain) -> String {
-    let (certificate, committee) = (&proof.certified.certificate, chain.committee());
+    let (certificate, committee) = (&proof.certified.certificate, chain.latest_epoch().committee());
     let signers = committee
         .iter_validators()
         .filter(|validator| certificate.signers.contains(validator.to_usize()));

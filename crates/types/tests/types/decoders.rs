@@ -62,8 +62,12 @@ fn corrupted_receipts_never_verify() {
     let chain = build_chain(SignatureMode::Real, &[1; 4]);
     let challenge = ChallengeId(7);
     let obligations = vec![Obligation::Response { challenge }];
-    let receipt =
-        Receipt::sign(&chain, ValidatorIndex(0), &derive_keys(0).signing_key, obligations);
+    let receipt = Receipt::sign(
+        chain.genesis_epoch(),
+        ValidatorIndex(0),
+        &derive_keys(0).signing_key,
+        obligations,
+    );
     let rejected = ItemResult::Rejected { reason: Rejection::TooLate };
     let results = vec![ItemResult::Receipted, ItemResult::Filed { challenge }, rejected];
     check_decoders(SubmitResponse { results, receipt: Some(receipt.clone()) }, drop);

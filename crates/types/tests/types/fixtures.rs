@@ -51,14 +51,17 @@ pub fn certify_checkpoint(
     signers: &[u16],
 ) -> CertifiedCheckpoint {
     let (index, digest) = (checkpoint.index, checkpoint.compute_digest());
-    let sign_share = |&signer| Vote::sign(chain, &derive_keys(signer).bls_key, index, digest).share;
+    let sign_share = |&signer| {
+        Vote::sign(chain.genesis_epoch(), &derive_keys(signer).bls_key, index, digest).share
+    };
     let shares: Vec<_> = signers.iter().map(sign_share).collect();
     let signers = signers.iter().copied().map(ValidatorIndex);
     let certificate = Certificate {
         index,
         digest,
-        signers: StakeTally::from_validators(chain.committee(), signers).into_bitmap(),
-        signature: chain.aggregate_shares(&shares).unwrap(),
+        signers: StakeTally::from_validators(chain.genesis_epoch().committee(), signers)
+            .into_bitmap(),
+        signature: chain.genesis_epoch().aggregate_shares(&shares).unwrap(),
     };
     CertifiedCheckpoint { checkpoint: checkpoint.clone(), successors: Vec::new(), certificate }
 }
@@ -82,6 +85,7 @@ pub fn build_record(chain: &Chain) -> CheckpointRecord {
         checkpoint: 119,
     }];
     let mut checkpoint = Checkpoint {
+        extension: None,
         chain_id: chain.id(),
         index: 120,
         previous_digest: Digest([1; 32]),

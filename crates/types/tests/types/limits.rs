@@ -10,7 +10,7 @@ fn lowest_and_default_limits_are_valid_and_keep_the_chain_id() {
         let chain = build_chain(SignatureMode::Simulated, &[1]);
         let id = chain.id();
         let chain = chain.with_limits(limits).unwrap();
-        assert_eq!((chain.id(), *chain.limits()), (id, limits));
+        assert_eq!((chain.id(), *chain.genesis_epoch().limits()), (id, limits));
     }
 }
 

@@ -11,7 +11,7 @@ const MESSAGE: &[u8] = b"message";
 
 fn sign_message(chain: &Chain, seed: u8) -> SignedMessage<'static> {
     let key = SigningKey::from_seed(&[seed; 32]);
-    let signature = chain.sign_message(Domain::Submission, &key, MESSAGE);
+    let signature = chain.identity().sign_message(Domain::Submission, &key, MESSAGE);
     SignedMessage { public_key: key.public_key(), message: MESSAGE, signature }
 }
 
@@ -27,8 +27,16 @@ fn verify_with_oracle(chain: &Chain, signed: SignedMessage) -> bool {
         .is_ok();
     let mut batch: Vec<_> = (0..16).map(|seed| sign_message(chain, seed)).collect();
     batch[usize::from(signed.signature.0[0]) % 16] = signed;
-    assert_eq!(chain.verify_signature(Domain::Submission, &signed), expected, "{signed:?}");
-    assert_eq!(chain.verify_signatures(Domain::Submission, &batch), expected, "{signed:?}");
+    assert_eq!(
+        chain.identity().verify_signature(Domain::Submission, &signed),
+        expected,
+        "{signed:?}"
+    );
+    assert_eq!(
+        chain.identity().verify_signatures(Domain::Submission, &batch),
+        expected,
+        "{signed:?}"
+    );
     expected
 }
 
@@ -91,13 +99,16 @@ fn signature_is_bound_to_its_domain_chain_key_and_message() {
     for mode in [Real, Simulated] {
         let chain = build_chain(mode, &[1]);
         let (signed, public_key) = (sign_message(&chain, 1), sign_message(&chain, 2).public_key);
-        let verify_submission = |signed| chain.verify_signature(Domain::Submission, &signed);
+        let verify_submission =
+            |signed| chain.identity().verify_signature(Domain::Submission, &signed);
         assert!(verify_submission(signed));
         assert!(!verify_submission(SignedMessage { public_key, ..signed }));
         assert!(!verify_submission(SignedMessage { message: b"other", ..signed }));
-        assert!(!chain.verify_signature(Domain::Receipt, &signed));
-        assert!(!build_sibling_chain(&chain).verify_signature(Domain::Submission, &signed));
-        assert!(chain.verify_signatures(Domain::Submission, &[]));
+        assert!(!chain.identity().verify_signature(Domain::Receipt, &signed));
+        assert!(
+            !build_sibling_chain(&chain).identity().verify_signature(Domain::Submission, &signed)
+        );
+        assert!(chain.identity().verify_signatures(Domain::Submission, &[]));
     }
 }
 
@@ -107,7 +118,12 @@ fn receipt_is_bound_to_its_validator_and_obligations() {
     let chain = build_chain(Real, &[1; 2]);
     let [signer, other, unknown] = [0, 1, 2].map(ValidatorIndex);
     let list_obligations = |period| vec![Obligation::Proof { slot: SlotId(1), period }];
-    let receipt = Receipt::sign(&chain, signer, &derive_keys(0).signing_key, list_obligations(0));
+    let receipt = Receipt::sign(
+        chain.genesis_epoch(),
+        signer,
+        &derive_keys(0).signing_key,
+        list_obligations(0),
+    );
     let verify_as = |validator| Receipt { validator, ..receipt.clone() }.verify(&chain);
     assert_eq!(verify_as(signer), Ok(()));
     assert_eq!(verify_as(other), Err(InvalidReceiptSignature(other)));

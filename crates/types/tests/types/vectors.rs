@@ -45,8 +45,12 @@ fn build_vectors() -> Value {
         let (leaf, verdict) = (merkle::hash_leaf(&proof.chunk), proof.verify(&chain).unwrap());
         json!({ "proof": describe_value(&proof), "leaf": leaf, "verdict": verdict })
     });
-    let receipt =
-        Receipt::sign(&chain, ValidatorIndex(1), &derive_keys(1).signing_key, obligations.into());
+    let receipt = Receipt::sign(
+        chain.genesis_epoch(),
+        ValidatorIndex(1),
+        &derive_keys(1).signing_key,
+        obligations.into(),
+    );
     let status_proof = prove_status(ProviderId(2));
     json!({
         "genesis": describe_value(chain.genesis()),
@@ -57,7 +61,7 @@ fn build_vectors() -> Value {
         "receipt": describe_value(&receipt),
         "certified_checkpoint": describe_value(&certified),
         "checkpoint_digest": digest,
-        "vote_message": hash_vote(&chain, index, digest),
+        "vote_message": hash_vote(chain.genesis_epoch(), index, digest),
         "slashes": describe_value(&record.slashes),
         "verdicts": verdicts,
         "owed_slots": describe_value(&list_owed_slots(ProviderId(2))),

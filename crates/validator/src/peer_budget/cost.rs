@@ -3,7 +3,7 @@
 //! Estimates keep the budget deterministic, and a descheduled thread does not inflate them.
 
 use proofledger_consensus::Message;
-use proofledger_types::{Chain, Limits};
+use proofledger_types::{Epoch, Limits};
 
 use crate::{PeerMessage, ReplicationMessage, SyncRequest, SyncResponse};
 
@@ -96,8 +96,8 @@ pub(crate) fn estimate_fetched_block(byte_count: usize) -> Cost {
 }
 
 /// The cost of the full block that an honest peer may send in each round.
-pub(super) fn estimate_round(chain: &Chain) -> Cost {
-    let Limits { block_target_bytes, round_target_bytes, .. } = *chain.limits();
-    let byte_count = block_target_bytes.min(round_target_bytes / chain.committee().size());
+pub(super) fn estimate_round(epoch: &Epoch) -> Cost {
+    let Limits { block_target_bytes, round_target_bytes, .. } = *epoch.limits();
+    let byte_count = block_target_bytes.min(round_target_bytes / epoch.committee().size());
     READ_COST + MESSAGE_COST + SIGNATURE_COST + 2 * estimate_half(byte_count)
 }

@@ -7,10 +7,10 @@ use borsh::BorshDeserialize;
 use proofledger_consensus::{Commit, Consensus};
 use proofledger_ledger::split_payload;
 use proofledger_types::{
-    Chain, Digest, Limits, Round, Submission, SubmissionBody, ValidatorIndex, decode,
+    Digest, Epoch, Limits, Round, Submission, SubmissionBody, ValidatorIndex, decode,
 };
 
-use super::{Acknowledgement, Fragment, MAX_ROUNDS_AHEAD, PayloadPosition, get_forward_distance};
+use super::{Acknowledgement, Fragment, MAX_ROUNDS_AHEAD, PayloadPosition};
 use crate::{Admission, Store, StoreError, StoreResult};
 
 /// An author whose due submissions were still pending gets no promises for this many rounds.
@@ -24,7 +24,7 @@ struct Author {
 }
 
 pub(crate) struct Witness {
-    chain: Arc<Chain>,
+    epoch: Arc<Epoch>,
     admission: Admission,
     authors: Vec<Author>,
     /// A lower bound on the ledger's provider count, which saves taking its lock.
@@ -36,7 +36,7 @@ pub(crate) struct Witness {
 impl Witness {
     /// Rebuilds the open promises from the fragments and releases in `store`.
     pub fn restore(
-        chain: Arc<Chain>,
+        epoch: Arc<Epoch>,
         admission: Admission,
         consensus: &Consensus,
         store: &impl Store,
@@ -44,8 +44,8 @@ impl Witness {
         let state = consensus.commit_state();
         let next_round = consensus.own_round().max(state.leader_round()) + 1;
         let logged =
-            store.read_fragments(next_round.saturating_sub(get_forward_distance(&chain)))?;
-        let mut authors = vec![Author::default(); chain.committee().size()];
+            store.read_fragments(next_round.saturating_sub(epoch.config().promise_rounds))?;
+        let mut authors = vec![Author::default(); epoch.committee().size()];
         for (author, fragment) in logged {
             let prefix =
                 authors[author.to_usize()].prefixes.entry(fragment.start.round).or_default();
@@ -54,7 +54,7 @@ impl Witness {
         }
         authors.iter_mut().for_each(|author| author.prefixes.retain(|_, bytes| !bytes.is_empty()));
         let mut witness =
-            Self { chain, admission, authors, provider_count: 0, last_adopted_label: 0 };
+            Self { epoch, admission, authors, provider_count: 0, last_adopted_label: 0 };
         // A log from peer protocol version 1 has no releases, so they follow from its commits.
         for index in (1..=state.index()).rev() {
             if !witness.exceeds_capacity() {
@@ -75,7 +75,7 @@ impl Witness {
         fragment: &Fragment,
     ) -> Option<Acknowledgement> {
         let PayloadPosition { round, offset } = fragment.start;
-        let provider_count = count_required_providers(&fragment.bytes, self.chain.limits())?
+        let provider_count = count_required_providers(&fragment.bytes, self.epoch.limits())?
             .max(fragment.provider_count);
         if provider_count > self.provider_count {
             self.provider_count = self.admission.count_providers();
@@ -88,12 +88,12 @@ impl Witness {
         let last_round = consensus.own_round().max(consensus.highest_round());
         let is_acceptable = (*suspended_until_round..=consensus.highest_round() + MAX_ROUNDS_AHEAD)
             .contains(&round)
-            && last_round < round + get_forward_distance(&self.chain)
+            && last_round < round + self.epoch.config().promise_rounds
             && provider_count <= self.provider_count
             && has_capacity
             && match prefixes.get(&round) {
                 Some(prefix) => prefix.len() == offset as usize,
-                None => offset == 0 && prefixes.len() < self.chain.limits().prefixes_per_author,
+                None => offset == 0 && prefixes.len() < self.epoch.limits().prefixes_per_author,
             };
         is_acceptable.then(|| {
             let prefix = prefixes.entry(round).or_default();
@@ -115,7 +115,7 @@ impl Witness {
 
     /// Iterates over the promised prefixes, with their authors and labels.
     pub fn iter_prefixes(&self) -> impl Iterator<Item = (ValidatorIndex, Round, &[u8])> {
-        self.chain.committee().iter_validators().flat_map(|author| {
+        self.epoch.committee().iter_validators().flat_map(|author| {
             let prefixes = self.authors[author.to_usize()].prefixes.iter();
             prefixes.map(move |(&round, prefix)| (author, round, prefix.as_slice()))
         })
@@ -124,14 +124,14 @@ impl Witness {
     /// Returns whether a prefix labelled `round` may grow by `added_bytes` to `length`.
     fn has_capacity(&self, round: Round, length: usize, added_bytes: usize) -> bool {
         let (share, shared_bytes) = self.split_capacity();
-        length <= self.chain.limits().prefix_bytes
+        length <= self.epoch.limits().prefix_bytes
             && (length <= share || self.count_shared_bytes(round) + added_bytes <= shared_bytes)
     }
 
     /// The prefixes of one label may all have to go into one block. Returns the bytes that each
     /// author has for itself, and those that busy authors share in order of arrival.
     fn split_capacity(&self) -> (usize, usize) {
-        let total = self.chain.limits().forwarded_bytes;
+        let total = self.epoch.limits().forwarded_bytes;
         ((total - total / 3) / self.authors.len(), total / 3)
     }
 
@@ -177,7 +177,7 @@ impl Witness {
         for (index, block) in commit.blocks.iter().enumerate() {
             let prefixes = &mut self.authors[block.author().to_usize()].prefixes;
             if !prefixes.is_empty()
-                && let Some((_, submissions)) = split_payload(block.payload(), self.chain.limits())
+                && let Some((_, submissions)) = split_payload(block.payload(), self.epoch.limits())
             {
                 let removed = prefixes.extract_if(.., |&label, prefix| {
                     submissions.starts_with(prefix) && is_eligible(index, label, prefix)
@@ -191,7 +191,7 @@ impl Witness {
     /// Returns the submissions that the own block at `round` has been promised to contain. Promises
     /// for rounds that this validator passed over have lapsed.
     pub fn take_due_submissions(&mut self, round: Round) -> Vec<Submission> {
-        let Some(due_label) = round.checked_sub(get_forward_distance(&self.chain)) else {
+        let Some(due_label) = round.checked_sub(self.epoch.config().promise_rounds) else {
             return Vec::new();
         };
         let mut due_submissions = Vec::new();

@@ -17,7 +17,7 @@ impl<Ticket> Sequencer<Ticket> {
             self.effects.extend(self.synchronizer.take_history().into_iter().map(Effect::Archive));
         }
         let start_index = self.consensus.commit_state().index();
-        while self.count_backlog_bytes() < self.chain.limits().catch_up_backlog_bytes
+        while self.count_backlog_bytes() < self.epoch.limits().catch_up_backlog_bytes
             && let Some(fetched) =
                 self.synchronizer.poll_fetched(self.consensus.commit_state().index())
         {

@@ -15,7 +15,7 @@ use crate::{
 impl<Ticket> Sequencer<Ticket> {
     pub fn handle_report(&mut self, now: Duration, report: EvaluatorReport) {
         let EvaluatorReport::Evaluated { index, ignored_blocks } = report else {
-            return self.outbox.handle_report(report, self.chain.limits());
+            return self.outbox.handle_report(report, self.epoch.limits());
         };
         let Unevaluated { commit, byte_count, tickets, .. } = self.evaluation.pop(now, index);
         if let Some(commit) = commit {
@@ -56,7 +56,7 @@ impl<Ticket> Sequencer<Ticket> {
 
     /// Adds `entry` to the backlog, with the consequences of its reaching `leader_round`.
     pub(super) fn track_evaluation(&mut self, mut entry: Unevaluated<Ticket>, leader_round: Round) {
-        let parameters = self.chain.parameters();
+        let parameters = self.epoch.parameters();
         let next_checkpoint_round = parameters.round_up_to_checkpoint(self.leader_round + 1);
         entry.checkpoint_round = Some(next_checkpoint_round).filter(|&round| round <= leader_round);
         let floor = leader_round.saturating_sub(parameters.gc_depth);

@@ -44,7 +44,7 @@ impl<Ticket> Sequencer<Ticket> {
         request: SyncRequest,
         cpu_time: Duration,
     ) {
-        let byte_count = cost::estimate_answer_bytes(self.chain.limits(), request);
+        let byte_count = cost::estimate_answer_bytes(self.epoch.limits(), request);
         let excess = cpu_time.as_nanos() as cost::Cost - cost::estimate_answer(byte_count);
         self.budgets.charge_answer(peer, excess.max(0), 0);
     }
@@ -84,7 +84,7 @@ impl<Ticket> Sequencer<Ticket> {
             }
             // Catch-up chooses its peers and paces itself, so their chunks are prepaid.
             PeerMessage::SyncRequest(request) => {
-                let byte_count = cost::estimate_answer_bytes(self.chain.limits(), request);
+                let byte_count = cost::estimate_answer_bytes(self.epoch.limits(), request);
                 self.budgets.refund_cost(to, cost::estimate_answer(byte_count));
             }
             _ => {}
@@ -124,7 +124,7 @@ impl<Ticket> Sequencer<Ticket> {
             PeerMessage::RecoveryQuery => self.answer_recovery_query(from),
             PeerMessage::RecoveryAnswer(answer) => self.handle_recovery_answer(now, from, answer),
             PeerMessage::SyncRequest(request) => {
-                self.charge_answer(from, cost::estimate_answer_bytes(self.chain.limits(), request));
+                self.charge_answer(from, cost::estimate_answer_bytes(self.epoch.limits(), request));
                 self.effects.push_back(Effect::Serve { peer: from, request });
             }
             PeerMessage::SyncResponse(response) => {

@@ -66,7 +66,7 @@ impl<Ticket> Sequencer<Ticket> {
         &self,
         fragments: impl IntoIterator<Item = AuthoredFragment>,
     ) -> Vec<AuthoredFragment> {
-        let committee = self.chain.committee();
+        let committee = self.epoch.committee();
         let (mut limited, mut byte_count) = (Vec::new(), 0);
         limited.extend(fragments.into_iter().take_while(|(author, fragment)| {
             byte_count += size_of::<AuthoredFragment>() + fragment.bytes.len();
@@ -98,7 +98,7 @@ impl<Ticket> Sequencer<Ticket> {
             if is_refresh {
                 self.next_refresh_at = now + REFRESH_INTERVAL;
             }
-            for peer in self.chain.committee().iter_validators() {
+            for peer in self.epoch.committee().iter_validators() {
                 if is_refresh || !self.recovery.is_peer_confirmed(peer) {
                     self.send_recovery_query(peer);
                 }

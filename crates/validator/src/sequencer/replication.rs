@@ -2,13 +2,12 @@
 
 use std::time::Duration;
 
-use proofledger_consensus::{Commit, MAX_PAYLOAD_BYTES};
+use proofledger_consensus::Commit;
 use proofledger_ledger::is_well_formed;
 use proofledger_types::{Round, ValidatorIndex, encode};
 use tracing::error;
 
 use super::{Effect, Sequencer};
-use crate::replication::get_forward_distance;
 use crate::{
     Batch, BatchOutcome, Fragment, LogCommand, PayloadPosition, PeerMessage, ReplicationMessage,
 };
@@ -35,7 +34,7 @@ impl<Ticket> Sequencer<Ticket> {
             return None;
         }
         let round = self.consensus.own_round() + 1;
-        let limits = self.chain.limits();
+        let limits = self.epoch.limits();
         self.replicator.append_bytes(now, limits, round, &batch.bytes, batch.provider_count)
     }
 
@@ -48,7 +47,9 @@ impl<Ticket> Sequencer<Ticket> {
         let item_count = forwarded.iter().map(|submission| submission.body.count_items()).sum();
         self.mempool.fill_payload(round, &mut payload, item_count);
         payload.extend(forwarded.iter().flat_map(encode));
-        if payload.len() > MAX_PAYLOAD_BYTES || !is_well_formed(&payload, self.chain.limits()) {
+        if payload.len() > self.epoch.config().max_payload_bytes
+            || !is_well_formed(&payload, self.epoch.limits())
+        {
             error!(
                 round,
                 byte_count = payload.len(),
@@ -76,7 +77,7 @@ impl<Ticket> Sequencer<Ticket> {
         self.replicator.set_routes(match now < self.replication_paused_until {
             true => Vec::new(),
             false => {
-                self.planner.plan_routes(now, self.chain.committee(), self.pacing.round_duration())
+                self.planner.plan_routes(now, self.epoch.committee(), self.pacing.round_duration())
             }
         });
     }
@@ -133,11 +134,11 @@ impl<Ticket> Sequencer<Ticket> {
             ReplicationMessage::Acknowledgement(acknowledgement) => {
                 self.planner.record_acknowledgement(from);
                 if let Some(end) = self.replicator.count_acknowledgement(
-                    self.chain.committee(),
+                    self.epoch.committee(),
                     from,
                     acknowledgement,
                 ) {
-                    let by_round = end.round + get_forward_distance(&self.chain);
+                    let by_round = end.round + self.epoch.config().promise_rounds;
                     let tickets = self.mempool.take_acknowledged(end, by_round);
                     self.resolve_tickets(tickets, BatchOutcome::Secured);
                 }

@@ -39,7 +39,7 @@ impl<Ticket> Sequencer<Ticket> {
             round: self.consensus.get_accepted_round(validator),
             has_equivocated: self.consensus.has_equivocated(validator),
         };
-        self.chain.committee().iter_validators().map(get_status).collect()
+        self.epoch.committee().iter_validators().map(get_status).collect()
     }
 
     pub(super) fn update_phase(&mut self, now: Duration) {
@@ -50,8 +50,8 @@ impl<Ticket> Sequencer<Ticket> {
             }
             _ if self.recovery.is_disk_lost() => NodePhase::Recovering,
             DiskState::Unconfirmed | DiskState::Lost => NodePhase::Starting,
-            _ if !self.chain.committee().is_quorum(connected_stake) => NodePhase::Isolated,
-            _ if self.pacing.is_stalled(now, self.chain.parameters()) => NodePhase::Isolated,
+            _ if !self.epoch.committee().is_quorum(connected_stake) => NodePhase::Isolated,
+            _ if self.pacing.is_stalled(now, self.epoch.parameters()) => NodePhase::Isolated,
             DiskState::Confirmed => NodePhase::Ready,
         };
         if phase != self.phase {
@@ -66,13 +66,13 @@ impl<Ticket> Sequencer<Ticket> {
 
     /// Returns whether more than 1/3 of stake has signed a block at or above `round`.
     pub(super) fn has_network_reached(&self, round: Round) -> bool {
-        self.chain.committee().exceeds_one_third(self.sum_stake(|validator| {
+        self.epoch.committee().exceeds_one_third(self.sum_stake(|validator| {
             self.consensus.get_latest_block(validator).is_some_and(|block| block.round() >= round)
         }))
     }
 
     fn sum_stake(&self, is_included: impl Fn(ValidatorIndex) -> bool) -> Stake {
-        let committee = self.chain.committee();
+        let committee = self.epoch.committee();
         let included = committee.iter_validators().filter(|&validator| is_included(validator));
         included.map(|validator| committee.get_stake(validator)).sum()
     }

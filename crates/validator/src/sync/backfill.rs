@@ -4,7 +4,7 @@
 //! bound the size of their records.
 
 use proofledger_types::{
-    Certificate, Chain, Checkpoint, CheckpointRecord, Limits, MAX_CHECKPOINT_BYTES,
+    Certificate, Checkpoint, CheckpointRecord, Epoch, Limits, MAX_CHECKPOINT_BYTES,
     MissedChallenge, Slash, SlotId,
 };
 use tracing::info;
@@ -68,10 +68,10 @@ impl Backfill {
     }
 
     /// Returns `None` if `bytes` do not belong to the hash chain.
-    pub fn handle_blob(&mut self, chain: &Chain, blob: BlobId, bytes: &[u8]) -> Option<()> {
+    pub fn handle_blob(&mut self, epoch: &Epoch, blob: BlobId, bytes: &[u8]) -> Option<()> {
         match self.plan_blob().map(|(planned, _)| planned).filter(|&planned| planned == blob) {
             Some(BlobId::Checkpoints { count, .. }) => {
-                self.add_headers(chain, decode_items(bytes, count as usize)?)
+                self.add_headers(epoch, decode_items(bytes, count as usize)?)
             }
             Some(BlobId::Records { count, .. }) => {
                 self.add_records(decode_items(bytes, count as usize)?)
@@ -82,7 +82,7 @@ impl Backfill {
 
     fn add_headers(
         &mut self,
-        chain: &Chain,
+        epoch: &Epoch,
         entries: Vec<(Checkpoint, Option<Certificate>)>,
     ) -> Option<()> {
         let gap = self.gaps[0];
@@ -101,7 +101,7 @@ impl Backfill {
                 .filter(|_| Some(position) == last_certified || checkpoint.closed_period.is_some());
             if let Some(certificate) = &certificate {
                 let is_for_checkpoint = certificate.digest == checkpoint.compute_digest();
-                certificate.verify(chain).ok().filter(|()| is_for_checkpoint)?;
+                epoch.verify_certificate(certificate).ok().filter(|()| is_for_checkpoint)?;
             }
             // No item's encoding is longer than its size in memory.
             let max_record_bytes = MAX_CHECKPOINT_BYTES as u64

@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use proofledger_consensus::Commit;
-use proofledger_types::{Chain, CommitIndex, ValidatorIndex};
+use proofledger_types::{CommitIndex, Epoch, ValidatorIndex};
 
 use super::{BlobRequest, Fetched, Link, MAX_PROBE_DEPTH, decode_items, measure_blob};
 use crate::{BlobId, CommitSummary};
@@ -23,7 +23,7 @@ struct CommitRange {
 }
 
 pub(super) struct CommitFetch {
-    chain: Arc<Chain>,
+    epoch: Arc<Epoch>,
     /// The summaries in the last consecutive inventories of each validator.
     attestations: Vec<Vec<CommitSummary>>,
     ranges: VecDeque<CommitRange>,
@@ -34,10 +34,10 @@ pub(super) struct CommitFetch {
 }
 
 impl CommitFetch {
-    pub fn new(chain: Arc<Chain>) -> Self {
-        let attestations = vec![Vec::new(); chain.committee().size()];
+    pub fn new(epoch: Arc<Epoch>) -> Self {
+        let attestations = vec![Vec::new(); epoch.committee().size()];
         Self {
-            chain,
+            epoch,
             attestations,
             ranges: VecDeque::new(),
             attested: VecDeque::new(),
@@ -47,12 +47,12 @@ impl CommitFetch {
 
     /// Returns the first commit to ask about, or `None` while enough are attested.
     pub fn get_probe_start(&self, link: Link) -> Option<CommitIndex> {
-        (self.attested.len() <= link.get_probe_depth() * self.chain.limits().catch_up_items)
+        (self.attested.len() <= link.get_probe_depth() * self.epoch.limits().catch_up_items)
             .then_some(self.next_index)
     }
 
     pub fn add_attestation(&mut self, peer: ValidatorIndex, summaries: Vec<CommitSummary>) {
-        let max_count = self.chain.limits().catch_up_items;
+        let max_count = self.epoch.limits().catch_up_items;
         if !(1..=max_count).contains(&summaries.len()) {
             return;
         }
@@ -67,7 +67,7 @@ impl CommitFetch {
             retained.clear();
         }
         retained.extend(summaries);
-        let committee = self.chain.committee();
+        let committee = self.epoch.committee();
         while let Some(summary) = self.find_summary(peer) {
             let attesters = committee
                 .iter_validators()
@@ -109,7 +109,7 @@ impl CommitFetch {
     }
 
     pub fn plan_blobs(&mut self, link: Link) -> impl Iterator<Item = BlobRequest> {
-        let limits = self.chain.limits();
+        let limits = self.epoch.limits();
         while self.ranges.len() < limits.catch_up_ranges + link.extra_chunks
             && let Some(start) = self.attested.front().map(|summary| summary.index)
         {
@@ -170,8 +170,10 @@ mod tests {
     fn trimmed_range_omits_the_commits_that_a_snapshot_covers() {
         let genesis =
             TestnetSeed(0).build_genesis(Parameters::default(), &[1], &Registry::default());
-        let mut fetch = CommitFetch::new(Arc::new(Chain::new(genesis).unwrap()));
-        let link = Link::new(Duration::ZERO, fetch.chain.limits());
+        let mut fetch = CommitFetch::new(
+            proofledger_types::Chain::new(genesis).unwrap().genesis_epoch().clone(),
+        );
+        let link = Link::new(Duration::ZERO, fetch.epoch.limits());
         let summaries = (1..=10).map(|index| CommitSummary {
             index,
             digest: Digest::default(),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use proofledger_consensus::CommitState;
 use proofledger_ledger::read_consensus_state;
-use proofledger_types::{CertifiedCheckpoint, Chain, CommitIndex, Digest, decode};
+use proofledger_types::{CertifiedCheckpoint, CommitIndex, Digest, Epoch, decode};
 
 use super::BlobRequest;
 use crate::{BlobId, Snapshot};
@@ -40,7 +40,7 @@ impl SnapshotFetch {
     /// Returns `None` unless `bytes` are a certified snapshot checkpoint after `commit_index`.
     pub fn handle_checkpoint(
         &mut self,
-        chain: &Chain,
+        epoch: &Epoch,
         bytes: &[u8],
         commit_index: CommitIndex,
     ) -> Option<()> {
@@ -49,7 +49,7 @@ impl SnapshotFetch {
             .checkpoint
             .snapshot
             .filter(|_| certified.checkpoint.commit_index > commit_index)?;
-        certified.verify(chain).ok()?;
+        epoch.verify_checkpoint(&certified).ok()?;
         self.certified = Some(certified);
         Some(())
     }

@@ -38,7 +38,7 @@ impl Network {
         let chain =
             Arc::new(Chain::new(SEED.build_genesis(parameters, stakes, &registry)).unwrap());
         let derive_keys = |index| ValidatorKeys::from_seed(&SEED.derive_validator_seed(index));
-        let keys = chain.committee().iter_validators().map(derive_keys).collect();
+        let keys = chain.genesis_epoch().committee().iter_validators().map(derive_keys).collect();
         let directory = TempDir::new().unwrap();
         Storage::initialize(directory.path(), &chain, ValidatorIndex(0)).unwrap();
         let (storage, writer) =
@@ -70,8 +70,12 @@ impl Network {
         let (sequencer, evaluator) =
             restore(config, self.registry.clone(), &*self.storage, Duration::ZERO, |_| Ok(()))
                 .unwrap();
-        let admission =
-            Admission::new(chain, own_index, keys.signing_key, evaluator.ledger().clone());
+        let admission = Admission::new(
+            chain.genesis_epoch().clone(),
+            own_index,
+            keys.signing_key,
+            evaluator.ledger().clone(),
+        );
         let (log, archive, outcomes, unevaluated, is_evaluator_paused) = Default::default();
         Validator {
             sequencer,
@@ -195,9 +199,11 @@ impl<'a> Cluster<'a> {
         while let Some(effect) = validator.sequencer.poll_effect() {
             match effect {
                 Effect::Send { to, message } => send_message(to, message),
-                Effect::Broadcast(message) => (self.network.chain.committee().iter_validators())
-                    .filter(|&to| to != from)
-                    .for_each(|to| send_message(to, message.clone())),
+                Effect::Broadcast(message) => {
+                    (self.network.chain.genesis_epoch().committee().iter_validators())
+                        .filter(|&to| to != from)
+                        .for_each(|to| send_message(to, message.clone()))
+                }
                 Effect::Serve { peer, request } => {
                     send_message(
                         peer,

@@ -25,7 +25,8 @@ pub fn decode_message(network: &Network, bytes: &[u8]) -> Option<PeerMessage> {
     {
         let (header, payload) = (envelope.block.header().clone(), envelope.block.payload().clone());
         let key = &network.keys[BYZANTINE.to_usize()].signing_key;
-        envelope.block = Arc::new(Block::sign_header(&network.chain, key, header, payload));
+        envelope.block =
+            Arc::new(Block::sign_header(network.chain.genesis_epoch(), key, header, payload));
     }
     Some(message)
 }

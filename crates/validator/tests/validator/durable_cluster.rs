@@ -66,7 +66,7 @@ impl Cluster {
         let chain = Arc::new(Chain::new(genesis).unwrap());
         let derive_keys = |index| ValidatorKeys::from_seed(&SEED.derive_validator_seed(index));
         let mut cluster = Self {
-            keys: chain.committee().iter_validators().map(derive_keys).collect(),
+            keys: chain.genesis_epoch().committee().iter_validators().map(derive_keys).collect(),
             validators: stakes.iter().map(|_| None).collect(),
             directories: stakes.iter().map(|_| TempDir::new().unwrap()).collect(),
             now: Duration::ZERO,
@@ -98,7 +98,8 @@ impl Cluster {
         let (mut sequencer, evaluator) =
             restore(config, self.registry.clone(), &*storage, self.now, |_| Ok(())).unwrap();
         let ledger = evaluator.ledger().clone();
-        let admission = Admission::new(chain, own_index, keys.signing_key, ledger);
+        let admission =
+            Admission::new(chain.genesis_epoch().clone(), own_index, keys.signing_key, ledger);
         for (peer_index, peer) in self.validators.iter_mut().enumerate() {
             if let Some(peer) = peer {
                 peer.sequencer.handle_connected(self.now, own_index);
@@ -247,7 +248,15 @@ impl Cluster {
     ) -> BlockEnvelope {
         let payload = [&encode(&PayloadHeader::default()), submissions].concat().into();
         let (key, author) = (&self.keys[author].signing_key, to_validator(author));
-        let block = Block::sign(&self.chain, key, author, round, timestamp_ms, parents, payload);
+        let block = Block::sign(
+            self.chain.genesis_epoch(),
+            key,
+            author,
+            round,
+            timestamp_ms,
+            parents,
+            payload,
+        );
         let mut parents = parents.to_vec();
         parents.sort_by_key(|parent| parent.author);
         let parent_digests = Some(parents.iter().map(|parent| parent.digest).collect());

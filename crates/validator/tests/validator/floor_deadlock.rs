@@ -17,8 +17,9 @@ fn assert_commits_resume(
     let mut cluster = Cluster::start(parameters, &vec![1; validator_count], validator_count);
     let state = cluster.get_consensus(0).commit_state();
     let is_leader = |&round: &Round| {
-        state.get_first_leader(&cluster.chain, round) == to_validator(attacker)
-            && state.get_first_leader(&cluster.chain, round - 1) != to_validator(attacker)
+        state.get_first_leader(cluster.chain.genesis_epoch(), round) == to_validator(attacker)
+            && state.get_first_leader(cluster.chain.genesis_epoch(), round - 1)
+                != to_validator(attacker)
     };
     let leader_round = (gc_depth + 5..).find(is_leader).unwrap();
 

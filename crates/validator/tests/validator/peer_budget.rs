@@ -16,7 +16,8 @@ const PING: PeerMessage = PeerMessage::Replication(ReplicationMessage::Ping);
 
 fn sign_block(network: &Network, signer: ValidatorIndex, byte_count: usize) -> BlockEnvelope {
     let (key, payload) = (&network.keys[signer.to_usize()].signing_key, vec![0; byte_count]);
-    Arc::new(Block::sign(&network.chain, key, FLOODER, 1, 0, &[], payload.into())).into()
+    Arc::new(Block::sign(network.chain.genesis_epoch(), key, FLOODER, 1, 0, &[], payload.into()))
+        .into()
 }
 
 /// Starts a cluster whose target holds a block of the largest size from the flooder.

@@ -94,7 +94,7 @@ fn generate_block(network: &Network) -> impl Strategy<Value = Arc<Block>> + use<
         move |(round, author, timestamp_ms, parent_ages, payload)| {
             let parents_hash = Digest::hash_bytes(&[]);
             let header = BlockHeader { round, author, timestamp_ms, parent_ages, parents_hash };
-            Arc::new(Block::sign_header(&chain, &key, header, payload.into()))
+            Arc::new(Block::sign_header(chain.genesis_epoch(), &key, header, payload.into()))
         },
     )
 }

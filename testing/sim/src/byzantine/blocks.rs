@@ -43,7 +43,7 @@ impl BlockForger {
                 payload.resize(payload.len() + byte_count, 0xff)
             }
             PayloadDefect::ForgedCertificate => {
-                let (mut header, _) = split_payload(&payload, self.chain.limits())
+                let (mut header, _) = split_payload(&payload, self.chain.genesis_epoch().limits())
                     .expect("an own payload has a header");
                 header.certificate =
                     header.votes.last().map(|vote| self.forge_certificate(vote, block.round()));
@@ -58,7 +58,7 @@ impl BlockForger {
 
     /// Passes one share off as everyone's aggregate, for the true or for a future checkpoint.
     fn forge_certificate(&self, vote: &Vote, round: Round) -> Certificate {
-        let committee = self.chain.committee();
+        let committee = self.chain.genesis_epoch().committee();
         let signers =
             StakeTally::from_validators(committee, committee.iter_validators()).into_bitmap();
         Certificate {
@@ -89,7 +89,7 @@ impl BlockForger {
         let header =
             BlockHeader { author: ValidatorIndex(block.author().0 + 1), ..block.header().clone() };
         let forged = Block::sign_header(
-            &self.chain,
+            self.chain.genesis_epoch(),
             &self.keys.signing_key,
             header,
             block.payload().clone(),
@@ -115,8 +115,15 @@ impl BlockForger {
             .collect();
         let (key, author, timestamp_ms) =
             (&self.keys.signing_key, template.author(), template.timestamp_ms());
-        let block =
-            Block::sign(&self.chain, key, author, round, timestamp_ms, &parents, payload.into());
+        let block = Block::sign(
+            self.chain.genesis_epoch(),
+            key,
+            author,
+            round,
+            timestamp_ms,
+            &parents,
+            payload.into(),
+        );
         BlockEnvelope { block: Arc::new(block), parent_digests: Some(digests) }
     }
 }

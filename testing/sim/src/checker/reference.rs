@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use borsh::BorshDeserialize;
 use proofledger_consensus::Commit;
-use proofledger_ledger::{CHALLENGE_RETENTION_ROUNDS, split_payload};
+use proofledger_ledger::split_payload;
 use proofledger_types::*;
 
 use super::announcements::Announcements;
@@ -106,8 +106,11 @@ impl ReferenceLedger {
     pub fn check_record(&mut self, record: &CheckpointRecord) -> Checked<Uncounted> {
         let CheckpointRecord { checkpoint, missing, .. } = record;
         let index = checkpoint.index;
-        self.checkpoint_round =
-            self.chain.parameters().round_up_to_checkpoint(self.checkpoint_round + 1);
+        self.checkpoint_round = self
+            .chain
+            .genesis_epoch()
+            .parameters()
+            .round_up_to_checkpoint(self.checkpoint_round + 1);
         while self.last_commit.2 < self.checkpoint_round
             && let Some(commit) = self.unapplied_commits.pop_front()
         {
@@ -145,7 +148,9 @@ impl ReferenceLedger {
         let leader_round = commit.leader().round();
         self.last_commit = (commit.index, commit.compute_digest(), leader_round);
         for block in &commit.blocks {
-            let Some((header, bytes)) = split_payload(block.payload(), self.chain.limits()) else {
+            let Some((header, bytes)) =
+                split_payload(block.payload(), self.chain.genesis_epoch().limits())
+            else {
                 continue;
             };
             let Some(bodies) = self.authenticate_submissions(bytes) else { continue };
@@ -180,10 +185,15 @@ impl ReferenceLedger {
                 SubmissionBody::Market { .. } => &self.chain.genesis().market_public_key,
             };
             let signed = SignedMessage { public_key, message: &encode(&body), signature };
-            bodies.push(self.chain.verify_signature(Domain::Submission, &signed).then_some(body)?);
+            bodies.push(
+                self.chain
+                    .identity()
+                    .verify_signature(Domain::Submission, &signed)
+                    .then_some(body)?,
+            );
         }
         let item_count: usize = bodies.iter().map(SubmissionBody::count_items).sum();
-        (item_count <= self.chain.limits().block_items).then_some(bodies)
+        (item_count <= self.chain.genesis_epoch().limits().block_items).then_some(bodies)
     }
 
     /// The clients sign only for their own obligations, so ownership needs no check.
@@ -207,8 +217,8 @@ impl ReferenceLedger {
                 self.challenges[challenge.to_usize()].is_answered |= evidence == valid;
             }
             SubmissionBody::Challenge { customer, slot, nonce, expiry_round } => {
-                let max_expiry_round =
-                    leader_round + self.chain.parameters().challenge_lifetime_rounds;
+                let max_expiry_round = leader_round
+                    + self.chain.genesis_epoch().parameters().challenge_lifetime_rounds;
                 if let Some(provider) = self.slots[slot.to_usize()].owner
                     && (leader_round..=max_expiry_round).contains(&expiry_round)
                     && self.has_challenge_capacity(provider)
@@ -222,7 +232,7 @@ impl ReferenceLedger {
                         covering_index,
                         is_answered: false,
                         last_round: self.last_commit.2
-                            + self.chain.parameters().challenge_lifetime_rounds,
+                            + self.chain.genesis_epoch().parameters().challenge_lifetime_rounds,
                     });
                 }
             }
@@ -236,7 +246,7 @@ impl ReferenceLedger {
 
     fn has_challenge_capacity(&self, provider: ProviderId) -> bool {
         let (limits, unclosed) =
-            (self.chain.limits(), &self.challenges[self.closed_challenge_count..]);
+            (self.chain.genesis_epoch().limits(), &self.challenges[self.closed_challenge_count..]);
         let open = unclosed.iter().filter(|challenge| !challenge.is_answered);
         self.challenges.len() - self.pruned_challenge_count < limits.retained_challenges
             && open.clone().count() < limits.open_challenges
@@ -247,8 +257,10 @@ impl ReferenceLedger {
     /// The challenges of one commit, which share a seed, are forgotten together.
     fn prune_challenges(&mut self, round: Round) {
         let closed = &self.challenges[self.pruned_challenge_count..self.closed_challenge_count];
-        let is_obsolete =
-            |challenge: &Challenge| challenge.last_round + CHALLENGE_RETENTION_ROUNDS <= round;
+        let is_obsolete = |challenge: &Challenge| {
+            challenge.last_round + self.chain.latest_epoch().config().challenge_retention_rounds
+                <= round
+        };
         let batches = closed.chunk_by(|first, second| first.seed == second.seed);
         self.pruned_challenge_count +=
             batches.take_while(|batch| batch.iter().all(is_obsolete)).flatten().count();
@@ -278,7 +290,7 @@ impl ReferenceLedger {
         let (start, end) =
             (self.closed_challenge_count, checkpoint.closed_challenge_end.to_usize());
         let announcement_round =
-            round.saturating_sub(self.chain.parameters().response_window_rounds);
+            round.saturating_sub(self.chain.genesis_epoch().parameters().response_window_rounds);
         let [min_end, max_end] =
             self.announcements.bound_announced_index(announcement_round).map(|announced| {
                 self.challenges.partition_point(|challenge| challenge.covering_index <= announced)
@@ -302,7 +314,7 @@ impl ReferenceLedger {
         &mut self,
         checkpoint: &Checkpoint,
     ) -> Checked<Vec<(SlotId, Period, ProviderId)>> {
-        let (parameters, period) = (self.chain.parameters(), self.period);
+        let (parameters, period) = (self.chain.genesis_epoch().parameters(), self.period);
         if checkpoint.round != parameters.get_deadline_round(period) {
             return Ok(Vec::new());
         }

@@ -70,7 +70,7 @@ impl BlockFactory {
         selection: ParentSelection,
         random: &mut Random,
     ) -> Option<BlockEnvelope> {
-        let committee = self.chain.committee();
+        let committee = self.chain.genesis_epoch().committee();
         let mut candidates = Vec::from_iter(self.citable.get(&round.checked_sub(1)?)?.values());
         candidates.retain(|block| required.iter().all(|parent| parent.author != block.author));
         candidates.shuffle(random);
@@ -89,8 +89,15 @@ impl BlockFactory {
         if self.filler_end_rounds.get(&author).is_none_or(|&end_round| round < end_round) {
             payload.extend(&self.filler);
         }
-        let block =
-            Block::sign(&self.chain, key, author, round, random.random(), &parents, payload.into());
+        let block = Block::sign(
+            self.chain.genesis_epoch(),
+            key,
+            author,
+            round,
+            random.random(),
+            &parents,
+            payload.into(),
+        );
         let parent_digests = Some(parents.iter().map(|parent| parent.digest).collect());
         let envelope = BlockEnvelope { block: Arc::new(block), parent_digests };
         parents.iter().for_each(|parent| _ = self.uncited.remove(parent));

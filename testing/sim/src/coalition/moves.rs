@@ -40,7 +40,7 @@ impl Coalition {
             }
             Move::AnnounceFloor => {
                 let floor = choose_item(
-                    &[state.commit_state().get_floor(&self.chain) + 1, Round::MAX],
+                    &[state.commit_state().get_floor(self.chain.genesis_epoch()) + 1, Round::MAX],
                     &mut self.random,
                 );
                 for from in self.members.clone() {
@@ -70,8 +70,10 @@ impl Coalition {
 
     /// A block cannot cite the floor from the head, so an older block links the two.
     fn invent_parent(&mut self, victim: ValidatorIndex, state: &Consensus) -> Option<()> {
-        let (head_round, gc_depth) = (state.own_round(), self.chain.parameters().gc_depth);
-        let floors = [state.commit_state().get_floor(&self.chain), state.get_shared_floor()];
+        let (head_round, gc_depth) =
+            (state.own_round(), self.chain.genesis_epoch().parameters().gc_depth);
+        let floors =
+            [state.commit_state().get_floor(self.chain.genesis_epoch()), state.get_shared_floor()];
         let floor = choose_item(&floors, &mut self.random);
         let round = (floor + choose_item(&[0, 1, 1, 2], &mut self.random)).max(1);
         let [author, link_author, head_author] = [(); 3].map(|()| self.choose_member());
@@ -136,7 +138,8 @@ impl Coalition {
     /// A label is used for as long as witnesses accept it. Each member repeats its fragment until
     /// the first recipient acknowledges it.
     fn fill_witness(&mut self, victim: ValidatorIndex, state: &Consensus) {
-        let forward_rounds = MAX_FORWARD_ROUNDS.min(self.chain.parameters().gc_depth - 1);
+        let forward_rounds =
+            MAX_FORWARD_ROUNDS.min(self.chain.genesis_epoch().parameters().gc_depth - 1);
         if self.fragment_label + forward_rounds <= state.highest_round() {
             self.fragment_label =
                 state.highest_round() + self.random.random_range(0..=MAX_LABEL_LEAD_ROUNDS);
@@ -155,7 +158,7 @@ impl Coalition {
     }
 
     fn flood_victim(&mut self, victim: ValidatorIndex, state: &Consensus) {
-        let (from, committee) = (self.choose_member(), self.chain.committee());
+        let (from, committee) = (self.choose_member(), self.chain.genesis_epoch().committee());
         let (round, start) = (state.commit_state().leader_round(), state.commit_state().index());
         let authors = committee.iter_validators();
         let blob = BlobId::Commits { start, count: 1 };
@@ -186,7 +189,7 @@ impl Coalition {
 /// Returns an authentic submission with as many items as fit in a fragment that a witness may
 /// accept. Its proofs are for a period that never opens, so they neither count nor expire.
 pub fn build_filler(chain: &Chain, seed: TestnetSeed, random: &mut Random) -> Vec<u8> {
-    let (provider, limits) = (ProviderId(0), chain.limits());
+    let (provider, limits) = (ProviderId(0), chain.genesis_epoch().limits());
     let key = seed.derive_provider_seed(provider).to_signing_key();
     let proof = SlotProof { slot: SlotId(0), evidence: Evidence::Merkle(Vec::new()) };
     let encode_proofs = |proof_count| {

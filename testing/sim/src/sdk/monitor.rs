@@ -45,7 +45,7 @@ impl SdkClient {
         if self.view.clock.is_survey_needed && now >= self.monitor.next_survey_at {
             self.monitor.next_survey_at = now + self.view.timing.max_lag / 2;
             self.monitor.surveys.insert(now, Vec::new());
-            for validator in self.view.chain.committee().iter_validators() {
+            for validator in self.view.chain.genesis_epoch().committee().iter_validators() {
                 self.start_call(validator, Purpose::Survey, ApiRequest::CertifiedStatus);
             }
         }

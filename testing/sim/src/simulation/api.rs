@@ -113,7 +113,7 @@ impl Simulation<'_> {
         let (response, latency) = censor.answer_request(&request, &client.view, history);
         self.events.push(self.now + latency, Event::Api(ApiEvent::Response(call_id, response)));
         let ApiRequest::Submit(request) = request else { return };
-        let validators = self.chain.committee().iter_validators();
+        let validators = self.chain.genesis_epoch().committee().iter_validators();
         let honest = validators.filter(|&validator| self.schedule.is_honest(validator));
         match honest.choose(&mut self.random).filter(|_| censor.should_forward(&mut self.random)) {
             Some(validator) => self.push_input(validator.into(), Input::Request(request, None)),
@@ -157,7 +157,7 @@ impl Simulation<'_> {
         };
         for &info in challenges.iter().filter(|info| schedule.load.uses_sdk(info.provider)) {
             let is_new = info.terms.challenge >= self.clients.next_challenge;
-            for validator in self.chain.committee().iter_validators() {
+            for validator in self.chain.genesis_epoch().committee().iter_validators() {
                 let streamed = match schedule.is_honest(validator) {
                     true => Some(info).filter(|_| validator == publisher),
                     false => censor.rewrite_challenge(info).filter(|_| is_new),

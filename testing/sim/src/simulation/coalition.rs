@@ -23,7 +23,7 @@ impl Simulation<'_> {
     pub(super) fn start_coalition(&mut self, members: &[ValidatorIndex], strategy: Strategy) {
         assert!(self.coalition.is_none(), "two faults with Attack::Coalition overlap");
         for &member in members {
-            for peer in self.chain.committee().iter_validators() {
+            for peer in self.chain.genesis_epoch().committee().iter_validators() {
                 if let Some(connection) = self.network.get_link(peer, member).connection {
                     self.report_disconnection(peer, member, connection);
                 }

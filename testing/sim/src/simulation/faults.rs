@@ -89,7 +89,7 @@ impl<'a> Simulation<'a> {
                 "a recovery has not ended by round {round}"
             );
             self.events.push(
-                self.now + self.chain.parameters().min_round_interval(),
+                self.now + self.chain.genesis_epoch().parameters().min_round_interval(),
                 Event::StartFault(index),
             );
             return Ok(());
@@ -141,7 +141,7 @@ impl<'a> Simulation<'a> {
 
     /// A validator that lost its disk counts as faulty until it has recovered, history included.
     fn must_defer_wipe(&self, targets: &[ValidatorIndex]) -> bool {
-        let committee = self.chain.committee();
+        let committee = self.chain.genesis_epoch().committee();
         let others = committee.iter_validators().filter(|&validator| {
             !targets.contains(&validator) && !self.schedule.is_always_faulty(validator)
         });
@@ -166,7 +166,7 @@ impl<'a> Simulation<'a> {
     ) -> Checked {
         self.stop_process(validator.into())?;
         self.reset_connections(&[validator]);
-        for peer in self.chain.committee().iter_validators() {
+        for peer in self.chain.genesis_epoch().committee().iter_validators() {
             self.schedule_disconnection(peer, validator);
         }
         let disk = &mut self.hosts[HostId::from(validator).to_usize()].disk;
@@ -174,7 +174,7 @@ impl<'a> Simulation<'a> {
             *disk = self.backups.remove(&(fault_index, validator)).unwrap_or_default();
         }
         if let DiskFault::Rollback { .. } = disk_fault {
-            self.checker.blocks.record_rollback(self.chain.committee(), validator);
+            self.checker.blocks.record_rollback(self.chain.genesis_epoch().committee(), validator);
         }
         disk.cut_power(&mut self.random)
     }
@@ -186,7 +186,7 @@ impl<'a> Simulation<'a> {
     }
 
     fn iter_links(&self) -> impl Iterator<Item = (ValidatorIndex, ValidatorIndex)> + use<> {
-        let validators = self.chain.committee().iter_validators();
+        let validators = self.chain.genesis_epoch().committee().iter_validators();
         let pairs =
             validators.clone().flat_map(move |from| validators.clone().map(move |to| (from, to)));
         pairs.filter(|(from, to)| from != to)
@@ -194,7 +194,13 @@ impl<'a> Simulation<'a> {
 
     /// Brings every host and link into the state that the active faults prescribe.
     pub(super) fn apply_active_faults(&mut self) -> Checked {
-        for id in self.chain.committee().iter_validators().flat_map(HostId::list_instances) {
+        for id in self
+            .chain
+            .genesis_epoch()
+            .committee()
+            .iter_validators()
+            .flat_map(HostId::list_instances)
+        {
             self.configure_host(id)?;
         }
         for (from, to) in self.iter_links() {
@@ -252,7 +258,13 @@ impl<'a> Simulation<'a> {
         self.get_host(id).disk = self.get_host(id.validator).disk.take_backup();
         self.start_process(id)?;
         let answer = encode(&PeerMessage::RecoveryAnswer(RecoveryAnswer::default()));
-        for peer in self.chain.committee().iter_validators().filter(|&peer| peer != id.validator) {
+        for peer in self
+            .chain
+            .genesis_epoch()
+            .committee()
+            .iter_validators()
+            .filter(|&peer| peer != id.validator)
+        {
             self.push_input(id, Input::Connected(peer));
             self.push_input(id, Input::Message(peer, answer.as_slice().into()));
         }

@@ -80,7 +80,12 @@ impl Process {
             view: None,
             lossy_until: Duration::ZERO,
             evaluator,
-            admission: Admission::new(config.chain.clone(), id.validator, signing_key, ledger),
+            admission: Admission::new(
+                config.chain.genesis_epoch().clone(),
+                id.validator,
+                signing_key,
+                ledger,
+            ),
             evaluations: WorkQueue::new(),
             log_syncs: WorkQueue::new(),
             archive_writes: WorkQueue::new(),
@@ -126,8 +131,10 @@ impl Simulation<'_> {
             }
         }
         while let Some(write) = process.archive_writes.pop_completed(self.now) {
-            let retained_rounds =
-                self.schedule.retained_rounds.saturating_add(2 * self.chain.parameters().gc_depth);
+            let retained_rounds = self
+                .schedule
+                .retained_rounds
+                .saturating_add(2 * self.chain.genesis_epoch().parameters().gc_depth);
             self.get_host(id).disk.write_archive(write);
             self.get_host(id).disk.prune_log(retained_rounds);
         }
@@ -243,7 +250,7 @@ impl Simulation<'_> {
             Effect::Archive(command) => self.write_archive(process, command)?,
             Effect::Evaluate(input) => self.queue_evaluation(process, input),
             Effect::Serve { peer, request } => {
-                let limits = *self.chain.limits();
+                let limits = *self.chain.genesis_epoch().limits();
                 let answer = serve_request(&self.get_host(id).disk, request, &limits)
                     .map_err(Violation::from_error)?;
                 self.send_message(process, Some(peer), answer)?;
@@ -322,7 +329,7 @@ impl Simulation<'_> {
                 .is_some_and(|coalition| coalition.factory.is_uncited(reference))
         {
             self.checker.blocks.check_uncited_block(
-                self.chain.committee(),
+                self.chain.genesis_epoch().committee(),
                 validator,
                 reference,
             )?;
@@ -332,7 +339,7 @@ impl Simulation<'_> {
                 let (round, header) = (envelope.block.round(), envelope.block.header());
                 debug!(round, ?header.parent_ages, "logged an own block");
                 if round > self.checker.blocks.get_round() && self.schedule.is_honest(validator) {
-                    let interval = self.chain.parameters().min_round_interval();
+                    let interval = self.chain.genesis_epoch().parameters().min_round_interval();
                     self.checker.blocks.check_round_start(self.now, round, interval)?;
                     self.events.push(self.now, Event::StartRound(round));
                 }

@@ -51,6 +51,7 @@ impl Simulation<'_> {
                     .has_unaffected_quorum(|process| !self.is_recovering(process.id.validator)));
         let round_time = self
             .chain
+            .genesis_epoch()
             .parameters()
             .min_round_interval()
             .max(self.schedule.delays.compute_block_delay())
@@ -83,7 +84,9 @@ impl Simulation<'_> {
             self.iter_honest_processes().any(|process| self.is_recovering(process.id.validator));
         let Some((target_round, target_time)) = &mut self.progress.target else { return Ok(()) };
         // A recovery lasts for the securing distance, however slow those rounds are.
-        if is_recovering && round < *target_round + get_securing_distance(&self.chain) {
+        if is_recovering
+            && round < *target_round + get_securing_distance(self.chain.genesis_epoch())
+        {
             *target_time = self.now;
         }
         let (target_round, target_time) = (*target_round, *target_time);
@@ -133,6 +136,7 @@ impl Simulation<'_> {
     fn iter_honest_processes(&self) -> impl Iterator<Item = &Process> {
         let honest = self
             .chain
+            .genesis_epoch()
             .committee()
             .iter_validators()
             .filter(|&validator| self.schedule.is_honest(validator));
@@ -142,7 +146,7 @@ impl Simulation<'_> {
     }
 
     fn has_unaffected_quorum(&self, is_counted: impl Fn(&&Process) -> bool) -> bool {
-        let committee = self.chain.committee();
+        let committee = self.chain.genesis_epoch().committee();
         let unaffected = (self.iter_honest_processes().filter(is_counted))
             .map(|process| process.id.validator)
             .filter(|&validator| {

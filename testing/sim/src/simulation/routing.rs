@@ -37,7 +37,7 @@ impl Simulation<'_> {
         }
         self.show_message_to_coalition(from, recipient, &message);
         let is_proposal = matches!(message, PeerMessage::Consensus(Message::Block(_)));
-        let peers = self.chain.committee().iter_validators();
+        let peers = self.chain.genesis_epoch().committee().iter_validators();
         let peers =
             peers.filter(|&peer| peer != from.validator && recipient.is_none_or(|to| to == peer));
         let host = &mut self.hosts[from.to_usize()];
@@ -85,7 +85,8 @@ impl Simulation<'_> {
             _ => return Ok(()),
         };
         for envelope in envelopes.iter().filter(|envelope| envelope.block.author() == sender) {
-            let (committee, counters) = (self.chain.committee(), &mut self.checker.report.counters);
+            let (committee, counters) =
+                (self.chain.genesis_epoch().committee(), &mut self.checker.report.counters);
             self.checker.blocks.check_sent_block(
                 self.schedule,
                 committee,
@@ -181,14 +182,17 @@ impl Simulation<'_> {
         if !self.iter_active_faults().any(|fault| fault.kind == FaultKind::SplitVotes) {
             return Some(message);
         }
-        let (committee, consensus) = (self.chain.committee(), process.sequencer.consensus());
+        let (committee, consensus) =
+            (self.chain.genesis_epoch().committee(), process.sequencer.consensus());
         let is_hidden = |BlockEnvelope { block, .. }: &BlockEnvelope| {
             let after_author =
                 committee.iter_validators().cycle().skip(block.author().to_usize() + 1);
             let earlier_non_voters =
                 after_author.take_while(|&validator| validator != process.id.validator);
             consensus.own_round() <= block.round()
-                && consensus.commit_state().get_first_leader(&self.chain, block.round())
+                && consensus
+                    .commit_state()
+                    .get_first_leader(self.chain.genesis_epoch(), block.round())
                     == block.author()
                 && !committee.exceeds_one_third(
                     earlier_non_voters.map(|validator| committee.get_stake(validator)).sum(),

@@ -68,11 +68,11 @@ fn check_outage_with_dead_leaders(slot_count: u32) {
     // A ranking that never changes is known before the run.
     schedule.parameters.reputation_interval_commits = 1000;
     let (chain, _) = schedule.build_chain();
-    let state = CommitState::new(&chain);
+    let state = CommitState::new(chain.genesis_epoch());
     let mut leaders = Vec::new();
     for rank in 0..100 {
         let ranked = (deadline..=deadline + 10)
-            .flat_map(|round| state.iter_ranking(&chain, round).nth(rank));
+            .flat_map(|round| state.iter_ranking(chain.genesis_epoch(), round).nth(rank));
         for leader in ranked {
             if leaders.len() < 33 && !leaders.contains(&leader.0) {
                 leaders.push(leader.0);

@@ -63,7 +63,12 @@ impl Session {
         self.review_pending(context, checkpoint, status);
         let progress = SessionProgress {
             period: checkpoint.period,
-            deadline_round: context.view.chain.parameters().get_deadline_round(checkpoint.period),
+            deadline_round: context
+                .view
+                .chain
+                .latest_epoch()
+                .parameters()
+                .get_deadline_round(checkpoint.period),
             certified_round: checkpoint.commit_round,
             collateral: status.collateral,
             owed_count: status.owed_count,
@@ -200,7 +205,7 @@ impl Session {
             return true;
         }
         self.suspect_stream(context);
-        let window_rounds = context.view.chain.parameters().response_window_rounds;
+        let window_rounds = context.view.chain.latest_epoch().parameters().response_window_rounds;
         pending.expiry_round = Some(certified_round + OVERDUE_WINDOWS * window_rounds);
         if pending.is_active() {
             pending.stage = Stage::Suspended;

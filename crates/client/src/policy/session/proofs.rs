@@ -51,7 +51,7 @@ impl Session {
     }
 
     fn has_capacity(&self, context: Context) -> bool {
-        let parameters = context.view.chain.parameters();
+        let parameters = context.view.chain.latest_epoch().parameters();
         let capacity = match parameters.proof_scheme {
             ProofScheme::Token => MAX_PENDING_TOKENS,
             ProofScheme::Merkle if self.admits_all_proofs => MAX_PENDING_TOKENS,

@@ -59,7 +59,7 @@ impl Simulation {
         let view = NetworkView::new(scenario.build_chain(&mut rng), &mut rng);
         let salt = rng.random();
         let order = view.get_fallback_order(salt);
-        let model = scenario.build_model(view.chain.parameters(), &mut rng);
+        let model = scenario.build_model(view.chain.genesis_epoch().parameters(), &mut rng);
         let mut simulation = Self {
             now: model.round_times[START_ROUND],
             model,
@@ -71,7 +71,11 @@ impl Simulation {
             congested_tick_count: 0,
             adversary: Adversary::new(seed),
             healths: vec![Health::default(); order.len()],
-            validators: scenario.build_validators(view.chain.committee(), order, &mut rng),
+            validators: scenario.build_validators(
+                view.chain.genesis_epoch().committee(),
+                order,
+                &mut rng,
+            ),
             censor_delay: view.timing.poll_interval * (1 << rng.random_range(0..6)) / 4,
             scenario: scenario.clone(),
             session: Session::new(Route::new(order[0], salt), false),
@@ -132,7 +136,7 @@ impl Simulation {
             let round = self.model.challenge_rounds[challenge.to_usize()] + COMMIT_ROUNDS;
             let time = self.model.round_times[round as usize];
             self.start_times.insert(Obligation::Response { challenge }, time);
-            for validator in self.view.chain.committee().iter_validators() {
+            for validator in self.view.chain.genesis_epoch().committee().iter_validators() {
                 let ValidatorModel { latency, lag, .. } = self.validators[validator.to_usize()];
                 self.schedule_callback(time + lag + latency, move |simulation| {
                     simulation.stream_challenge(validator, challenge);
@@ -152,7 +156,7 @@ impl Simulation {
         if self.view.clock.is_survey_needed && self.now >= self.next_survey_at {
             let started_at = self.now;
             self.next_survey_at = started_at + self.view.timing.max_lag / 2;
-            for validator in self.view.chain.committee().iter_validators() {
+            for validator in self.view.chain.genesis_epoch().committee().iter_validators() {
                 self.request_checkpoint(validator, move |simulation, checkpoint| {
                     let responders = simulation.surveys.entry(started_at).or_default();
                     let was_complete = simulation.view.exceeds_one_third(responders.clone());

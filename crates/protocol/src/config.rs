@@ -1,0 +1,80 @@
+//! The rules of each protocol version.
+
+use crate::{Limits, MAX_PROOFS_PER_SUBMISSION, Parameters};
+
+/// The number of a set of rules, from 1.
+pub type ProtocolVersion = u32;
+
+/// The version in which a new network starts. Every version from 1 on is supported.
+pub const LATEST_PROTOCOL_VERSION: ProtocolVersion = 2;
+/// The largest payload of a valid block in any version.
+pub const MAX_PAYLOAD_BYTES: usize = 2 << 20;
+
+/// Everything that can change a verdict or a commit, apart from the committee.
+#[derive(Clone, Debug)]
+pub struct ProtocolConfig {
+    pub version: ProtocolVersion,
+    pub parameters: Parameters,
+    pub limits: Limits,
+
+    pub max_payload_bytes: usize,
+    /// The rounds from a fragment's label to the witness's block that must forward it.
+    pub promise_rounds: u64,
+    /// The reputation score of a citation by the whole committee.
+    pub total_citation_weight: u64,
+    /// For how many commits a first-ranked leader that failed has its score halved.
+    pub leader_penalty_commits: u64,
+    /// A leader's support counts if it is ordered by the first leader this many rounds above it.
+    /// That is one round more than the fastest validators need.
+    pub leader_support_rounds: u64,
+    /// A leader that is committed only indirectly fails, and the latest failures are demoted first.
+    pub penalizes_indirect_leaders: bool,
+
+    pub max_proofs_per_submission: usize,
+    /// For this many rounds after one of its blocks is ignored, an author's certificates are skipped
+    /// unverified. This bounds the pairings that it can cause.
+    pub offender_rounds: u64,
+
+    /// Results stay available to resubmissions for this many rounds after a deadline or an expiry.
+    pub challenge_retention_rounds: u64,
+
+    pub max_providers: u32,
+    pub max_customers: u32,
+    pub max_slots: u32,
+    /// A resubmission of one of this many latest market operations is recognized as applied.
+    pub retained_operation_count: usize,
+}
+
+impl ProtocolConfig {
+    /// Returns the rules of `version`. One that this build lacks gets those of the latest.
+    pub fn new(version: ProtocolVersion, parameters: Parameters, limits: Limits) -> Self {
+        Self {
+            max_payload_bytes: MAX_PAYLOAD_BYTES,
+            promise_rounds: (parameters.gc_depth - 1).min(16),
+            total_citation_weight: 1 << 20,
+            leader_penalty_commits: 1000,
+            leader_support_rounds: 4,
+            penalizes_indirect_leaders: version >= 2,
+
+            max_proofs_per_submission: MAX_PROOFS_PER_SUBMISSION,
+            offender_rounds: 256,
+
+            challenge_retention_rounds: 200,
+
+            max_providers: 1 << 24,
+            max_customers: 1 << 24,
+            max_slots: 1 << 30,
+            retained_operation_count: 1 << 16,
+
+            version,
+            parameters,
+            limits,
+        }
+    }
+}
+
+impl Default for ProtocolConfig {
+    fn default() -> Self {
+        Self::new(LATEST_PROTOCOL_VERSION, Parameters::default(), Limits::default())
+    }
+}
