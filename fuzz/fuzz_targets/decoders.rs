@@ -20,7 +20,7 @@ static GENESIS: LazyLock<(Arc<Chain>, Arc<Registry>)> = LazyLock::new(|| {
         ..Parameters::default()
     };
     let registry = TestnetSeed(0).build_registry(2, 1, [0, 1, 0].map(ProviderId));
-    let genesis = TestnetSeed(0).build_genesis(parameters, &[1; 4], &registry);
+    let genesis = TestnetSeed(0).build_genesis(parameters, &[Stake(1); 4], &registry);
     (Arc::new(Chain::new(genesis).unwrap()), Arc::new(registry))
 });
 
@@ -37,8 +37,13 @@ fn decode_body<T: BorshDeserialize + BorshSerialize + DeserializeOwned>(bytes: &
 fn execute_payload(payload: &[u8]) {
     let (chain, registry) = GENESIS.clone();
     let blocks = vec![(ValidatorIndex(0), payload)];
-    let commit =
-        OrderedCommit { index: 1, digest: chain.id(), leader_round: 10, time_ms: 0, blocks };
+    let commit = OrderedCommit {
+        index: CommitIndex(1),
+        digest: chain.id(),
+        leader_round: Round(10),
+        time_ms: 0,
+        blocks,
+    };
     // A simulated certificate is forgeable, so a divergence is a valid result.
     _ = Executor::new(chain, registry).execute_commit(&commit, Some(&[]), Vec::new);
 }

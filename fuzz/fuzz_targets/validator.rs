@@ -10,13 +10,13 @@ mod corruption;
 use std::sync::LazyLock;
 
 use borsh::BorshDeserialize;
-use proofledger_types::ValidatorIndex;
+use proofledger_types::{Stake, ValidatorIndex};
 use proofledger_validator::SyncRequest;
 
 use cluster::{Cluster, Network, Packet};
 use corruption::*;
 
-static EMPTY: LazyLock<Network> = LazyLock::new(|| Network::new(&[1; 4]));
+static EMPTY: LazyLock<Network> = LazyLock::new(|| Network::new(&[Stake(1); 4]));
 static HISTORY: LazyLock<Network> = LazyLock::new(|| Network::record_history(&EMPTY));
 
 fn parse_edits(bytes: &[u8]) -> Vec<Option<Edit>> {

@@ -75,11 +75,16 @@ impl ProgressLog {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use proofledger_types::Round;
 
     fn build_log(samples: impl IntoIterator<Item = (u64, u64)>) -> ProgressLog {
         let log = ProgressLog::default();
         for (commit_time_ms, commit_round) in samples {
-            log.record_status(&LedgerStatus { commit_time_ms, commit_round, ..Default::default() });
+            log.record_status(&LedgerStatus {
+                commit_time_ms,
+                commit_round: Round(commit_round),
+                ..Default::default()
+            });
         }
         log
     }

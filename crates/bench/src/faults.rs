@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use proofledger_devnet::{Devnet, ValidatorProcess};
 use proofledger_types::api::NodePhase;
-use proofledger_types::{CommitIndex, ValidatorIndex};
+use proofledger_types::{CommitIndex, Round, ValidatorIndex};
 
 use conditions::Conditions;
 pub(crate) use state::FaultState;
@@ -104,7 +104,7 @@ impl FaultInjector {
                 + self
                     .scenario
                     .workload
-                    .get_min_duration(fault.at_round.unwrap_or(0).saturating_sub(round));
+                    .get_min_duration(fault.at_round.unwrap_or(Round(0)).saturating_sub(round));
             match *stage {
                 Stage::AwaitingBackup if time_left <= convert_seconds(fault.age_seconds) => {
                     self.change_stage(index, Stage::Pending, elapsed).await?;
@@ -211,7 +211,8 @@ impl FaultInjector {
         }
         self.record.fired_count += u64::from(matches!(stage, Stage::Active { .. }));
         if stage == Stage::Ended && kind.disconnects_victims() {
-            let commit_index = self.monitor.get_head().map_or(0, |head| head.ledger.commit_index);
+            let commit_index =
+                self.monitor.get_head().map_or(CommitIndex(0), |head| head.ledger.commit_index);
             let entries =
                 victims.validators.iter().map(|&victim| (victim, (Instant::now(), commit_index)));
             self.catching_up.extend(entries);

@@ -45,7 +45,7 @@ impl Monitor {
 
     /// Returns the highest round that an honest validator has reported.
     pub fn get_round(&self) -> Round {
-        self.round.load(Relaxed)
+        Round(self.round.load(Relaxed))
     }
 
     /// Returns the newest status among the honest ones with the most evaluated commits.
@@ -75,7 +75,7 @@ impl Monitor {
             let Ok(status) = client.get_status().await else { continue };
             let mut state = self.state.lock();
             if self.faults.is_honest(validator) {
-                self.round.fetch_max(status.consensus.round, Relaxed);
+                self.round.fetch_max(status.consensus.round.0, Relaxed);
                 let ledger = status.ledger;
                 if state
                     .head

@@ -79,7 +79,7 @@ pub(crate) async fn sample_validator(
         let mut samples = samples.lock();
         get_or_extend(&mut samples.resources, validator.to_usize()).extend(sample);
         let infos = page.map(|page| page.items).unwrap_or_default();
-        next_index = infos.last().map_or(next_index, |info| info.checkpoint.index + 1);
+        next_index = infos.last().map_or(next_index, |info| info.checkpoint.index.0 + 1);
         if monitor.faults.is_honest(validator) {
             let accused = peers.iter().flatten().filter(|peer| peer.has_equivocated);
             samples.equivocators.extend(accused.map(|peer| peer.validator));

@@ -87,7 +87,9 @@ impl Workload {
             "committee.stake has {} entries, but committee.validators is {validator_count}",
             stakes.len()
         );
-        stakes.into_iter().try_for_each(|stake| check_range("committee.stake", stake, 1..=1 << 53))
+        stakes
+            .into_iter()
+            .try_for_each(|stake| check_range("committee.stake", stake.0, 1..=1 << 53))
     }
 
     fn validate_load(&self) -> Result<()> {
@@ -131,7 +133,7 @@ impl Workload {
             None => Distribution::UNIFORM,
         };
         let weights = distribution.iter_weights(self.count_validators());
-        weights.map(|weight| (weight * LARGEST_STAKE).round().max(1.0) as Stake).collect()
+        weights.map(|weight| Stake((weight * LARGEST_STAKE).round().max(1.0) as u64)).collect()
     }
 
     pub(crate) fn derive_parameters(&self) -> Parameters {
@@ -172,7 +174,7 @@ impl Workload {
     }
 
     pub(crate) fn get_opening_round(&self, period: Period) -> Round {
-        Round::from(period) * self.protocol.period_rounds
+        Round(u64::from(period) * self.protocol.period_rounds)
     }
 
     pub(crate) fn get_stampede_round(&self, period: Period) -> Round {
@@ -203,7 +205,7 @@ impl Workload {
             + self.network.jitter_ms
             + self.faults.iter().filter_map(|fault| fault.delay_ms).sum::<f64>();
         let round_count = self.get_last_deadline_round() + self.protocol.response_window_rounds;
-        let default_seconds = 3.0 * round_count as f64 * round_ms / 1e3
+        let default_seconds = 3.0 * round_count.0 as f64 * round_ms / 1e3
             + self.faults.iter().filter_map(|fault| fault.duration_seconds).sum::<f64>()
             + 150.0;
         Duration::from_secs_f64(self.load.timeout_seconds.unwrap_or(default_seconds))

@@ -190,7 +190,8 @@ fn describe_excessive_age(chain: &Chain, commit_time_ms: u64) -> Option<String> 
 fn only_an_old_commit_is_stale() {
     let seed = proofledger_types::testnet::TestnetSeed(1);
     let chain =
-        Chain::new(seed.build_genesis(Default::default(), &[1], &Default::default())).unwrap();
+        Chain::new(seed.build_genesis(Default::default(), &[1.into()], &Default::default()))
+            .unwrap();
     let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
     for (time_ms, is_stale) in [(0, false), (now_ms - 600_000, true), (now_ms + 600_000, false)] {
         assert_eq!(describe_excessive_age(&chain, time_ms).is_some(), is_stale, "{time_ms}");

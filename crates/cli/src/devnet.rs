@@ -11,7 +11,7 @@ use proofledger_provider::get_slot_path;
 use proofledger_types::testnet::TestnetSeed;
 use proofledger_types::{
     CustomerId, Digest, MAX_VALIDATORS, Parameters, ProviderId, Registry, SlotContent, SlotId,
-    SlotRecord, files,
+    SlotRecord, Stake, files,
 };
 
 use crate::genesis::ProofSchemeArgument;
@@ -95,7 +95,7 @@ impl DevnetArguments {
         ensure!(is_empty, "the directory is not empty; remove it or choose another --directory");
         let seed = TestnetSeed(rand::random());
         let registry = self.write_market(directory, seed)?;
-        let (binary, stakes) = (std::env::current_exe()?, vec![100; self.validators.into()]);
+        let (binary, stakes) = (std::env::current_exe()?, vec![Stake(100); self.validators.into()]);
         Devnet::create(DevnetConfig::new(directory, binary, seed, parameters, stakes), &registry)
     }
 

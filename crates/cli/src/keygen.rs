@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
+use clap::builder::TypedValueParser;
 use proofledger_types::{SecretSeed, Stake, ValidatorKeys, files};
 use serde_json::json;
 
@@ -32,8 +33,8 @@ pub struct KeygenArguments {
     #[arg(long, value_name = "URL", requires = "validator", value_parser = parse_api_url)]
     api_url: Option<String>,
     /// The voting weight that the operators agreed on
-    #[arg(long, requires = "validator", default_value_t = 100)]
-    #[arg(value_parser = clap::value_parser!(Stake).range(1..))]
+    #[arg(long, requires = "validator", default_value_t = Stake(100))]
+    #[arg(value_parser = clap::value_parser!(u64).range(1..).map(Stake))]
     stake: Stake,
 }
 
@@ -83,7 +84,7 @@ impl PublicKeyArguments {
         if !self.json {
             return Ok(print_line!("{}", seed.to_signing_key().public_key())?);
         }
-        let entry = ValidatorKeys::from_seed(&seed).build_entry(String::new(), 0);
+        let entry = ValidatorKeys::from_seed(&seed).build_entry(String::new(), Stake(0));
         print_json(&json!({
             "public_key": entry.public_key,
             "transport_public_key": entry.transport_public_key,

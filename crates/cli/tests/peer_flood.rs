@@ -11,7 +11,9 @@ use proofledger_consensus::{Block, BlockEnvelope, BlockQuery, MAX_PAYLOAD_BYTES,
 use proofledger_devnet::{Devnet, DevnetConfig};
 use proofledger_transport::{Frame, Transport, TransportConfig, TransportEvent};
 use proofledger_types::testnet::TestnetSeed;
-use proofledger_types::{Parameters, Registry, ValidatorIndex, ValidatorKeys};
+use proofledger_types::{
+    CommitIndex, Parameters, Registry, Round, Stake, ValidatorIndex, ValidatorKeys,
+};
 use proofledger_validator::*;
 use tempfile::TempDir;
 
@@ -30,7 +32,8 @@ impl Flood {
     fn start(binary: &str) -> Self {
         let directory = TempDir::new().unwrap();
         let parameters = Parameters { min_round_interval_ms: 50, ..Parameters::default() };
-        let config = DevnetConfig::new(directory.path(), binary, SEED, parameters, vec![1; 4]);
+        let config =
+            DevnetConfig::new(directory.path(), binary, SEED, parameters, vec![Stake(1); 4]);
         let mut devnet = Devnet::create(config, &Registry::default()).unwrap();
         devnet.validators_mut()[1..].iter_mut().for_each(|process| process.start().unwrap());
         let runtime = tokio::runtime::Runtime::new().unwrap();
@@ -65,7 +68,7 @@ impl Flood {
             self.devnet.chain().genesis_epoch(),
             &key,
             FLOODER,
-            1,
+            Round(1),
             0,
             &[],
             payload,
@@ -75,7 +78,7 @@ impl Flood {
 
     fn build_frames(&self) -> Vec<(&'static str, Frame)> {
         let mut header = self.sign_block(0).block.header().clone();
-        (header.round, header.parent_ages) = (1 << 40, vec![1; 4]);
+        (header.round, header.parent_ages) = (Round(1 << 40), vec![1; 4]);
         let wrong_key = derive_keys(TARGET).signing_key;
         let forged = Block::sign_header(
             self.devnet.chain().genesis_epoch(),
@@ -84,11 +87,11 @@ impl Flood {
             Vec::new().into(),
         );
         let forged = BlockEnvelope::from(Arc::new(forged));
-        let query = BlockQuery { round: 1, author: FLOODER, digest: None };
+        let query = BlockQuery { round: Round(1), author: FLOODER, digest: None };
         let encode_consensus = |message| Frame::from_value(&PeerMessage::Consensus(message));
         let encode_request = |request| Frame::from_value(&PeerMessage::SyncRequest(request));
         let duplicate = Message::Block(self.sign_block(MAX_PAYLOAD_BYTES));
-        let blob = BlobId::Commits { start: 1, count: 30 };
+        let blob = BlobId::Commits { start: CommitIndex(1), count: 30 };
         vec![
             ("recovery queries", Frame::from_value(&PeerMessage::RecoveryQuery)),
             ("pings", Frame::from_value(&PeerMessage::Replication(ReplicationMessage::Ping))),

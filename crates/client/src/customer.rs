@@ -33,7 +33,7 @@ impl Client {
     ) -> Result<ChallengeId, ClientError> {
         let deadline = Instant::now() + self.shared.config.retry_timeout;
         let lifetime = self.chain().latest_epoch().parameters().challenge_lifetime_rounds;
-        let mut min_round = 0;
+        let mut min_round = Round(0);
         loop {
             let round = self.wait_for_recent_round(min_round, deadline).await?;
             let (nonce, expiry_round) = (rand::random(), round + lifetime);

@@ -17,7 +17,7 @@ mod view;
 use std::time::Duration;
 
 pub use budget::HedgeBudget;
-pub use delivery::{Delivery, Wave, is_conclusive};
+pub use delivery::{Delivery, Fanout, is_conclusive};
 pub use event::{SessionEvent, SessionProgress};
 pub use health::Health;
 pub use route::Route;

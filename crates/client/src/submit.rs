@@ -9,7 +9,7 @@ use proofledger_types::{Submission, SubmissionBody, ValidatorIndex};
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
-use crate::policy::{Context, Delivery, Route, Targets, Wave};
+use crate::policy::{Context, Delivery, Fanout, Route, Targets};
 use crate::submit_outcomes::{GroupOutcomes, ItemOutcome, Trust, is_final};
 use crate::submit_queue::{Group, Lane, Outgoing, Recipient, Reply, SUBMIT_PATH, to_rejection};
 use crate::{Client, ClientError};
@@ -26,23 +26,23 @@ struct Call<'a> {
     trust: Trust,
     route: Route,
     delivery: Delivery,
-    wave: Wave,
+    fanout: Fanout,
     outcomes: GroupOutcomes,
     last_error: ClientError,
     remaining_overloads: usize,
 }
 
 impl Call<'_> {
-    fn start_wave(&mut self, context: Context) -> Targets {
+    fn start_fanout(&mut self, context: Context) -> Targets {
         let mut targets = match self.client.is_pinned {
             true if self.delivery.is_started() => Targets::new(),
             true => Targets::from_slice(&[self.client.first_choice]),
-            false => self.delivery.select_targets(context.view, &self.route, self.wave),
+            false => self.delivery.select_targets(context.view, &self.route, self.fanout),
         };
         if self.delivery.is_awaiting_answer(context.view) {
             targets.truncate(context.budget.withdraw_sends(targets.len(), false));
         }
-        self.delivery.record_wave(context, &targets);
+        self.delivery.record_fanout(context, &targets);
         // The hedge delay is for receipts, and a commit takes up to twice as long.
         self.delivery.due_at += context.view.hedge_delay / 2;
         targets
@@ -75,7 +75,7 @@ impl Call<'_> {
         let is_complete = self.outcomes.is_settled()
             || (is_audited && matches!(result, ItemResult::Filed { .. }));
         let is_shed = self.remaining_overloads == 0
-            && self.wave == Wave::Gradual
+            && self.fanout == Fanout::Gradual
             && !self.delivery.is_awaiting_answer(context.view);
         is_complete || is_shed || self.client.is_pinned
     }
@@ -84,7 +84,7 @@ impl Call<'_> {
         self.outcomes.into_outcomes(self.client.is_pinned).ok_or(self.last_error)
     }
 
-    /// Returns whether `result` can be believed. If not, the next wave asks for support.
+    /// Returns whether `result` can be believed. If not, the next fanout asks for support.
     fn audit_result(
         &mut self,
         context: Context,
@@ -103,7 +103,7 @@ impl Call<'_> {
             }
             return true;
         }
-        let is_first = std::mem::replace(&mut self.wave, Wave::Wide(result)) == Wave::Gradual;
+        let is_first = std::mem::replace(&mut self.fanout, Fanout::Wide(result)) == Fanout::Gradual;
         is_first
             && is_filed
             && shared
@@ -179,7 +179,7 @@ impl Client {
             trust,
             route: self.create_route(),
             delivery: Delivery::default(),
-            wave: Wave::Gradual,
+            fanout: Fanout::Gradual,
             outcomes: GroupOutcomes::default(),
             last_error: timeout_error.clone(),
             remaining_overloads: if is_challenge { MAX_CHALLENGE_OVERLOADS } else { usize::MAX },
@@ -187,7 +187,7 @@ impl Client {
         let deadline = shared.get_time() + retry_timeout;
         while shared.get_time() < deadline {
             if shared.get_time() >= call.delivery.due_at {
-                for validator in shared.with_context(|context| call.start_wave(context)) {
+                for validator in shared.with_context(|context| call.start_fanout(context)) {
                     shared.enqueue_submission(validator, outgoing.clone());
                 }
             }
@@ -198,6 +198,6 @@ impl Client {
                 return call.into_result();
             }
         }
-        if call.wave == Wave::Gradual { call.into_result() } else { Err(timeout_error) }
+        if call.fanout == Fanout::Gradual { call.into_result() } else { Err(timeout_error) }
     }
 }

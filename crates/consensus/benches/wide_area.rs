@@ -15,7 +15,7 @@ use std::time::Duration;
 use fixture::Fixture;
 use network::{Network, Proposal, Statistics, build_wide_area_links, build_zipf_stakes};
 use proofledger_consensus::Message;
-use proofledger_types::{SignatureMode, StakeTally};
+use proofledger_types::{Round, SignatureMode, StakeTally};
 
 const VALIDATOR_COUNT: u32 = 100;
 const WARMUP_MS: u64 = 6000;
@@ -84,7 +84,7 @@ fn run_scenario(signatures: SignatureMode, fault: Fault, window_ms: Range<u64>) 
 fn inject_fault(network: &mut Network, fault: Fault) -> Vec<usize> {
     let (epoch, state) = (&network.fixture.epoch, network.get_consensus(0).commit_state());
     let (committee, mut tally) = (epoch.committee(), StakeTally::new(epoch.committee()));
-    for round in (state.leader_round() + 3..).take(256) {
+    for round in Round::iter(state.leader_round() + 3..).take(256) {
         let leader = state.get_first_leader(epoch, round);
         if (tally.stake() + committee.get_stake(leader)) * 100 <= committee.total_stake() * 32 {
             tally.insert(committee, leader);

@@ -12,7 +12,7 @@ use proofledger_protocol::{
 use crate::BlockQuery;
 
 /// The highest valid round. It leaves room for round arithmetic without overflow.
-const MAX_ROUND: Round = Round::MAX / 2;
+const MAX_ROUND: Round = Round(u64::MAX / 2);
 
 /// The identity of a block. The derived order is the order within a commit.
 #[derive(
@@ -62,7 +62,7 @@ pub enum BlockError {
     #[error("parent_ages has {actual} entries, but the committee has {expected} validators")]
     WrongAgeCount { expected: usize, actual: usize },
     #[error("a parent has age {age}, but the limit is {max_age}")]
-    ParentTooOld { age: u8, max_age: Round },
+    ParentTooOld { age: u8, max_age: u64 },
     #[error("the parents of the previous round have stake {0}, which is not a quorum")]
     NoParentQuorum(Stake),
     #[error("the signature is not by author {0}")]
@@ -162,7 +162,7 @@ impl Block {
     pub fn iter_parent_positions(&self) -> impl Iterator<Item = (Round, ValidatorIndex)> + '_ {
         let ages = self.header.parent_ages.iter().enumerate().filter(|(_, age)| **age != 0);
         ages.map(|(index, &age)| {
-            (self.round().saturating_sub(age.into()), ValidatorIndex(index as u16))
+            (self.round().saturating_sub(u64::from(age)), ValidatorIndex(index as u16))
         })
     }
 
@@ -183,7 +183,7 @@ impl Block {
         if !committee.contains(author) {
             return Err(BlockError::UnknownAuthor(author));
         }
-        if !(1..=MAX_ROUND).contains(&round) {
+        if !(Round(1)..=MAX_ROUND).contains(&round) {
             return Err(BlockError::RoundOutOfRange(round));
         }
         if self.payload.len() > epoch.config().max_payload_bytes {
@@ -193,14 +193,14 @@ impl Block {
         if expected != actual {
             return Err(BlockError::WrongAgeCount { expected, actual });
         }
-        let max_age = epoch.parameters().gc_depth.min(round - 1);
+        let max_age = epoch.parameters().gc_depth.min(round - Round(1));
         let age = parent_ages.iter().copied().fold(0, u8::max);
-        if Round::from(age) > max_age {
+        if u64::from(age) > max_age {
             return Err(BlockError::ParentTooOld { age, max_age });
         }
         let ages = committee.iter_validators().zip(parent_ages);
         let stake =
-            ages.map(|(parent, &age)| committee.get_stake(parent) * Stake::from(age == 1)).sum();
+            ages.map(|(parent, &age)| committee.get_stake(parent) * u64::from(age == 1)).sum();
         if round > 1 && !committee.is_quorum(stake) {
             return Err(BlockError::NoParentQuorum(stake));
         }
@@ -286,7 +286,7 @@ impl BlockEnvelope {
     /// Returns the parent at the position (`round`, `author`), which must be below the block.
     pub(crate) fn find_parent(&self, round: Round, author: ValidatorIndex) -> Option<BlockQuery> {
         let (earlier_ages, ages) = self.block.header.parent_ages.split_at(author.to_usize());
-        (round + Round::from(ages[0]) == self.block.round()).then(|| {
+        (round + u64::from(ages[0]) == self.block.round()).then(|| {
             let digest =
                 self.parent_digests.as_ref().map(|digests| digests[count_parents(earlier_ages)]);
             BlockQuery { round, author, digest }

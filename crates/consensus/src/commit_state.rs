@@ -37,9 +37,9 @@ impl CommitState {
     /// Returns the state before the first commit.
     pub fn new(epoch: &Epoch) -> Self {
         Self {
-            index: 0,
+            index: CommitIndex(0),
             digest: epoch.chain_id(),
-            leader_round: 0,
+            leader_round: Round(0),
             time_ms: 0,
             committed: BTreeMap::new(),
             latest_blocks: vec![LatestBlock::default(); epoch.committee().size()],
@@ -109,10 +109,10 @@ impl CommitState {
             .collect();
         clocks.sort_unstable();
         let total_stake: Stake = clocks.iter().map(|(_, stake)| stake).sum();
-        let mut cumulative_stake = 0;
+        let mut cumulative_stake = Stake(0);
         let median = clocks.into_iter().find(|(_, stake)| {
-            cumulative_stake += stake;
-            2 * cumulative_stake > total_stake
+            cumulative_stake += *stake;
+            cumulative_stake * 2 > total_stake
         });
         median.map_or(0, |(timestamp_ms, _)| timestamp_ms)
     }

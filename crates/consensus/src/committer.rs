@@ -34,8 +34,8 @@ impl Committer {
     ) -> Option<NodeId> {
         let decided_count = self.rounds.partition_point(|next| next.round <= state.leader_round());
         self.rounds.drain(..decided_count);
-        let first_new_round = state.leader_round() + 1 + self.rounds.len() as Round;
-        for round in first_new_round..dag.quorum_round().saturating_sub(1) {
+        let first_new_round = state.leader_round() + 1 + self.rounds.len() as u64;
+        for round in Round::iter(first_new_round..dag.quorum_round().saturating_sub(1)) {
             let ranking = state.build_ranking(committee, round);
             self.rounds.push_back(RoundDecider::new(committee, round, ranking));
         }
@@ -165,7 +165,7 @@ impl PositionTally {
 
     /// Returns the block for which the parents of `node`, of `round + 2`, hold a quorum of votes.
     fn find_certified(&self, committee: &Committee, dag: &Dag, node: &Node) -> Option<NodeId> {
-        let mut vote_stakes: Vec<Stake> = vec![0; dag.get_nodes(self.round).len()];
+        let mut vote_stakes: Vec<Stake> = vec![Stake(0); dag.get_nodes(self.round).len()];
         let mut certified = None;
         dag.visit_parents(node, |id, voter| {
             if id.round == self.round + 1
@@ -183,8 +183,9 @@ impl PositionTally {
 
 /// Returns the nodes of `round`, which must be uncommitted, in the history of `anchor`.
 fn collect_ancestors(dag: &Dag, anchor: NodeId, round: Round) -> Vec<&Node> {
-    let mut visited: Vec<_> =
-        (round..anchor.round).map(|round| vec![false; dag.get_nodes(round).len()]).collect();
+    let mut visited: Vec<_> = Round::iter(round..anchor.round)
+        .map(|round| vec![false; dag.get_nodes(round).len()])
+        .collect();
     let (mut stack, mut ancestors) = (vec![dag.get_node(anchor)], Vec::new());
     while let Some(node) = stack.pop() {
         if node.reference.round == round {

@@ -202,7 +202,7 @@ impl Consensus {
         block.check_structure(epoch).expect("an own block is valid");
         let parent_digests = Some(parents.iter().map(|parent| parent.digest).collect());
         let envelope = BlockEnvelope { block: Arc::new(block), parent_digests };
-        let resolved = dag.resolve_block(&envelope, 0).expect("the parents are in the DAG");
+        let resolved = dag.resolve_block(&envelope, Round(0)).expect("the parents are in the DAG");
         self.unsynced_proposal.insert(resolved).envelope.clone()
     }
 
@@ -291,7 +291,7 @@ impl Consensus {
     /// The round of the latest known own block, including an unsynced one or one from a peer.
     pub fn own_round(&self) -> Round {
         let unsynced = self.unsynced_proposal.as_ref();
-        let unsynced_round = unsynced.map_or(0, |proposal| proposal.envelope.block.round());
+        let unsynced_round = unsynced.map_or(Round(0), |proposal| proposal.envelope.block.round());
         self.view.get_own_round().max(unsynced_round)
     }
 

@@ -94,12 +94,12 @@ impl Dag {
     pub fn new(committee: &Committee) -> Self {
         Self {
             committee: committee.clone(),
-            first_layer_round: 1,
-            lowest_round: 1,
+            first_layer_round: Round(1),
+            lowest_round: Round(1),
             layers: VecDeque::new(),
-            accepted_rounds: vec![0; committee.size()],
-            quorum_round: 0,
-            ambiguous_round: 0,
+            accepted_rounds: vec![Round(0); committee.size()],
+            quorum_round: Round(0),
+            ambiguous_round: Round(0),
         }
     }
 
@@ -114,7 +114,7 @@ impl Dag {
     }
 
     pub fn highest_round(&self) -> Round {
-        self.first_layer_round + self.layers.len() as Round - 1
+        self.first_layer_round + self.layers.len() as u64 - 1
     }
 
     /// The highest round that has blocks from a quorum.
@@ -137,7 +137,7 @@ impl Dag {
 
     /// Returns the stake of the authors that have a block in `round`.
     pub fn get_author_stake(&self, round: Round) -> Stake {
-        self.get_layer(round).map_or(0, |layer| layer.author_stake)
+        self.get_layer(round).map_or(Stake(0), |layer| layer.author_stake)
     }
 
     /// Returns when `round` first had blocks from a quorum.
@@ -187,7 +187,7 @@ impl Dag {
         floor: Round,
     ) -> Result<ResolvedBlock, Blocker> {
         let mut digests = Vec::with_capacity(self.committee.size());
-        let (mut own_ancestor_round, mut is_ambiguous) = (0, false);
+        let (mut own_ancestor_round, mut is_ambiguous) = (Round(0), false);
         for parent in envelope.iter_parents() {
             match self.find_node(parent) {
                 Some((_, node)) => {
@@ -229,7 +229,7 @@ impl Dag {
                 nodes: Vec::with_capacity(self.committee.size()),
                 first_indexes: vec![None; self.committee.size()],
                 twin_indexes: BTreeMap::new(),
-                author_stake: 0,
+                author_stake: Stake(0),
                 quorum_time: None,
                 payload_bytes: 0,
             });
@@ -264,7 +264,8 @@ impl Dag {
         block: Option<Arc<Block>>,
     ) {
         let envelope = block.map(BlockEnvelope::from);
-        let node = Node { reference, envelope, is_committed: true, own_round: 0, has_twin: false };
+        let node =
+            Node { reference, envelope, is_committed: true, own_round: Round(0), has_twin: false };
         self.insert_node(now, node);
         let (id, _) =
             self.find_node(reference.into()).expect("rounds above the floor are retained");
@@ -280,12 +281,12 @@ impl Dag {
     /// `max_bytes` of payload at or below `floor`. Their references stay.
     pub fn evict_blocks(&mut self, min_round: Round, floor: Round, max_bytes: usize) {
         let mut byte_count = 0;
-        let last_evicted = (min_round..=floor).rev().find(|&round| {
+        let last_evicted = Round::iter(min_round..=floor).rev().find(|&round| {
             byte_count += self.get_layer(round).map_or(0, |layer| layer.payload_bytes);
             byte_count > max_bytes
         });
         let round = last_evicted.map_or(min_round, |round| round + 1);
-        for evicted_round in self.lowest_round..round.min(self.highest_round() + 1) {
+        for evicted_round in Round::iter(self.lowest_round..round.min(self.highest_round() + 1)) {
             let layer = &mut self.layers[(evicted_round - self.first_layer_round) as usize];
             layer.nodes.iter_mut().for_each(|node| node.envelope = None);
             layer.payload_bytes = 0;
@@ -296,7 +297,7 @@ impl Dag {
     /// Forgets the evicted rounds below `round`.
     pub fn evict_references(&mut self, round: Round) {
         let round = round.min(self.lowest_round);
-        let count = round.saturating_sub(self.first_layer_round).min(self.layers.len() as Round);
+        let count = round.saturating_sub(self.first_layer_round).min(self.layers.len() as u64);
         self.layers.drain(..count as usize);
         self.first_layer_round = self.first_layer_round.max(round);
     }

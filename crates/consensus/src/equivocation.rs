@@ -8,7 +8,7 @@ use crate::block::SignedHeader;
 
 /// An exclusion ends with the interval after the one that holds the equivocation. It is finite
 /// because an honest validator whose disk was rolled back may equivocate once.
-const INTERVAL_GC_DEPTHS: Round = 5;
+const INTERVAL_GC_DEPTHS: u64 = 5;
 
 /// Two different signed blocks at one position, without their payloads.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -47,7 +47,7 @@ struct Record {
 }
 
 pub(crate) struct Equivocators {
-    interval_rounds: Round,
+    interval_rounds: u64,
     records: Vec<Record>,
     /// The floor from which no record matters.
     end_floor: Round,
@@ -58,7 +58,7 @@ impl Equivocators {
         Self {
             interval_rounds: INTERVAL_GC_DEPTHS * epoch.parameters().gc_depth,
             records: vec![Record::default(); epoch.committee().size()],
-            end_floor: 0,
+            end_floor: Round(0),
         }
     }
 
@@ -90,7 +90,7 @@ impl Equivocators {
     }
 
     fn compute_end_floor(&self, round: Round) -> Round {
-        (round / self.interval_rounds + 2).saturating_mul(self.interval_rounds)
+        Round((round / self.interval_rounds + 2).saturating_mul(self.interval_rounds))
     }
 
     /// Returns whether a proof for this position would lengthen an exclusion.

@@ -57,9 +57,11 @@ pub(crate) fn select_queried(view: &View, queries: Vec<BlockQuery>) -> impl Iter
 pub(crate) fn select_history(dag: &Dag, known_rounds: Vec<Round>) -> impl Iterator<Item = &Node> {
     let is_retained =
         known_rounds.iter().any(|round| (dag.lowest_round() - 1..Round::MAX).contains(round));
-    let last_round = if is_retained { dag.highest_round() } else { 0 };
-    (dag.lowest_round()..=last_round).flat_map(|round| dag.get_nodes(round)).filter(move |node| {
-        let known_round = known_rounds.get(node.reference.author.to_usize());
-        known_round.is_some_and(|&round| node.reference.round > round)
-    })
+    let last_round = if is_retained { dag.highest_round() } else { Round(0) };
+    Round::iter(dag.lowest_round()..=last_round).flat_map(|round| dag.get_nodes(round)).filter(
+        move |node| {
+            let known_round = known_rounds.get(node.reference.author.to_usize());
+            known_round.is_some_and(|&round| node.reference.round > round)
+        },
+    )
 }

@@ -12,7 +12,7 @@ const TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a silent peer is asked after the others. It is short, because those may all be faulty.
 const SILENCE_PENALTY: Duration = Duration::from_secs(8);
 /// An answer that advances the DAG by fewer rounds was cut short by the response limit.
-const MIN_ROUNDS_PER_REQUEST: Round = 3;
+const MIN_ROUNDS_PER_REQUEST: u64 = 3;
 const MAX_STRIPE_COUNT: usize = 16;
 
 struct Request {

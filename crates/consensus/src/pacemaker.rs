@@ -9,17 +9,17 @@ use crate::view::View;
 use crate::{BlockRef, get_securing_distance};
 
 /// A validator that is more rounds than this behind jumps to the head, even if commits stall.
-const MAX_BACKFILL_ROUNDS: Round = 20;
+const MAX_BACKFILL_ROUNDS: u64 = 20;
 /// The number of consecutive undecided rounds from which the leader timeout grows.
-const STALL_ROUNDS: Round = 8;
-const ROUNDS_PER_DOUBLING: Round = 3;
-const MAX_DOUBLINGS: Round = 6;
+const STALL_ROUNDS: u64 = 8;
+const ROUNDS_PER_DOUBLING: u64 = 3;
+const MAX_DOUBLINGS: u64 = 6;
 /// From this many uncommitted rounds, the round interval doubles every
 /// `ROUNDS_PER_INTERVAL_DOUBLING` rounds, so the DAG grows with the logarithm of a stall's duration.
-const MAX_FULL_SPEED_ROUNDS: Round = 32;
-const ROUNDS_PER_INTERVAL_DOUBLING: Round = 8;
+const MAX_FULL_SPEED_ROUNDS: u64 = 32;
+const ROUNDS_PER_INTERVAL_DOUBLING: u64 = 8;
 /// No quorum builds this far above its last leader: the interval there is 2^28 times its minimum.
-pub(crate) const MAX_UNCOMMITTED_ROUNDS: Round = 256;
+pub(crate) const MAX_UNCOMMITTED_ROUNDS: u64 = 256;
 
 pub(crate) struct Pacemaker {
     leader_timeout: Duration,
@@ -32,8 +32,8 @@ pub(crate) struct Pacemaker {
 
 impl Pacemaker {
     pub fn new(validator_count: usize, leader_timeout: Duration) -> Self {
-        let cited_rounds = vec![0; validator_count];
-        Self { leader_timeout, signing_floor: 0, last_proposal: None, cited_rounds }
+        let cited_rounds = vec![Round(0); validator_count];
+        Self { leader_timeout, signing_floor: Round(0), last_proposal: None, cited_rounds }
     }
 
     pub fn raise_signing_floor(&mut self, round: Round) {
@@ -110,7 +110,9 @@ impl Pacemaker {
         let newest_blocks = committee.iter_validators().filter_map(|author| {
             let first_round = lowest_round.max(self.cited_rounds[author.to_usize()] + 1);
             let last_round = view.dag.get_accepted_round(author).min(round - 1);
-            (first_round..=last_round).rev().find_map(|round| view.dag.find_first(round, author))
+            Round::iter(first_round..=last_round)
+                .rev()
+                .find_map(|round| view.dag.find_first(round, author))
         });
         let (excluded, mut parents): (Vec<_>, Vec<_>) = newest_blocks
             .map(|node| node.reference)
@@ -179,7 +181,7 @@ impl ParentWait<'_> {
     /// the best rank of the previous round that can still get one.
     fn wait_for_votes(&self) -> Option<Duration> {
         let committee = self.view.epoch.committee();
-        let (mut voters, mut expected_stake, mut deadline) = (Vec::new(), 0, Duration::MAX);
+        let (mut voters, mut expected_stake, mut deadline) = (Vec::new(), Stake(0), Duration::MAX);
         for author in committee.iter_validators() {
             voters.extend(self.find_citable(author));
             if let Some(author_deadline) = self.get_deadline(author) {

@@ -43,8 +43,8 @@ impl Ranking {
         let seed = (self.round, self.unranked.len() as u16);
         let digest = Digest::hash_value("proofledger/v1/leader", &seed);
         let random = u128::from_le_bytes(std::array::from_fn(|index| digest.0[index]));
-        let target = random.checked_rem(total_stake.into())? as Stake;
-        let mut cumulative_stake = 0;
+        let target = Stake(random.checked_rem(total_stake.0.into())? as u64);
+        let mut cumulative_stake = Stake(0);
         let index = stakes.position(|stake| {
             cumulative_stake += stake;
             target < cumulative_stake

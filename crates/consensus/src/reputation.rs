@@ -20,8 +20,8 @@ pub(crate) struct Reputation {
 
 impl Reputation {
     pub fn new(committee: &Committee) -> Self {
-        let zeros = vec![0; committee.size()];
-        Self { scores: zeros.clone(), penalized_until: zeros, demoted: Vec::new() }
+        let scores = vec![0; committee.size()];
+        Self { penalized_until: vec![CommitIndex(0); scores.len()], scores, demoted: Vec::new() }
     }
 
     pub fn demoted(&self) -> &[ValidatorIndex] {
@@ -32,8 +32,8 @@ impl Reputation {
     pub fn count_citations(&mut self, epoch: &Epoch, block: &Block) {
         let (committee, total_weight) = (epoch.committee(), epoch.config().total_citation_weight);
         let scaled_stake =
-            u128::from(committee.get_stake(block.author())) * u128::from(total_weight);
-        let weight = scaled_stake.div_ceil(committee.total_stake().into()) as u64;
+            u128::from(committee.get_stake(block.author()).0) * u128::from(total_weight);
+        let weight = scaled_stake.div_ceil(committee.total_stake().0.into()) as u64;
         for (score, &age) in self.scores.iter_mut().zip(&block.header().parent_ages) {
             *score += if age == 1 { weight } else { 0 };
         }

@@ -9,11 +9,11 @@ use crate::{Block, Event};
 
 /// A block helps to secure only proposals at most this many rounds below it. That bounds how long
 /// its author's later blocks must descend from it, and thus the wait after a disk loss.
-pub const MAX_SECURING_ROUNDS: Round = 20;
+pub const MAX_SECURING_ROUNDS: u64 = 20;
 
 /// Returns the largest distance from a proposal to a block that helps to secure it. A leader that
 /// is `gc_depth` rounds above the proposal could raise the floor over it.
-pub fn get_securing_distance(epoch: &Epoch) -> Round {
+pub fn get_securing_distance(epoch: &Epoch) -> u64 {
     (epoch.parameters().gc_depth - 1).min(MAX_SECURING_ROUNDS)
 }
 
@@ -34,12 +34,12 @@ pub(crate) struct SecuredTracker {
 impl SecuredTracker {
     pub fn add_proposal(&mut self, epoch: &Epoch, proposal: &ResolvedBlock) {
         self.proposals.retain(|earlier| earlier.round <= proposal.own_ancestor_round);
-        if self.proposals.len() as Round == epoch.parameters().gc_depth {
+        if self.proposals.len() as u64 == epoch.parameters().gc_depth {
             self.proposals.pop_front();
         }
         let descendants = StakeTally::new(epoch.committee());
         let round = proposal.envelope.block.round();
-        self.proposals.push_back(Proposal { round, descendants, by_round: 0 });
+        self.proposals.push_back(Proposal { round, descendants, by_round: Round(0) });
     }
 
     /// Returns whether accepting `blocks` could secure a proposal.

@@ -11,7 +11,7 @@ use proofledger_protocol::{Committee, Epoch, Round, ValidatorIndex};
 use crate::pacemaker::MAX_UNCOMMITTED_ROUNDS;
 
 /// The floor is announced this often while it rises by `gc_depth`.
-const ANNOUNCEMENTS_PER_GC_DEPTH: Round = 6;
+const ANNOUNCEMENTS_PER_GC_DEPTH: u64 = 6;
 
 /// Returns the floor that a validator announces once it has synced the leader of `leader_round`.
 pub(crate) fn compute_announced_floor(epoch: &Epoch, leader_round: Round) -> Round {
@@ -28,7 +28,7 @@ pub(crate) struct SharedFloor {
 
 impl SharedFloor {
     pub fn new(committee: &Committee) -> Self {
-        Self { announced: vec![0; committee.size()], quorum_floor: 0 }
+        Self { announced: vec![Round(0); committee.size()], quorum_floor: Round(0) }
     }
 
     pub fn get_announced(&self, validator: ValidatorIndex) -> Round {

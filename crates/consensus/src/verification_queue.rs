@@ -24,7 +24,7 @@ pub(crate) struct VerificationQueue {
 
 impl VerificationQueue {
     pub fn new(validator_count: usize) -> Self {
-        let sent_rounds = vec![0; validator_count];
+        let sent_rounds = vec![Round(0); validator_count];
         Self { blocks: Vec::new(), byte_count: 0, deadline: None, sent_rounds }
     }
 

@@ -14,7 +14,7 @@ use crate::shared_floor::{SharedFloor, compute_announced_floor};
 use crate::{Block, Commit, CommitState, EquivocationProof, Event};
 
 /// The rounds below the last committed leader that serve fetches, if `gc_depth` is smaller.
-const MIN_RETAINED_ROUNDS: Round = 100;
+const MIN_RETAINED_ROUNDS: u64 = 100;
 
 pub(crate) fn get_lowest_retained_round(epoch: &Epoch, state: &CommitState) -> Round {
     state.leader_round().saturating_sub(epoch.parameters().gc_depth.max(MIN_RETAINED_ROUNDS)) + 1
@@ -69,7 +69,7 @@ impl View {
 
     /// Returns the round of the `latest_block` of `author`.
     pub fn get_signed_round(&self, author: ValidatorIndex) -> Round {
-        self.get_peer(author).latest_block.as_ref().map_or(0, |block| block.round())
+        self.get_peer(author).latest_block.as_ref().map_or(Round(0), |block| block.round())
     }
 
     /// Returns the round of the latest own block, which may be known only from a snapshot.
@@ -79,7 +79,7 @@ impl View {
 
     /// Returns the highest round whose leader is decided, even if earlier rounds are not.
     pub fn get_decided_round(&self) -> Round {
-        self.committer.find_last_decided_round().unwrap_or(0).max(self.state.leader_round())
+        self.committer.find_last_decided_round().unwrap_or(Round(0)).max(self.state.leader_round())
     }
 
     pub fn has_equivocators(&self) -> bool {

@@ -13,7 +13,7 @@ use crate::{Block, BlockEnvelope, BlockQuery, BlockRef};
 /// Covers the parent digests and the bookkeeping of a block.
 pub(crate) const MIN_BLOCK_COST: usize = 4 << 10;
 /// How far above the highest accepted round a block's parents are fetched individually.
-const NEAR_ROUNDS: Round = 6;
+const NEAR_ROUNDS: u64 = 6;
 
 /// Returns the bytes that `block` counts as in a quota or budget.
 pub(crate) fn compute_cost(block: &Block) -> usize {
@@ -34,7 +34,8 @@ fn compute_catch_up_quota(view: &View, source: ValidatorIndex) -> usize {
     if !committee.exceeds_one_third(far_authors.map(|author| committee.get_stake(author)).sum()) {
         return 0;
     }
-    let factor = 12 * u128::from(committee.get_stake(source)) / u128::from(committee.total_stake());
+    let factor =
+        12 * u128::from(committee.get_stake(source).0) / u128::from(committee.total_stake().0);
     factor as usize * view.epoch.limits().waiting_bytes
 }
 

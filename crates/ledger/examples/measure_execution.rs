@@ -68,7 +68,8 @@ impl Generator {
             period_rounds: arguments.rounds,
             ..Parameters::default()
         };
-        let chain = Chain::new(SEED.build_genesis(parameters, &[1], &registry)).unwrap().into();
+        let chain =
+            Chain::new(SEED.build_genesis(parameters, &[Stake(1)], &registry)).unwrap().into();
         let provider_seeds =
             (0..arguments.providers).map(|id| SEED.derive_provider_seed(ProviderId(id)));
         let customer_seeds =
@@ -82,7 +83,7 @@ impl Generator {
     /// One obligation in 1,000 is left unfulfilled.
     fn build_submissions(&mut self, round: Round, previous: &CommitOutput) -> Vec<Submission> {
         let (chain, slot_count) = (&self.chain, u64::from(self.arguments.slots));
-        let count_proofs = |round| round * slot_count / self.arguments.rounds;
+        let count_proofs = |round: Round| round.0 * slot_count / self.arguments.rounds;
         let mut submissions = Vec::new();
         for index in (count_proofs(round - 1)..count_proofs(round)).filter(|index| index % 1000 > 0)
         {
@@ -169,12 +170,17 @@ fn run_period(generator: &mut Generator, executor: &mut Executor) -> Option<(Che
     let mut durations: [Vec<Duration>; 4] = Default::default();
     let known_ignored = (!generator.arguments.verify_signatures).then_some(&[][..]);
     for round in 1..=generator.arguments.rounds {
-        let submissions = generator.build_submissions(round, &output);
+        let submissions = generator.build_submissions(Round(round), &output);
         let payloads = generator.build_payloads(&submissions, &output);
         let blocks = payloads.iter().map(|payload| (ValidatorIndex(0), &payload[..])).collect();
         let digest = Digest::hash_value("commit", &round);
-        let commit =
-            OrderedCommit { index: round, digest, leader_round: round, time_ms: 0, blocks };
+        let commit = OrderedCommit {
+            index: CommitIndex(round),
+            digest,
+            leader_round: Round(round),
+            time_ms: 0,
+            blocks,
+        };
         let duration;
         (output, duration) =
             time_call(|| executor.execute_commit(&commit, known_ignored, Vec::new).unwrap());

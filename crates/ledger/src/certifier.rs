@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use proofledger_types::{
-    BlsSignature, Certificate, CheckpointIndex, Digest, Epoch, Round, StakeTally, ValidatorIndex,
-    Vote, hash_vote,
+    BlsSignature, Certificate, CheckpointIndex, Digest, Epoch, Round, Stake, StakeTally,
+    ValidatorIndex, Vote, hash_vote,
 };
 
 use crate::Divergence;
@@ -49,7 +49,13 @@ struct OwnCheckpoint {
 impl Certifier {
     pub fn new(epoch: Arc<Epoch>) -> Self {
         let voters = vec![Voter::default(); epoch.committee().size()];
-        Self { epoch, voters, checkpoints: BTreeMap::new(), discarded_index: 0, pairing_count: 0 }
+        Self {
+            epoch,
+            voters,
+            checkpoints: BTreeMap::new(),
+            discarded_index: CheckpointIndex(0),
+            pairing_count: 0,
+        }
     }
 
     /// The number of BLS verifications so far.
@@ -151,7 +157,7 @@ impl Certifier {
     }
 
     fn find_quorum_prefix<'a>(&self, shares: &'a [Share]) -> Option<&'a [Share]> {
-        let (committee, mut stake) = (self.epoch.committee(), 0);
+        let (committee, mut stake) = (self.epoch.committee(), Stake(0));
         let last_index = shares.iter().position(|share| {
             stake += committee.get_stake(share.author);
             committee.is_quorum(stake)

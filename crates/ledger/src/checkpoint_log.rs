@@ -32,7 +32,7 @@ pub struct CheckpointLog {
 impl CheckpointLog {
     pub fn new(epoch: &Epoch) -> Self {
         Self {
-            certified_index: 0,
+            certified_index: CheckpointIndex(0),
             digests: [epoch.chain_id()].into(),
             offense_rounds: BTreeMap::new(),
         }

@@ -54,9 +54,9 @@ impl Ledger {
         let market = Market::new(registry);
         let state = State {
             commit: CommitSummary { digest: epoch.chain_id(), ..CommitSummary::default() },
-            checkpoint_index: 0,
-            next_checkpoint_round: epoch.parameters().round_up_to_checkpoint(1),
-            open_period: PeriodState::new(0, epoch.chain_id(), 0, &market),
+            checkpoint_index: CheckpointIndex(0),
+            next_checkpoint_round: epoch.parameters().round_up_to_checkpoint(Round(1)),
+            open_period: PeriodState::new(0, epoch.chain_id(), CheckpointIndex(0), &market),
             previous_period: None,
             market,
             challenges: ChallengeQueue::default(),

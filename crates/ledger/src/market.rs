@@ -135,8 +135,8 @@ impl Market {
                 require(record.public_key.is_valid(), Rejection::InvalidPublicKey)
             }
             MarketOperation::AddCollateral { provider, amount } => {
-                let pending = self.pending_deposits.get(&provider).unwrap_or(&0);
-                let total = (get_account(provider)?.collateral + pending).checked_add(amount);
+                let pending = self.pending_deposits.get(&provider).unwrap_or(&Amount(0));
+                let total = (get_account(provider)?.collateral + *pending).checked_add(amount);
                 require(total.is_some(), Rejection::LimitExceeded)
             }
             MarketOperation::AssignSlot { slot, record } => {

@@ -162,7 +162,7 @@ pub(crate) fn restore_state(
     })?;
     storage.archive(routed.archive_commands)?;
     let (commit_index, elapsed) = (evaluator.commit_state().index(), started_at.elapsed());
-    info!(commit_index, ?elapsed, "restored the state");
+    info!(commit_index = commit_index.0, ?elapsed, "restored the state");
     Ok((sequencer, evaluator))
 }
 

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use prometheus_client::metrics::counter::Counter;
 use proofledger_transport::{Frame, Transport, TransportEvent};
-use proofledger_types::{Chain, ValidatorIndex};
+use proofledger_types::{Chain, Round, ValidatorIndex};
 use proofledger_validator::{
     ArchiveCommand, Effect, LogCommand, PeerMessage, Sequencer, estimate_answer_bytes,
 };
@@ -162,7 +162,7 @@ impl<E: Extension> SequencerLoop<E> {
     fn publish_status(&self) {
         let consensus = self.sequencer.get_status();
         let state = self.sequencer.consensus().commit_state();
-        let rounds = (consensus.round + 1..).take(PUBLISHED_LEADER_COUNT);
+        let rounds = Round::iter(consensus.round + 1..).take(PUBLISHED_LEADER_COUNT);
         let leaders =
             rounds.map(|round| state.get_first_leader(self.chain.latest_epoch(), round)).collect();
         let peers = self.sequencer.get_peer_statuses();

@@ -38,12 +38,12 @@ impl Committee {
 
     /// Strictly more than 2/3 of stake, so that any two quorums share an honest validator.
     pub fn is_quorum(&self, stake: Stake) -> bool {
-        3 * u128::from(stake) > 2 * u128::from(self.total_stake)
+        3 * u128::from(stake.0) > 2 * u128::from(self.total_stake.0)
     }
 
     /// Strictly more than 1/3 of stake, so that the set contains an honest validator.
     pub fn exceeds_one_third(&self, stake: Stake) -> bool {
-        3 * u128::from(stake) > u128::from(self.total_stake)
+        3 * u128::from(stake.0) > u128::from(self.total_stake.0)
     }
 
     /// Returns the least value such that the validators with at most that value hold enough stake.
@@ -54,7 +54,7 @@ impl Committee {
         is_enough: fn(&Self, Stake) -> bool,
     ) -> Option<T> {
         values.sort_unstable();
-        let mut stake = 0;
+        let mut stake = Stake(0);
         let threshold = values.iter().find(|&&(_, validator)| {
             stake += self.get_stake(validator);
             is_enough(self, stake)
@@ -72,7 +72,7 @@ pub struct StakeTally {
 
 impl StakeTally {
     pub fn new(committee: &Committee) -> Self {
-        Self { members: Bitmap::new(committee.size()), stake: 0 }
+        Self { members: Bitmap::new(committee.size()), stake: Stake(0) }
     }
 
     /// Tallies `validators`, counting repeated ones once.

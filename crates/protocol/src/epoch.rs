@@ -37,8 +37,8 @@ impl EpochDescriptor {
         Self {
             index: EpochIndex(0),
             protocol_version: genesis.version,
-            first_round: 1,
-            first_checkpoint: 1,
+            first_round: Round(1),
+            first_checkpoint: CheckpointIndex(1),
             parameters: genesis.parameters.clone(),
             validators: entries.map(|(entry, id)| Member { id: ValidatorId(id), entry }).collect(),
         }

@@ -80,7 +80,7 @@ impl Default for Parameters {
             gc_depth: 60,
             reputation_interval_commits: 20,
             challenge_lifetime_rounds: 300,
-            slash_amount: 100,
+            slash_amount: Amount(100),
             eviction_miss_count: 0,
         }
     }
@@ -97,7 +97,7 @@ impl Parameters {
     }
 
     pub fn get_deadline_round(&self, period: Period) -> Round {
-        (Round::from(period) + 1).saturating_mul(self.period_rounds)
+        Round((u64::from(period) + 1).saturating_mul(self.period_rounds))
     }
 
     /// Returns the first checkpoint round that is at least `round`.
@@ -118,7 +118,7 @@ impl Parameters {
             ("gc_depth", self.gc_depth, 3..=250),
             ("reputation_interval_commits", self.reputation_interval_commits, 1..=MAX),
             ("challenge_lifetime_rounds", self.challenge_lifetime_rounds, 8..=MAX),
-            ("slash_amount", self.slash_amount, 1..=u64::MAX),
+            ("slash_amount", self.slash_amount.0, 1..=u64::MAX),
             ("eviction_miss_count", self.eviction_miss_count.into(), 0..=255),
         ]
         .into_iter()
@@ -195,7 +195,7 @@ pub(crate) fn validate_validators<'a>(
     for (index, entry) in entries.enumerate() {
         let keys: [&[u8]; 3] =
             [&entry.public_key.0, &entry.transport_public_key.0, &entry.bls_public_key.0];
-        let cause = if !(1..=1 << 53).contains(&entry.stake) {
+        let cause = if !(1..=1 << 53).contains(&entry.stake.0) {
             "has a stake outside the range from 1 to 2^53"
         } else if !keys.into_iter().all(|key| seen_keys.insert(key)) {
             "repeats a public key"

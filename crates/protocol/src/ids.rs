@@ -2,18 +2,8 @@
 
 use macro_rules_attribute::apply;
 
-/// A consensus round. The first blocks have round 1.
-pub type Round = u64;
 /// A proof period, from 0.
 pub type Period = u32;
-/// The position of a commit in the agreed order, from 1. Index 0 is genesis.
-pub type CommitIndex = u64;
-/// The position of a checkpoint in the hash chain, from 1. Index 0 is genesis.
-pub type CheckpointIndex = u64;
-/// Voting weight.
-pub type Stake = u64;
-/// An amount of collateral.
-pub type Amount = u64;
 
 macro_rules! identifier_type {
     ($(#[$attribute:meta])* $name:ident, $integer:ident) => {

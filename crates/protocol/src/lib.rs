@@ -27,6 +27,7 @@ mod receipt;
 mod registry;
 mod status;
 mod submission;
+mod units;
 mod verdict;
 
 pub use address_book::*;
@@ -50,4 +51,5 @@ pub use receipt::*;
 pub use registry::*;
 pub use status::*;
 pub use submission::*;
+pub use units::*;
 pub use verdict::*;

@@ -55,7 +55,12 @@ impl<'a> AccountMonitor<'a> {
         let reported = files::read_json::<ReportedState>(&state_file)
             .ok()
             .filter(|state| (state.chain_id, state.provider) == (chain_id, provider))
-            .unwrap_or(ReportedState { chain_id, provider, next_slash_sequence: 0, collateral: 0 });
+            .unwrap_or(ReportedState {
+                chain_id,
+                provider,
+                next_slash_sequence: 0,
+                collateral: Amount(0),
+            });
         let (history, state_write, log_limit) = Default::default();
         Self { client, observer, metrics, history, reported, state_file, state_write, log_limit }
     }
@@ -141,14 +146,14 @@ impl<'a> AccountMonitor<'a> {
             first.challenge, first.slot, first.earliest_deadline_round
         );
         if self.log_limit.admit_line(&line) {
-            warn!(challenge_count, round, "{line}");
+            warn!(challenge_count, round = round.0, "{line}");
         }
     }
 
     async fn report_slashes(&mut self, client: &Client, checkpoint: &Checkpoint) -> Result<()> {
         let Self { history, reported, metrics, observer, .. } = self;
         let (mut count, mut amount, mut slots, mut periods) =
-            (0, 0u64, BTreeSet::new(), BTreeSet::new());
+            (0, Amount(0), BTreeSet::new(), BTreeSet::new());
         let fetch =
             history.fetch_slashes(client, reported.provider, checkpoint.slash_count, |slash| {
                 if slash.sequence >= reported.next_slash_sequence {
@@ -165,7 +170,7 @@ impl<'a> AccountMonitor<'a> {
         reported.next_slash_sequence =
             reported.next_slash_sequence.max(history.get_next_sequence());
         metrics.slashes.set(history.slash_count);
-        metrics.slashed_amount.set(history.slashed_amount);
+        metrics.slashed_amount.set(history.slashed_amount.0);
         metrics.recently_slashed.set(history.is_recently_slashed(checkpoint.period).into());
         if let (Some(first_period), Some(last_period)) = (periods.first(), periods.last()) {
             error!(

@@ -7,7 +7,7 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use anyhow::{Error, Result, anyhow};
-use proofledger_types::SlotId;
+use proofledger_types::{Round, SlotId};
 
 use crate::catalog::FileVersion;
 use crate::directory::list_directory;
@@ -56,7 +56,7 @@ impl BatchRunner {
         let ((sender, receiver), run_task) = (mpsc::channel(), Arc::new(run_task));
         let tasks = inputs.enumerate().map(move |(index, (path, input))| {
             let (sender, run_task) = (sender.clone(), run_task.clone());
-            (path.clone(), 0, move |timer: &IoTimer| {
+            (path.clone(), Round(0), move |timer: &IoTimer| {
                 drop(sender.send((index, run_task(&path, input, timer))));
             })
         });

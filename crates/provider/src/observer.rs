@@ -100,7 +100,12 @@ impl SessionObserver for Observer {
     fn handle_event(&self, _provider: ProviderId, event: SessionEvent) {
         match event {
             SessionEvent::PeriodOpened { period, deadline_round, owed_slots } => {
-                info!(period, deadline_round, owed_count = owed_slots.len(), "period opened");
+                info!(
+                    period,
+                    deadline_round = deadline_round.0,
+                    owed_count = owed_slots.len(),
+                    "period opened"
+                );
                 self.open_period(period, owed_slots);
             }
             SessionEvent::ChallengeLearned { challenge, slot } => {

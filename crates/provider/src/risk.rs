@@ -96,7 +96,7 @@ fn update_gauges(metrics: &Metrics, parameters: &Parameters, progress: &SessionP
     metrics.owed_slots.set(progress.owed_count.into());
     metrics.proved_slots.set(progress.proved_count.into());
     metrics.open_challenges.set(progress.open_challenge_count.into());
-    metrics.collateral.set(progress.collateral);
+    metrics.collateral.set(progress.collateral.0);
     metrics.deadline_earliest_seconds.set(compute_time_left(parameters, progress).as_secs());
     metrics.status_age_seconds.set(progress.status_age.as_secs());
 }
@@ -142,9 +142,9 @@ mod tests {
         };
         let progress = SessionProgress {
             period: 0,
-            deadline_round: 36_000,
-            certified_round,
-            collateral: 1,
+            deadline_round: Round(36_000),
+            certified_round: Round(certified_round),
+            collateral: Amount(1),
             owed_count: 10,
             proved_count,
             open_challenge_count: 0,

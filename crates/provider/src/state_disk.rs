@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use parking_lot::Mutex;
+use proofledger_types::Round;
 
 use crate::scheduler::{DiskScheduler, IoTimer, TaskClass, TaskCounts};
 
@@ -52,7 +53,7 @@ impl StateDisk {
             timeouts.store(0, Relaxed);
             drop((sender.send(result), token));
         };
-        self.scheduler.push_tasks(TaskClass::Short, vec![(path.into(), 0, run)]);
+        self.scheduler.push_tasks(TaskClass::Short, vec![(path.into(), Round(0), run)]);
         receiver.recv_timeout(timeout).unwrap_or_else(|_| {
             self.consecutive_timeouts.fetch_add(1, Relaxed);
             self.overdue_tasks.lock().insert(path.into(), weak_token);

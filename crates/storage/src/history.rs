@@ -61,7 +61,7 @@ impl History {
         index: CheckpointIndex,
     ) -> Result<Option<CertifiedCheckpoint>> {
         let view = self.begin_read()?;
-        let is_certified = index > 0 && view.is_certified(Sequence::Checkpoints, index)?;
+        let is_certified = index > 0 && view.is_certified(Sequence::Checkpoints, index.0)?;
         is_certified.then(|| view.prove_checkpoint(index)).transpose()
     }
 
@@ -102,14 +102,14 @@ impl History {
         let headers = HEADERS.open(&view.transaction)?;
         let certificates = CERTIFICATES.open(&view.transaction)?;
         let timings = TIMINGS.open(&view.transaction)?;
-        let items = (cursor..coverage.end).map(|index| {
+        let items = (cursor..coverage.end).map(CheckpointIndex).map(|index| {
             Ok(CheckpointInfo {
                 checkpoint: headers.get_value(index)?.checkpoint,
                 certificate: certificates.find_value(index)?,
                 timing: timings.find_value(index)?,
             })
         });
-        coverage.collect_page(items, limit, |info| info.checkpoint.index)
+        coverage.collect_page(items, limit, |info| info.checkpoint.index.0)
     }
 
     /// Lists the slots without a proof in `period`, or returns `None` if it is not yet certified.

@@ -131,7 +131,8 @@ impl Log {
             let next = start.saturating_add(found.len() as u64);
             let copy_consecutive = |SegmentIndex { summaries, .. }: &SegmentIndex| {
                 let later = &summaries[summaries.partition_point(|summary| summary.index < next)..];
-                let pairs = later.iter().zip(next..=CommitIndex::MAX).take(max_count - found.len());
+                let pairs =
+                    later.iter().zip(CommitIndex::iter(next..)).take(max_count - found.len());
                 pairs
                     .map_while(|(summary, index)| (summary.index == index).then(|| summary.clone()))
                     .collect()

@@ -60,9 +60,9 @@ impl Snapshots {
         if self.stored.read().last().is_some_and(|latest| latest.checkpoint.index >= index) {
             return Ok(());
         }
-        let path = self.directory.get_file_path(index, SNAPSHOT_EXTENSION);
+        let path = self.directory.get_file_path(index.0, SNAPSHOT_EXTENSION);
         self.directory.create_file(&path, |path| {
-            let mut writer = RecordWriter::open(path, self.directory.get_file_seed(index), 0)?;
+            let mut writer = RecordWriter::open(path, self.directory.get_file_seed(index.0), 0)?;
             write_records(&mut writer, snapshot, priority)?;
             self.directory.add_written_bytes(writer.get_offset());
             Ok(())
@@ -77,7 +77,7 @@ impl Snapshots {
         };
         obsolete
             .into_iter()
-            .try_for_each(|index| self.directory.remove_file(index, SNAPSHOT_EXTENSION))
+            .try_for_each(|index| self.directory.remove_file(index.0, SNAPSHOT_EXTENSION))
     }
 
     pub fn read_bytes(
@@ -90,7 +90,7 @@ impl Snapshots {
         if stored.iter().all(|certified| certified.checkpoint.index != index) {
             return Ok(None);
         }
-        let file = self.directory.open_file(index, SNAPSHOT_EXTENSION)?;
+        let file = self.directory.open_file(index.0, SNAPSHOT_EXTENSION)?;
         let (Header { byte_count, .. }, header_end) = file.read_record(0)?;
         let mut position = offset.min(byte_count) as usize;
         let end = position.saturating_add(max_bytes).min(byte_count as usize);

@@ -22,11 +22,11 @@ use crate::snapshots::{Priority, Snapshots};
 use crate::{History, HistoryError, StorageError};
 
 /// Pruning keeps this many rounds of blocks more than the `2 * gc_depth` that a restart reads.
-const RETENTION_MARGIN_ROUNDS: Round = 100;
+const RETENTION_MARGIN_ROUNDS: u64 = 100;
 
 /// An open data directory. Any thread may read it.
 pub struct Storage {
-    gc_depth: Round,
+    gc_depth: u64,
     history: Arc<History>,
     log: Arc<Log>,
     snapshots: Snapshots,
@@ -42,7 +42,7 @@ impl Storage {
         let log = Log::open(Arc::new(locked), 0)?;
         let mut appender =
             Appender::open(Arc::new(log), chain.latest_epoch().parameters().gc_depth)?;
-        appender.set_signing_floor(Some(0))?;
+        appender.set_signing_floor(Some(Round(0)))?;
         appender.sync_records()
     }
 

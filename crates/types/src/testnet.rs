@@ -7,7 +7,7 @@ use crate::{
 };
 
 /// The collateral that each provider of a test network starts with.
-pub const INITIAL_COLLATERAL: Amount = 1_000_000_000_000;
+pub const INITIAL_COLLATERAL: Amount = Amount(1_000_000_000_000);
 
 /// The seed from which a test network is derived.
 #[derive(Clone, Copy, Debug)]

@@ -48,7 +48,7 @@ impl PeerBudgets {
             accounts: vec![account; epoch.committee().size()],
             backlogged: BTreeSet::new(),
             refilled_at: now,
-            refilled_round: 0,
+            refilled_round: Round(0),
             next_log_at: now + LOG_INTERVAL,
             epoch,
         }

@@ -47,7 +47,7 @@ pub(crate) struct Recovery {
 
 /// Returns for how many rounds after an own block later ones must keep its promises to forward,
 /// and descend from it for the sake of secured blocks.
-fn get_horizon(epoch: &Epoch) -> Round {
+fn get_horizon(epoch: &Epoch) -> u64 {
     get_promise_horizon(epoch).max(get_securing_distance(epoch))
 }
 
@@ -76,7 +76,7 @@ impl Recovery {
             own_index,
             disk_state: if is_disk_lost { DiskState::Lost } else { DiskState::Unconfirmed },
             plan,
-            known_round: logged_round.max(signing_floor.unwrap_or(0)),
+            known_round: logged_round.max(signing_floor.unwrap_or(Round(0))),
             proposals: VecDeque::new(),
             answers: BTreeMap::new(),
             quorum_at: None,
@@ -138,7 +138,7 @@ impl Recovery {
 
     /// Returns whether `block` is an own block that the disk lacks and that still binds later ones.
     pub fn is_forgotten(&self, block: &Block) -> bool {
-        let proposed_round = self.proposals.back().map_or(0, |proposal| proposal.round);
+        let proposed_round = self.proposals.back().map_or(Round(0), |proposal| proposal.round);
         block.author() == self.own_index
             && block.round() > self.known_round
             && block.round() >= proposed_round.saturating_sub(get_horizon(&self.epoch))
@@ -153,8 +153,8 @@ impl Recovery {
             round > self.known_round && self.disk_state != DiskState::Lost && self.plan.is_none();
         if is_first_evidence {
             warn!(
-                disk_round = self.known_round,
-                signed_round = round,
+                disk_round = self.known_round.0,
+                signed_round = round.0,
                 "the data directory is stale"
             );
             self.disk_state = DiskState::Lost;
@@ -174,13 +174,13 @@ impl Recovery {
         self.wait = outcome.err();
         match outcome {
             Ok(signing_floor) => {
-                info!(signing_floor, "recovery is complete");
+                info!(signing_floor = signing_floor.0, "recovery is complete");
                 (self.disk_state, self.plan) = (DiskState::Confirmed, None);
                 self.known_round = signing_floor;
             }
             Err(wait) if now >= self.next_log_at => {
                 self.next_log_at = now + WAIT_LOG_INTERVAL;
-                warn!(round = consensus.highest_round(), "no block is signed: {wait}");
+                warn!(round = consensus.highest_round().0, "no block is signed: {wait}");
             }
             Err(_) => {}
         }
@@ -285,7 +285,7 @@ impl Recovery {
     fn iter_reports(&self) -> impl Iterator<Item = (ValidatorIndex, DiskState, Round)> {
         let peers =
             self.answers.iter().map(|(&peer, answer)| (peer, answer.disk_state, answer.round));
-        peers.chain([(self.own_index, self.disk_state, 0)])
+        peers.chain([(self.own_index, self.disk_state, Round(0))])
     }
 
     fn sum_stake(&self, disk_state: DiskState) -> Stake {

@@ -22,10 +22,10 @@ pub(crate) use replicator::Replicator;
 pub(crate) use witness::Witness;
 
 /// A witness refuses a fragment that is labelled more than this far above its DAG.
-const MAX_ROUNDS_AHEAD: Round = 4;
+const MAX_ROUNDS_AHEAD: u64 = 4;
 
 /// Returns how far above its DAG a witness can have made promises.
-pub(crate) fn get_promise_horizon(epoch: &Epoch) -> Round {
+pub(crate) fn get_promise_horizon(epoch: &Epoch) -> u64 {
     MAX_ROUNDS_AHEAD + epoch.config().promise_rounds
 }
 

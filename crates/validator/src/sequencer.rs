@@ -275,7 +275,13 @@ impl<Ticket> Sequencer<Ticket> {
                     let (leader, is_replicating) =
                         (commit.leader().reference(), self.is_replicating());
                     let evaluation_delay = self.evaluation.mean_delay();
-                    debug!(?leader, closed_round, ?evaluation_delay, is_replicating, "committed");
+                    debug!(
+                        ?leader,
+                        closed_round = closed_round.0,
+                        ?evaluation_delay,
+                        is_replicating,
+                        "committed"
+                    );
                     self.dispatch_commit(now, commit, CommitSource::Decided { closed_round });
                 }
                 Event::Secured { block_round, by_round } => {
@@ -289,7 +295,7 @@ impl<Ticket> Sequencer<Ticket> {
                     self.effects.push_back(Effect::Broadcast(PeerMessage::Consensus(message)));
                 }
                 Event::Equivocation { author, round } => {
-                    warn!(%author, round, "a validator signed two blocks for one round");
+                    warn!(%author, round = round.0, "a validator signed two blocks for one round");
                 }
             }
         }

@@ -68,7 +68,7 @@ pub fn restore<Ticket>(
         let snapshot = Snapshot { certified, bytes: bytes.unwrap_or_default() };
         evaluate_input(&mut evaluator, EvaluatorInput::Snapshot(Arc::new(snapshot)))?;
     }
-    for index in evaluator.commit_state().index() + 1..CommitIndex::MAX {
+    for index in CommitIndex::iter(evaluator.commit_state().index() + 1..CommitIndex::MAX) {
         let Some(bytes) = store.read_commit(index)? else { break };
         let commit: Commit = decode(&bytes)?;
         if (commit.index, commit.previous_digest) != (index, evaluator.commit_state().digest()) {

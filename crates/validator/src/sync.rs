@@ -111,8 +111,8 @@ impl Synchronizer {
             commits: CommitFetch::new(config.chain.latest_epoch().clone()),
             snapshot: SnapshotFetch::default(),
             backfill: Backfill::new(limits, gaps),
-            progress: (0, now),
-            last_probe: (0, now),
+            progress: (CommitIndex(0), now),
+            last_probe: (CommitIndex(0), now),
             next_log_at: now,
             has_new_response: false,
             has_snapshot_failed: false,
@@ -220,8 +220,8 @@ impl Synchronizer {
         if is_behind && self.network.last_commit_index > commit_index && now >= self.next_log_at {
             self.next_log_at = now + PROGRESS_LOG_INTERVAL;
             info!(
-                commit_index,
-                network_commit_index = self.network.last_commit_index,
+                commit_index = commit_index.0,
+                network_commit_index = self.network.last_commit_index.0,
                 "catching up"
             );
         }
@@ -277,7 +277,7 @@ impl Synchronizer {
             // If the attested commits were pruned, only a new claim reveals the snapshot after them.
             None if is_probe_due && (has_late_chunk || is_stalled) => {
                 self.last_probe.1 = now;
-                self.request_inventories(now, 0, &mut requests);
+                self.request_inventories(now, CommitIndex(0), &mut requests);
             }
             _ => {}
         }

@@ -41,7 +41,7 @@ impl VoteOutbox {
             }
             EvaluatorReport::Certified(certificate) if certificate.index > self.certified_index => {
                 self.mark_certified(certificate.index);
-                self.certificate = Some((certificate, 0));
+                self.certificate = Some((certificate, Round(0)));
             }
             EvaluatorReport::Settled(index) => {
                 self.mark_certified(index);

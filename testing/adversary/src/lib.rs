@@ -80,9 +80,10 @@ impl Adversary {
     /// Splits the committee into halves of about equal stake, differently every four rounds.
     fn is_in_second_half(&self, peer: ValidatorIndex, round: Round) -> bool {
         let committee = self.epoch.committee();
-        let total = u128::from(committee.total_stake());
+        let total = u128::from(committee.total_stake().0);
         let earlier = committee.iter_validators().take(peer.to_usize());
-        let start: u128 = earlier.map(|validator| u128::from(committee.get_stake(validator))).sum();
+        let start: u128 =
+            earlier.map(|validator| u128::from(committee.get_stake(validator).0)).sum();
         let rotation = u128::from(round / 4 + u64::from(self.own_index.0)) * total * 3 / 8;
         (start + rotation) % total >= total / 2
     }

@@ -5,14 +5,14 @@ use std::fs::{self, File};
 use std::process::Command;
 
 use proofledger_types::testnet::TestnetSeed;
-use proofledger_types::{Parameters, Registry, ValidatorIndex, files};
+use proofledger_types::{Parameters, Registry, Stake, ValidatorIndex, files};
 
 #[test]
 fn unknown_behavior_stops_the_validator() {
     let directory = tempfile::tempdir().unwrap();
     let get_path = |name| directory.path().join(name);
     let (seed, registry) = (TestnetSeed(1), Registry::default());
-    let genesis = seed.build_genesis(Parameters::default(), &[1], &registry);
+    let genesis = seed.build_genesis(Parameters::default(), &[Stake(1)], &registry);
     files::write_json(&get_path("genesis.json"), &genesis).unwrap();
     files::write_registry(&get_path("registry.bin"), &registry).unwrap();
     let validator_seed = seed.derive_validator_seed(ValidatorIndex(0));

@@ -15,9 +15,9 @@ use rayon::prelude::*;
 use crate::scenario::{CUSTOMER_COUNT, SEED, Scenario, derive_keys, iter_zipf};
 
 /// Nine tenths of the proofs arrive in this many rounds (five minutes), or half the period if less.
-const STAMPEDE_ROUNDS: Round = 3000;
-const DEADLINE_MARGIN_ROUNDS: Round = 20;
-const CHALLENGE_EXPIRY_ROUNDS: Round = 150;
+const STAMPEDE_ROUNDS: u64 = 3000;
+const DEADLINE_MARGIN_ROUNDS: u64 = 20;
+const CHALLENGE_EXPIRY_ROUNDS: u64 = 150;
 
 /// What the authors learn from evaluation.
 #[derive(Default)]
@@ -91,7 +91,7 @@ impl Authors {
     }
 
     fn sign_blocks(&mut self, round: Round, payloads: Vec<Vec<u8>>) -> Vec<Arc<Block>> {
-        let timestamp_ms = round * self.chain.genesis_epoch().parameters().min_round_interval_ms;
+        let timestamp_ms = round.0 * self.chain.genesis_epoch().parameters().min_round_interval_ms;
         let parents: Vec<_> = self.last_blocks.iter().map(|block| block.reference()).collect();
         let blocks = self.validator_keys.iter().zip(payloads).map(|((author, keys), payload)| {
             let (key, payload) = (&keys.signing_key, payload.into());
@@ -154,8 +154,8 @@ impl Authors {
         let stampede_rounds = STAMPEDE_ROUNDS.min(self.scenario.period_rounds / 2);
         let early_rounds = self.scenario.period_rounds - DEADLINE_MARGIN_ROUNDS - stampede_rounds;
         let early_count = slot_count / 10;
-        let elapsed_rounds = round.saturating_sub(early_rounds).min(stampede_rounds);
-        early_count * round.min(early_rounds) / early_rounds
+        let elapsed_rounds = round.0.saturating_sub(early_rounds).min(stampede_rounds);
+        early_count * round.0.min(early_rounds) / early_rounds
             + (slot_count - early_count) * elapsed_rounds / stampede_rounds
     }
 

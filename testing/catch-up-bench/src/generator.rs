@@ -12,7 +12,7 @@ use proofledger_consensus::{
 };
 use proofledger_storage::{LogWriter, Storage};
 use proofledger_types::api::LedgerStatus;
-use proofledger_types::{Chain, Checkpoint, Limits, Registry, decode, encode};
+use proofledger_types::{Chain, Checkpoint, Limits, Registry, Round, decode, encode};
 use proofledger_validator::{
     CommitSource, CommitSummary, Evaluator, EvaluatorEffect, EvaluatorInput, EvaluatorReport,
     LogCommand, Store, extract_votes,
@@ -79,7 +79,9 @@ fn generate_history(
     let mut recorder = Recorder { evaluator, storage, log_writer, feedback: Feedback::default() };
 
     let (mut blocks, mut events) = (Vec::new(), Vec::new());
-    for rounds in Vec::from_iter(1..=scenario.get_last_round()).chunks(ROUNDS_PER_STEP) {
+    for rounds in
+        Vec::from_iter(Round::iter(Round(1)..=scenario.get_last_round())).chunks(ROUNDS_PER_STEP)
+    {
         let feedback = std::mem::take(&mut recorder.feedback);
         let outcome;
         (outcome, (events, blocks)) = rayon::join(

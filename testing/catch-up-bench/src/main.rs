@@ -16,6 +16,7 @@ use clap::Parser;
 use proofledger_client::{Client, ClientConfig};
 use proofledger_devnet::{Devnet, DevnetConfig};
 use proofledger_node::{NodeArguments, NodeConfig};
+use proofledger_types::Stake;
 
 use crate::generator::open_history;
 use crate::measurement::{Limits, Observer};
@@ -68,7 +69,8 @@ async fn run_benchmark(arguments: Arguments) -> Result<()> {
     let Arguments { scenario, limits, history_dir, round_trip_ms, .. } = arguments;
     let started_at = Instant::now();
     let directory = tempfile::TempDir::with_prefix("proofledger-catch-up-")?;
-    let (registry, stakes) = (scenario.build_registry(), vec![1; scenario.validators.into()]);
+    let (registry, stakes) =
+        (scenario.build_registry(), vec![Stake(1); scenario.validators.into()]);
     let mut config = DevnetConfig::new(
         directory.path(),
         std::env::current_exe()?,
@@ -85,7 +87,7 @@ async fn run_benchmark(arguments: Arguments) -> Result<()> {
     let (storage, history) = open_history(&history_directory, scenario, &chain, registry)?;
     println!(
         "history: {} blocks, {} submissions, {} challenges filed, {} slashes, {} MB, ready in {:.0?}",
-        scenario.get_last_round() * history.last_blocks.len() as u64,
+        scenario.get_last_round().0 * history.last_blocks.len() as u64,
         history.submission_count,
         history.ledger.challenge_count,
         history.ledger.slash_count,

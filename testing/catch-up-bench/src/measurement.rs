@@ -6,6 +6,7 @@ use anyhow::{Context, Result, ensure};
 use procfs::process::Process;
 use proofledger_client::Client;
 use proofledger_devnet::ValidatorProcess;
+use proofledger_types::CheckpointIndex;
 
 use crate::generator::GeneratedHistory;
 
@@ -75,6 +76,6 @@ impl Observer {
         let expected = &self.expected.settled_checkpoint;
         let Ok(last) = self.client.get_certificate(expected.index).await else { return Ok(false) };
         ensure!(last.checkpoint == *expected, "the node has {last:?}, expected {expected:?}");
-        Ok(self.client.get_certificate(1).await.is_ok())
+        Ok(self.client.get_certificate(CheckpointIndex(1)).await.is_ok())
     }
 }

@@ -8,7 +8,7 @@ use anyhow::Result;
 use proofledger_consensus::{Block, BlockEnvelope, Message};
 use proofledger_storage::Storage;
 use proofledger_transport::{Frame, Transport, TransportConfig, TransportEvent};
-use proofledger_types::{Chain, decode, encode};
+use proofledger_types::{Chain, CommitIndex, decode, encode};
 use proofledger_validator::{
     MAX_PEER_MESSAGE_BYTES, PEER_PROTOCOL_VERSION, PeerMessage, SyncResponse, serve_request,
 };
@@ -66,7 +66,7 @@ impl Peers {
         if let PeerMessage::SyncResponse(SyncResponse::Inventory(inventory)) = &mut reply
             && !self.offers_snapshot.load(Ordering::Relaxed)
         {
-            inventory.snapshot_commit_index = 0;
+            inventory.snapshot_commit_index = CommitIndex(0);
         }
         Ok(Some(reply))
     }

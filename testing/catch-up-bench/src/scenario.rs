@@ -28,7 +28,7 @@ pub struct Scenario {
     pub slots: NonZeroU32,
     /// Rounds in the one period; the history continues until just before the next snapshot
     #[arg(long, default_value_t = 36_000, value_parser = value_parser!(u64).range(120..))]
-    pub period_rounds: Round,
+    pub period_rounds: u64,
     /// New challenges in each round
     #[arg(long, default_value_t = 500)]
     pub challenges_per_round: usize,
@@ -52,10 +52,10 @@ impl Scenario {
     /// a restart have the most commits to replay.
     pub fn get_last_round(&self) -> Round {
         /// Enough to certify the period and to slash its misses.
-        const SETTLEMENT_ROUNDS: Round = 100;
+        const SETTLEMENT_ROUNDS: u64 = 100;
         let snapshot_rounds =
             self.snapshot_interval_checkpoints * self.build_parameters().checkpoint_interval_rounds;
-        (self.period_rounds + SETTLEMENT_ROUNDS).next_multiple_of(snapshot_rounds)
+        Round(self.period_rounds + SETTLEMENT_ROUNDS).next_multiple_of(snapshot_rounds)
     }
 
     pub fn get_authors(&self) -> Range<u16> {

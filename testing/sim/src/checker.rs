@@ -57,7 +57,7 @@ impl<'a> Checker<'a> {
             ordered_positions: BTreeSet::new(),
             valid_certificates: BTreeSet::new(),
             penalties: PenaltyChecker::default(),
-            leader_round: 0,
+            leader_round: Round(0),
             ledger: ReferenceLedger::new(chain.clone(), registry, is_honest.collect()),
             blocks: BlockChecker::default(),
             lag: LagChecker::default(),
@@ -134,7 +134,7 @@ impl<'a> Checker<'a> {
     /// Returns the agreed record, which equals `record`.
     fn check_record(&mut self, record: CheckpointRecord) -> Checked<Arc<CheckpointRecord>> {
         let index = record.checkpoint.index;
-        if let Some(expected) = self.report.records.get(index as usize - 1) {
+        if let Some(expected) = self.report.records.get(index.0 as usize - 1) {
             ensure!(
                 Agreement,
                 record == **expected,

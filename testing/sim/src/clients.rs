@@ -13,9 +13,9 @@ use crate::checker::ReferenceLedger;
 use crate::{Load, Random};
 
 /// An unconfirmed submission goes to the next validator after this many rounds.
-const RETRY_ROUNDS: Round = 6;
+const RETRY_ROUNDS: u64 = 6;
 /// The announcement of a challenge typically moves its deadline by this many rounds.
-const ANNOUNCEMENT_ROUNDS: Round = 8;
+const ANNOUNCEMENT_ROUNDS: u64 = 8;
 const CUSTOMER: CustomerId = CustomerId(0);
 
 /// A submission with its remaining attempts.
@@ -57,7 +57,7 @@ impl Clients {
             customer_key: seed.derive_customer_seed(CUSTOMER).to_signing_key(),
             market_key: seed.derive_market_seed().to_signing_key(),
             tasks: BTreeMap::new(),
-            round: 0,
+            round: Round(0),
             next_challenge: ChallengeId(0),
             cheated_obligations: BTreeSet::new(),
             unauthorized_proof: None,
@@ -280,7 +280,7 @@ impl Clients {
                 let record = ProviderRecord { public_key, collateral: INITIAL_COLLATERAL };
                 MarketOperation::RegisterProvider { provider: new_provider, record }
             }
-            0 => MarketOperation::AddCollateral { provider, amount: 7 },
+            0 => MarketOperation::AddCollateral { provider, amount: Amount(7) },
             1 => MarketOperation::MoveSlot { slot, provider },
             2 => MarketOperation::ReleaseSlot { slot },
             _ => {

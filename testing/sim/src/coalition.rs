@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use proofledger_consensus::{BlockEnvelope, BlockQuery, BlockRef, Consensus, Message};
 use proofledger_types::testnet::TestnetSeed;
-use proofledger_types::{Chain, Round, StakeTally, ValidatorIndex, ValidatorKeys};
+use proofledger_types::{Chain, Round, Stake, StakeTally, ValidatorIndex, ValidatorKeys};
 use proofledger_validator::{PeerMessage, ReplicationMessage};
 use rand::RngExt;
 use rand::seq::SliceRandom;
@@ -74,9 +74,9 @@ impl Coalition {
             connections: BTreeSet::new(),
             factory: BlockFactory::new(chain.clone(), keys.collect(), filler),
             witness: FalseWitness::default(),
-            round: 0,
+            round: Round(0),
             pause: None,
-            fragment_label: 0,
+            fragment_label: Round(0),
             actions: Vec::new(),
             chain,
             strategy,
@@ -145,7 +145,7 @@ impl Coalition {
             self.recipients.shuffle(&mut self.random);
         }
         let is_led_by_member = |age: &usize| {
-            let round = self.round.saturating_sub(*age as Round);
+            let round = self.round.saturating_sub(*age as u64);
             self.members
                 .contains(&state.commit_state().get_first_leader(self.chain.genesis_epoch(), round))
         };
@@ -231,7 +231,7 @@ impl Coalition {
     fn list_audience(&mut self, audience: Audience) -> Vec<ValidatorIndex> {
         let committee = self.chain.genesis_epoch().committee();
         let member_stake = StakeTally::from_validators(committee, self.members.clone()).stake();
-        let (mut recipients, mut stake) = (self.recipients.clone(), 0);
+        let (mut recipients, mut stake) = (self.recipients.clone(), Stake(0));
         recipients.retain(|&recipient| {
             let earlier_stake = stake;
             stake += committee.get_stake(recipient);

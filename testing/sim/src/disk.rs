@@ -78,7 +78,7 @@ pub struct Disk {
 impl Disk {
     /// Returns the disk of a validator in a new network.
     pub fn new_initialized() -> Self {
-        Self { signing_floor: Some(0), ..Self::default() }
+        Self { signing_floor: Some(Round(0)), ..Self::default() }
     }
 
     /// Returns a snapshot of the device, which cannot hold a write that a later power cut loses.
@@ -134,8 +134,9 @@ impl Disk {
 
     fn append_commit(&mut self, commit: Arc<Commit>) -> Checked {
         let (index, last_index) = (commit.index, self.last_commit_index);
-        let snapshot_index =
-            self.get_snapshot_checkpoint().map_or(0, |checkpoint| checkpoint.commit_index);
+        let snapshot_index = self
+            .get_snapshot_checkpoint()
+            .map_or(CommitIndex(0), |checkpoint| checkpoint.commit_index);
         ensure!(
             Crash,
             last_index < index && index <= last_index.max(snapshot_index) + 1,
@@ -194,7 +195,7 @@ impl Disk {
     }
 
     /// Removes the longest prefix of the log that ends `round_count` rounds before the snapshot.
-    pub fn prune_log(&mut self, round_count: Round) {
+    pub fn prune_log(&mut self, round_count: u64) {
         let Some(&Checkpoint { commit_index, commit_round, .. }) = self.get_snapshot_checkpoint()
         else {
             return;
@@ -223,7 +224,7 @@ impl Disk {
     /// Returns whether every record up to a certificate at or after `index` is stored.
     pub fn has_certified_history(&self, index: CheckpointIndex) -> bool {
         let certified = self.certificates.range(index..).next();
-        certified.is_some_and(|(&end, _)| self.records.range(..=end).count() as u64 == end)
+        certified.is_some_and(|(&end, _)| self.records.range(..=end).count() as u64 == end.0)
     }
 }
 
@@ -264,7 +265,7 @@ impl Store for Disk {
         start: CommitIndex,
         max_count: usize,
     ) -> StoreResult<Vec<CommitSummary>> {
-        let indexes = (start..CommitIndex::MAX).take(max_count);
+        let indexes = CommitIndex::iter(start..CommitIndex::MAX).take(max_count);
         Ok(indexes.map_while(|index| self.summaries.get(&index).cloned()).collect())
     }
 
@@ -307,7 +308,7 @@ impl Store for Disk {
         let successors = stored
             .map(|(&index, record)| (index, record.checkpoint.previous_digest))
             .chain([(snapshot.index + 1, snapshot.compute_digest())]);
-        let mut next_index = 1;
+        let mut next_index = CheckpointIndex(1);
         let gaps = successors.filter_map(|(index, last_digest)| {
             let first_index = std::mem::replace(&mut next_index, index + 1);
             (first_index < index).then_some(HistoryGap {

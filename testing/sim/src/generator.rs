@@ -19,7 +19,7 @@ use crate::time::draw_delay;
 /// One seed in this many uses real signatures, which cost about twenty ordinary runs.
 const REAL_SIGNATURE_SEED_INTERVAL: u64 = 500;
 /// Catch-up assumes that a snapshot is kept for longer than its download takes.
-const MIN_SNAPSHOT_ROUNDS: Round = 4;
+const MIN_SNAPSHOT_ROUNDS: u64 = 4;
 /// An absence that outlasts the blocks that peers keep in memory, and so needs catch-up from disk.
 const LONG_ABSENCE_ROUNDS: u32 = 130;
 
@@ -47,7 +47,7 @@ pub fn generate_schedule(seed: u64) -> Schedule {
         snapshot_threshold_commits: generator.choose_value([1, 10, 30, u64::MAX]),
         // One run in four has no direct acknowledgements.
         receipt_target: if seed.is_multiple_of(4) { Duration::MAX } else { Duration::ZERO },
-        retained_rounds: generator.choose_value([0, 5, 30, Round::MAX]),
+        retained_rounds: generator.choose_value([0, 5, 30, u64::MAX]),
         load: generator.draw_load(stakes.len(), &limits),
         stakes,
         parameters,
@@ -104,17 +104,17 @@ impl Generator {
         };
         let stake_range = self.choose_value([1..=1, 1..=1, 2..=4, 1..=100]);
         let validator_count = self.0.random_range(size_range);
-        (0..validator_count).map(|_| self.0.random_range(stake_range.clone())).collect()
+        (0..validator_count).map(|_| Stake(self.0.random_range(stake_range.clone()))).collect()
     }
 
     fn draw_bimodal_stakes(&mut self, profile: Profile) -> Vec<Stake> {
         let small_count =
             self.0.random_range(if profile == Profile::Capacity { 9..=14 } else { 4..=14 });
-        [vec![2 * small_count as Stake / 3 + 1; 3], vec![1; small_count]].concat()
+        [vec![Stake(2 * small_count as u64 / 3 + 1); 3], vec![Stake(1); small_count]].concat()
     }
 
     fn draw_parameters(&mut self, seed: u64, profile: Profile) -> Parameters {
-        let checkpoint_interval_rounds: Round = self.choose_value([1, 3, 4, 5, 7, 10]);
+        let checkpoint_interval_rounds: u64 = self.choose_value([1, 3, 4, 5, 7, 10]);
         let is_real = seed.is_multiple_of(REAL_SIGNATURE_SEED_INTERVAL);
         Parameters {
             signatures: if is_real { SignatureMode::Real } else { SignatureMode::Simulated },
@@ -259,7 +259,7 @@ impl Generator {
         validators.retain(|&validator| {
             let stake = committee.get_stake(validator);
             let is_member = committee.is_quorum(remaining_stake - stake);
-            remaining_stake -= if is_member { stake } else { 0 };
+            remaining_stake -= if is_member { stake } else { Stake(0) };
             is_member
         });
         validators
@@ -330,7 +330,7 @@ impl Generator {
     ) -> Fault {
         // False answers matter only during another fault's recovery, so they last the whole run.
         if let FaultKind::Byzantine(Attack::FalseAnswers(_)) = kind {
-            return Fault { validators, ..Fault::new(kind, [], 1) };
+            return Fault { validators, ..Fault::new(kind, [], Round(1)) };
         }
         let parameters = &schedule.parameters;
         let period = self.0.random_range(0..schedule.load.period_count);

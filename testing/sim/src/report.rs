@@ -62,7 +62,7 @@ pub struct Report {
     /// For each checkpoint round, the round of the block that completed its first certificate.
     pub certified_rounds: BTreeMap<Round, Round>,
     /// The largest distance between the highest round and the last committed leader.
-    pub max_uncommitted_rounds: Round,
+    pub max_uncommitted_rounds: u64,
     /// The largest heap of an honest validator, measured at each crash and at the end.
     pub max_heap_bytes: u64,
 }

@@ -22,7 +22,7 @@ pub struct Schedule {
     pub snapshot_threshold_commits: u64,
     pub receipt_target: Duration,
     /// The rounds that a pruned log keeps in addition to those that a restart reads.
-    pub retained_rounds: Round,
+    pub retained_rounds: u64,
     /// The limit on the heap of one honest validator.
     pub max_heap_bytes: u64,
     pub delays: Delays,
@@ -68,7 +68,7 @@ pub struct Load {
     /// The probability that a submission is sent only once, within `late_rounds` of its deadline.
     /// The others start early and repeat until a certified status confirms them.
     pub late_probability: f64,
-    pub late_rounds: Round,
+    pub late_rounds: u64,
     pub sdk: Option<SdkLoad>,
 }
 
@@ -153,7 +153,7 @@ pub enum DiskFault {
     PowerCut,
     Wipe,
     Rollback {
-        age_rounds: Round,
+        age_rounds: u64,
     },
 }
 
@@ -225,7 +225,7 @@ impl Schedule {
     pub fn new(seed: u64, validator_count: usize) -> Self {
         Self {
             seed,
-            stakes: vec![1; validator_count],
+            stakes: vec![Stake(1); validator_count],
             parameters: Parameters {
                 signatures: SignatureMode::Simulated,
                 min_round_interval_ms: 100,
@@ -242,7 +242,7 @@ impl Schedule {
             leader_timeout: Duration::from_millis(250),
             snapshot_threshold_commits: u64::MAX,
             receipt_target: Duration::ZERO,
-            retained_rounds: Round::MAX,
+            retained_rounds: u64::MAX,
             max_heap_bytes: (validator_count as u64 + 2) << 18,
             delays: Delays {
                 latency: Duration::from_millis(40),

@@ -21,7 +21,7 @@ pub use censor::Censor;
 use monitor::Monitor;
 
 /// A provider is punctual if it starts each proof this many rounds before its deadline.
-pub const PUNCTUAL_MARGIN_ROUNDS: Round = 100;
+pub const PUNCTUAL_MARGIN_ROUNDS: u64 = 100;
 /// Keeps a submission within the lowest valid `Limits::submit_bytes`.
 const MAX_PROOFS_PER_SUBMISSION: usize = 20;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);

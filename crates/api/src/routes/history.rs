@@ -67,7 +67,7 @@ async fn get_certificate(
     let certified = query_history(&state, &state.point_queries, move |history| {
         history
             .get_certified_checkpoint(index)?
-            .ok_or_else(|| report_uncertified("checkpoint", index))
+            .ok_or_else(|| report_uncertified("checkpoint", index.0))
     });
     Ok(mark_final(format.encode_response(&certified.await?)))
 }

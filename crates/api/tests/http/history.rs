@@ -20,7 +20,7 @@ async fn start_market() -> TestNode {
 async fn a_closed_period_has_its_certificate_misses_and_slashes() {
     let mut node = start_market().await;
     let connection = node.connect().await;
-    node.advance_to_round(PERIOD_ROUNDS + 20);
+    node.advance_to_round(Round(PERIOD_ROUNDS + 20));
 
     for (path, index) in
         [("certificates/3", 3), ("periods/0/certificate", 10), ("certificates/latest", 12)]
@@ -70,7 +70,7 @@ async fn a_closed_period_has_its_certificate_misses_and_slashes() {
 async fn the_slash_for_a_missed_challenge_is_served_while_its_period_is_open() {
     let mut node = start_market().await;
     let connection = node.connect().await;
-    node.advance_to_round(50);
+    node.advance_to_round(Round(50));
 
     let slash: Slash = connection.get_value("/v1/periods/0/slots/4/slash").await;
     assert_eq!((slash.slot, slash.challenge), (SlotId(4), Some(ChallengeId(0))));
@@ -82,10 +82,10 @@ async fn the_slash_for_a_missed_challenge_is_served_while_its_period_is_open() {
 async fn each_verdict_verifies_and_is_explained() {
     let mut node = start_market().await;
     let connection = node.connect().await;
-    node.advance_to_round(PERIOD_ROUNDS);
+    node.advance_to_round(Round(PERIOD_ROUNDS));
     let before_slash: Explanation = connection.get_value("/v1/periods/0/slots/8/explanation").await;
     assert!(before_slash.sentences[2].contains("after the verdict"), "{before_slash:?}");
-    node.advance_to_round(PERIOD_ROUNDS + 20);
+    node.advance_to_round(Round(PERIOD_ROUNDS + 20));
 
     for (path, verdict, outcome, penalty) in [
         (
@@ -125,11 +125,11 @@ async fn each_verdict_verifies_and_is_explained() {
 async fn a_gap_is_an_error_until_it_is_backfilled() {
     let mut node = start_market().await;
     let connection = node.connect().await;
-    node.advance_to_round(20);
+    node.advance_to_round(Round(20));
     node.skipped_records = Some(Vec::new());
-    node.advance_to_round(PERIOD_ROUNDS);
+    node.advance_to_round(Round(PERIOD_ROUNDS));
     let skipped_records = node.skipped_records.take().unwrap();
-    node.advance_to_round(PERIOD_ROUNDS + 20);
+    node.advance_to_round(Round(PERIOD_ROUNDS + 20));
 
     let before_gap: Page<CheckpointInfo> = connection.get_value("/v1/checkpoints").await;
     assert_eq!((before_gap.items.len(), before_gap.next_cursor), (2, Some(3)));
@@ -162,7 +162,7 @@ async fn a_gap_is_an_error_until_it_is_backfilled() {
 async fn a_validator_that_is_behind_serves_certified_facts_but_not_the_end_of_a_list() {
     let mut node = start_market().await;
     let connection = node.connect().await;
-    node.advance_to_round(50);
+    node.advance_to_round(Round(50));
     node.set_phase(NodePhase::CatchingUp);
 
     assert_eq!(

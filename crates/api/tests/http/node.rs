@@ -89,7 +89,8 @@ impl TestNode {
         };
         let slot_providers = (0..SLOT_COUNT).map(|slot| ProviderId(slot % PROVIDER_COUNT));
         let registry = SEED.build_registry(PROVIDER_COUNT, 1, slot_providers);
-        let chain = Arc::new(Chain::new(SEED.build_genesis(parameters, &[5], &registry)).unwrap());
+        let chain =
+            Arc::new(Chain::new(SEED.build_genesis(parameters, &[Stake(5)], &registry)).unwrap());
         let executor = Executor::new(chain.genesis_epoch().clone(), Arc::new(registry));
         let ledger = executor.ledger().clone();
         let directory = tempfile::tempdir().unwrap();
@@ -165,10 +166,10 @@ impl TestNode {
         let mut payload = encode(&header);
         payload.extend(submissions.iter().flat_map(encode));
         let commit = OrderedCommit {
-            index: round,
+            index: CommitIndex(round.0),
             digest: Digest::hash_value("commit", &round),
             leader_round: round,
-            time_ms: round * 100,
+            time_ms: round.0 * 100,
             blocks: vec![(VALIDATOR, &payload)],
         };
         let output = self.executor.execute_commit(&commit, None, Vec::new).unwrap();

@@ -9,7 +9,7 @@ async fn the_status_gives_the_round_and_the_time_to_the_deadline() {
     let mut node = TestNode::start("").await;
     let connection = node.connect().await;
     node.commit_submissions(&[node.sign_proofs([0, 3])]);
-    node.advance_to_round(25);
+    node.advance_to_round(Round(25));
     wait_until(async || {
         let status: NodeStatus = connection.send_get("/v1/status").await.read_json().await;
         let samples: Page<ProgressSample> =
@@ -20,7 +20,7 @@ async fn the_status_gives_the_round_and_the_time_to_the_deadline() {
     .await;
 
     let status: NodeStatus = connection.get_value("/v1/status").await;
-    assert_eq!((status.chain_id, status.consensus.round), (node.chain.id(), 25));
+    assert_eq!((status.chain_id, status.consensus.round), (node.chain.id(), Round(25)));
     assert_eq!((status.deadline_earliest_in_ms, status.deadline_estimated_in_ms), (7500, 7500));
     assert_eq!(connection.get_value::<Vec<PeerStatus>>("/v1/validators").await[0].round, 25);
     assert_eq!(connection.get_value::<Vec<ValidatorIndex>>("/v1/leaders").await.len(), 256);
@@ -104,7 +104,7 @@ async fn open_challenges_are_listed_and_certified() {
     connection.send_get(path).await.assert_error(503, "not_ready", "no certified").await;
     node.commit_submissions(&[1, 4, 7].map(|slot| node.sign_challenge(slot)));
     node.commit_submissions(&[node.sign_response(1)]);
-    node.advance_to_round(10);
+    node.advance_to_round(Round(10));
 
     let open: Vec<ChallengeInfo> =
         connection.list_items("/v1/providers/1/challenges?limit=1").await;

@@ -1,4 +1,5 @@
 use proofledger_api::Stall;
+use proofledger_types::Round;
 use proofledger_types::api::{ItemResult, NodePhase, Rejection, STALE_HEADER, SubmitRequest};
 use proofledger_validator::BatchOutcome;
 use serde_json::Value;
@@ -8,7 +9,7 @@ use crate::node::{PERIOD_ROUNDS, TestNode};
 #[tokio::test]
 async fn an_isolated_validator_marks_each_answer_that_can_change() {
     let mut node = TestNode::start("").await;
-    node.advance_to_round(PERIOD_ROUNDS + 20);
+    node.advance_to_round(Round(PERIOD_ROUNDS + 20));
     let connection = node.connect().await;
     for (path, can_change) in [
         ("status", true),

@@ -1,5 +1,5 @@
 use proofledger_types::api::ChallengeInfo;
-use proofledger_types::{Slash, SlotId};
+use proofledger_types::{Round, Slash, SlotId};
 
 use crate::connection::{EventReader, build_request, wait_until};
 use crate::node::{PERIOD_ROUNDS, SLOT_COUNT, TestNode};
@@ -63,16 +63,16 @@ async fn the_slash_stream_sends_each_slash_and_stops_at_a_gap() {
     let mut node = TestNode::start("").await;
     let mut events =
         node.connect().await.send_get("/v1/slashes/stream?cursor=10").await.into_events();
-    node.advance_to_round(PERIOD_ROUNDS + 20);
+    node.advance_to_round(Round(PERIOD_ROUNDS + 20));
     for slot in 10..SLOT_COUNT {
         let (id, slash) = events.read_event::<Slash>().await;
         assert_eq!((id, slash.slot), (slot.into(), SlotId(slot)));
     }
 
     node.skipped_records = Some(Vec::new());
-    node.advance_to_round(2 * PERIOD_ROUNDS + 20);
+    node.advance_to_round(Round(2 * PERIOD_ROUNDS + 20));
     node.skipped_records = None;
-    node.advance_to_round(3 * PERIOD_ROUNDS + 20);
+    node.advance_to_round(Round(3 * PERIOD_ROUNDS + 20));
     let mut remainder = String::new();
     while let Some(message) = events.read_message().await {
         remainder += message.trim_start_matches(':');

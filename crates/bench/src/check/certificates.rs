@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use proofledger_types::api::CertificateTiming;
 use proofledger_types::{
-    Chain, Checkpoint, CheckpointRecord, Committee, MissingSet, Round, ValidatorIndex,
+    Chain, Checkpoint, CheckpointIndex, CheckpointRecord, Committee, MissingSet, Round, Stake,
+    ValidatorIndex,
 };
 use rayon::prelude::*;
 
@@ -31,7 +32,9 @@ pub(super) fn check_certificates(
     let mut digests = vec![chain.id()];
     digests.extend(ledger.checkpoints.iter().map(Checkpoint::compute_digest));
     let mut errors = find_record_errors(ledger);
-    for ((checkpoint, previous_digest), index) in ledger.checkpoints.iter().zip(&digests).zip(1..) {
+    for ((checkpoint, previous_digest), index) in
+        ledger.checkpoints.iter().zip(&digests).zip(CheckpointIndex::iter(1..))
+    {
         if (checkpoint.index, checkpoint.previous_digest) != (index, *previous_digest) {
             errors.push(format!("the hash chain is broken at checkpoint {index}"));
         }
@@ -52,7 +55,7 @@ pub(super) fn check_certificates(
         .map(|checkpoint| (checkpoint.index, checkpoint.compute_digest()))
         .chain(certificates.values().map(|certificate| (certificate.index, certificate.digest)));
     // Sampling continues past the end of the history. Those certificates must agree with each other.
-    let mut known_digests: BTreeMap<_, _> = (0..).zip(digests).collect();
+    let mut known_digests: BTreeMap<_, _> = CheckpointIndex::iter(0..).zip(digests).collect();
     for (index, digest) in certified_digests {
         if *known_digests.entry(index).or_insert(digest) != digest {
             record_violation!(findings, conflicting_verdicts, "checkpoint {index} has two digests");
@@ -150,7 +153,7 @@ fn find_closed_round(
         .collect();
     reports.sort_unstable();
     let reporters = Committee::new(reports.iter().map(|&(_, stake)| stake).collect());
-    let mut closed_stake = 0;
+    let mut closed_stake = Stake(0);
     reports.into_iter().find_map(|(closed_round, stake)| {
         closed_stake += stake;
         reporters.is_quorum(closed_stake).then_some(closed_round)

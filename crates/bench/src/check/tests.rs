@@ -14,7 +14,7 @@ use crate::scenario::Scenario;
 use crate::workload::Workload;
 
 const WORKLOAD: &str = "load.periods = 1\nmarket = { providers = 3, slots = 8 }";
-const DEADLINE_ROUND: Round = 600;
+const DEADLINE_ROUND: Round = Round(600);
 const SILENT_SLOT: u32 = 0;
 const FORGED_SLOT: u32 = 1;
 const OFFLINE_SLOT: u32 = 2;
@@ -109,7 +109,15 @@ impl Fixture {
                 self.scenario.market.get_provider(slot),
                 self.chain.genesis_epoch().parameters().slash_amount,
             );
-            Slash { sequence, slot, period: 0, provider, amount, challenge, checkpoint: 1 }
+            Slash {
+                sequence,
+                slot,
+                period: 0,
+                provider,
+                amount,
+                challenge,
+                checkpoint: CheckpointIndex(1),
+            }
         };
         obligations.iter().zip(0..).map(build_slash).collect()
     }
@@ -126,7 +134,7 @@ impl Fixture {
         }
         let mut closing = Checkpoint {
             chain_id: self.chain.id(),
-            index: 1,
+            index: CheckpointIndex(1),
             previous_digest: self.chain.id(),
             round: DEADLINE_ROUND,
             closed_period: Some(ClosedPeriod {
@@ -144,7 +152,7 @@ impl Fixture {
         let slashes = self.build_slashes(slashed);
         let mut slashing = Checkpoint {
             chain_id: self.chain.id(),
-            index: 2,
+            index: CheckpointIndex(2),
             previous_digest: closing.compute_digest(),
             round: DEADLINE_ROUND + 20,
             slash_count: slashes.len() as u64,
@@ -203,7 +211,9 @@ impl Fixture {
     }
 
     fn set_closing_lag(&mut self, round_count: u64) {
-        for timing in self.history.samples.timings.get_mut(&1).unwrap().values_mut() {
+        for timing in
+            self.history.samples.timings.get_mut(&CheckpointIndex(1)).unwrap().values_mut()
+        {
             timing.certified_round = DEADLINE_ROUND + round_count;
         }
     }
@@ -270,9 +280,13 @@ fn void_period_excuses_cheaters_only_after_a_fault_that_can_stall_commits() {
     let misses = [name_response(IGNORED_CHALLENGE)];
     let mut fixture = Fixture::build(&misses, &misses);
     assert_violations!(fixture, cheater_escaped: 4);
-    fixture.history.faults.no_quorum_spans.push(RoundSpan { first: 451, last: DEADLINE_ROUND });
+    fixture
+        .history
+        .faults
+        .no_quorum_spans
+        .push(RoundSpan { first: Round(451), last: DEADLINE_ROUND });
     assert_violations!(fixture, cheater_escaped: 4);
-    fixture.history.faults.no_quorum_spans.push(RoundSpan { first: 5, last: 7 });
+    fixture.history.faults.no_quorum_spans.push(RoundSpan { first: Round(5), last: Round(7) });
     assert_violations!(fixture);
 }
 
@@ -286,7 +300,7 @@ fn censor_excuses_neither_a_void_period_nor_a_late_certificate() {
         conditions.record_spans(
             &mut fixture.history.faults,
             fixture.chain.genesis_epoch().committee(),
-            1,
+            Round(1),
             |_| true,
         );
     };
@@ -327,7 +341,8 @@ fn second_history_or_certificate_is_conflicting_verdicts() {
 fn certificates_after_the_history_conflict_only_with_each_other() {
     let mut fixture = Fixture::build_valid();
     for (round, expected_count) in [(700, 0), (701, 1)] {
-        let checkpoint = Checkpoint { index: 3, round, ..Checkpoint::default() };
+        let checkpoint =
+            Checkpoint { index: CheckpointIndex(3), round: Round(round), ..Checkpoint::default() };
         let certificate = fixture.certify_checkpoint(checkpoint).certificate;
         fixture.history.samples.certificates.insert(certificate.digest, certificate);
         assert_violations!(fixture, conflicting_verdicts: expected_count);
@@ -347,7 +362,7 @@ fn wrong_signer_or_uncommitted_slash_is_invalid_certificate() {
     fixture.history.samples.certificates.values_mut().next().unwrap().signers =
         Bitmap(vec![0b1011]);
     assert_violations!(fixture, invalid_certificate: 1);
-    fixture.history.ledger.versions[0].0.slashes[0].checkpoint = 2;
+    fixture.history.ledger.versions[0].0.slashes[0].checkpoint = CheckpointIndex(2);
     assert_violations!(fixture, invalid_certificate: 2);
 }
 
@@ -355,10 +370,14 @@ fn wrong_signer_or_uncommitted_slash_is_invalid_certificate() {
 fn lag_of_eleven_rounds_is_late_certificate_unless_a_fault_exempts_it() {
     let mut fixture = Fixture::build_valid();
     fixture.set_closing_lag(11);
-    fixture.history.faults.no_quorum_spans.push(RoundSpan { first: 1, last: DEADLINE_ROUND - 1 });
+    fixture
+        .history
+        .faults
+        .no_quorum_spans
+        .push(RoundSpan { first: Round(1), last: DEADLINE_ROUND - 1 });
     assert_violations!(fixture, late_certificate: 1);
 
-    fixture.history.faults.disruption_spans.push(RoundSpan { first: 1, last: Round::MAX });
+    fixture.history.faults.disruption_spans.push(RoundSpan { first: Round(1), last: Round::MAX });
     assert_violations!(fixture);
     fixture.set_closing_lag(13);
     assert_violations!(fixture, late_certificate: 1);
@@ -395,7 +414,7 @@ fn twins_are_honest_equivocation_unless_the_author_is_byzantine() {
 #[test]
 fn wrong_collateral_is_balance_mismatch() {
     let mut fixture = Fixture::build_valid();
-    fixture.history.ledger.balances[1].collateral += 1;
+    fixture.history.ledger.balances[1].collateral += Amount(1);
     assert_violations!(fixture, balance_mismatch: 1);
 }
 

@@ -5,7 +5,7 @@ use std::fmt;
 use std::time::Duration;
 
 use proofledger_consensus::CommitState;
-use proofledger_types::{Committee, ProviderId, ValidatorIndex};
+use proofledger_types::{Committee, ProviderId, Round, ValidatorIndex};
 use rand::seq::SliceRandom;
 
 use crate::monitor::Monitor;
@@ -63,8 +63,9 @@ impl LeaderSource {
             Self::Genesis => {
                 let estimated_round =
                     fault.at_second.unwrap_or(0.0) / workload.get_min_duration(1).as_secs_f64();
-                let rounds = (fault.at_round.unwrap_or(estimated_round as u64) + 1..)
-                    .take(LEADER_ROUND_COUNT);
+                let rounds =
+                    Round::iter(fault.at_round.unwrap_or(Round(estimated_round as u64)) + 1..)
+                        .take(LEADER_ROUND_COUNT);
                 let state = CommitState::new(chain.latest_epoch());
                 rounds.map(|round| state.get_first_leader(chain.latest_epoch(), round)).collect()
             }
@@ -118,9 +119,9 @@ fn select_by_stake(
         .retain(|&validator| committee.contains(validator) && seen.insert(committee, validator));
     // `next_up` keeps a product such as 0.29 * 100 from rounding down to 28.
     let stake_limit =
-        (fault.stake_fraction.unwrap_or(0.0) * committee.total_stake() as f64).next_up() as u64;
+        (fault.stake_fraction.unwrap_or(0.0) * committee.total_stake().0 as f64).next_up() as u64;
     let validators =
-        take_fitting(candidates, stake_limit, |validator| committee.get_stake(validator));
+        take_fitting(candidates, stake_limit, |validator| committee.get_stake(validator).0);
     Victims { validators, providers: Vec::new() }
 }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use proofledger_client::ProviderSession;
-use proofledger_types::{Obligation, Period, ProviderId, Round, SlotId};
+use proofledger_types::{Obligation, Period, ProviderId, SlotId};
 use rand::seq::SliceRandom;
 
 use super::wait_for_arrival;
@@ -14,9 +14,9 @@ use crate::monitor::wait_until;
 use crate::random::{SeededRng, iter_arrival_times};
 
 /// A proof that starts this many rounds before its deadline must not be missing.
-const PROTECTED_MARGIN_ROUNDS: Round = 20;
+const PROTECTED_MARGIN_ROUNDS: u64 = 20;
 /// The same margin while a Byzantine fault is active.
-const BYZANTINE_MARGIN_ROUNDS: Round = 100;
+const BYZANTINE_MARGIN_ROUNDS: u64 = 100;
 /// The cooperative budget of a tokio task.
 const PROOFS_PER_YIELD: usize = 128;
 

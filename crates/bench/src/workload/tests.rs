@@ -77,7 +77,7 @@ fn extreme_numbers_are_refused_or_give_a_valid_schedule() {
             text = text.replacen(&format!("{key}={value}"), &format!("{key}={number}"), 1);
         }
         if let Ok(workload) = Workload::parse(&text) {
-            let load_duration = workload.get_min_duration(workload.get_last_deadline_round());
+            let load_duration = workload.get_min_duration(workload.get_last_deadline_round().0);
             let has_explicit_timeout = workload.load.timeout_seconds.is_some();
             prop_assert!(workload.get_timeout() > load_duration || has_explicit_timeout);
             prop_assert!(workload.get_peak_rate().is_finite());

@@ -117,11 +117,13 @@ impl CertifiedSlashReader {
     /// Fetches one page of the successors of `last_checkpoint`, and authenticates it.
     async fn fetch_checkpoints(&mut self) -> Result<()> {
         let (client, first_index) = (&self.client, self.last_checkpoint.index + 1);
-        let pager = client.list_checkpoints().with_cursor(first_index);
+        let pager = client.list_checkpoints().with_cursor(first_index.0);
         let page = pager.with_limit(self.checkpoint_page_items).fetch_page().await?;
         let mut checkpoints: Vec<_> = page.items.into_iter().map(|info| info.checkpoint).collect();
-        let is_consecutive =
-            checkpoints.iter().zip(first_index..).all(|(item, index)| item.index == index);
+        let is_consecutive = checkpoints
+            .iter()
+            .zip(CheckpointIndex::iter(first_index..))
+            .all(|(item, index)| item.index == index);
         let last = checkpoints.pop().filter(|_| is_consecutive);
         let last = last
             .with_context(|| format!("the validator omitted a checkpoint from {first_index} on"))?;

@@ -70,8 +70,8 @@ fn describe_conflict(earlier: &Checkpoint, later: &Checkpoint) -> Option<String>
         ("challenge count", earlier.challenge_count, later.challenge_count),
         ("slash count", earlier.slash_count, later.slash_count),
         ("provider count", earlier.provider_count.into(), later.provider_count.into()),
-        ("commit index", earlier.commit_index, later.commit_index),
-        ("commit round", earlier.commit_round, later.commit_round),
+        ("commit index", earlier.commit_index.0, later.commit_index.0),
+        ("commit round", earlier.commit_round.0, later.commit_round.0),
     ];
     let (name, before, after) = counters.into_iter().find(|(_, before, after)| after < before)?;
     Some(format!("make the {name} decrease from {before} to {after}"))

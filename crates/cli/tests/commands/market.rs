@@ -47,7 +47,7 @@ fn operations_take_effect_at_the_next_period() {
     }
     assert_eq!(directory.query_json("slot 3")["provider"], Value::Null);
     let collateral = directory.query_json("provider status --provider 1")["collateral"].as_u64();
-    assert_eq!((INITIAL_COLLATERAL + 7 - collateral.unwrap()) % 100, 0);
+    assert_eq!((INITIAL_COLLATERAL.0 + 7 - collateral.unwrap()) % 100, 0);
     network.start_agent(2, "").wait_for_output("proved_count=2");
 }
 

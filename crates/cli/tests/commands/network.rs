@@ -61,11 +61,11 @@ impl Network {
             period_rounds: 160,
             response_window_rounds: 60,
             checkpoint_interval_rounds: 5,
-            slash_amount: 100,
+            slash_amount: Amount(100),
             ..Default::default()
         };
         let mut config =
-            DevnetConfig::new(directory.get_path(""), BINARY, seed, parameters, vec![1; 4]);
+            DevnetConfig::new(directory.get_path(""), BINARY, seed, parameters, vec![Stake(1); 4]);
         configure(&mut config);
         let mut devnet = Devnet::create(config, &registry).unwrap();
         devnet.start_all().unwrap();
@@ -85,7 +85,7 @@ impl Network {
         let get_round = || {
             self.directory.query_json("certificate --validator 0")["checkpoint"]["round"].as_u64()
         };
-        wait_until(|| get_round().unwrap() >= round);
+        wait_until(|| get_round().unwrap() >= round.0);
     }
 
     pub fn wait_for_deadline(&self, period: Period) {

@@ -45,7 +45,7 @@ fn exactly_the_deleted_and_the_overwritten_file_are_slashed_and_explained() {
 
     assert_eq!(network.collect_slashes(2).len(), 2, "restored files are proved");
     let status = directory.query_json("provider status --provider 1");
-    assert_eq!(status["collateral"], INITIAL_COLLATERAL - 100);
+    assert_eq!(status["collateral"], INITIAL_COLLATERAL.0 - 100);
     agents[0].send_signal(Signal::HUP);
     assert!(agents[0].stop_with_signal(Signal::TERM).success());
 }
@@ -134,7 +134,7 @@ fn agent_recovers_from_a_missed_period_a_late_restart_and_a_dead_validator() {
     directory.assert_error("provider status --provider 2", "provider 2 is not registered");
 
     // Period 2 lasts from round 320 to round 480.
-    network.wait_for_round(400);
+    network.wait_for_round(Round(400));
     let _restarted_agent = network.start_agent(0, "--validator 3");
     assert_eq!(network.collect_slashes(2), [(1, 0, 0), (1, 1, 0), (1, 2, 0)]);
 }

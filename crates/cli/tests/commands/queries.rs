@@ -1,7 +1,7 @@
 //! Queries of stale validators, and with the genesis file of another chain.
 
 use proofledger_devnet::{Control, LinkConditions};
-use proofledger_types::{ProofScheme, ValidatorIndex, files};
+use proofledger_types::{Amount, ProofScheme, ValidatorIndex, files};
 
 use crate::harness::{assert_contains, wait_until};
 use crate::network::Network;
@@ -67,7 +67,7 @@ fn every_command_names_a_genesis_of_another_chain() {
     let network = Network::start(ProofScheme::Token);
     network.wait_for_readiness(1, "200 OK");
     let mut genesis = network.devnet.chain().genesis().clone();
-    genesis.parameters.slash_amount += 1;
+    genesis.parameters.slash_amount += Amount(1);
     files::write_json(&network.directory.get_path("other.json"), &genesis).unwrap();
     for command in QUERIES.into_iter().chain([
         "status --validator 1",

@@ -1,6 +1,6 @@
 //! `recover`, and `init` after a disk loss.
 
-use proofledger_types::{ProofScheme, ValidatorIndex};
+use proofledger_types::{ProofScheme, Round, ValidatorIndex};
 use serde_json::Value;
 
 use crate::harness::{assert_contains, wait_until};
@@ -46,7 +46,7 @@ fn chain_continues_from_the_only_surviving_disk() {
     network.devnet.get_validator(ValidatorIndex(3)).kill().unwrap();
     network.copy_survivor_data("outdated");
     network.devnet.get_validator(ValidatorIndex(3)).start().unwrap();
-    network.wait_for_round(175);
+    network.wait_for_round(Round(175));
     let certificate = network.directory.query_json("certificate --period 0 --validator 0");
     network.directory.write_file("period-0.json", certificate.to_string());
     wait_until(|| network.directory.try_command("certificate --period 0 --validator 3").is_ok());

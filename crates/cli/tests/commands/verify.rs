@@ -12,7 +12,8 @@ use crate::harness::{WorkingDirectory, assert_contains};
 const SEED: TestnetSeed = TestnetSeed(1);
 
 static CHAIN: LazyLock<Chain> = LazyLock::new(|| {
-    Chain::new(SEED.build_genesis(Parameters::default(), &[1; 4], &Registry::default())).unwrap()
+    Chain::new(SEED.build_genesis(Parameters::default(), &[Stake(1); 4], &Registry::default()))
+        .unwrap()
 });
 
 fn derive_keys(validator: u16) -> ValidatorKeys {
@@ -51,7 +52,7 @@ fn build_history(closing_index: u64) -> Vec<Checkpoint> {
         previous_digest = checkpoint.compute_digest();
         checkpoint
     };
-    (1..=6).map(build_checkpoint).collect()
+    CheckpointIndex::iter(1..=6).map(build_checkpoint).collect()
 }
 
 /// Writes genesis, and returns the evidence for `slot` in a period in which slot 1 is missing.
@@ -61,7 +62,7 @@ fn build_evidence(directory: &WorkingDirectory, slot: u32) -> Value {
     let missing = MissingSet { slots: vec![SlotId(1)], challenges: Vec::new() };
     let mut checkpoint = Checkpoint {
         chain_id: chain.id(),
-        index: 9,
+        index: CheckpointIndex(9),
         closed_period: Some(ClosedPeriod { period: 0, is_void: false, slot_count: 4 }),
         missing_proof_count: 1,
         ..Default::default()
@@ -225,8 +226,12 @@ fn each_field_beside_a_proof_is_checked_or_reported_as_unverified() {
 
     let info: api::VerdictInfo = serde_json::from_value(verdict.clone()).unwrap();
     let slashes_digest = hash_slashes(info.slash.as_slice());
-    let listing =
-        Checkpoint { chain_id: CHAIN.id(), index: 11, slashes_digest, ..Default::default() };
+    let listing = Checkpoint {
+        chain_id: CHAIN.id(),
+        index: CheckpointIndex(11),
+        slashes_digest,
+        ..Default::default()
+    };
     verdict["slash_proof"] =
         json!({"certified": certify_checkpoints(&[listing], 0b111), "slashes": [slash]});
     verdict["sentences"] = json!(info.explain_verdict(&CHAIN));

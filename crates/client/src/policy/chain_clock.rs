@@ -14,7 +14,7 @@ use proofledger_types::{Checkpoint, CheckpointIndex, Round};
 use super::Timing;
 
 /// Rounds from a leader to the certificate of its checkpoint, and one for the next block.
-const CERTIFICATE_LAG_ROUNDS: Round = 4;
+const CERTIFICATE_LAG_ROUNDS: u64 = 4;
 /// What was receipted or streamed is in every checkpoint certified this many rounds later: one or
 /// two rounds to its leader, three to the certificate, and slack.
 const INCLUSION_ROUNDS: u32 = 7;
@@ -23,13 +23,13 @@ const SURVEY_INTERVAL_POLLS: u32 = 64;
 
 /// The position of a checkpoint in the chain and in time.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Stamp {
+pub struct CheckpointPosition {
     pub index: CheckpointIndex,
     pub commit_round: Round,
     pub commit_time_ms: u64,
 }
 
-impl From<&Checkpoint> for Stamp {
+impl From<&Checkpoint> for CheckpointPosition {
     fn from(&Checkpoint { index, commit_round, commit_time_ms, .. }: &Checkpoint) -> Self {
         Self { index, commit_round, commit_time_ms }
     }
@@ -39,7 +39,7 @@ impl From<&Checkpoint> for Stamp {
 pub struct ChainClock {
     timing: Timing,
     /// The newest certified checkpoint seen.
-    pub head: Stamp,
+    pub head: CheckpointPosition,
     /// When the certificate of `head` was first available from any validator.
     pub head_created_at: Duration,
     /// How much longer than usual the certificate of `head` took after its commit.
@@ -56,7 +56,7 @@ impl ChainClock {
     pub fn new(timing: Timing) -> Self {
         Self {
             timing,
-            head: Stamp::default(),
+            head: CheckpointPosition::default(),
             head_created_at: Duration::ZERO,
             certificate_delay: Duration::ZERO,
             round_duration: timing.round_interval * 2,
@@ -78,23 +78,23 @@ impl ChainClock {
     }
 
     /// Records the newest certified checkpoint of one validator.
-    pub fn observe_checkpoint(&mut self, now: Duration, stamp: Stamp) {
+    pub fn observe_checkpoint(&mut self, now: Duration, position: CheckpointPosition) {
         self.first_observed_at.get_or_insert(now);
-        if stamp.index > self.head.index {
-            self.advance_head(now, stamp);
+        if position.index > self.head.index {
+            self.advance_head(now, position);
         }
         let survey_age = now.saturating_sub(self.surveyed_at.unwrap_or_default());
         self.is_survey_needed |= now > self.get_current_time(self.head) + self.timing.max_lag
             || survey_age > self.timing.poll_interval * SURVEY_INTERVAL_POLLS;
     }
 
-    fn advance_head(&mut self, now: Duration, stamp: Stamp) {
-        let previous = std::mem::replace(&mut self.head, stamp);
+    fn advance_head(&mut self, now: Duration, position: CheckpointPosition) {
+        let previous = std::mem::replace(&mut self.head, position);
         let Some(surveyed_at) = self.surveyed_at else {
             self.head_created_at = now;
             return;
         };
-        let elapsed = self.measure_elapsed(previous, stamp);
+        let elapsed = self.measure_elapsed(previous, position);
         let created_at = self.head_created_at.saturating_add(elapsed);
         // The commit time jumped, or the local clock was suspended.
         self.is_survey_needed |= created_at > now + self.timing.max_lag;
@@ -102,11 +102,11 @@ impl ChainClock {
         // The delay decays by 1/128 of the elapsed time, which is faster than any clock drifts.
         self.certificate_delay = (self.certificate_delay + self.head_created_at)
             .saturating_sub(created_at.saturating_add(elapsed / 128));
-        if stamp.commit_time_ms == previous.commit_time_ms {
+        if position.commit_time_ms == previous.commit_time_ms {
             self.certificate_delay = Duration::ZERO;
         }
 
-        let round_count = stamp.commit_round.saturating_sub(previous.commit_round);
+        let round_count = position.commit_round.saturating_sub(previous.commit_round);
         if let Some(sample) = elapsed.checked_div(round_count.try_into().unwrap_or(u32::MAX)) {
             self.round_duration = (self.round_duration + sample.min(self.round_duration * 4)) / 2;
             self.round_duration = self.round_duration.min(self.timing.round_interval * 64);
@@ -120,33 +120,35 @@ impl ChainClock {
     }
 
     /// Paced rounds are a lower bound that also holds while the commit time stands still.
-    fn measure_elapsed(&self, earlier: Stamp, later: Stamp) -> Duration {
+    fn measure_elapsed(&self, earlier: CheckpointPosition, later: CheckpointPosition) -> Duration {
         let round_count = later.commit_round.saturating_sub(earlier.commit_round);
         Duration::from_millis(later.commit_time_ms.saturating_sub(earlier.commit_time_ms))
             .max(self.timing.get_min_duration(round_count))
     }
 
-    /// Returns when the certificate of `stamp` was first available.
-    pub fn get_creation_time(&self, stamp: Stamp) -> Duration {
-        self.head_created_at.saturating_sub(self.measure_elapsed(stamp, self.head))
+    /// Returns when the certificate of `position` was first available.
+    pub fn get_creation_time(&self, position: CheckpointPosition) -> Duration {
+        self.head_created_at.saturating_sub(self.measure_elapsed(position, self.head))
     }
 
-    /// Returns the latest time at which `stamp` is known to have been the newest checkpoint.
-    pub fn get_current_time(&self, stamp: Stamp) -> Duration {
-        let surveyed_at = self.surveyed_at.filter(|_| stamp.index >= self.head.index);
-        self.get_creation_time(stamp).max(surveyed_at.unwrap_or_default())
+    /// Returns the latest time at which `position` is known to have been the newest checkpoint.
+    pub fn get_current_time(&self, position: CheckpointPosition) -> Duration {
+        let surveyed_at = self.surveyed_at.filter(|_| position.index >= self.head.index);
+        self.get_creation_time(position).max(surveyed_at.unwrap_or_default())
     }
 
-    /// Returns the time until which `stamp` includes all that honest validators receipted or streamed.
-    pub fn get_inclusion_time(&self, stamp: Stamp) -> Duration {
+    /// Returns the time until which `position` includes all that honest validators receipted or
+    /// streamed.
+    pub fn get_inclusion_time(&self, position: CheckpointPosition) -> Duration {
         let delay = self.certificate_delay.min(2 * self.timing.poll_interval);
-        self.get_creation_time(stamp).saturating_sub(delay + self.round_duration * INCLUSION_ROUNDS)
+        self.get_creation_time(position)
+            .saturating_sub(delay + self.round_duration * INCLUSION_ROUNDS)
     }
 
-    /// Returns whether a validator that serves `stamp` as its newest checkpoint is behind.
-    pub fn is_stale(&self, stamp: Stamp) -> bool {
-        stamp.index + 1 < self.head.index
-            && self.measure_elapsed(stamp, self.head) > self.timing.max_lag
+    /// Returns whether a validator that serves `position` as its newest checkpoint is behind.
+    pub fn is_stale(&self, position: CheckpointPosition) -> bool {
+        position.index + 1 < self.head.index
+            && self.measure_elapsed(position, self.head) > self.timing.max_lag
     }
 
     /// Returns the earliest time at which a new submission can miss `deadline_round`.

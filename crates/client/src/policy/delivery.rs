@@ -10,7 +10,7 @@ use super::{Context, NetworkView, Route, Targets};
 
 /// How many validators the next send goes to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Wave {
+pub enum Fanout {
     /// One at first, and more for each validator that stayed silent or gave a doubtful result.
     Gradual,
     /// Enough to make this result conclusive.
@@ -41,9 +41,9 @@ pub fn is_conclusive(committee: &Committee, result: ItemResult, stake: Stake) ->
 pub struct Delivery {
     /// At most one entry per validator.
     attempts: SmallVec<[(ValidatorIndex, AttemptState); 1]>,
-    /// When the last wave was sent.
+    /// When the last fanout was sent.
     pub sent_at: Duration,
-    /// When the next wave is due, unless a result makes it unnecessary.
+    /// When the next fanout is due, unless a result makes it unnecessary.
     pub due_at: Duration,
     failure_count: u32,
 }
@@ -87,7 +87,7 @@ impl Delivery {
         self.attempts.push((validator, state));
     }
 
-    /// Returns whether another wave is speculative: a working validator may still answer.
+    /// Returns whether another fanout is speculative: a working validator may still answer.
     pub fn is_awaiting_answer(&self, view: &NetworkView) -> bool {
         self.iter_validators(AttemptState::InFlight).any(|validator| !view.is_failing(validator))
     }
@@ -98,11 +98,11 @@ impl Delivery {
             && self.iter_validators(AttemptState::Failed).next().is_none()
     }
 
-    /// Returns the validators of the next wave. It is empty if all have answered or are in flight.
-    pub fn select_targets(&self, view: &NetworkView, route: &Route, wave: Wave) -> Targets {
-        let (limit, result) = match wave {
-            Wave::Gradual => (self.count_gradual_targets(), ItemResult::Receipted),
-            Wave::Wide(result) => (usize::MAX, result),
+    /// Returns the validators of the next fanout. It is empty if all have answered or are in flight.
+    pub fn select_targets(&self, view: &NetworkView, route: &Route, fanout: Fanout) -> Targets {
+        let (limit, result) = match fanout {
+            Fanout::Gradual => (self.count_gradual_targets(), ItemResult::Receipted),
+            Fanout::Wide(result) => (usize::MAX, result),
         };
         let iter_candidates = |is_failing| {
             let untried = route.iter_candidates(view);
@@ -118,7 +118,7 @@ impl Delivery {
         })
     }
 
-    /// A receipt that did not count adds eight targets, because each such wave costs a checkpoint.
+    /// A receipt that did not count adds eight targets, because each such fanout costs a checkpoint.
     fn count_gradual_targets(&self) -> usize {
         let weights = self.attempts.iter().map(|attempt| match attempt.1 {
             AttemptState::Failed => 0,
@@ -128,7 +128,7 @@ impl Delivery {
         weights.sum::<usize>().max(1)
     }
 
-    pub fn record_wave(&mut self, context: Context, targets: &[ValidatorIndex]) {
+    pub fn record_fanout(&mut self, context: Context, targets: &[ValidatorIndex]) {
         for &validator in targets {
             if !matches!(self.get_state(validator), Some(AttemptState::Answered(_))) {
                 self.set_state(validator, AttemptState::InFlight);

@@ -72,7 +72,7 @@ impl NetworkView {
         let committee = self.chain.latest_epoch().committee();
         let congested_latency = CONGESTED_LATENCY.max(10 * self.timing.round_interval);
         let (mut latencies, mut delays) = (Vec::new(), Vec::new());
-        let (mut overloaded_stake, mut slow_stake, mut fast_stake) = (0, 0, 0);
+        let (mut overloaded_stake, mut slow_stake, mut fast_stake) = (Stake(0), Stake(0), Stake(0));
         for (validator, health) in committee.iter_validators().zip(healths) {
             let delay = health.get_delay(now, self.timing.poll_interval);
             let stake = committee.get_stake(validator);
@@ -133,7 +133,7 @@ impl NetworkView {
         is_enough: impl Fn(Stake) -> bool,
     ) -> Option<Duration> {
         durations.sort_unstable();
-        let mut stake = 0;
+        let mut stake = Stake(0);
         durations.iter().rev().find_map(|&(duration, validator)| {
             stake += self.chain.latest_epoch().committee().get_stake(validator);
             is_enough(stake).then_some(duration)
@@ -153,8 +153,11 @@ mod tests {
 
     /// Returns the view of 7 validators, of which the first have `healths`, and the outlier count.
     fn build_view(healths: &[Health]) -> (NetworkView, usize) {
-        let genesis =
-            TestnetSeed(0).build_genesis(Parameters::default(), &[1; 7], &Registry::default());
+        let genesis = TestnetSeed(0).build_genesis(
+            Parameters::default(),
+            &[Stake(1); 7],
+            &Registry::default(),
+        );
         let mut view = NetworkView::new(Arc::new(Chain::new(genesis).unwrap()), &mut rand::rng());
         let mut healths = healths.to_vec();
         healths.resize(7, Health::default());

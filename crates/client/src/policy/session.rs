@@ -16,7 +16,7 @@ use proofledger_types::{
 };
 
 use self::pending::{Pending, PendingMap, Stage, UnconfirmedReceipts, get_urgent_time};
-use super::chain_clock::Stamp;
+use super::chain_clock::CheckpointPosition;
 use super::status_poller::StatusPoller;
 use super::{Context, Route, SessionEvent, SessionProgress, Targets};
 
@@ -67,7 +67,7 @@ pub enum Action {
 /// What a session keeps of its newest certified status.
 #[derive(Debug)]
 struct CertifiedState {
-    stamp: Stamp,
+    position: CheckpointPosition,
     progress: SessionProgress,
     period_seed: Digest,
     challenge_count: u64,
@@ -144,7 +144,7 @@ impl Session {
             .pending
             .values()
             .filter(|pending| !matches!(pending.stage, Stage::Finished | Stage::Suspended));
-        let current_at = context.view.clock.get_current_time(certified.stamp);
+        let current_at = context.view.clock.get_current_time(certified.position);
         Some(SessionProgress {
             pending_count: open.count() + self.backlog.values().map(VecDeque::len).sum::<usize>(),
             status_age: context.now.saturating_sub(current_at),
@@ -190,8 +190,8 @@ impl Session {
         for job in jobs {
             let Some(pending) = find_pending(&mut self.pending, job) else { continue };
             is_budgeted |= pending.is_speculative(context);
-            let wave = pending.choose_wave(context);
-            let mut selected = pending.delivery.select_targets(context.view, &self.route, wave);
+            let fanout = pending.choose_fanout(context);
+            let mut selected = pending.delivery.select_targets(context.view, &self.route, fanout);
             selected.retain(|validator| !targets.contains(validator));
             targets.append(&mut selected);
         }
@@ -200,7 +200,7 @@ impl Session {
         }
         for job in jobs {
             if let Some(pending) = find_pending(&mut self.pending, job) {
-                pending.record_wave(context, &targets);
+                pending.record_fanout(context, &targets);
                 self.next_scan_at = self.next_scan_at.min(pending.get_due_time(context));
             }
         }
@@ -286,7 +286,7 @@ impl Session {
                 self.next_scan_at = self.next_scan_at.min(self.verdict_fetch_at);
                 continue;
             }
-            if context.now >= pending.get_due_time(context) && pending.try_reserve_wave(context) {
+            if context.now >= pending.get_due_time(context) && pending.try_reserve_fanout(context) {
                 pending.start_build(obligation, &mut self.jobs, &mut self.actions);
             }
             self.next_scan_at = self.next_scan_at.min(pending.get_due_time(context));

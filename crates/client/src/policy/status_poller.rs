@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use proofledger_types::{Committee, ValidatorIndex};
 
-use super::chain_clock::Stamp;
+use super::chain_clock::CheckpointPosition;
 use super::{Context, Route, Targets};
 
 /// Per session of the client: a congested client makes about 50,000 status queries a second.
@@ -17,7 +17,7 @@ const CONGESTED_QUERY_PAUSE: Duration = Duration::from_micros(20);
 #[derive(Debug, Default)]
 pub(super) struct StatusPoller {
     /// The checkpoint of the newest status received.
-    stamp: Option<Stamp>,
+    position: Option<CheckpointPosition>,
     /// The validators asked in the running check.
     asked: Vec<ValidatorIndex>,
     asked_at: Duration,
@@ -64,7 +64,7 @@ impl StatusPoller {
         let interval = context.view.timing.poll_interval;
         // Keeps sessions that started together from polling together.
         let jitter = interval / 256 * (route.salt % 64);
-        Some(context.view.clock.get_current_time(self.stamp?) + interval - jitter)
+        Some(context.view.clock.get_current_time(self.position?) + interval - jitter)
     }
 
     fn get_due_time(
@@ -74,13 +74,13 @@ impl StatusPoller {
         needed_since: Option<Duration>,
     ) -> Duration {
         let refresh_at = self.get_refresh_time(context, route).unwrap_or_default();
-        let (Some(since), Some(stamp)) = (needed_since, self.stamp) else {
+        let (Some(since), Some(position)) = (needed_since, self.position) else {
             return refresh_at;
         };
         let (view, clock) = (context.view, &context.view.clock);
         // A certificate follows a receipt by at least two rounds.
         let since = since + 2 * view.timing.round_interval;
-        if clock.head.index > stamp.index && clock.head_created_at >= since {
+        if clock.head.index > position.index && clock.head_created_at >= since {
             return Duration::ZERO;
         }
         // While other sessions are polling, their answers reveal the next checkpoint.
@@ -130,15 +130,16 @@ impl StatusPoller {
         context: Context,
         route: &mut Route,
         validator: ValidatorIndex,
-        answer: Option<Stamp>,
+        answer: Option<CheckpointPosition>,
     ) -> bool {
         let Context { now, view, .. } = context;
-        let get_index = |stamp: Option<Stamp>| stamp.map(|stamp| stamp.index);
-        let is_newest = get_index(answer) > get_index(self.stamp);
+        let get_index =
+            |position: Option<CheckpointPosition>| position.map(|position| position.index);
+        let is_newest = get_index(answer) > get_index(self.position);
         if is_newest {
-            self.stamp = answer;
+            self.position = answer;
         }
-        let is_stale = answer.is_some_and(|stamp| view.clock.is_stale(stamp));
+        let is_stale = answer.is_some_and(|position| view.clock.is_stale(position));
         if is_stale && !view.is_congested {
             route.add_suspect(context, validator);
         }

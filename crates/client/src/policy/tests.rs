@@ -9,7 +9,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use proofledger_types::testnet::TestnetSeed;
-use proofledger_types::{Chain, Obligation, Parameters, Registry, SignatureMode, ValidatorIndex};
+use proofledger_types::{
+    Chain, Obligation, Parameters, Registry, Round, SignatureMode, Stake, ValidatorIndex,
+};
 use rand::{SeedableRng, rngs::ChaCha8Rng};
 
 use self::scenario::{BYZANTINE_FAULTS, Fault, Scenario};
@@ -31,7 +33,7 @@ const SHORT_WINDOW: Scenario = Scenario {
     evaluation_backlog: Duration::ZERO,
     monitors_health: false,
     receipt_delay: Duration::ZERO,
-    registration_round: 0,
+    registration_round: Round(0),
     has_one_reachable_validator: false,
 };
 const LONG_WINDOW: Scenario = Scenario {
@@ -178,7 +180,8 @@ fn congested_client_confirms_receipts_before_they_become_urgent() {
 
 #[test]
 fn unknown_signer_does_not_end_a_certified_obligation() {
-    let scenario = Scenario { registration_round: 100, proof_margins: 1100..=1170, ..LONG_WINDOW };
+    let scenario =
+        Scenario { registration_round: Round(100), proof_margins: 1100..=1170, ..LONG_WINDOW };
     assert_eq!(run_seeds(&scenario).first_missed, None);
 }
 
@@ -256,7 +259,7 @@ fn hedges_leave_a_reserve_and_are_refilled_by_results() {
 #[test]
 fn unanswered_status_check_reaches_a_third_of_stake_after_one_poll_interval() {
     let parameters = Parameters { signatures: SignatureMode::Simulated, ..Parameters::default() };
-    let genesis = TestnetSeed(0).build_genesis(parameters, &[1; 100], &Registry::default());
+    let genesis = TestnetSeed(0).build_genesis(parameters, &[Stake(1); 100], &Registry::default());
     let mut view =
         NetworkView::new(Chain::new(genesis).unwrap().into(), &mut ChaCha8Rng::seed_from_u64(0));
     view.clock.complete_survey(START_TIME);

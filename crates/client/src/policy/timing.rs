@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use proofledger_types::{Parameters, Round};
+use proofledger_types::Parameters;
 
 /// Bounds every derived duration, so that sums and small multiples cannot overflow.
 const MAX_DURATION: Duration = Duration::from_secs(1 << 30);
@@ -44,7 +44,7 @@ impl Timing {
     }
 
     /// Returns the shortest time that `round_count` rounds can take.
-    pub fn get_min_duration(&self, round_count: Round) -> Duration {
+    pub fn get_min_duration(&self, round_count: u64) -> Duration {
         multiply(self.round_interval, round_count)
     }
 

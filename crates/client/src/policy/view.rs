@@ -111,7 +111,7 @@ impl NetworkView {
         is_enough: impl Fn(&Committee, Stake) -> bool,
     ) -> Targets {
         let committee = self.chain.latest_epoch().committee();
-        let (mut targets, mut stake) = (Targets::new(), 0);
+        let (mut targets, mut stake) = (Targets::new(), Stake(0));
         for validator in candidates.take(limit) {
             targets.push(validator);
             stake += committee.get_stake(validator);
@@ -128,7 +128,7 @@ fn shuffle_by_stake(committee: &Committee, rng: &mut impl Rng) -> Vec<ValidatorI
     let mut order: Vec<_> = committee.iter_validators().collect();
     order.sort_by_cached_key(|&validator| {
         let exponential = rng.random::<f64>().ln().abs();
-        (exponential / committee.get_stake(validator) as f64).to_bits()
+        (exponential / committee.get_stake(validator).0 as f64).to_bits()
     });
     order
 }

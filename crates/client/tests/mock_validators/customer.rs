@@ -16,8 +16,8 @@ async fn start_network(
         "/v1/submissions" if request.validator == FIRST => request.answer_items(first_result),
         "/v1/submissions" => request.answer_items(honest_result),
         _ => encode_response(&request.certify_checkpoint(Checkpoint {
-            index: 1,
-            commit_round: 50,
+            index: CheckpointIndex(1),
+            commit_round: Round(50),
             ..Default::default()
         })),
     })
@@ -34,7 +34,7 @@ async fn file_challenge(
     assert!(requests.iter().all(|request| request.submissions == requests[0].submissions));
     assert!(matches!(
         requests[0].submissions[0].body,
-        SubmissionBody::Challenge { expiry_round: 350, .. }
+        SubmissionBody::Challenge { expiry_round: Round(350), .. }
     ));
     result
 }
@@ -125,7 +125,7 @@ async fn validator_that_orders_nothing_gets_only_trials_until_it_recovers() {
     let client = network.create_client(ClientConfig { request_timeout, ..Default::default() });
     let submit_challenge = async || {
         let (customer, slot, nonce) = (CustomerId(0), SlotId(0), rand::random());
-        let body = SubmissionBody::Challenge { customer, slot, nonce, expiry_round: 300 };
+        let body = SubmissionBody::Challenge { customer, slot, nonce, expiry_round: Round(300) };
         let submission = body.sign(&network.chain, &derive_client_key());
         client.submit(vec![submission]).await.unwrap()[0].validator
     };

@@ -50,7 +50,15 @@ pub fn build_slot_info(slot: SlotId) -> SlotInfo {
 
 pub fn format_slash_event(sequence: u64) -> String {
     let (slot, provider, challenge) = Default::default();
-    let slash = Slash { sequence, slot, period: 0, provider, amount: 1, challenge, checkpoint: 1 };
+    let slash = Slash {
+        sequence,
+        slot,
+        period: 0,
+        provider,
+        amount: Amount(1),
+        challenge,
+        checkpoint: CheckpointIndex(1),
+    };
     format!(":\n\nid: {sequence}\ndata: {}\n\n", serde_json::to_string(&slash).unwrap())
 }
 
@@ -101,7 +109,7 @@ impl Request {
             validator: self.validator,
             consensus: ConsensusStatus { phase: NodePhase::Ready, ..Default::default() },
             ledger: LedgerStatus { market_sequence, ..Default::default() },
-            certified_checkpoint_index: 0,
+            certified_checkpoint_index: CheckpointIndex(0),
             deadline_earliest_in_ms: 0,
             deadline_estimated_in_ms: 0,
         })
@@ -150,7 +158,7 @@ impl Network {
         tls: Option<TlsAcceptor>,
         script: impl Fn(&Request) -> Response + Send + Sync + 'static,
     ) -> Arc<Self> {
-        let mut genesis = SEED.build_genesis(parameters, &[1; 4], &Registry::default());
+        let mut genesis = SEED.build_genesis(parameters, &[Stake(1); 4], &Registry::default());
         let mut listeners = Vec::new();
         for entry in &mut genesis.validators {
             let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();

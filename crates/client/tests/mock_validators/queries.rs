@@ -53,8 +53,8 @@ async fn not_found_needs_more_than_a_third_of_stake() {
         _ => Response::Error(404, "not_certified"),
     })
     .await;
-    assert_eq!(client.get_certificate(0).await.unwrap().checkpoint.index, 0);
-    let error = client.get_certificate(1).await.unwrap_err();
+    assert_eq!(client.get_certificate(CheckpointIndex(0)).await.unwrap().checkpoint.index, 0);
+    let error = client.get_certificate(CheckpointIndex(1)).await.unwrap_err();
     assert!(error.is_not_found() && !error.to_string().contains(char::is_control), "{error:?}");
 }
 

@@ -25,11 +25,15 @@ fn build_status(index: u32, counted: &BTreeSet<Obligation>) -> ProviderStatus {
     let (slot, challenge) = (SlotId(index), ChallengeId(index.into()));
     let [is_proved, is_answered] =
         list_obligations(index).map(|obligation| counted.contains(&obligation));
-    let terms =
-        OpenChallenge { challenge, slot, seed: Digest::default(), earliest_deadline_round: 36_000 };
+    let terms = OpenChallenge {
+        challenge,
+        slot,
+        seed: Digest::default(),
+        earliest_deadline_round: Round(36_000),
+    };
     ProviderStatus {
         provider: ProviderId(index),
-        collateral: 0,
+        collateral: Amount(0),
         owed_count: 1,
         owed_digest: hash_owed_slots(&[OwedSlot { slot, content: SEED.derive_slot_content(slot) }]),
         proved: Bitmap(vec![is_proved.into()]),
@@ -41,7 +45,7 @@ fn answer_query(request: &Request, round: Round, counted: &BTreeSet<Obligation>)
     let statuses: Vec<_> = (0..PROVIDER_COUNT).map(|index| build_status(index, counted)).collect();
     let tree = MerkleTree::new(statuses.iter().map(hash_leaf).collect());
     let checkpoint = Checkpoint {
-        index: round + 1,
+        index: CheckpointIndex(round.0 + 1),
         commit_round: round,
         provider_count: PROVIDER_COUNT,
         challenge_count: PROVIDER_COUNT.into(),
@@ -94,7 +98,7 @@ async fn sessions_confirm_past_a_censor_and_share_their_requests() {
         if request.submissions.is_empty() {
             return answer_query(
                 request,
-                started_at.elapsed().as_millis() as u64 / 10,
+                Round(started_at.elapsed().as_millis() as u64 / 10),
                 &script_counted.lock(),
             );
         }

@@ -14,10 +14,10 @@ use proofledger_types::*;
 
 use crate::network::*;
 
-const DEADLINE_ROUND: Round = 36_000;
+const DEADLINE_ROUND: Round = Round(36_000);
 /// The censor orders these early proofs, one request each.
 const EARLY_SLOT_COUNT: u32 = 4;
-const EARLY_PROOF_INTERVAL_ROUNDS: Round = 30;
+const EARLY_PROOF_INTERVAL_ROUNDS: u64 = 30;
 
 fn answer_query(
     request: &Request,
@@ -26,23 +26,23 @@ fn answer_query(
     counted_rounds: &BTreeMap<SlotId, Round>,
 ) -> Response {
     let last_round = DEADLINE_ROUND - if request.validator == FIRST { 80 } else { 10 };
-    let round = ((current_round - 3) / 10 * 10).min(last_round);
+    let round = ((current_round - 3) / 10 * 10).min(last_round.0);
     let mut proved = Bitmap::new(owed_slots.len());
     for (slot, _) in counted_rounds.iter().filter(|(_, counted)| **counted <= round) {
         proved.insert(slot.to_usize());
     }
     let status = ProviderStatus {
         provider: ProviderId(0),
-        collateral: 0,
+        collateral: Amount(0),
         owed_count: owed_slots.len() as u32,
         owed_digest: hash_owed_slots(owed_slots),
         proved,
         open_challenges: Vec::new(),
     };
     let certified = request.certify_checkpoint(Checkpoint {
-        index: round / 10,
-        round,
-        commit_round: round,
+        index: CheckpointIndex(round / 10),
+        round: Round(round),
+        commit_round: Round(round),
         commit_time_ms: round * 100,
         provider_count: 1,
         provider_root: hash_leaf(&status),
@@ -68,12 +68,11 @@ fn answer_query(
 }
 
 /// Returns the number of proofs that are missing at the deadline.
-async fn count_missing_proofs(slot_count: u32, margin_rounds: Round, is_slow: bool) -> usize {
-    let start_round = DEADLINE_ROUND
-        - margin_rounds
-        - EARLY_PROOF_INTERVAL_ROUNDS * Round::from(EARLY_SLOT_COUNT);
+async fn count_missing_proofs(slot_count: u32, margin_rounds: u64, is_slow: bool) -> usize {
+    let start_round =
+        DEADLINE_ROUND - margin_rounds - EARLY_PROOF_INTERVAL_ROUNDS * u64::from(EARLY_SLOT_COUNT);
     let started_at = Instant::now();
-    let get_round = move || start_round + started_at.elapsed().as_millis() as Round / 100;
+    let get_round = move || start_round + started_at.elapsed().as_millis() as u64 / 100;
     let slots: Vec<_> = (0..slot_count).map(SlotId).collect();
     let describe_slot = |&slot| OwedSlot { slot, content: SEED.derive_slot_content(slot) };
     let owed_slots: Vec<_> = slots.iter().map(describe_slot).collect();

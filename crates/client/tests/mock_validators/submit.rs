@@ -46,7 +46,7 @@ async fn concurrent_proofs_share_a_request_that_has_no_challenge() {
         customer: CustomerId(0),
         slot: SlotId(0),
         nonce: 0,
-        expiry_round: 1,
+        expiry_round: Round(1),
     };
     let (outcomes, _) = tokio::try_join!(
         try_join_all((0..20).map(|slot| submit_proof(&client, slot))),

@@ -6,7 +6,7 @@ use proofledger_consensus::{
     Block, BlockEnvelope, BlockQuery, BlockRef, Commit, Consensus, Event, MAX_PAYLOAD_BYTES,
     Message,
 };
-use proofledger_types::{Digest, Round, encode};
+use proofledger_types::{CommitIndex, Digest, Round, encode};
 
 use crate::builder::DagBuilder;
 use crate::fixture::{Fixture, to_validator};
@@ -50,7 +50,7 @@ fn large_committee_delays_verification_until_a_threshold_or_the_deadline() {
     observer.propose_block(&mut dag);
     for author in 1..30 {
         observer.peer = author;
-        observer.receive_blocks(&dag, &[dag.get_reference(1, author)]);
+        observer.receive_blocks(&dag, &[dag.get_reference(Round(1), author)]);
         assert_eq!(observer.accepted.len(), if author < 20 { 1 } else { 21 });
     }
     observer.now = observer.consensus.get_next_timeout(observer.now).unwrap();
@@ -62,14 +62,14 @@ fn large_committee_delays_verification_until_a_threshold_or_the_deadline() {
 fn missing_parent_is_fetched_once_after_a_delay_and_then_from_another_peer() {
     let dag = DagBuilder::with_rounds(4, 2);
     let mut observer = Observer::new(&dag, 0);
-    observer.receive_blocks(&dag, &dag.list_blocks(1, &[0, 1, 2]));
+    observer.receive_blocks(&dag, &dag.list_blocks(Round(1), &[0, 1, 2]));
     for author in [1, 2] {
         observer.peer = author;
-        observer.receive_blocks(&dag, &[dag.get_reference(2, author)]);
+        observer.receive_blocks(&dag, &[dag.get_reference(Round(2), author)]);
     }
     observer.advance_ms(10);
     assert_eq!((observer.accepted.len(), observer.take_queries()), (3, vec![]));
-    let query = BlockQuery { round: 1, author: to_validator(3), digest: None };
+    let query = BlockQuery { round: Round(1), author: to_validator(3), digest: None };
     for (duration_ms, expected_peer) in [(20, 1), (400, 2)] {
         observer.advance_ms(duration_ms);
         assert_eq!(observer.take_queries(), [(expected_peer, query)]);
@@ -82,7 +82,7 @@ fn missing_parent_is_fetched_once_after_a_delay_and_then_from_another_peer() {
 fn response_without_parent_digests_is_retried_only_after_the_timeout() {
     let dag = DagBuilder::with_rounds(4, 1);
     let mut observer = Observer::observe(&dag);
-    let envelope = BlockEnvelope::from(sign_orphan(&dag, 2, 0).block);
+    let envelope = BlockEnvelope::from(sign_orphan(&dag, Round(2), 0).block);
     for (duration_ms, expected_count) in [(20, 1), (200, 0), (200, 1)] {
         observer.receive_message(3, Message::FetchResponse(vec![envelope.clone()]));
         observer.advance_ms(duration_ms);
@@ -96,7 +96,7 @@ fn restarted_validator_serves_the_retained_rounds() {
     dag.add_full_rounds(100);
     let mut observer = Observer::observe(&dag);
     observer.restart();
-    observer.receive_message(1, Message::HistoryRequest { known_rounds: vec![0; 4] });
+    observer.receive_message(1, Message::HistoryRequest { known_rounds: vec![Round(0); 4] });
     let Some((1, Message::FetchResponse(served))) = observer.sent.pop() else {
         panic!("no response was sent");
     };
@@ -108,8 +108,9 @@ fn restarted_validator_serves_the_retained_rounds() {
 fn twin_of_a_known_equivocator_is_fetched_in_one_round_trip() {
     let mut dag = DagBuilder::with_rounds(4, 1);
     let mut observer = Observer::observe(&dag);
-    let twin = dag.add_block(3, 1, &[]);
-    let child = dag.add_block(1, 2, &[dag.list_blocks(1, &[1, 2]), vec![twin]].concat());
+    let twin = dag.add_block(3, Round(1), &[]);
+    let child =
+        dag.add_block(1, Round(2), &[dag.list_blocks(Round(1), &[1, 2]), vec![twin]].concat());
     observer.receive_blocks(&dag, &[twin, child]);
     observer.advance_ms(10);
     let position = BlockQuery { digest: None, ..twin.into() };
@@ -123,7 +124,7 @@ fn twin_of_a_known_equivocator_is_fetched_in_one_round_trip() {
 fn unacceptable_twin_does_not_hide_the_cited_block() {
     let dag = DagBuilder::with_rounds(4, 3);
     let mut observer = Observer::new(&dag, 0);
-    observer.receive_message(3, Message::Block(sign_orphan(&dag, 2, 0)));
+    observer.receive_message(3, Message::Block(sign_orphan(&dag, Round(2), 0)));
     observer.deliver_all(&dag);
     observer.advance_ms(1000);
     observer.serve_fetches(&dag);
@@ -134,19 +135,19 @@ fn unacceptable_twin_does_not_hide_the_cited_block() {
 fn rising_floor_releases_a_waiting_block_and_ends_its_fetches() {
     let mut dag = DagBuilder::with_gc_depth(3);
     dag.add_rounds_by(&[0, 1, 2], 3);
-    let lost = dag.fixture.sign_block(3, 1, 0, &[]).block.reference();
-    let child = dag.add_block(3, 4, &[dag.list_round(3), vec![lost]].concat());
-    dag.add_blocks(4, &[0, 1, 2], |_, _| true);
+    let lost = dag.fixture.sign_block(3, Round(1), 0, &[]).block.reference();
+    let child = dag.add_block(3, Round(4), &[dag.list_round(Round(3)), vec![lost]].concat());
+    dag.add_blocks(Round(4), &[0, 1, 2], |_, _| true);
     let grandchild = dag.add_round(|author, parent| parent != 3 || author == 3)[3];
-    dag.add_blocks(6, &[0, 1, 2], |_, parent| parent != 3);
+    dag.add_blocks(Round(6), &[0, 1, 2], |_, parent| parent != 3);
     let mut observer = Observer::new(&dag, 0);
-    (1..=4).for_each(|round| observer.receive_blocks(&dag, &dag.list_round(round)));
+    (1..=4).for_each(|round| observer.receive_blocks(&dag, &dag.list_round(Round(round))));
     observer.advance_ms(400);
     assert!(observer.take_queries().iter().any(|(_, query)| query.round == lost.round));
     assert!(!observer.accepted.contains(&child));
 
     // One burst raises the floor over the lost block and brings the grandchild.
-    observer.receive_blocks(&dag, &[5, 6].map(|round| dag.list_round(round)).concat());
+    observer.receive_blocks(&dag, &[5, 6].map(|round| dag.list_round(Round(round))).concat());
     observer.advance_ms(1000);
     observer.serve_fetches(&dag);
     assert!(observer.accepted.contains(&child) && observer.accepted.contains(&grandchild));
@@ -160,36 +161,40 @@ fn rising_floor_releases_a_waiting_block_and_ends_its_fetches() {
 fn far_future_blocks_and_invented_parents_take_bounded_memory() {
     let dag = DagBuilder::with_rounds(4, 0);
     let mut observer = Observer::new(&dag, 0);
-    let twins = (0..2000).map(|variant| sign_orphan(&dag, 2, variant));
+    let twins = (0..2000).map(|variant| sign_orphan(&dag, Round(2), variant));
     assert_eq!(count_retained(&mut observer, twins), 1);
-    let small_blocks = (3..5000).map(|round| sign_orphan(&dag, round, 0));
+    let small_blocks = (3..5000).map(|round| sign_orphan(&dag, Round(round), 0));
     assert!(count_retained(&mut observer, small_blocks) <= (8 << 20) / (4 << 10));
-    let large_blocks = (5000..5020).map(|round| fill_payload(&dag, sign_orphan(&dag, round, 0)));
+    let large_blocks =
+        (5000..5020).map(|round| fill_payload(&dag, sign_orphan(&dag, Round(round), 0)));
     assert!(count_retained(&mut observer, large_blocks) <= 4);
     assert_eq!(observer.consensus.get_latest_block(to_validator(3)).unwrap().round(), 5019);
-    assert_eq!((observer.consensus.highest_round(), observer.get_proposal_round()), (0, Some(1)));
+    assert_eq!(
+        (observer.consensus.highest_round(), observer.get_proposal_round()),
+        (Round(0), Some(Round(1)))
+    );
 }
 
 #[test]
 fn responses_and_retained_payloads_are_limited_in_bytes() {
     let mut dag = DagBuilder::with_gc_depth(3);
-    for round in 1..=30 {
-        let envelope = dag.fixture.sign_block(3, round, 0, &dag.list_round(round - 1));
+    for round in Round::iter(1..=30) {
+        let envelope = dag.fixture.sign_block(3, round, 0, &dag.list_round(Round((round - 1).0)));
         dag.insert_block(fill_payload(&dag, envelope));
         dag.add_blocks(round, &[0, 1, 2], |_, _| true);
     }
     let mut observer = Observer::observe(&dag);
-    let queries = [8, 12].map(|round| dag.get_reference(round, 3).into());
+    let queries = [8, 12].map(|round| dag.get_reference(Round(round), 3).into());
     observer.receive_message(2, Message::FetchRequest(queries.to_vec()));
     let expected = Message::FetchResponse(vec![dag.find_block(queries[1]).unwrap()]);
     assert!(observer.sent.pop() == Some((2, expected)));
-    observer.receive_message(1, Message::HistoryRequest { known_rounds: vec![15; 4] });
+    observer.receive_message(1, Message::HistoryRequest { known_rounds: vec![Round(15); 4] });
     assert!((4 << 20..8 << 20).contains(&encode(&observer.sent[0].1).len()));
 }
 
 #[test]
 fn response_with_too_many_blocks_does_not_decode() {
-    let envelope = DagBuilder::with_gc_depth(3).fixture.sign_block(3, 1, 0, &[]);
+    let envelope = DagBuilder::with_gc_depth(3).fixture.sign_block(3, Round(1), 0, &[]);
     for (block_count, is_valid) in [(2048, true), (2049, false)] {
         let bytes = encode(&Message::FetchResponse(vec![envelope.clone(); block_count]));
         assert_eq!(proofledger_types::decode::<Message>(&bytes).is_ok(), is_valid);
@@ -219,7 +224,7 @@ fn validator_joins_the_head_after_commit_sync_or_a_snapshot() {
     let commits = Observer::observe(&dag).commits;
     for uses_snapshot in [false, true] {
         let mut observer = Observer::new(&dag, 0);
-        (200..=400).for_each(|round| observer.receive_blocks(&dag, &dag.list_round(round)));
+        (200..=400).for_each(|round| observer.receive_blocks(&dag, &dag.list_round(Round(round))));
         observer.advance_ms(1000);
         assert_eq!((observer.accepted.len(), observer.take_queries()), (0, vec![]));
         if uses_snapshot {
@@ -247,15 +252,15 @@ fn missing_parent_is_excused_only_below_the_floor_of_a_quorum() {
     let mut dag = DagBuilder::with_gc_depth(3);
     dag.add_rounds_by(&[0, 1, 2], 6);
     let mut observer = Observer::observe(&dag);
-    observer.peer_floor = 0;
+    observer.peer_floor = Round(0);
     observer.restart();
-    let invented = BlockRef { round: 1, author: to_validator(3), digest: Digest::default() };
-    let child = dag.add_block(3, 4, &[dag.list_round(3), vec![invented]].concat());
+    let invented = BlockRef { round: Round(1), author: to_validator(3), digest: Digest::default() };
+    let child = dag.add_block(3, Round(4), &[dag.list_round(Round(3)), vec![invented]].concat());
     observer.receive_message(3, Message::Block(dag.blocks[&child].clone()));
     assert_eq!(observer.get_floor(), 1);
     for peer in [3, 1] {
         assert!(!observer.accepted.contains(&child));
-        observer.receive_message(peer, Message::Floor(1));
+        observer.receive_message(peer, Message::Floor(Round(1)));
     }
     assert!(observer.accepted.contains(&child));
 }
@@ -264,14 +269,16 @@ fn missing_parent_is_excused_only_below_the_floor_of_a_quorum() {
 #[test]
 fn withheld_chain_above_the_quota_is_fetched_in_one_pass() {
     let mut dag = DagBuilder::with_rounds(4, 0);
-    for round in 1..=30 {
-        let envelope = dag.fixture.sign_block(3, round, 0, &dag.list_round(round - 1));
+    for round in Round::iter(1..=30) {
+        let envelope = dag.fixture.sign_block(3, round, 0, &dag.list_round(Round((round - 1).0)));
         dag.insert_block(fill_payload(&dag, envelope));
         dag.add_blocks(round, &[0, 1, 2], |_, parent| parent != 3);
     }
     let mut observer = Observer::new(&dag, 0);
-    (1..=30).for_each(|round| observer.receive_blocks(&dag, &dag.list_blocks(round, &[0, 1, 2])));
-    let child = dag.add_block(1, 31, &dag.list_round(30));
+    (1..=30).for_each(|round| {
+        observer.receive_blocks(&dag, &dag.list_blocks(Round(round), &[0, 1, 2]))
+    });
+    let child = dag.add_block(1, Round(31), &dag.list_round(Round(30)));
     observer.receive_blocks(&dag, &[child]);
     observer.serve_fetches(&dag);
     assert!(observer.accepted.contains(&child));
@@ -281,10 +288,10 @@ fn withheld_chain_above_the_quota_is_fetched_in_one_pass() {
 fn sources_that_never_answer_cost_a_logarithmic_delay() {
     let mut dag = DagBuilder::with_rounds(100, 1);
     let (honest_source, mut observer) = (34, Observer::new(&dag, 0));
-    observer.receive_blocks(&dag, &dag.list_round(1)[..99]);
+    observer.receive_blocks(&dag, &dag.list_round(Round(1))[..99]);
     for source in 1..=honest_source {
         observer.peer = source;
-        let blocks = dag.add_blocks(2, &[source], |_, _| true);
+        let blocks = dag.add_blocks(Round(2), &[source], |_, _| true);
         observer.receive_blocks(&dag, &blocks);
     }
     let mut peers = Vec::new();
@@ -328,9 +335,9 @@ fn own_block_is_restored_if_the_first_logged_twin_of_its_parent_was_dropped() {
         observer.advance_ms(1000);
     };
     run_round(&mut dag, &mut observer);
-    let first_twin = dag.fixture.sign_block(3, 1, 100, &[]).block;
-    let parents = [dag.list_blocks(1, &[0, 1, 2]), vec![first_twin.reference()]].concat();
-    let second_twin = dag.fixture.sign_block(3, 2, 100, &parents).block;
+    let first_twin = dag.fixture.sign_block(3, Round(1), 100, &[]).block;
+    let parents = [dag.list_blocks(Round(1), &[0, 1, 2]), vec![first_twin.reference()]].concat();
+    let second_twin = dag.fixture.sign_block(3, Round(2), 100, &parents).block;
     let mut blocks =
         Vec::from_iter(parents[..3].iter().map(|parent| dag.blocks[parent].block.clone()));
     blocks.extend([first_twin, second_twin]);
@@ -340,7 +347,7 @@ fn own_block_is_restored_if_the_first_logged_twin_of_its_parent_was_dropped() {
     run_round(&mut dag, &mut observer);
     let own_block = observer.propose_block(&mut dag);
     let previous_digest = dag.fixture.epoch.chain_id();
-    observer.sync_commit(&Arc::new(Commit { index: 1, previous_digest, blocks }));
+    observer.sync_commit(&Arc::new(Commit { index: CommitIndex(1), previous_digest, blocks }));
     observer.restart();
     assert_eq!(observer.consensus.find_block(own_block).as_ref(), Some(&dag.blocks[&own_block]));
 }
@@ -353,7 +360,7 @@ fn sources_that_never_answer_delay_a_withheld_chain_only_once() {
         let blocks = dag.add_round(|author, parent| parent != 30 || author == 30);
         observer.receive_blocks(&dag, &blocks[..30]);
     }
-    let heads = dag.add_blocks(7, &Vec::from_iter(1..=honest_source), |_, _| true);
+    let heads = dag.add_blocks(Round(7), &Vec::from_iter(1..=honest_source), |_, _| true);
     for head in &heads {
         observer.receive_message(head.author.to_usize(), Message::Block(dag.blocks[head].clone()));
     }
@@ -377,12 +384,12 @@ fn peer_that_is_far_ahead_is_asked_for_what_a_silent_source_withholds() {
     let mut observer = Observer::new(&dag, 0);
     observer.receive_blocks(
         &dag,
-        &[dag.list_blocks(1, &[0, 1, 2]), dag.list_blocks(20, &[1])].concat(),
+        &[dag.list_blocks(Round(1), &[0, 1, 2]), dag.list_blocks(Round(20), &[1])].concat(),
     );
     observer.peer = 3;
-    observer.receive_blocks(&dag, &[dag.get_reference(2, 3)]);
+    observer.receive_blocks(&dag, &[dag.get_reference(Round(2), 3)]);
     (0..10).for_each(|_| observer.advance_ms(100));
-    let query = BlockQuery { round: 1, author: to_validator(3), digest: None };
+    let query = BlockQuery { round: Round(1), author: to_validator(3), digest: None };
     assert!(observer.take_queries().contains(&(1, query)));
 }
 
@@ -392,7 +399,7 @@ fn history_is_requested_from_twice_as_many_peers_after_silence() {
     let mut observer = Observer::new(&dag, 0);
     for source in 1..40 {
         observer.peer = source;
-        observer.receive_blocks(&dag, &[dag.get_reference(10, source)]);
+        observer.receive_blocks(&dag, &[dag.get_reference(Round(10), source)]);
     }
     let request_counts = [(); 6].map(|()| {
         observer.advance_ms(1000);
@@ -404,17 +411,18 @@ fn history_is_requested_from_twice_as_many_peers_after_silence() {
 #[test]
 fn rounds_larger_than_a_response_are_fetched_in_parallel() {
     let mut dag = DagBuilder::with_rounds(10, 0);
-    for round in 1..=12 {
+    for round in Round::iter(1..=12) {
         for author in 1..10 {
-            let envelope = dag.fixture.sign_block(author, round, 0, &dag.list_round(round - 1));
+            let envelope =
+                dag.fixture.sign_block(author, round, 0, &dag.list_round(Round((round - 1).0)));
             dag.insert_block(fill_payload(&dag, envelope));
         }
     }
     let (mut server, mut observer) = (Observer::observe(&dag), Observer::new(&dag, 0));
     let parents = Vec::from_iter(
-        dag.list_round(12).into_iter().map(|parent| BlockRef { round: 99, ..parent }),
+        dag.list_round(Round(12)).into_iter().map(|parent| BlockRef { round: Round(99), ..parent }),
     );
-    observer.receive_message(3, Message::Block(dag.fixture.sign_block(3, 100, 0, &parents)));
+    observer.receive_message(3, Message::Block(dag.fixture.sign_block(3, Round(100), 0, &parents)));
     for _ in 0..9 {
         observer.advance_ms(100);
         for (_, request) in std::mem::take(&mut observer.sent) {
@@ -429,9 +437,11 @@ fn rounds_larger_than_a_response_are_fetched_in_parallel() {
 fn history_request_omits_the_waiting_blocks() {
     let dag = DagBuilder::with_rounds(4, 3);
     let mut observer = Observer::new(&dag, 0);
-    (1..=3).for_each(|round| observer.receive_blocks(&dag, &dag.list_blocks(round, &[1, 2])));
+    (1..=3)
+        .for_each(|round| observer.receive_blocks(&dag, &dag.list_blocks(Round(round), &[1, 2])));
     observer.advance_ms(600);
-    assert!(
-        observer.sent.contains(&(1, Message::HistoryRequest { known_rounds: vec![0, 3, 3, 0] }))
-    );
+    assert!(observer.sent.contains(&(
+        1,
+        Message::HistoryRequest { known_rounds: vec![Round(0), Round(3), Round(3), Round(0)] }
+    )));
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use proofledger_consensus::{BlockEnvelope, BlockQuery, BlockRef, CommitState};
-use proofledger_types::{Digest, Round};
+use proofledger_types::{Digest, Round, Stake};
 
 use crate::fixture::{Fixture, to_validator};
 
@@ -19,19 +19,21 @@ impl DagBuilder {
     }
 
     /// Returns `round_count` fully connected rounds by `validator_count` equal validators.
-    pub fn with_rounds(validator_count: usize, round_count: Round) -> Self {
-        let mut dag = Self::new(Fixture::new(&vec![1; validator_count]));
+    pub fn with_rounds(validator_count: usize, round_count: u64) -> Self {
+        let mut dag = Self::new(Fixture::new(&vec![Stake(1); validator_count]));
         dag.add_full_rounds(round_count);
         dag
     }
 
     /// Returns an empty DAG of four equal validators.
-    pub fn with_gc_depth(gc_depth: Round) -> Self {
-        Self::new(Fixture::with_parameters(&[1; 4], |parameters| parameters.gc_depth = gc_depth))
+    pub fn with_gc_depth(gc_depth: u64) -> Self {
+        Self::new(Fixture::with_parameters(&[Stake(1); 4], |parameters| {
+            parameters.gc_depth = gc_depth
+        }))
     }
 
     pub fn get_highest_round(&self) -> Round {
-        self.blocks.last_key_value().map_or(0, |(reference, _)| reference.round)
+        self.blocks.last_key_value().map_or(Round(0), |(reference, _)| reference.round)
     }
 
     /// Returns the validators by rank, as they are ranked before the first commit.
@@ -119,13 +121,13 @@ impl DagBuilder {
     }
 
     /// Adds `round_count` rounds in which each of `authors` cites the whole previous round.
-    pub fn add_rounds_by(&mut self, authors: &[usize], round_count: Round) {
+    pub fn add_rounds_by(&mut self, authors: &[usize], round_count: u64) {
         for _ in 0..round_count {
             self.add_blocks(self.get_highest_round() + 1, authors, |_, _| true);
         }
     }
 
-    pub fn add_full_rounds(&mut self, round_count: Round) {
+    pub fn add_full_rounds(&mut self, round_count: u64) {
         self.add_rounds_by(&Vec::from_iter(0..self.fixture.keys.len()), round_count);
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use proofledger_consensus::{Block, Message};
-use proofledger_types::Stake;
+use proofledger_types::{Round, Stake};
 use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
 
@@ -23,22 +23,22 @@ fn count_new_commits(network: &mut Network, duration_ms: u64) -> u64 {
     network.run_for_ms(duration_ms);
     let running = network.validators.iter().flat_map(|validator| &validator.consensus);
     let indexes = running.map(|consensus| consensus.commit_state().index());
-    indexes.min().unwrap().saturating_sub(start_index)
+    indexes.min().unwrap().saturating_sub(start_index).0
 }
 
 #[test]
 fn committees_of_any_size_and_stake_commit_every_round() {
     for stakes in [vec![1], vec![1; 2], vec![1; 4], vec![100, 1, 1], vec![1 << 53; 256]] {
-        let mut network = start_local_network(&stakes);
+        let mut network = start_local_network(&Vec::from_iter(stakes.iter().copied().map(Stake)));
         assert_eq!(count_new_commits(&mut network, 190), 2, "stakes {stakes:?}");
-        assert!(network.validators[0].proposals[&1].secured_at.is_some());
+        assert!(network.validators[0].proposals[&Round(1)].secured_at.is_some());
         assert_eq!(network.statistics.fetch_request_count, 0);
     }
 }
 
 #[test]
 fn bare_quorum_commits_every_round_and_exactly_two_thirds_commits_nothing() {
-    let mut network = start_local_network(&[1, 1, 1, 6]);
+    let mut network = start_local_network(&[Stake(1), Stake(1), Stake(1), Stake(6)]);
     network.run_for_ms(1025);
     (0..2).for_each(|index| network.stop_validator(index, false));
     assert_eq!(count_new_commits(&mut network, 5000), 100);
@@ -48,14 +48,14 @@ fn bare_quorum_commits_every_round_and_exactly_two_thirds_commits_nothing() {
 
 #[test]
 fn validator_with_a_quorum_of_stake_commits_alone() {
-    let mut network = start_local_network(&[7, 3]);
+    let mut network = start_local_network(&[Stake(7), Stake(3)]);
     network.stop_validator(1, false);
     assert_eq!(count_new_commits(&mut network, 1025), 19);
 }
 
 #[test]
 fn paused_validators_cost_one_timeout_in_total() {
-    let mut network = start_local_network(&[1; 10]);
+    let mut network = start_local_network(&[Stake(1); 10]);
     network.run_for_ms(1025);
     (7..10).for_each(|index| network.pause_validator(index, 4000));
     let start_count = network.commits.len();
@@ -68,7 +68,7 @@ fn paused_validators_cost_one_timeout_in_total() {
 fn coalition_with_fast_clocks_cannot_hurry_rounds_even_after_a_stall() {
     // The coalition has exactly 1/3 of stake, then more, which shows that the check can fail.
     for (coalition_size, is_paced) in [(2, true), (3, false)] {
-        let mut network = start_local_network(&[1; 6]);
+        let mut network = start_local_network(&[Stake(1); 6]);
         network.validators[..coalition_size].iter_mut().for_each(|member| member.clock_gain = 20);
         network.run_for_ms(1000);
         (3..6).for_each(|index| network.stop_validator(index, true));
@@ -94,7 +94,7 @@ fn coalition_with_fast_clocks_cannot_hurry_rounds_even_after_a_stall() {
 #[test]
 fn restart_of_everyone_between_write_and_send_resumes() {
     for is_power_loss in [false, true] {
-        let mut network = start_local_network(&[1; 4]);
+        let mut network = start_local_network(&[Stake(1); 4]);
         network.run_for_ms(1001);
         assert!(network.get_consensus(0).own_round() > network.get_consensus(0).highest_round());
         (0..4).for_each(|index| network.stop_validator(index, is_power_loss));
@@ -105,7 +105,7 @@ fn restart_of_everyone_between_write_and_send_resumes() {
 
 #[test]
 fn isolated_validator_fetches_a_long_gap_in_few_round_trips() {
-    let mut network = start_local_network(&[1; 4]);
+    let mut network = start_local_network(&[Stake(1); 4]);
     network.links = Box::new(|from, to, _| (from != 0 && to != 0).then_some(Duration::ZERO));
     network.run_for_ms(4000);
     network.links = build_uniform_links(50);
@@ -125,13 +125,13 @@ fn timeout_grows_until_a_slow_network_commits() {
             get_delay(0, 0)
         })
     });
-    let mut network = Network::start(Fixture::new(&[1; 10]), links);
+    let mut network = Network::start(Fixture::new(&[Stake(1); 10]), links);
     assert!(count_new_commits(&mut network, 120_000) >= 20);
 }
 
 #[test]
 fn equivocators_are_detected_and_then_cost_no_rounds() {
-    let mut network = start_local_network(&[1; 7]);
+    let mut network = start_local_network(&[Stake(1); 7]);
     let Fixture { epoch, keys } = network.fixture.clone();
     network.links = Box::new(move |from, to, message| {
         if let Message::Block(envelope) = message

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use proofledger_consensus::{
     Block, BlockHeader, BlockRef, EquivocationProof, MAX_PAYLOAD_BYTES, Message,
 };
-use proofledger_types::Round;
+use proofledger_types::{Round, Stake};
 
 use crate::acceptance::fill_payload;
 use crate::builder::DagBuilder;
@@ -17,7 +17,7 @@ const HONEST: [usize; 7] = [0, 1, 2, 3, 4, 5, 6];
 const BUDGET_BLOCK_COUNT: usize = 1024;
 
 /// Each block cites new twins by validators 7 to 9, down to `depth` rounds below it.
-fn add_twin_tree(dag: &mut DagBuilder, author: usize, round: Round, depth: Round) -> BlockRef {
+fn add_twin_tree(dag: &mut DagBuilder, author: usize, round: Round, depth: u64) -> BlockRef {
     let mut parents = dag.list_blocks(round - 1, &HONEST);
     if depth > 0 {
         parents.extend([7, 8, 9].map(|parent| add_twin_tree(dag, parent, round - 1, depth - 1)));
@@ -26,7 +26,8 @@ fn add_twin_tree(dag: &mut DagBuilder, author: usize, round: Round, depth: Round
 }
 
 fn build_honest_rounds() -> DagBuilder {
-    let mut dag = DagBuilder::new(Fixture::new(&[3, 3, 3, 3, 3, 3, 3, 1, 1, 1, 1, 1, 1, 1]));
+    let mut dag =
+        DagBuilder::new(Fixture::new(&[3, 3, 3, 3, 3, 3, 3, 1, 1, 1, 1, 1, 1, 1].map(Stake)));
     dag.add_rounds_by(&HONEST, 8);
     dag
 }
@@ -50,7 +51,7 @@ fn deliver_root(
 fn twins_that_cite_twins_are_retained_only_within_the_budget() {
     let mut dag = build_honest_rounds();
     let mut observer = Observer::observe(&dag);
-    let root = add_twin_tree(&mut dag, 10, 8, 7);
+    let root = add_twin_tree(&mut dag, 10, Round(8), 7);
     let counts = [5, 60].map(|duration_seconds| {
         assert!(!deliver_root(&mut observer, &dag, root, duration_seconds));
         let twins = dag.blocks.values().filter(|envelope| envelope.block.author().0 >= 7);
@@ -65,13 +66,13 @@ fn twins_that_cite_twins_are_retained_only_within_the_budget() {
 fn accepted_twins_count_toward_the_budget_of_a_later_block() {
     let mut dag = build_honest_rounds();
     let mut observer = Observer::observe(&dag);
-    let subtrees = [7, 8, 9].map(|author| add_twin_tree(&mut dag, author, 7, 5));
-    let honest_parents = dag.list_blocks(7, &HONEST);
+    let subtrees = [7, 8, 9].map(|author| add_twin_tree(&mut dag, author, Round(7), 5));
+    let honest_parents = dag.list_blocks(Round(7), &HONEST);
     for (author, subtree) in (10..).zip(subtrees) {
-        let part = dag.add_block(author, 8, &[&honest_parents[..], &[subtree]].concat());
+        let part = dag.add_block(author, Round(8), &[&honest_parents[..], &[subtree]].concat());
         assert!(deliver_root(&mut observer, &dag, part, 1));
     }
-    let whole = dag.add_block(13, 8, &[&honest_parents[..], &subtrees].concat());
+    let whole = dag.add_block(13, Round(8), &[&honest_parents[..], &subtrees].concat());
     assert!(!deliver_root(&mut observer, &dag, whole, 5));
 }
 
@@ -83,13 +84,13 @@ fn budget_grows_only_while_a_quorum_needs_the_block() {
     }
     let mut observer = Observer::observe(&dag);
     let mut parents = Vec::new();
-    for round in 1..=10 {
+    for round in Round::iter(1..=10) {
         let twin = fill_payload(&dag, dag.fixture.sign_block(3, round, 0, &parents));
         parents = [dag.list_blocks(round, &[0, 1, 2]), vec![dag.insert_block(twin)]].concat();
     }
-    let root = dag.add_block(1, 11, &parents);
+    let root = dag.add_block(1, Round(11), &parents);
     assert!(!deliver_root(&mut observer, &dag, root, 10));
-    let other = dag.add_block(2, 11, &parents[..3]);
+    let other = dag.add_block(2, Round(11), &parents[..3]);
     observer.receive_blocks(&dag, &[other]);
     assert!(deliver_root(&mut observer, &dag, root, 5));
 }
@@ -98,13 +99,13 @@ fn budget_grows_only_while_a_quorum_needs_the_block() {
 fn only_a_valid_proof_is_adopted_and_it_is_relayed_once() {
     let dag = DagBuilder::with_rounds(4, 0);
     let mut observer = Observer::new(&dag, 0);
-    let sign_block = |author, variant| dag.fixture.sign_block(author, 1, variant, &[]).block;
+    let sign_block = |author, variant| dag.fixture.sign_block(author, Round(1), variant, &[]).block;
     let (Fixture { epoch, keys }, first) = (&dag.fixture, sign_block(3, 0));
     let sign_header = |signer: usize, header| {
         Arc::new(Block::sign_header(epoch, &keys[signer], header, "".into()))
     };
     let forged = sign_header(1, sign_block(3, 1).header().clone());
-    let later = sign_header(3, BlockHeader { round: 2, ..first.header().clone() });
+    let later = sign_header(3, BlockHeader { round: Round(2), ..first.header().clone() });
     let build_message =
         |second: Arc<Block>| Message::Equivocation(EquivocationProof::new(&first, &second).into());
     for second in [first.clone(), sign_block(2, 1), forged, later] {
@@ -122,11 +123,11 @@ fn only_a_valid_proof_is_adopted_and_it_is_relayed_once() {
 /// No quorum is connected, so no round begins and the floor stands still.
 #[test]
 fn one_validator_cannot_grow_the_dag_while_rounds_stall() {
-    let mut dag = DagBuilder::new(Fixture::new(&[1000, 1000, 1000, 1]));
+    let mut dag = DagBuilder::new(Fixture::new(&[Stake(1000), Stake(1000), Stake(1000), Stake(1)]));
     dag.add_full_rounds(5);
     let mut observer = Observer::observe(&dag);
     let (attacker, epoch) = (3, dag.fixture.epoch.clone());
-    let header = dag.blocks[&dag.get_reference(5, attacker)].block.header().clone();
+    let header = dag.blocks[&dag.get_reference(Round(5), attacker)].block.header().clone();
     let sign_twin = |timestamp_ms| {
         let header = BlockHeader { timestamp_ms, ..header.clone() };
         let payload = vec![0; MAX_PAYLOAD_BYTES].into();
@@ -134,9 +135,9 @@ fn one_validator_cannot_grow_the_dag_while_rounds_stall() {
         Arc::new(Block::sign_header(&epoch, key, header, payload))
     };
     // A child whose `parents_hash` never matches keeps a query for the attacker's position open.
-    let mut parents = dag.list_round(5);
+    let mut parents = dag.list_round(Round(5));
     parents[attacker].digest = Default::default();
-    let child = dag.fixture.sign_block(attacker, 6, 0, &parents).block;
+    let child = dag.fixture.sign_block(attacker, Round(6), 0, &parents).block;
     observer.receive_message(attacker, Message::Block(sign_twin(1000).into()));
     observer.receive_message(attacker, Message::Block(child.into()));
     let mut twins = Vec::new();
@@ -157,17 +158,19 @@ fn block_that_exceeded_the_budget_is_completed_after_the_exclusion_ends() {
     let mut dag = DagBuilder::with_gc_depth(3);
     dag.add_rounds_by(&[0, 1, 2], 34);
     let mut observer = Observer::observe(&dag);
-    (1..4).for_each(|peer| observer.receive_message(peer, Message::Floor(100)));
+    (1..4).for_each(|peer| observer.receive_message(peer, Message::Floor(Round(100))));
     // The exclusion ends at floor 30, one commit from now.
-    let [first, second] = [0, 1].map(|variant| dag.fixture.sign_block(3, 1, variant, &[]).block);
+    let [first, second] =
+        [0, 1].map(|variant| dag.fixture.sign_block(3, Round(1), variant, &[]).block);
     let proof = EquivocationProof::new(&first, &second);
     observer.receive_message(1, Message::Equivocation(proof.into()));
-    dag.add_blocks(34, &[3], |_, _| true);
-    let blocks = dag.add_blocks(35, &[3, 0, 1, 2], |author, parent| author == 3 || parent != 3);
+    dag.add_blocks(Round(34), &[3], |_, _| true);
+    let blocks =
+        dag.add_blocks(Round(35), &[3, 0, 1, 2], |author, parent| author == 3 || parent != 3);
     for block in blocks {
         observer.receive_message(3, Message::Block(dag.blocks[&block].clone()));
     }
-    let root = dag.add_blocks(36, &[1], |_, _| true)[0];
+    let root = dag.add_blocks(Round(36), &[1], |_, _| true)[0];
     assert!(deliver_root(&mut observer, &dag, root, 2));
 }
 
@@ -181,7 +184,7 @@ fn short_stalls_do_not_add_up_to_a_large_budget() {
         observer.deliver_all(&dag);
         let round = dag.get_highest_round() + 1;
         let mut parents = dag.list_blocks(round - 11, &HONEST);
-        for round in round - 10..round {
+        for round in Round::iter(round - 10..round) {
             let first = dag.fixture.sign_block(7, round, 0, &dag.list_blocks(round - 1, &HONEST));
             observer.receive_message(7, Message::Block(first));
             let twin = fill_payload(&dag, dag.fixture.sign_block(7, round, 0, &parents));

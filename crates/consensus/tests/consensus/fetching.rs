@@ -34,8 +34,8 @@ fn add_chain(
     last_round: Round,
 ) -> Vec<BlockRef> {
     let mut epoch = Vec::new();
-    for round in 1..=last_round {
-        let mut parents = dag.list_blocks(round - 1, others);
+    for round in Round::iter(Round(1)..=last_round) {
+        let mut parents = dag.list_blocks(Round((round - 1).0), others);
         parents.extend(epoch.last());
         epoch.push(dag.add_block(author, round, &parents));
     }
@@ -50,15 +50,19 @@ fn withheld_chain_is_fetched_in_few_round_trips() {
     for has_twins in [false, true] {
         let mut dag = DagBuilder::with_rounds(7, 0);
         dag.add_rounds_by(&HONEST, 56);
-        dag.add_blocks(56, &[6], |_, _| true);
+        dag.add_blocks(Round(56), &[6], |_, _| true);
         if has_twins {
-            add_chain(&mut dag, 6, &HONEST, 55);
+            add_chain(&mut dag, 6, &HONEST, Round(55));
         }
         let (mut client, mut server) = (Observer::observe(&dag), Observer::new(&dag, 1));
         server.deliver_all(&dag);
-        let epoch = add_chain(&mut dag, 6, &HONEST, 55);
-        dag.add_block(5, 56, &[&dag.list_blocks(55, &HONEST)[..], &epoch[54..]].concat());
-        let root = dag.add_blocks(57, &[1], |_, parent| parent != 6)[0];
+        let epoch = add_chain(&mut dag, 6, &HONEST, Round(55));
+        dag.add_block(
+            5,
+            Round(56),
+            &[&dag.list_blocks(Round(55), &HONEST)[..], &epoch[54..]].concat(),
+        );
+        let root = dag.add_blocks(Round(57), &[1], |_, parent| parent != 6)[0];
         server.deliver_all(&dag);
         client.receive_blocks(&dag, &[root]);
         let count = count_round_trips(&mut client, &mut server, root);
@@ -74,8 +78,8 @@ fn invented_parents_do_not_displace_the_query_for_parent_digests() {
     dag.add_rounds_by(&honest, 40);
     let (mut client, mut server) = (Observer::observe(&dag), Observer::new(&dag, 1));
     let mut previous = None;
-    for round in 2..=40 {
-        let mut parents = dag.list_round(round - 1);
+    for round in Round::iter(2..=40) {
+        let mut parents = dag.list_round(Round((round - 1).0));
         parents.iter_mut().for_each(|parent| parent.digest = Digest::default());
         parents.extend(previous);
         let orphan = dag.fixture.sign_block(9, round, 0, &parents);
@@ -83,20 +87,21 @@ fn invented_parents_do_not_displace_the_query_for_parent_digests() {
         client.receive_message(9, Message::Block(orphan));
     }
     for round in [38, 39] {
-        let twin = dag.fixture.sign_block(9, round, 0, &dag.list_blocks(round - 1, &honest));
+        let twin =
+            dag.fixture.sign_block(9, Round(round), 0, &dag.list_blocks(Round(round - 1), &honest));
         dag.insert_block(fill_payload(&dag, twin));
     }
-    dag.add_blocks(40, &[9], |_, parent| parent != 9);
+    dag.add_blocks(Round(40), &[9], |_, parent| parent != 9);
     dag.add_rounds_by(&honest[1..], 2);
     server.deliver_all(&dag);
     for &peer in &honest[1..] {
         client.peer = peer;
-        client.receive_blocks(&dag, &dag.list_blocks(41, &[peer]));
-        let repeated = dag.blocks[&dag.get_reference(42, peer)].clone();
+        client.receive_blocks(&dag, &dag.list_blocks(Round(41), &[peer]));
+        let repeated = dag.blocks[&dag.get_reference(Round(42), peer)].clone();
         client.receive_message(peer, Message::Block(repeated));
     }
     client.advance_ms(3000);
-    assert!(count_round_trips(&mut client, &mut server, dag.get_reference(42, 1)) <= 3);
+    assert!(count_round_trips(&mut client, &mut server, dag.get_reference(Round(42), 1)) <= 3);
 }
 
 /// The one honest source answers with one block at a time, as it does if blocks are large.
@@ -106,9 +111,9 @@ fn sources_that_never_answer_delay_only_the_first_block_of_a_chain() {
     dag.add_rounds_by(&others, 8);
     let (honest_source, mut client) = (34, Observer::new(&dag, 0));
     client.receive_blocks(&dag, &Vec::from_iter(dag.blocks.keys().copied()));
-    let epoch = add_chain(&mut dag, 99, &others, 8);
+    let epoch = add_chain(&mut dag, 99, &others, Round(8));
     for source in 1..=honest_source {
-        let child = dag.add_blocks(9, &[source], |_, _| true)[0];
+        let child = dag.add_blocks(Round(9), &[source], |_, _| true)[0];
         client.receive_message(source, Message::Block(dag.blocks[&child].clone()));
     }
     while !client.accepted.contains(&epoch[7]) {
@@ -127,9 +132,9 @@ fn source_that_delivers_a_parent_keeps_its_rank() {
     dag.add_rounds_by(&others, 4);
     let mut client = Observer::new(&dag, 0);
     client.receive_blocks(&dag, &Vec::from_iter(dag.blocks.keys().copied()));
-    let epoch = add_chain(&mut dag, 6, &others, 4);
+    let epoch = add_chain(&mut dag, 6, &others, Round(4));
     for source in [1, 2] {
-        let child = dag.add_blocks(5, &[source], |_, _| true)[0];
+        let child = dag.add_blocks(Round(5), &[source], |_, _| true)[0];
         client.receive_message(source, Message::Block(dag.blocks[&child].clone()));
         client.advance_ms(1);
     }
@@ -148,11 +153,11 @@ fn source_that_delivers_a_parent_keeps_its_rank() {
 fn equivocator_is_asked_after_other_sources_in_a_stall() {
     let mut dag = DagBuilder::with_rounds(7, 1);
     let mut client = Observer::new(&dag, 0);
-    dag.add_block(6, 1, &[]);
-    client.receive_blocks(&dag, &dag.list_blocks(1, &[0, 1, 2, 3, 6]));
+    dag.add_block(6, Round(1), &[]);
+    client.receive_blocks(&dag, &dag.list_blocks(Round(1), &[0, 1, 2, 3, 6]));
     client.advance_ms(1000);
     for source in [6, 1] {
-        let child = dag.add_blocks(2, &[source], |_, parent| parent != 6)[0];
+        let child = dag.add_blocks(Round(2), &[source], |_, parent| parent != 6)[0];
         client.receive_message(source, Message::Block(dag.blocks[&child].clone()));
         client.advance_ms(1);
     }

@@ -67,7 +67,7 @@ impl Fixture {
                 _ => {}
             }
         }
-        let restore_round = Consensus::get_restore_round(&self.epoch, &state, 0);
+        let restore_round = Consensus::get_restore_round(&self.epoch, &state, Round(0));
         blocks.retain(|envelope| envelope.block.round() >= restore_round);
         Consensus::new(self.build_config(index), state, blocks, now)
     }

@@ -14,7 +14,7 @@ use crate::builder::DagBuilder;
 use crate::fixture::{Fixture, to_validator};
 use crate::observer::Observer;
 
-const ROUND_COUNT: Round = 30;
+const ROUND_COUNT: u64 = 30;
 const VIEW_COUNT: usize = 6;
 /// The validator whose blocks come from a real `Consensus`.
 const PROPOSER: usize = 0;
@@ -37,7 +37,7 @@ impl Model {
         let validator_count = *[4, 4, 4, 5, 6, 7, 7, 8, 9, 10].choose(&mut rng).unwrap();
         let max_stake = *[1, 1, 3, 10].choose(&mut rng).unwrap();
         let stakes: Vec<_> =
-            (0..validator_count).map(|_| rng.random_range(1..=max_stake)).collect();
+            (0..validator_count).map(|_| Stake(rng.random_range(1..=max_stake))).collect();
         let dag = DagBuilder::new(Fixture::with_parameters(&stakes, |parameters| {
             parameters.gc_depth = *[3, 3, 4, 6, 60].choose(&mut rng).unwrap();
             parameters.reputation_interval_commits = rng.random_range(1..=5);
@@ -52,7 +52,7 @@ impl Model {
             visibilities: vec![1.0; validator_count],
         };
         model.byzantine = model.draw_minority(1.0);
-        (1..=ROUND_COUNT).for_each(|round| model.add_round(round));
+        (1..=ROUND_COUNT).for_each(|round| model.add_round(Round(round)));
         model
     }
 
@@ -132,7 +132,7 @@ impl Model {
                 }
                 false => continue,
             };
-            let found = (min_age..=gc_depth.min(round - 1)).find_map(|age| {
+            let found = (min_age..=gc_depth.min((round - 1).0)).find_map(|age| {
                 self.dag.list_blocks(round - age, &[parent]).choose(&mut self.rng).copied()
             });
             strong_authors.extend(found.filter(|block| block.round + 1 == round).map(|_| parent));
@@ -148,14 +148,14 @@ impl Model {
         let (fraction, max_skew) = (rng.random_range(0.1..1.0), rng.random_range(1..600));
         let mut roots: Vec<_> = self.dag.blocks.keys().copied().collect();
         roots.retain(|_| rng.random_bool(fraction));
-        roots.sort_by_cached_key(|root| root.round * 100 + rng.random_range(0..max_skew));
+        roots.sort_by_cached_key(|root| root.round.0 * 100 + rng.random_range(0..max_skew));
         let mut observer = Observer::new(&self.dag, rng.random_range(0..self.committee.size()));
         observer.peer_floor = peer_floor;
         observer.restart();
         let disturbance = rng.random_range(0..4);
         for root in roots {
             observer.deliver_history(&self.dag, root);
-            let index = observer.consensus.commit_state().index() as usize;
+            let index = observer.consensus.commit_state().index().0 as usize;
             match (disturbance, rng.random_range(0..20)) {
                 (0, 0) => observer.restart(),
                 (0, 1) if index < expected.len() => observer.sync_commit(&expected[index]),
@@ -167,7 +167,7 @@ impl Model {
             }
         }
         for commit in observer.commits {
-            match expected.get(commit.index as usize - 1) {
+            match expected.get(commit.index.0 as usize - 1) {
                 Some(other) => assert!(commit == *other, "views differ at commit {}", commit.index),
                 None => expected.push(commit),
             }
@@ -216,7 +216,7 @@ fn all_views_agree_and_secured_blocks_are_ordered() {
             let mut commits = model.proposer.commits.clone();
             (0..VIEW_COUNT).for_each(|_| model.check_view(&mut commits, Round::MAX));
             // In this view the shared floor stays below the own floor.
-            model.check_view(&mut commits, seed % ROUND_COUNT / 2);
+            model.check_view(&mut commits, Round(seed % ROUND_COUNT / 2));
             check_sequence(&commits);
             model.check_secured(&commits);
             (commits.len() as u64, model.proposer.secured.len() as u64)

@@ -37,7 +37,7 @@ pub fn build_wide_area_links(seed: u64) -> LinkModel {
 }
 
 pub fn build_zipf_stakes(validator_count: u32) -> Vec<Stake> {
-    (1..=validator_count).map(|rank| (1e6 * f64::from(rank).powf(-0.7)) as Stake).collect()
+    (1..=validator_count).map(|rank| Stake((1e6 * f64::from(rank).powf(-0.7)) as u64)).collect()
 }
 
 enum Input {
@@ -223,10 +223,10 @@ impl Network {
                     let proposal = validator.proposals.get_mut(&block.round()).unwrap();
                     proposal.committed_at.get_or_insert(self.now);
                 }
-                if commit.index as usize > self.commits.len() {
+                if commit.index.0 as usize > self.commits.len() {
                     self.commits.push(commit.clone());
                 }
-                let expected = &self.commits[commit.index as usize - 1];
+                let expected = &self.commits[commit.index.0 as usize - 1];
                 assert!(
                     commit == *expected,
                     "validator {index} diverges at commit {}",

@@ -1,7 +1,7 @@
 //! The pacemaker, parent selection and secured blocks.
 
 use proofledger_consensus::{DEFAULT_LEADER_TIMEOUT, MAX_SECURING_ROUNDS, Message};
-use proofledger_types::Round;
+use proofledger_protocol::Round;
 
 use crate::builder::DagBuilder;
 use crate::fixture::{ROUND_INTERVAL, to_validator};
@@ -13,9 +13,9 @@ fn start_first_round() -> (DagBuilder, Vec<usize>, Observer) {
     start_first_round_with_gc_depth(3)
 }
 
-fn start_first_round_with_gc_depth(gc_depth: Round) -> (DagBuilder, Vec<usize>, Observer) {
+fn start_first_round_with_gc_depth(gc_depth: u64) -> (DagBuilder, Vec<usize>, Observer) {
     let mut dag = DagBuilder::with_gc_depth(gc_depth);
-    let ranking = dag.get_ranking(1);
+    let ranking = dag.get_ranking(Round(1));
     let mut observer = Observer::new(&dag, ranking[3]);
     dag.add_rounds_by(&ranking[..3], 1);
     observer.propose_block(&mut dag);
@@ -28,42 +28,46 @@ fn proposal_waits_for_the_interval_unless_more_than_one_third_has_proposed() {
     let mut observer = Observer::new(&dag, 0);
     dag.add_rounds_by(&[1, 2, 3, 4, 5], 2);
     observer.propose_block(&mut dag);
-    observer.receive_blocks(&dag, &[dag.list_round(1), dag.list_blocks(2, &[1, 2])].concat());
+    observer.receive_blocks(
+        &dag,
+        &[dag.list_round(Round(1)), dag.list_blocks(Round(2), &[1, 2])].concat(),
+    );
     assert_eq!(observer.get_proposal_round(), None);
     assert_eq!(observer.consensus.get_next_timeout(observer.now), Some(ROUND_INTERVAL));
-    assert_eq!(observer.consensus.get_proposal_round(ROUND_INTERVAL), Some(2));
-    observer.receive_blocks(&dag, &[dag.get_reference(2, 3)]);
-    assert_eq!(observer.get_proposal_round(), Some(2));
+    assert_eq!(observer.consensus.get_proposal_round(ROUND_INTERVAL), Some(Round(2)));
+    observer.receive_blocks(&dag, &[dag.get_reference(Round(2), 3)]);
+    assert_eq!(observer.get_proposal_round(), Some(Round(2)));
 }
 
 #[test]
 fn leader_wait_ends_with_its_block_its_disconnection_or_the_timeout() {
     for is_delivered in [true, false] {
         let (dag, ranking, mut observer) = start_first_round();
-        observer.receive_blocks(&dag, &dag.list_blocks(1, &ranking[1..]));
+        observer.receive_blocks(&dag, &dag.list_blocks(Round(1), &ranking[1..]));
         observer.advance_ms(100);
         assert_eq!(observer.get_proposal_round(), None);
         assert_eq!(observer.consensus.get_next_timeout(observer.now), Some(DEFAULT_LEADER_TIMEOUT));
-        assert_eq!(observer.consensus.get_proposal_round(DEFAULT_LEADER_TIMEOUT), Some(2));
+        assert_eq!(observer.consensus.get_proposal_round(DEFAULT_LEADER_TIMEOUT), Some(Round(2)));
         if is_delivered {
-            observer.receive_blocks(&dag, &dag.list_round(1));
+            observer.receive_blocks(&dag, &dag.list_round(Round(1)));
         } else {
             observer.consensus.handle_disconnected(observer.now, to_validator(ranking[0]));
         }
-        assert_eq!(observer.get_proposal_round(), Some(2));
+        assert_eq!(observer.get_proposal_round(), Some(Round(2)));
     }
 }
 
 #[test]
 fn leader_whose_blocks_lag_is_not_waited_for() {
-    const LAG_ROUNDS: Round = 10;
+    const LAG_ROUNDS: u64 = 10;
     let mut dag = DagBuilder::with_rounds(4, 0);
     let mut observer = Observer::new(&dag, 0);
     for round in 1..60 {
         assert_eq!(observer.propose_block(&mut dag).round, round);
-        dag.add_blocks(round, &[1, 2, 3], |_, parent| parent != 3);
-        observer.receive_blocks(&dag, &dag.list_blocks(round, &[1, 2]));
-        observer.receive_blocks(&dag, &dag.list_blocks(round.saturating_sub(LAG_ROUNDS), &[3]));
+        dag.add_blocks(Round(round), &[1, 2, 3], |_, parent| parent != 3);
+        observer.receive_blocks(&dag, &dag.list_blocks(Round(round), &[1, 2]));
+        observer
+            .receive_blocks(&dag, &dag.list_blocks(Round(round.saturating_sub(LAG_ROUNDS)), &[3]));
         observer.advance_ms(if round == 1 { 250 } else { 50 });
     }
     assert_eq!(observer.consensus.get_accepted_round(to_validator(3)), 59 - LAG_ROUNDS);
@@ -74,14 +78,14 @@ fn proposal_waits_for_a_vote_that_completes_a_certificate() {
     let (mut dag, ranking, mut observer) = start_first_round();
     observer.deliver_all(&dag);
     observer.propose_block(&mut dag);
-    let mut others = dag.get_ranking(2);
+    let mut others = dag.get_ranking(Round(2));
     others.retain(|&index| index != ranking[3]);
-    dag.add_blocks(2, &others, |author, parent| (author, parent) != (others[0], ranking[0]));
-    observer.receive_blocks(&dag, &dag.list_blocks(2, &others[..2]));
+    dag.add_blocks(Round(2), &others, |author, parent| (author, parent) != (others[0], ranking[0]));
+    observer.receive_blocks(&dag, &dag.list_blocks(Round(2), &others[..2]));
     observer.advance_ms(100);
     assert_eq!(observer.get_proposal_round(), None);
-    observer.receive_blocks(&dag, &dag.list_round(2));
-    assert_eq!(observer.get_proposal_round(), Some(3));
+    observer.receive_blocks(&dag, &dag.list_round(Round(2)));
+    assert_eq!(observer.get_proposal_round(), Some(Round(3)));
 }
 
 #[test]
@@ -103,15 +107,15 @@ fn returning_validator_jumps_over_decided_rounds_and_waits_one_interval() {
     let mut observer = Observer::new(&dag, 0);
     let first = observer.propose_block(&mut dag);
     observer.advance_ms(10_000);
-    for round in 1..=10 {
+    for round in Round::iter(1..=10) {
         let blocks = dag.add_blocks(round, &[1, 2, 3], |_, _| true);
         observer.receive_blocks(&dag, &blocks);
     }
     let second = observer.propose_block(&mut dag);
-    assert_eq!(dag.list_parents(second), [vec![first], dag.list_round(9)].concat());
+    assert_eq!(dag.list_parents(second), [vec![first], dag.list_round(Round(9))].concat());
     assert_eq!(observer.get_proposal_round(), None);
     observer.advance_ms(50);
-    assert_eq!(observer.get_proposal_round(), Some(11));
+    assert_eq!(observer.get_proposal_round(), Some(Round(11)));
 }
 
 #[test]
@@ -119,16 +123,16 @@ fn nothing_is_signed_at_the_signing_floor_or_at_an_own_round_learned_from_a_peer
     let mut dag = DagBuilder::with_rounds(4, 4);
     let mut observers = [(); 2].map(|()| Observer::observe(&dag));
     dag.add_rounds_by(&[1, 2, 3], 1);
-    let own_block = dag.fixture.sign_block(0, 6, 0, &dag.list_round(5));
-    observers[0].consensus.set_signing_floor(6);
+    let own_block = dag.fixture.sign_block(0, Round(6), 0, &dag.list_round(Round(5)));
+    observers[0].consensus.set_signing_floor(Round(6));
     observers[1].receive_message(1, Message::Block(own_block));
     assert_eq!(observers[1].consensus.own_round(), 6);
     dag.add_rounds_by(&[1, 2, 3], 1);
     for mut observer in observers {
         for (round, expected) in [(4, None), (5, None), (6, Some(7))] {
-            observer.receive_blocks(&dag, &dag.list_round(round));
+            observer.receive_blocks(&dag, &dag.list_round(Round(round)));
             observer.advance_ms(1000);
-            assert_eq!(observer.get_proposal_round(), expected);
+            assert_eq!(observer.get_proposal_round(), expected.map(Round));
         }
     }
 }
@@ -139,12 +143,12 @@ fn unsynced_proposal_is_neither_sent_nor_counted() {
     dag.add_rounds_by(&[1, 2], 1);
     let mut observer = Observer::observe(&dag);
     observer.consensus.propose(observer.now, 0, "".into());
-    assert_eq!((observer.consensus.own_round(), observer.get_proposal_round()), (3, None));
+    assert_eq!((observer.consensus.own_round(), observer.get_proposal_round()), (Round(3), None));
     assert_eq!(observer.reconnect_peer().unwrap().block.round(), 2);
     assert_eq!((observer.commits.len(), observer.broadcasts.len()), (0, 0));
     observer.consensus.handle_proposal_synced(observer.now);
     let block = observer.reconnect_peer().unwrap().block;
-    assert_eq!((block.round(), observer.commits.len()), (3, 1));
+    assert_eq!((block.round(), observer.commits.len()), (Round(3), 1));
     assert_eq!(observer.broadcasts, [Message::Block(block.into())]);
 }
 
@@ -152,9 +156,9 @@ fn unsynced_proposal_is_neither_sent_nor_counted() {
 fn equivocator_is_cited_only_when_the_quorum_needs_it() {
     for is_needed in [false, true] {
         let (mut dag, ranking, mut observer) = start_first_round();
-        let equivocator = dag.add_block(ranking[0], 1, &[]).author;
+        let equivocator = dag.add_block(ranking[0], Round(1), &[]).author;
         let senders = if is_needed { &ranking[..2] } else { &ranking[..3] };
-        observer.receive_blocks(&dag, &dag.list_blocks(1, senders));
+        observer.receive_blocks(&dag, &dag.list_blocks(Round(1), senders));
         observer.advance_ms(1000);
         let proposal = observer.propose_block(&mut dag);
         let is_cited = dag.list_parents(proposal).iter().any(|parent| parent.author == equivocator);
@@ -167,17 +171,21 @@ fn block_is_secured_by_a_quorum_of_descendants_less_than_gc_depth_above_it() {
     let cases = [(3, 2, true), (3, 3, true), (3, 4, false), (60, 21, true), (60, 22, false)];
     for (gc_depth, citing_round, is_secured) in cases {
         let (mut dag, ranking, mut observer) = start_first_round_with_gc_depth(gc_depth);
-        let own_block = dag.get_reference(1, ranking[3]);
-        for round in 2..citing_round {
+        let own_block = dag.get_reference(Round(1), ranking[3]);
+        for round in Round::iter(2..citing_round) {
             dag.add_blocks(round, &ranking[..3], |_, parent| parent != ranking[3]);
         }
-        let parents = [dag.list_blocks(citing_round - 1, &ranking[..3]), vec![own_block]].concat();
+        let parents =
+            [dag.list_blocks(Round(citing_round - 1), &ranking[..3]), vec![own_block]].concat();
         for &author in &ranking[..3] {
             assert_eq!(observer.secured, []);
-            dag.add_block(author, citing_round, &parents);
+            dag.add_block(author, Round(citing_round), &parents);
             observer.deliver_all(&dag);
         }
-        assert_eq!(observer.secured, Vec::from_iter(is_secured.then_some((1, citing_round))));
+        assert_eq!(
+            observer.secured,
+            Vec::from_iter(is_secured.then_some((Round(1), Round(citing_round))))
+        );
     }
 }
 
@@ -186,15 +194,18 @@ fn nothing_is_proposed_until_the_latest_own_block_is_accepted() {
     let mut dag = DagBuilder::with_rounds(4, 1);
     let withheld = dag.add_round(|_, _| true)[3];
     dag.add_round(|author, parent| parent != 3 || author == 0);
-    dag.add_blocks(4, &[1, 2, 3], |_, parent| parent != 0);
+    dag.add_blocks(Round(4), &[1, 2, 3], |_, parent| parent != 0);
     let mut observer = Observer::new(&dag, 0);
     let delivered = Vec::from_iter(dag.blocks.keys().copied().filter(|&block| block != withheld));
     observer.receive_blocks(&dag, &delivered);
     observer.advance_ms(1000);
-    assert_eq!((observer.consensus.highest_round(), observer.get_proposal_round()), (4, None));
+    assert_eq!(
+        (observer.consensus.highest_round(), observer.get_proposal_round()),
+        (Round(4), None)
+    );
     observer.receive_blocks(&dag, &[withheld]);
     let proposal = observer.propose_block(&mut dag);
-    assert!(dag.list_parents(proposal).contains(&dag.get_reference(3, 0)));
+    assert!(dag.list_parents(proposal).contains(&dag.get_reference(Round(3), 0)));
 }
 
 #[test]
@@ -202,14 +213,14 @@ fn round_interval_doubles_while_every_vote_splits() {
     let mut dag = DagBuilder::with_rounds(4, 1);
     let mut observer = Observer::observe(&dag);
     for round in 2..120 {
-        let leader = dag.get_ranking(round - 1)[0];
+        let leader = dag.get_ranking(Round(round - 1))[0];
         let blocks = dag.add_round(|author, parent| parent != leader || author % 2 == leader % 2);
         observer.receive_blocks(&dag, &blocks);
         let due_at = observer.now + ROUND_INTERVAL * (1 << round.saturating_sub(31).div_ceil(8));
         let times = [due_at - ROUND_INTERVAL / 2, due_at];
         assert_eq!(
             times.map(|time| observer.consensus.get_proposal_round(time)),
-            [None, Some(round + 1)]
+            [None, Some(Round(round + 1))]
         );
     }
     assert!(observer.commits.is_empty());
@@ -222,12 +233,12 @@ fn timeout_grows_slowly_while_later_rounds_commit_directly() {
     for (last_round, factor) in [(30, 1), (56, 8)] {
         let mut dag = DagBuilder::with_rounds(4, 1);
         for round in 2..last_round {
-            let leader = dag.get_ranking(round - 1)[0];
+            let leader = dag.get_ranking(Round(round - 1))[0];
             dag.add_round(|author, parent| {
                 round % 3 != 2 || parent != leader || author % 2 == leader % 2
             });
         }
-        let ranking = dag.get_ranking(last_round);
+        let ranking = dag.get_ranking(Round(last_round));
         dag.add_rounds_by(&ranking[1..], 1);
         let mut observer = Observer::new(&dag, ranking[1]);
         observer.receive_blocks(&dag, &Vec::from_iter(dag.blocks.keys().copied()));
@@ -236,7 +247,7 @@ fn timeout_grows_slowly_while_later_rounds_commit_directly() {
         let times = [timeout - ROUND_INTERVAL, timeout];
         assert_eq!(
             times.map(|time| observer.consensus.get_proposal_round(time)),
-            [None, Some(last_round + 1)]
+            [None, Some(Round(last_round + 1))]
         );
     }
 }
@@ -247,14 +258,14 @@ fn timeout_grows_slowly_while_later_rounds_commit_directly() {
 fn unacceptable_own_block_delays_proposals_only_while_it_can_secure_a_block() {
     let mut dag = DagBuilder::with_rounds(4, 1);
     let mut observer = Observer::observe(&dag);
-    let mut parents = dag.list_round(1);
+    let mut parents = dag.list_round(Round(1));
     parents[3].digest = Default::default();
-    observer.receive_message(1, Message::Block(dag.fixture.sign_block(0, 2, 0, &parents)));
+    observer.receive_message(1, Message::Block(dag.fixture.sign_block(0, Round(2), 0, &parents)));
     for round in 2..=2 + MAX_SECURING_ROUNDS {
         assert_eq!(observer.get_proposal_round(), None);
-        let blocks = dag.add_blocks(round, &[1, 2, 3], |_, _| true);
+        let blocks = dag.add_blocks(Round(round), &[1, 2, 3], |_, _| true);
         observer.receive_blocks(&dag, &blocks);
         observer.advance_ms(1000);
     }
-    assert_eq!(observer.get_proposal_round(), Some(3 + MAX_SECURING_ROUNDS));
+    assert_eq!(observer.get_proposal_round(), Some(Round(3) + MAX_SECURING_ROUNDS));
 }

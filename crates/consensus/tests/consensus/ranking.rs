@@ -2,11 +2,20 @@
 
 use crate::builder::DagBuilder;
 use crate::fixture::Fixture;
+use proofledger_protocol::{Round, Stake};
 
 #[test]
 fn ranking_matches_the_golden_vectors() {
-    let dag = DagBuilder::new(Fixture::new(&[50, 20, 10, 10, 5, 3, 2]));
-    let rankings = [1, 2, 3, 1 << 40].map(|round| dag.get_ranking(round));
+    let dag = DagBuilder::new(Fixture::new(&[
+        Stake(50),
+        Stake(20),
+        Stake(10),
+        Stake(10),
+        Stake(5),
+        Stake(3),
+        Stake(2),
+    ]));
+    let rankings = [1, 2, 3, 1 << 40].map(|round| dag.get_ranking(Round(round)));
     assert_eq!(
         rankings,
         [
@@ -21,8 +30,8 @@ fn ranking_matches_the_golden_vectors() {
 #[test]
 fn first_rank_is_proportional_to_stake() {
     let stakes = [6, 3, 1];
-    let dag = DagBuilder::new(Fixture::new(&stakes));
+    let dag = DagBuilder::new(Fixture::new(&stakes.map(Stake)));
     let mut counts = [0_u64; 3];
-    (1..=10_000).for_each(|round| counts[dag.get_ranking(round)[0]] += 1);
+    (1..=10_000).for_each(|round| counts[dag.get_ranking(Round(round))[0]] += 1);
     assert!((0..3).all(|index| counts[index].abs_diff(stakes[index] * 1000) < 200), "{counts:?}");
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use proofledger_consensus::Consensus;
+use proofledger_protocol::{Round, Stake};
 
 use crate::builder::DagBuilder;
 use crate::cluster::start_local_network;
@@ -25,14 +26,17 @@ fn farthest_region_ranks_last_from_the_first_update_and_at_most_half_is_demoted(
     for _ in 0..30 {
         let demoted = list_demoted(network.get_consensus(0));
         assert!(demoted[demoted.len() - 5..].iter().all(|index| index % 5 == 4), "{demoted:?}");
-        assert!(2 * demoted.iter().map(|&index| stakes[index]).sum::<u64>() <= stakes.iter().sum());
+        assert!(
+            demoted.iter().map(|&index| stakes[index]).sum::<Stake>() * 2
+                <= stakes.iter().sum::<Stake>()
+        );
         network.run_for_ms(500);
     }
 }
 
 #[test]
 fn dead_and_slow_validators_are_demoted_until_they_recover() {
-    let mut network = start_local_network(&[1; 7]);
+    let mut network = start_local_network(&[Stake(1); 7]);
     network.run_for_ms(2000);
     assert!(list_demoted(network.get_consensus(0)).is_empty());
     network.stop_validator(2, false);
@@ -51,7 +55,7 @@ fn dead_and_slow_validators_are_demoted_until_they_recover() {
 #[test]
 fn validator_that_splits_the_vote_only_when_it_leads_is_demoted() {
     let mut dag = DagBuilder::with_rounds(4, 5);
-    let splitter = dag.get_ranking(5)[0];
+    let splitter = dag.get_ranking(Round(5))[0];
     dag.add_round(|author, parent| parent != splitter || author % 2 == splitter % 2);
     dag.add_full_rounds(100);
     assert_eq!(list_demoted(&Observer::observe(&dag).consensus), [splitter]);
@@ -82,7 +86,7 @@ fn leader_that_is_always_committed_indirectly_is_demoted() {
     let (mut max_close_delay, mut late_count, mut demoted_count) = (0, 0, 0);
     for round in 4..2004 {
         let [omits_leader, omits_vote] =
-            [1, 2].map(|age| dag.get_ranking(round - age)[0] == attacker);
+            [1, 2].map(|age| dag.get_ranking(Round(round - age))[0] == attacker);
         let blocks = dag.add_round(|author, parent| match (author, parent) {
             (2, 3) => !omits_leader && !omits_vote,
             (3, 1) => !omits_vote,
@@ -92,7 +96,7 @@ fn leader_that_is_always_committed_indirectly_is_demoted() {
         let demoted = list_demoted(&observer.consensus);
         assert!(demoted.iter().all(|&index| index == attacker), "{demoted:?} are demoted");
         demoted_count += demoted.len();
-        let close_delay = round - observer.consensus.commit_state().leader_round();
+        let close_delay = Round(round) - observer.consensus.commit_state().leader_round();
         max_close_delay = close_delay.max(max_close_delay);
         // A deadline that is not closed in round D + 9 cannot be certified by round D + 10.
         late_count += usize::from(close_delay > 9 && !demoted.is_empty());
@@ -116,10 +120,11 @@ fn coalition_gains_no_rounds_by_getting_honest_leaders_penalized() {
         let get_leader = |round| state.get_first_leader(&epoch, round).to_usize();
         // For each age, whether the leader of `round - age` is deprived of its certificates.
         let is_target: [bool; 5] = std::array::from_fn(|age| {
-            let leaders = [0, 1, 2, 3, 4, 5].map(|offset| get_leader(round - age as u64 + offset));
+            let leaders =
+                [0, 1, 2, 3, 4, 5].map(|offset| get_leader(Round(round - age as u64 + offset)));
             age > 0 && matches!(leaders, [0..7, 0..7, 0..6, 0..6, 7..10, 0..7])
         });
-        let (previous_leader, leader) = (get_leader(round - 1), get_leader(round));
+        let (previous_leader, leader) = (get_leader(Round(round - 1)), get_leader(Round(round)));
         let is_omitted = |author, parent| match (author, parent) {
             (_, 6) if is_target[3] || (is_target[4] && author == leader) => true,
             (3..7, 7..) => round > 300 && parent == previous_leader,

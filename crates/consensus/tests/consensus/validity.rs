@@ -6,7 +6,7 @@ use proofledger_consensus::{
     Block, BlockEnvelope, BlockError, BlockHeader, BlockQuery, Commit, CommitState,
     MAX_PAYLOAD_BYTES, Message,
 };
-use proofledger_types::{Digest, SignatureMode, decode, encode};
+use proofledger_types::{CommitIndex, Digest, Round, SignatureMode, Stake, decode, encode};
 use proptest::prelude::*;
 use proptest::sample::Index;
 
@@ -19,7 +19,7 @@ fn each_validity_rule_rejects_a_block_that_breaks_it() {
     let mut dag = DagBuilder::with_gc_depth(3);
     dag.add_full_rounds(5);
     let Fixture { epoch, keys } = &dag.fixture;
-    let valid = &dag.blocks[&dag.get_reference(5, 0)].block;
+    let valid = &dag.blocks[&dag.get_reference(Round(5), 0)].block;
     let verify = |payload_bytes, edit: fn(&mut BlockHeader)| {
         let mut header = valid.header().clone();
         edit(&mut header);
@@ -34,21 +34,21 @@ fn each_validity_rule_rejects_a_block_that_breaks_it() {
     let check = |edit, expected| assert_eq!(verify(0, edit), Some(expected));
     check(|header| header.author.0 = 4, UnknownAuthor(to_validator(4)));
     check(|header| header.author.0 = 1, InvalidSignature(to_validator(1)));
-    check(|header| header.round = 0, RoundOutOfRange(0));
-    check(|header| header.round = u64::MAX, RoundOutOfRange(u64::MAX));
-    check(|header| header.round = 1, ParentTooOld { age: 1, max_age: 0 });
+    check(|header| header.round = Round(0), RoundOutOfRange(Round(0)));
+    check(|header| header.round = Round::MAX, RoundOutOfRange(Round::MAX));
+    check(|header| header.round = Round(1), ParentTooOld { age: 1, max_age: 0 });
     check(|header| header.parent_ages[3] = 4, ParentTooOld { age: 4, max_age: 3 });
     check(|header| header.parent_ages.push(1), WrongAgeCount { expected: 4, actual: 5 });
-    check(|header| header.parent_ages = vec![1, 1, 2, 2], NoParentQuorum(2));
+    check(|header| header.parent_ages = vec![1, 1, 2, 2], NoParentQuorum(Stake(2)));
 }
 
 #[test]
 fn corrupted_copies_do_not_affect_the_genuine_blocks_of_a_batch() {
     let fixture =
-        Fixture::with_parameters(&[1; 7], |edited| edited.signatures = SignatureMode::Real);
+        Fixture::with_parameters(&[Stake(1); 7], |edited| edited.signatures = SignatureMode::Real);
     let mut dag = DagBuilder::new(fixture);
     dag.add_full_rounds(2);
-    let genuine = &dag.blocks[&dag.get_reference(2, 3)].block;
+    let genuine = &dag.blocks[&dag.get_reference(Round(2), 3)].block;
     let mut bytes = encode(genuine);
     *bytes.last_mut().unwrap() ^= 1;
     let mut observer = Observer::new(&dag, 0);
@@ -60,14 +60,15 @@ fn corrupted_copies_do_not_affect_the_genuine_blocks_of_a_batch() {
         let message = Message::Block(BlockEnvelope { block, parent_digests });
         observer.consensus.handle_message(observer.now, to_validator(6), message);
     }
-    observer.receive_blocks(&dag, &[dag.list_round(1), dag.list_round(2)].concat());
+    observer.receive_blocks(&dag, &[dag.list_round(Round(1)), dag.list_round(Round(2))].concat());
     assert!(observer.accepted.iter().eq(dag.blocks.keys()));
     assert!(!observer.consensus.has_equivocated(to_validator(3)));
 }
 
 #[test]
 fn commit_without_blocks_does_not_decode() {
-    let commit = Commit { index: 1, previous_digest: Digest::default(), blocks: Vec::new() };
+    let commit =
+        Commit { index: CommitIndex(1), previous_digest: Digest::default(), blocks: Vec::new() };
     assert!(decode::<Commit>(&encode(&commit)).is_err());
 }
 
@@ -97,11 +98,11 @@ proptest! {
         let mut dag = DagBuilder::with_rounds(4, 2);
         let mut observer = Observer::observe(&dag);
         let next = dag.add_round(|_, _| true)[1];
-        let query = BlockQuery::from(dag.get_reference(1, 2));
+        let query = BlockQuery::from(dag.get_reference(Round(1), 2));
         let message = &[
             Message::Block(dag.blocks[&next].clone()),
             Message::FetchRequest(vec![query, BlockQuery { digest: None, ..query }]),
-            Message::HistoryRequest { known_rounds: vec![0, 1, u64::MAX] },
+            Message::HistoryRequest { known_rounds: vec![Round(0), Round(1), Round::MAX] },
             Message::FetchResponse(vec![dag.blocks[&next].block.clone().into()]),
         ][kind];
         if let Some(message) = decode_edited(message, &edits) {

@@ -26,7 +26,7 @@ impl Fixture {
 
     /// Adds `vote` in a block at round `100 + author`, and polls.
     fn add_vote(&mut self, author: u16, vote: Vote) -> Option<(Certificate, Round)> {
-        self.certifier.add_vote(ValidatorIndex(author), 100 + Round::from(author), vote);
+        self.certifier.add_vote(ValidatorIndex(author), Round(100 + u64::from(author)), vote);
         let certified = self.certifier.poll_certificate().unwrap();
         certified.inspect(|(certificate, _)| certificate.verify(&self.chain).unwrap())
     }
@@ -51,52 +51,57 @@ impl Fixture {
 
 #[test]
 fn quorum_of_distinct_stake_gives_one_certificate_for_one_pairing() {
-    let mut fixture = Fixture::new(Real, &[1, 4, 2, 2]);
-    fixture.certifier.add_checkpoint(1, DIGEST);
-    assert!(!fixture.add_valid_votes([1, 2, 2, 1], 1), "6 of 9 is no quorum");
-    let repeated_vote = sign_vote(&fixture.chain, 2, 1, DIGEST);
-    fixture.certifier.add_vote(ValidatorIndex(2), 200, repeated_vote);
+    let mut fixture = Fixture::new(Real, &[Stake(1), Stake(4), Stake(2), Stake(2)]);
+    fixture.certifier.add_checkpoint(CheckpointIndex(1), DIGEST);
+    assert!(!fixture.add_valid_votes([1, 2, 2, 1], CheckpointIndex(1)), "6 of 9 is no quorum");
+    let repeated_vote = sign_vote(&fixture.chain, 2, CheckpointIndex(1), DIGEST);
+    fixture.certifier.add_vote(ValidatorIndex(2), Round(200), repeated_vote);
     let (certificate, round) =
-        fixture.add_vote(0, sign_vote(&fixture.chain, 0, 1, DIGEST)).unwrap();
-    assert_eq!((certificate.signers, round), (Bitmap(vec![0b0111]), 102));
-    assert!(!fixture.add_valid_votes(0..4, 1));
+        fixture.add_vote(0, sign_vote(&fixture.chain, 0, CheckpointIndex(1), DIGEST)).unwrap();
+    assert_eq!((certificate.signers, round), (Bitmap(vec![0b0111]), Round(102)));
+    assert!(!fixture.add_valid_votes(0..4, CheckpointIndex(1)));
     assert_eq!(fixture.certifier.pairing_count(), 1);
 }
 
 #[test]
 fn early_votes_wait_for_the_own_checkpoint_and_give_the_lowest_round() {
-    let mut fixture = Fixture::new(Simulated, &[1; 4]);
-    for index in 7..=9 {
+    let mut fixture = Fixture::new(Simulated, &[Stake(1); 4]);
+    for index in CheckpointIndex::iter(7..=9) {
         assert!(!fixture.add_valid_votes([3, 2, 1, 0], index));
     }
-    fixture.certifier.discard_through(7);
-    (7..=9).for_each(|index| fixture.certifier.add_checkpoint(index, DIGEST));
+    fixture.certifier.discard_through(CheckpointIndex(7));
+    (7..=9).for_each(|index| fixture.certifier.add_checkpoint(CheckpointIndex(index), DIGEST));
     let certified = std::iter::from_fn(|| fixture.certifier.poll_certificate().unwrap());
     assert!(
-        certified.map(|(certificate, round)| (certificate.index, round)).eq([(8, 102), (9, 102)])
+        certified
+            .map(|(certificate, round)| (certificate.index.0, round.0))
+            .eq([(8, 102), (9, 102)])
     );
 }
 
 #[test]
 fn invalid_shares_and_other_digests_are_left_out() {
-    let mut fixture = Fixture::new(Real, &[1; 10]);
-    fixture.certifier.add_checkpoint(1, DIGEST);
-    fixture.add_invalid_vote(0, 1);
-    fixture.add_vote(1, Vote { index: 1, digest: DIGEST, share: BlsSignature([0xff; 48]) });
-    fixture.add_vote(2, sign_vote(&fixture.chain, 2, 1, OTHER_DIGEST));
-    assert!(!fixture.add_valid_votes(3..9, 1));
-    assert!(fixture.add_valid_votes([9], 1));
+    let mut fixture = Fixture::new(Real, &[Stake(1); 10]);
+    fixture.certifier.add_checkpoint(CheckpointIndex(1), DIGEST);
+    fixture.add_invalid_vote(0, CheckpointIndex(1));
+    fixture.add_vote(
+        1,
+        Vote { index: CheckpointIndex(1), digest: DIGEST, share: BlsSignature([0xff; 48]) },
+    );
+    fixture.add_vote(2, sign_vote(&fixture.chain, 2, CheckpointIndex(1), OTHER_DIGEST));
+    assert!(!fixture.add_valid_votes(3..9, CheckpointIndex(1)));
+    assert!(fixture.add_valid_votes([9], CheckpointIndex(1)));
     assert!(fixture.certifier.pairing_count() <= 10, "no share is verified twice");
 }
 
 #[test]
 fn known_offenders_cost_a_constant_number_of_pairings() {
-    let mut fixture = Fixture::new(Simulated, &[1; 31]);
-    for index in 1..=12 {
+    let mut fixture = Fixture::new(Simulated, &[Stake(1); 31]);
+    for index in CheckpointIndex::iter(1..=12) {
         let previous_count = fixture.certifier.pairing_count();
         fixture.certifier.add_checkpoint(index, DIGEST);
         // All ten offend at first. Then they mix valid and invalid shares, which they resend.
-        let invalid_count = 10 - (index as u16 - 1) % 10;
+        let invalid_count = 10 - (index.0 as u16 - 1) % 10;
         fixture.add_valid_votes(invalid_count..10, index);
         let is_certified = (10..31).any(|honest_author| {
             (0..invalid_count).for_each(|author| fixture.add_invalid_vote(author, index));
@@ -109,38 +114,45 @@ fn known_offenders_cost_a_constant_number_of_pairings() {
 
 #[test]
 fn repaired_offenders_complete_a_quorum() {
-    let mut fixture = Fixture::new(Simulated, &[1; 19]);
-    (1..=4).for_each(|index| fixture.certifier.add_checkpoint(index, DIGEST));
-    (0..6).for_each(|author| fixture.add_invalid_vote(author, 1));
-    assert!(fixture.add_valid_votes(6..19, 1));
-    assert!(fixture.add_valid_votes(0..13, 2));
+    let mut fixture = Fixture::new(Simulated, &[Stake(1); 19]);
+    (1..=4).for_each(|index| fixture.certifier.add_checkpoint(CheckpointIndex(index), DIGEST));
+    (0..6).for_each(|author| fixture.add_invalid_vote(author, CheckpointIndex(1)));
+    assert!(fixture.add_valid_votes(6..19, CheckpointIndex(1)));
+    assert!(fixture.add_valid_votes(0..13, CheckpointIndex(2)));
 
     // With one offender left among them, the budget delays certification by one checkpoint.
-    fixture.add_invalid_vote(0, 3);
-    assert!(!fixture.add_valid_votes(1..14, 3));
-    fixture.add_invalid_vote(0, 4);
-    assert!(fixture.add_valid_votes(1..14, 4));
+    fixture.add_invalid_vote(0, CheckpointIndex(3));
+    assert!(!fixture.add_valid_votes(1..14, CheckpointIndex(3)));
+    fixture.add_invalid_vote(0, CheckpointIndex(4));
+    assert!(fixture.add_valid_votes(1..14, CheckpointIndex(4)));
 }
 
 #[test]
 fn flood_of_future_votes_displaces_no_other_author() {
-    let mut fixture = Fixture::new(Simulated, &[1; 4]);
-    fixture.certifier.add_checkpoint(1, DIGEST);
-    fixture.add_valid_votes([1, 2], 1);
-    for index in (0..10_000).chain([CheckpointIndex::MAX]) {
+    let mut fixture = Fixture::new(Simulated, &[Stake(1); 4]);
+    fixture.certifier.add_checkpoint(CheckpointIndex(1), DIGEST);
+    fixture.add_valid_votes([1, 2], CheckpointIndex(1));
+    for index in CheckpointIndex::iter(0..10_000).chain([CheckpointIndex::MAX]) {
         fixture.add_vote(0, Vote { index, digest: OTHER_DIGEST, share: BlsSignature([0; 48]) });
     }
-    assert!(fixture.add_valid_votes([3], 1));
+    assert!(fixture.add_valid_votes([3], CheckpointIndex(1)));
 }
 
 #[test]
 fn only_a_valid_quorum_for_another_digest_is_a_divergence() {
-    let mut fixture = Fixture::new(Real, &[1; 4]);
-    fixture.certifier.add_checkpoint(1, OTHER_DIGEST);
-    fixture.add_valid_votes([0, 1], 1);
-    fixture.add_invalid_vote(2, 1);
-    fixture.certifier.add_vote(ValidatorIndex(3), 1, sign_vote(&fixture.chain, 3, 1, DIGEST));
-    let expected =
-        Divergence { index: 1, own_digest: Some(OTHER_DIGEST), certified_digest: DIGEST };
+    let mut fixture = Fixture::new(Real, &[Stake(1); 4]);
+    fixture.certifier.add_checkpoint(CheckpointIndex(1), OTHER_DIGEST);
+    fixture.add_valid_votes([0, 1], CheckpointIndex(1));
+    fixture.add_invalid_vote(2, CheckpointIndex(1));
+    fixture.certifier.add_vote(
+        ValidatorIndex(3),
+        Round(1),
+        sign_vote(&fixture.chain, 3, CheckpointIndex(1), DIGEST),
+    );
+    let expected = Divergence {
+        index: CheckpointIndex(1),
+        own_digest: Some(OTHER_DIGEST),
+        certified_digest: DIGEST,
+    };
     assert_eq!(fixture.certifier.poll_certificate(), Err(expected));
 }

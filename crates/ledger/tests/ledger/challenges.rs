@@ -15,31 +15,31 @@ fn get_deadline(harness: &Harness, challenge: u64) -> Option<Round> {
 #[test]
 fn response_window_starts_at_the_covering_certificate() {
     let mut harness = Harness::default();
-    harness.commit_bodies(10, &[build_challenge(0, 0, 20)]);
-    let output = harness.commit_bodies(11, &[build_challenge(1, 1, 20)]);
+    harness.commit_bodies(Round(10), &[build_challenge(0, 0, Round(20))]);
+    let output = harness.commit_bodies(Round(11), &[build_challenge(1, 1, Round(20))]);
     assert_eq!(output.new_challenges[0].terms.earliest_deadline_round, 40);
 
-    harness.commit_bodies(60, &[]);
+    harness.commit_bodies(Round(60), &[]);
     assert_eq!(get_deadline(&harness, 0), None);
-    harness.commit_certificate(61, 1);
-    assert_eq!([0, 1].map(|id| get_deadline(&harness, id)), [Some(90), None]);
-    harness.commit_certificate(80, 4);
-    assert_eq!([0, 1].map(|id| get_deadline(&harness, id)), [Some(90), Some(100)]);
-    harness.commit_bodies(150, &[]);
-    assert_eq!(harness.list_missed_challenges(), [(0, 90), (1, 100)]);
+    harness.commit_certificate(Round(61), CheckpointIndex(1));
+    assert_eq!([0, 1].map(|id| get_deadline(&harness, id)), [Some(Round(90)), None]);
+    harness.commit_certificate(Round(80), CheckpointIndex(4));
+    assert_eq!([0, 1].map(|id| get_deadline(&harness, id)), [Some(Round(90)), Some(Round(100))]);
+    harness.commit_bodies(Round(150), &[]);
+    assert_eq!(harness.list_missed_challenges(), [(0, Round(90)), (1, Round(100))]);
 }
 
 #[test]
 fn response_counts_up_to_the_closing_commit() {
     let mut harness = Harness::default();
-    harness.commit_bodies(10, &[0, 1].map(|nonce| build_challenge(0, nonce, 20)));
-    harness.commit_certificate(13, 1);
+    harness.commit_bodies(Round(10), &[0, 1].map(|nonce| build_challenge(0, nonce, Round(20))));
+    harness.commit_certificate(Round(13), CheckpointIndex(1));
     let [last, late] = [0, 1].map(|challenge| [harness.build_response(challenge)]);
-    assert_eq!(harness.check_item(&last[0]), ItemCheck::Admissible { deadline_round: 40 });
-    harness.commit_bodies(40, &last);
-    harness.commit_bodies(41, &late);
+    assert_eq!(harness.check_item(&last[0]), ItemCheck::Admissible { deadline_round: Round(40) });
+    harness.commit_bodies(Round(40), &last);
+    harness.commit_bodies(Round(41), &late);
 
-    assert_eq!(harness.list_missed_challenges(), [(1, 40)]);
+    assert_eq!(harness.list_missed_challenges(), [(1, Round(40))]);
     assert_eq!(harness.check_item(&last[0]), COUNTED);
     harness.assert_rejected(&late[0], Rejection::TooLate);
 }
@@ -47,49 +47,49 @@ fn response_counts_up_to_the_closing_commit() {
 #[test]
 fn closing_commit_counts_after_a_stall_longer_than_the_retention() {
     let mut harness = Harness::default();
-    harness.commit_bodies(10, &[0, 1].map(|nonce| build_challenge(0, nonce, 20)));
-    harness.commit_certificate(13, 1);
-    harness.commit_bodies(1000, &[harness.build_response(0)]);
-    assert_eq!(harness.list_missed_challenges(), [(1, 40)]);
+    harness.commit_bodies(Round(10), &[0, 1].map(|nonce| build_challenge(0, nonce, Round(20))));
+    harness.commit_certificate(Round(13), CheckpointIndex(1));
+    harness.commit_bodies(Round(1000), &[harness.build_response(0)]);
+    assert_eq!(harness.list_missed_challenges(), [(1, Round(40))]);
 }
 
 #[test]
 fn invalid_responses_are_rejected_with_their_cause_and_never_count() {
     let mut harness = Harness::default();
-    harness.commit_bodies(10, &[build_challenge(0, 0, 20)]);
+    harness.commit_bodies(Round(10), &[build_challenge(0, 0, Round(20))]);
     let valid = harness.build_response(0);
     harness.start_replica().assert_rejected(&valid, Rejection::UnknownChallenge);
     let invalid = [forge_evidence(valid.clone()), replace_provider(valid, 1)];
     harness.assert_rejected(&invalid[0], Rejection::InvalidEvidence);
     harness.assert_rejected(&invalid[1], Rejection::WrongProvider);
-    harness.commit_certificate(13, 1);
-    harness.commit_bodies(40, &invalid);
-    assert_eq!(harness.list_missed_challenges(), [(0, 40)]);
+    harness.commit_certificate(Round(13), CheckpointIndex(1));
+    harness.commit_bodies(Round(40), &invalid);
+    assert_eq!(harness.list_missed_challenges(), [(0, Round(40))]);
 }
 
 #[test]
 fn challenge_is_filed_only_within_its_lifetime() {
     let mut harness = Harness::default();
-    harness.commit_bodies(29, &[]);
-    let bodies =
-        [29, 30, 80, 81, Round::MAX].map(|expiry_round| build_challenge(0, 0, expiry_round));
+    harness.commit_bodies(Round(29), &[]);
+    let bodies = [Round(29), Round(30), Round(80), Round(81), Round::MAX]
+        .map(|expiry_round| build_challenge(0, 0, expiry_round));
     harness.assert_rejected(&bodies[0], Rejection::TooLate);
-    assert_eq!(harness.check_item(&bodies[1]), ItemCheck::Admissible { deadline_round: 30 });
+    assert_eq!(harness.check_item(&bodies[1]), ItemCheck::Admissible { deadline_round: Round(30) });
     harness.assert_rejected(&bodies[3], Rejection::ExpiryTooFar);
-    harness.assert_rejected(&build_challenge(3, 0, 40), Rejection::UnknownSlot);
-    assert_eq!(harness.commit_bodies(30, &bodies).new_challenges.len(), 2);
+    harness.assert_rejected(&build_challenge(3, 0, Round(40)), Rejection::UnknownSlot);
+    assert_eq!(harness.commit_bodies(Round(30), &bodies).new_challenges.len(), 2);
     assert_eq!(harness.check_item(&bodies[1]), FIRST_FILED);
 }
 
 #[test]
 fn replayed_challenge_is_never_filed_again_even_after_it_is_forgotten() {
     let mut harness = Harness::default();
-    let duplicates = [build_challenge(0, 0, 60), build_challenge(0, 0, 60)];
-    harness.commit_bodies(10, &duplicates);
-    harness.commit_certificate(13, 1);
+    let duplicates = [build_challenge(0, 0, Round(60)), build_challenge(0, 0, Round(60))];
+    harness.commit_bodies(Round(10), &duplicates);
+    harness.commit_certificate(Round(13), CheckpointIndex(1));
     for round in 14..=61 + ProtocolConfig::default().challenge_retention_rounds {
         assert_eq!(harness.check_item(&duplicates[0]), FIRST_FILED, "round {round}");
-        harness.commit_bodies(round, &duplicates);
+        harness.commit_bodies(Round(round), &duplicates);
     }
     harness.assert_rejected(&duplicates[0], Rejection::TooLate);
     assert_eq!(harness.read_ledger().get_challenge(ChallengeId(0)), None);
@@ -101,9 +101,9 @@ fn quota_is_per_period() {
     let mut registry = build_registry();
     registry.customers[0].challenge_quota = 2;
     let mut harness = Harness::new(build_parameters(), registry);
-    let bodies = [0, 0, 1, 2].map(|nonce| build_challenge(0, nonce, 120));
-    assert_eq!(harness.commit_bodies(90, &bodies).new_challenges.len(), 2);
+    let bodies = [0, 0, 1, 2].map(|nonce| build_challenge(0, nonce, Round(120)));
+    assert_eq!(harness.commit_bodies(Round(90), &bodies).new_challenges.len(), 2);
     harness.assert_rejected(&bodies[3], Rejection::QuotaExceeded);
-    assert_eq!(harness.commit_bodies(100, &bodies).new_challenges.len(), 0);
-    assert_eq!(harness.commit_bodies(101, &bodies).new_challenges.len(), 1);
+    assert_eq!(harness.commit_bodies(Round(100), &bodies).new_challenges.len(), 0);
+    assert_eq!(harness.commit_bodies(Round(101), &bodies).new_challenges.len(), 1);
 }

@@ -20,7 +20,7 @@ pub fn build_parameters() -> Parameters {
         checkpoint_interval_rounds: 10,
         snapshot_interval_checkpoints: 1000,
         challenge_lifetime_rounds: 50,
-        slash_amount: 100,
+        slash_amount: Amount(100),
         eviction_miss_count: 0,
         ..Parameters::default()
     }
@@ -49,7 +49,7 @@ pub fn build_provider_registration(provider: u32) -> MarketOperation {
     let public_key = SEED.derive_provider_seed(provider).to_signing_key().public_key();
     MarketOperation::RegisterProvider {
         provider,
-        record: ProviderRecord { public_key, collateral: 250 },
+        record: ProviderRecord { public_key, collateral: Amount(250) },
     }
 }
 
@@ -98,7 +98,11 @@ impl Default for Harness {
 impl Harness {
     /// Validator 0 of the four is a quorum by itself.
     pub fn new(parameters: Parameters, registry: Registry) -> Self {
-        let chain = Chain::new(SEED.build_genesis(parameters, &[7, 1, 1, 1], &registry));
+        let chain = Chain::new(SEED.build_genesis(
+            parameters,
+            &[Stake(7), Stake(1), Stake(1), Stake(1)],
+            &registry,
+        ));
         Self::from_genesis(chain.unwrap().into(), registry.into())
     }
 
@@ -197,7 +201,7 @@ impl Harness {
     }
 
     pub fn certify_checkpoint(&self, index: CheckpointIndex) -> Certificate {
-        self.certify_digest(index, self.records[index as usize - 1].checkpoint.compute_digest())
+        self.certify_digest(index, self.records[index.0 as usize - 1].checkpoint.compute_digest())
     }
 
     /// Signs each of `bodies` with the key of the signer that it names.
@@ -234,7 +238,7 @@ impl Harness {
             index: self.get_status().commit_index + 1,
             digest: derive_commit_digest(leader_round),
             leader_round,
-            time_ms: leader_round * 100,
+            time_ms: leader_round.0 * 100,
             blocks: authors.zip(payloads.iter().map(Vec::as_slice)).collect(),
         };
         let output = self

@@ -34,9 +34,9 @@ fn nobody_pays_for_a_period_in_which_they_did_not_hold_the_slot() {
         build_move(0, 2),
         ReleaseSlot { slot: SlotId(1) },
         build_assignment(3, 2),
-        AddCollateral { provider: ProviderId(2), amount: 50 },
+        AddCollateral { provider: ProviderId(2), amount: Amount(50) },
     ];
-    harness.commit_bodies(1, &harness.build_operations(&operations));
+    harness.commit_bodies(Round(1), &harness.build_operations(&operations));
     assert_eq!(list_owners(&harness), [Some(0), Some(1), Some(0), None]);
     assert_eq!(
         harness.read_ledger().get_slot(SlotId(3)).unwrap().next_provider,
@@ -51,7 +51,7 @@ fn nobody_pays_for_a_period_in_which_they_did_not_hold_the_slot() {
     harness.settle_period(&[harness.build_proofs(&[2])]);
     assert_eq!(list_owners(&harness), [Some(2), None, Some(0), Some(2)]);
     assert_eq!(harness.get_collateral(2), 300);
-    harness.assert_rejected(&build_challenge(1, 0, 120), Rejection::UnknownSlot);
+    harness.assert_rejected(&build_challenge(1, 0, Round(120)), Rejection::UnknownSlot);
     harness.settle_period(&[harness.build_proofs(&[2])]);
     assert_eq!(harness.list_slashes(), [(0, 0, 0), (1, 0, 1), (0, 1, 2), (3, 1, 2)]);
 }
@@ -59,9 +59,9 @@ fn nobody_pays_for_a_period_in_which_they_did_not_hold_the_slot() {
 #[test]
 fn obligations_stay_with_the_previous_owner_of_a_moved_slot() {
     let mut harness = Harness::default();
-    harness.commit_bodies(1, &harness.build_operations(&[build_move(0, 1)]));
+    harness.commit_bodies(Round(1), &harness.build_operations(&[build_move(0, 1)]));
     let proof = harness.build_proofs(&[0]);
-    harness.settle_period(&[proof.clone(), build_challenge(0, 0, 100)]);
+    harness.settle_period(&[proof.clone(), build_challenge(0, 0, Round(100))]);
     assert_eq!(harness.check_item(&proof), COUNTED);
     assert!(harness.check_item(&replace_provider(harness.build_response(0), 0)).is_admissible());
     harness
@@ -72,35 +72,38 @@ fn obligations_stay_with_the_previous_owner_of_a_moved_slot() {
 fn new_customer_has_its_quota_from_the_next_period() {
     let mut harness = Harness::default();
     let (customer, slot) = (CustomerId(1), SlotId(0));
-    let challenge = [SubmissionBody::Challenge { customer, slot, nonce: 0, expiry_round: 130 }];
+    let challenge =
+        [SubmissionBody::Challenge { customer, slot, nonce: 0, expiry_round: Round(130) }];
     harness.assert_rejected(&challenge[0], Rejection::UnknownSigner);
-    harness.commit_bodies(90, &harness.build_operations(&[build_customer_registration(1)]));
+    harness.commit_bodies(Round(90), &harness.build_operations(&[build_customer_registration(1)]));
     harness.assert_rejected(&challenge[0], Rejection::QuotaExceeded);
-    harness.commit_bodies(100, &[]);
-    assert_eq!(harness.commit_bodies(101, &challenge).new_challenges.len(), 1);
+    harness.commit_bodies(Round(100), &[]);
+    assert_eq!(harness.commit_bodies(Round(101), &challenge).new_challenges.len(), 1);
 }
 
 #[test]
 fn operation_applies_once_and_only_in_sequence() {
     let mut harness = Harness::default();
-    let deposits = [1, 10].map(|amount| AddCollateral { provider: ProviderId(1), amount });
+    let deposits =
+        [1, 10].map(|amount| AddCollateral { provider: ProviderId(1), amount: Amount(amount) });
     let (bodies, rival) =
         (harness.build_operations(&deposits), harness.build_operations(&deposits[1..]));
     harness.assert_rejected(&bodies[1], Rejection::FutureSequence);
-    harness.commit_bodies(1, &[&bodies[1..], &bodies[..1], &bodies[..1], &rival].concat());
+    harness.commit_bodies(Round(1), &[&bodies[1..], &bodies[..1], &bodies[..1], &rival].concat());
     assert_eq!(harness.check_item(&bodies[0]), ItemCheck::Decided(ItemResult::Applied));
     harness.assert_rejected(&rival[0], Rejection::SequenceUsed);
-    harness.commit_bodies(100, &bodies[..1]);
-    assert_eq!(harness.get_collateral(1), testnet::INITIAL_COLLATERAL + 1);
+    harness.commit_bodies(Round(100), &bodies[..1]);
+    assert_eq!(harness.get_collateral(1), testnet::INITIAL_COLLATERAL + Amount(1));
 }
 
 #[test]
 fn invalid_operations_are_rejected_with_their_cause_and_consume_no_sequence() {
     let mut harness = Harness::default();
     let large_deposit = AddCollateral { provider: ProviderId(0), amount: Amount::MAX / 2 };
-    harness.commit_bodies(1, &harness.build_operations(std::slice::from_ref(&large_deposit)));
+    harness
+        .commit_bodies(Round(1), &harness.build_operations(std::slice::from_ref(&large_deposit)));
     let (public_key, provider, customer) = (PublicKey([0; 32]), ProviderId(2), CustomerId(1));
-    let provider_record = ProviderRecord { public_key, collateral: 1 };
+    let provider_record = ProviderRecord { public_key, collateral: Amount(1) };
     let customer_record = CustomerRecord { public_key, challenge_quota: 1 };
     let cases = [
         (build_provider_registration(1), Rejection::UnexpectedIdentifier),
@@ -108,7 +111,7 @@ fn invalid_operations_are_rejected_with_their_cause_and_consume_no_sequence() {
         (build_assignment(2, 0), Rejection::UnexpectedIdentifier),
         (RegisterProvider { provider, record: provider_record }, Rejection::InvalidPublicKey),
         (RegisterCustomer { customer, record: customer_record }, Rejection::InvalidPublicKey),
-        (AddCollateral { provider, amount: 1 }, Rejection::UnknownProvider),
+        (AddCollateral { provider, amount: Amount(1) }, Rejection::UnknownProvider),
         (build_assignment(3, 2), Rejection::UnknownProvider),
         (build_move(0, 2), Rejection::UnknownProvider),
         (build_move(3, 0), Rejection::UnknownSlot),
@@ -118,7 +121,7 @@ fn invalid_operations_are_rejected_with_their_cause_and_consume_no_sequence() {
     for ((operation, reason), round) in cases.into_iter().zip(2..) {
         let bodies = harness.build_operations(&[operation]);
         harness.assert_rejected(&bodies[0], reason);
-        harness.commit_bodies(round, &bodies);
+        harness.commit_bodies(Round(round), &bodies);
     }
     assert_eq!(harness.get_status().market_sequence, 1);
 }
@@ -137,9 +140,9 @@ fn only_consecutive_misses_of_one_owner_evict_a_slot() {
 #[test]
 fn void_period_keeps_the_miss_count_and_a_move_overrides_eviction() {
     let mut harness = start_evicting_harness();
-    harness.commit_bodies(200, &[]);
+    harness.commit_bodies(Round(200), &[]);
     assert_eq!(list_owners(&harness), [Some(0), Some(1), Some(0)]);
-    harness.commit_certificate(201, 20);
+    harness.commit_certificate(Round(201), CheckpointIndex(20));
     harness.settle_period(&harness.build_operations(&[build_move(0, 1)]));
     assert_eq!(list_owners(&harness), [Some(1), None, None]);
 }
@@ -148,9 +151,9 @@ fn void_period_keeps_the_miss_count_and_a_move_overrides_eviction() {
 fn move_to_the_same_owner_postpones_eviction_until_the_next_miss() {
     let mut harness = start_evicting_harness();
     harness.settle_period(&[]);
-    harness.commit_bodies(300, &harness.build_operations(&[build_move(0, 0)]));
+    harness.commit_bodies(Round(300), &harness.build_operations(&[build_move(0, 0)]));
     assert_eq!(list_owners(&harness), [Some(0), None, None]);
-    harness.commit_certificate(301, 30);
+    harness.commit_certificate(Round(301), CheckpointIndex(30));
     harness.settle_period(&[]);
     assert_eq!(list_owners(&harness), [None; 3]);
 }

@@ -75,8 +75,8 @@ impl Model {
                 .collect(),
             ..Self::default()
         };
-        model.open_period(chain.id(), 0);
-        model.apply_certificate(0);
+        model.open_period(chain.id(), CheckpointIndex(0));
+        model.apply_certificate(CheckpointIndex(0));
         model
     }
 
@@ -89,7 +89,7 @@ impl Model {
         let previous_round = std::mem::replace(&mut self.round, round);
         bodies.iter().for_each(|body| _ = self.apply_body(body));
         self.apply_certificate(certified_index);
-        for crossed_round in previous_round + 1..=round {
+        for crossed_round in Round::iter(previous_round + 1..=round) {
             if self.is_checkpoint_round(crossed_round) {
                 self.emit_checkpoint(crossed_round);
             }
@@ -103,7 +103,7 @@ impl Model {
 
     fn find_response_deadline(&self) -> Option<Round> {
         let window_end = self.round + self.parameters.response_window_rounds;
-        (window_end..).find(|&round| self.is_checkpoint_round(round))
+        Round::iter(window_end..).find(|&round| self.is_checkpoint_round(round))
     }
 
     fn apply_body(&mut self, body: &SubmissionBody) -> Option<()> {
@@ -148,7 +148,7 @@ impl Model {
                     body: body.clone(),
                     terms: OpenChallenge { challenge, slot, seed, earliest_deadline_round },
                     miss: MissedChallenge { challenge, slot, period: open_period, provider },
-                    covering_index: self.records.len() as u64 + 1,
+                    covering_index: CheckpointIndex(self.records.len() as u64 + 1),
                     deadline_round: None,
                     is_open: true,
                 });
@@ -234,9 +234,9 @@ impl Model {
                 slot,
                 period,
                 provider,
-                amount: 0,
+                amount: Amount(0),
                 challenge,
-                checkpoint,
+                checkpoint: CheckpointIndex(checkpoint),
             });
         };
         if let Some(ClosedPeriod { period, is_void: false, .. }) = closed_period {
@@ -257,7 +257,7 @@ impl Model {
             }
         }
         if closed_period.is_some() {
-            self.open_period(derive_commit_digest(self.round), checkpoint);
+            self.open_period(derive_commit_digest(self.round), CheckpointIndex(checkpoint));
         }
         let reported_count: usize = self.records.iter().map(|record| record.slashes.len()).sum();
         let leaves = self.list_statuses().iter().map(merkle::hash_leaf).collect();

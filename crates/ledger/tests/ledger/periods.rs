@@ -17,17 +17,20 @@ fn closing_commit_counts_and_the_next_does_not() {
     for closing_round in [100, 101, 150] {
         let mut harness = Harness::default();
         let [early, last, late] = [0, 1, 2].map(|slot| [harness.build_proofs(&[slot])]);
-        harness.commit_bodies(99, &early);
-        assert_eq!(harness.check_item(&last[0]), ItemCheck::Admissible { deadline_round: 100 });
-        harness.commit_bodies(closing_round, &last);
-        harness.commit_bodies(closing_round + 1, &late);
+        harness.commit_bodies(Round(99), &early);
+        assert_eq!(
+            harness.check_item(&last[0]),
+            ItemCheck::Admissible { deadline_round: Round(100) }
+        );
+        harness.commit_bodies(Round(closing_round), &last);
+        harness.commit_bodies(Round(closing_round + 1), &late);
 
         assert_eq!(harness.list_missing_slots(0), [2]);
         assert_eq!(harness.check_item(&last[0]), COUNTED);
         harness.assert_rejected(&late[0], Rejection::TooLate);
         let status = harness.get_status();
-        assert_eq!((status.period, status.deadline_round, status.proved_count), (1, 200, 0));
-        assert_eq!(status.period_seed, derive_commit_digest(closing_round));
+        assert_eq!((status.period, status.deadline_round, status.proved_count), (1, Round(200), 0));
+        assert_eq!(status.period_seed, derive_commit_digest(Round(closing_round)));
     }
 }
 
@@ -58,7 +61,7 @@ fn invalid_proofs_are_rejected_with_their_cause_and_never_count() {
 fn forged_token_does_not_void_its_batch_and_duplicates_count_once() {
     let mut harness = Harness::default();
     let batch = forge_evidence(harness.build_proofs(&[0, 2, 2]));
-    harness.commit_bodies(1, &[batch.clone(), batch]);
+    harness.commit_bodies(Round(1), &[batch.clone(), batch]);
     assert_eq!(harness.get_status().proved_count, 1);
     harness
         .assert_rejected(&forge_evidence(harness.build_proofs(&[2])), Rejection::InvalidEvidence);
@@ -70,11 +73,11 @@ fn forged_token_does_not_void_its_batch_and_duplicates_count_once() {
 fn period_is_void_if_announced_with_less_than_a_quarter_left() {
     for (announcement_round, expected_void) in [(175, false), (176, true), (200, true)] {
         let mut harness = Harness::default();
-        harness.commit_bodies(100, &[]);
+        harness.commit_bodies(Round(100), &[]);
         // Checkpoint 9 precedes the opening of period 1, so it announces nothing.
-        harness.commit_certificate(101, 9);
-        harness.commit_certificate(announcement_round, 10);
-        harness.commit_bodies(201, &[]);
+        harness.commit_certificate(Round(101), CheckpointIndex(9));
+        harness.commit_certificate(Round(announcement_round), CheckpointIndex(10));
+        harness.commit_bodies(Round(201), &[]);
         assert_eq!(is_void(&harness, 1), expected_void);
         assert_eq!(harness.list_missing_slots(1).is_empty(), expected_void);
     }
@@ -84,18 +87,24 @@ fn period_is_void_if_announced_with_less_than_a_quarter_left() {
 fn one_commit_emits_every_crossed_checkpoint_and_voids_the_unannounced_periods() {
     let parameters = Parameters { checkpoint_interval_rounds: 60, ..build_parameters() };
     let mut harness = Harness::new(parameters, build_registry());
-    harness.commit_bodies(310, &[harness.build_proofs(&[1])]);
+    harness.commit_bodies(Round(310), &[harness.build_proofs(&[1])]);
 
     let rounds: Vec<_> = harness.records.iter().map(|record| record.checkpoint.round).collect();
     assert_eq!(rounds, [60, 100, 120, 180, 200, 240, 300]);
     let mut previous_digest = harness.chain.id();
     for (CheckpointRecord { checkpoint, .. }, index) in harness.records.iter().zip(1..) {
-        assert_eq!((checkpoint.index, checkpoint.previous_digest), (index, previous_digest));
-        assert_eq!((checkpoint.commit_index, checkpoint.commit_round), (1, 310));
+        assert_eq!(
+            (checkpoint.index, checkpoint.previous_digest),
+            (CheckpointIndex(index), previous_digest)
+        );
+        assert_eq!(
+            (checkpoint.commit_index, checkpoint.commit_round),
+            (CommitIndex(1), Round(310))
+        );
         previous_digest = checkpoint.compute_digest();
     }
     assert_eq!([0, 1, 2].map(|period| is_void(&harness, period)), [false, true, true]);
-    harness.commit_certificate(360, 7);
+    harness.commit_certificate(Round(360), CheckpointIndex(7));
     assert_eq!(harness.list_slashes(), [(0, 0, 0), (2, 0, 0)]);
 }
 
@@ -122,7 +131,7 @@ fn merkle_scheme_counts_only_openings_of_the_committed_file() {
         };
         SlotProof { slot, evidence }
     });
-    let output = harness.commit_bodies(1, &[build_challenge(0, 0, 5)]);
+    let output = harness.commit_bodies(Round(1), &[build_challenge(0, 0, Round(5))]);
     let OpenChallenge { challenge, seed, .. } = output.new_challenges[0].terms;
     let obligation = Obligation::Response { challenge };
     let evidence = open_file(Statement { obligation, seed, content }, &file);

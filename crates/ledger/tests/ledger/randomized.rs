@@ -41,7 +41,7 @@ impl History {
         };
         let mut registry =
             SEED.build_registry(3, 2, (0..20).map(|_| ProviderId(rng.random_range(0..3))));
-        registry.providers[0].collateral = 1050;
+        registry.providers[0].collateral = Amount(1050);
         registry.customers[1].challenge_quota = 1;
         Self { rng, harness: Harness::new(parameters, registry), earlier_bodies: Vec::new() }
     }
@@ -53,7 +53,10 @@ impl History {
         match self.rng.random_range(0..10) {
             0 => build_provider_registration(provider.0),
             1 => build_customer_registration(self.rng.random_range(0..=status.customer_count)),
-            2 => MarketOperation::AddCollateral { provider, amount: self.rng.random_range(0..300) },
+            2 => MarketOperation::AddCollateral {
+                provider,
+                amount: Amount(self.rng.random_range(0..300)),
+            },
             3 => MarketOperation::AssignSlot { slot: new_slot, record },
             4 => MarketOperation::ReleaseSlot { slot },
             _ => MarketOperation::MoveSlot { slot, provider },
@@ -113,8 +116,8 @@ impl History {
             _ => 0,
         };
         let bodies = [self.generate_bodies(), last_bodies].concat();
-        let certificate =
-            (certified_index > 0).then(|| self.harness.certify_checkpoint(certified_index));
+        let certificate = (certified_index > 0)
+            .then(|| self.harness.certify_checkpoint(CheckpointIndex(certified_index)));
         let mut payloads = vec![self.harness.build_payload(certificate, &bodies)];
         if self.rng.random_ratio(1, 10) {
             let ignored_bodies = self.generate_bodies();
@@ -123,7 +126,13 @@ impl History {
             payloads.push(payload);
         }
         let output = self.harness.commit_payloads(round, &payloads);
-        RandomCommit { round, payloads, bodies, certified_index, output }
+        RandomCommit {
+            round,
+            payloads,
+            bodies,
+            certified_index: CheckpointIndex(certified_index),
+            output,
+        }
     }
 
     fn commit_next_round(&mut self) -> RandomCommit {

@@ -8,31 +8,38 @@ use crate::harness::*;
 #[test]
 fn slash_waits_for_the_covering_certificate_and_is_not_replayed() {
     let mut harness = Harness::default();
-    harness.commit_bodies(100, &[harness.build_proofs(&[0, 2])]);
-    harness.commit_certificate(120, 9);
+    harness.commit_bodies(Round(100), &[harness.build_proofs(&[0, 2])]);
+    harness.commit_certificate(Round(120), CheckpointIndex(9));
     assert_eq!(harness.get_collateral(1), INITIAL_COLLATERAL);
 
-    assert_eq!(harness.commit_certificate(121, 11).ordered_certificates.len(), 1);
+    assert_eq!(
+        harness.commit_certificate(Round(121), CheckpointIndex(11)).ordered_certificates.len(),
+        1
+    );
     assert_eq!(harness.get_status().settled_checkpoint_index, 11);
     for (round, index) in [(130, 11), (140, 10)] {
-        assert_eq!(harness.commit_certificate(round, index).ordered_certificates, []);
+        assert_eq!(
+            harness.commit_certificate(Round(round), CheckpointIndex(index)).ordered_certificates,
+            []
+        );
     }
-    harness.commit_certificate(150, 14);
+    harness.commit_certificate(Round(150), CheckpointIndex(14));
 
-    assert_eq!(harness.get_collateral(1), INITIAL_COLLATERAL - 100);
+    assert_eq!(harness.get_collateral(1), INITIAL_COLLATERAL - Amount(100));
     assert_eq!(harness.list_slashes(), [(1, 0, 1)]);
     let slash = harness.records[12].slashes[0];
     assert_eq!(
         (slash.sequence, slash.amount, slash.challenge, slash.checkpoint),
-        (0, 100, None, 10)
+        (0, Amount(100), None, CheckpointIndex(10))
     );
 }
 
 #[test]
 fn proof_does_not_excuse_a_missed_challenge() {
     let mut harness = Harness::default();
-    harness.commit_bodies(10, &[harness.build_proofs(&[1]), build_challenge(1, 0, 20)]);
-    harness.commit_certificate(13, 1);
+    harness
+        .commit_bodies(Round(10), &[harness.build_proofs(&[1]), build_challenge(1, 0, Round(20))]);
+    harness.commit_certificate(Round(13), CheckpointIndex(1));
     harness.settle_period(&[harness.build_proofs(&[0, 2])]);
     assert_eq!(harness.list_slashes(), [(1, 0, 1)]);
     assert_eq!(harness.records[10].slashes[0].challenge, Some(ChallengeId(0)));
@@ -43,8 +50,8 @@ fn slot_is_slashed_once_even_if_its_challenges_close_periods_later() {
     for response_window_rounds in [20, 250, 285] {
         let parameters = Parameters { response_window_rounds, ..build_parameters() };
         let mut harness = Harness::new(parameters, build_registry());
-        harness.commit_bodies(10, &[0, 1].map(|nonce| build_challenge(1, nonce, 20)));
-        harness.commit_certificate(13, 1);
+        harness.commit_bodies(Round(10), &[0, 1].map(|nonce| build_challenge(1, nonce, Round(20))));
+        harness.commit_certificate(Round(13), CheckpointIndex(1));
         harness.settle_period(&[harness.build_proofs(&[0, 2])]);
         for _ in 1..5 {
             harness.settle_period(&[harness.build_proofs(&[0, 2]), harness.build_proofs(&[1])]);
@@ -58,7 +65,7 @@ fn slot_is_slashed_once_even_if_its_challenges_close_periods_later() {
 #[test]
 fn slash_takes_at_most_the_collateral_and_never_blocks_the_next_proof() {
     let mut registry = build_registry();
-    registry.providers[1].collateral = 130;
+    registry.providers[1].collateral = Amount(130);
     let mut harness = Harness::new(build_parameters(), registry);
     for _ in 0..3 {
         harness.settle_period(&[harness.build_proofs(&[0, 2])]);

@@ -158,9 +158,13 @@ impl Prover {
             let (prover, visited) = (self.clone(), visited.clone());
             // Hashing yields to the proofs of files that are known.
             let is_hashing = matches!(step, ScanStep::IdentifyFile(..));
-            (path.clone(), if is_hashing { Round::MAX } else { 0 }, move |timer: &IoTimer| {
-                prover.run_step(path, step, &visited, timer);
-            })
+            (
+                path.clone(),
+                if is_hashing { Round::MAX } else { Round(0) },
+                move |timer: &IoTimer| {
+                    prover.run_step(path, step, &visited, timer);
+                },
+            )
         });
         self.scheduler.push_tasks(class, tasks.collect());
     }

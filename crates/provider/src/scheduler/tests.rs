@@ -32,7 +32,7 @@ fn push_tasks(
     names: std::ops::Range<u32>,
     task: ReadTask,
 ) {
-    let entries = names.map(|name| (Path::new(&name.to_string()).into(), 0, task.clone()));
+    let entries = names.map(|name| (Path::new(&name.to_string()).into(), Round(0), task.clone()));
     scheduler.push_tasks(class, entries.collect());
 }
 

@@ -45,7 +45,7 @@ impl History {
         let view = self.begin_read()?;
         let Some(snapshot) = &view.snapshot_checkpoint else { return Ok(Vec::new()) };
         let headers = HEADERS.open(&view.transaction)?;
-        let (mut gaps, mut first_index) = (Vec::new(), 1);
+        let (mut gaps, mut first_index) = (Vec::new(), CheckpointIndex(1));
         for run in RUNS.open(&view.transaction)?.iter_rows(..=snapshot.index)? {
             let (run_start, run_end) = run?;
             if first_index < run_start {

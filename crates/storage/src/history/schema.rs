@@ -1,7 +1,8 @@
 //! The tables of the history database.
 
+use std::fmt::Debug;
 use std::marker::PhantomData;
-use std::ops::Range;
+use std::ops::{Range, RangeBounds};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_types::api::CertificateTiming;
@@ -9,7 +10,7 @@ use proofledger_types::{
     Certificate, Checkpoint, CheckpointIndex, Digest, Period, Slash, SlotId, VerdictChunk, decode,
     encode,
 };
-use redb::{KeyRange, ReadTransaction, ReadableTable, TableDefinition, WriteTransaction};
+use redb::{ReadTransaction, ReadableTable, TableDefinition, WriteTransaction};
 
 use super::Result;
 use crate::HistoryError;
@@ -88,9 +89,55 @@ pub struct VerdictGroup {
     pub path: Vec<Digest>,
 }
 
-pub trait Key: redb::Key + for<'a> redb::Value<SelfType<'a> = Self> + Copy + 'static {}
+/// A table key. redb records the name of the `Stored` type in the file, so it must not change.
+pub trait Key: Copy + Debug {
+    type Stored: redb::Key + for<'a> redb::Value<SelfType<'a> = Self::Stored> + 'static;
 
-impl<K: redb::Key + for<'a> redb::Value<SelfType<'a> = K> + Copy + 'static> Key for K {}
+    fn to_stored(self) -> Self::Stored;
+    fn from_stored(stored: Self::Stored) -> Self;
+}
+
+macro_rules! integer_keys {
+    ($($key:ty => $stored:ty),*) => {$(
+        impl Key for $key {
+            type Stored = $stored;
+
+            fn to_stored(self) -> $stored {
+                self.into()
+            }
+
+            fn from_stored(stored: $stored) -> Self {
+                stored.into()
+            }
+        }
+    )*};
+}
+
+integer_keys!(u32 => u32, u64 => u64, CheckpointIndex => u64);
+
+impl<A: Key, B: Key> Key for (A, B) {
+    type Stored = (A::Stored, B::Stored);
+
+    fn to_stored(self) -> Self::Stored {
+        (self.0.to_stored(), self.1.to_stored())
+    }
+
+    fn from_stored((first, second): Self::Stored) -> Self {
+        (A::from_stored(first), B::from_stored(second))
+    }
+}
+
+impl<A: Key, B: Key, C: Key> Key for (A, B, C) {
+    type Stored = (A::Stored, B::Stored, C::Stored);
+
+    fn to_stored(self) -> Self::Stored {
+        (self.0.to_stored(), self.1.to_stored(), self.2.to_stored())
+    }
+
+    fn from_stored((first, second, third): Self::Stored) -> Self {
+        (A::from_stored(first), B::from_stored(second), C::from_stored(third))
+    }
+}
 
 /// The name and types of a table. Each value ends with a checksum of its row.
 pub struct Schema<K, V>(&'static str, PhantomData<(K, V)>);
@@ -100,8 +147,8 @@ pub struct Table<T, K, V> {
     schema: Schema<K, V>,
 }
 
-type ReadOnlyTable<K, V> = Table<redb::ReadOnlyTable<K, &'static [u8]>, K, V>;
-type WritableTable<'a, K, V> = Table<redb::Table<'a, K, &'static [u8]>, K, V>;
+type ReadOnlyTable<K, V> = Table<redb::ReadOnlyTable<<K as Key>::Stored, &'static [u8]>, K, V>;
+type WritableTable<'a, K, V> = Table<redb::Table<'a, <K as Key>::Stored, &'static [u8]>, K, V>;
 
 impl<K: Key, V> Schema<K, V> {
     const fn new(name: &'static str) -> Self {
@@ -130,14 +177,17 @@ impl<K: Key, V> Schema<K, V> {
 
 fn compute_checksum<K: Key>(key: K, value: &[u8]) -> [u8; 4] {
     let mut hasher = crc32fast::Hasher::new();
-    hasher.update(K::as_bytes(&key).as_ref());
+    hasher.update(<K::Stored as redb::Value>::as_bytes(&key.to_stored()).as_ref());
     hasher.update(value);
     hasher.finalize().to_le_bytes()
 }
 
-impl<T: ReadableTable<K, &'static [u8]>, K: Key, V: BorshDeserialize> Table<T, K, V> {
+impl<T: ReadableTable<K::Stored, &'static [u8]>, K: Key, V: BorshDeserialize> Table<T, K, V> {
     pub fn find_value(&self, key: K) -> Result<Option<V>> {
-        self.rows.get(key)?.map(|bytes| self.decode_value(key, bytes.value())).transpose()
+        self.rows
+            .get(key.to_stored())?
+            .map(|bytes| self.decode_value(key, bytes.value()))
+            .transpose()
     }
 
     /// Returns the value of a row that another table implies.
@@ -152,11 +202,14 @@ impl<T: ReadableTable<K, &'static [u8]>, K: Key, V: BorshDeserialize> Table<T, K
 
     pub fn iter_rows(
         &self,
-        keys: impl KeyRange<K>,
+        keys: impl RangeBounds<K>,
     ) -> Result<impl DoubleEndedIterator<Item = Result<(K, V)>>> {
-        Ok(self.rows.range(keys)?.map(|row| {
+        let [start, end] =
+            [keys.start_bound(), keys.end_bound()].map(|bound| bound.map(|key| key.to_stored()));
+        Ok(self.rows.range((start, end))?.map(|row| {
             let (key, bytes) = row?;
-            Ok((key.value(), self.decode_value(key.value(), bytes.value())?))
+            let key = K::from_stored(key.value());
+            Ok((key, self.decode_value(key, bytes.value())?))
         }))
     }
 
@@ -173,7 +226,7 @@ impl<K: Key, V: BorshSerialize + BorshDeserialize> WritableTable<'_, K, V> {
     pub fn insert_row(&mut self, key: K, value: &V) -> Result<()> {
         let mut bytes = encode(value);
         bytes.extend(compute_checksum(key, &bytes));
-        self.rows.insert(key, bytes.as_slice())?;
+        self.rows.insert(key.to_stored(), bytes.as_slice())?;
         Ok(())
     }
 
@@ -183,7 +236,7 @@ impl<K: Key, V: BorshSerialize + BorshDeserialize> WritableTable<'_, K, V> {
     }
 
     pub fn remove_row(&mut self, key: K) -> Result<()> {
-        self.rows.remove(key)?;
+        self.rows.remove(key.to_stored())?;
         Ok(())
     }
 }

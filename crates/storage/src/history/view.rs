@@ -26,7 +26,7 @@ pub enum Sequence {
 impl Sequence {
     fn get_range(self, Header { checkpoint, slashes }: Header) -> Range<u64> {
         match self {
-            Self::Checkpoints => checkpoint.index..checkpoint.index + 1,
+            Self::Checkpoints => checkpoint.index.0..checkpoint.index.0 + 1,
             Self::Periods => {
                 let start =
                     checkpoint.closed_period.map_or(checkpoint.period, |closed| closed.period);
@@ -105,7 +105,7 @@ impl View {
     /// Returns the non-empty gaps in ascending order, and the end of the last certified run.
     fn find_gaps(&self, sequence: Sequence) -> Result<(Vec<Gap>, u64)> {
         let headers = HEADERS.open(&self.transaction)?;
-        let (mut gaps, mut end, mut next_index) = (Vec::new(), 0, 1);
+        let (mut gaps, mut end, mut next_index) = (Vec::new(), 0, CheckpointIndex(1));
         for &(first, last) in &self.certified_runs {
             if first > next_index {
                 let gap_end = sequence.get_range(headers.get_value(first)?).start;
@@ -144,7 +144,9 @@ impl View {
             CERTIFICATES.open(&self.transaction)?.get_next_row(index)?;
         let headers = HEADERS.open(&self.transaction)?;
         let get_checkpoint = |index| Ok(headers.get_value(index)?.checkpoint);
-        let successors = (index + 1..=signed_index).map(get_checkpoint).collect::<Result<_>>()?;
+        let successors = CheckpointIndex::iter(index + 1..=signed_index)
+            .map(get_checkpoint)
+            .collect::<Result<_>>()?;
         Ok(CertifiedCheckpoint { checkpoint: get_checkpoint(index)?, successors, certificate })
     }
 

@@ -18,7 +18,7 @@ use crate::record_file::RecordWriter;
 /// The only writer of a [`Log`]. It must not be used after an error.
 pub struct Appender {
     log: Arc<Log>,
-    gc_depth: Round,
+    gc_depth: u64,
     writer: RecordWriter,
     /// The state after the last record, and the index entries since the last sync.
     pending: SegmentContents,
@@ -28,7 +28,7 @@ pub struct Appender {
 
 impl Appender {
     /// Discards the torn tail of `log`, and syncs the rest, which may be only in the page cache.
-    pub fn open(log: Arc<Log>, gc_depth: Round) -> Result<Self> {
+    pub fn open(log: Arc<Log>, gc_depth: u64) -> Result<Self> {
         let pending = mem::take(&mut log.catalog.lock().active);
         let state = pending.state;
         let writer = open_segment_writer(&log, state.segment.max(1), state.end_offset)?;

@@ -95,7 +95,10 @@ fn repair_history(directory: &DataDirectory, expected: &[Option<Vec<u8>>]) -> bo
     let gaps = storage.read_history_gaps().unwrap();
     assert_eq!(count_errors(&storage, expected) == 0, gaps.is_empty());
     for gap in &gaps {
-        archive_records(&storage, &RECORDS[gap.first_index as usize - 1..gap.last_index as usize]);
+        archive_records(
+            &storage,
+            &RECORDS[gap.first_index.0 as usize - 1..gap.last_index.0 as usize],
+        );
     }
     assert_eq!(count_errors(&storage, expected), 0);
     !gaps.is_empty()

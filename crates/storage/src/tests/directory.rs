@@ -2,8 +2,8 @@
 
 use std::fs;
 
-use proofledger_types::ValidatorIndex;
 use proofledger_types::testnet::TestnetSeed;
+use proofledger_types::{Round, ValidatorIndex};
 use proofledger_validator::{RecoveryPlan, Store};
 
 use super::fixtures::*;
@@ -18,7 +18,7 @@ fn only_an_initialized_directory_may_sign_from_the_start() {
     };
     fs::remove_dir(missing.path()).unwrap();
     Storage::initialize(directory.path(), &CHAIN, VALIDATOR).unwrap();
-    assert_eq!((read_floor(&directory), read_floor(&missing)), (Some(0), None));
+    assert_eq!((read_floor(&directory), read_floor(&missing)), (Some(Round(0)), None));
 
     for used in [&directory, &missing] {
         let outcome = Storage::initialize(used.path(), &CHAIN, VALIDATOR);

@@ -27,7 +27,12 @@ static KEYS: LazyLock<ValidatorKeys> =
 pub fn build_chain(seed: TestnetSeed) -> Chain {
     let parameters =
         Parameters { signatures: SignatureMode::Simulated, gc_depth: 5, ..Parameters::default() };
-    Chain::new(seed.build_genesis(parameters, &[10, 1, 1], &seed.build_registry(1, 1, []))).unwrap()
+    Chain::new(seed.build_genesis(
+        parameters,
+        &[Stake(10), Stake(1), Stake(1)],
+        &seed.build_registry(1, 1, []),
+    ))
+    .unwrap()
 }
 
 pub struct DataDirectory(TempDir);
@@ -65,7 +70,7 @@ impl DataDirectory {
 }
 
 pub fn build_block(round: Round, author: u16, payload_bytes: usize) -> Arc<Block> {
-    let payload = vec![round as u8 | 1; payload_bytes].into();
+    let payload = vec![round.0 as u8 | 1; payload_bytes].into();
     Arc::new(Block::sign(
         CHAIN.genesis_epoch(),
         &KEYS.signing_key,
@@ -83,7 +88,11 @@ pub fn build_log_commands(rounds: RangeInclusive<Round>, payload_bytes: usize) -
     let build_round = |round: Round| {
         let build = |round, author| build_block(round, author, payload_bytes);
         let blocks = vec![build(round - 1, 1), build(round - 1, 2), build(round, 0)];
-        let commit = Commit { index: round, previous_digest: Digest([round as u8; 32]), blocks };
+        let commit = Commit {
+            index: CommitIndex(round.0),
+            previous_digest: Digest([round.0 as u8; 32]),
+            blocks,
+        };
         let (digest, byte_count) = (commit.compute_digest(), encode(&commit).len() as u64);
         let parent_digests = Some(vec![digest]);
         [
@@ -91,7 +100,7 @@ pub fn build_log_commands(rounds: RangeInclusive<Round>, payload_bytes: usize) -
             LogCommand::AppendBlock(BlockEnvelope { block: build(round, 0), parent_digests: None }),
             LogCommand::AppendCommit(Arc::new(commit)),
             LogCommand::AppendSummary(CommitSummary {
-                index: round,
+                index: CommitIndex(round.0),
                 digest,
                 byte_count,
                 ignored_blocks: vec![1],
@@ -99,7 +108,7 @@ pub fn build_log_commands(rounds: RangeInclusive<Round>, payload_bytes: usize) -
             LogCommand::Sync,
         ]
     };
-    rounds.flat_map(build_round).collect()
+    Round::iter(rounds).flat_map(build_round).collect()
 }
 
 pub fn sign_certificate(checkpoint: &Checkpoint) -> Certificate {
@@ -114,7 +123,7 @@ pub fn sign_certificate(checkpoint: &Checkpoint) -> Certificate {
 
 pub fn build_snapshot(checkpoint: Checkpoint, byte_count: usize) -> Arc<Snapshot> {
     let bytes =
-        (0..byte_count as u64).map(|offset| ((offset + checkpoint.index) % 251) as u8).collect();
+        (0..byte_count as u64).map(|offset| ((offset + checkpoint.index.0) % 251) as u8).collect();
     let certificate = sign_certificate(&checkpoint);
     let certified = CertifiedCheckpoint { checkpoint, successors: Vec::new(), certificate };
     Arc::new(Snapshot { certified, bytes })
@@ -124,8 +133,8 @@ pub fn build_snapshot(checkpoint: Checkpoint, byte_count: usize) -> Arc<Snapshot
 pub fn build_snapshot_at(round: Round, byte_count: usize) -> Arc<Snapshot> {
     build_snapshot(
         Checkpoint {
-            index: round,
-            commit_index: round,
+            index: CheckpointIndex(round.0),
+            commit_index: CommitIndex(round.0),
             commit_round: round,
             ..Checkpoint::default()
         },
@@ -174,7 +183,7 @@ impl Market {
             let challenge_count = self.challenges_per_checkpoint * u64::from(index % 4 != 0);
             let mut checkpoint = Checkpoint {
                 chain_id: CHAIN.id(),
-                index,
+                index: CheckpointIndex(index),
                 previous_digest: last.map_or(CHAIN.id(), |_| previous.compute_digest()),
                 period: (index / 3) as Period,
                 closed_period: Some(closed_period).filter(|_| index % 3 == 0),
@@ -223,7 +232,15 @@ impl Market {
             missing.challenges.iter().map(|miss| (miss.slot, miss.period, Some(miss.challenge)));
         let build_slash = |(slot, period, challenge)| {
             let (provider, checkpoint) = (self.get_provider(slot), checkpoint.index);
-            Slash { sequence: 0, slot, period, provider, amount: 100, challenge, checkpoint }
+            Slash {
+                sequence: 0,
+                slot,
+                period,
+                provider,
+                amount: Amount(100),
+                challenge,
+                checkpoint,
+            }
         };
         proofs.chain(responses).map(build_slash).collect()
     }

@@ -63,7 +63,7 @@ fn collect_pages_from<T>(
 
 fn expect_gap<T>(outcome: Result<T, HistoryError>) -> (u64, u64) {
     match outcome.map(drop) {
-        Err(HistoryError::Gap { first, last }) => (first, last),
+        Err(HistoryError::Gap { first, last }) => (first.0, last.0),
         other => panic!("expected a gap, got {other:?}"),
     }
 }
@@ -166,7 +166,7 @@ fn assert_history(storage: &Storage, records: &[CheckpointRecord]) {
     }
     let last = history.get_latest_checkpoint().unwrap().unwrap().checkpoint;
     assert_eq!(last.index, records.len() as u64);
-    for index in [0, last.index + 1, u64::MAX] {
+    for index in [CheckpointIndex(0), last.index + 1, CheckpointIndex::MAX] {
         assert_eq!(history.get_certified_checkpoint(index).unwrap(), None);
     }
     assert_eq!(history.list_missing_slots(last.period, 0, 1).unwrap(), None);
@@ -191,10 +191,12 @@ fn only_certified_records_are_served() {
 fn replay_changes_nothing() {
     let (_directory, storage) = create_storage(&RECORDS[..10]);
     archive_records(&storage, &RECORDS[3..]);
-    let first_timing = CertificateTiming { closed_round: 1, certified_round: 2 };
-    for timing in
-        [Some(first_timing), None, Some(CertificateTiming { closed_round: 0, ..first_timing })]
-    {
+    let first_timing = CertificateTiming { closed_round: Round(1), certified_round: Round(2) };
+    for timing in [
+        Some(first_timing),
+        None,
+        Some(CertificateTiming { closed_round: Round(0), ..first_timing }),
+    ] {
         let certificate =
             Certificate { signers: Bitmap(vec![3]), ..sign_certificate(&RECORDS[1].checkpoint) };
         storage.archive(vec![ArchiveCommand::AddCertificate { certificate, timing }]).unwrap();
@@ -241,11 +243,11 @@ fn gaps_are_errors_until_they_are_backfilled() {
         }
     };
     archive_records(&storage, &RECORDS[..2]);
-    let first_gap = install_snapshot(3, &RECORDS[5]);
+    let first_gap = install_snapshot(CheckpointIndex(3), &RECORDS[5]);
     assert_lists(history, &RECORDS[..2], Some((3, 6)));
     archive_records(&storage, &RECORDS[6..10]);
     assert_lists(history, &RECORDS[..2], Some((3, 6)));
-    assert_eq!(expect_gap(history.get_certified_checkpoint(6)), (3, 6));
+    assert_eq!(expect_gap(history.get_certified_checkpoint(CheckpointIndex(6))), (3, 6));
     assert_eq!(expect_gap(history.list_missing_slots(1, 0, 1)), (3, 6));
     assert!(history.list_missing_slots(2, 0, 1).unwrap().is_some());
     // Checkpoint 2 holds this verdict, but checkpoint 3 holds its slash.
@@ -255,13 +257,13 @@ fn gaps_are_errors_until_they_are_backfilled() {
     let newest_slashes = RECORDS[6..10].iter().flat_map(|record| record.slashes.clone()).collect();
     assert_eq!(collect_descending_slashes(history, None), (newest_slashes, Some((3, 6))));
 
-    let second_gap = install_snapshot(11, &RECORDS[11]);
+    let second_gap = install_snapshot(CheckpointIndex(11), &RECORDS[11]);
     assert_eq!(collect_descending_slashes(history, None), (Vec::new(), Some((11, 12))));
     assert_eq!(expect_gap(history.get_period_checkpoint(3)), (11, 12));
     drop((storage, writer));
     let storage = directory.open_storage().unwrap().0;
     assert_eq!(storage.read_history_gaps().unwrap(), [first_gap, second_gap]);
-    assert!(storage.read_record(4).unwrap().is_none());
+    assert!(storage.read_record(CheckpointIndex(4)).unwrap().is_none());
 
     archive_records(&storage, RECORDS[2..6].iter().chain(&RECORDS[10..]).rev());
     assert_eq!(storage.read_history_gaps().unwrap(), []);

@@ -4,6 +4,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use proofledger_consensus::BlockEnvelope;
+use proofledger_types::Round;
 use proofledger_validator::{ArchiveCommand, LogCommand};
 
 use super::fixtures::*;
@@ -21,7 +22,7 @@ fn sleep_until(time: Instant) {
 }
 
 fn measure_rounds(writer: &mut LogWriter, start: Instant) -> Vec<Duration> {
-    let blocks = (0..100).map(|author| build_block(1, author, 1150));
+    let blocks = (0..100).map(|author| build_block(Round(1), author, 1150));
     let appends =
         blocks.map(|block| LogCommand::AppendBlock(BlockEnvelope { block, parent_digests: None }));
     let commands: Vec<_> = appends.chain([LogCommand::Sync]).collect();
@@ -43,7 +44,7 @@ fn measure_sync_latency_of_a_hundred_validators() {
         Storage::open(directory.path(), &CHAIN, VALIDATOR, 1 << 30).unwrap()
     };
     let mut validators: Vec<_> = directories.iter().map(open_storage).collect();
-    let (snapshot, start) = (&build_snapshot_at(1000, SNAPSHOT_BYTES), Instant::now());
+    let (snapshot, start) = (&build_snapshot_at(Round(1000), SNAPSHOT_BYTES), Instant::now());
     let latencies: Vec<_> = thread::scope(|scope| {
         let threads = validators.iter_mut().zip(0..).map(|((storage, writer), index)| {
             let first_segment = directories[index as usize].list_files("segment").remove(0);

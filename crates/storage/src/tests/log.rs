@@ -20,7 +20,7 @@ use crate::error::Result;
 use crate::log::Log;
 use crate::{Storage, StorageError};
 
-const MAX_COMMIT_INDEX: CommitIndex = 60;
+const MAX_COMMIT_INDEX: CommitIndex = CommitIndex(60);
 
 /// Everything that can be read from a log.
 #[derive(Debug, Default, PartialEq)]
@@ -58,9 +58,9 @@ fn lock_directory(directory: &DataDirectory) -> Arc<Directory> {
 
 fn read_contents(directory: &Arc<Directory>) -> Result<Contents> {
     let log = Log::open(directory.clone(), MAX_LOG_BYTES)?;
-    let (signing_floor, blocks) = (log.get_signing_floor(), log.read_blocks(0)?);
+    let (signing_floor, blocks) = (log.get_signing_floor(), log.read_blocks(Round(0))?);
     let mut contents = Contents { signing_floor, blocks, ..Contents::default() };
-    for index in 0..=MAX_COMMIT_INDEX {
+    for index in CommitIndex::iter(CommitIndex(0)..=MAX_COMMIT_INDEX) {
         contents.commits.extend(log.read_commit(index)?.map(|bytes| (index, bytes)));
         contents.summaries.extend(log.read_summaries(index, 1)?);
     }
@@ -93,8 +93,8 @@ fn find_prefix(commands: &[LogCommand], contents: &Contents) -> Option<usize> {
 #[test]
 fn restart_after_any_command_continues_the_log() {
     let directory = DataDirectory::new();
-    let mut commands = build_log_commands(1..=12, 3000);
-    commands.insert(3, LogCommand::SetSigningFloor(Some(7)));
+    let mut commands = build_log_commands(Round(1)..=Round(12), 3000);
+    commands.insert(3, LogCommand::SetSigningFloor(Some(Round(7))));
     for (position, command) in commands.iter().enumerate() {
         execute_commands(&directory, &[command.clone(), LogCommand::Sync]);
         let contents = read_contents(&lock_directory(&directory)).unwrap();
@@ -107,9 +107,10 @@ fn restart_after_any_command_continues_the_log() {
 fn each_block_is_stored_once() {
     let directory = DataDirectory::new();
     let (storage, mut writer) = directory.open_storage().unwrap();
-    writer.execute(build_log_commands(1..=10, 500_000)).unwrap();
+    writer.execute(build_log_commands(Round(1)..=Round(10), 500_000)).unwrap();
     assert_eq!(storage.get_written_bytes() / 500_000, 31);
-    let rounds = storage.read_blocks(9).unwrap().into_iter().map(|logged| logged.block.round());
+    let rounds =
+        storage.read_blocks(Round(9)).unwrap().into_iter().map(|logged| logged.block.round());
     assert_eq!(rounds.collect::<Vec<_>>(), [9, 9, 10, 10, 9]);
 }
 
@@ -117,14 +118,17 @@ fn each_block_is_stored_once() {
 fn fragment_above_every_block_survives_a_restart() {
     let directory = DataDirectory::new();
     let [old, new] = [3, 20].map(|round| Fragment {
-        start: PayloadPosition { round, offset: 5 },
+        start: PayloadPosition { round: Round(round), offset: 5 },
         provider_count: 1,
         bytes: vec![9; 10].into(),
     });
     let appends =
         [old, new.clone()].map(|fragment| LogCommand::AppendFragment(VALIDATOR, fragment));
-    execute_commands(&directory, &[appends.to_vec(), build_log_commands(1..=12, 3000)].concat());
-    let fragments = directory.open_storage().unwrap().0.read_fragments(20).unwrap();
+    execute_commands(
+        &directory,
+        &[appends.to_vec(), build_log_commands(Round(1)..=Round(12), 3000)].concat(),
+    );
+    let fragments = directory.open_storage().unwrap().0.read_fragments(Round(20)).unwrap();
     assert_eq!(encode(&fragments), encode(&vec![(VALIDATOR, new)]));
 }
 
@@ -140,27 +144,35 @@ fn summaries_are_synced_and_consecutive() {
             .map(|summary| summary.index)
             .collect()
     };
-    writer.execute(build_log_commands(1..=30, 3000)).unwrap();
-    writer.execute([LogCommand::InstallSnapshot(build_snapshot_at(40, 10))]).unwrap();
-    let mut commands = build_log_commands(41..=43, 10);
+    writer.execute(build_log_commands(Round(1)..=Round(30), 3000)).unwrap();
+    writer.execute([LogCommand::InstallSnapshot(build_snapshot_at(Round(40), 10))]).unwrap();
+    let mut commands = build_log_commands(Round(41)..=Round(43), 10);
     let sync = commands.pop();
     writer.execute(commands).unwrap();
 
-    assert_eq!(read_indexes(2, 100), Vec::from_iter(2..=30));
-    assert_eq!(read_indexes(2, 11), Vec::from_iter(2..=12));
-    assert_eq!((read_indexes(41, 100), storage.get_last_summary_index()), (vec![41, 42], 42));
-    for absent_index in [0, 31, 40, 43, CommitIndex::MAX] {
+    assert_eq!(read_indexes(CommitIndex(2), 100), Vec::from_iter(2..=30));
+    assert_eq!(read_indexes(CommitIndex(2), 11), Vec::from_iter(2..=12));
+    assert_eq!(
+        (read_indexes(CommitIndex(41), 100), storage.get_last_summary_index()),
+        (vec![CommitIndex(41), CommitIndex(42)], CommitIndex(42))
+    );
+    for absent_index in
+        [CommitIndex(0), CommitIndex(31), CommitIndex(40), CommitIndex(43), CommitIndex::MAX]
+    {
         assert_eq!(read_indexes(absent_index, 100), [0; 0]);
         assert_eq!(storage.read_commit(absent_index).unwrap(), None);
     }
     writer.execute(sync).unwrap();
-    assert_eq!((read_indexes(43, 100), storage.get_last_summary_index()), (vec![43], 43));
+    assert_eq!(
+        (read_indexes(CommitIndex(43), 100), storage.get_last_summary_index()),
+        (vec![CommitIndex(43)], CommitIndex(43))
+    );
 }
 
 #[test]
 fn corruption_at_any_offset_is_an_error_or_harmless() {
     let directory = DataDirectory::new();
-    let commands = build_log_commands(1..=9, 10);
+    let commands = build_log_commands(Round(1)..=Round(9), 10);
     execute_commands(&directory, &commands);
     let (locked, expected) = (lock_directory(&directory), compute_contents(&commands));
     let segments = read_segments(&directory);
@@ -184,7 +196,7 @@ fn corruption_at_any_offset_is_an_error_or_harmless() {
 #[test]
 fn truncation_at_any_offset_leaves_a_prefix_of_the_commands() {
     let directory = DataDirectory::new();
-    let commands = build_log_commands(1..=2, 10);
+    let commands = build_log_commands(Round(1)..=Round(2), 10);
     execute_commands(&directory, &commands);
     let locked = lock_directory(&directory);
     let file = File::options().write(true).open(&directory.list_files("segment")[0]).unwrap();
@@ -200,7 +212,7 @@ fn truncation_at_any_offset_leaves_a_prefix_of_the_commands() {
 #[test]
 fn truncated_or_missing_sealed_segment_is_an_error() {
     let directory = DataDirectory::new();
-    execute_commands(&directory, &build_log_commands(1..=12, 3000));
+    execute_commands(&directory, &build_log_commands(Round(1)..=Round(12), 3000));
     let (locked, (path, bytes)) = (lock_directory(&directory), &read_segments(&directory)[1]);
     fs::write(path, &bytes[..bytes.len() / 2]).unwrap();
     let message = read_contents(&locked).unwrap_err().to_string();
@@ -256,7 +268,7 @@ proptest! {
             1 => Just(SectorOutcome::Garbled),
         ], 24),
     ) {
-        let (directory, commands) = (DataDirectory::new(), build_log_commands(1..=9, 3000));
+        let (directory, commands) = (DataDirectory::new(), build_log_commands(Round(1)..=Round(9), 3000));
         let synced_count = synced_rounds * 5;
         let mut writer = directory.open_storage().unwrap().1;
         writer.execute(commands[..synced_count].to_vec()).unwrap();
@@ -279,19 +291,22 @@ fn pruning_keeps_the_limit_and_what_a_restart_needs() {
     let directory = DataDirectory::new();
     Storage::initialize(directory.path(), &CHAIN, VALIDATOR).unwrap();
     let (storage, mut writer) = directory.open_storage().unwrap();
-    let commands = build_log_commands(1..=300, 500);
+    let commands = build_log_commands(Round(1)..=Round(300), 500);
     writer.execute(commands.clone()).unwrap();
     storage.archive(Vec::new()).unwrap();
-    assert!(storage.read_commit(1).unwrap().is_some(), "without a snapshot everything is needed");
+    assert!(
+        storage.read_commit(CommitIndex(1)).unwrap().is_some(),
+        "without a snapshot everything is needed"
+    );
 
-    storage.archive(vec![ArchiveCommand::SaveSnapshot(build_snapshot_at(250, 10))]).unwrap();
+    storage.archive(vec![ArchiveCommand::SaveSnapshot(build_snapshot_at(Round(250), 10))]).unwrap();
     let restarted = directory.copy_files();
     let mut expected = compute_contents(&commands);
     expected.blocks.retain(|logged| logged.block.round() >= 140);
     for storage in [&storage, &restarted.open_storage().unwrap().0] {
-        assert_eq!(storage.read_signing_floor().unwrap(), Some(0));
-        assert!(storage.read_blocks(140).unwrap() == expected.blocks);
-        assert_eq!(storage.read_summaries(100, 1).unwrap(), []);
+        assert_eq!(storage.read_signing_floor().unwrap(), Some(Round(0)));
+        assert!(storage.read_blocks(Round(140)).unwrap() == expected.blocks);
+        assert_eq!(storage.read_summaries(CommitIndex(100), 1).unwrap(), []);
         for (&index, bytes) in &expected.commits {
             match storage.read_commit(index).unwrap() {
                 Some(actual) => assert!(index > 130 && actual == *bytes, "commit {index}"),
@@ -300,16 +315,20 @@ fn pruning_keeps_the_limit_and_what_a_restart_needs() {
         }
     }
 
-    storage.archive(vec![ArchiveCommand::SaveSnapshot(build_snapshot_at(500, 10))]).unwrap();
+    storage.archive(vec![ArchiveCommand::SaveSnapshot(build_snapshot_at(Round(500), 10))]).unwrap();
     assert_eq!(directory.list_files("segment").len() as u64, MAX_LOG_BYTES / (32 << 10));
 }
 
 #[test]
 fn commit_below_the_last_is_refused() {
     let directory = DataDirectory::new();
-    execute_commands(&directory, &build_log_commands(5..=6, 10));
-    let error =
-        directory.open_storage().unwrap().1.execute(build_log_commands(1..=1, 10)).unwrap_err();
+    execute_commands(&directory, &build_log_commands(Round(5)..=Round(6), 10));
+    let error = directory
+        .open_storage()
+        .unwrap()
+        .1
+        .execute(build_log_commands(Round(1)..=Round(1), 10))
+        .unwrap_err();
     assert!(error.to_string().contains("commit 1 cannot follow commit 6"), "{error}");
 }
 
@@ -318,16 +337,16 @@ fn commit_below_the_last_is_refused() {
 #[test]
 fn full_disk_stops_the_writer_and_keeps_the_synced_commands() {
     const DIRECTORY_VARIABLE: &str = "PROOFLEDGER_TEST_FULL_DIRECTORY";
-    let commands = build_log_commands(1..=3, 10);
+    let commands = build_log_commands(Round(1)..=Round(3), 10);
     if let Some(path) = std::env::var_os(DIRECTORY_VARIABLE) {
         let (storage, mut writer) =
             Storage::open(path.as_ref(), &CHAIN, VALIDATOR, MAX_LOG_BYTES).unwrap();
         writer.execute(commands).unwrap();
-        let error = writer.execute(build_log_commands(4..=4, 3 << 20)).unwrap_err();
+        let error = writer.execute(build_log_commands(Round(4)..=Round(4), 3 << 20)).unwrap_err();
         assert!(error.to_string().contains("0000000001.segment: File too large"), "{error}");
         assert!(matches!(writer.execute([LogCommand::Sync]), Err(StorageError::PreviousFailure)));
         let error = storage
-            .archive(vec![ArchiveCommand::SaveSnapshot(build_snapshot_at(3, 3 << 20))])
+            .archive(vec![ArchiveCommand::SaveSnapshot(build_snapshot_at(Round(3), 3 << 20))])
             .unwrap_err();
         assert!(
             error.to_string().contains("0000000003.snapshot.partial: File too large"),

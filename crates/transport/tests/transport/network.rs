@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use proofledger_transport::{Frame, Transport, TransportConfig, TransportEvent, TransportOptions};
 use proofledger_types::testnet::TestnetSeed;
-use proofledger_types::{Chain, Parameters, Registry, ValidatorIndex, ValidatorKeys};
+use proofledger_types::{Chain, Parameters, Registry, Stake, ValidatorIndex, ValidatorKeys};
 use tokio::net::TcpSocket;
 
 pub const MAX_MESSAGE_BYTES: usize = 4 << 20;
@@ -74,7 +74,8 @@ impl Network {
     }
 
     pub fn start_transport(&mut self, index: u16, edit_config: impl Fn(&mut TransportConfig)) {
-        let mut genesis = SEED.build_genesis(Parameters::default(), &[1; 3], &Registry::default());
+        let mut genesis =
+            SEED.build_genesis(Parameters::default(), &[Stake(1); 3], &Registry::default());
         for (entry, address) in genesis.validators.iter_mut().zip(&self.peer_addresses) {
             entry.peer_address = address.clone();
         }

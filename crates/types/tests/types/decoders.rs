@@ -50,7 +50,7 @@ where
 
 #[test]
 fn corrupted_submit_requests_decode_canonically_or_not_at_all() {
-    let chain = build_chain(SignatureMode::Simulated, &[1]);
+    let chain = build_chain(SignatureMode::Simulated, &[Stake(1)]);
     let bodies = build_bodies().into_iter();
     let submissions =
         bodies.map(|(body, seed)| body.sign(&chain, &seed.to_signing_key())).collect();
@@ -59,7 +59,7 @@ fn corrupted_submit_requests_decode_canonically_or_not_at_all() {
 
 #[test]
 fn corrupted_receipts_never_verify() {
-    let chain = build_chain(SignatureMode::Real, &[1; 4]);
+    let chain = build_chain(SignatureMode::Real, &[Stake(1); 4]);
     let challenge = ChallengeId(7);
     let obligations = vec![Obligation::Response { challenge }];
     let receipt = Receipt::sign(
@@ -76,7 +76,7 @@ fn corrupted_receipts_never_verify() {
 
 #[test]
 fn corrupted_history_never_verifies() {
-    let chain = build_chain(SignatureMode::Real, &[1; 4]);
+    let chain = build_chain(SignatureMode::Real, &[Stake(1); 4]);
     let record = build_record(&chain);
     let certified = certify_checkpoint(&chain, &record.checkpoint, &[0, 1, 2]);
     let obligation = Obligation::Response { challenge: ChallengeId(100) };
@@ -118,7 +118,7 @@ fn corrupted_query_responses_and_events_decode_canonically_or_not_at_all() {
 
 #[test]
 fn corrupted_genesis_and_registry_change_their_digests() {
-    let chain = build_chain(SignatureMode::Simulated, &[1; 2]);
+    let chain = build_chain(SignatureMode::Simulated, &[Stake(1); 2]);
     check_decoders(chain.genesis().clone(), |genesis| {
         let has_same_encoding = encode(&genesis) == encode(chain.genesis());
         assert_eq!(

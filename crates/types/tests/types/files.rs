@@ -3,8 +3,8 @@
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
-use proofledger_types::SignatureMode;
 use proofledger_types::files::*;
+use proofledger_types::{Amount, SignatureMode, Stake};
 
 use crate::fixtures::*;
 
@@ -12,7 +12,8 @@ use crate::fixtures::*;
 fn registry_file_must_match_genesis() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("registry.bin");
-    let (chain, mut registry) = (build_chain(SignatureMode::Simulated, &[1]), build_registry());
+    let (chain, mut registry) =
+        (build_chain(SignatureMode::Simulated, &[Stake(1)]), build_registry());
     write_registry(&path, &registry).unwrap();
     assert_eq!(read_registry(&path, &chain).unwrap(), registry);
 
@@ -20,7 +21,7 @@ fn registry_file_must_match_genesis() {
     fs::write(&path, &bytes[..bytes.len() - 1]).unwrap();
     assert!(read_registry(&path, &chain).is_err());
 
-    registry.providers[0].collateral += 1;
+    registry.providers[0].collateral += Amount(1);
     write_registry(&path, &registry).unwrap();
     assert!(read_registry(&path, &chain).unwrap_err().to_string().contains("genesis names"));
 }

@@ -25,7 +25,7 @@ pub fn build_genesis(signatures: SignatureMode, stakes: &[Stake]) -> Genesis {
         gc_depth: 50,
         reputation_interval_commits: 20,
         challenge_lifetime_rounds: 200,
-        slash_amount: 1000,
+        slash_amount: Amount(1000),
         eviction_miss_count: 3,
     };
     // The published test vectors are those of a version 1 chain.
@@ -80,19 +80,19 @@ pub fn build_record(chain: &Chain) -> CheckpointRecord {
         slot,
         period: 0,
         provider,
-        amount: 1000,
+        amount: Amount(1000),
         challenge,
-        checkpoint: 119,
+        checkpoint: CheckpointIndex(119),
     }];
     let mut checkpoint = Checkpoint {
         extension: None,
         chain_id: chain.id(),
-        index: 120,
+        index: CheckpointIndex(120),
         previous_digest: Digest([1; 32]),
-        round: 1200,
-        commit_index: 1190,
+        round: Round(1200),
+        commit_index: CommitIndex(1190),
         commit_digest: Digest([2; 32]),
-        commit_round: 1201,
+        commit_round: Round(1201),
         commit_time_ms: 1_800_000_000_000,
         period: 2,
         period_seed: Digest([2; 32]),
@@ -135,7 +135,7 @@ fn build_status(provider: ProviderId) -> ProviderStatus {
     let owed_slots = list_owed_slots(provider);
     ProviderStatus {
         provider,
-        collateral: 5000,
+        collateral: Amount(5000),
         owed_count: owed_slots.len() as u32,
         owed_digest: hash_owed_slots(&owed_slots),
         proved: Bitmap(vec![1]),
@@ -143,7 +143,7 @@ fn build_status(provider: ProviderId) -> ProviderStatus {
             challenge: ChallengeId(1400 + u64::from(provider.0)),
             slot: owed_slots[0].slot,
             seed: Digest([4; 32]),
-            earliest_deadline_round: 1450,
+            earliest_deadline_round: Round(1450),
         }],
     }
 }
@@ -194,11 +194,12 @@ pub fn build_bodies() -> Vec<(SubmissionBody, SecretSeed)> {
         SubmissionBody::Proofs { provider, period: 2, proofs },
         SubmissionBody::Response { provider, challenge: ChallengeId(1402), evidence },
     ];
-    let challenge = SubmissionBody::Challenge { customer, slot, nonce: 77, expiry_round: 1300 };
+    let challenge =
+        SubmissionBody::Challenge { customer, slot, nonce: 77, expiry_round: Round(1300) };
     let operations = [
         MarketOperation::RegisterProvider { provider, record: registry.providers[2] },
         MarketOperation::RegisterCustomer { customer, record: registry.customers[0] },
-        MarketOperation::AddCollateral { provider, amount: 500 },
+        MarketOperation::AddCollateral { provider, amount: Amount(500) },
         MarketOperation::AssignSlot { slot, record: registry.slots[3] },
         MarketOperation::MoveSlot { slot, provider },
         MarketOperation::ReleaseSlot { slot },

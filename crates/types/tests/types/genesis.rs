@@ -5,7 +5,7 @@ use proofledger_types::*;
 use crate::fixtures::*;
 
 fn build_edited_chain(edit: impl FnOnce(&mut Genesis)) -> Result<Chain, GenesisError> {
-    let mut genesis = build_genesis(SignatureMode::Real, &[1; 3]);
+    let mut genesis = build_genesis(SignatureMode::Real, &[Stake(1); 3]);
     edit(&mut genesis);
     Chain::new(genesis)
 }
@@ -49,8 +49,8 @@ fn invalid_genesis_is_rejected_with_its_cause() {
     assert_rejected("format version 3", |genesis| genesis.version = 3);
     assert_rejected("validator count is 0", |genesis| genesis.validators.clear());
     assert_rejected("period_rounds is 0", |genesis| genesis.parameters.period_rounds = 0);
-    assert_rejected("stake", |genesis| genesis.validators[0].stake = 0);
-    assert_rejected("stake", |genesis| genesis.validators[0].stake = u64::MAX);
+    assert_rejected("stake", |genesis| genesis.validators[0].stake = Stake(0));
+    assert_rejected("stake", |genesis| genesis.validators[0].stake = Stake::MAX);
     assert_rejected("repeats", |genesis| genesis.validators[2] = genesis.validators[0].clone());
     assert_rejected("Ed25519", |genesis| genesis.validators[0].public_key = small_order_key);
     assert_rejected("market_public_key", |genesis| genesis.market_public_key = small_order_key);
@@ -62,7 +62,7 @@ fn chain_id_covers_everything_but_addresses() {
     let id = compute_id(|_| {});
     assert_eq!(id, compute_id(|genesis| genesis.validators[0].api_url = "http://a.test".into()));
     assert_eq!(id, compute_id(|genesis| genesis.validators[0].peer_address = "a.test:1".into()));
-    assert_ne!(id, compute_id(|genesis| genesis.validators[0].stake = 2));
-    assert_ne!(id, compute_id(|genesis| genesis.parameters.slash_amount = 1));
+    assert_ne!(id, compute_id(|genesis| genesis.validators[0].stake = Stake(2)));
+    assert_ne!(id, compute_id(|genesis| genesis.parameters.slash_amount = Amount(1)));
     assert_ne!(id, compute_id(|genesis| genesis.registry_digest = Digest::default()));
 }

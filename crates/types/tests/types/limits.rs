@@ -7,7 +7,7 @@ use crate::fixtures::build_chain;
 #[test]
 fn lowest_and_default_limits_are_valid_and_keep_the_chain_id() {
     for limits in [Limits::from_fn(|_, range| *range.start()), Limits::default()] {
-        let chain = build_chain(SignatureMode::Simulated, &[1]);
+        let chain = build_chain(SignatureMode::Simulated, &[Stake(1)]);
         let id = chain.id();
         let chain = chain.with_limits(limits).unwrap();
         assert_eq!((chain.id(), *chain.genesis_epoch().limits()), (id, limits));

@@ -42,14 +42,14 @@ fn verify_with_oracle(chain: &Chain, signed: SignedMessage) -> bool {
 
 #[test]
 fn signatures_are_rfc_8032_over_the_documented_bytes() {
-    let chain = build_chain(Real, &[1]);
+    let chain = build_chain(Real, &[Stake(1)]);
     let expected = ed25519_zebra::SigningKey::from([5; 32]).sign(&build_signed_bytes(&chain));
     assert_eq!(sign_message(&chain, 5).signature.0, expected.to_bytes());
 }
 
 #[test]
 fn small_order_and_non_canonical_points_agree_with_zip_215() {
-    let chain = build_chain(Real, &[1]);
+    let chain = build_chain(Real, &[Stake(1)]);
     // The field elements 0 and 1, encoded as p and p + 1.
     let non_canonical = [0xed, 0xee].map(|low_byte| {
         let mut bytes = [0xff; 32];
@@ -76,7 +76,7 @@ fn small_order_and_non_canonical_points_agree_with_zip_215() {
 
 #[test]
 fn corrupted_signatures_agree_with_zip_215() {
-    let chain = build_chain(Real, &[1]);
+    let chain = build_chain(Real, &[Stake(1)]);
     let valid = sign_message(&chain, 99);
     assert!(verify_with_oracle(&chain, valid));
     for bit in 0..96 * 8 {
@@ -97,7 +97,7 @@ fn corrupted_signatures_agree_with_zip_215() {
 #[test]
 fn signature_is_bound_to_its_domain_chain_key_and_message() {
     for mode in [Real, Simulated] {
-        let chain = build_chain(mode, &[1]);
+        let chain = build_chain(mode, &[Stake(1)]);
         let (signed, public_key) = (sign_message(&chain, 1), sign_message(&chain, 2).public_key);
         let verify_submission =
             |signed| chain.identity().verify_signature(Domain::Submission, &signed);
@@ -115,7 +115,7 @@ fn signature_is_bound_to_its_domain_chain_key_and_message() {
 #[test]
 fn receipt_is_bound_to_its_validator_and_obligations() {
     use VerificationError::{InvalidReceiptSignature, UnknownValidator};
-    let chain = build_chain(Real, &[1; 2]);
+    let chain = build_chain(Real, &[Stake(1); 2]);
     let [signer, other, unknown] = [0, 1, 2].map(ValidatorIndex);
     let list_obligations = |period| vec![Obligation::Proof { slot: SlotId(1), period }];
     let receipt = Receipt::sign(

@@ -7,7 +7,7 @@ use proofledger_types::*;
 use crate::fixtures::*;
 
 fn build_certified_record() -> (Chain, CheckpointRecord, CertifiedCheckpoint) {
-    let chain = build_chain(SignatureMode::Simulated, &[1]);
+    let chain = build_chain(SignatureMode::Simulated, &[Stake(1)]);
     let record = build_record(&chain);
     let certified = certify_checkpoint(&chain, &record.checkpoint, &[0]);
     (chain, record, certified)
@@ -58,18 +58,24 @@ fn forged_verdict_proofs_are_rejected() {
     let (chain, record, certified) = build_certified_record();
     let valid = prove_verdict(&record, &certified, name_proof(1024));
     let verify_for = |obligation| VerdictProof { obligation, ..valid.clone() }.verify(&chain);
-    assert_eq!(verify_for(name_proof(1023)), Err(InvalidMerklePath(120)));
-    assert_eq!(verify_for(name_response(1124)), Err(InvalidMerklePath(120)));
+    assert_eq!(verify_for(name_proof(1023)), Err(InvalidMerklePath(CheckpointIndex(120))));
+    assert_eq!(verify_for(name_response(1124)), Err(InvalidMerklePath(CheckpointIndex(120))));
     let other_period = Obligation::Proof { slot: SlotId(1024), period: 0 };
     for obligation in [other_period, name_proof(2500), name_response(99), name_response(1200)] {
-        assert_eq!(verify_for(obligation), Err(NotDecided { index: 120, obligation }));
+        assert_eq!(
+            verify_for(obligation),
+            Err(NotDecided { index: CheckpointIndex(120), obligation })
+        );
     }
 
     let mut forged = VerdictProof { chunk: VerdictChunk::Slots(Vec::new()), ..valid };
-    assert_eq!(forged.verify(&chain), Err(InvalidMerklePath(120)));
+    assert_eq!(forged.verify(&chain), Err(InvalidMerklePath(CheckpointIndex(120))));
     forged.certified.checkpoint.missing_root =
         compute_root(hash_leaf(&forged.chunk), 1, &forged.path).unwrap();
-    assert_eq!(forged.verify(&chain), Err(VerificationError::BrokenHashChain(120)));
+    assert_eq!(
+        forged.verify(&chain),
+        Err(VerificationError::BrokenHashChain(CheckpointIndex(120)))
+    );
 }
 
 #[test]
@@ -83,12 +89,12 @@ fn edited_records_do_not_match_their_checkpoint() {
         |record| record.missing.slots.truncate(3),
         |record| record.missing.challenges[0].provider = ProviderId(0),
         |record| record.missing.challenges[0].challenge = ChallengeId(0),
-        |record| record.slashes[0].amount = 0,
+        |record| record.slashes[0].amount = Amount(0),
     ];
     for edit in edits {
         let mut edited = record.clone();
         edit(&mut edited);
-        assert_eq!(edited.verify_contents(), Err(RecordMismatch(120)));
+        assert_eq!(edited.verify_contents(), Err(RecordMismatch(CheckpointIndex(120))));
     }
 }
 
@@ -105,6 +111,6 @@ fn edited_statuses_do_not_match_their_checkpoint() {
     for edit in edits {
         let mut edited = prove_status(ProviderId(2));
         edit(&mut edited);
-        assert_eq!(edited.verify(&checkpoint), Err(InvalidMerklePath(120)));
+        assert_eq!(edited.verify(&checkpoint), Err(InvalidMerklePath(CheckpointIndex(120))));
     }
 }

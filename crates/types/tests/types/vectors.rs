@@ -27,7 +27,7 @@ fn describe_evidence(size_bytes: usize) -> Value {
 }
 
 fn build_vectors() -> Value {
-    let chain = build_chain(SignatureMode::Real, &[4, 3, 2, 1]);
+    let chain = build_chain(SignatureMode::Real, &[Stake(4), Stake(3), Stake(2), Stake(1)]);
     let record = build_record(&chain);
     let certified = certify_checkpoint(&chain, &record.checkpoint, &[0, 1, 3]);
     let Certificate { index, digest, .. } = certified.certificate;

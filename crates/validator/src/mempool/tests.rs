@@ -1,3 +1,4 @@
+use proofledger_types::Stake;
 use proofledger_types::api::MAX_SUBMIT_BYTES;
 
 use super::*;
@@ -10,43 +11,43 @@ fn build_batch(byte_count: usize, item_count: usize, deadline_round: Round) -> B
 
 #[test]
 fn uncommitted_payload_is_limited_until_a_block_commits() {
-    let mut mempool = Mempool::new(&Committee::new(vec![1; 4]), Limits::default());
-    let batch = build_batch(MAX_SUBMIT_BYTES, 1, 1000);
+    let mut mempool = Mempool::new(&Committee::new(vec![Stake(1); 4]), Limits::default());
+    let batch = build_batch(MAX_SUBMIT_BYTES, 1, Round(1000));
     let last_index = (1..1000).position(|round| {
         mempool.add_batch(batch.clone(), round, None);
-        mempool.fill_payload(round, &mut Vec::new(), 0);
+        mempool.fill_payload(Round(round), &mut Vec::new(), 0);
         !mempool.has_capacity(batch.priority, false)
     });
     assert_eq!(last_index.map(|index| (index + 1) * MAX_SUBMIT_BYTES), Some(48 << 20));
-    assert_eq!(mempool.take_committed(1), [1]);
+    assert_eq!(mempool.take_committed(Round(1)), [1]);
     assert!(mempool.has_capacity(batch.priority, false));
 }
 
 #[test]
 fn item_limit_defers_the_latest_deadline_to_the_next_block() {
-    let mut mempool = Mempool::new(&Committee::new(vec![1; 4]), Limits::default());
+    let mut mempool = Mempool::new(&Committee::new(vec![Stake(1); 4]), Limits::default());
     for deadline_round in [30, 10, 20] {
-        let batch = build_batch(1, mempool.limits.block_items / 4, deadline_round);
+        let batch = build_batch(1, mempool.limits.block_items / 4, Round(deadline_round));
         mempool.add_batch(batch, deadline_round, None);
     }
     for round in [1, 2] {
-        mempool.fill_payload(round, &mut Vec::new(), mempool.limits.block_items / 2);
+        mempool.fill_payload(Round(round), &mut Vec::new(), mempool.limits.block_items / 2);
     }
-    assert_eq!([1, 2].map(|round| mempool.take_committed(round)), [vec![10, 20], vec![30]]);
+    assert_eq!([1, 2].map(|round| mempool.take_committed(Round(round))), [vec![10, 20], vec![30]]);
 }
 
 #[test]
 fn only_the_latest_prefix_is_exempt_from_the_item_limit() {
-    let mut mempool = Mempool::new(&Committee::new(vec![1; 4]), Limits::default());
-    for round in 1..=3 {
+    let mut mempool = Mempool::new(&Committee::new(vec![Stake(1); 4]), Limits::default());
+    for round in Round::iter(1..=3) {
         mempool.add_batch(
-            build_batch(1, 10, 100),
+            build_batch(1, 10, Round(100)),
             round,
             Some(PayloadPosition { round, offset: 1 }),
         );
     }
     for round in [3, 4] {
-        mempool.fill_payload(round, &mut Vec::new(), mempool.limits.block_items - 20);
+        mempool.fill_payload(Round(round), &mut Vec::new(), mempool.limits.block_items - 20);
     }
-    assert_eq!([3, 4].map(|round| mempool.take_committed(round)), [vec![3, 1], vec![2]]);
+    assert_eq!([3, 4].map(|round| mempool.take_committed(Round(round))), [vec![3, 1], vec![2]]);
 }

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use proofledger_types::{Committee, ValidatorIndex};
+use proofledger_types::{Committee, Stake, ValidatorIndex};
 
 const PING_INTERVAL: Duration = Duration::from_secs(5);
 /// The interval until a connection has [`SAMPLE_COUNT`] samples.
@@ -118,11 +118,11 @@ impl Planner {
             .collect();
         // The number of messages to a witness falls with its slack, down to one per block.
         routes.sort_by_key(|&Route { witness, slack }| {
-            let stake_per_message = u128::from(committee.get_stake(witness))
+            let stake_per_message = u128::from(committee.get_stake(witness).0)
                 * slack.min(2 * round_duration).as_micros();
             Reverse((witness == self.own_index, stake_per_message))
         });
-        let (mut stake, spare_stake) = (0_u64, committee.total_stake() / SPARE_STAKE_DIVISOR);
+        let (mut stake, spare_stake) = (Stake(0), committee.total_stake() / SPARE_STAKE_DIVISOR);
         routes.retain(|route| {
             let is_needed = !committee.is_quorum(stake.saturating_sub(spare_stake));
             stake += committee.get_stake(route.witness);
@@ -166,14 +166,14 @@ mod tests {
 
     #[test]
     fn near_quorum_needs_no_witness() {
-        let committee = Committee::new(vec![1; 4]);
+        let committee = Committee::new(vec![Stake(1); 4]);
         let planner = build_planner(&committee, &[10, 130, 240]);
         assert_eq!(list_slacks(&planner, Duration::ZERO, &committee), []);
     }
 
     #[test]
     fn distant_quorum_uses_the_largest_stakes_and_replaces_a_silent_witness() {
-        let committee = Committee::new(vec![30, 25, 25, 10, 10]);
+        let committee = Committee::new(vec![Stake(30), Stake(25), Stake(25), Stake(10), Stake(10)]);
         let mut planner = build_planner(&committee, &[100, 240, 240, 250]);
         assert_eq!(
             list_slacks(&planner, Duration::ZERO, &committee),

@@ -128,14 +128,16 @@ impl Replicator {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use proofledger_types::Stake;
 
     #[test]
     fn acknowledgement_of_other_bytes_under_a_reused_label_does_not_count() {
-        let (committee, witness) = (Committee::new(vec![1]), ValidatorIndex(0));
+        let (committee, witness) = (Committee::new(vec![Stake(1)]), ValidatorIndex(0));
         let mut replicator = Replicator::default();
         replicator.set_routes(vec![Route { witness, slack: Duration::ZERO }]);
-        let end =
-            replicator.append_bytes(Duration::ZERO, &Limits::default(), 5, b"new", 1).unwrap();
+        let end = replicator
+            .append_bytes(Duration::ZERO, &Limits::default(), Round(5), b"new", 1)
+            .unwrap();
         assert_eq!(replicator.take_due_fragments(Duration::ZERO).len(), 1);
         for (bytes, expected) in [(b"old", None), (b"new", Some(end))] {
             let acknowledgement = Acknowledgement { end, digest: Digest::hash_bytes(bytes) };

@@ -7,14 +7,14 @@ use borsh::BorshDeserialize;
 use proofledger_consensus::{Commit, Consensus};
 use proofledger_ledger::split_payload;
 use proofledger_types::{
-    Digest, Epoch, Limits, Round, Submission, SubmissionBody, ValidatorIndex, decode,
+    CommitIndex, Digest, Epoch, Limits, Round, Submission, SubmissionBody, ValidatorIndex, decode,
 };
 
 use super::{Acknowledgement, Fragment, MAX_ROUNDS_AHEAD, PayloadPosition};
 use crate::{Admission, Store, StoreError, StoreResult};
 
 /// An author whose due submissions were still pending gets no promises for this many rounds.
-const SUSPENSION_ROUNDS: Round = 300;
+const SUSPENSION_ROUNDS: u64 = 300;
 
 #[derive(Clone, Default)]
 struct Author {
@@ -54,9 +54,9 @@ impl Witness {
         }
         authors.iter_mut().for_each(|author| author.prefixes.retain(|_, bytes| !bytes.is_empty()));
         let mut witness =
-            Self { epoch, admission, authors, provider_count: 0, last_adopted_label: 0 };
+            Self { epoch, admission, authors, provider_count: 0, last_adopted_label: Round(0) };
         // A log from peer protocol version 1 has no releases, so they follow from its commits.
-        for index in (1..=state.index()).rev() {
+        for index in CommitIndex::iter(CommitIndex(1)..=state.index()).rev() {
             if !witness.exceeds_capacity() {
                 break;
             }

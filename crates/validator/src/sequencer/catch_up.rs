@@ -42,7 +42,7 @@ impl<Ticket> Sequencer<Ticket> {
 
     fn install_snapshot(&mut self, now: Duration, (snapshot, state): (Arc<Snapshot>, CommitState)) {
         info!(
-            commit_index = state.index(),
+            commit_index = state.index().0,
             byte_count = snapshot.bytes.len(),
             "installing a snapshot"
         );

@@ -40,7 +40,7 @@ impl Pacing {
             last_proposal_at: Duration::ZERO,
             round_duration: slow_interval,
             progress: None,
-            last_slow_round: 0,
+            last_slow_round: Round(0),
             is_delaying: false,
         }
     }
@@ -112,7 +112,8 @@ impl<Ticket> Sequencer<Ticket> {
 fn slow_rounds_end_with_a_leader_timeout_above_the_stall_timeout() {
     let (leader_timeout, parameters) = (2 * STALL_TIMEOUT, Parameters::default());
     let mut pacing = Pacing::new(leader_timeout);
-    (1..20)
-        .for_each(|round| pacing.observe_round(round * leader_timeout, round.into(), &parameters));
+    (1..20).for_each(|round| {
+        pacing.observe_round(round * leader_timeout, Round(round.into()), &parameters)
+    });
     assert_eq!(pacing.last_slow_round, 1 + SLOW_ROUNDS_AFTER_STALL);
 }

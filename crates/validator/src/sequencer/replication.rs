@@ -51,7 +51,7 @@ impl<Ticket> Sequencer<Ticket> {
             || !is_well_formed(&payload, self.epoch.limits())
         {
             error!(
-                round,
+                round = round.0,
                 byte_count = payload.len(),
                 forwarded_item_count = item_count,
                 "skipping a round, because the own payload is malformed or exceeds a block limit"

@@ -55,7 +55,7 @@ impl<Ticket> Sequencer<Ticket> {
             DiskState::Confirmed => NodePhase::Ready,
         };
         if phase != self.phase {
-            info!(?phase, round = self.consensus.highest_round(), "the phase changed");
+            info!(?phase, round = self.consensus.highest_round().0, "the phase changed");
             self.phase = phase;
         }
     }

@@ -4,8 +4,8 @@
 //! bound the size of their records.
 
 use proofledger_types::{
-    Certificate, Checkpoint, CheckpointRecord, Epoch, Limits, MAX_CHECKPOINT_BYTES,
-    MissedChallenge, Slash, SlotId,
+    Certificate, Checkpoint, CheckpointIndex, CheckpointRecord, Epoch, Limits,
+    MAX_CHECKPOINT_BYTES, MissedChallenge, Slash, SlotId,
 };
 use tracing::info;
 
@@ -53,7 +53,7 @@ impl Backfill {
                 .last_index
                 .saturating_sub(self.limits.backfill_checkpoints as u64)
                 .max(gap.first_index - 1)
-                .max(1);
+                .max(CheckpointIndex(1));
             let count = gap.last_index + 1 - start;
             return Some((
                 BlobId::Checkpoints { start, count: count as u32 },
@@ -133,7 +133,7 @@ impl Backfill {
         }
         if self.gaps[0].last_index < self.gaps[0].first_index {
             let first_index = self.gaps.remove(0).first_index;
-            info!(first_index, "backfilled the verdict history");
+            info!(first_index = first_index.0, "backfilled the verdict history");
         }
         Some(())
     }

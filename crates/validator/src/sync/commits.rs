@@ -41,7 +41,7 @@ impl CommitFetch {
             attestations,
             ranges: VecDeque::new(),
             attested: VecDeque::new(),
-            next_index: 1,
+            next_index: CommitIndex(1),
         }
     }
 
@@ -162,28 +162,34 @@ mod tests {
     use std::time::Duration;
 
     use proofledger_types::testnet::TestnetSeed;
-    use proofledger_types::{Digest, Parameters, Registry};
+    use proofledger_types::{Digest, Parameters, Registry, Stake};
 
     use super::*;
 
     #[test]
     fn trimmed_range_omits_the_commits_that_a_snapshot_covers() {
         let genesis =
-            TestnetSeed(0).build_genesis(Parameters::default(), &[1], &Registry::default());
+            TestnetSeed(0).build_genesis(Parameters::default(), &[Stake(1)], &Registry::default());
         let mut fetch = CommitFetch::new(
             proofledger_types::Chain::new(genesis).unwrap().genesis_epoch().clone(),
         );
         let link = Link::new(Duration::ZERO, fetch.epoch.limits());
         let summaries = (1..=10).map(|index| CommitSummary {
-            index,
+            index: CommitIndex(index),
             digest: Digest::default(),
             byte_count: 100,
             ignored_blocks: Vec::new(),
         });
         fetch.add_attestation(ValidatorIndex(0), summaries.collect());
-        assert!(fetch.plan_blobs(link).eq([(BlobId::Commits { start: 1, count: 10 }, 1000)]));
-        fetch.discard_through(7);
-        fetch.trim_first_range(7);
-        assert!(fetch.plan_blobs(link).eq([(BlobId::Commits { start: 8, count: 3 }, 300)]));
+        assert!(
+            fetch
+                .plan_blobs(link)
+                .eq([(BlobId::Commits { start: CommitIndex(1), count: 10 }, 1000)])
+        );
+        fetch.discard_through(CommitIndex(7));
+        fetch.trim_first_range(CommitIndex(7));
+        assert!(
+            fetch.plan_blobs(link).eq([(BlobId::Commits { start: CommitIndex(8), count: 3 }, 300)])
+        );
     }
 }

@@ -1,6 +1,6 @@
 //! Answers a peer's catch-up requests from disk.
 
-use proofledger_types::{Limits, encode};
+use proofledger_types::{CheckpointIndex, CommitIndex, Limits, encode};
 
 use crate::{BlobId, Inventory, PeerMessage, Store, StoreResult, SyncRequest, SyncResponse};
 
@@ -14,7 +14,7 @@ pub fn serve_request(
         SyncRequest::Inventory { start } => {
             let snapshot = store.read_snapshot_checkpoint()?;
             let snapshot_commit_index =
-                snapshot.map_or(0, |certified| certified.checkpoint.commit_index);
+                snapshot.map_or(CommitIndex(0), |certified| certified.checkpoint.commit_index);
             SyncResponse::Inventory(Inventory {
                 summaries: store.read_summaries(start, limits.catch_up_items)?,
                 last_commit_index: store.get_last_summary_index().max(snapshot_commit_index),
@@ -41,14 +41,16 @@ fn read_chunk(
         BlobId::SnapshotCheckpoint => read_items(limits, 0, 1, offset, |_| {
             Ok(store.read_snapshot_checkpoint()?.as_ref().map(encode))
         }),
-        BlobId::Commits { start, count } => {
-            read_items(limits, start, count, offset, |index| store.read_commit(index))
-        }
-        BlobId::Checkpoints { start, count } => read_items(limits, start, count, offset, |index| {
-            Ok(store.read_checkpoint(index)?.as_ref().map(encode))
+        BlobId::Commits { start, count } => read_items(limits, start.0, count, offset, |index| {
+            store.read_commit(CommitIndex(index))
         }),
-        BlobId::Records { start, count } => read_items(limits, start, count, offset, |index| {
-            Ok(store.read_record(index)?.as_ref().map(encode))
+        BlobId::Checkpoints { start, count } => {
+            read_items(limits, start.0, count, offset, |index| {
+                Ok(store.read_checkpoint(CheckpointIndex(index))?.as_ref().map(encode))
+            })
+        }
+        BlobId::Records { start, count } => read_items(limits, start.0, count, offset, |index| {
+            Ok(store.read_record(CheckpointIndex(index))?.as_ref().map(encode))
         }),
     }
 }

@@ -8,7 +8,7 @@ use crate::submissions::*;
 
 #[test]
 fn invalid_item_does_not_affect_the_others_in_its_request() {
-    let network = Network::new(&[1; 4]);
+    let network = Network::new(&[Stake(1); 4]);
     let mut cluster = Cluster::start(&network, 4);
     let mut invalid_token = cluster.build_proofs([0, 1]);
     replace_evidence(&mut invalid_token, 1, &Evidence::Token(Digest::default()));
@@ -33,15 +33,15 @@ fn invalid_item_does_not_affect_the_others_in_its_request() {
         receipt.obligations,
         [0, 4].map(|slot| Obligation::Proof { slot: SlotId(slot), period: 0 })
     );
-    cluster.run_until_round(40);
+    cluster.run_until_round(Round(40));
     assert_eq!(cluster.get_ledger_status().proved_count, 2);
 }
 
 #[test]
 fn resubmission_gets_the_same_response_and_counts_once() {
-    let network = Network::new(&[1; 4]);
+    let network = Network::new(&[Stake(1); 4]);
     let mut cluster = Cluster::start(&network, 4);
-    let bodies = [cluster.build_proofs([7]), build_challenge(90), build_deposit(0)];
+    let bodies = [cluster.build_proofs([7]), build_challenge(Round(90)), build_deposit(0)];
     let submissions = Vec::from(bodies.map(|body| cluster.sign_body(body)));
     for validator in &mut cluster.validators {
         validator.start_request(cluster.now, submissions.clone());
@@ -50,7 +50,7 @@ fn resubmission_gets_the_same_response_and_counts_once() {
     let filed = ItemResult::Filed { challenge: ChallengeId(0) };
     assert_eq!(response.results, [ItemResult::Receipted, filed, ItemResult::Applied]);
 
-    cluster.run_until_round(40);
+    cluster.run_until_round(Round(40));
     let batch_count = cluster.validators[0].outcomes.len();
     assert_eq!(cluster.submit_request(submissions), response);
     assert_eq!(cluster.validators[0].outcomes.len(), batch_count, "a counted item was queued");
@@ -60,7 +60,7 @@ fn resubmission_gets_the_same_response_and_counts_once() {
 
 #[test]
 fn validator_without_a_connected_quorum_refuses_immediately() {
-    let network = Network::new(&[1; 4]);
+    let network = Network::new(&[Stake(1); 4]);
     let mut cluster = Cluster::start(&network, 3);
     assert_eq!(cluster.queue_body(cluster.build_proofs([0])), Ok(()));
     cluster.validators[0].sequencer.handle_disconnected(cluster.now, ValidatorIndex(2));

@@ -50,7 +50,7 @@ impl Network {
     /// that a lagging validator lacks.
     pub fn record_history(empty: &Self) -> Self {
         let mut cluster = Cluster::start_with_lagging_validator(empty, u64::MAX);
-        let (mut network, source) = (Self::new(&[1; 4]), cluster.validators.swap_remove(0));
+        let (mut network, source) = (Self::new(&[Stake(1); 4]), cluster.validators.swap_remove(0));
         network.writer.execute(source.log.into_iter().chain([LogCommand::Sync])).unwrap();
         network.storage.archive(source.archive).unwrap();
         network
@@ -154,14 +154,14 @@ impl<'a> Cluster<'a> {
         let mut cluster =
             Self { network, validators: Vec::new(), now: Duration::ZERO, packets: Vec::new() };
         (0..running_count).for_each(|_| cluster.add_validator(u64::MAX));
-        cluster.run_until_round(4);
+        cluster.run_until_round(Round(4));
         cluster
     }
 
     /// Runs three validators past the rounds that they keep in memory, then starts a fourth.
     pub fn start_with_lagging_validator(network: &'a Network, snapshot_threshold: u64) -> Self {
         let mut cluster = Self::start(network, 3);
-        cluster.run_until_round(130);
+        cluster.run_until_round(Round(130));
         cluster.add_validator(snapshot_threshold);
         cluster
     }

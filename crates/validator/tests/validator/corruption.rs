@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use proofledger_consensus::{Block, Message};
-use proofledger_types::{Limits, ValidatorIndex, decode, encode};
+use proofledger_types::{CommitIndex, Limits, ValidatorIndex, decode, encode};
 use proofledger_validator::*;
 
 use crate::cluster::{Cluster, Network};
@@ -111,7 +111,8 @@ pub fn check_sync_request(history: &Network, request: SyncRequest) {
             PeerMessage::SyncResponse(SyncResponse::Inventory(inventory)),
         ) => {
             let indexes = inventory.summaries.iter().map(|summary| summary.index);
-            let expected = (start..=inventory.last_commit_index).take_while(|&index| index > 0);
+            let expected = CommitIndex::iter(start..=inventory.last_commit_index)
+                .take_while(|&index| index > 0);
             assert!(indexes.eq(expected.take(limits.catch_up_items)));
         }
         (

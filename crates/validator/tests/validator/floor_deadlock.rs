@@ -14,17 +14,17 @@ fn assert_commits_resume(
     let (attacker, quorum_size) = (validator_count - 1, 2 * validator_count / 3 + 1);
     // With the attacker, `voters` are exactly a quorum. `targets` hold at most 1/3 of stake.
     let (voters, targets) = (0..quorum_size - 1, 0..validator_count - quorum_size);
-    let mut cluster = Cluster::start(parameters, &vec![1; validator_count], validator_count);
+    let mut cluster = Cluster::start(parameters, &vec![Stake(1); validator_count], validator_count);
     let state = cluster.get_consensus(0).commit_state();
     let is_leader = |&round: &Round| {
         state.get_first_leader(cluster.chain.genesis_epoch(), round) == to_validator(attacker)
             && state.get_first_leader(cluster.chain.genesis_epoch(), round - 1)
                 != to_validator(attacker)
     };
-    let leader_round = (gc_depth + 5..).find(is_leader).unwrap();
+    let leader_round = Round::iter(gc_depth + 5..).find(is_leader).unwrap();
 
     // The attacker follows the protocol up to `leader_round` - 2. Then this test acts for it.
-    let mut parents = cluster.run_until_round(leader_round - 2);
+    let mut parents = cluster.run_until_round(Round((leader_round - 2).0));
     cluster.run_step();
     cluster.validators[attacker] = None;
     for index in voters.end..attacker {
@@ -33,36 +33,36 @@ fn assert_commits_resume(
     }
     parents.pop();
     parents.extend(has_false_parent.then_some(BlockRef {
-        round: leader_round - gc_depth,
+        round: Round((leader_round - gc_depth).0),
         author: to_validator(attacker),
         digest: Digest([7; 32]),
     }));
-    let withheld = cluster.sign_block(attacker, leader_round - 1, 0, &parents, &[]);
+    let withheld = cluster.sign_block(attacker, Round((leader_round - 1).0), 0, &parents, &[]);
 
     // Its leader block and its vote reach only `voters`, whose certificates are one short of a quorum.
-    let parents = cluster.run_until_round(leader_round - 1);
-    let leader = cluster.sign_block(attacker, leader_round, 0, &parents, &[]);
-    let mut parents = cluster.run_until_round(leader_round);
+    let parents = cluster.run_until_round(Round((leader_round - 1).0));
+    let leader = cluster.sign_block(attacker, Round(leader_round.0), 0, &parents, &[]);
+    let mut parents = cluster.run_until_round(Round(leader_round.0));
     cluster.send_block(&leader, voters.clone());
     parents.push(leader.block.reference());
-    let vote = cluster.sign_block(attacker, leader_round + 1, 0, &parents, &[]);
-    let mut parents = cluster.run_until_round(leader_round + 1);
+    let vote = cluster.sign_block(attacker, Round((leader_round + 1).0), 0, &parents, &[]);
+    let mut parents = cluster.run_until_round(Round((leader_round + 1).0));
     cluster.send_block(&vote, voters.clone());
     parents.push(vote.block.reference());
-    let certificate = cluster.sign_block(attacker, leader_round + 2, 0, &parents, &[]);
+    let certificate = cluster.sign_block(attacker, Round((leader_round + 2).0), 0, &parents, &[]);
 
     // Only `targets` get the last certificate, which no block will cite. They commit, their floor
     // covers the false parent, and their next blocks descend from `withheld`.
-    let mut parents = cluster.run_until_round(leader_round + 2);
+    let mut parents = cluster.run_until_round(Round((leader_round + 2).0));
     parents.push(withheld.block.reference());
-    let descendant = cluster.sign_block(attacker, leader_round + 3, 0, &parents, &[]);
-    let parents = cluster.run_until_round(leader_round + 3);
+    let descendant = cluster.sign_block(attacker, Round((leader_round + 3).0), 0, &parents, &[]);
+    let parents = cluster.run_until_round(Round((leader_round + 3).0));
     for envelope in [&certificate, &withheld, &descendant] {
         cluster.send_block(envelope, targets.clone());
     }
     // A newer block keeps `certificate` out of every answer to a `HistoryRequest`.
-    let newest = cluster.sign_block(attacker, leader_round + 4, 0, &parents, &[]);
-    cluster.run_until_round(leader_round + 4);
+    let newest = cluster.sign_block(attacker, Round((leader_round + 4).0), 0, &parents, &[]);
+    cluster.run_until_round(Round((leader_round + 4).0));
     cluster.send_block(&newest, voters);
     cluster.run_step();
     cluster.stop_validator(attacker);

@@ -17,56 +17,56 @@ fn fill_queue(cluster: &mut Cluster) -> usize {
 
 #[test]
 fn full_queue_refuses_immediately_and_receipts_every_admitted_batch() {
-    let network = Network::new(&[1; 4]);
+    let network = Network::new(&[Stake(1); 4]);
     let mut cluster = Cluster::start(&network, 4);
     assert_eq!(fill_queue(&mut cluster) >> 20, 3);
-    for body in [cluster.build_proofs([0]), build_deposit(0), build_challenge(90)] {
+    for body in [cluster.build_proofs([0]), build_deposit(0), build_challenge(Round(90))] {
         assert_eq!(cluster.queue_body(body), Err(Rejection::Overloaded));
     }
     let admitted_count = cluster.validators[0].outcomes.partition_point(Option::is_none);
-    cluster.run_until_round(15);
+    cluster.run_until_round(Round(15));
     let outcomes = &cluster.validators[0].outcomes[..admitted_count];
     assert_eq!(outcomes, vec![Some(BatchOutcome::Secured); admitted_count]);
-    assert_eq!(cluster.queue_body(build_challenge(90)), Ok(()));
+    assert_eq!(cluster.queue_body(build_challenge(Round(90))), Ok(()));
 }
 
 #[test]
 fn only_challenges_are_shed_once_a_full_block_is_queued() {
-    let network = Network::new(&[1; 4]);
+    let network = Network::new(&[Stake(1); 4]);
     let mut cluster = Cluster::start(&network, 4);
     let body = cluster.build_proofs(0..4096);
     for _ in 0..(1_usize << 20).div_ceil(encode(&body).len()) {
-        assert_eq!(cluster.queue_body(build_challenge(90)), Ok(()));
+        assert_eq!(cluster.queue_body(build_challenge(Round(90))), Ok(()));
         assert_eq!(cluster.queue_body(body.clone()), Ok(()));
     }
     let results =
-        [build_challenge(90), build_deposit(0), body].map(|body| cluster.queue_body(body));
+        [build_challenge(Round(90)), build_deposit(0), body].map(|body| cluster.queue_body(body));
     assert_eq!(results, [Err(Rejection::Overloaded), Ok(()), Ok(())]);
 }
 
 #[test]
 fn only_challenges_are_shed_while_evaluation_is_late() {
-    let network = Network::new(&[1; 4]);
+    let network = Network::new(&[Stake(1); 4]);
     let mut cluster = Cluster::start(&network, 4);
     cluster.validators[0].is_evaluator_paused = true;
-    cluster.run_until(|cluster| cluster.queue_body(build_challenge(90)).is_err());
-    assert_eq!(cluster.queue_body(build_challenge(91)), Err(Rejection::Overloaded));
+    cluster.run_until(|cluster| cluster.queue_body(build_challenge(Round(90))).is_err());
+    assert_eq!(cluster.queue_body(build_challenge(Round(91))), Err(Rejection::Overloaded));
     assert_eq!(cluster.queue_body(cluster.build_proofs([0])), Ok(()));
     cluster.validators[0].is_evaluator_paused = false;
     cluster.run_until_round(cluster.get_round() + 20);
-    assert_eq!(cluster.queue_body(build_challenge(91)), Ok(()));
+    assert_eq!(cluster.queue_body(build_challenge(Round(91))), Ok(()));
 }
 
 #[test]
 fn block_is_filled_by_priority_and_then_by_deadline() {
-    let network = Network::new(&[1]);
+    let network = Network::new(&[Stake(1)]);
     let mut cluster = Cluster::start(&network, 1);
     let expected = [
         cluster.build_proofs(0..1000),
         build_deposit(0),
-        build_challenge(30),
-        build_challenge(60),
-        build_challenge(90),
+        build_challenge(Round(30)),
+        build_challenge(Round(60)),
+        build_challenge(Round(90)),
     ];
     for index in [3, 4, 2, 1, 0] {
         cluster.queue_body(expected[index].clone()).unwrap();

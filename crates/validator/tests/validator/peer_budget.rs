@@ -16,8 +16,16 @@ const PING: PeerMessage = PeerMessage::Replication(ReplicationMessage::Ping);
 
 fn sign_block(network: &Network, signer: ValidatorIndex, byte_count: usize) -> BlockEnvelope {
     let (key, payload) = (&network.keys[signer.to_usize()].signing_key, vec![0; byte_count]);
-    Arc::new(Block::sign(network.chain.genesis_epoch(), key, FLOODER, 1, 0, &[], payload.into()))
-        .into()
+    Arc::new(Block::sign(
+        network.chain.genesis_epoch(),
+        key,
+        FLOODER,
+        Round(1),
+        0,
+        &[],
+        payload.into(),
+    ))
+    .into()
 }
 
 /// Starts a cluster whose target holds a block of the largest size from the flooder.
@@ -47,16 +55,16 @@ fn count_recovery_answers(replies: &[PeerMessage]) -> usize {
 }
 
 fn list_messages(network: &Network) -> Vec<PeerMessage> {
-    let query = BlockQuery { round: 1, author: FLOODER, digest: None };
+    let query = BlockQuery { round: Round(1), author: FLOODER, digest: None };
     let forged = sign_block(network, TARGET, 0);
     let consensus = [
         Message::Block(sign_block(network, FLOODER, MAX_PAYLOAD_BYTES)),
         Message::Block(forged.clone()),
         Message::FetchResponse(vec![forged; 3]),
         Message::FetchRequest(vec![query]),
-        Message::HistoryRequest { known_rounds: vec![0; 4] },
+        Message::HistoryRequest { known_rounds: vec![Round(0); 4] },
     ];
-    let start = PayloadPosition { round: 5, offset: 0 };
+    let start = PayloadPosition { round: Round(5), offset: 0 };
     let fragment = Fragment { start, provider_count: 0, bytes: vec![0].into() };
     let replication = [
         ReplicationMessage::Ping,
@@ -74,7 +82,7 @@ fn list_messages(network: &Network) -> Vec<PeerMessage> {
     messages.extend(replication.map(PeerMessage::Replication));
     messages.extend([
         PeerMessage::RecoveryQuery,
-        PeerMessage::SyncRequest(SyncRequest::Inventory { start: 1 }),
+        PeerMessage::SyncRequest(SyncRequest::Inventory { start: CommitIndex(1) }),
         PeerMessage::SyncRequest(SyncRequest::Chunk { blob, offset: 0 }),
         PeerMessage::SyncResponse(SyncResponse::Chunk { blob, offset: 0, bytes: None }),
     ]);
@@ -83,7 +91,7 @@ fn list_messages(network: &Network) -> Vec<PeerMessage> {
 
 #[test]
 fn flood_of_any_message_is_limited_and_throttles_only_its_sender() {
-    let network = Network::new(&[1; 4]);
+    let network = Network::new(&[Stake(1); 4]);
     for message in list_messages(&network) {
         let name = format!("{:.60}", format!("{message:?}"));
         let mut cluster = start_cluster(&network);
@@ -105,7 +113,7 @@ fn flood_of_any_message_is_limited_and_throttles_only_its_sender() {
 
 #[test]
 fn burst_above_the_budget_is_delayed_and_not_lost() {
-    let network = Network::new(&[1; 4]);
+    let network = Network::new(&[Stake(1); 4]);
     let mut cluster = start_cluster(&network);
     let pong_counts = Vec::from_iter((0..30).map(|step| {
         let replies = run_flood_step(&mut cluster, &PING, if step == 0 { 30_000 } else { 0 });
@@ -120,7 +128,7 @@ fn burst_above_the_budget_is_delayed_and_not_lost() {
 
 #[test]
 fn request_waits_until_earlier_answers_are_sent() {
-    let network = Network::new(&[1; 4]);
+    let network = Network::new(&[Stake(1); 4]);
     let mut cluster = start_cluster(&network);
     let query = PeerMessage::RecoveryQuery;
     assert_eq!(count_recovery_answers(&run_flood_step(&mut cluster, &query, 2)), 1);
@@ -137,7 +145,7 @@ fn request_waits_until_earlier_answers_are_sent() {
 
 #[test]
 fn malformed_bytes_and_reads_are_charged_and_a_reconnection_keeps_the_debt() {
-    let network = Network::new(&[1; 4]);
+    let network = Network::new(&[Stake(1); 4]);
     let mut cluster = start_cluster(&network);
     let sequencer = &mut cluster.validators[0].sequencer;
     sequencer.handle_encoded_message(cluster.now, FLOODER, &vec![u8::MAX; 8 << 20]);
@@ -150,7 +158,7 @@ fn malformed_bytes_and_reads_are_charged_and_a_reconnection_keeps_the_debt() {
 #[test]
 fn many_flooders_share_one_pool_and_do_not_throttle_the_quorum() {
     let stakes = [vec![100; 3], vec![1; 30]].concat();
-    let network = Network::new(&stakes);
+    let network = Network::new(&Vec::from_iter(stakes.iter().copied().map(Stake)));
     let mut cluster = Cluster::start(&network, 3);
     let message = PeerMessage::Consensus(Message::Block(sign_block(&network, TARGET, 0)));
     for slot in 0..250 {

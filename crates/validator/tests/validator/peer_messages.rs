@@ -28,18 +28,18 @@ fn generate_blob() -> impl Strategy<Value = BlobId> {
     (0..5_usize, generate_integer(), generate_integer()).prop_map(|(kind, start, count)| {
         let count = count as u32;
         [
-            BlobId::Commits { start, count },
+            BlobId::Commits { start: CommitIndex(start), count },
             BlobId::SnapshotCheckpoint,
-            BlobId::Snapshot(start.wrapping_mul(10)),
-            BlobId::Checkpoints { start, count },
-            BlobId::Records { start, count },
+            BlobId::Snapshot(CheckpointIndex(start.wrapping_mul(10))),
+            BlobId::Checkpoints { start: CheckpointIndex(start), count },
+            BlobId::Records { start: CheckpointIndex(start), count },
         ][kind]
     })
 }
 
 fn generate_sync_request() -> impl Strategy<Value = SyncRequest> {
     prop_oneof![
-        generate_integer().prop_map(|start| SyncRequest::Inventory { start }),
+        generate_integer().prop_map(|start| SyncRequest::Inventory { start: CommitIndex(start) }),
         (generate_blob(), generate_integer())
             .prop_map(|(blob, offset)| SyncRequest::Chunk { blob, offset }),
     ]
@@ -48,7 +48,7 @@ fn generate_sync_request() -> impl Strategy<Value = SyncRequest> {
 fn generate_sync_response() -> impl Strategy<Value = SyncResponse> {
     let summary = (generate_integer(), generate_integer(), vec(any::<u32>(), 0..3)).prop_map(
         |(index, byte_count, ignored_blocks)| CommitSummary {
-            index,
+            index: CommitIndex(index),
             digest: Digest::default(),
             byte_count,
             ignored_blocks,
@@ -56,8 +56,8 @@ fn generate_sync_response() -> impl Strategy<Value = SyncResponse> {
     );
     let inventory = (generate_integer(), generate_integer(), vec(summary, 0..4)).prop_map(
         |(last_commit_index, snapshot_commit_index, summaries)| Inventory {
-            last_commit_index,
-            snapshot_commit_index,
+            last_commit_index: CommitIndex(last_commit_index),
+            snapshot_commit_index: CommitIndex(snapshot_commit_index),
             summaries,
         },
     );
@@ -68,7 +68,7 @@ fn generate_sync_response() -> impl Strategy<Value = SyncResponse> {
 
 fn generate_replication() -> impl Strategy<Value = ReplicationMessage> {
     let position = (generate_integer(), prop_oneof![Just(0), generate_integer()])
-        .prop_map(|(round, offset)| PayloadPosition { round, offset: offset as u32 });
+        .prop_map(|(round, offset)| PayloadPosition { round: Round(round), offset: offset as u32 });
     let fragment = (position.clone(), generate_integer(), any::<(Vec<u8>, u8)>()).prop_map(
         |(start, count, (bytes, sync_delay_ms))| {
             let fragment = Fragment { start, provider_count: count as u32, bytes: bytes.into() };
@@ -93,7 +93,13 @@ fn generate_block(network: &Network) -> impl Strategy<Value = Arc<Block>> + use<
     (generate_integer(), author, generate_integer(), ages, any::<Vec<u8>>()).prop_map(
         move |(round, author, timestamp_ms, parent_ages, payload)| {
             let parents_hash = Digest::hash_bytes(&[]);
-            let header = BlockHeader { round, author, timestamp_ms, parent_ages, parents_hash };
+            let header = BlockHeader {
+                round: Round(round),
+                author,
+                timestamp_ms,
+                parent_ages,
+                parents_hash,
+            };
             Arc::new(Block::sign_header(chain.genesis_epoch(), &key, header, payload.into()))
         },
     )
@@ -102,7 +108,7 @@ fn generate_block(network: &Network) -> impl Strategy<Value = Arc<Block>> + use<
 fn generate_message(network: &Network) -> impl Strategy<Value = PeerMessage> + use<> {
     let query = (generate_integer(), generate_integer(), option::of(Just(Digest::default())))
         .prop_map(|(round, author, digest)| BlockQuery {
-            round,
+            round: Round(round),
             author: ValidatorIndex(author as u16),
             digest,
         });
@@ -110,12 +116,13 @@ fn generate_message(network: &Network) -> impl Strategy<Value = PeerMessage> + u
         generate_block(network).prop_map_into().prop_map(Message::Block),
         vec(generate_block(network).prop_map_into(), 0..4).prop_map(Message::FetchResponse),
         vec(query, 0..4).prop_map(Message::FetchRequest),
-        vec(generate_integer(), 0..6)
-            .prop_map(|known_rounds| Message::HistoryRequest { known_rounds }),
+        vec(generate_integer(), 0..6).prop_map(|known_rounds| Message::HistoryRequest {
+            known_rounds: known_rounds.into_iter().map(Round).collect()
+        }),
     ];
     let fragment =
         (0..6_u16, generate_integer(), any::<Vec<u8>>()).prop_map(|(author, round, bytes)| {
-            let start = PayloadPosition { round, offset: 0 };
+            let start = PayloadPosition { round: Round(round), offset: 0 };
             (ValidatorIndex(author), Fragment { start, provider_count: 0, bytes: bytes.into() })
         });
     let disk_state =
@@ -128,7 +135,13 @@ fn generate_message(network: &Network) -> impl Strategy<Value = PeerMessage> + u
         vec(fragment, 0..3),
     )
         .prop_map(|(disk_state, round, commit_index, latest_block, fragments)| {
-            RecoveryAnswer { disk_state, round, commit_index, latest_block, fragments }
+            RecoveryAnswer {
+                disk_state,
+                round: Round(round),
+                commit_index: CommitIndex(commit_index),
+                latest_block,
+                fragments,
+            }
         });
     prop_oneof![
         3 => consensus.prop_map(PeerMessage::Consensus),
@@ -142,7 +155,7 @@ fn generate_message(network: &Network) -> impl Strategy<Value = PeerMessage> + u
 
 #[test]
 fn corrupted_message_decodes_canonically_or_not_at_all() {
-    let network = Network::new(&[1; 4]);
+    let network = Network::new(&[Stake(1); 4]);
     let config = ProptestConfig::with_cases(5000);
     proptest!(config, |(message in generate_message(&network), index: usize, value: u8)| {
         let mut bytes = encode(&message);
@@ -156,8 +169,8 @@ fn corrupted_message_decodes_canonically_or_not_at_all() {
 
 #[test]
 fn extreme_sync_request_gets_a_bounded_answer() {
-    let history = Network::record_history(&Network::new(&[1; 4]));
-    assert!(history.storage.read_snapshot_bytes(30, 0, 1).unwrap().is_some());
+    let history = Network::record_history(&Network::new(&[Stake(1); 4]));
+    assert!(history.storage.read_snapshot_bytes(CheckpointIndex(30), 0, 1).unwrap().is_some());
     proptest!(ProptestConfig::with_cases(5000), |(request in generate_sync_request())| {
         check_sync_request(&history, request);
     });
@@ -165,7 +178,7 @@ fn extreme_sync_request_gets_a_bounded_answer() {
 
 #[test]
 fn extreme_messages_stop_neither_a_ready_nor_a_starting_validator() {
-    let empty = Network::new(&[1; 4]);
+    let empty = Network::new(&[Stake(1); 4]);
     let history = Network::record_history(&empty);
     proptest!(ProptestConfig::with_cases(64), |(messages in vec(generate_message(&empty), 100))| {
         let mut cluster = Cluster::start_with_lagging_validator(&empty, 1);
@@ -182,13 +195,13 @@ fn extreme_messages_stop_neither_a_ready_nor_a_starting_validator() {
 
 #[test]
 fn corrupted_live_traffic_is_harmless() {
-    let empty = Network::new(&[1; 4]);
+    let empty = Network::new(&[Stake(1); 4]);
     proptest!(|(edits in generate_edits())| check_live_traffic(&empty, &edits));
 }
 
 #[test]
 fn corrupted_sync_responses_do_not_stop_a_catch_up() {
-    let empty = Network::new(&[1; 4]);
+    let empty = Network::new(&[Stake(1); 4]);
     let history = Network::record_history(&empty);
     proptest!(ProptestConfig::with_cases(128), |(edits in generate_edits(), uses_snapshot: bool)| {
         check_catch_up(&empty, &history, uses_snapshot, &edits);
@@ -199,5 +212,5 @@ fn corrupted_sync_responses_do_not_stop_a_catch_up() {
 fn unacceptable_twin_does_not_block_a_lagging_validator() {
     let mut edits = [None; 49];
     (edits[22], edits[35], edits[48]) = (Some((24, 0, 255)), Some((64, 0, 0)), Some((8218, 0, 0)));
-    check_live_traffic(&Network::new(&[1; 4]), &edits);
+    check_live_traffic(&Network::new(&[Stake(1); 4]), &edits);
 }

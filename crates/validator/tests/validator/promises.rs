@@ -10,8 +10,8 @@ use proofledger_validator::*;
 
 use crate::durable_cluster::*;
 
-const LABEL: Round = 14;
-const DUE_ROUND: Round = LABEL + 16;
+const LABEL: Round = Round(14);
+const DUE_ROUND: Round = Round(LABEL.0 + 16);
 /// They hold 0.7% of stake.
 const AUTHORS: Range<usize> = 4..32;
 /// The authors whose largest prefixes fit in one label together.
@@ -22,7 +22,7 @@ fn build_parameters() -> Parameters {
 }
 
 fn build_stakes() -> Vec<Stake> {
-    [vec![1000; AUTHORS.start], vec![1; AUTHORS.len()]].concat()
+    [vec![Stake(1000); AUTHORS.start], vec![Stake(1); AUTHORS.len()]].concat()
 }
 
 fn start_cluster() -> Cluster {
@@ -93,7 +93,7 @@ impl Cluster {
     fn assert_receipt_of_due_round_holds(&mut self) {
         self.run_until_proposal(DUE_ROUND - 1);
         self.obtain_receipt(0);
-        self.run_until_proposal(130);
+        self.run_until_proposal(Round(130));
         for Validator { slashes, ignored_block_count, .. } in self.validators.iter().flatten() {
             assert_eq!((slashes.as_slice(), *ignored_block_count), (&[][..], 0));
         }
@@ -184,10 +184,10 @@ fn block_from_before_the_obligation_releases_no_promise() {
     let proof = SlotProof { slot: SlotId(0), evidence: Evidence::Merkle(vec![opening]) };
     let bytes = cluster.encode_proofs(0, 1, vec![proof]);
 
-    cluster.run_until_round(98);
-    assert!(cluster.request_promise(4, 102, &bytes));
+    cluster.run_until_round(Round(98));
+    assert!(cluster.request_promise(4, Round(102), &bytes));
     cluster.commit_submissions(&[4], &bytes);
-    cluster.run_until_round(220);
+    cluster.run_until_round(Round(220));
     let slashes = &cluster.get_validator(0).slashes;
     assert_eq!(Vec::from_iter(slashes.iter().map(|slash| slash.period)), [0]);
 }
@@ -208,7 +208,7 @@ fn fragment_that_cannot_be_forwarded_is_not_acknowledged() {
     let mut cluster = start_cluster();
     let valid = cluster.encode_empty_proofs(1, 9, 1);
     let key = SEED.derive_customer_seed(CustomerId(0)).to_signing_key();
-    let challenge = crate::submissions::build_challenge(50).sign(&cluster.chain, &key);
+    let challenge = crate::submissions::build_challenge(Round(50)).sign(&cluster.chain, &key);
     for (name, bytes) in [
         ("empty", Vec::new()),
         ("truncated", valid[..valid.len() - 1].to_vec()),

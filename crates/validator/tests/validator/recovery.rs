@@ -15,8 +15,8 @@ fn start_cluster(validator_count: usize) -> Cluster {
         signatures: SignatureMode::Simulated,
         ..Parameters::default()
     };
-    let mut cluster = Cluster::start(parameters, &vec![1; validator_count], validator_count);
-    cluster.run_until_round(20);
+    let mut cluster = Cluster::start(parameters, &vec![Stake(1); validator_count], validator_count);
+    cluster.run_until_round(Round(20));
     cluster
 }
 
@@ -57,7 +57,7 @@ impl Cluster {
     /// Stops validator 3, and runs until validators 0 to 2 have proposed round 30.
     fn run_bare_quorum(&mut self) {
         self.stop_validator(3);
-        self.run_until_round(30);
+        self.run_until_round(Round(30));
     }
 
     /// Leaves a receipted proof that only the promises of validators 1 and 2 protect.
@@ -107,7 +107,10 @@ fn receipt_survives_successive_disk_losses() {
 
     // Validator 0 may hold a block of validator 1 for the very round that the others need.
     cluster.restart_with_empty_disk(1);
-    assert_eq!(cluster.expect_wait(1), RecoveryWait::Quorum { answered_stake: 2, total_stake: 4 });
+    assert_eq!(
+        cluster.expect_wait(1),
+        RecoveryWait::Quorum { answered_stake: Stake(2), total_stake: Stake(4) }
+    );
     // The author returns without the proof, so the receipt still rests on the witnesses alone.
     cluster.restart_with_disk(0, author_disk);
     cluster.recover_without_adoption(1);
@@ -119,7 +122,7 @@ fn receipt_survives_successive_disk_losses() {
 #[test]
 fn receipt_survives_the_loss_of_its_author_and_then_of_every_disk_in_turn() {
     let mut cluster = start_cluster(7);
-    cluster.run_until_round(30);
+    cluster.run_until_round(Round(30));
     cluster.stop_author_after_receipt();
     for index in [1, 2, 4, 5, 6, 3] {
         cluster.restart_with_empty_disk(index);
@@ -151,7 +154,7 @@ fn validators_with_empty_disks_do_not_restart_the_chain() {
     let mut cluster = start_cluster(4);
     cluster.stop_validator(3);
     (0..3).for_each(|index| cluster.restart_with_empty_disk(index));
-    let expected = RecoveryWait::Operator { lost_stake: 3, total_stake: 4 };
+    let expected = RecoveryWait::Operator { lost_stake: Stake(3), total_stake: Stake(4) };
     assert_eq!(cluster.expect_wait(0), expected);
     assert_eq!(cluster.get_consensus(0).highest_round(), 0);
     cluster.start_validator(3);
@@ -200,7 +203,10 @@ fn late_answer_stops_a_validator_that_has_trusted_a_stale_disk() {
     cluster.stop_validator(3);
     cluster.stop_validator(0);
     cluster.start_validator(0);
-    assert_eq!(cluster.expect_wait(0), RecoveryWait::Operator { lost_stake: 3, total_stake: 4 });
+    assert_eq!(
+        cluster.expect_wait(0),
+        RecoveryWait::Operator { lost_stake: Stake(3), total_stake: Stake(4) }
+    );
 }
 
 impl Cluster {
@@ -233,7 +239,7 @@ fn planned_recovery_keeps_the_promises_of_the_survivor_and_ends_once() {
 fn planned_recovery_does_not_continue_from_an_outdated_survivor() {
     let mut cluster = start_cluster(4);
     cluster.stop_validator(3);
-    cluster.run_until_round(200);
+    cluster.run_until_round(Round(200));
     (0..3).for_each(|index| cluster.stop_validator(index));
     let [newest, outdated] = [2, 3].map(|index| cluster.take_backup(index));
     cluster.start_validator(3);
@@ -253,9 +259,9 @@ fn planned_recovery_does_not_continue_from_an_outdated_survivor() {
 fn outdated_recovery_names_the_survivor_with_the_newest_state() {
     let mut cluster = start_cluster(7);
     cluster.stop_validator(3);
-    cluster.run_until_round(400);
+    cluster.run_until_round(Round(400));
     cluster.stop_validator(1);
-    cluster.run_until_round(450);
+    cluster.run_until_round(Round(450));
     [0, 2, 4, 5, 6].into_iter().for_each(|index| cluster.stop_validator(index));
     let outdated = cluster.take_backup(3);
     (1..4).for_each(|index| cluster.start_validator(index));
@@ -313,10 +319,10 @@ fn orphan_block_of_a_lost_disk_does_not_halt_the_next_recovery() {
 fn planned_recovery_reports_an_orphan_block_that_prevents_signing() {
     let mut cluster = start_cluster(4);
     cluster.stop_after_orphan_block();
-    cluster.run_until_round(30);
+    cluster.run_until_round(Round(30));
     cluster.stop_validator(1);
     cluster.recover_from(0, &cluster.take_backup(3), &[1]);
-    assert_eq!(cluster.expect_wait(0), RecoveryWait::History { round: 22 });
+    assert_eq!(cluster.expect_wait(0), RecoveryWait::History { round: Round(22) });
     for index in [2, 3, 0] {
         cluster.stop_validator(index);
         cluster.start_validator(index);

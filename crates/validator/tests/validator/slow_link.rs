@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use proofledger_types::api::NodePhase;
-use proofledger_types::{Parameters, SignatureMode};
+use proofledger_types::{Parameters, Round, SignatureMode, Stake};
 
 use crate::durable_cluster::{Cluster, Packet};
 
@@ -20,10 +20,10 @@ fn check_restart(missed_rounds: u64, is_disk_erased: bool, max_round_trips: u64)
         snapshot_interval_checkpoints: if is_disk_erased { 20 } else { 1000 },
         ..Parameters::default()
     };
-    let mut cluster = Cluster::start(parameters, &[1; 4], 4);
-    cluster.run_until_round(10);
+    let mut cluster = Cluster::start(parameters, &[Stake(1); 4], 4);
+    cluster.run_until_round(Round(10));
     cluster.stop_validator(SLOW_INDEX);
-    cluster.run_until_round(10 + missed_rounds);
+    cluster.run_until_round(Round(10 + missed_rounds));
     if is_disk_erased {
         cluster.erase_disk(SLOW_INDEX);
     }

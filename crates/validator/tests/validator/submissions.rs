@@ -14,13 +14,13 @@ pub fn build_challenge(expiry_round: Round) -> SubmissionBody {
     SubmissionBody::Challenge {
         customer: CustomerId(0),
         slot: SlotId(0),
-        nonce: expiry_round,
+        nonce: expiry_round.0,
         expiry_round,
     }
 }
 
 pub fn build_deposit(sequence: u64) -> SubmissionBody {
-    let operation = MarketOperation::AddCollateral { provider: ProviderId(0), amount: 5 };
+    let operation = MarketOperation::AddCollateral { provider: ProviderId(0), amount: Amount(5) };
     SubmissionBody::Market { sequence, operation }
 }
 

@@ -10,24 +10,24 @@ use proofledger_validator::PeerMessage;
 
 const HONEST_COUNT: usize = 21;
 const BYZANTINE_COUNT: usize = 10;
-const LAYER_COUNT: Round = 7;
+const LAYER_COUNT: u64 = 7;
 
 #[test]
 fn history_of_twins_does_not_stall_an_honest_quorum() {
     let parameters = Parameters { signatures: SignatureMode::Simulated, ..Parameters::default() };
     let stakes = [1; HONEST_COUNT + BYZANTINE_COUNT];
-    let mut cluster = Cluster::start(parameters, &stakes, HONEST_COUNT);
+    let mut cluster = Cluster::start(parameters, &stakes.map(Stake), HONEST_COUNT);
     // `root_author` never equivocates, so honest validators cite it.
     let (root_author, equivocators) = (HONEST_COUNT, HONEST_COUNT + 1..stakes.len());
     let twin_count = 2 * BYZANTINE_COUNT;
     let (mut blocks, mut previous_layer) = (BTreeMap::new(), Vec::<Vec<_>>::new());
     for round in 10..10 + LAYER_COUNT {
-        let honest_parents = cluster.run_until_round(round - 1);
+        let honest_parents = cluster.run_until_round(Round(round - 1));
         let mut sign_twin = |author: usize, variant: usize| {
             let cited_variant = (variant * equivocators.len() + author) % twin_count;
             let cited = previous_layer.iter().map(|twins| twins[cited_variant]);
             let parents: Vec<_> = honest_parents.iter().copied().chain(cited).collect();
-            let envelope = cluster.sign_block(author, round, variant as u64, &parents, &[]);
+            let envelope = cluster.sign_block(author, Round(round), variant as u64, &parents, &[]);
             let reference = envelope.block.reference();
             blocks.insert(reference.digest, (HONEST_COUNT + variant / 2, envelope));
             reference
@@ -37,9 +37,9 @@ fn history_of_twins_does_not_stall_an_honest_quorum() {
             .collect();
     }
     let root_round = 10 + LAYER_COUNT;
-    let mut parents = cluster.run_until_round(root_round - 1);
+    let mut parents = cluster.run_until_round(Round(root_round - 1));
     parents.extend(previous_layer.iter().map(|twins| twins[0]));
-    let root = cluster.sign_block(root_author, root_round, 0, &parents, &[]);
+    let root = cluster.sign_block(root_author, Round(root_round), 0, &parents, &[]);
 
     // Each Byzantine validator supplies validator 0 with two twins per position.
     let attack_start = cluster.now;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_consensus::Commit;
-use proofledger_types::{CheckpointRecord, decode, encode};
+use proofledger_types::{CheckpointRecord, CommitIndex, Round, decode, encode};
 use proofledger_validator::{BlobId, Inventory, PeerMessage, Store, SyncResponse};
 use rand::RngExt;
 use rand::seq::IndexedMutRandom;
@@ -26,7 +26,8 @@ pub fn falsify_answer(
     match message {
         PeerMessage::RecoveryAnswer(answer) => {
             answer.latest_block = None;
-            answer.round = if defect == AnswerDefect::InflatedClaims { u64::MAX } else { 0 };
+            answer.round =
+                if defect == AnswerDefect::InflatedClaims { Round::MAX } else { Round(0) };
         }
         PeerMessage::SyncResponse(SyncResponse::Inventory(inventory)) => {
             falsify_inventory(inventory, defect, disk)
@@ -73,10 +74,12 @@ fn falsify_inventory(inventory: &mut Inventory, defect: AnswerDefect, disk: &Dis
             inventory.summaries.iter_mut().for_each(|summary| summary.ignored_blocks = vec![0, 1]);
         }
         AnswerDefect::InflatedClaims => {
-            (inventory.last_commit_index, inventory.snapshot_commit_index) = (u64::MAX, u64::MAX);
+            (inventory.last_commit_index, inventory.snapshot_commit_index) =
+                (CommitIndex::MAX, CommitIndex::MAX);
         }
         AnswerDefect::Empty => {
-            (inventory.last_commit_index, inventory.snapshot_commit_index) = (0, 0);
+            (inventory.last_commit_index, inventory.snapshot_commit_index) =
+                (CommitIndex(0), CommitIndex(0));
             inventory.summaries.clear();
         }
         AnswerDefect::OmittedSlashes | AnswerDefect::FlippedBit | AnswerDefect::Slow => {}

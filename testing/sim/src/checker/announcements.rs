@@ -34,6 +34,9 @@ impl Announcements {
 
     /// Returns a lower and an upper bound on the last checkpoint announced by `leader_round`.
     pub fn bound_announced_index(&self, leader_round: Round) -> [CheckpointIndex; 2] {
-        self.bounds.range(..=leader_round).next_back().map_or([0, 0], |(_, &bounds)| bounds)
+        self.bounds
+            .range(..=leader_round)
+            .next_back()
+            .map_or([CheckpointIndex(0), CheckpointIndex(0)], |(_, &bounds)| bounds)
     }
 }

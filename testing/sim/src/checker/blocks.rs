@@ -30,7 +30,7 @@ pub struct BlockChecker {
 impl BlockChecker {
     /// Returns the highest round that an honest validator has proposed.
     pub fn get_round(&self) -> Round {
-        self.round_starts.last_key_value().map_or(0, |(&round, _)| round)
+        self.round_starts.last_key_value().map_or(Round(0), |(&round, _)| round)
     }
 
     /// Checks the first honest proposal of `round`.
@@ -108,7 +108,7 @@ impl BlockChecker {
 
     pub fn record_rollback(&mut self, committee: &Committee, validator: ValidatorIndex) {
         let newest_first =
-            self.sent_blocks.range_mut((validator, 0)..=(validator, Round::MAX)).rev();
+            self.sent_blocks.range_mut((validator, Round(0))..=(validator, Round::MAX)).rev();
         newest_first
             .take_while(|(_, block)| !committee.is_quorum(block.citing_authors.stake()))
             .for_each(|(_, block)| block.is_unrecoverable = true);

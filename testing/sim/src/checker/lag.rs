@@ -9,7 +9,7 @@ use proofledger_types::{
 use crate::violation::Checked;
 use crate::{Counter, Report};
 
-const MAX_LAG_ROUNDS: Round = 10;
+const MAX_LAG_ROUNDS: u64 = 10;
 
 /// The state of the cluster, from the best to the worst.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -10,15 +10,15 @@ use rand::seq::{IteratorRandom, SliceRandom};
 use super::Coalition;
 use crate::{Move, ParentSelection, Random, choose_item};
 
-const MAX_HISTORY_ROUNDS: Round = 7;
+const MAX_HISTORY_ROUNDS: u64 = 7;
 const MAX_BLOCKS_PER_POSITION: usize = 8;
 const MAX_FLOOD_COPIES: usize = 40;
 /// Longer fragments would only make a run slower.
 pub const MAX_FILLER_BYTES: usize = 2048;
 /// A witness accepts a label at most this far above its DAG.
-const MAX_LABEL_LEAD_ROUNDS: Round = 4;
+const MAX_LABEL_LEAD_ROUNDS: u64 = 4;
 /// A witness forwards a fragment at most this many rounds after its label.
-const MAX_FORWARD_ROUNDS: Round = 16;
+const MAX_FORWARD_ROUNDS: u64 = 16;
 
 impl Coalition {
     /// `state` is that of `victim`. A move ends early if a block that it needs cannot be signed.
@@ -75,13 +75,14 @@ impl Coalition {
         let floors =
             [state.commit_state().get_floor(self.chain.genesis_epoch()), state.get_shared_floor()];
         let floor = choose_item(&floors, &mut self.random);
-        let round = (floor + choose_item(&[0, 1, 1, 2], &mut self.random)).max(1);
+        let round = (floor + choose_item(&[0, 1, 1, 2], &mut self.random)).max(Round(1));
         let [author, link_author, head_author] = [(); 3].map(|()| self.choose_member());
         let invented = BlockRef { round, author, digest: Digest(self.random.random()) };
-        let link_rounds = Vec::from_iter((round + 1..head_round).filter(|&link_round| {
-            (link_round - round).max(head_round - link_round) <= gc_depth
-                && self.may_sign(link_round, link_author)
-        }));
+        let link_rounds =
+            Vec::from_iter(Round::iter(round + 1..head_round).filter(|&link_round| {
+                (link_round - round).max(head_round - link_round) <= gc_depth
+                    && self.may_sign(link_round, link_author)
+            }));
         let link_round = link_rounds.into_iter().choose(&mut self.random)?;
         let link = self.sign_block(link_round, link_author, &[invented])?;
         let head = self.sign_block(head_round, head_author, &[link.block.reference()]);
@@ -98,7 +99,7 @@ impl Coalition {
         let mut authors = self.members.clone();
         authors.retain(|&author| author != head_author || self.members.len() == 1);
         let mut previous_layer: Vec<Vec<BlockRef>> = Vec::new();
-        for round in head_round.saturating_sub(round_count)..head_round {
+        for round in Round::iter(head_round.saturating_sub(round_count)..head_round) {
             let reachable_count = authors.len().saturating_pow((head_round - round - 1) as u32);
             let mut layer = vec![Vec::new(); authors.len()];
             for (&author, blocks) in authors.iter().zip(&mut layer) {

@@ -1,6 +1,6 @@
 //! Draws a coalition, and the restarts of its victims.
 
-use proofledger_types::ValidatorIndex;
+use proofledger_types::{Round, ValidatorIndex};
 use rand::RngExt;
 
 use super::{Generator, Profile};
@@ -19,7 +19,7 @@ impl Generator {
         // Members that return to the protocol could end a stall that the others cannot end alone.
         if self.0.random_bool(0.8) {
             (coalition.round, coalition.trigger, coalition.duration) =
-                (1, Trigger::RoundStart, None);
+                (Round(1), Trigger::RoundStart, None);
         }
         let mut faults = vec![coalition];
         for _ in 0..self.0.random_range(0..=if profile == Profile::Capacity { 8 } else { 3 }) {

@@ -19,7 +19,7 @@ pub struct Censor {
     /// The probability that a submission goes to an honest validator, which keeps the client's trust.
     forwarding_percent: u32,
     /// Statuses advance only once in this many rounds.
-    status_step_rounds: Round,
+    status_step_rounds: u64,
     stream: Stream,
 }
 
@@ -92,7 +92,7 @@ impl Censor {
                 (ApiResponse::Results(vec![self.result; item_count]), result_delay)
             }
             ApiRequest::CertifiedStatus => {
-                let round = history.last().map_or(0, |newest| newest.checkpoint.round);
+                let round = history.last().map_or(Round(0), |newest| newest.checkpoint.round);
                 let min_round = round - round % self.status_step_rounds;
                 let served = history.iter().find(|statuses| statuses.checkpoint.round >= min_round);
                 (

@@ -13,8 +13,8 @@ use crate::violation::Checked;
 use crate::{Attack, Counter, Direction, DiskFault, Fault, FaultKind, Trigger};
 
 /// A fault starts this many rounds after its `round` even if its trigger has not occurred.
-const TRIGGER_TIMEOUT_ROUNDS: Round = 15;
-const MAX_DEFERRAL_ROUNDS: Round = 2000;
+const TRIGGER_TIMEOUT_ROUNDS: u64 = 15;
+const MAX_DEFERRAL_ROUNDS: u64 = 2000;
 const FAST_CLOCK_RATE: u32 = 8;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -45,7 +45,7 @@ impl<'a> Simulation<'a> {
     pub(super) fn trigger_round_faults(&mut self, round: Round) {
         for (index, fault) in self.schedule.faults.iter().enumerate() {
             if let FaultKind::Crash(DiskFault::Rollback { age_rounds }) = fault.kind
-                && round == fault.round.saturating_sub(age_rounds).max(1)
+                && round == fault.round.saturating_sub(age_rounds).max(Round(1))
             {
                 for &validator in &fault.validators {
                     let backup = self.get_host(validator).disk.take_backup();
@@ -94,7 +94,7 @@ impl<'a> Simulation<'a> {
             );
             return Ok(());
         }
-        info!(?fault.kind, ?fault.validators, round = self.checker.blocks.get_round(), "a fault starts");
+        info!(?fault.kind, ?fault.validators, round = self.checker.blocks.get_round().0, "a fault starts");
         self.increment_counter(Counter::Faults);
         self.fault_states[index] = FaultState::Active;
         if let Some(duration) = fault.duration {
@@ -127,7 +127,7 @@ impl<'a> Simulation<'a> {
 
     pub(super) fn end_fault(&mut self, index: usize) -> Checked {
         let fault = &self.schedule.faults[index];
-        info!(?fault.kind, ?fault.validators, round = self.checker.blocks.get_round(), "a fault ends");
+        info!(?fault.kind, ?fault.validators, round = self.checker.blocks.get_round().0, "a fault ends");
         self.fault_states[index] = FaultState::Ended;
         if let FaultKind::Byzantine(Attack::Coalition(_)) = fault.kind {
             self.stop_coalition()?;

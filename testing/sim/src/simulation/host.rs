@@ -74,7 +74,7 @@ impl Simulation<'_> {
         let (sequencer, evaluator) =
             restore(config.clone(), self.registry.clone(), disk, Duration::ZERO, collect_effect)
                 .map_err(Violation::from_error)?;
-        info!(status = ?sequencer.get_status(), own_round = sequencer.consensus().own_round(), "restored");
+        info!(status = ?sequencer.get_status(), own_round = sequencer.consensus().own_round().0, "restored");
         let mut process = Box::new(Process::new(id, config, sequencer, evaluator, self.now));
         for effect in effects {
             self.execute_evaluator_effect(&mut process, effect)?;

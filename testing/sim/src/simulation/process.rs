@@ -337,7 +337,7 @@ impl Simulation<'_> {
         match &command {
             LogCommand::AppendBlock(envelope) if envelope.block.author() == validator => {
                 let (round, header) = (envelope.block.round(), envelope.block.header());
-                debug!(round, ?header.parent_ages, "logged an own block");
+                debug!(round = round.0, ?header.parent_ages, "logged an own block");
                 if round > self.checker.blocks.get_round() && self.schedule.is_honest(validator) {
                     let interval = self.chain.genesis_epoch().parameters().min_round_interval();
                     self.checker.blocks.check_round_start(self.now, round, interval)?;
@@ -346,7 +346,7 @@ impl Simulation<'_> {
                 self.trigger_faults(validator, Trigger::Proposal);
             }
             LogCommand::AppendCommit(commit) => {
-                debug!(commit.index, leader = ?commit.leader().reference(), "committed");
+                debug!(commit.index = commit.index.0, leader = ?commit.leader().reference(), "committed");
                 self.checker.check_commit(validator, commit)?;
                 self.trigger_faults(validator, Trigger::Commit);
                 self.report_occasion(process.id, Occasion::Commit);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use proofledger_consensus::get_securing_distance;
-use proofledger_types::{Limits, Round, StakeTally, ValidatorIndex};
+use proofledger_types::{CheckpointIndex, Limits, Round, StakeTally, ValidatorIndex};
 
 use super::faults::FaultState;
 use super::process::Process;
@@ -24,7 +24,7 @@ const LIVENESS_TIMEOUT: Duration = Duration::from_secs(60);
 /// A leader timeout of this many block delays lets every honest leader get its votes.
 const SYNCHRONOUS_TIMEOUT_DELAYS: u32 = 3;
 /// The uncommitted rounds from which the leader timeout grows.
-const TIMEOUT_GROWTH_ROUNDS: Round = 8;
+const TIMEOUT_GROWTH_ROUNDS: u64 = 8;
 
 #[derive(Default)]
 pub struct Progress {
@@ -128,7 +128,10 @@ impl Simulation<'_> {
             (process.is_ready(), "not ready"),
             (process.sequencer.consensus().own_round() > target_round, "no new own block"),
             (process.has_answered_requests(target_round), "an unanswered request"),
-            (disk.has_certified_history(target_index as u64), "incomplete history"),
+            (
+                disk.has_certified_history(CheckpointIndex(target_index as u64)),
+                "incomplete history",
+            ),
         ];
         conditions.into_iter().find_map(|(is_met, deficit)| (!is_met).then_some(deficit))
     }
@@ -180,7 +183,7 @@ impl Simulation<'_> {
             .iter_active_faults()
             .any(|fault| matches!(fault.kind, FaultKind::Byzantine(Attack::Flood { .. })))
         {
-            for twin_round in round..round + FLOOD_LEAD_ROUNDS {
+            for twin_round in Round::iter(round..round + FLOOD_LEAD_ROUNDS) {
                 self.checker.lag.record_health(twin_round, Health::Adversarial);
             }
         }

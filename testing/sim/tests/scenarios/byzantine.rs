@@ -1,15 +1,15 @@
 //! Each attack, sustained by a coalition with just under 1/3 of stake.
 
 use proofledger_sim::{Attack, Counter, Fault, FaultKind, PayloadDefect, Report};
-use proofledger_types::{SignatureMode, ValidatorIndex};
+use proofledger_types::{Round, SignatureMode, Stake, ValidatorIndex};
 
 use crate::{assert_only_cheaters_missed, run_variants, sum_counter};
 
 /// Runs `attack` at two of six validators, with stake 33 of 100, and asserts correct verdicts.
 fn run_attack(attack: Attack) -> Vec<Report> {
     let reports = run_variants(4, |schedule| {
-        schedule.stakes = vec![16, 17, 16, 17, 17, 17];
-        schedule.faults = vec![Fault::new(FaultKind::Byzantine(attack.clone()), [0, 1], 1)];
+        schedule.stakes = vec![Stake(16), Stake(17), Stake(16), Stake(17), Stake(17), Stake(17)];
+        schedule.faults = vec![Fault::new(FaultKind::Byzantine(attack.clone()), [0, 1], Round(1))];
     });
     reports.iter().for_each(assert_only_cheaters_missed);
     reports
@@ -47,7 +47,7 @@ fn hostile_fragments_void_no_block() {
 fn bad_votes_are_evicted_under_real_signatures() {
     let reports = run_variants(1, |schedule| {
         schedule.parameters.signatures = SignatureMode::Real;
-        schedule.faults = vec![Fault::new(FaultKind::Byzantine(Attack::BadVotes), [0], 1)];
+        schedule.faults = vec![Fault::new(FaultKind::Byzantine(Attack::BadVotes), [0], Round(1))];
     });
     assert_only_cheaters_missed(&reports[0]);
 }
@@ -73,7 +73,7 @@ fn far_future_blocks_and_twins_with_invented_parents_use_bounded_memory() {
         schedule.load.period_count = 10;
         schedule.max_heap_bytes = 12 << 20;
         let flood = Attack::Flood { payload_bytes: 64 << 10 };
-        schedule.faults = vec![Fault::new(FaultKind::Byzantine(flood), [0], 1)];
+        schedule.faults = vec![Fault::new(FaultKind::Byzantine(flood), [0], Round(1))];
     });
     assert_only_cheaters_missed(&reports[0]);
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use proofledger_sim::{
     AnswerDefect, Attack, Counter, Fault, FaultKind, PayloadDefect, Schedule, Trigger,
 };
+use proofledger_types::Round;
 
 use crate::{POWER_CUT, run_variants, sum_counter};
 
@@ -12,7 +13,7 @@ use crate::{POWER_CUT, run_variants, sum_counter};
 /// which forces a snapshot.
 fn add_long_absence(schedule: &mut Schedule) {
     schedule.retained_rounds = [u64::MAX, 0][schedule.seed as usize % 2];
-    schedule.faults.push(Fault::new(POWER_CUT, [0], 10).with_duration_ms(13_000));
+    schedule.faults.push(Fault::new(POWER_CUT, [0], Round(10)).with_duration_ms(13_000));
 }
 
 #[test]
@@ -25,10 +26,10 @@ fn false_and_slow_answers_neither_corrupt_nor_stop_a_catch_up() {
         let reports = run_variants(seed_count, |schedule| {
             add_long_absence(schedule);
             let attack = FaultKind::Byzantine(Attack::FalseAnswers(defect));
-            schedule.faults.push(Fault::new(attack, [1], 1));
+            schedule.faults.push(Fault::new(attack, [1], Round(1)));
             // The fastest peer is asked first.
             let slow_links = FaultKind::SlowLinks(Duration::from_millis(200));
-            schedule.faults.push(Fault::new(slow_links, [2, 3], 130).with_duration_ms(3000));
+            schedule.faults.push(Fault::new(slow_links, [2, 3], Round(130)).with_duration_ms(3000));
         });
         assert!(sum_counter(&reports, Counter::FetchedCommits) > 100, "{defect:?}");
         assert!(sum_counter(&reports, Counter::InstalledSnapshots) >= 3, "{defect:?}");
@@ -39,8 +40,9 @@ fn false_and_slow_answers_neither_corrupt_nor_stop_a_catch_up() {
 fn power_cut_during_a_catch_up_leaves_a_usable_disk() {
     let reports = run_variants(24, |schedule| {
         add_long_absence(schedule);
-        let crash =
-            Fault::new(POWER_CUT, [0], 135).with_trigger(Trigger::CatchUp).with_duration_ms(50);
+        let crash = Fault::new(POWER_CUT, [0], Round(135))
+            .with_trigger(Trigger::CatchUp)
+            .with_duration_ms(50);
         schedule.faults.push(Fault { delay: Duration::from_millis(schedule.seed.pow(2)), ..crash });
     });
     assert!(sum_counter(&reports, Counter::FetchedCommits) > 1000);
@@ -58,7 +60,7 @@ fn catch_up_switches_to_a_new_snapshot_when_attested_commits_are_pruned() {
         limits.blob_chunk_bytes = 2048;
         (limits.dirty_log_bytes, limits.catch_up_backlog_bytes) = (1, 1);
         let slow_evaluator = FaultKind::SlowEvaluator(Duration::from_secs(1));
-        schedule.faults.push(Fault::new(slow_evaluator, [0], 10).with_duration_ms(20_000));
+        schedule.faults.push(Fault::new(slow_evaluator, [0], Round(10)).with_duration_ms(20_000));
     });
     assert!(sum_counter(&reports, Counter::InstalledSnapshots) >= 2);
 }
@@ -73,12 +75,12 @@ fn catch_up_with_a_slow_evaluator_stays_within_a_memory_limit() {
         let slow_evaluator = FaultKind::SlowEvaluator(Duration::from_millis(80));
         // The second crash measures the heap in the middle of the catch-up.
         schedule.faults = vec![
-            Fault::new(FaultKind::Byzantine(padding), [1], 1),
-            Fault::new(POWER_CUT, [0], 10).with_duration_ms(40_000),
-            Fault::new(slow_evaluator, [0], 10).with_duration_ms(50_000),
+            Fault::new(FaultKind::Byzantine(padding), [1], Round(1)),
+            Fault::new(POWER_CUT, [0], Round(10)).with_duration_ms(40_000),
+            Fault::new(slow_evaluator, [0], Round(10)).with_duration_ms(50_000),
             Fault {
                 delay: Duration::from_secs(50),
-                ..Fault::new(POWER_CUT, [0], 10).with_duration_ms(10)
+                ..Fault::new(POWER_CUT, [0], Round(10)).with_duration_ms(10)
             },
         ];
     });

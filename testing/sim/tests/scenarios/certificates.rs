@@ -2,7 +2,7 @@
 
 use proofledger_consensus::CommitState;
 use proofledger_sim::{Attack, Counter, Fault, FaultKind, Load, Report, Schedule};
-use proofledger_types::SlotId;
+use proofledger_types::{Round, SlotId};
 
 use crate::{DEADLINE, POWER_CUT, run_checked, run_variants, sum_counter};
 
@@ -52,12 +52,14 @@ fn former_equivocator_does_not_split_the_votes_of_honest_validators() {
         schedule.load.period_count = 3;
         schedule.parameters.reputation_interval_commits = 1000;
         schedule.faults = vec![
-            Fault::new(FaultKind::Byzantine(Attack::Equivocate), [0], 2).with_duration_ms(800),
-            Fault::new(POWER_CUT, 1..4, 15).with_duration_ms(100),
+            Fault::new(FaultKind::Byzantine(Attack::Equivocate), [0], Round(2))
+                .with_duration_ms(800),
+            Fault::new(POWER_CUT, 1..4, Round(15)).with_duration_ms(100),
         ];
         run_checked(&schedule)
     });
-    let certified_rounds = reports.flat_map(|mut report| report.certified_rounds.split_off(&30));
+    let certified_rounds =
+        reports.flat_map(|mut report| report.certified_rounds.split_off(&Round(30)));
     let max_lag = certified_rounds.map(|(round, certified)| certified - round).max().unwrap();
     assert!(max_lag <= 4, "a certificate took {max_lag} rounds; a split vote adds 3");
 }
@@ -71,7 +73,7 @@ fn check_outage_with_dead_leaders(slot_count: u32) {
     let state = CommitState::new(chain.genesis_epoch());
     let mut leaders = Vec::new();
     for rank in 0..100 {
-        let ranked = (deadline..=deadline + 10)
+        let ranked = Round::iter(deadline..=deadline + 10)
             .flat_map(|round| state.iter_ranking(chain.genesis_epoch(), round).nth(rank));
         for leader in ranked {
             if leaders.len() < 33 && !leaders.contains(&leader.0) {
@@ -100,7 +102,8 @@ fn commits_that_stall_across_deadlines_void_the_unannounced_periods() {
         schedule.parameters.period_rounds = 12;
         schedule.leader_timeout /= 100;
         schedule.load.period_count = 6;
-        schedule.faults = vec![Fault::new(FaultKind::SplitVotes, [], 20).with_duration_ms(15_000)];
+        schedule.faults =
+            vec![Fault::new(FaultKind::SplitVotes, [], Round(20)).with_duration_ms(15_000)];
     });
     let longest_stall = reports.iter().map(|report| report.max_uncommitted_rounds).max();
     assert!(longest_stall > Some(24), "commits stalled for only {longest_stall:?} rounds");

@@ -15,7 +15,8 @@ use proofledger_sim::{Counter, DiskFault, FaultKind, Report, Schedule, run_sched
 use proofledger_types::{CheckpointRecord, Obligation, Round};
 
 /// The first deadline of `Schedule::new`.
-const DEADLINE: Round = 40;
+const DEADLINE: Round = Round(40);
+const SECOND_DEADLINE: Round = Round(2 * DEADLINE.0);
 const POWER_CUT: FaultKind = FaultKind::Crash(DiskFault::PowerCut);
 
 fn run_checked(schedule: &Schedule) -> Report {
@@ -38,7 +39,7 @@ fn sum_counter(reports: &[Report], counter: Counter) -> u64 {
 
 /// Asserts that in the first two periods the cheaters, and nobody else, were certified as missing.
 fn assert_only_cheaters_missed(report: &Report) {
-    let records = report.records.iter().filter(|record| record.checkpoint.round <= 2 * DEADLINE);
+    let records = report.records.iter().filter(|record| record.checkpoint.round <= SECOND_DEADLINE);
     for CheckpointRecord { checkpoint, missing, .. } in records.map(|record| &**record) {
         let proofs = missing
             .slots

@@ -5,7 +5,7 @@ use std::time::Duration;
 use proofledger_sim::{
     Attack, Counter, Direction, Fault, FaultKind, Load, Report, Schedule, Trigger,
 };
-use proofledger_types::ValidatorIndex;
+use proofledger_types::{Round, ValidatorIndex};
 
 use crate::{DEADLINE, POWER_CUT, assert_only_cheaters_missed, run_variants, sum_counter};
 
@@ -35,7 +35,8 @@ fn healthy_network_slashes_exactly_the_cheaters() {
 #[test]
 fn challenges_are_shed_for_slow_evaluation_but_not_for_slow_links() {
     let count_shed_batches = |kind: fn(Duration) -> FaultKind| {
-        let fault = Fault::new(kind(Duration::from_millis(1400)), 0..4, 5).with_duration_ms(10_000);
+        let fault =
+            Fault::new(kind(Duration::from_millis(1400)), 0..4, Round(5)).with_duration_ms(10_000);
         let reports = run_variants(4, |schedule| schedule.faults = vec![fault.clone()]);
         sum_counter(&reports, Counter::ShedBatches)
     };
@@ -100,7 +101,7 @@ fn blocks_that_arrive_at_the_gc_floor_break_no_receipt() {
         schedule.leader_timeout = Duration::from_millis(20);
         let delay = Duration::from_millis(200 + 3 * schedule.seed);
         let kind = [FaultKind::SlowLinks, FaultKind::SlowDisk][schedule.seed as usize % 2](delay);
-        schedule.faults = vec![Fault::new(kind, [0], 1).with_duration_ms(4500)];
+        schedule.faults = vec![Fault::new(kind, [0], Round(1)).with_duration_ms(4500)];
     });
     reports.iter().for_each(assert_deadline_was_contested);
 }
@@ -111,7 +112,7 @@ fn proofs_in_collected_blocks_are_proposed_again() {
     let reports = run_variants(8, |schedule| {
         schedule.parameters.gc_depth = 3;
         let partition = FaultKind::Partition { direction: Direction::Outbound, is_detected: false };
-        schedule.faults = vec![Fault::new(partition, [0], 3).with_duration_ms(1500)];
+        schedule.faults = vec![Fault::new(partition, [0], Round(3)).with_duration_ms(1500)];
     });
     reports.iter().for_each(assert_only_cheaters_missed);
 }

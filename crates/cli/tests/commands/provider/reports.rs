@@ -34,7 +34,7 @@ fn slashes_and_evictions_during_an_outage_are_reported() {
 
     let mut agent = network.start_agent(0, METRICS_OPTION);
     agent.wait_for_output("of collateral, for slots 0, 1, 2");
-    agent.wait_for_output(&format!(" to {}", INITIAL_COLLATERAL - amount));
+    agent.wait_for_output(&format!(" to {}", INITIAL_COLLATERAL - Amount(amount)));
     agent.wait_for_output("evicted after 2 consecutive missing proofs: slots 0, 1, 2");
     let names = ["slashes", "slashed_amount", "evicted_slots", "status_stale"];
     assert_eq!(names.map(|name| fetch_metric(&agent, name)), [slash_count, amount, 3, 0]);
@@ -73,7 +73,7 @@ fn challenge_at_risk_low_collateral_and_a_stale_status_are_reported() {
 fn genesis_of_another_chain_is_reported_and_every_alert_has_its_metric() {
     let network = Network::start(ProofScheme::Token);
     let mut genesis = network.devnet.chain().genesis().clone();
-    genesis.parameters.slash_amount += 1;
+    genesis.parameters.slash_amount += Amount(1);
     files::write_json(&network.directory.get_path("other.json"), &genesis).unwrap();
     let expected = "the genesis file is of another chain";
     let mut agent = network.start_agent(0, &format!("{METRICS_OPTION} --genesis other.json"));

@@ -17,7 +17,7 @@ const OVERDUE_WINDOWS: u64 = 4;
 
 /// What a certified status says about an obligation.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Standing {
+enum ObligationState {
     NotCommitted,
     Open,
     Counted,
@@ -25,26 +25,28 @@ enum Standing {
     Closed,
 }
 
-fn find_standing(
+fn find_obligation_state(
     obligation: Obligation,
     pending: &Pending,
     checkpoint: &Checkpoint,
     status: &ProviderStatus,
-) -> Standing {
+) -> ObligationState {
     let is_open = match obligation {
-        Obligation::Proof { period, .. } if period < checkpoint.period => return Standing::Closed,
+        Obligation::Proof { period, .. } if period < checkpoint.period => {
+            return ObligationState::Closed;
+        }
         Obligation::Proof { .. } => !status.proved.contains(pending.owed_index),
         Obligation::Response { challenge } if challenge < checkpoint.closed_challenge_end => {
-            return Standing::Closed;
+            return ObligationState::Closed;
         }
         Obligation::Response { challenge } if challenge.0 >= checkpoint.challenge_count => {
-            return Standing::NotCommitted;
+            return ObligationState::NotCommitted;
         }
         Obligation::Response { challenge } => {
             status.open_challenges.binary_search_by_key(&challenge, |open| open.challenge).is_ok()
         }
     };
-    if is_open { Standing::Open } else { Standing::Counted }
+    if is_open { ObligationState::Open } else { ObligationState::Counted }
 }
 
 impl Session {
@@ -56,8 +58,8 @@ impl Session {
         validator: ValidatorIndex,
         answer: Option<(&Checkpoint, Option<&ProviderStatus>)>,
     ) {
-        let stamp = answer.as_ref().map(|&(checkpoint, _)| checkpoint.into());
-        let is_newest = self.poller.record_answer(context, &mut self.route, validator, stamp);
+        let position = answer.as_ref().map(|&(checkpoint, _)| checkpoint.into());
+        let is_newest = self.poller.record_answer(context, &mut self.route, validator, position);
         let Some((checkpoint, Some(status))) = answer.filter(|_| is_newest) else { return };
         self.learn_open_challenges(context, status);
         self.review_pending(context, checkpoint, status);
@@ -78,7 +80,7 @@ impl Session {
             status_age: Duration::ZERO,
         };
         self.certified = Some(CertifiedState {
-            stamp: checkpoint.into(),
+            position: checkpoint.into(),
             progress,
             period_seed: checkpoint.period_seed,
             challenge_count: checkpoint.challenge_count,
@@ -114,7 +116,7 @@ impl Session {
         let blamed =
             self.subscription.zip(self.certified.as_ref()).filter(|((_, since), previous)| {
                 *since + context.view.hedge_delay
-                    < context.view.clock.get_creation_time(previous.stamp)
+                    < context.view.clock.get_creation_time(previous.position)
             });
         if let Some(((validator, _), _)) = blamed {
             self.route.add_suspect(context, validator);
@@ -132,9 +134,14 @@ impl Session {
         (self.receipts, self.uncertified_count) = Default::default();
         let mut entries = std::mem::take(&mut self.pending);
         entries.retain(|&obligation, pending| {
-            let standing = find_standing(obligation, pending, checkpoint, status);
-            let is_kept =
-                self.apply_standing(context, obligation, pending, standing, included_until);
+            let obligation_state = find_obligation_state(obligation, pending, checkpoint, status);
+            let is_kept = self.apply_obligation_state(
+                context,
+                obligation,
+                pending,
+                obligation_state,
+                included_until,
+            );
             if is_kept {
                 self.uncertified_count += usize::from(!pending.is_certified());
                 self.next_scan_at = self.next_scan_at.min(pending.get_due_time(context));
@@ -152,35 +159,37 @@ impl Session {
 
     /// Returns whether the entry is still needed. The status includes whatever an honest validator
     /// receipted or streamed before `included_until`.
-    fn apply_standing(
+    fn apply_obligation_state(
         &mut self,
         context: Context,
         obligation: Obligation,
         pending: &mut Pending,
-        standing: Standing,
+        obligation_state: ObligationState,
         included_until: Duration,
     ) -> bool {
-        match standing {
-            Standing::NotCommitted if pending.learned_at < included_until => {
+        match obligation_state {
+            ObligationState::NotCommitted if pending.learned_at < included_until => {
                 return self.review_overdue_challenge(context, pending, included_until);
             }
-            Standing::Open if pending.receipted_at.is_some_and(|time| time < included_until) => {
+            ObligationState::Open
+                if pending.receipted_at.is_some_and(|time| time < included_until) =>
+            {
                 for signer in pending.delivery.iter_supporters(ItemResult::Receipted) {
                     self.route.add_suspect(context, signer);
                 }
                 (pending.receipted_at, pending.is_censored) = (None, true);
                 pending.delivery.due_at = context.now;
             }
-            Standing::NotCommitted | Standing::Open => {}
+            ObligationState::NotCommitted | ObligationState::Open => {}
             _ if matches!(pending.stage, Stage::Finished | Stage::AwaitingTerms) => return false,
-            Standing::Closed if !pending.is_counted => {
+            ObligationState::Closed if !pending.is_counted => {
                 pending.stage = Stage::AwaitingVerdict;
                 self.next_scan_at = context.now;
             }
-            Standing::Counted | Standing::Closed if pending.lacks_receipt() => {
+            ObligationState::Counted | ObligationState::Closed if pending.lacks_receipt() => {
                 pending.request_receipt();
             }
-            Standing::Counted | Standing::Closed => {
+            ObligationState::Counted | ObligationState::Closed => {
                 self.report_event(SessionEvent::Confirmed { obligation });
                 return false;
             }

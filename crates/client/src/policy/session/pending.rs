@@ -9,7 +9,7 @@ use proofledger_types::{
 };
 
 use super::{Action, Job};
-use crate::policy::{Context, Delivery, Wave};
+use crate::policy::{Context, Delivery, Fanout};
 
 /// The entries are contiguous, because each scan and each status visits all of them.
 pub(super) type PendingMap = IndexMap<Obligation, Pending, foldhash::fast::RandomState>;
@@ -134,15 +134,15 @@ impl Pending {
             (Stage::Delivering, Delivery::default(), None);
     }
 
-    pub fn choose_wave(&self, context: Context) -> Wave {
+    pub fn choose_fanout(&self, context: Context) -> Fanout {
         if context.now >= get_urgent_time(context, self.deadline_round) {
-            Wave::Wide(ItemResult::Receipted)
+            Fanout::Wide(ItemResult::Receipted)
         } else {
-            Wave::Gradual
+            Fanout::Gradual
         }
     }
 
-    /// Returns when the next wave is due.
+    /// Returns when the next fanout is due.
     pub fn get_due_time(&self, context: Context) -> Duration {
         if self.stage != Stage::Delivering {
             return Duration::MAX;
@@ -166,9 +166,9 @@ impl Pending {
             && (!is_at_risk || context.view.is_congested)
     }
 
-    /// Returns whether the first send of the due wave is allowed, and postpones the wave if not.
-    pub fn try_reserve_wave(&mut self, context: Context) -> bool {
-        let is_urgent = self.choose_wave(context) != Wave::Gradual;
+    /// Returns whether the first send of the due fanout is allowed, and postpones the fanout if not.
+    pub fn try_reserve_fanout(&mut self, context: Context) -> bool {
+        let is_urgent = self.choose_fanout(context) != Fanout::Gradual;
         let is_allowed = !self.delivery.is_exhausted(context.view)
             && (!self.is_speculative(context) || context.budget.withdraw_sends(1, is_urgent) == 1);
         if !is_allowed {
@@ -194,9 +194,9 @@ impl Pending {
         }
     }
 
-    pub fn record_wave(&mut self, context: Context, targets: &[ValidatorIndex]) {
+    pub fn record_fanout(&mut self, context: Context, targets: &[ValidatorIndex]) {
         (self.stage, self.failure_count) = (Stage::Delivering, 0);
-        self.delivery.record_wave(context, targets);
+        self.delivery.record_fanout(context, targets);
     }
 
     pub fn record_failure(&mut self, context: Context) {

@@ -31,7 +31,7 @@ pub struct Adversary {
     receipt_probability: f64,
     rejection: Rejection,
     /// In this many last rounds of each period, it orders nothing and serves no new checkpoint.
-    attack_rounds: Round,
+    attack_rounds: u64,
 }
 
 impl Adversary {
@@ -68,7 +68,7 @@ impl Adversary {
         now: Duration,
     ) -> Duration {
         let attack_round = self.get_attack_round(model, model.get_round(now));
-        let attack_age = now.saturating_sub(model.round_times[attack_round as usize]);
+        let attack_age = now.saturating_sub(model.round_times[attack_round.0 as usize]);
         attack_age.max(view.timing.max_lag.mul_f64(self.rng.random()))
     }
 

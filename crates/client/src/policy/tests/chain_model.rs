@@ -11,10 +11,10 @@ use proofledger_types::*;
 use crate::policy::Job;
 
 /// A submission that arrives in round `r` is ordered by the leader of round `r + 2`.
-pub const ORDERING_ROUNDS: Round = 2;
+pub const ORDERING_ROUNDS: u64 = 2;
 /// The leader of round `r` is committed in round `r + 2`.
-pub const COMMIT_ROUNDS: Round = 2;
-pub const CERTIFICATE_ROUNDS: Round = 3;
+pub const COMMIT_ROUNDS: u64 = 2;
+pub const CERTIFICATE_ROUNDS: u64 = 3;
 const OWED_SLOT_COUNT: u32 = 6;
 
 pub struct ChainModel {
@@ -41,7 +41,7 @@ fn get_period_seed(period: Period) -> Digest {
 
 impl ChainModel {
     pub fn get_round(&self, time: Duration) -> Round {
-        self.round_times.partition_point(|&start| start <= time).saturating_sub(1) as Round
+        Round(self.round_times.partition_point(|&start| start <= time).saturating_sub(1) as u64)
     }
 
     pub fn get_period(&self, round: Round) -> Period {
@@ -52,7 +52,7 @@ impl ChainModel {
         let round = *self.challenge_rounds.get(challenge.to_usize())?;
         let slot = SlotId(self.get_period(round - 1) + challenge.0 as u32 % OWED_SLOT_COUNT);
         let earliest_deadline_round = round + self.parameters.response_window_rounds;
-        let seed = Digest([round as u8 | 1; 32]);
+        let seed = Digest([round.0 as u8 | 1; 32]);
         Some(OpenChallenge { challenge, slot, seed, earliest_deadline_round })
     }
 
@@ -81,9 +81,10 @@ impl ChainModel {
     pub fn submit_item(&mut self, job: &Job, round: Round) -> ItemResult {
         let Statement { obligation, seed, content } = job.statement;
         let (created_round, expected) = match obligation {
-            Obligation::Proof { slot, period } => {
-                (u64::from(period) * self.parameters.period_rounds, (slot, get_period_seed(period)))
-            }
+            Obligation::Proof { slot, period } => (
+                Round(u64::from(period) * self.parameters.period_rounds),
+                (slot, get_period_seed(period)),
+            ),
             Obligation::Response { challenge } => match self.get_terms(challenge) {
                 Some(terms) => {
                     (self.challenge_rounds[challenge.to_usize()], (terms.slot, terms.seed))
@@ -114,12 +115,12 @@ impl ChainModel {
         let is_closed =
             |&challenge: &_| self.get_deadline(Obligation::Response { challenge }) <= round;
         Checkpoint {
-            index,
-            round,
-            commit_round: round,
+            index: CheckpointIndex(index),
+            round: Round(round),
+            commit_round: Round(round),
             commit_time_ms: self.commit_times_ms[round as usize],
-            period: self.get_period(round),
-            period_seed: get_period_seed(self.get_period(round)),
+            period: self.get_period(Round(round)),
+            period_seed: get_period_seed(self.get_period(Round(round))),
             challenge_count: self.challenge_rounds.partition_point(|&other| other <= round) as u64,
             closed_challenge_end: ChallengeId(
                 self.iter_challenges().take_while(is_closed).count() as u64
@@ -143,7 +144,7 @@ impl ChainModel {
             .filter_map(|challenge| self.get_terms(challenge));
         ProviderStatus {
             provider: ProviderId(0),
-            collateral: 0,
+            collateral: Amount(0),
             owed_count: OWED_SLOT_COUNT,
             owed_digest: hash_owed_slots(&owed_slots),
             proved,

@@ -38,8 +38,8 @@ pub const BYZANTINE_FAULTS: &[Fault] =
 
 #[derive(Clone, Debug)]
 pub struct Scenario {
-    pub response_window_rounds: Round,
-    pub checkpoint_interval_rounds: Round,
+    pub response_window_rounds: u64,
+    pub checkpoint_interval_rounds: u64,
     /// How many rounds before the deadline each proof starts.
     pub proof_margins: RangeInclusive<i64>,
     pub faults: &'static [Fault],
@@ -90,7 +90,7 @@ impl Scenario {
         };
         let max_exponent = rng.random_range(0..6);
         let stakes: Vec<_> = (0..rng.random_range(4..=25))
-            .map(|_| 1 << rng.random_range(0..=max_exponent))
+            .map(|_| Stake(1 << rng.random_range(0..=max_exponent)))
             .collect();
         let genesis = TestnetSeed(0).build_genesis(parameters, &stakes, &Registry::default());
         Arc::new(Chain::new(genesis).unwrap())
@@ -106,7 +106,7 @@ impl Scenario {
         let mut faulty = StakeTally::new(committee);
         for &validator in order {
             let stake = faulty.stake() + committee.get_stake(validator);
-            if 3 * stake < self.faulty_thirds * committee.total_stake() {
+            if stake * 3 < committee.total_stake() * self.faulty_thirds {
                 faulty.insert(committee, validator);
             }
         }
@@ -132,7 +132,7 @@ impl Scenario {
         let max_round_ms = *[1, 2].choose(rng).unwrap() * ROUND_INTERVAL_MS;
         let (mut elapsed_ms, mut clock_offset_ms) = (0, 1000 * HOUR_MS);
         let (mut round_times, mut commit_times_ms) = (Vec::new(), Vec::<u64>::new());
-        for round in 0..last_round + parameters.period_rounds {
+        for round in Round::iter(Round(0)..last_round + parameters.period_rounds) {
             round_times.push(START_TIME + Duration::from_millis(elapsed_ms));
             let previous = commit_times_ms.last().copied().unwrap_or(0);
             commit_times_ms.push(previous.max(clock_offset_ms + elapsed_ms));
@@ -146,8 +146,9 @@ impl Scenario {
                 _ => {}
             }
         }
-        let mut challenge_rounds: Vec<_> =
-            (0..rng.random_range(1..60)).map(|_| rng.random_range(30..last_round)).collect();
+        let mut challenge_rounds: Vec<_> = (0..rng.random_range(1..60))
+            .map(|_| Round(rng.random_range(30..last_round.0)))
+            .collect();
         challenge_rounds.sort_unstable();
         let (parameters, counted_rounds) = (parameters.clone(), Default::default());
         ChainModel { parameters, round_times, commit_times_ms, challenge_rounds, counted_rounds }

@@ -124,7 +124,7 @@ impl Simulation {
         for period in 0..PERIOD_COUNT {
             for &OwedSlot { slot, .. } in list_owed_slots(period).iter() {
                 let margin = self.rng.random_range(scenario.proof_margins.clone());
-                let round = self.model.parameters.get_deadline_round(period) as i64 - margin;
+                let round = self.model.parameters.get_deadline_round(period).0 as i64 - margin;
                 let time = self.model.round_times[round as usize];
                 self.start_times.insert(Obligation::Proof { slot, period }, time);
                 self.schedule_update(time, move |session, context| {
@@ -134,7 +134,7 @@ impl Simulation {
         }
         for challenge in self.model.iter_challenges() {
             let round = self.model.challenge_rounds[challenge.to_usize()] + COMMIT_ROUNDS;
-            let time = self.model.round_times[round as usize];
+            let time = self.model.round_times[round.0 as usize];
             self.start_times.insert(Obligation::Response { challenge }, time);
             for validator in self.view.chain.genesis_epoch().committee().iter_validators() {
                 let ValidatorModel { latency, lag, .. } = self.validators[validator.to_usize()];
@@ -314,7 +314,7 @@ impl Simulation {
                 answered_at = self.now + 2 * latency;
                 if result == ItemResult::Receipted {
                     let round = round + ORDERING_ROUNDS + self.rng.random_range(1..=COMMIT_ROUNDS);
-                    answered_at = self.model.round_times[round as usize] + lag + latency;
+                    answered_at = self.model.round_times[round.0 as usize] + lag + latency;
                     self.honest_receipt_times
                         .entry(job.statement.obligation)
                         .or_insert(answered_at);

@@ -33,10 +33,10 @@ fn run_queue(queue: &mut Queue, is_hung: impl Fn(&str) -> bool) -> usize {
 fn earliest_deadline_overtakes_a_backlog() {
     let mut queue = Queue::new(LIMITS);
     for index in 0..1000 {
-        push_task(&mut queue, &format!("/slots/{}", index % 100), 2400);
+        push_task(&mut queue, &format!("/slots/{}", index % 100), Round(2400));
     }
     for index in 0..100 {
-        push_task(&mut queue, &format!("/slots/{index}"), 100);
+        push_task(&mut queue, &format!("/slots/{index}"), Round(100));
     }
     for _ in 0..100 {
         let (path, deadline_round) = queue.start_task().unwrap();
@@ -48,14 +48,14 @@ fn earliest_deadline_overtakes_a_backlog() {
 #[test]
 fn hung_file_holds_one_thread_and_its_queue_can_be_cancelled() {
     let mut queue = Queue::new(LIMITS);
-    (0..5000).for_each(|round| push_task(&mut queue, "/slots/hung", round));
-    push_task(&mut queue, "/slots/intact", 9000);
+    (0..5000).for_each(|round| push_task(&mut queue, "/slots/hung", Round(round)));
+    push_task(&mut queue, "/slots/intact", Round(9000));
     assert_eq!(run_queue(&mut queue, |path| path == "/slots/hung"), 1);
     assert_eq!(queue.counts(), TaskCounts { running: 1, active: 0 });
 
     assert_eq!(queue.extract_tasks(|task| task.1 < 4999).len(), 4998);
     queue.finish_task(Path::new("/slots/hung"), true, Duration::ZERO);
-    assert_eq!(start_tasks(&mut queue), [("/slots/hung".into(), 4999)]);
+    assert_eq!(start_tasks(&mut queue), [("/slots/hung".into(), Round(4999))]);
 }
 
 #[test]
@@ -67,7 +67,7 @@ fn hung_directory_leaves_threads_for_an_idle_one_in_every_layout() {
     ];
     for format_name in layouts {
         let mut queue = Queue::new(LIMITS);
-        for period in 0..3 {
+        for period in Round::iter(0..3) {
             for (directory, expected_count) in [("/srv", 1000), ("/srv/hung", 0)] {
                 for index in 0..1000 {
                     push_task(&mut queue, &format!("{directory}/{}", format_name(index)), period);
@@ -83,9 +83,9 @@ fn hung_directory_leaves_threads_for_an_idle_one_in_every_layout() {
 #[test]
 fn new_sibling_of_a_common_ancestor_blocks_no_intact_directory() {
     let mut queue = Queue::new(LIMITS);
-    (0..1000).for_each(|index| push_task(&mut queue, &format!("/srv/hung/{index}"), 0));
+    (0..1000).for_each(|index| push_task(&mut queue, &format!("/srv/hung/{index}"), Round(0)));
     for path in ["/srv/intact/0", "/mnt/0", "/srv/intact/0"] {
-        push_task(&mut queue, path, 0);
+        push_task(&mut queue, path, Round(0));
         assert_eq!(run_queue(&mut queue, |path| path.contains("hung")), 1);
     }
 }
@@ -94,8 +94,8 @@ fn new_sibling_of_a_common_ancestor_blocks_no_intact_directory() {
 fn slow_directory_with_earlier_deadlines_leaves_threads_for_another() {
     let mut queue = Queue::new(LIMITS);
     for index in 0..100 {
-        push_task(&mut queue, &format!("/slow/{index}"), 1);
-        push_task(&mut queue, &format!("/fast/{index}"), 2);
+        push_task(&mut queue, &format!("/slow/{index}"), Round(1));
+        push_task(&mut queue, &format!("/fast/{index}"), Round(2));
     }
     let fast_count = start_tasks(&mut queue).iter().filter(|task| task.1 == 2).count();
     assert!(fast_count >= LIMITS.active / 4, "{fast_count}");
@@ -104,11 +104,11 @@ fn slow_directory_with_earlier_deadlines_leaves_threads_for_another() {
 #[test]
 fn file_that_was_slow_starts_last_among_equal_deadlines() {
     let mut queue = Queue::new(LIMITS);
-    push_task(&mut queue, "/slow", 1);
+    push_task(&mut queue, "/slow", Round(1));
     queue.start_task();
     queue.finish_task(Path::new("/slow"), false, Duration::from_secs(1));
-    push_task(&mut queue, "/slow", 2);
-    push_task(&mut queue, "/fast", 2);
+    push_task(&mut queue, "/slow", Round(2));
+    push_task(&mut queue, "/fast", Round(2));
     assert_eq!(queue.start_task().unwrap().0, "/fast");
 }
 
@@ -120,7 +120,7 @@ proptest! {
         let limits = TaskCounts { running: 6, active: 3 };
         let (mut queue, mut running, mut started_count) = (Queue::new(limits), BTreeMap::new(), 0);
         for (path, deadline_round, action) in &steps {
-            push_task(&mut queue, path, *deadline_round);
+            push_task(&mut queue, path, Round(*deadline_round));
             for (path, _) in start_tasks(&mut queue) {
                 started_count += 1;
                 prop_assert_eq!(running.insert(path, false), None);

@@ -1,4 +1,5 @@
 use super::*;
+use proofledger_types::{CheckpointIndex, CommitIndex};
 
 const CHUNK_BYTES: usize = 10;
 const PEER: ValidatorIndex = ValidatorIndex(0);
@@ -27,7 +28,7 @@ fn count_round_trips(mut blobs: Vec<BlobRequest>) -> u32 {
 
 #[test]
 fn slow_link_carries_a_window_of_chunks_per_round_trip() {
-    assert_eq!(count_round_trips(vec![(BlobId::Snapshot(1), 600)]), 2);
-    let ranges = (0..60).map(|start| (BlobId::Commits { start, count: 1 }, 9));
+    assert_eq!(count_round_trips(vec![(BlobId::Snapshot(CheckpointIndex(1)), 600)]), 2);
+    let ranges = (0..60).map(|start| (BlobId::Commits { start: CommitIndex(start), count: 1 }, 9));
     assert_eq!(count_round_trips(ranges.collect()), 2);
 }
