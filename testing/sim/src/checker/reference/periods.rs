@@ -1,0 +1,56 @@
+//! The reference ledger's rules for proofs and periods.
+
+use proofledger_types::*;
+
+use super::ReferenceLedger;
+use super::market::Slot;
+use crate::violation::Checked;
+
+impl ReferenceLedger {
+    pub(super) fn apply_proofs(&mut self, period: Period, proofs: Vec<SlotProof>) {
+        for SlotProof { slot, evidence } in proofs {
+            let valid =
+                self.build_evidence(Obligation::Proof { slot, period }, slot, self.period_seed);
+            self.slots[slot.to_usize()].is_proved |= evidence == valid;
+        }
+    }
+
+    pub(super) fn close_period(
+        &mut self,
+        checkpoint: &Checkpoint,
+    ) -> Checked<Vec<(SlotId, Period, ProviderId)>> {
+        let (parameters, period) = (self.epoch.parameters(), self.period);
+        if checkpoint.round != parameters.get_deadline_round(period) {
+            return Ok(Vec::new());
+        }
+        let announcement_round = checkpoint.round - parameters.period_rounds.div_ceil(4);
+        let announced_bounds = self.announcements.bound_announced_index(announcement_round);
+        let expected = announced_bounds.map(|announced| Some(announced < self.opening_index));
+        let is_void = checkpoint.closed_period.map(|closed| closed.is_void);
+        ensure!(
+            Verdict,
+            expected.contains(&is_void),
+            "period {period} has is_void {is_void:?}, expected one of {expected:?}"
+        );
+
+        let unproved =
+            self.iter_owed_slots().filter(|(slot, _)| !self.slots[slot.to_usize()].is_proved);
+        let unproved = unproved.map(|(slot, provider)| (slot, period, provider)).collect();
+        for slot in &mut self.slots {
+            let is_proved = std::mem::take(&mut slot.is_proved);
+            if is_void == Some(false) {
+                slot.consecutive_miss_count =
+                    if is_proved { 0 } else { slot.consecutive_miss_count + 1 };
+            }
+            let is_evicted =
+                (1..=slot.consecutive_miss_count).contains(&parameters.eviction_miss_count);
+            let owner = slot.next_owner.take().unwrap_or(slot.owner.filter(|_| !is_evicted));
+            if owner != slot.owner {
+                *slot = Slot::new(slot.content, owner);
+            }
+        }
+        (self.period, self.period_seed, self.opening_index) =
+            (period + 1, self.last_commit.1, checkpoint.index);
+        Ok(unproved)
+    }
+}
