@@ -11,7 +11,7 @@ use std::sync::LazyLock;
 
 use borsh::BorshDeserialize;
 use proofledger_types::{Stake, ValidatorIndex};
-use proofledger_validator::SyncRequest;
+use proofledger_validator::CatchUpRequest;
 
 use cluster::{Cluster, Network, Packet};
 use corruption::*;
@@ -46,8 +46,8 @@ libfuzzer_sys::fuzz_target!(|input: (u8, &[u8])| {
         0 | 1 => check_catch_up(&EMPTY, &HISTORY, scenario == 1, &parse_edits(bytes)),
         2 => check_live_traffic(&EMPTY, &parse_edits(bytes)),
         3 => {
-            _ = SyncRequest::deserialize(&mut bytes)
-                .map(|request| check_sync_request(&HISTORY, request))
+            _ = CatchUpRequest::deserialize(&mut bytes)
+                .map(|request| check_catch_up_request(&HISTORY, request))
         }
         _ => inject_messages(bytes),
     }

@@ -89,7 +89,7 @@ impl Flood {
         let forged = BlockEnvelope::from(Arc::new(forged));
         let query = BlockQuery { round: Round(1), author: FLOODER, digest: None };
         let encode_consensus = |message| Frame::from_value(&PeerMessage::Consensus(message));
-        let encode_request = |request| Frame::from_value(&PeerMessage::SyncRequest(request));
+        let encode_request = |request| Frame::from_value(&PeerMessage::CatchUpRequest(request));
         let duplicate = Message::Block(self.sign_block(MAX_PAYLOAD_BYTES));
         let blob = BlobId::Commits { start: CommitIndex(1), count: 30 };
         vec![
@@ -101,7 +101,7 @@ impl Flood {
             ("invalid signatures", encode_consensus(Message::Block(forged.clone()))),
             ("unsolicited responses", encode_consensus(Message::FetchResponse(vec![forged; 2048]))),
             ("fetch requests", encode_consensus(Message::FetchRequest(vec![query; 2]))),
-            ("chunk requests", encode_request(SyncRequest::Chunk { blob, offset: 0 })),
+            ("chunk requests", encode_request(CatchUpRequest::Chunk { blob, offset: 0 })),
         ]
     }
 

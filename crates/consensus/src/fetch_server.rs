@@ -53,7 +53,7 @@ pub(crate) fn select_queried(view: &View, queries: Vec<BlockQuery>) -> impl Iter
 }
 
 /// Selects nothing if the requester's gap starts below the retained rounds: it could accept none
-/// of the blocks, and has to sync commits instead.
+/// of the blocks, and has to catch up instead.
 pub(crate) fn select_history(dag: &Dag, known_rounds: Vec<Round>) -> impl Iterator<Item = &Node> {
     let is_retained =
         known_rounds.iter().any(|round| (dag.lowest_round() - 1..Round::MAX).contains(round));

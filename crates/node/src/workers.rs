@@ -9,8 +9,8 @@ use proofledger_storage::{LogWriter, Storage};
 use proofledger_transport::Frame;
 use proofledger_types::{Limits, ValidatorIndex};
 use proofledger_validator::{
-    ArchiveCommand, Evaluator, EvaluatorEffect, EvaluatorInput, EvaluatorReport, LogCommand,
-    SyncRequest, serve_request,
+    ArchiveCommand, CatchUpRequest, Evaluator, EvaluatorEffect, EvaluatorInput, EvaluatorReport,
+    LogCommand, serve_request,
 };
 use rustix::time::{ClockId, clock_gettime};
 
@@ -27,12 +27,12 @@ pub(crate) struct Workers {
     pub log: Sender<Vec<LogCommand>>,
     pub evaluator: Sender<Vec<EvaluatorInput>>,
     pub archive: SyncSender<Vec<ArchiveCommand>>,
-    pub server: Sender<(ValidatorIndex, SyncRequest)>,
+    pub server: Sender<(ValidatorIndex, CatchUpRequest)>,
 }
 
 pub(crate) struct ServedRequest {
     pub peer: ValidatorIndex,
-    pub request: SyncRequest,
+    pub request: CatchUpRequest,
     pub answer: Frame,
     pub cpu_time: Duration,
 }
@@ -108,7 +108,10 @@ impl WorkerContext {
         Ok(())
     }
 
-    fn run_server(&self, requests: &Receiver<(ValidatorIndex, SyncRequest)>) -> anyhow::Result<()> {
+    fn run_server(
+        &self,
+        requests: &Receiver<(ValidatorIndex, CatchUpRequest)>,
+    ) -> anyhow::Result<()> {
         let read_cpu_time = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime));
         for (peer, request) in requests {
             let start_time = read_cpu_time()?;

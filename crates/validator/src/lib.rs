@@ -15,6 +15,7 @@
 
 mod admission;
 mod backlog;
+mod catch_up;
 mod error;
 mod evaluator;
 mod mempool;
@@ -25,10 +26,10 @@ mod replication;
 mod sequencer;
 mod startup;
 mod store;
-mod sync;
 mod vote_outbox;
 
 pub use admission::{Admission, PendingRequest};
+pub use catch_up::serve_request;
 pub use error::FatalError;
 pub use evaluator::{
     BlockVote, CertifiedView, CommitSource, Evaluator, EvaluatorEffect, EvaluatorInput,
@@ -43,4 +44,3 @@ pub use replication::{Acknowledgement, Fragment, PayloadPosition, ReplicationMes
 pub use sequencer::{Effect, Sequencer, extract_votes};
 pub use startup::{Config, restore};
 pub use store::*;
-pub use sync::serve_request;

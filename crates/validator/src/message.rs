@@ -19,8 +19,8 @@ pub enum PeerMessage {
     /// Asks for a [`RecoveryAnswer`].
     RecoveryQuery,
     RecoveryAnswer(RecoveryAnswer),
-    SyncRequest(SyncRequest),
-    SyncResponse(SyncResponse),
+    CatchUpRequest(CatchUpRequest),
+    CatchUpResponse(CatchUpResponse),
     Replication(ReplicationMessage),
 }
 
@@ -76,13 +76,13 @@ pub enum BlobId {
 
 /// A request that is answered from disk by [`crate::serve_request`].
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
-pub enum SyncRequest {
+pub enum CatchUpRequest {
     Inventory { start: CommitIndex },
     Chunk { blob: BlobId, offset: u64 },
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub enum SyncResponse {
+pub enum CatchUpResponse {
     Inventory(Inventory),
     /// `bytes` is `None` if the sender lacks the blob.
     Chunk {

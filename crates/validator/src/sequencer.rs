@@ -19,16 +19,17 @@ use proofledger_types::{Epoch, Limits, Round, ValidatorIndex};
 use tracing::{debug, warn};
 
 use crate::backlog::{EvaluationBacklog, LogBacklog};
+use crate::catch_up::CatchUp;
 use crate::mempool::Mempool;
 use crate::peer_budget::{PeerBudgets, cost};
 use crate::recovery::Recovery;
 use crate::replication::{Planner, Replicator, Witness};
 use crate::startup::Replay;
-use crate::sync::Synchronizer;
 use crate::vote_outbox::VoteOutbox;
 use crate::{
-    Admission, ArchiveCommand, Batch, BatchOutcome, BlockVote, CommitSource, Config, Evaluator,
-    EvaluatorInput, LogCommand, PeerMessage, ReplicationMessage, Store, StoreResult, SyncRequest,
+    Admission, ArchiveCommand, Batch, BatchOutcome, BlockVote, CatchUpRequest, CommitSource,
+    Config, Evaluator, EvaluatorInput, LogCommand, PeerMessage, ReplicationMessage, Store,
+    StoreResult,
 };
 use pacing::Pacing;
 
@@ -51,7 +52,7 @@ pub enum Effect<Ticket> {
     /// Send `peer` the result of [`crate::serve_request`].
     Serve {
         peer: ValidatorIndex,
-        request: SyncRequest,
+        request: CatchUpRequest,
     },
     Resolve(Ticket, BatchOutcome),
 }
@@ -68,7 +69,7 @@ pub struct Sequencer<Ticket> {
     replication_paused_until: Duration,
     witness: Witness,
     outbox: VoteOutbox,
-    synchronizer: Synchronizer,
+    catch_up: CatchUp,
     recovery: Recovery,
     pacing: Pacing,
     evaluation: EvaluationBacklog<Ticket>,
@@ -94,7 +95,7 @@ impl<Ticket> Sequencer<Ticket> {
         store: &impl Store,
         now: Duration,
     ) -> StoreResult<Self> {
-        let synchronizer = Synchronizer::new(&config, store.read_history_gaps()?, now);
+        let catch_up = CatchUp::new(&config, store.read_history_gaps()?, now);
         let epoch = config.chain.latest_epoch().clone();
         let Config { own_index, keys, leader_timeout, receipt_target, .. } = config;
         let state = evaluator.commit_state().clone();
@@ -134,7 +135,7 @@ impl<Ticket> Sequencer<Ticket> {
             replication_paused_until: now,
             witness,
             outbox: replay.outbox,
-            synchronizer,
+            catch_up,
             recovery,
             pacing: Pacing::new(leader_timeout),
             evaluation: EvaluationBacklog::new(),
@@ -176,7 +177,7 @@ impl<Ticket> Sequencer<Ticket> {
     fn set_connected(&mut self, now: Duration, peer: ValidatorIndex, is_connected: bool) {
         self.is_connected[peer.to_usize()] = is_connected;
         self.budgets.clear_queues(peer);
-        self.synchronizer.set_connected(peer, is_connected);
+        self.catch_up.set_connected(peer, is_connected);
         self.planner.set_connected(peer, is_connected);
         self.next_tick_at = now;
     }
@@ -221,7 +222,7 @@ impl<Ticket> Sequencer<Ticket> {
         self.advance_budgets(now);
         self.advance_consensus(now);
         let is_tick = now >= self.next_tick_at;
-        if is_tick || self.synchronizer.has_work() {
+        if is_tick || self.catch_up.has_work() {
             self.advance_catch_up(now);
         }
         let has_recovered = self.advance_recovery(now);

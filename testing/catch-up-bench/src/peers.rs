@@ -10,7 +10,7 @@ use proofledger_storage::Storage;
 use proofledger_transport::{Frame, Transport, TransportConfig, TransportEvent};
 use proofledger_types::{Chain, CommitIndex, decode, encode};
 use proofledger_validator::{
-    MAX_PEER_MESSAGE_BYTES, PEER_PROTOCOL_VERSION, PeerMessage, SyncResponse, serve_request,
+    CatchUpResponse, MAX_PEER_MESSAGE_BYTES, PEER_PROTOCOL_VERSION, PeerMessage, serve_request,
 };
 
 use crate::scenario::derive_keys;
@@ -60,10 +60,10 @@ impl Peers {
     }
 
     fn answer_message(&self, bytes: &[u8]) -> Result<Option<PeerMessage>> {
-        let PeerMessage::SyncRequest(request) = decode(bytes)? else { return Ok(None) };
+        let PeerMessage::CatchUpRequest(request) = decode(bytes)? else { return Ok(None) };
         let mut reply =
             serve_request(&*self.storage, request, self.chain.genesis_epoch().limits())?;
-        if let PeerMessage::SyncResponse(SyncResponse::Inventory(inventory)) = &mut reply
+        if let PeerMessage::CatchUpResponse(CatchUpResponse::Inventory(inventory)) = &mut reply
             && !self.offers_snapshot.load(Ordering::Relaxed)
         {
             inventory.snapshot_commit_index = CommitIndex(0);

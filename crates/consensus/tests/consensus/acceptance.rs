@@ -219,7 +219,7 @@ fn blocks_of_an_author_that_is_never_committed_are_evicted() {
 }
 
 #[test]
-fn validator_joins_the_head_after_commit_sync_or_a_snapshot() {
+fn validator_joins_the_head_after_fetched_commits_or_a_snapshot() {
     let dag = DagBuilder::with_rounds(4, 400);
     let commits = Observer::observe(&dag).commits;
     for uses_snapshot in [false, true] {
@@ -230,7 +230,7 @@ fn validator_joins_the_head_after_commit_sync_or_a_snapshot() {
         if uses_snapshot {
             observer.consensus.install_state(observer.now, build_snapshot(&dag, &commits[..380]));
         } else {
-            commits[..380].iter().for_each(|commit| observer.sync_commit(commit));
+            commits[..380].iter().for_each(|commit| observer.apply_fetched_commit(commit));
         }
         observer.advance_ms(0);
         assert!(observer.commits.ends_with(&commits[380..]));
@@ -347,7 +347,11 @@ fn own_block_is_restored_if_the_first_logged_twin_of_its_parent_was_dropped() {
     run_round(&mut dag, &mut observer);
     let own_block = observer.propose_block(&mut dag);
     let previous_digest = dag.fixture.epoch.chain_id();
-    observer.sync_commit(&Arc::new(Commit { index: CommitIndex(1), previous_digest, blocks }));
+    observer.apply_fetched_commit(&Arc::new(Commit {
+        index: CommitIndex(1),
+        previous_digest,
+        blocks,
+    }));
     observer.restart();
     assert_eq!(observer.consensus.find_block(own_block).as_ref(), Some(&dag.blocks[&own_block]));
 }

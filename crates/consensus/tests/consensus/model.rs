@@ -158,7 +158,7 @@ impl Model {
             let index = observer.consensus.commit_state().index().0 as usize;
             match (disturbance, rng.random_range(0..20)) {
                 (0, 0) => observer.restart(),
-                (0, 1) if index < expected.len() => observer.sync_commit(&expected[index]),
+                (0, 1) if index < expected.len() => observer.apply_fetched_commit(&expected[index]),
                 (1, 0) if index + 2 <= expected.len() => {
                     let state = build_snapshot(&self.dag, &expected[..index + 2]);
                     observer.consensus.install_state(observer.now, state);

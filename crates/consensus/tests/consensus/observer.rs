@@ -168,7 +168,7 @@ impl Observer {
     }
 
     /// Applies and logs `commit` as catch-up does.
-    pub fn sync_commit(&mut self, commit: &Arc<Commit>) {
+    pub fn apply_fetched_commit(&mut self, commit: &Arc<Commit>) {
         self.consensus.apply_commit(self.now, commit);
         for block in &commit.blocks {
             self.record_event(Event::Accepted(block.clone().into()));

@@ -5,7 +5,7 @@
 use proofledger_consensus::Message;
 use proofledger_types::{Epoch, Limits};
 
-use crate::{PeerMessage, ReplicationMessage, SyncRequest, SyncResponse};
+use crate::{CatchUpRequest, CatchUpResponse, PeerMessage, ReplicationMessage};
 
 pub(crate) type Cost = i64;
 
@@ -58,11 +58,11 @@ pub(super) fn estimate_message(message: &PeerMessage, byte_count: usize) -> Cost
         PeerMessage::Replication(ReplicationMessage::Ping | ReplicationMessage::Pong) => 0,
         PeerMessage::Consensus(Message::Equivocation(_)) => 2 * SIGNATURE_COST,
         PeerMessage::Replication(_) | PeerMessage::Consensus(Message::Floor(_)) => REPLICATION_COST,
-        PeerMessage::SyncResponse(SyncResponse::Inventory(_)) => LOOKUP_COST + field_cost,
-        PeerMessage::SyncResponse(SyncResponse::Chunk { .. }) => LOOKUP_COST,
+        PeerMessage::CatchUpResponse(CatchUpResponse::Inventory(_)) => LOOKUP_COST + field_cost,
+        PeerMessage::CatchUpResponse(CatchUpResponse::Chunk { .. }) => LOOKUP_COST,
         PeerMessage::Consensus(Message::FetchRequest(_) | Message::HistoryRequest { .. })
         | PeerMessage::RecoveryQuery
-        | PeerMessage::SyncRequest(_) => field_cost,
+        | PeerMessage::CatchUpRequest(_) => field_cost,
     };
     MESSAGE_COST + estimate_half(byte_count) + work
 }
@@ -73,7 +73,7 @@ pub(super) fn is_request(message: &PeerMessage) -> bool {
         message,
         PeerMessage::Consensus(Message::FetchRequest(_) | Message::HistoryRequest { .. })
             | PeerMessage::RecoveryQuery
-            | PeerMessage::SyncRequest(_)
+            | PeerMessage::CatchUpRequest(_)
     )
 }
 
@@ -83,10 +83,10 @@ pub(crate) fn estimate_answer(byte_count: usize) -> Cost {
 }
 
 /// Returns the size that is reserved for the answer to `request` before it is read from disk.
-pub fn estimate_answer_bytes(limits: &Limits, request: SyncRequest) -> usize {
+pub fn estimate_answer_bytes(limits: &Limits, request: CatchUpRequest) -> usize {
     match request {
-        SyncRequest::Inventory { .. } => limits.catch_up_items * SUMMARY_BYTES,
-        SyncRequest::Chunk { .. } => limits.blob_chunk_bytes,
+        CatchUpRequest::Inventory { .. } => limits.catch_up_items * SUMMARY_BYTES,
+        CatchUpRequest::Chunk { .. } => limits.blob_chunk_bytes,
     }
 }
 

@@ -8,18 +8,17 @@ use tracing::info;
 
 use super::{Effect, Sequencer};
 use crate::backlog::Unevaluated;
-use crate::sync::Fetched;
+use crate::catch_up::Fetched;
 use crate::{CommitSource, EvaluatorInput, LogCommand, PeerMessage, Snapshot};
 
 impl<Ticket> Sequencer<Ticket> {
     pub(super) fn advance_catch_up(&mut self, now: Duration) {
         if !self.is_archive_busy {
-            self.effects.extend(self.synchronizer.take_history().into_iter().map(Effect::Archive));
+            self.effects.extend(self.catch_up.take_history().into_iter().map(Effect::Archive));
         }
         let start_index = self.consensus.commit_state().index();
         while self.count_backlog_bytes() < self.epoch.limits().catch_up_backlog_bytes
-            && let Some(fetched) =
-                self.synchronizer.poll_fetched(self.consensus.commit_state().index())
+            && let Some(fetched) = self.catch_up.poll_fetched(self.consensus.commit_state().index())
         {
             match fetched {
                 Fetched::Commit(commit, ignored_blocks) => {
@@ -35,8 +34,8 @@ impl<Ticket> Sequencer<Ticket> {
         }
         let (commit_index, is_behind) =
             (self.consensus.commit_state().index(), self.is_dag_behind());
-        for (peer, request) in self.synchronizer.plan_requests(now, commit_index, is_behind) {
-            self.send_message(peer, PeerMessage::SyncRequest(request));
+        for (peer, request) in self.catch_up.plan_requests(now, commit_index, is_behind) {
+            self.send_message(peer, PeerMessage::CatchUpRequest(request));
         }
     }
 
@@ -57,7 +56,7 @@ impl<Ticket> Sequencer<Ticket> {
         self.track_evaluation(entry, state.leader_round());
         self.consensus.install_state(now, state);
         self.check_fetched_own_blocks(now);
-        self.synchronizer
+        self.catch_up
             .add_history_gap(self.outbox.certified_index() + 1, &snapshot.certified.checkpoint);
         self.effects.push_back(Effect::Log(LogCommand::InstallSnapshot(snapshot.clone())));
         self.effects.push_back(Effect::Evaluate(EvaluatorInput::Snapshot(snapshot)));

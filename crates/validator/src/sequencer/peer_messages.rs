@@ -9,7 +9,7 @@ use tracing::debug;
 
 use super::{Effect, Sequencer};
 use crate::peer_budget::cost;
-use crate::{LogCommand, PeerMessage, PeerUsage, SyncRequest};
+use crate::{CatchUpRequest, LogCommand, PeerMessage, PeerUsage};
 
 impl<Ticket> Sequencer<Ticket> {
     /// Handles a message from the authenticated validator `from`. A request, and any message of a
@@ -41,7 +41,7 @@ impl<Ticket> Sequencer<Ticket> {
     pub fn charge_served(
         &mut self,
         peer: ValidatorIndex,
-        request: SyncRequest,
+        request: CatchUpRequest,
         cpu_time: Duration,
     ) {
         let byte_count = cost::estimate_answer_bytes(self.epoch.limits(), request);
@@ -83,7 +83,7 @@ impl<Ticket> Sequencer<Ticket> {
                 self.charge_answer(to, cost::count_bytes(&message));
             }
             // Catch-up chooses its peers and paces itself, so their chunks are prepaid.
-            PeerMessage::SyncRequest(request) => {
+            PeerMessage::CatchUpRequest(request) => {
                 let byte_count = cost::estimate_answer_bytes(self.epoch.limits(), request);
                 self.budgets.refund_cost(to, cost::estimate_answer(byte_count));
             }
@@ -123,12 +123,12 @@ impl<Ticket> Sequencer<Ticket> {
             PeerMessage::Replication(message) => self.handle_replication(now, from, message),
             PeerMessage::RecoveryQuery => self.answer_recovery_query(from),
             PeerMessage::RecoveryAnswer(answer) => self.handle_recovery_answer(now, from, answer),
-            PeerMessage::SyncRequest(request) => {
+            PeerMessage::CatchUpRequest(request) => {
                 self.charge_answer(from, cost::estimate_answer_bytes(self.epoch.limits(), request));
                 self.effects.push_back(Effect::Serve { peer: from, request });
             }
-            PeerMessage::SyncResponse(response) => {
-                self.synchronizer.handle_response(now, from, response);
+            PeerMessage::CatchUpResponse(response) => {
+                self.catch_up.handle_response(now, from, response);
             }
         }
     }

@@ -26,8 +26,8 @@ impl<Ticket> Sequencer<Ticket> {
             phase: self.phase,
             round: self.consensus.highest_round(),
             commit_index,
-            network_commit_index: self.synchronizer.network_commit_index().max(commit_index),
-            backfill_checkpoint_count: self.synchronizer.count_missing_records(),
+            network_commit_index: self.catch_up.network_commit_index().max(commit_index),
+            backfill_checkpoint_count: self.catch_up.count_missing_records(),
             recovery_wait: self.recovery.wait(),
         }
     }

@@ -96,19 +96,19 @@ pub fn check_catch_up(
     let mut cluster = Cluster::start_with_lagging_validator(empty, snapshot_threshold);
     cluster.network = history;
     corrupt_messages(&mut cluster, edits, |message| {
-        matches!(message, PeerMessage::SyncResponse(_) | PeerMessage::RecoveryAnswer(_))
+        matches!(message, PeerMessage::CatchUpResponse(_) | PeerMessage::RecoveryAnswer(_))
     });
     assert_progress(&mut cluster);
 }
 
 /// Asserts that `request` causes no storage error, which would stop the node, and that its answer
 /// is within the limits.
-pub fn check_sync_request(history: &Network, request: SyncRequest) {
+pub fn check_catch_up_request(history: &Network, request: CatchUpRequest) {
     let limits = Limits::default();
     match (request, serve_request(&*history.storage, request, &limits).unwrap()) {
         (
-            SyncRequest::Inventory { start },
-            PeerMessage::SyncResponse(SyncResponse::Inventory(inventory)),
+            CatchUpRequest::Inventory { start },
+            PeerMessage::CatchUpResponse(CatchUpResponse::Inventory(inventory)),
         ) => {
             let indexes = inventory.summaries.iter().map(|summary| summary.index);
             let expected = CommitIndex::iter(start..=inventory.last_commit_index)
@@ -116,8 +116,8 @@ pub fn check_sync_request(history: &Network, request: SyncRequest) {
             assert!(indexes.eq(expected.take(limits.catch_up_items)));
         }
         (
-            SyncRequest::Chunk { .. },
-            PeerMessage::SyncResponse(SyncResponse::Chunk { bytes, .. }),
+            CatchUpRequest::Chunk { .. },
+            PeerMessage::CatchUpResponse(CatchUpResponse::Chunk { bytes, .. }),
         ) => {
             assert!(bytes.unwrap_or_default().len() <= limits.blob_chunk_bytes);
         }

@@ -82,9 +82,9 @@ fn list_messages(network: &Network) -> Vec<PeerMessage> {
     messages.extend(replication.map(PeerMessage::Replication));
     messages.extend([
         PeerMessage::RecoveryQuery,
-        PeerMessage::SyncRequest(SyncRequest::Inventory { start: CommitIndex(1) }),
-        PeerMessage::SyncRequest(SyncRequest::Chunk { blob, offset: 0 }),
-        PeerMessage::SyncResponse(SyncResponse::Chunk { blob, offset: 0, bytes: None }),
+        PeerMessage::CatchUpRequest(CatchUpRequest::Inventory { start: CommitIndex(1) }),
+        PeerMessage::CatchUpRequest(CatchUpRequest::Chunk { blob, offset: 0 }),
+        PeerMessage::CatchUpResponse(CatchUpResponse::Chunk { blob, offset: 0, bytes: None }),
     ]);
     messages
 }

@@ -37,15 +37,16 @@ fn generate_blob() -> impl Strategy<Value = BlobId> {
     })
 }
 
-fn generate_sync_request() -> impl Strategy<Value = SyncRequest> {
+fn generate_catch_up_request() -> impl Strategy<Value = CatchUpRequest> {
     prop_oneof![
-        generate_integer().prop_map(|start| SyncRequest::Inventory { start: CommitIndex(start) }),
+        generate_integer()
+            .prop_map(|start| CatchUpRequest::Inventory { start: CommitIndex(start) }),
         (generate_blob(), generate_integer())
-            .prop_map(|(blob, offset)| SyncRequest::Chunk { blob, offset }),
+            .prop_map(|(blob, offset)| CatchUpRequest::Chunk { blob, offset }),
     ]
 }
 
-fn generate_sync_response() -> impl Strategy<Value = SyncResponse> {
+fn generate_catch_up_response() -> impl Strategy<Value = CatchUpResponse> {
     let summary = (generate_integer(), generate_integer(), vec(any::<u32>(), 0..3)).prop_map(
         |(index, byte_count, ignored_blocks)| CommitSummary {
             index: CommitIndex(index),
@@ -62,8 +63,8 @@ fn generate_sync_response() -> impl Strategy<Value = SyncResponse> {
         },
     );
     let chunk = (generate_blob(), generate_integer(), any::<Option<Vec<u8>>>())
-        .prop_map(|(blob, offset, bytes)| SyncResponse::Chunk { blob, offset, bytes });
-    prop_oneof![inventory.prop_map(SyncResponse::Inventory), chunk]
+        .prop_map(|(blob, offset, bytes)| CatchUpResponse::Chunk { blob, offset, bytes });
+    prop_oneof![inventory.prop_map(CatchUpResponse::Inventory), chunk]
 }
 
 fn generate_replication() -> impl Strategy<Value = ReplicationMessage> {
@@ -147,8 +148,8 @@ fn generate_message(network: &Network) -> impl Strategy<Value = PeerMessage> + u
         3 => consensus.prop_map(PeerMessage::Consensus),
         1 => Just(PeerMessage::RecoveryQuery),
         1 => answer.prop_map(PeerMessage::RecoveryAnswer),
-        1 => generate_sync_request().prop_map(PeerMessage::SyncRequest),
-        2 => generate_sync_response().prop_map(PeerMessage::SyncResponse),
+        1 => generate_catch_up_request().prop_map(PeerMessage::CatchUpRequest),
+        2 => generate_catch_up_response().prop_map(PeerMessage::CatchUpResponse),
         3 => generate_replication().prop_map(PeerMessage::Replication),
     ]
 }
@@ -168,11 +169,11 @@ fn corrupted_message_decodes_canonically_or_not_at_all() {
 }
 
 #[test]
-fn extreme_sync_request_gets_a_bounded_answer() {
+fn extreme_catch_up_request_gets_a_bounded_answer() {
     let history = Network::record_history(&Network::new(&[Stake(1); 4]));
     assert!(history.storage.read_snapshot_bytes(CheckpointIndex(30), 0, 1).unwrap().is_some());
-    proptest!(ProptestConfig::with_cases(5000), |(request in generate_sync_request())| {
-        check_sync_request(&history, request);
+    proptest!(ProptestConfig::with_cases(5000), |(request in generate_catch_up_request())| {
+        check_catch_up_request(&history, request);
     });
 }
 
@@ -200,7 +201,7 @@ fn corrupted_live_traffic_is_harmless() {
 }
 
 #[test]
-fn corrupted_sync_responses_do_not_stop_a_catch_up() {
+fn corrupted_catch_up_responses_do_not_stop_a_catch_up() {
     let empty = Network::new(&[Stake(1); 4]);
     let history = Network::record_history(&empty);
     proptest!(ProptestConfig::with_cases(128), |(edits in generate_edits(), uses_snapshot: bool)| {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_consensus::Commit;
 use proofledger_types::{CheckpointRecord, CommitIndex, Round, decode, encode};
-use proofledger_validator::{BlobId, Inventory, PeerMessage, Store, SyncResponse};
+use proofledger_validator::{BlobId, CatchUpResponse, Inventory, PeerMessage, Store};
 use rand::RngExt;
 use rand::seq::IndexedMutRandom;
 
@@ -29,10 +29,10 @@ pub fn falsify_answer(
             answer.round =
                 if defect == AnswerDefect::InflatedClaims { Round::MAX } else { Round(0) };
         }
-        PeerMessage::SyncResponse(SyncResponse::Inventory(inventory)) => {
+        PeerMessage::CatchUpResponse(CatchUpResponse::Inventory(inventory)) => {
             falsify_inventory(inventory, defect, disk)
         }
-        PeerMessage::SyncResponse(SyncResponse::Chunk { blob, bytes, .. }) => {
+        PeerMessage::CatchUpResponse(CatchUpResponse::Chunk { blob, bytes, .. }) => {
             match (defect, blob, bytes) {
                 (AnswerDefect::Slow, ..) => return draw_delay(random, MAX_ANSWER_DELAY),
                 (AnswerDefect::ForgedCommits, BlobId::Commits { .. }, Some(bytes)) => {

@@ -166,9 +166,13 @@ impl Coalition {
         let message = match self.random.random_range(0..8) {
             0 => PeerMessage::RecoveryQuery,
             1 => PeerMessage::Replication(ReplicationMessage::Ping),
-            2 => PeerMessage::SyncRequest(SyncRequest::Inventory { start }),
-            3 => PeerMessage::SyncRequest(SyncRequest::Chunk { blob, offset: 0 }),
-            4 => PeerMessage::SyncResponse(SyncResponse::Chunk { blob, offset: 0, bytes: None }),
+            2 => PeerMessage::CatchUpRequest(CatchUpRequest::Inventory { start }),
+            3 => PeerMessage::CatchUpRequest(CatchUpRequest::Chunk { blob, offset: 0 }),
+            4 => PeerMessage::CatchUpResponse(CatchUpResponse::Chunk {
+                blob,
+                offset: 0,
+                bytes: None,
+            }),
             5 => {
                 let known_rounds = vec![round; committee.size()];
                 PeerMessage::Consensus(Message::HistoryRequest { known_rounds })

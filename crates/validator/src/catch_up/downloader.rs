@@ -9,7 +9,7 @@ use std::time::Duration;
 use proofledger_types::ValidatorIndex;
 
 use super::{BlobRequest, Link};
-use crate::{BlobId, SyncRequest};
+use crate::{BlobId, CatchUpRequest};
 
 /// A chunk is due within this time plus the peer's latency and two round trips of the link.
 const CHUNK_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -162,7 +162,7 @@ impl Downloader {
         link: Link,
         blobs: &[BlobRequest],
         can_serve: impl Fn(ValidatorIndex, BlobId) -> bool,
-    ) -> Vec<(ValidatorIndex, SyncRequest)> {
+    ) -> Vec<(ValidatorIndex, CatchUpRequest)> {
         self.downloads.retain(|blob, _| blobs.iter().any(|(needed, _)| needed == blob));
         let mut requests = Vec::new();
         for &(blob, max_bytes) in blobs {
@@ -200,7 +200,7 @@ impl Downloader {
         now: Duration,
         link: Link,
         blob: BlobId,
-    ) -> Option<(ValidatorIndex, SyncRequest)> {
+    ) -> Option<(ValidatorIndex, CatchUpRequest)> {
         let peer = self.downloads.get(&blob)?.peer;
         let has_capacity = self.count_open_requests(peer) <= link.extra_chunks;
         let download = self.downloads.get_mut(&blob)?;
@@ -208,7 +208,7 @@ impl Downloader {
             (download.bytes.len() + download.request_times.len() * self.chunk_bytes) as u64;
         (has_capacity && offset <= download.max_bytes).then(|| {
             download.request_times.push_back(now);
-            (peer, SyncRequest::Chunk { blob, offset })
+            (peer, CatchUpRequest::Chunk { blob, offset })
         })
     }
 

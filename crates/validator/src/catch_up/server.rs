@@ -2,30 +2,30 @@
 
 use proofledger_types::{CheckpointIndex, CommitIndex, Limits, encode};
 
-use crate::{BlobId, Inventory, PeerMessage, Store, StoreResult, SyncRequest, SyncResponse};
+use crate::{BlobId, CatchUpRequest, CatchUpResponse, Inventory, PeerMessage, Store, StoreResult};
 
 /// Builds the answer to `request`. It reads the disk, so it belongs off the sequencer's thread.
 pub fn serve_request(
     store: &impl Store,
-    request: SyncRequest,
+    request: CatchUpRequest,
     limits: &Limits,
 ) -> StoreResult<PeerMessage> {
     let response = match request {
-        SyncRequest::Inventory { start } => {
+        CatchUpRequest::Inventory { start } => {
             let snapshot = store.read_snapshot_checkpoint()?;
             let snapshot_commit_index =
                 snapshot.map_or(CommitIndex(0), |certified| certified.checkpoint.commit_index);
-            SyncResponse::Inventory(Inventory {
+            CatchUpResponse::Inventory(Inventory {
                 summaries: store.read_summaries(start, limits.catch_up_items)?,
                 last_commit_index: store.get_last_summary_index().max(snapshot_commit_index),
                 snapshot_commit_index,
             })
         }
-        SyncRequest::Chunk { blob, offset } => {
-            SyncResponse::Chunk { blob, offset, bytes: read_chunk(store, limits, blob, offset)? }
+        CatchUpRequest::Chunk { blob, offset } => {
+            CatchUpResponse::Chunk { blob, offset, bytes: read_chunk(store, limits, blob, offset)? }
         }
     };
-    Ok(PeerMessage::SyncResponse(response))
+    Ok(PeerMessage::CatchUpResponse(response))
 }
 
 fn read_chunk(

@@ -19,7 +19,8 @@ use proofledger_types::{
 use tracing::{debug, info};
 
 use crate::{
-    ArchiveCommand, BlobId, Config, HistoryGap, Inventory, Snapshot, SyncRequest, SyncResponse,
+    ArchiveCommand, BlobId, CatchUpRequest, CatchUpResponse, Config, HistoryGap, Inventory,
+    Snapshot,
 };
 use backfill::Backfill;
 use commits::CommitFetch;
@@ -76,7 +77,7 @@ struct PeerClaims {
     snapshot_commit_index: CommitIndex,
 }
 
-pub(crate) struct Synchronizer {
+pub(crate) struct CatchUp {
     epoch: Arc<Epoch>,
     snapshot_threshold_commits: u64,
     claims: Vec<PeerClaims>,
@@ -97,7 +98,7 @@ pub(crate) struct Synchronizer {
     has_snapshot_failed: bool,
 }
 
-impl Synchronizer {
+impl CatchUp {
     pub fn new(config: &Config, gaps: Vec<HistoryGap>, now: Duration) -> Self {
         let (validator_count, limits) =
             (config.chain.latest_epoch().committee().size(), *config.chain.latest_epoch().limits());
@@ -143,13 +144,18 @@ impl Synchronizer {
         self.backfill.add_gap(HistoryGap { first_index, last_index: last.index, last_digest });
     }
 
-    pub fn handle_response(&mut self, now: Duration, peer: ValidatorIndex, response: SyncResponse) {
+    pub fn handle_response(
+        &mut self,
+        now: Duration,
+        peer: ValidatorIndex,
+        response: CatchUpResponse,
+    ) {
         self.has_new_response = true;
         let (blob, offset, chunk) = match response {
-            SyncResponse::Inventory(inventory) => {
+            CatchUpResponse::Inventory(inventory) => {
                 return self.handle_inventory(now, peer, inventory);
             }
-            SyncResponse::Chunk { blob, offset, bytes } => (blob, offset, bytes),
+            CatchUpResponse::Chunk { blob, offset, bytes } => (blob, offset, bytes),
         };
         let Some(bytes) = self.downloader.handle_chunk(now, peer, blob, offset, chunk) else {
             return;
@@ -211,7 +217,7 @@ impl Synchronizer {
         now: Duration,
         commit_index: CommitIndex,
         is_behind: bool,
-    ) -> Vec<(ValidatorIndex, SyncRequest)> {
+    ) -> Vec<(ValidatorIndex, CatchUpRequest)> {
         self.has_new_response = false;
         if commit_index != self.progress.0 {
             self.progress = (commit_index, now);
@@ -289,11 +295,11 @@ impl Synchronizer {
         &mut self,
         now: Duration,
         start: CommitIndex,
-        requests: &mut Vec<(ValidatorIndex, SyncRequest)>,
+        requests: &mut Vec<(ValidatorIndex, CatchUpRequest)>,
     ) {
         let peers = self.downloader.iter_connected_peers();
         let peers = peers.filter(|&peer| self.round_trips.try_open_request(now, peer));
-        requests.extend(peers.map(|peer| (peer, SyncRequest::Inventory { start })));
+        requests.extend(peers.map(|peer| (peer, CatchUpRequest::Inventory { start })));
     }
 }
 

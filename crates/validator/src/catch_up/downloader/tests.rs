@@ -14,7 +14,7 @@ fn count_round_trips(mut blobs: Vec<BlobRequest>) -> u32 {
         let requests = downloader.plan_requests(now - link.round_trip, link, &blobs, |_, _| true);
         assert!(downloader.plan_requests(now, link, &blobs, |_, _| true).is_empty());
         for (_, request) in requests {
-            let SyncRequest::Chunk { blob, offset } = request else { panic!("{request:?}") };
+            let CatchUpRequest::Chunk { blob, offset } = request else { panic!("{request:?}") };
             let index = blobs.iter().position(|&(other, _)| other == blob).unwrap();
             let chunk = vec![0; CHUNK_BYTES.min((blobs[index].1 - offset) as usize)];
             if let Some(bytes) = downloader.handle_chunk(now, PEER, blob, offset, Some(chunk)) {
