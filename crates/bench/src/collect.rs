@@ -159,7 +159,7 @@ async fn retry_request<T, F: Future<Output = Result<T, ClientError>>>(
 }
 
 /// Fetches the prefix of a list that is still growing.
-async fn fetch_while<T: BorshDeserialize>(
+async fn fetch_while<T: BorshDeserialize + serde::de::DeserializeOwned>(
     pager: Pager<T>,
     is_included: impl Fn(&T) -> bool,
 ) -> Result<Vec<T>> {

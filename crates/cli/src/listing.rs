@@ -31,7 +31,7 @@ pub struct ListOptions {
 }
 
 /// An item of a list. Cells are numbers or fixed words, so they need no CSV quoting.
-pub trait ListItem: Serialize + borsh::BorshDeserialize {
+pub trait ListItem: Serialize + borsh::BorshDeserialize + serde::de::DeserializeOwned {
     const COLUMNS: &[&str];
 
     fn format_cells(&self) -> Vec<String>;

@@ -4,13 +4,12 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use futures::stream::{FuturesUnordered, StreamExt};
-use proofledger_types::{
-    CertifiedCheckpoint, Checkpoint, Digest, StakeTally, ValidatorIndex, VerificationError,
-};
+use proofledger_types::{CertifiedCheckpoint, Checkpoint, Digest, StakeTally, ValidatorIndex};
 use tokio::time::sleep;
 
 use crate::ClientError;
 use crate::client::Shared;
+use crate::endpoint::Endpoint;
 
 const CACHE_CAPACITY: usize = 256;
 
@@ -20,12 +19,14 @@ pub(crate) type VerifiedCache = tokio::sync::Mutex<VecDeque<Digest>>;
 impl Shared {
     async fn verify_once(
         &self,
+        source: &Endpoint,
         key: Digest,
         certified: &CertifiedCheckpoint,
-    ) -> Result<(), VerificationError> {
+    ) -> Result<(), ClientError> {
+        source.fetch_handovers(&self.chain, certified.checkpoint.get_epoch()).await?;
         let mut keys = self.verified.lock().await;
         if !keys.contains(&key) {
-            certified.verify(&self.chain)?;
+            certified.verify(&self.chain).map_err(|error| source.to_invalid_response(error))?;
             keys.push_front(key);
             keys.truncate(CACHE_CAPACITY);
         }
@@ -35,18 +36,20 @@ impl Shared {
     /// Verifies all of `certified`, so that the caller can pass it on as evidence.
     pub async fn verify_certificate(
         &self,
+        source: &Endpoint,
         certified: &CertifiedCheckpoint,
-    ) -> Result<(), VerificationError> {
-        self.verify_once(Digest::hash_value("certified", certified), certified).await
+    ) -> Result<(), ClientError> {
+        self.verify_once(source, Digest::hash_value("certified", certified), certified).await
     }
 
     /// Verifies only that `certified.checkpoint` is authentic. Each validator aggregates its own
     /// certificate, so this saves one BLS verification per validator and checkpoint.
     pub async fn verify_checkpoint(
         &self,
+        source: &Endpoint,
         certified: &CertifiedCheckpoint,
-    ) -> Result<(), VerificationError> {
-        self.verify_once(certified.checkpoint.compute_digest(), certified).await
+    ) -> Result<(), ClientError> {
+        self.verify_once(source, certified.checkpoint.compute_digest(), certified).await
     }
 
     /// Records an authentic `checkpoint` that a validator served as its newest.
@@ -99,9 +102,8 @@ impl Shared {
 
     async fn observe_validator(&self, validator: ValidatorIndex) -> Result<(), ClientError> {
         let endpoint = &self.get_link(validator).endpoint;
-        let certified = endpoint.fetch_value("/v1/certificates/latest", None).await?;
-        let verified = self.verify_checkpoint(&certified).await;
-        verified.map_err(|error| endpoint.to_invalid_response(error))?;
+        let certified = endpoint.fetch_binary("/v1/certificates/latest", None).await?;
+        self.verify_checkpoint(endpoint, &certified).await?;
         self.observe_checkpoint(&certified.checkpoint);
         Ok(())
     }

@@ -106,7 +106,7 @@ impl Client {
         let deadline = Instant::now() + self.shared.config.request_timeout;
         loop {
             let agreed = self.fetch_agreed(Committee::is_quorum, |endpoint| async move {
-                let status: NodeStatus = endpoint.fetch_value("/v1/status", None).await?;
+                let status: NodeStatus = endpoint.fetch_json("/v1/status").await?;
                 let LedgerStatus {
                     provider_count,
                     customer_count,

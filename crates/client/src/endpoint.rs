@@ -14,7 +14,8 @@ use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::{Client as HttpClient, connect::HttpConnector};
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use proofledger_types::api::{BINARY_CONTENT_TYPE, ErrorBody, STALE_HEADER};
-use proofledger_types::{ValidatorIndex, decode};
+use proofledger_types::{DecodeError, ValidatorIndex};
+use serde::de::DeserializeOwned;
 
 use crate::tls::build_tls_config;
 use crate::{ClientConfig, ClientError};
@@ -127,21 +128,34 @@ impl Endpoint {
         result.map_err(|_| self.to_transport_error(&ClientError::Timeout { subject, timeout }))?
     }
 
-    pub async fn fetch_bytes(&self, path: &str, body: Option<Bytes>) -> Result<Bytes, ClientError> {
+    pub async fn fetch_bytes(
+        &self,
+        path: &str,
+        accept: &'static str,
+        body: Option<Bytes>,
+    ) -> Result<Bytes, ClientError> {
         self.apply_timeout(async {
-            let response = self.open_response(path, BINARY_CONTENT_TYPE, body).await?;
+            let response = self.open_response(path, accept, body).await?;
             self.read_body(response, MAX_RESPONSE_BYTES).await
         })
         .await
     }
 
-    pub async fn fetch_value<T: BorshDeserialize>(
+    /// Ignores the fields that a later release has added.
+    pub async fn fetch_json<T: DeserializeOwned>(&self, path: &str) -> Result<T, ClientError> {
+        serde_json::from_slice(&self.fetch_bytes(path, "application/json", None).await?)
+            .map_err(|error| self.to_invalid_response(error))
+    }
+
+    /// For frequent or large answers. It ignores the bytes that a later release has appended.
+    pub async fn fetch_binary<T: BorshDeserialize>(
         &self,
         path: &str,
         body: Option<Bytes>,
     ) -> Result<T, ClientError> {
-        decode(&self.fetch_bytes(path, body).await?)
-            .map_err(|error| self.to_invalid_response(error))
+        let bytes = self.fetch_bytes(path, BINARY_CONTENT_TYPE, body).await?;
+        T::deserialize(&mut &bytes[..])
+            .map_err(|error| self.to_invalid_response(DecodeError::from(error)))
     }
 
     pub fn to_invalid_response(&self, cause: impl Display) -> ClientError {

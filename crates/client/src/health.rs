@@ -114,7 +114,7 @@ impl Shared {
         };
         loop {
             sleep(delay).await;
-            let status = link.endpoint.fetch_value::<NodeStatus>("/v1/status", None).await;
+            let status = link.endpoint.fetch_json::<NodeStatus>("/v1/status").await;
             let needs_trial = link.checks.lock().needs_trial;
             if status.is_ok_and(|status| status.consensus.phase == NodePhase::Ready)
                 && (!needs_trial || self.run_trial(validator).await)

@@ -13,6 +13,7 @@ mod certificates;
 mod client;
 mod customer;
 mod endpoint;
+mod epochs;
 mod error;
 mod event_stream;
 mod failover;

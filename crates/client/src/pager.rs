@@ -4,6 +4,7 @@ use std::marker::PhantomData;
 
 use borsh::BorshDeserialize;
 use proofledger_types::api::{MAX_PAGE_ITEMS, Page};
+use serde::de::DeserializeOwned;
 
 use crate::endpoint::Endpoint;
 use crate::{Client, ClientError};
@@ -19,13 +20,26 @@ pub struct Pager<T> {
     path_prefix: String,
     cursor: u64,
     limit: usize,
+    is_binary: bool,
     item_type: PhantomData<fn() -> T>,
 }
 
-impl<T: BorshDeserialize> Pager<T> {
+impl<T: BorshDeserialize + DeserializeOwned> Pager<T> {
     pub(crate) fn new(client: &Client, path_prefix: String) -> Self {
         let client = client.clone();
-        Self { client, path_prefix, cursor: 0, limit: MAX_PAGE_ITEMS, item_type: PhantomData }
+        Self {
+            client,
+            path_prefix,
+            cursor: 0,
+            limit: MAX_PAGE_ITEMS,
+            is_binary: false,
+            item_type: PhantomData,
+        }
+    }
+
+    /// For long lists of certified items, which only a protocol version can change.
+    pub(crate) fn with_binary_encoding(self) -> Self {
+        Self { is_binary: true, ..self }
     }
 
     /// Starts the list at `cursor`, which is an identifier or an earlier page's `next_cursor`.
@@ -58,7 +72,10 @@ impl<T: BorshDeserialize> Pager<T> {
         cursor: u64,
     ) -> Result<Page<T>, ClientError> {
         let path = format!("{}cursor={cursor}&limit={}", self.path_prefix, self.limit);
-        let page: Page<T> = endpoint.fetch_value(&path, None).await?;
+        let page: Page<T> = match self.is_binary {
+            true => endpoint.fetch_binary(&path, None).await?,
+            false => endpoint.fetch_json(&path).await?,
+        };
         let (count, next_cursor) = (page.items.len(), page.next_cursor);
         if count > self.limit || next_cursor.is_some_and(|next| next <= cursor || count == 0) {
             let message = format!("{count} items and next_cursor {next_cursor:?} for {path}");

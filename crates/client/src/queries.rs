@@ -1,6 +1,5 @@
 //! One call per endpoint. A result is one validator's claim unless the call says that it verifies.
 
-use borsh::BorshDeserialize;
 use proofledger_types::api::{
     CertifiedStatus, ChallengeInfo, CheckpointInfo, NodeStatus, PeerStatus, ProviderAccount,
     SlotInfo, VerdictInfo,
@@ -9,6 +8,7 @@ use proofledger_types::{
     CertifiedCheckpoint, ChallengeId, Checkpoint, CheckpointIndex, MissedChallenge, Obligation,
     Period, ProviderId, Slash, SlotId, ValidatorIndex,
 };
+use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
 
 use crate::endpoint::Endpoint;
@@ -25,7 +25,7 @@ impl Endpoint {
         providers: &[ProviderId],
     ) -> Result<CertifiedStatus, ClientError> {
         let path = format!("/v1/certified-status?providers={}", join_providers(providers));
-        let answer: CertifiedStatus = self.fetch_value(&path, None).await?;
+        let answer: CertifiedStatus = self.fetch_binary(&path, None).await?;
         let checkpoint = &answer.certified.checkpoint;
         let expected = providers.iter().filter(|provider| provider.0 < checkpoint.provider_count);
         if !expected.eq(answer.statuses.iter().map(|proof| &proof.status.provider)) {
@@ -38,11 +38,11 @@ impl Endpoint {
 }
 
 impl Client {
-    pub(crate) async fn fetch_path<T: BorshDeserialize>(
+    pub(crate) async fn fetch_path<T: DeserializeOwned>(
         &self,
         path: &str,
     ) -> Result<T, ClientError> {
-        self.fetch_from_any(|endpoint| endpoint.fetch_value(path, None)).await
+        self.fetch_from_any(|endpoint| endpoint.fetch_json(path)).await
     }
 
     pub async fn get_status(&self) -> Result<NodeStatus, ClientError> {
@@ -60,7 +60,8 @@ impl Client {
 
     /// Returns the metrics in the Prometheus text format.
     pub async fn get_metrics(&self) -> Result<String, ClientError> {
-        let bytes = self.fetch_from_any(|endpoint| endpoint.fetch_bytes("/metrics", None)).await?;
+        let bytes =
+            self.fetch_from_any(|endpoint| endpoint.fetch_bytes("/metrics", "*/*", None)).await?;
         Ok(String::from_utf8_lossy(&bytes).into_owned())
     }
 
@@ -86,8 +87,7 @@ impl Client {
     ) -> Result<CertifiedStatus, ClientError> {
         self.fetch_from_any(|endpoint| async move {
             let answer = endpoint.fetch_statuses(providers).await?;
-            let verified = self.shared.verify_certificate(&answer.certified).await;
-            verified.map(|()| answer).map_err(|error| endpoint.to_invalid_response(error))
+            self.shared.verify_certificate(endpoint, &answer.certified).await.map(|()| answer)
         })
         .await
     }
@@ -98,13 +98,12 @@ impl Client {
         is_expected: impl Fn(&Checkpoint) -> bool + Copy,
     ) -> Result<CertifiedCheckpoint, ClientError> {
         self.fetch_from_any(|endpoint| async move {
-            let certified: CertifiedCheckpoint = endpoint.fetch_value(path, None).await?;
+            let certified: CertifiedCheckpoint = endpoint.fetch_json(path).await?;
             if !is_expected(&certified.checkpoint) {
                 let index = certified.checkpoint.index;
                 return Err(endpoint.to_invalid_response(format!("checkpoint {index} for {path}")));
             }
-            let verified = self.shared.verify_certificate(&certified).await;
-            verified.map(|()| certified).map_err(|error| endpoint.to_invalid_response(error))
+            self.shared.verify_certificate(endpoint, &certified).await.map(|()| certified)
         })
         .await
     }
@@ -143,9 +142,9 @@ impl Client {
             Obligation::Response { challenge } => format!("/v1/challenges/{challenge}/verdict"),
         };
         self.fetch_from_any(|endpoint| async move {
-            let info: VerdictInfo = endpoint.fetch_value(path, None).await?;
-            let verified = self.shared.verify_certificate(&info.proof.certified).await;
-            let verdict = verified.and_then(|()| info.proof.verify_path());
+            let info: VerdictInfo = endpoint.fetch_binary(path, None).await?;
+            self.shared.verify_certificate(endpoint, &info.proof.certified).await?;
+            let verdict = info.proof.verify_path();
             let verdict = verdict.map_err(|error| endpoint.to_invalid_response(error))?;
             if (info.proof.obligation, info.verdict) != (obligation, verdict) {
                 let message = format!("the proof does not support its verdict on {obligation}");
@@ -187,19 +186,19 @@ impl Client {
     }
 
     pub fn list_checkpoints(&self) -> Pager<CheckpointInfo> {
-        Pager::new(self, "/v1/checkpoints?".into())
+        Pager::new(self, "/v1/checkpoints?".into()).with_binary_encoding()
     }
 
     pub fn list_missing_slots(&self, period: Period) -> Pager<SlotId> {
-        Pager::new(self, format!("/v1/periods/{period}/missing?"))
+        Pager::new(self, format!("/v1/periods/{period}/missing?")).with_binary_encoding()
     }
 
     pub fn list_missed_challenges(&self) -> Pager<MissedChallenge> {
-        Pager::new(self, "/v1/missed-challenges?".into())
+        Pager::new(self, "/v1/missed-challenges?".into()).with_binary_encoding()
     }
 
     pub fn list_slashes(&self, provider: Option<ProviderId>) -> Pager<Slash> {
         let filter = provider.map(|provider| format!("provider={provider}&")).unwrap_or_default();
-        Pager::new(self, format!("/v1/slashes?{filter}"))
+        Pager::new(self, format!("/v1/slashes?{filter}")).with_binary_encoding()
     }
 }

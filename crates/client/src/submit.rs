@@ -141,7 +141,7 @@ impl Client {
     /// Posts `body` as an encoded `SubmitRequest`. The response is not verified.
     pub async fn submit_encoded(&self, body: Vec<u8>) -> Result<SubmitResponse, ClientError> {
         let body = bytes::Bytes::from(body);
-        self.fetch_from_any(|endpoint| endpoint.fetch_value(SUBMIT_PATH, Some(body.clone()))).await
+        self.fetch_from_any(|endpoint| endpoint.fetch_binary(SUBMIT_PATH, Some(body.clone()))).await
     }
 
     async fn deliver_all(

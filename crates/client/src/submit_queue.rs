@@ -221,7 +221,7 @@ impl Shared {
         let health = if lane == Lane::Receipt { &link.health } else { &link.commit_health };
         health.lock().record_request(sent_at);
         let result =
-            link.endpoint.fetch_value::<SubmitResponse>(SUBMIT_PATH, Some(body.into())).await;
+            link.endpoint.fetch_binary::<SubmitResponse>(SUBMIT_PATH, Some(body.into())).await;
         let is_sample =
             matches!(&result, Ok(body) if body.results.iter().copied().any(is_accepted));
         health.lock().record_response(self.get_time(), sent_at, is_sample);

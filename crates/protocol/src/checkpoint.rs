@@ -187,8 +187,11 @@ pub struct CertifiedCheckpoint {
 }
 
 impl CertifiedCheckpoint {
+    /// Checks the certificate against the committee of the checkpoint's epoch. If `chain` does not
+    /// know that epoch, a quorum of its latest committee suffices, because that quorum could
+    /// certify any handover too. So evidence needs no handovers until the committee changes.
     pub fn verify(&self, chain: &Chain) -> Result<(), VerificationError> {
-        chain.find_certifying_epoch(self.checkpoint.index).verify_checkpoint(self)
+        chain.find_certifying_epoch(self.checkpoint.index).verify_hash_chain(self)
     }
 }
 
@@ -221,13 +224,17 @@ impl Epoch {
         &self,
         certified: &CertifiedCheckpoint,
     ) -> Result<(), VerificationError> {
-        let (expected, actual) = (self.chain_id(), certified.checkpoint.chain_id);
-        if expected != actual {
-            return Err(VerificationError::WrongChain { expected, actual });
-        }
         let (expected, actual) = (self.index(), certified.checkpoint.get_epoch());
         if expected != actual {
             return Err(VerificationError::WrongEpoch { expected, actual });
+        }
+        self.verify_hash_chain(certified)
+    }
+
+    fn verify_hash_chain(&self, certified: &CertifiedCheckpoint) -> Result<(), VerificationError> {
+        let (expected, actual) = (self.chain_id(), certified.checkpoint.chain_id);
+        if expected != actual {
+            return Err(VerificationError::WrongChain { expected, actual });
         }
         let mut last = &certified.checkpoint;
         for successor in &certified.successors {

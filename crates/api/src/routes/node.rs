@@ -5,7 +5,7 @@ use axum::extract::State;
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use proofledger_types::api::{NodeStatus, Page, PeerStatus, ProgressSample};
-use proofledger_types::{Genesis, ValidatorIndex};
+use proofledger_types::{Genesis, Handover, ValidatorIndex};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -19,6 +19,7 @@ pub fn build_routes() -> OpenApiRouter<SharedState> {
     OpenApiRouter::new()
         .routes(routes!(get_status))
         .routes(routes!(get_genesis))
+        .routes(routes!(list_handovers))
         .routes(routes!(list_validators))
         .routes(routes!(list_leaders))
         .routes(routes!(list_progress))
@@ -48,6 +49,23 @@ async fn get_status(State(state): State<SharedState>, format: Format) -> Respons
 async fn get_genesis(State(state): State<SharedState>) -> Response {
     // The binary encoding has no addresses.
     Json(state.context.chain.genesis()).into_response()
+}
+
+/// List the certified handovers, by the index of the epoch that each closes.
+#[utoipa::path(
+    get, path = "/v1/handovers", tag = "history",
+    params(PageQuery), responses((status = OK, body = Page<Handover>))
+)]
+async fn list_handovers(
+    State(state): State<SharedState>,
+    Query(query): Query<PageQuery>,
+    format: Format,
+) -> ApiResult {
+    let mut handovers = state.context.chain.iter_handovers().skip(query.cursor as usize);
+    let items = handovers.by_ref().take(query.limit.0).cloned().collect();
+    let page =
+        Page { items, next_cursor: handovers.next().map(|_| query.cursor + query.limit.0 as u64) };
+    state.encode_large_response(format, page).await
 }
 
 /// List what this validator knows about each member of the committee.

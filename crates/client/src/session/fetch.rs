@@ -27,7 +27,7 @@ impl Client {
         count: u32,
         digest: Digest,
     ) -> Result<Arc<[OwedSlot]>, ClientError> {
-        let pager = &self.list_owed_slots(provider, false);
+        let pager = &self.list_owed_slots(provider, false).with_binary_encoding();
         self.fetch_series_from_any(1 + count / MAX_PAGE_ITEMS as u32, |endpoint| async move {
             let fetch_page = |cursor| pager.fetch_page_from(endpoint, cursor);
             let infos = pager.collect_pages(count as usize, fetch_page).await?;
@@ -45,7 +45,7 @@ impl Client {
     pub(super) async fn fetch_content(self, slot: SlotId) -> Result<SlotContent, ClientError> {
         let path = &format!("/v1/slots/{slot}");
         self.fetch_agreed(Committee::exceeds_one_third, |endpoint| async move {
-            Ok(endpoint.fetch_value::<SlotInfo>(path, None).await?.content)
+            Ok(endpoint.fetch_json::<SlotInfo>(path).await?.content)
         })
         .await
     }

@@ -73,8 +73,7 @@ impl Shared {
         }
         let endpoint = &self.get_link(validator).endpoint;
         let answer = endpoint.fetch_statuses(providers).await?;
-        let verified = self.verify_checkpoint(&answer.certified).await;
-        verified.map_err(|error| endpoint.to_invalid_response(error))?;
+        self.verify_checkpoint(endpoint, &answer.certified).await?;
         self.observe_checkpoint(&answer.certified.checkpoint);
         Ok(answer)
     }

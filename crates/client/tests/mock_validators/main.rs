@@ -8,3 +8,4 @@ mod session;
 mod slow_censor;
 mod submit;
 mod tls;
+mod upgrades;

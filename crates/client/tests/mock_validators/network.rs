@@ -32,6 +32,10 @@ pub struct Request {
 
 pub enum Response {
     Body(Vec<u8>),
+    Document {
+        binary: Vec<u8>,
+        json: serde_json::Value,
+    },
     Error(u16, &'static str),
     Hang,
     Delayed(Duration, Vec<u8>),
@@ -39,8 +43,8 @@ pub enum Response {
     IdleStream,
 }
 
-pub fn encode_response(value: &impl borsh::BorshSerialize) -> Response {
-    Response::Body(encode(value))
+pub fn encode_response(value: &(impl borsh::BorshSerialize + serde::Serialize)) -> Response {
+    Response::Document { binary: encode(value), json: serde_json::to_value(value).unwrap() }
 }
 
 pub fn build_slot_info(slot: SlotId) -> SlotInfo {
@@ -180,8 +184,11 @@ impl Network {
     }
 
     pub fn create_client(&self, config: ClientConfig) -> Client {
-        Client::new(self.chain.clone(), ClientConfig { first_choice: Some(FIRST), ..config })
-            .unwrap()
+        Client::new(
+            self.chain.clone_at_genesis().into(),
+            ClientConfig { first_choice: Some(FIRST), ..config },
+        )
+        .unwrap()
     }
 
     pub fn list_requests(&self, path: &str) -> Vec<Request> {
@@ -217,7 +224,10 @@ impl Network {
         self.requests.lock().push(request.clone());
         let (status, body) = match (self.script)(&request) {
             _ if body.len() > MAX_SUBMIT_BYTES => (413, Vec::new()),
-            Response::Body(body) => (200, body),
+            Response::Document { json, .. } if head.headers["accept"] == "application/json" => {
+                (200, json.to_string().into())
+            }
+            Response::Body(body) | Response::Document { binary: body, .. } => (200, body),
             Response::Error(status, code) => {
                 let body = ErrorBody { code: code.into(), message: "scripted\x1b".into() };
                 (status, serde_json::to_vec(&body).unwrap())

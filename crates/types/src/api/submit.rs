@@ -63,6 +63,11 @@ pub enum Rejection {
     InvalidPublicKey,
     #[error("the operation would exceed a ledger limit")]
     LimitExceeded,
+
+    /// Never sent. It must be the last variant.
+    #[error("the validator gave a reason that this release does not know")]
+    #[serde(other)]
+    Unknown,
 }
 
 impl Rejection {
@@ -78,8 +83,14 @@ impl Rejection {
                 | UnknownChallenge
                 | ExpiryTooFar
                 | FutureSequence
+                | Unknown
         )
     }
+}
+
+fn read_rejection(reader: &mut impl std::io::Read) -> std::io::Result<Rejection> {
+    let tag = borsh::BorshDeserialize::deserialize_reader(reader)?;
+    Ok(crate::decode(&[tag]).unwrap_or(Rejection::Unknown))
 }
 
 /// The result of one proof, response, challenge or market operation.
@@ -90,12 +101,11 @@ pub enum ItemResult {
     /// The receipt lists the obligation of this proof or response.
     Receipted,
     /// The challenge was committed under this identifier.
-    Filed {
-        challenge: ChallengeId,
-    },
+    Filed { challenge: ChallengeId },
     /// The market operation was committed.
     Applied,
     Rejected {
+        #[borsh(deserialize_with = "read_rejection")]
         reason: Rejection,
     },
 }
