@@ -49,6 +49,7 @@ pub fn generate_schedule(seed: u64) -> Schedule {
         receipt_target: if seed.is_multiple_of(4) { Duration::MAX } else { Duration::ZERO },
         retained_rounds: generator.choose_value([0, 5, 30, u64::MAX]),
         load: generator.draw_load(stakes.len(), &limits),
+        genesis_version: if seed.is_multiple_of(3) { 1 } else { defaults.genesis_version },
         stakes,
         parameters,
         limits,

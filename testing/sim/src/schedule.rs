@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use proofledger_types::testnet::TestnetSeed;
 use proofledger_types::{
-    Chain, Limits, Parameters, Period, ProviderId, Registry, Round, SignatureMode, Stake,
-    ValidatorIndex,
+    Chain, LATEST_PROTOCOL_VERSION, Limits, Parameters, Period, ProtocolVersion, ProviderId,
+    Registry, Round, SignatureMode, Stake, ValidatorIndex,
 };
 
 use crate::Strategy;
@@ -16,6 +16,7 @@ pub struct Schedule {
     /// Determines the keys and every random choice during the run.
     pub seed: u64,
     pub stakes: Vec<Stake>,
+    pub genesis_version: ProtocolVersion,
     pub parameters: Parameters,
     pub limits: Limits,
     pub leader_timeout: Duration,
@@ -226,6 +227,7 @@ impl Schedule {
         Self {
             seed,
             stakes: vec![Stake(1); validator_count],
+            genesis_version: LATEST_PROTOCOL_VERSION,
             parameters: Parameters {
                 signatures: SignatureMode::Simulated,
                 min_round_interval_ms: 100,
@@ -272,7 +274,8 @@ impl Schedule {
         let (seed, load) = (TestnetSeed(self.seed), self.load);
         let owners = (0..load.slot_count).map(|slot| ProviderId(slot % load.provider_count));
         let registry = seed.build_registry(load.provider_count, 1, owners);
-        let genesis = seed.build_genesis(self.parameters.clone(), &self.stakes, &registry);
+        let mut genesis = seed.build_genesis(self.parameters.clone(), &self.stakes, &registry);
+        genesis.version = self.genesis_version;
         let chain = Chain::new(genesis).expect("the schedule has valid parameters");
         (chain.with_limits(self.limits).expect("the schedule has valid limits"), registry)
     }
