@@ -44,6 +44,7 @@ const SLOT_COLUMNS = {
 const CHALLENGE_COLUMNS = {
   Challenge: (info) => createLink("challenge", info.challenge),
   Slot: (info) => createLink("slot", info.slot),
+  Answers: (info) => formatNumber(info.opening?.challenge_count ?? 1),
   Deadline: formatChallengeDeadline,
 };
 
@@ -172,7 +173,8 @@ export async function renderChallenge(network, challenge) {
     Period: String(info.period),
     Deadline: formatChallengeDeadline(info),
     "Current round": formatNumber(network.status.consensus.round),
-    Seed: createCode(info.seed),
+    Seed: info.opening && info.opening.sequence == null ? "not drawn yet" : createCode(info.seed),
+    Opening: renderOpening(info),
   });
   return [verdict, createPanel("State", fields)];
 }
@@ -354,6 +356,13 @@ function renderResponseState({ status }, { challenge, is_answered }) {
   return challenge < status.ledger.closed_challenge_count
     ? createBadge("bad", "missed")
     : createBadge("warning", "due");
+}
+
+/** @param {ChallengeInfo} info */
+function renderOpening({ opening }) {
+  if (!opening || opening.challenge_count === 1) return "only this challenge";
+  const label = `${formatNumber(opening.challenge_count)} challenges, from ${opening.first_challenge}`;
+  return createLink("challenge", opening.first_challenge, label);
 }
 
 /** @param {ChallengeInfo} info */

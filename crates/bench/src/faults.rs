@@ -209,7 +209,10 @@ impl FaultInjector {
                 _ => {}
             }
         }
-        self.record.fired_count += u64::from(matches!(stage, Stage::Active { .. }));
+        if let Stage::Active { .. } = stage {
+            self.record.fired_count += 1;
+            self.monitor.faults.record_firing(index);
+        }
         if stage == Stage::Ended && kind.disconnects_victims() {
             let commit_index =
                 self.monitor.get_head().map_or(CommitIndex(0), |head| head.ledger.commit_index);

@@ -25,9 +25,13 @@ impl Default for LatencyHistogram {
 impl LatencyHistogram {
     /// Records a latency, where `None` is infinite.
     pub fn record_latency(&mut self, latency: Option<Duration>) {
-        match latency {
-            Some(latency) => self.finite_us += latency.as_micros() as u64,
-            None => self.infinite_count += 1,
+        self.record_repeated(latency, 1);
+    }
+
+    pub fn record_repeated(&mut self, latency: Option<Duration>, sample_count: u32) {
+        match latency.map(|latency| latency.as_micros() as u64) {
+            Some(us) => self.finite_us.record_n(us, sample_count).expect("the histogram resizes"),
+            None => self.infinite_count += u64::from(sample_count),
         }
     }
 

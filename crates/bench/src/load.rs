@@ -5,6 +5,7 @@
 
 mod challenges;
 mod extras;
+mod filings;
 mod proofs;
 mod recorder;
 #[cfg(test)]

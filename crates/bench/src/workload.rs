@@ -72,7 +72,7 @@ impl Workload {
         workload.network.validate()?;
         workload.node.clone().try_into::<NodeConfig>().context("[node]")?;
         for (index, fault) in workload.faults.iter().enumerate() {
-            let result = fault.validate(workload.count_validators());
+            let result = fault.validate(workload.count_validators(), &workload.market);
             result.with_context(|| format!("[[fault]] number {}", index + 1))?;
         }
         Ok(workload)

@@ -20,7 +20,7 @@ use serde::de::DeserializeOwned;
 use crate::tls::build_tls_config;
 use crate::{ClientConfig, ClientError};
 
-/// A certified status with 300,000 open challenges fits.
+/// The longest list of open challenges in a certified status fits.
 const MAX_RESPONSE_BYTES: usize = 16 << 20;
 const MAX_ERROR_BYTES: usize = 8 << 10;
 const STREAM_WINDOW_BYTES: u32 = 2 << 20;

@@ -36,14 +36,16 @@ pub struct EventStream<T> {
 }
 
 impl Client {
-    /// Streams the open and new challenges of up to 1,024 `providers`, from identifier `cursor`.
+    /// Streams the open and new openings of up to 1,024 `providers`, from `sequence` number `cursor`.
+    /// Each event is the first challenge of an opening that has its seed.
     pub fn stream_challenges(
         &self,
         providers: &[ProviderId],
         cursor: u64,
     ) -> EventStream<ChallengeInfo> {
         let path_prefix = format!("/v1/challenges/stream?providers={}&", join_providers(providers));
-        EventStream::new(self, path_prefix, cursor, |info| info.terms.challenge.0, false)
+        let get_sequence = |info: &ChallengeInfo| info.terms.get_opening().sequence.unwrap_or(0);
+        EventStream::new(self, path_prefix, cursor, get_sequence, false)
     }
 
     /// Streams every slash from `sequence` number `cursor`, without gaps or repetitions.

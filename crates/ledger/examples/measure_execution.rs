@@ -141,7 +141,7 @@ fn sample_zipf(rng: &mut StdRng, count: u32, exponent: f64) -> u32 {
 }
 
 fn build_token(obligation: Obligation, seed: Digest, content: SlotContent) -> Evidence {
-    Evidence::Token(Statement { obligation, seed, content }.compute_token())
+    Evidence::Token(Statement::new(obligation, seed, content).compute_token())
 }
 
 /// Returns the CPU time of all threads, which excludes the time spent waiting for a core.

@@ -1,13 +1,19 @@
 //! Retrieval challenges, from their commit until shortly after their deadline.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+mod capacity;
+mod encoding;
+mod openings;
+
+use std::collections::{BTreeMap, HashMap, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_types::{
-    ChallengeId, CheckpointIndex, CustomerId, Digest, Limits, MissedChallenge, OpenChallenge,
-    Period, ProviderId, Round, SlotId,
+    ChallengeId, CheckpointIndex, CustomerId, Digest, MissedChallenge, OpenChallenge, Parameters,
+    Period, ProtocolConfig, ProviderId, Round, SlotId,
 };
 
+use self::capacity::CustomerUsage;
+use self::openings::{OpeningNumber, OpeningState, Openings, Target, compute_interval_end};
 use crate::accounts::Accounts;
 
 /// What a customer signs. Two requests are the same challenge if all their fields are equal.
@@ -29,53 +35,79 @@ impl ChallengeRequest {
 
 /// What all challenges of one commit share.
 #[derive(BorshSerialize, BorshDeserialize)]
-pub struct ChallengeBatch {
-    pub seed: Digest,
-    pub period: Period,
-    /// The first checkpoint after the commit. Its certificate announces the batch.
-    pub covering_index: CheckpointIndex,
-    pub earliest_deadline_round: Round,
-    pub deadline_round: Option<Round>,
+struct ChallengeBatch {
+    /// The first checkpoint after the challenges below `end` were all seeded. Its certificate
+    /// announces the batch.
+    covering_index: Option<CheckpointIndex>,
+    earliest_deadline_round: Round,
+    deadline_round: Option<Round>,
+    /// What was left of the response window when an epoch ended.
+    remaining_rounds: Option<u64>,
     /// An upper bound on the `expiry_round` of the requests.
-    pub max_expiry_round: Round,
+    max_expiry_round: Round,
     /// One past the last challenge of the batch.
-    pub end: ChallengeId,
+    end: ChallengeId,
 }
 
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+impl ChallengeBatch {
+    fn is_due(&self, round: Round) -> bool {
+        self.deadline_round.is_some_and(|deadline_round| deadline_round <= round)
+    }
+}
+
+/// One challenge of an opening.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Member {
+    opening: OpeningNumber,
+    /// Whose share of the memory it uses. Protocol version 1 has no shares.
+    customer: Option<CustomerId>,
+}
+
+/// The state of one challenge.
 pub struct Challenge {
-    pub slot: SlotId,
+    pub terms: OpenChallenge,
     pub provider: ProviderId,
+    pub period: Period,
     pub is_answered: bool,
-    /// The count of earlier batches, modulo 2^32.
-    batch_number: u32,
+    pub deadline_round: Option<Round>,
+    remaining_rounds: Option<u64>,
+}
+
+impl Challenge {
+    /// Returns the deadline, or a lower bound if a commit after `leader_round` will announce it.
+    pub fn get_min_deadline(&self, parameters: &Parameters, leader_round: Round) -> Round {
+        self.deadline_round
+            .unwrap_or_else(|| compute_deadline(parameters, leader_round, self.remaining_rounds))
+    }
+}
+
+/// Returns the deadline of a challenge that is announced at `leader_round`.
+fn compute_deadline(
+    parameters: &Parameters,
+    leader_round: Round,
+    remaining_rounds: Option<u64>,
+) -> Round {
+    let window_rounds = remaining_rounds.unwrap_or(parameters.response_window_rounds);
+    parameters.round_up_to_checkpoint(leader_round + window_rounds)
 }
 
 /// Challenges are announced in committed order, so deadlines never decrease with the identifier and
 /// each stage of their life is a contiguous range of one queue.
-#[derive(Default, BorshSerialize, BorshDeserialize)]
+#[derive(Default)]
 pub struct ChallengeQueue {
-    challenges: VecDeque<Challenge>,
+    members: VecDeque<Member>,
     first_id: ChallengeId,
     /// Every challenge below it has passed its deadline.
     closed_end: ChallengeId,
     batches: VecDeque<ChallengeBatch>,
+    /// The count of forgotten batches modulo 2^32, which a snapshot of protocol version 1 holds.
     first_batch_number: u32,
-    /// The challenges that are neither answered nor closed.
-    open: BTreeSet<(ProviderId, ChallengeId)>,
+    openings: Openings,
     /// The replay set, by `expiry_round`. Borsh sorts each map, so the encoding is canonical.
     requests: BTreeMap<Round, HashMap<RequestKey, ChallengeId>>,
-}
-
-impl ChallengeBatch {
-    pub fn build_terms(&self, challenge: ChallengeId, slot: SlotId) -> OpenChallenge {
-        let Self { seed, earliest_deadline_round, .. } = *self;
-        OpenChallenge { challenge, slot, seed, earliest_deadline_round }
-    }
-
-    fn is_due(&self, round: Round) -> bool {
-        self.deadline_round.is_some_and(|deadline_round| deadline_round <= round)
-    }
+    usage: CustomerUsage,
+    /// The snapshot format of protocol version 1 no longer suffices.
+    needs_current_format: bool,
 }
 
 impl ChallengeQueue {
@@ -84,79 +116,193 @@ impl ChallengeQueue {
     }
 
     pub fn get_next_id(&self) -> ChallengeId {
-        ChallengeId(self.first_id.0 + self.challenges.len() as u64)
+        ChallengeId(self.first_id.0 + self.members.len() as u64)
     }
 
-    pub fn get_challenge(&self, id: ChallengeId) -> Option<(Challenge, &ChallengeBatch)> {
-        let challenge = *self.challenges.get(id.0.checked_sub(self.first_id.0)? as usize)?;
-        let batch_index = challenge.batch_number.wrapping_sub(self.first_batch_number);
-        Some((challenge, &self.batches[batch_index as usize]))
+    pub fn count_seeded_openings(&self) -> u64 {
+        self.openings.seeded_count()
+    }
+
+    pub fn get_challenge(&self, id: ChallengeId) -> Option<Challenge> {
+        let batch_index = self.batches.partition_point(|batch| batch.end <= id);
+        let batch = self.batches.get(batch_index).filter(|_| id >= self.first_id)?;
+        let opening @ &OpeningState { target, summary, is_shared, .. } = self.get_opening(id);
+        let seed = summary.sequence.map(|sequence| self.openings.get_seed(sequence));
+        Some(Challenge {
+            terms: OpenChallenge {
+                challenge: id,
+                slot: target.slot,
+                seed: seed.unwrap_or_default(),
+                earliest_deadline_round: batch.earliest_deadline_round,
+                opening: is_shared.then_some(summary),
+            },
+            provider: target.provider,
+            period: target.period,
+            is_answered: opening.is_answered(id),
+            deadline_round: batch.deadline_round,
+            remaining_rounds: batch.remaining_rounds,
+        })
     }
 
     pub fn find_request(&self, request: ChallengeRequest) -> Option<ChallengeId> {
         self.requests.get(&request.expiry_round)?.get(&request.to_key()).copied()
     }
 
+    /// Iterates in ascending order over the first challenges of the openings that `provider` owes.
     pub fn iter_open(
         &self,
         provider: ProviderId,
         from: ChallengeId,
     ) -> impl Iterator<Item = ChallengeId> {
-        let entries = self.open.range((provider, from)..);
+        let entries = self.openings.open().range((provider, from)..);
         entries.map_while(move |&(owner, id)| (owner == provider).then_some(id))
     }
 
-    pub fn has_capacity(&self, limits: &Limits, accounts: &Accounts, provider: ProviderId) -> bool {
-        self.challenges.len() < limits.retained_challenges
-            && self.open.len() < limits.open_challenges
+    /// Iterates over those of [`Self::iter_open`] that are seeded, by `sequence`.
+    pub fn iter_seeded(
+        &self,
+        provider: ProviderId,
+        from_sequence: u64,
+    ) -> impl Iterator<Item = ChallengeId> {
+        self.openings.iter_seeded(provider, from_sequence)
+    }
+
+    /// Returns whether `customer`, one of `customer_count`, can file a challenge against `provider`.
+    pub fn has_capacity(
+        &self,
+        config: &ProtocolConfig,
+        accounts: &Accounts,
+        (customer, customer_count): (CustomerId, u32),
+        provider: ProviderId,
+    ) -> bool {
+        let (limits, retained_count) = (&config.limits, self.members.len());
+        if config.shares_openings {
+            let limit = limits.retained_challenges;
+            return self.usage.has_capacity(customer, customer_count, retained_count, limit);
+        }
+        retained_count < limits.retained_challenges
+            && self.openings.open().len() < limits.open_challenges
             && accounts.get_account(provider).is_some_and(|account| {
                 account.open_challenge_count < limits.open_challenges_per_provider as u32
             })
     }
 
-    /// Sets `open_challenge_count` in `accounts` that were rebuilt from a snapshot.
-    pub fn restore_open_counts(&self, accounts: &mut Accounts) {
-        for &(provider, _) in &self.open {
-            accounts.edit_account(provider).open_challenge_count += 1;
-        }
+    /// Rebuilds what a snapshot omits, including `open_challenge_count` in `accounts`.
+    pub fn restore_indexes(&mut self, accounts: &mut Accounts) {
+        self.openings.restore_indexes(accounts, self.closed_end);
+        let customers = self.members.iter().filter_map(|member| member.customer);
+        customers.for_each(|customer| self.usage.add_challenge(customer));
     }
 
-    /// Adds a challenge to the batch that the next [`Self::finish_batch`] describes.
+    /// Files `request` against the `provider` that owns its slot in `period`. [`Self::finish_batch`]
+    /// and [`Self::seed_openings`] must follow in the same commit.
     pub fn file_challenge(
         &mut self,
+        config: &ProtocolConfig,
         accounts: &mut Accounts,
         request: ChallengeRequest,
-        provider: ProviderId,
+        (provider, period): (ProviderId, Period),
+        leader_round: Round,
     ) {
-        let (id, slot) = (self.get_next_id(), request.slot);
-        let batch_number = self.first_batch_number.wrapping_add(self.batches.len() as u32);
-        self.challenges.push_back(Challenge { slot, provider, is_answered: false, batch_number });
+        let (id, target) = (self.get_next_id(), Target { slot: request.slot, period, provider });
+        let member = if config.shares_openings {
+            let end_round =
+                compute_interval_end(request.slot, leader_round, config.opening_interval_rounds);
+            self.usage.add_challenge(request.customer);
+            self.needs_current_format = true;
+            let opening = self.openings.add_member(id, target, end_round);
+            Member { opening, customer: Some(request.customer) }
+        } else {
+            Member { opening: self.openings.add_unshared(id, target), customer: None }
+        };
+        if self.openings.get_state(member.opening).summary.first_challenge == id {
+            self.openings.insert_open(accounts, member.opening);
+        } else {
+            // The provider's status counts the members.
+            accounts.edit_account(provider);
+        }
+        self.members.push_back(member);
         self.requests.entry(request.expiry_round).or_default().insert(request.to_key(), id);
-        self.open.insert((provider, id));
-        accounts.edit_account(provider).open_challenge_count += 1;
     }
 
-    /// Ends the challenges of one commit. An empty batch is dropped.
-    pub fn finish_batch(&mut self, batch: ChallengeBatch) {
-        if batch.end > self.batches.back().map_or(self.first_id, |last| last.end) {
-            self.batches.push_back(batch);
+    /// Ends the challenges of the commit at `leader_round`. An empty batch is dropped.
+    pub fn finish_batch(&mut self, parameters: &Parameters, leader_round: Round) {
+        let end = self.get_next_id();
+        if end > self.batches.back().map_or(self.first_id, |last| last.end) {
+            let interval_end = self.openings.get_last_interval_end().unwrap_or_default();
+            let window_end = leader_round.max(interval_end) + parameters.response_window_rounds;
+            self.batches.push_back(ChallengeBatch {
+                covering_index: None,
+                earliest_deadline_round: parameters.round_up_to_checkpoint(window_end),
+                deadline_round: None,
+                remaining_rounds: None,
+                max_expiry_round: leader_round + parameters.challenge_lifetime_rounds,
+                end,
+            });
         }
     }
 
-    /// Counts a valid response to `id`, which must not be closed.
-    pub fn mark_answered(&mut self, accounts: &mut Accounts, id: ChallengeId) {
-        let challenge = &mut self.challenges[(id.0 - self.first_id.0) as usize];
-        challenge.is_answered = true;
-        let provider = challenge.provider;
-        self.remove_open(accounts, provider, id);
+    /// Gives `seed`, which results from `reveal_count` reveals, to the openings that are due at the
+    /// commit before checkpoint `covering_index`. Returns their first challenges, by `sequence`.
+    pub fn seed_openings(
+        &mut self,
+        config: &ProtocolConfig,
+        leader_round: Round,
+        (seed, reveal_count): (Digest, u64),
+        covering_index: CheckpointIndex,
+    ) -> Vec<ChallengeId> {
+        self.openings.advance_intervals(leader_round, reveal_count, 2);
+        let next_id = self.get_next_id();
+        let seeded = self.openings.seed_due_openings(seed, next_id);
+        let seeded_end = self.openings.find_first_unseeded().unwrap_or(next_id);
+        let uncovered =
+            self.batches.iter_mut().rev().take_while(|batch| batch.covering_index.is_none());
+        for batch in uncovered.filter(|batch| batch.end <= seeded_end) {
+            batch.covering_index = Some(covering_index);
+        }
+        seeded
     }
 
-    /// Gives `deadline_round` to the unannounced challenges that `certified_index` covers.
-    pub fn announce_batches(&mut self, certified_index: CheckpointIndex, deadline_round: Round) {
+    /// Counts a valid response to `id`, which must not be closed, for every challenge of its opening
+    /// that is not closed.
+    pub fn mark_answered(&mut self, accounts: &mut Accounts, id: ChallengeId) {
+        let number = self.get_opening_number(id);
+        self.openings.mark_answered(number, self.closed_end);
+        self.openings.remove_open(accounts, number);
+    }
+
+    /// Starts, at `leader_round`, the windows of the challenges that `certified_index` covers.
+    pub fn announce_batches(
+        &mut self,
+        parameters: &Parameters,
+        leader_round: Round,
+        certified_index: CheckpointIndex,
+    ) {
         let announced_count = self.batches.partition_point(|batch| batch.deadline_round.is_some());
-        let unannounced = self.batches.range_mut(announced_count..);
-        for batch in unannounced.take_while(|batch| batch.covering_index <= certified_index) {
-            batch.deadline_round = Some(deadline_round);
+        let last_announced = self.batches.range(..announced_count).next_back();
+        let mut deadline_round = last_announced.and_then(|batch| batch.deadline_round);
+        let is_covered = |batch: &&mut ChallengeBatch| {
+            batch.covering_index.is_some_and(|covering_index| covering_index <= certified_index)
+        };
+        for batch in self.batches.range_mut(announced_count..).take_while(is_covered) {
+            let window_end = compute_deadline(parameters, leader_round, batch.remaining_rounds);
+            // A remaining window was rounded up, so it can exceed the whole window of a later batch.
+            deadline_round = deadline_round.max(Some(window_end));
+            batch.deadline_round = deadline_round;
+        }
+    }
+
+    /// Stops the running windows at the checkpoint that closes an epoch. The certificate of that
+    /// checkpoint announces the challenges again, each with the rounds that it had left.
+    pub fn suspend_deadlines(&mut self, closing_round: Round, closing_index: CheckpointIndex) {
+        for batch in &mut self.batches {
+            if let Some(deadline_round) =
+                batch.deadline_round.take_if(|round| *round > closing_round)
+            {
+                batch.remaining_rounds = Some(deadline_round - closing_round);
+                batch.covering_index = Some(closing_index);
+                self.needs_current_format = true;
+            }
         }
     }
 
@@ -164,24 +310,26 @@ impl ChallengeQueue {
     pub fn close_batches(&mut self, accounts: &mut Accounts, round: Round) -> Vec<MissedChallenge> {
         let due_count = self.batches.partition_point(|batch| batch.is_due(round));
         let end = due_count.checked_sub(1).map_or(self.first_id, |last| self.batches[last].end);
-        let misses: Vec<_> = (self.closed_end.0..end.0)
-            .map(ChallengeId)
-            .filter_map(|id| {
-                let (Challenge { slot, provider, is_answered, .. }, batch) =
-                    self.get_challenge(id)?;
-                let miss = MissedChallenge { challenge: id, slot, period: batch.period, provider };
-                (!is_answered).then_some(miss)
-            })
-            .collect();
-        for miss in &misses {
-            self.remove_open(accounts, miss.provider, miss.challenge);
+        let mut misses = Vec::new();
+        for challenge in (self.closed_end.0..end.0).map(ChallengeId) {
+            let opening = self.get_opening(challenge);
+            if opening.is_answered(challenge) {
+                continue;
+            }
+            let Target { slot, period, provider } = opening.target;
+            let first_challenge =
+                Some(opening.summary.first_challenge).filter(|&first| first != challenge);
+            misses.push(MissedChallenge { challenge, slot, period, provider, first_challenge });
+            if first_challenge.is_none() {
+                self.openings.remove_open(accounts, self.get_opening_number(challenge));
+            }
         }
         self.closed_end = end;
         misses
     }
 
-    /// Forgets what closed and expired `retention_rounds` before `round`. A challenge
-    /// outlives its request, so [`Limits::retained_challenges`] also bounds the replay set.
+    /// Forgets what closed and expired `retention_rounds` before `round`. A challenge outlives its
+    /// request, so `Limits::retained_challenges` also bounds the replay set.
     pub fn prune_history(&mut self, round: Round, retention_rounds: u64) {
         let cutoff_round = round.saturating_sub(retention_rounds);
         while let Some(entry) = self.requests.first_entry()
@@ -193,15 +341,21 @@ impl ChallengeQueue {
             batch.is_due(cutoff_round) && batch.max_expiry_round <= cutoff_round
         };
         while let Some(batch) = self.batches.pop_front_if(is_obsolete) {
-            self.challenges.drain(..(batch.end.0 - self.first_id.0) as usize);
+            let members = self.members.drain(..(batch.end.0 - self.first_id.0) as usize);
+            let customers = members.filter_map(|member| member.customer);
+            customers.for_each(|customer| self.usage.remove_challenge(customer));
             self.first_id = batch.end;
             self.first_batch_number = self.first_batch_number.wrapping_add(1);
         }
+        self.openings.prune_history(self.first_id);
     }
 
-    fn remove_open(&mut self, accounts: &mut Accounts, provider: ProviderId, id: ChallengeId) {
-        if self.open.remove(&(provider, id)) {
-            accounts.edit_account(provider).open_challenge_count -= 1;
-        }
+    /// `id` must be retained.
+    fn get_opening_number(&self, id: ChallengeId) -> OpeningNumber {
+        self.members[(id.0 - self.first_id.0) as usize].opening
+    }
+
+    fn get_opening(&self, id: ChallengeId) -> &OpeningState {
+        self.openings.get_state(self.get_opening_number(id))
     }
 }

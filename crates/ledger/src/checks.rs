@@ -121,11 +121,11 @@ impl Ledger {
         };
         let obligation = ObligationState {
             owner: owner.ok_or(Rejection::UnknownSlot)?,
-            statement: Statement {
-                obligation: Obligation::Proof { slot, period },
-                seed: period_state.seed,
-                content: self.state.market.get_content(slot),
-            },
+            statement: Statement::new(
+                Obligation::Proof { slot, period },
+                period_state.seed,
+                self.state.market.get_content(slot),
+            ),
             is_counted: period_state.proved.contains(slot.to_usize()),
             deadline_round: self
                 .filter_deadline(self.epoch.parameters().get_deadline_round(period)),
@@ -141,17 +141,15 @@ impl Ledger {
     ) -> Result<ItemCheck, Rejection> {
         let challenges = &self.state.challenges;
         require(id < challenges.get_next_id(), Rejection::UnknownChallenge)?;
-        let (challenge, batch) = challenges.get_challenge(id).ok_or(Rejection::TooLate)?;
-        // An unannounced challenge gets its whole window from a later commit.
+        let challenge = challenges.get_challenge(id).ok_or(Rejection::TooLate)?;
+        // The rejection is not final: a witness that is behind must still forward the response.
+        require(challenge.terms.is_seeded(), Rejection::UnknownChallenge)?;
         let deadline_round =
-            batch.deadline_round.unwrap_or_else(|| self.compute_response_deadline());
+            challenge.get_min_deadline(self.epoch.parameters(), self.state.commit.leader_round);
+        let content = self.state.market.get_content(challenge.terms.slot);
         let obligation = ObligationState {
             owner: challenge.provider,
-            statement: Statement {
-                obligation: Obligation::Response { challenge: id },
-                seed: batch.seed,
-                content: self.state.market.get_content(challenge.slot),
-            },
+            statement: challenge.terms.to_statement(content),
             is_counted: challenge.is_answered,
             deadline_round: self.filter_deadline(deadline_round),
         };
@@ -206,8 +204,9 @@ impl Ledger {
         let filed_count = state.open_period.challenge_counts.get(request.customer.to_usize());
         let has_quota = filed_count.is_some_and(|&count| count < customer.challenge_quota);
         require(has_quota, Rejection::QuotaExceeded)?;
-        let limits = self.epoch.limits();
-        let has_capacity = state.challenges.has_capacity(limits, &self.accounts, provider);
+        let (config, filer) =
+            (self.epoch.config(), (request.customer, state.market.count_customers()));
+        let has_capacity = state.challenges.has_capacity(config, &self.accounts, filer, provider);
         require(has_capacity, Rejection::LimitExceeded)?;
         Ok(provider)
     }

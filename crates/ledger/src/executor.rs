@@ -5,8 +5,8 @@ use std::sync::Arc;
 use parking_lot::{RwLock, RwLockWriteGuard};
 use proofledger_types::api::ChallengeInfo;
 use proofledger_types::{
-    Certificate, ChallengeId, Checkpoint, CheckpointRecord, CommitIndex, Digest, Epoch, Registry,
-    Round, ValidatorIndex, hash_slashes,
+    Certificate, Checkpoint, CheckpointRecord, CommitIndex, Digest, Epoch, Registry, Round,
+    ValidatorIndex, hash_slashes,
 };
 
 use crate::checkpoint_log::CheckpointLog;
@@ -35,6 +35,7 @@ pub struct CommitOutput {
     /// The ascending indexes, in `OrderedCommit::blocks`, of the blocks that had no effect because
     /// of a malformed or oversized payload, an invalid client signature or an invalid certificate.
     pub ignored_blocks: Vec<u32>,
+    /// The first challenge of each opening that the commit seeded, by `sequence`.
     pub new_challenges: Vec<ChallengeInfo>,
     /// The valid certificates that each covered a new checkpoint, in ascending order.
     pub ordered_certificates: Vec<Certificate>,
@@ -176,12 +177,12 @@ impl Executor {
     /// Applies the items and the certificates of `commit`, and returns the new challenges.
     fn apply_payloads(&self, commit: &OrderedCommit, payloads: &Payloads) -> Vec<ChallengeInfo> {
         let mut ledger = self.ledger.write();
-        let first_challenge = ledger.state.challenges.get_next_id();
         let items = payloads.iter().flatten().flat_map(|payload| &payload.items);
-        ledger.apply_commit(commit, items, self.log.certified_index());
+        let seeded = ledger.apply_commit(commit, items, self.log.certified_index());
         let ledger = RwLockWriteGuard::downgrade(ledger);
-        (first_challenge.0..ledger.state.challenges.get_next_id().0)
-            .map(|id| ledger.get_challenge(ChallengeId(id)).expect("a new challenge is retained"))
+        seeded
+            .into_iter()
+            .map(|id| ledger.get_challenge(id).expect("a new challenge is retained"))
             .collect()
     }
 

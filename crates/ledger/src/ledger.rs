@@ -5,13 +5,13 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::RwLock;
 use proofledger_types::{
-    Checkpoint, CheckpointIndex, CheckpointRecord, ClosedPeriod, CommitIndex, Digest, Epoch,
-    MissingSet, ProviderId, Registry, Round, SlotId,
+    ChallengeId, Checkpoint, CheckpointIndex, CheckpointRecord, ClosedPeriod, CommitIndex, Digest,
+    Epoch, MissingSet, ProviderId, Registry, Round, SlotId,
 };
 
 use crate::OrderedCommit;
 use crate::accounts::Accounts;
-use crate::challenges::{ChallengeBatch, ChallengeQueue};
+use crate::challenges::ChallengeQueue;
 use crate::market::Market;
 use crate::payload::Item;
 use crate::period::PeriodState;
@@ -66,25 +66,27 @@ impl Ledger {
     }
 
     /// Rebuilds the indexes over `state`. Every provider has its registered collateral.
-    pub(crate) fn from_state(epoch: Arc<Epoch>, state: State) -> Self {
+    pub(crate) fn from_state(epoch: Arc<Epoch>, mut state: State) -> Self {
         let mut accounts = Accounts::new(&state.market);
         for index in state.open_period.proved.iter_ones() {
             let placement = accounts.get_placement(SlotId(index as u32));
             accounts.mark_proved(placement.expect("a proved slot has an owner"));
         }
-        state.challenges.restore_open_counts(&mut accounts);
+        state.challenges.restore_indexes(&mut accounts);
         Self { epoch, state, accounts }
     }
 
     /// Applies the `items` of `commit`, then the announcements and slashes that follow from the
     /// ordered certificates up to `certified_index`. Deadlines pass afterwards, in
     /// [`Self::close_checkpoint`], so the closing commit still counts.
+    ///
+    /// Returns the first challenges of the openings that it seeds.
     pub(crate) fn apply_commit<'a>(
         &mut self,
         commit: &OrderedCommit,
         items: impl Iterator<Item = &'a Item>,
         certified_index: CheckpointIndex,
-    ) {
+    ) -> Vec<ChallengeId> {
         // Every deadline up to the previous leader round has closed; later ones may not have.
         self.state.challenges.prune_history(
             self.state.commit.leader_round,
@@ -94,20 +96,14 @@ impl Ledger {
         self.state.commit = CommitSummary { index, digest, leader_round, time_ms };
         items.for_each(|item| self.apply_item(item));
 
-        let response_deadline_round = self.compute_response_deadline();
-        let (parameters, state) = (self.epoch.parameters(), &mut self.state);
-        state.challenges.finish_batch(ChallengeBatch {
-            seed: digest,
-            period: state.open_period.period,
-            covering_index: state.checkpoint_index + 1,
-            earliest_deadline_round: response_deadline_round,
-            deadline_round: None,
-            max_expiry_round: leader_round + parameters.challenge_lifetime_rounds,
-            end: state.challenges.get_next_id(),
-        });
-        state.challenges.announce_batches(certified_index, response_deadline_round);
+        let (config, state) = (self.epoch.config(), &mut self.state);
+        state.challenges.finish_batch(&config.parameters, leader_round);
+        let (seed, covering_index) = ((digest, index.0), state.checkpoint_index + 1);
+        let seeded = state.challenges.seed_openings(config, leader_round, seed, covering_index);
+        state.challenges.announce_batches(&config.parameters, leader_round, certified_index);
         state.open_period.record_announcement(certified_index, leader_round);
         state.slasher.slash_misses(&mut self.accounts, certified_index, &self.epoch);
+        seeded
     }
 
     fn apply_item(&mut self, item: &Item) {
@@ -123,8 +119,17 @@ impl Ledger {
                     && let Ok(provider) =
                         self.check_request(request, self.state.commit.leader_round)
                 {
-                    self.state.open_period.challenge_counts[request.customer.to_usize()] += 1;
-                    self.state.challenges.file_challenge(&mut self.accounts, request, provider);
+                    let State { open_period, challenges, commit, .. } = &mut self.state;
+                    open_period.challenge_counts[request.customer.to_usize()] += 1;
+                    let (config, accounts) = (self.epoch.config(), &mut self.accounts);
+                    let owner = (provider, open_period.period);
+                    challenges.file_challenge(
+                        config,
+                        accounts,
+                        request,
+                        owner,
+                        commit.leader_round,
+                    );
                 }
             }
             Item::Market { sequence, ref operation } => {
@@ -134,12 +139,6 @@ impl Ledger {
                 }
             }
         }
-    }
-
-    /// Returns the deadline of the challenges that the last commit announces.
-    pub(crate) fn compute_response_deadline(&self) -> Round {
-        let (parameters, leader_round) = (self.epoch.parameters(), self.state.commit.leader_round);
-        parameters.round_up_to_checkpoint(leader_round + parameters.response_window_rounds)
     }
 
     pub(crate) fn is_checkpoint_due(&self) -> bool {
@@ -209,7 +208,7 @@ impl Ledger {
         market.apply_pending_changes(&mut self.accounts);
         let period = closed.period + 1;
         let oldest_challenge = challenges.get_challenge(challenges.closed_end());
-        slasher.prune_periods(oldest_challenge.map_or(period, |(_, batch)| batch.period));
+        slasher.prune_periods(oldest_challenge.map_or(period, |challenge| challenge.period));
         let opened = PeriodState::new(period, commit.digest, *checkpoint_index, market);
         self.state.previous_period = Some(std::mem::replace(&mut self.state.open_period, opened));
     }

@@ -58,13 +58,13 @@ impl Ledger {
 
     /// Returns a challenge until at least `challenge_retention_rounds` after its deadline.
     pub fn get_challenge(&self, id: ChallengeId) -> Option<ChallengeInfo> {
-        let (challenge, batch) = self.state.challenges.get_challenge(id)?;
+        let challenge = self.state.challenges.get_challenge(id)?;
         Some(ChallengeInfo {
-            terms: batch.build_terms(id, challenge.slot),
-            content: self.state.market.get_content(challenge.slot),
+            terms: challenge.terms,
+            content: self.state.market.get_content(challenge.terms.slot),
             provider: challenge.provider,
-            period: batch.period,
-            deadline_round: batch.deadline_round,
+            period: challenge.period,
+            deadline_round: challenge.deadline_round,
             is_answered: challenge.is_answered,
         })
     }
@@ -82,13 +82,23 @@ impl Ledger {
         slots[start..].iter().filter_map(|&slot| self.get_slot(slot))
     }
 
-    /// Iterates in ascending order, starting at `from`, over the challenges that `provider` has yet
-    /// to answer.
+    /// Iterates in ascending order, starting at `from`, over the first challenge of each opening
+    /// that `provider` has yet to answer.
     pub fn iter_open_challenges(
         &self,
         provider: ProviderId,
         from: ChallengeId,
     ) -> impl Iterator<Item = ChallengeInfo> {
         self.state.challenges.iter_open(provider, from).filter_map(|id| self.get_challenge(id))
+    }
+
+    /// Iterates by `sequence` over those of [`Self::iter_open_challenges`] that have their seed.
+    pub fn iter_seeded_challenges(
+        &self,
+        provider: ProviderId,
+        from_sequence: u64,
+    ) -> impl Iterator<Item = ChallengeInfo> {
+        let identifiers = self.state.challenges.iter_seeded(provider, from_sequence);
+        identifiers.filter_map(|id| self.get_challenge(id))
     }
 }

@@ -123,15 +123,15 @@ fn encode_status(ledger: &Ledger, provider: ProviderId, bytes: &mut Vec<u8>) -> 
         let describe_slot = |&slot| OwedSlot { slot, content: market.get_content(slot) };
         hash_owed_slots(&account.owed_slots.iter().map(describe_slot).collect::<Vec<_>>())
     });
-    let (owed_count, open_count) = (account.owed_slots.len() as u32, account.open_challenge_count);
-    (provider, account.collateral, owed_count, owed_digest, &account.proved, open_count)
+    let owed_count = account.owed_slots.len() as u32;
+    let open_count =
+        ledger.epoch.config().max_status_openings.min(account.open_challenge_count as usize);
+    (provider, account.collateral, owed_count, owed_digest, &account.proved, open_count as u32)
         .serialize(bytes)?;
     if open_count == 0 {
         return Ok(());
     }
-    challenges.iter_open(provider, ChallengeId(0)).try_for_each(|id| {
-        let (challenge, batch) =
-            challenges.get_challenge(id).expect("an open challenge is retained");
-        batch.build_terms(id, challenge.slot).serialize(bytes)
+    challenges.iter_open(provider, ChallengeId(0)).take(open_count).try_for_each(|id| {
+        challenges.get_challenge(id).expect("an open challenge is retained").terms.serialize(bytes)
     })
 }

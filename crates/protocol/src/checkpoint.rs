@@ -88,6 +88,8 @@ pub struct CheckpointExtension {
     pub protocol_version: ProtocolVersion,
     /// The digest of the next `EpochDescriptor`, if this is the last checkpoint of `epoch`.
     pub next_epoch: Option<Digest>,
+    /// The number of openings seeded since genesis, which is the next `Opening::sequence`.
+    pub opening_count: u64,
 }
 
 impl Checkpoint {
@@ -101,6 +103,10 @@ impl Checkpoint {
 
     pub fn get_protocol_version(&self) -> ProtocolVersion {
         self.extension.as_ref().map_or(1, |extension| extension.protocol_version)
+    }
+
+    pub fn get_opening_count(&self) -> u64 {
+        self.extension.as_ref().map_or(self.challenge_count, |extension| extension.opening_count)
     }
 
     pub fn get_next_epoch_digest(&self) -> Option<Digest> {

@@ -1,6 +1,6 @@
 //! The rules of each protocol version.
 
-use crate::{Limits, MAX_PROOFS_PER_SUBMISSION, Parameters};
+use crate::{Limits, MAX_PROOFS_PER_SUBMISSION, MAX_STATUS_OPENINGS, Parameters};
 
 /// The number of a set of rules, from 1.
 pub type ProtocolVersion = u32;
@@ -37,6 +37,13 @@ pub struct ProtocolConfig {
 
     /// Results stay available to resubmissions for this many rounds after a deadline or an expiry.
     pub challenge_retention_rounds: u64,
+    /// The challenges of one slot in one interval share an opening, and only a customer's own
+    /// challenges can get its next one refused.
+    pub shares_openings: bool,
+    /// The length of that interval.
+    pub opening_interval_rounds: u64,
+    /// The most entries of `ProviderStatus::open_challenges`.
+    pub max_status_openings: usize,
 
     pub max_providers: u32,
     pub max_customers: u32,
@@ -60,6 +67,12 @@ impl ProtocolConfig {
             offender_rounds: 256,
 
             challenge_retention_rounds: 200,
+            shares_openings: false,
+            // Rounds can be far slower than their minimum, so the response window caps the interval.
+            opening_interval_rounds: 1000_u64
+                .div_ceil(parameters.min_round_interval_ms)
+                .min(parameters.response_window_rounds),
+            max_status_openings: if version >= 2 { MAX_STATUS_OPENINGS } else { usize::MAX },
 
             max_providers: 1 << 24,
             max_customers: 1 << 24,

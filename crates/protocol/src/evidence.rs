@@ -4,10 +4,12 @@ use std::io::{self, Read, Seek};
 
 use macro_rules_attribute::apply;
 
-use crate::{Digest, Obligation, Parameters, ProofScheme, SlotContent, encode};
+use crate::{Digest, Obligation, Parameters, ProofScheme, SlotContent, SlotId, encode};
 
 /// The size of a BLAKE3 chunk, which is the unit that `merkle` evidence samples.
 pub const CHUNK_BYTES: u64 = 1024;
+/// Differs from the first byte of every encoded [`Obligation`].
+const SHARED_OPENING_TAG: u8 = 2;
 
 /// One chunk with its path to the BLAKE3 root, in the Bao slice format.
 #[apply(wire_type)]
@@ -29,13 +31,24 @@ pub struct Statement {
     /// The seed of the period or of the challenge.
     pub seed: Digest,
     pub content: SlotContent,
+    /// The slot of a shared opening. The evidence then depends on it instead of on the challenge's
+    /// identifier, which a validator can vary.
+    pub shared_slot: Option<SlotId>,
 }
 
 impl Statement {
-    /// Returns BLAKE3, keyed by the seed, of the encoding of `(obligation, commitment)`.
+    /// Returns the statement of a proof. [`crate::OpenChallenge::to_statement`] gives a response's.
+    pub fn new(obligation: Obligation, seed: Digest, content: SlotContent) -> Self {
+        Self { obligation, seed, content, shared_slot: None }
+    }
+
+    /// Returns BLAKE3, keyed by the seed, of the obligation or shared slot and the commitment.
     pub fn compute_token(&self) -> Digest {
-        blake3::keyed_hash(&self.seed.0, &encode(&(self.obligation, self.content.commitment)))
-            .into()
+        let message = match self.shared_slot {
+            Some(slot) => encode(&(SHARED_OPENING_TAG, slot, self.content.commitment)),
+            None => encode(&(self.obligation, self.content.commitment)),
+        };
+        blake3::keyed_hash(&self.seed.0, &message).into()
     }
 
     /// Builds `merkle` evidence from the slot's `file` and its Bao `outboard` tree.

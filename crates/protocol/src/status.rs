@@ -4,8 +4,8 @@ use macro_rules_attribute::apply;
 
 use crate::merkle::{compute_root, hash_leaf};
 use crate::{
-    Amount, Bitmap, ChallengeId, Checkpoint, Digest, ProviderId, Round, SlotContent, SlotId,
-    VerificationError,
+    Amount, Bitmap, ChallengeId, Checkpoint, Digest, OpenChallenge, ProviderId, SlotContent,
+    SlotId, VerificationError,
 };
 
 /// A slot for which a provider owes a proof in the open period.
@@ -21,17 +21,8 @@ pub fn hash_owed_slots(slots: &[OwedSlot]) -> Digest {
     Digest::hash_value("proofledger/v1/owed-slots", slots)
 }
 
-/// A challenge that has neither a counted response nor a verdict.
-#[apply(wire_type)]
-#[derive(Copy)]
-pub struct OpenChallenge {
-    pub challenge: ChallengeId,
-    pub slot: SlotId,
-    /// The digest of the commit that ordered the challenge.
-    pub seed: Digest,
-    /// A lower bound on the deadline, fixed when the challenge is committed.
-    pub earliest_deadline_round: Round,
-}
+/// From protocol version 2 on, a status lists at most this many openings, the oldest ones.
+pub const MAX_STATUS_OPENINGS: usize = 1 << 17;
 
 /// Leaf number `provider` of the provider tree.
 #[apply(wire_type)]
@@ -43,8 +34,19 @@ pub struct ProviderStatus {
     pub owed_digest: Digest,
     /// Bit `i` is set if the proof for the `i`-th owed slot, in ascending order, was counted.
     pub proved: Bitmap,
-    /// In ascending order.
+    /// The first challenge of each opening without a counted response, in ascending order.
     pub open_challenges: Vec<OpenChallenge>,
+}
+
+impl ProviderStatus {
+    /// Returns whether the status, which is that of `checkpoint`, would list `challenge` if that
+    /// started an unanswered opening.
+    pub fn covers_challenge(&self, checkpoint: &Checkpoint, challenge: ChallengeId) -> bool {
+        let is_full = self.open_challenges.len() >= MAX_STATUS_OPENINGS;
+        let last_covered = self.open_challenges.last().filter(|_| is_full);
+        challenge.0 < checkpoint.challenge_count
+            && last_covered.is_none_or(|last| challenge <= last.challenge)
+    }
 }
 
 /// A status with its Merkle path to `Checkpoint::provider_root`.

@@ -5,22 +5,11 @@ use macro_rules_attribute::apply;
 use crate::merkle::{MerkleTree, compute_root, hash_leaf};
 use crate::{
     Amount, CertifiedCheckpoint, Chain, ChallengeId, Checkpoint, CheckpointIndex, Digest,
-    Obligation, Period, ProviderId, SlotId, VerificationError,
+    MissedChallenge, Obligation, Period, ProviderId, SlotId, VerificationError,
 };
 
 /// The number of consecutive slot or challenge identifiers that one verdict chunk decides.
 pub const VERDICT_CHUNK_SPAN: u64 = 1024;
-
-/// A challenge without a counted response at its deadline.
-#[apply(wire_type)]
-#[derive(Copy)]
-pub struct MissedChallenge {
-    pub challenge: ChallengeId,
-    pub slot: SlotId,
-    /// The period in which the challenge was committed.
-    pub period: Period,
-    pub provider: ProviderId,
-}
 
 /// The only penalty for one (slot, period).
 #[apply(wire_type)]

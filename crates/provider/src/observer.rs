@@ -108,8 +108,8 @@ impl SessionObserver for Observer {
                 );
                 self.open_period(period, owed_slots);
             }
-            SessionEvent::ChallengeLearned { challenge, slot } => {
-                debug!(%challenge, %slot, "challenge received");
+            SessionEvent::ChallengeLearned { challenge, slot, opening } => {
+                debug!(%challenge, %slot, opening.challenge_count, "challenge received");
             }
             SessionEvent::Receipted { receipt, .. } => self.store_receipt(receipt),
             SessionEvent::Confirmed { obligation: Obligation::Proof { .. } } => {

@@ -166,7 +166,7 @@ impl Authors {
             let slot = SlotId((position * STRIDE % self.registry.slots.len() as u64) as u32);
             let SlotRecord { provider, content } = self.registry.slots[slot.to_usize()];
             let obligation = Obligation::Proof { slot, period: 0 };
-            let token = Statement { obligation, seed: self.chain.id(), content }.compute_token();
+            let token = Statement::new(obligation, self.chain.id(), content).compute_token();
             let proofs = vec![SlotProof { slot, evidence: Evidence::Token(token) }];
             (!is_offline(provider)).then_some(SubmissionBody::Proofs {
                 provider,
@@ -180,8 +180,7 @@ impl Authors {
 fn build_response(info: &ChallengeInfo) -> Option<SubmissionBody> {
     let ChallengeInfo { terms, content, provider, .. } = *info;
     let challenge = terms.challenge;
-    let statement =
-        Statement { obligation: Obligation::Response { challenge }, seed: terms.seed, content };
+    let statement = terms.to_statement(content);
     let evidence = Evidence::Token(statement.compute_token());
     (!is_offline(provider)).then_some(SubmissionBody::Response { provider, challenge, evidence })
 }

@@ -115,7 +115,7 @@ impl Clients {
     /// Plans a response to each challenge that no validator has published before.
     pub fn plan_responses(&mut self, ledger: &ReferenceLedger, challenges: Vec<ChallengeInfo>) {
         for ChallengeInfo { terms, provider, .. } in challenges {
-            let OpenChallenge { challenge, slot, seed, earliest_deadline_round } = terms;
+            let OpenChallenge { challenge, slot, seed, earliest_deadline_round, .. } = terms;
             if challenge < self.next_challenge {
                 continue;
             }

@@ -134,7 +134,7 @@ async fn list_owed_slots(
     state.encode_large_response(format, page.await?).await
 }
 
-/// List the challenges that a provider has yet to answer.
+/// List the first challenge of each opening that a provider has yet to answer.
 #[utoipa::path(
     get, path = "/v1/providers/{provider}/challenges", tag = "market",
     params(("provider" = ProviderId, Path), PageQuery),

@@ -12,8 +12,8 @@ use axum::http::{HeaderMap, HeaderName, header};
 use axum::response::IntoResponse;
 use futures::{StreamExt, stream};
 use itertools::Itertools;
+use proofledger_types::Slash;
 use proofledger_types::api::ChallengeInfo;
-use proofledger_types::{ChallengeId, Slash};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
 use utoipa::IntoParams;
@@ -42,12 +42,14 @@ pub fn build_routes() -> OpenApiRouter<SharedState> {
 struct ChallengeStreamQuery {
     #[param(inline)]
     providers: ProviderList,
-    /// The lowest challenge identifier to send.
+    /// The lowest event `id` to send.
     #[serde(default)]
     cursor: u64,
 }
 
-/// Stream the open challenges of some providers, then each new one. An event's `id` is `challenge`.
+/// Stream the first challenge of each seeded opening that some providers owe, then of each new one.
+///
+/// An event's `id` is `opening.sequence`, or `challenge` if it has no `opening`.
 #[utoipa::path(
     get, path = "/v1/challenges/stream", tag = "streams",
     params(ChallengeStreamQuery, ("Last-Event-ID" = Option<u64>, Header, nullable = false)),
@@ -121,14 +123,14 @@ impl EventSource for ChallengeSource {
     type Event = ChallengeInfo;
 
     fn get_id(info: &ChallengeInfo) -> u64 {
-        info.terms.challenge.0
+        info.terms.get_opening().sequence.expect("only seeded openings are streamed")
     }
 
     async fn read_events(&self, cursor: u64) -> ApiResult<Vec<ChallengeInfo>> {
         let ledger = self.state.context.ledger.read();
         let providers = self.subscription.providers.iter();
         let challenges = providers
-            .map(|&provider| ledger.iter_open_challenges(provider, ChallengeId(cursor)))
+            .map(|&provider| ledger.iter_seeded_challenges(provider, cursor))
             .kmerge_by(|left, right| Self::get_id(left) < Self::get_id(right));
         Ok(challenges.take(MAX_EVENTS_PER_CHUNK).collect())
     }

@@ -277,6 +277,6 @@ fn derive_keys() -> ValidatorKeys {
 
 fn build_evidence(obligation: Obligation, seed: Digest, slot: SlotId) -> Evidence {
     Evidence::Token(
-        Statement { obligation, seed, content: SEED.derive_slot_content(slot) }.compute_token(),
+        Statement::new(obligation, seed, SEED.derive_slot_content(slot)).compute_token(),
     )
 }

@@ -127,9 +127,13 @@ impl Fixture {
         for Slash { slot, period, provider, challenge, .. } in self.build_slashes(misses) {
             match challenge {
                 None => missing.slots.push(slot),
-                Some(challenge) => {
-                    missing.challenges.push(MissedChallenge { challenge, slot, period, provider })
-                }
+                Some(challenge) => missing.challenges.push(MissedChallenge {
+                    challenge,
+                    slot,
+                    period,
+                    provider,
+                    first_challenge: None,
+                }),
             }
         }
         let mut closing = Checkpoint {

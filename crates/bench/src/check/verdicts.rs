@@ -131,7 +131,7 @@ pub(super) fn check_verdicts(
 /// Checks that the provider's record justifies every certified miss.
 fn check_misses(history: &History, verdicts: &Verdicts, findings: &mut Findings) {
     for (obligation, _) in verdicts.iter_misses() {
-        let flags = history.obligations.get_flags(obligation);
+        let flags = get_miss_flags(history, verdicts, obligation);
         if flags.intersects(Flags::RECEIPTED | Flags::CONFIRMED) {
             record_violation!(findings, receipted_but_slashed, "{obligation} is missing");
         }
@@ -139,6 +139,20 @@ fn check_misses(history: &History, verdicts: &Verdicts, findings: &mut Findings)
             record_violation!(findings, honest_provider_slashed, "{obligation} is missing");
         }
     }
+}
+
+/// A challenge whose customer never got its identifier has no record. It takes that of the first
+/// challenge of its opening, which must be missed for the same slot.
+fn get_miss_flags(history: &History, verdicts: &Verdicts, obligation: Obligation) -> Flags {
+    let (flags, misses) = (history.obligations.get_flags(obligation), &verdicts.missed_challenges);
+    if flags.is_empty()
+        && let Obligation::Response { challenge } = obligation
+        && let Some(first) = misses[&challenge].first_challenge.and_then(|id| misses.get(&id))
+        && (first.slot, first.period) == (misses[&challenge].slot, misses[&challenge].period)
+    {
+        return history.obligations.get_flags(Obligation::Response { challenge: first.challenge });
+    }
+    flags
 }
 
 /// Checks that every recorded obligation has a verdict, and that none counted without evidence.

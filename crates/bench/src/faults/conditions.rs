@@ -47,7 +47,8 @@ impl Conditions<'_> {
     }
 
     pub fn iter_offline_providers(&self) -> impl Iterator<Item = ProviderId> {
-        self.0.iter().flat_map(|(_, victims)| &victims.providers).copied()
+        let outages = self.0.iter().filter(|(fault, _)| fault.kind == FaultKind::ProviderOutage);
+        outages.flat_map(|(_, victims)| &victims.providers).copied()
     }
 
     pub fn build_control(

@@ -1,8 +1,10 @@
 //! What the load generator's threads need to know about the faults.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Instant;
 
+use parking_lot::Mutex;
 use proofledger_types::{ProviderId, ValidatorIndex};
 
 use super::Conditions;
@@ -11,6 +13,8 @@ pub(crate) struct FaultState {
     is_byzantine: Vec<AtomicBool>,
     is_offline: Vec<AtomicBool>,
     is_byzantine_fault_active: AtomicBool,
+    /// By index of the fault in the workload.
+    fire_times: Mutex<BTreeMap<usize, Instant>>,
 }
 
 impl FaultState {
@@ -20,6 +24,7 @@ impl FaultState {
             is_byzantine: create_flags(validator_count),
             is_offline: create_flags(provider_count),
             is_byzantine_fault_active: false.into(),
+            fire_times: Mutex::default(),
         }
     }
 
@@ -34,6 +39,14 @@ impl FaultState {
 
     pub fn is_byzantine_fault_active(&self) -> bool {
         self.is_byzantine_fault_active.load(Relaxed)
+    }
+
+    pub fn get_fire_time(&self, fault_index: usize) -> Option<Instant> {
+        self.fire_times.lock().get(&fault_index).copied()
+    }
+
+    pub(super) fn record_firing(&self, fault_index: usize) {
+        self.fire_times.lock().insert(fault_index, Instant::now());
     }
 
     pub(super) fn publish_conditions(

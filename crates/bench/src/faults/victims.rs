@@ -38,6 +38,9 @@ impl Victims {
 
 impl fmt::Display for Victims {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if let [provider] = self.providers[..] {
+            return write!(formatter, "provider {provider}");
+        }
         if !self.providers.is_empty() {
             return write!(formatter, "{} providers", self.providers.len());
         }
@@ -84,6 +87,9 @@ pub(super) fn select_fixed_victims(
     let mut rng = scenario.get_random_source("victims").create_rng(fault_index as u64);
     if let Some(validators) = fault.validators.clone() {
         return Some(Victims { validators, providers: Vec::new() });
+    }
+    if let Some(provider) = fault.provider {
+        return Some(Victims { validators: Vec::new(), providers: vec![provider] });
     }
     if let Some(slot_limit) = fault.slots {
         let mut candidates: Vec<_> = scenario.market.iter_providers().collect();

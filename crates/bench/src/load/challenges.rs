@@ -26,6 +26,25 @@ impl Worker {
         }
     }
 
+    /// If the fault is a `challenge_burst` against a provider of this worker, files its challenges
+    /// when it fires, evenly over that provider's slots.
+    pub(super) async fn offer_burst(self: Arc<Self>, fault_index: usize) {
+        let (scenario, faults) = (self.scenario(), &self.context.monitor.faults);
+        let fault = &scenario.workload.faults[fault_index];
+        let provider = fault.provider.filter(|&provider| self.shard.contains(provider));
+        let Some((provider, challenge_count)) = provider.zip(fault.challenges) else { return };
+        let get_fire_time = || faults.get_fire_time(fault_index);
+        wait_until(|| get_fire_time().is_some() || self.context.has_last_deadline_passed()).await;
+        let Some(due) = get_fire_time() else { return };
+        let mut rng = scenario.get_random_source("bursts").create_rng(fault_index as u64);
+        let customer = CustomerId(rng.random_range(0..scenario.workload.market.customers));
+        let slots = scenario.market.get_slots(provider).iter().cycle();
+        for &slot in slots.take(challenge_count as usize) {
+            wait_for_arrival(due).await;
+            self.tasks.spawn(self.clone().file_challenge(customer, slot, false, due));
+        }
+    }
+
     /// Every worker draws the same Poisson process, and keeps the challenges to its own slots.
     async fn draw_challenges(self: &Arc<Self>, mut due: Instant) {
         let scenario = self.scenario();

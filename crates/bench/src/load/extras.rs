@@ -68,7 +68,7 @@ impl Worker {
                 );
                 SlotProof {
                     slot,
-                    evidence: self.build_token(&Statement { obligation, seed, content }),
+                    evidence: self.build_token(&Statement::new(obligation, seed, content)),
                 }
             });
             Some(SubmissionBody::Proofs { provider, period, proofs: proofs.collect() })

@@ -7,9 +7,10 @@ use std::time::{Duration, Instant};
 use foldhash::HashMap;
 use proofledger_client::ClientError;
 use proofledger_types::api::Rejection;
-use proofledger_types::{ChallengeId, Obligation, SlotId, ValidatorIndex};
+use proofledger_types::{ChallengeId, Obligation, Opening, SlotId, ValidatorIndex};
 
 use super::LoadContext;
+use super::filings::{FilingMatcher, Notification};
 use crate::history::{IgnoredChallenge, ObligationFlags as Flags, ObligationRecord, get_or_extend};
 use crate::measurements::{Measurements, WINDOW_SECONDS};
 
@@ -19,11 +20,7 @@ pub(super) struct Recorder {
     pub measurements: Measurements,
     /// Valid proofs and responses that lack an honest receipt or a certified outcome.
     pending: HashMap<Obligation, PendingSubmission>,
-    /// Challenges of which the customer knows, but not yet the provider, and when they were due.
-    /// A Byzantine validator can invent the identifier, so only a notification creates a record.
-    unnotified: HashMap<(ChallengeId, SlotId), Instant>,
-    /// Challenges of which the provider learned first, and when.
-    unacknowledged: HashMap<(ChallengeId, SlotId), Instant>,
+    filings: FilingMatcher,
     /// Challenges that were not matched with a notification, refused ones included.
     open_filing_count: u64,
 }
@@ -33,6 +30,8 @@ struct PendingSubmission {
     due: Instant,
     confirmed_at: Option<Instant>,
     region: u8,
+    /// Rates and latencies count a response once for each challenge that it answers.
+    obligation_count: u32,
     /// The session got a receipt from an honest validator.
     is_receipted: bool,
     /// A Byzantine validator signed a receipt, or a copy outside the session got one.
@@ -46,8 +45,7 @@ impl Recorder {
             obligations: ObligationRecord::default(),
             measurements: Measurements::default(),
             pending: HashMap::default(),
-            unnotified: HashMap::default(),
-            unacknowledged: HashMap::default(),
+            filings: FilingMatcher::default(),
             open_filing_count: 0,
         }
     }
@@ -60,13 +58,26 @@ impl Recorder {
         region: usize,
         due: Instant,
     ) {
+        self.start_submission(obligation, 1, flags, region, due);
+    }
+
+    fn start_submission(
+        &mut self,
+        obligation: Obligation,
+        obligation_count: u32,
+        flags: Flags,
+        region: usize,
+        due: Instant,
+    ) {
         self.obligations.add_flags(obligation, flags);
         if !flags.intersects(Flags::UNFULFILLED) {
-            self.measurements.counts.offered_in_stampede += self.count_if_stampede();
+            self.measurements.counts.offered_in_stampede +=
+                self.count_if_stampede(obligation_count);
             let pending = PendingSubmission {
                 due,
                 confirmed_at: None,
                 region: region as u8,
+                obligation_count,
                 is_receipted: false,
                 has_extra_receipt: false,
             };
@@ -97,7 +108,8 @@ impl Recorder {
         if pending.confirmed_at.is_some() {
             self.pending.remove(&obligation);
         }
-        self.measurements.counts.receipted_in_stampede += self.count_if_stampede();
+        self.measurements.counts.receipted_in_stampede +=
+            self.count_if_stampede(pending.obligation_count);
         self.record_receipt_latency(pending, Some(now));
     }
 
@@ -106,7 +118,9 @@ impl Recorder {
         self.obligations.add_flags(obligation, outcome);
         let Some(pending) = self.pending.remove(&obligation) else { return };
         if outcome == Flags::CONFIRMED {
-            self.measurements.confirmation.record_latency(Some(now - pending.due));
+            self.measurements
+                .confirmation
+                .record_repeated(Some(now - pending.due), pending.obligation_count);
             if !pending.is_receipted {
                 self.pending
                     .insert(obligation, PendingSubmission { confirmed_at: Some(now), ..pending });
@@ -119,7 +133,7 @@ impl Recorder {
     pub fn record_filing(&mut self, due: Instant) {
         self.open_filing_count += 1;
         self.measurements.generator_lag.record_latency(Some(due.elapsed()));
-        self.measurements.counts.offered_in_stampede += self.count_if_stampede();
+        self.measurements.counts.offered_in_stampede += self.count_if_stampede(1);
     }
 
     pub fn record_filing_result(
@@ -130,10 +144,9 @@ impl Recorder {
     ) {
         match result {
             Ok(challenge) => {
-                self.measurements.counts.receipted_in_stampede += self.count_if_stampede();
-                match self.unacknowledged.remove(&(challenge, slot)) {
-                    Some(notified_at) => self.close_filing(Some(notified_at - due)),
-                    None => self.unnotified.extend([((challenge, slot), due)]),
+                self.measurements.counts.receipted_in_stampede += self.count_if_stampede(1);
+                if let Some(notification) = self.filings.add_filing(slot, challenge, due) {
+                    self.record_match(challenge, due, notification);
                 }
             }
             Err(ClientError::Rejected(reason)) if reason != Rejection::Undecided => {
@@ -143,25 +156,28 @@ impl Recorder {
         }
     }
 
-    /// Records that the provider has learned of `challenge`, unless it already had, and returns
-    /// whether the provider answers it.
+    /// Records that the provider has learned of `opening`, unless it already had.
     pub fn record_notification(
         &mut self,
-        challenge: ChallengeId,
+        opening: Opening,
         slot: SlotId,
         region: usize,
         now: Instant,
-    ) -> bool {
-        let obligation = Obligation::Response { challenge };
+    ) {
+        let obligation = Obligation::Response { challenge: opening.first_challenge };
         if self.obligations.get_flags(obligation).is_empty() {
-            let flags = self.decide_response(challenge, slot);
-            self.record_start(obligation, flags, region, now);
-            match self.unnotified.remove(&(challenge, slot)) {
-                Some(due) => self.close_filing(Some(now - due)),
-                None => self.unacknowledged.extend([((challenge, slot), now)]),
+            let flags = self.decide_response(opening.first_challenge, slot);
+            self.start_submission(obligation, opening.challenge_count, flags, region, now);
+            let notification = Notification { time: now, flags };
+            for (challenge, due) in self.filings.add_opening(slot, opening, notification) {
+                self.record_match(challenge, due, notification);
             }
         }
-        self.obligations.get_flags(obligation).contains(Flags::ON_TIME)
+    }
+
+    /// Returns whether the provider answers the opening that starts with `challenge`.
+    pub fn is_answered(&self, challenge: ChallengeId) -> bool {
+        self.obligations.get_flags(Obligation::Response { challenge }).contains(Flags::ON_TIME)
     }
 
     pub fn is_drained(&self) -> bool {
@@ -173,18 +189,26 @@ impl Recorder {
         (0..self.open_filing_count).for_each(|_| self.close_filing(None));
         for pending in std::mem::take(&mut self.pending).into_values() {
             if pending.confirmed_at.is_none() {
-                self.measurements.confirmation.record_latency(None);
+                self.measurements.confirmation.record_repeated(None, pending.obligation_count);
             }
             if !pending.is_receipted {
                 // The confirmation is the first honest statement that the session got.
                 let answered_at = pending.confirmed_at.filter(|_| pending.has_extra_receipt);
                 self.record_receipt_latency(pending, answered_at);
                 let counts = &mut self.measurements.counts;
-                counts.confirmed_without_receipt += u64::from(pending.confirmed_at.is_some());
-                counts.unanswered_obligations += u64::from(answered_at.is_none());
+                let count_if =
+                    |condition| u64::from(condition) * u64::from(pending.obligation_count);
+                counts.confirmed_without_receipt += count_if(pending.confirmed_at.is_some());
+                counts.unanswered_obligations += count_if(answered_at.is_none());
             }
         }
         (std::mem::take(&mut self.obligations), std::mem::take(&mut self.measurements))
+    }
+
+    /// The checker expects `challenge` to share the verdict of its opening.
+    fn record_match(&mut self, challenge: ChallengeId, due: Instant, notification: Notification) {
+        self.obligations.add_flags(Obligation::Response { challenge }, notification.flags);
+        self.close_filing(Some(notification.time - due));
     }
 
     fn close_filing(&mut self, latency: Option<Duration>) {
@@ -209,12 +233,13 @@ impl Recorder {
         let latency = answered_at.map(|answered_at| answered_at - pending.due);
         let load_start = self.context.load_start.get().copied().unwrap_or(pending.due);
         let window = ((pending.due - load_start).as_secs() / WINDOW_SECONDS) as usize;
-        get_or_extend(&mut self.measurements.receipt_by_window, window).record_latency(latency);
+        get_or_extend(&mut self.measurements.receipt_by_window, window)
+            .record_repeated(latency, pending.obligation_count);
         get_or_extend(&mut self.measurements.receipt_by_region, pending.region.into())
-            .record_latency(latency);
+            .record_repeated(latency, pending.obligation_count);
     }
 
-    fn count_if_stampede(&self) -> u64 {
-        self.context.is_stampede_active.load(Relaxed).into()
+    fn count_if_stampede(&self, count: u32) -> u64 {
+        if self.context.is_stampede_active.load(Relaxed) { count.into() } else { 0 }
     }
 }

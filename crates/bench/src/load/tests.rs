@@ -3,7 +3,7 @@ use std::time::{Duration, Instant};
 
 use proofledger_client::{Client, ClientConfig, ClientError};
 use proofledger_types::api::Rejection;
-use proofledger_types::{Chain, ChallengeId, Obligation, SlotId, ValidatorIndex};
+use proofledger_types::{Chain, ChallengeId, Obligation, Opening, SlotId, ValidatorIndex};
 
 use super::LoadContext;
 use super::recorder::Recorder;
@@ -41,6 +41,11 @@ fn create_recorder() -> Recorder {
     Recorder::new(Arc::new(LoadContext::new(scenario, monitor)))
 }
 
+fn build_opening(first: u64, last: u64, challenge_count: u32) -> Opening {
+    let (first_challenge, last_challenge) = (ChallengeId(first), ChallengeId(last));
+    Opening { first_challenge, last_challenge, challenge_count, sequence: Some(first) }
+}
+
 #[tokio::test]
 async fn only_an_honest_receipt_or_a_certificate_ends_the_receipt_latency() {
     let (mut recorder, due) = (create_recorder(), Instant::now());
@@ -71,18 +76,38 @@ async fn only_an_honest_receipt_or_a_certificate_ends_the_receipt_latency() {
 async fn acknowledged_challenge_is_unanswered_until_its_provider_learns_of_it() {
     let (mut recorder, due) = (create_recorder(), Instant::now());
     let notified_at = due + Duration::from_millis(1);
-    recorder.record_notification(ChallengeId(0), SlotId(0), 0, notified_at);
+    recorder.record_notification(build_opening(0, 0, 1), SlotId(0), 0, notified_at);
     for challenge in [0, 1, u64::MAX].map(ChallengeId) {
         recorder.record_filing(due);
         recorder.record_filing_result(SlotId(0), due, Ok(challenge));
     }
-    recorder.record_notification(ChallengeId(1), SlotId(0), 0, notified_at);
+    recorder.record_notification(build_opening(1, 1, 1), SlotId(0), 0, notified_at);
 
     let (obligations, measurements) = recorder.finish();
     assert_eq!(obligations.iter_obligations().count(), 2);
     let latencies =
         [0.3, 0.6, 1.0].map(|quantile| measurements.challenge.get_quantile_ms(quantile));
     assert_eq!(latencies, [1.0, 1.0, INFINITE_MS]);
+}
+
+#[tokio::test]
+async fn latencies_and_records_count_each_challenge_of_an_opening() {
+    let (mut recorder, due) = (create_recorder(), Instant::now());
+    for (challenge, slot) in [(2, 0), (1, 1), (0, 0), (3, 0), (4, 0)] {
+        recorder.record_filing(due);
+        recorder.record_filing_result(SlotId(slot), due, Ok(ChallengeId(challenge)));
+        if challenge == 1 {
+            recorder.record_notification(build_opening(0, 3, 3), SlotId(0), 0, due);
+        }
+    }
+    let responses = [0, 2, 3].map(|id| Obligation::Response { challenge: ChallengeId(id) });
+    recorder.record_receipt(responses[0], HONEST_VALIDATOR, due);
+
+    let (obligations, measurements) = recorder.finish();
+    assert!(obligations.iter_obligations().map(|(obligation, _)| obligation).eq(responses));
+    assert_eq!(measurements.receipt_by_region[0].count_samples(), 3);
+    assert_eq!(measurements.challenge.count_samples(), 5);
+    assert_eq!(measurements.counts.unanswered_challenges, 2);
 }
 
 #[tokio::test]

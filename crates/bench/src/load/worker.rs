@@ -119,6 +119,9 @@ impl Worker {
             self.tasks.spawn(self.clone().offer_proofs(sessions.clone(), period));
         }
         self.tasks.spawn(self.clone().offer_challenges());
+        for fault_index in 0..self.scenario().workload.faults.len() {
+            self.tasks.spawn(self.clone().offer_burst(fault_index));
+        }
         drop(startup_token);
         self.context.shutdown.cancelled().await;
     }
@@ -142,16 +145,15 @@ impl EvidenceSource for SessionHandler {
     fn build_evidence(
         &self,
         provider: ProviderId,
-        slot: SlotId,
+        _: SlotId,
         statement: &Statement,
     ) -> Result<Evidence, EvidenceError> {
         let evidence = self.0.build_token(statement);
         if let Obligation::Response { challenge } = statement.obligation {
-            let (now, region) = (Instant::now(), self.0.get_region(provider));
-            if !self.0.recorder.lock().record_notification(challenge, slot, region, now) {
+            if !self.0.recorder.lock().is_answered(challenge) {
                 return Err(EvidenceError::Declined);
             }
-            self.0.send_response_extras(provider, challenge, &evidence, now);
+            self.0.send_response_extras(provider, challenge, &evidence, Instant::now());
         }
         Ok(evidence)
     }
@@ -170,8 +172,8 @@ impl SessionObserver for SessionHandler {
                 self.0.session_periods.lock()[self.0.shard.get_local_index(provider)] =
                     Some(period);
             }
-            SessionEvent::ChallengeLearned { challenge, slot } => {
-                recorder.record_notification(challenge, slot, self.0.get_region(provider), now);
+            SessionEvent::ChallengeLearned { slot, opening, .. } => {
+                recorder.record_notification(opening, slot, self.0.get_region(provider), now);
             }
             SessionEvent::Receipted { obligation, receipt } => {
                 recorder.record_receipt(obligation, receipt.validator, now);

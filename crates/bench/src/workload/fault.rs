@@ -1,10 +1,10 @@
 //! The `[[fault]]` tables.
 
 use anyhow::{Result, ensure};
-use proofledger_types::{Round, ValidatorIndex};
+use proofledger_types::{ProviderId, Round, ValidatorIndex};
 use serde::{Deserialize, Serialize};
 
-use super::{check_range, check_time};
+use super::{MarketSection, check_range, check_time};
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
 #[serde(deny_unknown_fields)]
@@ -20,6 +20,11 @@ pub(crate) struct Fault {
     pub delay_ms: Option<f64>,
     pub age_seconds: Option<f64>,
     pub slots: Option<u64>,
+    // Absent keys are omitted, so that the digest of a workload without them does not change.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub challenges: Option<u32>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub provider: Option<ProviderId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize)]
@@ -36,6 +41,7 @@ pub(crate) enum FaultKind {
     Withhold,
     BadVotes,
     ProviderOutage,
+    ChallengeBurst,
 }
 
 /// The order in which validators are considered for a `stake_fraction`.
@@ -76,7 +82,7 @@ impl std::fmt::Display for FaultKind {
 }
 
 impl Fault {
-    pub(super) fn validate(&self, validator_count: usize) -> Result<()> {
+    pub(super) fn validate(&self, validator_count: usize, market: &MarketSection) -> Result<()> {
         let kind = self.kind;
         ensure!(
             self.at_round.is_none() || self.at_second.is_none(),
@@ -87,13 +93,15 @@ impl Fault {
             ("delay_ms", self.delay_ms.is_some(), FaultKind::Slow, true),
             ("age_seconds", self.age_seconds.is_some(), FaultKind::Rollback, true),
             ("slots", self.slots.is_some(), FaultKind::ProviderOutage, true),
+            ("challenges", self.challenges.is_some(), FaultKind::ChallengeBurst, true),
+            ("provider", self.provider.is_some(), FaultKind::ChallengeBurst, true),
         ] {
             ensure!(kind == owner || !is_present, "{key} does not apply to kind \"{kind}\"");
             ensure!(kind != owner || is_present || !is_required, "kind \"{kind}\" needs {key}");
         }
         let victim_key_count =
             usize::from(self.validators.is_some()) + usize::from(self.stake_fraction.is_some());
-        if kind == FaultKind::ProviderOutage {
+        if let FaultKind::ProviderOutage | FaultKind::ChallengeBurst = kind {
             ensure!(victim_key_count == 0, "kind \"{kind}\" takes no validators or stake_fraction");
         } else {
             ensure!(
@@ -108,6 +116,11 @@ impl Fault {
         check_range("stake_fraction", self.stake_fraction.unwrap_or(0.0), 0.0..=1.0)?;
         for validator in self.validators.iter().flatten() {
             check_range("an entry of validators", validator.to_usize(), 0..=validator_count - 1)?;
+        }
+        if let Some((provider, challenge_count)) = self.provider.zip(self.challenges) {
+            ensure!(market.customers > 0, "kind \"{kind}\" needs market.customers above 0");
+            check_range("provider", provider.0, 0..=market.providers - 1)?;
+            check_range("challenges", challenge_count, 0..=10_000_000)?;
         }
         check_time("at_second", self.at_second)?;
         check_time("duration_seconds", self.duration_seconds)?;

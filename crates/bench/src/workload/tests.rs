@@ -35,6 +35,8 @@ fn error_names_the_key() {
         ("fault = [{ kind = 'kill' }]", "validators or stake_fraction"),
         ("fault = [{ kind = 'slow', validators = [0] }]", "needs delay_ms"),
         ("fault = [{ kind = 'pause', validators = [0], one_way = true }]", "one_way"),
+        ("fault = [{ kind = 'challenge_burst', provider = 0 }]", "needs challenges"),
+        ("fault = [{ kind = 'challenge_burst', challenges = 1, provider = 400 }]", "provider is"),
     ] {
         let message = format!("{:#}", Workload::parse(text).unwrap_err());
         assert!(message.contains(expected), "{text}: {message}");

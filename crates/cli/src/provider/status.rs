@@ -181,7 +181,12 @@ impl StatusReport<'_> {
         fields.extend(status.open_challenges.iter().take(MAX_LISTED_CHALLENGES).map(|open| {
             let deadline = self.describe_deadline(open.earliest_deadline_round);
             let risk = if self.is_at_risk(open) { " is AT RISK" } else { "" };
-            ("", format!("challenge {} for slot {}{risk}: {deadline}", open.challenge, open.slot))
+            let others = match open.get_opening().challenge_count {
+                ..=1 => String::new(),
+                count => format!(" (one response answers {count} challenges)"),
+            };
+            let OpenChallenge { challenge, slot, .. } = open;
+            ("", format!("challenge {challenge} for slot {slot}{risk}: {deadline}{others}"))
         }));
         fields
     }

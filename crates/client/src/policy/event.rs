@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use proofledger_types::api::Rejection;
 use proofledger_types::{
-    Amount, ChallengeId, Obligation, OwedSlot, Period, Receipt, Round, SlotId,
+    Amount, ChallengeId, Obligation, Opening, OwedSlot, Period, Receipt, Round, SlotId,
 };
 
 #[derive(Clone, Debug)]
@@ -13,7 +13,8 @@ pub enum SessionEvent {
     /// A certificate shows that `period` is open and what the provider owes in it.
     PeriodOpened { period: Period, deadline_round: Round, owed_slots: Arc<[OwedSlot]> },
     /// A certified status or a validator's stream names the challenge. A stream can be wrong.
-    ChallengeLearned { challenge: ChallengeId, slot: SlotId },
+    /// Its response and its further events stand for every challenge of `opening`.
+    ChallengeLearned { challenge: ChallengeId, slot: SlotId, opening: Opening },
     /// A validator signed a receipt. Every receipt is reported, also after `Confirmed`.
     Receipted { obligation: Obligation, receipt: Arc<Receipt> },
     /// Final: a certificate, or receipts from more than 1/3 of stake, rule out a slash.

@@ -71,6 +71,8 @@ struct CertifiedState {
     progress: SessionProgress,
     period_seed: Digest,
     challenge_count: u64,
+    /// The listed challenges that had no seed yet, in ascending order.
+    unseeded_challenges: Box<[ChallengeId]>,
     owed_digest: Digest,
     proved: Bitmap,
 }
@@ -172,10 +174,12 @@ impl Session {
     pub fn handle_streamed_challenge(&mut self, context: Context, terms: &OpenChallenge) {
         let known = self.pending.get(&Obligation::Response { challenge: terms.challenge });
         let is_new = self.certified.as_ref().is_some_and(|certified| {
-            terms.challenge >= ChallengeId(certified.challenge_count)
+            (terms.challenge >= ChallengeId(certified.challenge_count)
+                || certified.unseeded_challenges.binary_search(&terms.challenge).is_ok())
                 && known.is_none_or(|known| known.expiry_round.is_some() && !known.has_terms(terms))
         });
         if is_new
+            && terms.is_seeded()
             && self.uncertified_count < MAX_UNCERTIFIED_CHALLENGES
             && self.find_owed_index(terms.slot).is_some()
         {
@@ -332,11 +336,13 @@ impl Session {
     }
 
     fn start_response(&mut self, context: Context, terms: &OpenChallenge, is_certified: bool) {
-        let &OpenChallenge { challenge, slot, seed, earliest_deadline_round } = terms;
-        self.report_event(SessionEvent::ChallengeLearned { challenge, slot });
+        let &OpenChallenge { challenge, slot, seed, earliest_deadline_round, .. } = terms;
+        let opening = terms.get_opening();
+        self.report_event(SessionEvent::ChallengeLearned { challenge, slot, opening });
         self.next_version = self.next_version.wrapping_add(1);
         let mut pending = Pending::new(context, slot, seed);
         pending.version = self.next_version;
+        pending.is_shared = terms.opening.is_some();
         pending.deadline_round = is_certified.then_some(earliest_deadline_round);
         pending.content = self.find_owed_index(slot).map(|index| self.owed_slots[index].content);
         let obligation = Obligation::Response { challenge };

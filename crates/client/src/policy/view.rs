@@ -30,8 +30,8 @@ pub struct NetworkView {
     /// The client submits so much that it trades latency for CPU, its own and the validators'.
     pub is_bulk_sender: bool,
     pub session_count: u32,
-    /// The `challenge_count` of the newest certified checkpoint.
-    pub challenge_count: u64,
+    /// The seeded openings at the newest certified checkpoint.
+    pub opening_count: u64,
     /// When any validator last reported its newest checkpoint.
     pub last_status_at: Duration,
     is_failing: [bool; MAX_VALIDATORS],
@@ -53,7 +53,7 @@ impl NetworkView {
             is_overloaded: false,
             is_bulk_sender: false,
             session_count: 0,
-            challenge_count: 0,
+            opening_count: 0,
             last_status_at: Duration::ZERO,
             is_failing: [false; MAX_VALIDATORS],
         };
@@ -64,7 +64,7 @@ impl NetworkView {
     /// Records the newest certified checkpoint of one validator.
     pub fn observe_checkpoint(&mut self, now: Duration, checkpoint: &Checkpoint) {
         self.last_status_at = now;
-        self.challenge_count = self.challenge_count.max(checkpoint.challenge_count);
+        self.opening_count = self.opening_count.max(checkpoint.get_opening_count());
         self.clock.observe_checkpoint(now, checkpoint.into());
     }
 

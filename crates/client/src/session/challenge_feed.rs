@@ -85,7 +85,7 @@ impl Client {
         providers.dedup();
         // Under congestion there are many open challenges, and certified statuses list the old ones.
         let cursor = self.shared.with_context(|context| {
-            if context.view.is_congested { context.view.challenge_count } else { 0 }
+            if context.view.is_congested { context.view.opening_count } else { 0 }
         });
         let mut stream = self.stream_challenges(&providers, cursor);
         loop {

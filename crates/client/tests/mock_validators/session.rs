@@ -30,6 +30,7 @@ fn build_status(index: u32, counted: &BTreeSet<Obligation>) -> ProviderStatus {
         slot,
         seed: Digest::default(),
         earliest_deadline_round: Round(36_000),
+        opening: None,
     };
     ProviderStatus {
         provider: ProviderId(index),

@@ -167,7 +167,7 @@ impl Harness {
         let proofs = slots.iter().copied().map(SlotId).map(|slot| {
             let (obligation, content) =
                 (Obligation::Proof { slot, period }, SEED.derive_slot_content(slot));
-            let token = Statement { obligation, seed, content }.compute_token();
+            let token = Statement::new(obligation, seed, content).compute_token();
             SlotProof { slot, evidence: Evidence::Token(token) }
         });
         let owner = ledger.get_slot(SlotId(slots[0])).and_then(|info| info.provider);
@@ -181,8 +181,7 @@ impl Harness {
     pub fn build_response(&self, challenge: u64) -> SubmissionBody {
         let challenge = ChallengeId(challenge);
         let info = self.read_ledger().get_challenge(challenge).unwrap();
-        let obligation = Obligation::Response { challenge };
-        let statement = Statement { obligation, seed: info.terms.seed, content: info.content };
+        let statement = info.terms.to_statement(info.content);
         let evidence = Evidence::Token(statement.compute_token());
         SubmissionBody::Response { provider: info.provider, challenge, evidence }
     }

@@ -56,7 +56,7 @@ pub struct Model {
 }
 
 fn is_valid_token(obligation: Obligation, seed: Digest, slot: SlotId, evidence: &Evidence) -> bool {
-    let statement = Statement { obligation, seed, content: SEED.derive_slot_content(slot) };
+    let statement = Statement::new(obligation, seed, SEED.derive_slot_content(slot));
     *evidence == Evidence::Token(statement.compute_token())
 }
 
@@ -146,8 +146,20 @@ impl Model {
                 let seed = derive_commit_digest(self.round);
                 self.challenges.push(ModelChallenge {
                     body: body.clone(),
-                    terms: OpenChallenge { challenge, slot, seed, earliest_deadline_round },
-                    miss: MissedChallenge { challenge, slot, period: open_period, provider },
+                    terms: OpenChallenge {
+                        challenge,
+                        slot,
+                        seed,
+                        earliest_deadline_round,
+                        opening: None,
+                    },
+                    miss: MissedChallenge {
+                        challenge,
+                        slot,
+                        period: open_period,
+                        provider,
+                        first_challenge: None,
+                    },
                     covering_index: CheckpointIndex(self.records.len() as u64 + 1),
                     deadline_round: None,
                     is_open: true,
@@ -249,7 +261,7 @@ impl Model {
         }
         for entry in self.challenges.iter_mut().filter(|entry| entry.deadline_round == Some(round))
         {
-            let MissedChallenge { challenge, slot, period, provider } = entry.miss;
+            let MissedChallenge { challenge, slot, period, provider, .. } = entry.miss;
             closed_challenges.push(challenge.0);
             if std::mem::take(&mut entry.is_open) {
                 missing.challenges.push(entry.miss);

@@ -123,7 +123,7 @@ fn merkle_scheme_counts_only_openings_of_the_committed_file() {
     };
     let proofs = [0, 1, 2].map(SlotId).map(|slot| {
         let obligation = Obligation::Proof { slot, period: 0 };
-        let statement = Statement { obligation, seed: harness.chain.id(), content };
+        let statement = Statement::new(obligation, harness.chain.id(), content);
         let evidence = match slot.0 {
             0 => open_file(statement, &file),
             1 => open_file(statement, &overwritten_file),
@@ -134,7 +134,7 @@ fn merkle_scheme_counts_only_openings_of_the_committed_file() {
     let output = harness.commit_bodies(Round(1), &[build_challenge(0, 0, Round(5))]);
     let OpenChallenge { challenge, seed, .. } = output.new_challenges[0].terms;
     let obligation = Obligation::Response { challenge };
-    let evidence = open_file(Statement { obligation, seed, content }, &file);
+    let evidence = open_file(Statement::new(obligation, seed, content), &file);
     let response = SubmissionBody::Response { provider, challenge, evidence };
     let proofs = SubmissionBody::Proofs { provider, period: 0, proofs: proofs.into() };
     harness.settle_period(&[proofs, response.clone()]);

@@ -215,6 +215,7 @@ impl Market {
                 slot,
                 period,
                 provider: self.get_provider(slot),
+                first_challenge: None,
             }
         };
         MissingSet {

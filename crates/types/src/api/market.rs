@@ -21,6 +21,7 @@ pub struct ProviderAccount {
     pub period: Period,
     pub owed_count: u32,
     pub proved_count: u32,
+    /// The responses due. Challenges that share an opening count once.
     pub open_challenge_count: u32,
 }
 
@@ -42,9 +43,9 @@ pub struct SlotInfo {
 
 /// `GET /v1/challenges/{challenge}`, until shortly after its deadline.
 ///
-/// `GET /v1/providers/{provider}/challenges` gives a page of the open ones.
-/// `GET /v1/challenges/stream?providers=1,2&cursor=0` sends every open one from identifier
-/// `cursor`, then each new one, as server-sent events.
+/// `GET /v1/providers/{provider}/challenges` gives a page with the first challenge of each
+/// unanswered opening. `GET /v1/challenges/stream?providers=1,2&cursor=0` sends the seeded ones from
+/// `sequence` number `cursor`, then each new one, as server-sent events.
 #[apply(wire_type)]
 #[derive(Copy)]
 pub struct ChallengeInfo {

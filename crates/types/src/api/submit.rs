@@ -43,7 +43,7 @@ pub enum Rejection {
     InvalidEvidence,
     #[error("the period has not opened at this validator")]
     FuturePeriod,
-    #[error("the challenge has not been committed at this validator")]
+    #[error("the challenge has not been committed and seeded at this validator")]
     UnknownChallenge,
     #[error("the deadline or expiry_round has passed")]
     TooLate,

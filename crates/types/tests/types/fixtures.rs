@@ -69,7 +69,13 @@ pub fn certify_checkpoint(
 /// Returns a record that closes slots 0..2500 of period 1 and challenges 100..1200.
 pub fn build_record(chain: &Chain) -> CheckpointRecord {
     let (slot, provider) = (SlotId(3), ProviderId(2));
-    let build_miss = |id| MissedChallenge { challenge: ChallengeId(id), slot, period: 1, provider };
+    let build_miss = |id| MissedChallenge {
+        challenge: ChallengeId(id),
+        slot,
+        period: 1,
+        provider,
+        first_challenge: None,
+    };
     let missing = MissingSet {
         slots: [0, 1023, 1024, 2499].map(SlotId).into(),
         challenges: [100, 1123, 1124].map(build_miss).into(),
@@ -144,6 +150,7 @@ fn build_status(provider: ProviderId) -> ProviderStatus {
             slot: owed_slots[0].slot,
             seed: Digest([4; 32]),
             earliest_deadline_round: Round(1450),
+            opening: None,
         }],
     }
 }
@@ -164,14 +171,11 @@ pub fn build_file(size_bytes: usize) -> Vec<u8> {
 }
 
 pub fn build_statement(file: &[u8]) -> Statement {
-    Statement {
-        obligation: Obligation::Proof { slot: SlotId(3), period: 2 },
-        seed: Digest([2; 32]),
-        content: SlotContent {
-            commitment: Digest::hash_bytes(file),
-            size_bytes: file.len() as u64,
-        },
-    }
+    Statement::new(
+        Obligation::Proof { slot: SlotId(3), period: 2 },
+        Digest([2; 32]),
+        SlotContent { commitment: Digest::hash_bytes(file), size_bytes: file.len() as u64 },
+    )
 }
 
 pub fn build_merkle_parameters(merkle_sample_count: u32) -> Parameters {

@@ -251,7 +251,7 @@ impl<'a> Cluster<'a> {
             self.validators[0].evaluator.ledger().read().get_status();
         let proofs = slots.into_iter().map(SlotId).map(|slot| {
             let obligation = Obligation::Proof { slot, period };
-            let statement = Statement { obligation, seed, content: SEED.derive_slot_content(slot) };
+            let statement = Statement::new(obligation, seed, SEED.derive_slot_content(slot));
             SlotProof { slot, evidence: Evidence::Token(statement.compute_token()) }
         });
         SubmissionBody::Proofs { provider: ProviderId(0), period, proofs: proofs.collect() }

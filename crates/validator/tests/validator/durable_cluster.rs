@@ -277,11 +277,11 @@ impl Cluster {
     /// Submits the valid proof for slot 0 in period 0, and returns the verified receipt.
     pub fn obtain_receipt(&mut self, index: usize) -> Receipt {
         let (slot, now) = (SlotId(0), self.now);
-        let statement = Statement {
-            obligation: Obligation::Proof { slot, period: 0 },
-            seed: self.chain.id(),
-            content: SEED.derive_slot_content(slot),
-        };
+        let statement = Statement::new(
+            Obligation::Proof { slot, period: 0 },
+            self.chain.id(),
+            SEED.derive_slot_content(slot),
+        );
         let proof = SlotProof { slot, evidence: Evidence::Token(statement.compute_token()) };
         let submissions = vec![self.sign_proofs(ProviderId(0), vec![proof])];
         let request = api::SubmitRequest { submissions, wait_for_commit: false };

@@ -83,7 +83,7 @@ impl ReferenceLedger {
 
     pub fn build_evidence(&self, obligation: Obligation, slot: SlotId, seed: Digest) -> Evidence {
         let content = self.slots[slot.to_usize()].content;
-        Evidence::Token(Statement { obligation, seed, content }.compute_token())
+        Evidence::Token(Statement::new(obligation, seed, content).compute_token())
     }
 
     /// Applies the commits up to the next checkpoint, which `record` must describe.

@@ -39,7 +39,7 @@ fn find_obligation_state(
         Obligation::Response { challenge } if challenge < checkpoint.closed_challenge_end => {
             return ObligationState::Closed;
         }
-        Obligation::Response { challenge } if challenge.0 >= checkpoint.challenge_count => {
+        Obligation::Response { challenge } if !status.covers_challenge(checkpoint, challenge) => {
             return ObligationState::NotCommitted;
         }
         Obligation::Response { challenge } => {
@@ -79,18 +79,20 @@ impl Session {
             pending_count: 0,
             status_age: Duration::ZERO,
         };
+        let unseeded = status.open_challenges.iter().filter(|terms| !terms.is_seeded());
         self.certified = Some(CertifiedState {
             position: checkpoint.into(),
             progress,
             period_seed: checkpoint.period_seed,
             challenge_count: checkpoint.challenge_count,
+            unseeded_challenges: unseeded.map(|terms| terms.challenge).collect(),
             owed_digest: status.owed_digest,
             proved: status.proved.clone(),
         });
     }
 
     fn learn_open_challenges(&mut self, context: Context, status: &ProviderStatus) {
-        for terms in &status.open_challenges {
+        for terms in status.open_challenges.iter().filter(|terms| terms.is_seeded()) {
             let obligation = Obligation::Response { challenge: terms.challenge };
             match self.pending.get_mut(&obligation) {
                 Some(pending) if pending.has_terms(terms) => {

@@ -34,6 +34,8 @@ pub(super) enum Stage {
 pub(super) struct Pending {
     pub slot: SlotId,
     pub seed: Digest,
+    /// It is the response to a shared opening.
+    pub is_shared: bool,
     pub content: Option<SlotContent>,
     /// A lower bound on the deadline. `None` until a certificate shows that the obligation exists.
     pub deadline_round: Option<Round>,
@@ -86,6 +88,7 @@ impl Pending {
         Self {
             slot,
             seed,
+            is_shared: false,
             content: None,
             deadline_round: None,
             owed_index: 0,
@@ -103,7 +106,7 @@ impl Pending {
     }
 
     pub fn has_terms(&self, terms: &OpenChallenge) -> bool {
-        (self.slot, self.seed) == (terms.slot, terms.seed)
+        (self.slot, self.seed, self.is_shared) == (terms.slot, terms.seed, terms.opening.is_some())
     }
 
     pub fn is_certified(&self) -> bool {
@@ -187,7 +190,8 @@ impl Pending {
         let Self { slot, seed, version, .. } = *self;
         match self.content {
             Some(content) => {
-                let statement = Statement { obligation, seed, content };
+                let shared_slot = self.is_shared.then_some(slot);
+                let statement = Statement { obligation, seed, content, shared_slot };
                 jobs.push(Job { slot, statement, version, is_resend: self.delivery.is_started() });
             }
             None => actions.push(Action::FetchContent(obligation, slot)),

@@ -53,7 +53,7 @@ impl ChainModel {
         let slot = SlotId(self.get_period(round - 1) + challenge.0 as u32 % OWED_SLOT_COUNT);
         let earliest_deadline_round = round + self.parameters.response_window_rounds;
         let seed = Digest([round.0 as u8 | 1; 32]);
-        Some(OpenChallenge { challenge, slot, seed, earliest_deadline_round })
+        Some(OpenChallenge { challenge, slot, seed, earliest_deadline_round, opening: None })
     }
 
     pub fn iter_challenges(&self) -> impl Iterator<Item = ChallengeId> + use<> {
@@ -79,7 +79,7 @@ impl ChainModel {
 
     /// Returns the result that an honest validator gives for an item that arrives in `round`.
     pub fn submit_item(&mut self, job: &Job, round: Round) -> ItemResult {
-        let Statement { obligation, seed, content } = job.statement;
+        let Statement { obligation, seed, content, .. } = job.statement;
         let (created_round, expected) = match obligation {
             Obligation::Proof { slot, period } => (
                 Round(u64::from(period) * self.parameters.period_rounds),

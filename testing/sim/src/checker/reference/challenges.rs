@@ -32,7 +32,13 @@ impl ReferenceLedger {
             && self.filed_nonces.insert((customer, nonce))
         {
             let challenge = ChallengeId(self.challenges.len() as u64);
-            let miss = MissedChallenge { challenge, slot, period: self.period, provider };
+            let miss = MissedChallenge {
+                challenge,
+                slot,
+                period: self.period,
+                provider,
+                first_challenge: None,
+            };
             self.challenges.push(Challenge {
                 miss,
                 seed,

@@ -1,0 +1,125 @@
+//! The challenges in a snapshot. The format of protocol version 1 is kept while it can hold them.
+
+use std::collections::BTreeSet;
+use std::io::{self, Read, Write};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use proofledger_types::{ChallengeId, CheckpointIndex, Digest, Period, ProviderId, Round, SlotId};
+
+use super::openings::{Openings, Target};
+use super::{ChallengeBatch, ChallengeQueue, Member};
+
+/// Starts the current format. Version 1 has the number of challenges there, which is far lower.
+const FORMAT_MARKER: u32 = u32::MAX;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct ChallengeV1 {
+    slot: SlotId,
+    provider: ProviderId,
+    is_answered: bool,
+    batch_number: u32,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct BatchV1 {
+    seed: Digest,
+    period: Period,
+    covering_index: CheckpointIndex,
+    earliest_deadline_round: Round,
+    deadline_round: Option<Round>,
+    max_expiry_round: Round,
+    end: ChallengeId,
+}
+
+impl BorshSerialize for ChallengeQueue {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { members, first_id, closed_end, batches, openings, requests, .. } = self;
+        if !self.needs_current_format {
+            return self.write_version_1(writer);
+        }
+        (FORMAT_MARKER, members, first_id, closed_end, batches, openings, requests)
+            .serialize(writer)
+    }
+}
+
+impl BorshDeserialize for ChallengeQueue {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let prefix = u32::deserialize_reader(reader)?;
+        if prefix != FORMAT_MARKER {
+            return Self::read_version_1(&mut prefix.to_le_bytes().chain(reader));
+        }
+        let mut queue = Self { needs_current_format: true, ..Self::default() };
+        let Self { members, first_id, closed_end, batches, openings, requests, .. } = &mut queue;
+        (*members, *first_id, *closed_end, *batches, *openings, *requests) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        Ok(queue)
+    }
+}
+
+impl ChallengeQueue {
+    fn write_version_1(&self, writer: &mut impl Write) -> io::Result<()> {
+        (self.members.len() as u32).serialize(writer)?;
+        let (mut batches, mut start) = (Vec::with_capacity(self.batches.len()), self.first_id);
+        for (batch, batch_index) in self.batches.iter().zip(0..) {
+            let batch_number = self.first_batch_number.wrapping_add(batch_index);
+            for id in (start.0..batch.end.0).map(ChallengeId) {
+                let opening = self.get_opening(id);
+                let (Target { slot, provider, .. }, is_answered) =
+                    (opening.target, opening.is_answered(id));
+                ChallengeV1 { slot, provider, is_answered, batch_number }.serialize(writer)?;
+            }
+            batches.push(BatchV1 {
+                seed: self.openings.get_seed(start.0),
+                period: self.get_opening(start).target.period,
+                covering_index: batch.covering_index.expect("its own commit seeded the batch"),
+                earliest_deadline_round: batch.earliest_deadline_round,
+                deadline_round: batch.deadline_round,
+                max_expiry_round: batch.max_expiry_round,
+                end: batch.end,
+            });
+            start = batch.end;
+        }
+        let Self { first_id, closed_end, first_batch_number, requests, .. } = self;
+        (first_id, closed_end, batches, first_batch_number, self.openings.open(), requests)
+            .serialize(writer)
+    }
+
+    fn read_version_1(reader: &mut impl Read) -> io::Result<Self> {
+        let challenges = Vec::<ChallengeV1>::deserialize_reader(reader)?;
+        let (first_id, closed_end) = <(ChallengeId, ChallengeId)>::deserialize_reader(reader)?;
+        let (batches, first_batch_number) = <(Vec<BatchV1>, u32)>::deserialize_reader(reader)?;
+        // `restore_indexes` derives the set of open challenges.
+        BTreeSet::<(ProviderId, ChallengeId)>::deserialize_reader(reader)?;
+        let mut queue = Self {
+            first_id,
+            closed_end,
+            first_batch_number,
+            openings: Openings::new(first_id.0),
+            requests: BorshDeserialize::deserialize_reader(reader)?,
+            ..Self::default()
+        };
+        for batch in batches {
+            for id in (queue.get_next_id().0..batch.end.0).map(ChallengeId) {
+                let ChallengeV1 { slot, provider, is_answered, .. } =
+                    challenges[queue.members.len()];
+                let opening = queue
+                    .openings
+                    .add_unshared(id, Target { slot, period: batch.period, provider });
+                if is_answered {
+                    queue.openings.mark_answered(opening, id);
+                }
+                queue.members.push_back(Member { opening, customer: None });
+            }
+            queue.openings.seed_due_openings(batch.seed, batch.end);
+            queue.batches.push_back(ChallengeBatch {
+                covering_index: Some(batch.covering_index),
+                earliest_deadline_round: batch.earliest_deadline_round,
+                deadline_round: batch.deadline_round,
+                remaining_rounds: None,
+                max_expiry_round: batch.max_expiry_round,
+                end: batch.end,
+            });
+        }
+        Ok(queue)
+    }
+}

@@ -1,0 +1,262 @@
+//! Openings: which challenges share one, when it is seeded, and which ones a provider owes.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use proofledger_types::{ChallengeId, Digest, Opening, Period, ProviderId, Round, SlotId};
+
+use crate::accounts::Accounts;
+
+/// The count of openings that were created earlier, modulo 2^32.
+pub type OpeningNumber = u32;
+
+/// What all challenges of an opening have in common. A period close ends every opening, so that one
+/// missing response has one owner and causes one slash.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Target {
+    pub slot: SlotId,
+    pub period: Period,
+    pub provider: ProviderId,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct OpeningState {
+    pub target: Target,
+    pub summary: Opening,
+    /// False for a challenge of protocol version 1, whose evidence depends on its identifier.
+    pub is_shared: bool,
+    /// The counted response answers the members from this identifier on. Earlier ones had closed.
+    pub answered_from: Option<ChallengeId>,
+}
+
+impl OpeningState {
+    pub fn is_answered(&self, member: ChallengeId) -> bool {
+        self.answered_from.is_some_and(|first_answered| first_answered <= member)
+    }
+}
+
+/// The unseeded openings of the slots whose intervals end at one round.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Interval {
+    first_challenge: ChallengeId,
+    /// Borsh sorts the map, so the encoding is canonical.
+    openings: HashMap<Target, OpeningNumber>,
+    /// Set by the first commit whose leader round reaches the end.
+    due_reveal_count: Option<u64>,
+}
+
+/// The openings that one commit seeded.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct SeedRange {
+    seed: Digest,
+    /// One past the last `sequence`.
+    sequence_end: u64,
+    /// Every member is below it.
+    challenge_end: ChallengeId,
+}
+
+/// Every collection has at most one entry per challenge, so the limit on challenges bounds it.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub struct Openings {
+    /// In order of their first challenges.
+    states: VecDeque<OpeningState>,
+    first_number: OpeningNumber,
+    /// By end round.
+    intervals: BTreeMap<Round, Interval>,
+    /// The openings that the current commit seeds.
+    #[borsh(skip)]
+    due_numbers: Vec<OpeningNumber>,
+    seeds: VecDeque<SeedRange>,
+    seeded_count: u64,
+    /// The first challenge of each unanswered opening, until that challenge closes.
+    #[borsh(skip)]
+    open: BTreeSet<(ProviderId, ChallengeId)>,
+    /// The seeded entries of `open`, by `sequence`.
+    #[borsh(skip)]
+    seeded: BTreeMap<(ProviderId, u64), ChallengeId>,
+}
+
+/// Returns the first round after `leader_round` that equals `slot` modulo `interval_rounds`.
+pub fn compute_interval_end(slot: SlotId, leader_round: Round, interval_rounds: u64) -> Round {
+    let offset = u64::from(slot.0) % interval_rounds;
+    leader_round + (interval_rounds - (leader_round + (interval_rounds - offset)) % interval_rounds)
+}
+
+impl Openings {
+    /// Continues after `seeded_count` openings that have been forgotten.
+    pub fn new(seeded_count: u64) -> Self {
+        Self { seeded_count, first_number: seeded_count as OpeningNumber, ..Self::default() }
+    }
+
+    pub fn seeded_count(&self) -> u64 {
+        self.seeded_count
+    }
+
+    pub fn get_state(&self, number: OpeningNumber) -> &OpeningState {
+        &self.states[number.wrapping_sub(self.first_number) as usize]
+    }
+
+    fn edit_state(&mut self, number: OpeningNumber) -> &mut OpeningState {
+        &mut self.states[number.wrapping_sub(self.first_number) as usize]
+    }
+
+    pub fn get_seed(&self, sequence: u64) -> Digest {
+        self.seeds[self.seeds.partition_point(|range| range.sequence_end <= sequence)].seed
+    }
+
+    /// Returns the lowest identifier of a challenge without a seed.
+    pub fn find_first_unseeded(&self) -> Option<ChallengeId> {
+        self.intervals.values().map(|interval| interval.first_challenge).min()
+    }
+
+    /// Returns the end of the last interval that has an unseeded opening.
+    pub fn get_last_interval_end(&self) -> Option<Round> {
+        self.intervals.keys().next_back().copied()
+    }
+
+    pub fn open(&self) -> &BTreeSet<(ProviderId, ChallengeId)> {
+        &self.open
+    }
+
+    pub fn iter_seeded(
+        &self,
+        provider: ProviderId,
+        from_sequence: u64,
+    ) -> impl Iterator<Item = ChallengeId> {
+        self.seeded.range((provider, from_sequence)..=(provider, u64::MAX)).map(|(_, &id)| id)
+    }
+
+    /// Adds challenge `id` to the opening of `target` in the interval that ends at `end_round`.
+    pub fn add_member(
+        &mut self,
+        id: ChallengeId,
+        target: Target,
+        end_round: Round,
+    ) -> OpeningNumber {
+        let next_number = self.get_next_number();
+        let interval = self.intervals.entry(end_round).or_insert_with(|| Interval {
+            first_challenge: id,
+            openings: HashMap::new(),
+            due_reveal_count: None,
+        });
+        let number = *interval.openings.entry(target).or_insert(next_number);
+        if number == next_number {
+            self.push_state(id, target, true);
+        } else {
+            let summary = &mut self.edit_state(number).summary;
+            summary.last_challenge = id;
+            summary.challenge_count += 1;
+        }
+        number
+    }
+
+    /// Creates an opening for challenge `id` alone, which is due at once.
+    pub fn add_unshared(&mut self, id: ChallengeId, target: Target) -> OpeningNumber {
+        let number = self.get_next_number();
+        self.push_state(id, target, false);
+        self.due_numbers.push(number);
+        number
+    }
+
+    /// Ends the intervals up to `leader_round`. Their openings are due once the seed chain, which
+    /// has `reveal_count` reveals, has `delay_reveals` more.
+    pub fn advance_intervals(
+        &mut self,
+        leader_round: Round,
+        reveal_count: u64,
+        delay_reveals: u64,
+    ) {
+        for (_, interval) in self.intervals.range_mut(..=leader_round) {
+            interval.due_reveal_count.get_or_insert(reveal_count + delay_reveals);
+        }
+        while let Some(entry) = self.intervals.first_entry()
+            && entry.get().due_reveal_count.is_some_and(|due_count| due_count <= reveal_count)
+        {
+            self.due_numbers.extend(entry.remove().openings.into_values());
+        }
+    }
+
+    /// Gives `seed` to the due openings, whose members are all below `challenge_end`. Returns their
+    /// first challenges in ascending order, which is the order of their `sequence` numbers.
+    pub fn seed_due_openings(
+        &mut self,
+        seed: Digest,
+        challenge_end: ChallengeId,
+    ) -> Vec<ChallengeId> {
+        let mut numbers = std::mem::take(&mut self.due_numbers);
+        numbers.sort_unstable_by_key(|number| number.wrapping_sub(self.first_number));
+        let mut first_challenges = Vec::with_capacity(numbers.len());
+        for (number, sequence) in numbers.into_iter().zip(self.seeded_count..) {
+            let OpeningState { target, summary, .. } = self.edit_state(number);
+            summary.sequence = Some(sequence);
+            let (provider, first_challenge) = (target.provider, summary.first_challenge);
+            self.seeded.insert((provider, sequence), first_challenge);
+            first_challenges.push(first_challenge);
+        }
+        if !first_challenges.is_empty() {
+            self.seeded_count += first_challenges.len() as u64;
+            self.seeds.push_back(SeedRange {
+                seed,
+                sequence_end: self.seeded_count,
+                challenge_end,
+            });
+        }
+        first_challenges
+    }
+
+    /// Counts a response for the members from `closed_end` on.
+    pub fn mark_answered(&mut self, number: OpeningNumber, closed_end: ChallengeId) {
+        let state = self.edit_state(number);
+        state.answered_from.get_or_insert(closed_end.max(state.summary.first_challenge));
+    }
+
+    /// Adds the opening to its provider's status.
+    pub fn insert_open(&mut self, accounts: &mut Accounts, number: OpeningNumber) {
+        let OpeningState { target: Target { provider, .. }, summary, .. } = *self.get_state(number);
+        self.open.insert((provider, summary.first_challenge));
+        if let Some(sequence) = summary.sequence {
+            self.seeded.insert((provider, sequence), summary.first_challenge);
+        }
+        accounts.edit_account(provider).open_challenge_count += 1;
+    }
+
+    /// Removes the opening, which is seeded, from its provider's status if it is there.
+    pub fn remove_open(&mut self, accounts: &mut Accounts, number: OpeningNumber) {
+        let OpeningState { target: Target { provider, .. }, summary, .. } = *self.get_state(number);
+        let sequence = summary.sequence.expect("an answered or closed opening is seeded");
+        if self.open.remove(&(provider, summary.first_challenge)) {
+            self.seeded.remove(&(provider, sequence));
+            accounts.edit_account(provider).open_challenge_count -= 1;
+        }
+    }
+
+    /// Rebuilds what a snapshot omits.
+    pub fn restore_indexes(&mut self, accounts: &mut Accounts, closed_end: ChallengeId) {
+        self.seeded.clear();
+        for index in 0..self.states.len() {
+            let state = &self.states[index];
+            if state.answered_from.is_none() && state.summary.first_challenge >= closed_end {
+                self.insert_open(accounts, self.first_number.wrapping_add(index as OpeningNumber));
+            }
+        }
+    }
+
+    /// Forgets the oldest openings and seeds whose challenges are all below `first_retained`.
+    pub fn prune_history(&mut self, first_retained: ChallengeId) {
+        let is_obsolete = |state: &mut OpeningState| state.summary.last_challenge < first_retained;
+        while self.states.pop_front_if(is_obsolete).is_some() {
+            self.first_number = self.first_number.wrapping_add(1);
+        }
+        while self.seeds.pop_front_if(|range| range.challenge_end <= first_retained).is_some() {}
+    }
+
+    fn get_next_number(&self) -> OpeningNumber {
+        self.first_number.wrapping_add(self.states.len() as OpeningNumber)
+    }
+
+    fn push_state(&mut self, id: ChallengeId, target: Target, is_shared: bool) {
+        let summary =
+            Opening { first_challenge: id, last_challenge: id, challenge_count: 1, sequence: None };
+        self.states.push_back(OpeningState { target, summary, is_shared, answered_from: None });
+    }
+}
