@@ -16,6 +16,10 @@ groups:
         for: 15s
         annotations:
           summary: "{{ $labels.instance }} gets no current status from any validator"
+      - alert: ProviderChainHalted
+        expr: proofledger_provider_chain_halted == 1
+        annotations:
+          summary: "The validators that {{ $labels.instance }} reaches certify no new checkpoint"
       - alert: ProviderDeadlineAtRisk
         expr: proofledger_provider_deadline_at_risk == 1
         annotations:

@@ -22,6 +22,9 @@ pub enum ProviderCommand {
     Status(status::StatusArguments),
     Index(index::IndexArguments),
     Scrub(scrub::ScrubArguments),
+    /// Find out for `run` which files hang
+    #[command(hide = true)]
+    Probe,
     /// List the slots that a provider owes in the open period
     #[command(after_help = "Example:\n  proofledger provider slots --provider 2 --due")]
     Slots {
@@ -53,6 +56,7 @@ impl ProviderCommand {
             Self::Status(arguments) => arguments.run().await,
             Self::Index(arguments) => arguments.run().await,
             Self::Scrub(arguments) => arguments.run().await,
+            Self::Probe => proofledger_provider::serve_probe(),
             Self::Slots { provider, due, list, network } => {
                 list.print_list(
                     network.connect().await?.current_client.list_owed_slots(provider, due),

@@ -89,7 +89,11 @@ impl Statement {
         }
     }
 
-    fn iter_sample_offsets(&self, parameters: &Parameters) -> impl Iterator<Item = u64> + use<> {
+    /// Returns the offsets of the chunks that `merkle` evidence opens.
+    pub fn iter_sample_offsets(
+        &self,
+        parameters: &Parameters,
+    ) -> impl Iterator<Item = u64> + use<> {
         let chunk_count = self.content.size_bytes.div_ceil(CHUNK_BYTES).max(1);
         let mut stream = blake3::Hasher::new_keyed(&self.compute_token().0).finalize_xof();
         (0..parameters.merkle_sample_count).map(move |_| {

@@ -22,6 +22,7 @@ use crate::risk::{describe_collateral_risk, is_challenge_at_risk};
 use crate::slashes::{SlashHistory, format_slots};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+const READ_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// What has been reported. If the file is lost, old slashes are reported again.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -52,21 +53,26 @@ impl<'a> AccountMonitor<'a> {
         metrics: &'a Metrics,
     ) -> Self {
         let (chain_id, state_file) = (client.chain().id(), state_directory.join("account-v1.json"));
-        let reported = files::read_json::<ReportedState>(&state_file)
-            .ok()
-            .filter(|state| (state.chain_id, state.provider) == (chain_id, provider))
-            .unwrap_or(ReportedState {
-                chain_id,
-                provider,
-                next_slash_sequence: 0,
-                collateral: Amount(0),
-            });
+        let reported =
+            ReportedState { chain_id, provider, next_slash_sequence: 0, collateral: Amount(0) };
         let (history, state_write, log_limit) = Default::default();
         Self { client, observer, metrics, history, reported, state_file, state_write, log_limit }
     }
 
+    /// A file that hangs counts as lost.
+    async fn read_state(&mut self) {
+        let path = self.state_file.clone();
+        let read = tokio::task::spawn_blocking(move || files::read_json::<ReportedState>(&path));
+        if let Ok(Ok(Ok(state))) = tokio::time::timeout(READ_TIMEOUT, read).await
+            && (state.chain_id, state.provider) == (self.reported.chain_id, self.reported.provider)
+        {
+            self.reported = state;
+        }
+    }
+
     /// Queries the validators in turn, and only when the session's status shows a reason to.
     pub async fn monitor_account(mut self, session: &ProviderSession) -> Infallible {
+        self.read_state().await;
         let validators: Vec<_> =
             self.client.chain().latest_epoch().committee().iter_validators().collect();
         let mut query_count = self.reported.provider.to_usize();

@@ -46,6 +46,11 @@ impl FileIndex {
         move_to_front(self.paths_by_name.entry(slot).or_default(), path);
     }
 
+    /// Returns whether exactly one known file is named by the identifier of `slot`.
+    pub fn is_name_unique(&self, slot: SlotId) -> bool {
+        self.paths_by_name.get(&slot).is_some_and(|paths| paths.len() == 1)
+    }
+
     pub fn get_record(&self, path: &Path) -> Option<&FileRecord> {
         self.latest_records.get(path)
     }

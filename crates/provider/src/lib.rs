@@ -15,6 +15,7 @@ mod log_limit;
 mod metrics;
 mod metrics_server;
 mod observer;
+mod probe;
 mod prover;
 mod receipts;
 mod risk;
@@ -23,12 +24,16 @@ mod scrub;
 mod slashes;
 mod slot_files;
 mod state_disk;
+mod state_lock;
+mod summary_cache;
 mod tree_excerpt;
+mod tree_summary;
 mod trees;
 
-use std::fs::{self, File};
+use std::fs;
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
+use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -47,6 +52,8 @@ pub use crate::indexer::{IndexReport, index_directories, link_slot_trees};
 use crate::metrics::Metrics;
 use crate::metrics_server::serve_metrics;
 use crate::observer::Observer;
+use crate::probe::ProbeLauncher;
+pub use crate::probe::serve_probe;
 use crate::prover::Prover;
 use crate::receipts::ReceiptLog;
 pub use crate::receipts::find_receipts;
@@ -54,6 +61,7 @@ pub use crate::risk::{describe_collateral_risk, is_challenge_at_risk};
 pub use crate::scrub::{FaultKind, ScrubReport, SlotFault, scrub_slots};
 pub use crate::slashes::{SlashHistory, format_slots};
 use crate::slot_files::SlotFiles;
+use crate::state_lock::lock_state_directory;
 
 /// A hung disk delays the start or the exit by at most this long.
 const START_TIMEOUT: Duration = Duration::from_millis(500);
@@ -72,6 +80,8 @@ pub struct AgentConfig {
     pub max_receipt_bytes: u64,
     /// Where to serve `GET /metrics`.
     pub metrics_address: Option<SocketAddr>,
+    /// Returns the command of a process that calls [`serve_probe`] and exits.
+    pub build_probe_command: fn() -> Command,
 }
 
 /// Proves and answers challenges until `shutdown` completes.
@@ -82,12 +92,12 @@ pub async fn run_agent(
 ) -> Result<()> {
     let AgentConfig { provider, key, slot_directories, state_directory, .. } = config;
     check_slot_directories(slot_directories.clone()).await?;
-    let _lock = lock_state_directory(&state_directory)
-        .with_context(|| format!("cannot use the state directory {}", state_directory.display()))?;
     let (parameters, metrics) = (client.chain().latest_epoch().parameters(), Metrics::default());
+    let lock_failure = lock_state_directory(&state_directory, &metrics).await?;
     let files = SlotFiles::new(parameters, &state_directory, metrics.clone());
     let roots = slot_directories.iter().map(std::path::absolute).collect::<Result<_, _>>()?;
-    let prover = Prover::new(files, roots, raise_descriptor_limit()?);
+    let launcher = ProbeLauncher::new(config.build_probe_command);
+    let prover = Prover::new(files, roots, raise_descriptor_limit()?, launcher)?;
 
     let receipt_log = ReceiptLog::new(&state_directory, config.max_receipt_bytes);
     let (receipt_sender, receipt_receiver) = mpsc::channel(MAX_QUEUED_RECEIPTS);
@@ -103,6 +113,7 @@ pub async fn run_agent(
     tracing::info!(%provider, chain_id = %client.chain().id(), "started");
     let result = tokio::select! {
         () = shutdown => Ok(()),
+        error = lock_failure => Err(error),
         () = observer.wait_for_key_rejection() => Err(anyhow!(
             "the validators reject the signatures of key {public_key}; \
              check that the key file belongs to provider {provider}"
@@ -134,11 +145,4 @@ fn raise_descriptor_limit() -> Result<u64> {
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
     Ok(maximum.unwrap_or(u64::MAX))
-}
-
-fn lock_state_directory(state_directory: &Path) -> Result<File> {
-    fs::create_dir_all(state_directory)?;
-    let file = File::create(state_directory.join("lock"))?;
-    file.try_lock().context("another `provider run` is using it")?;
-    Ok(file)
 }

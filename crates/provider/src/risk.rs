@@ -23,11 +23,13 @@ pub async fn monitor_session(
     let start_time = Instant::now();
     metrics.status_stale.set(1);
     let (mut next_warning_time, mut confirmed_period) = (start_time, None);
+    let mut halt_detector = HaltDetector::default();
     loop {
         tokio::time::sleep(POLL_INTERVAL).await;
         let progress = session.get_progress();
         if let Some(progress @ SessionProgress { period, proved_count, .. }) = progress {
             update_gauges(metrics, parameters, &progress);
+            halt_detector.report_halt(metrics, parameters, &progress);
             if proved_count == progress.owed_count
                 && confirmed_period.replace(period) != Some(period)
             {
@@ -41,6 +43,41 @@ pub async fn monitor_session(
         if let Some(risk) = risk.filter(|_| !was_at_risk || Instant::now() >= next_warning_time) {
             tracing::warn!("deadline at risk: {risk}");
             next_warning_time = Instant::now() + WARNING_INTERVAL;
+        }
+    }
+}
+
+/// Recognizes a chain whose newest certificate stays the newest. Its status is not stale.
+#[derive(Default)]
+struct HaltDetector {
+    /// The newest certified round, and when it was first seen.
+    head: Option<(Round, Instant)>,
+    log_limit: LogLimit,
+}
+
+impl HaltDetector {
+    fn report_halt(
+        &mut self,
+        metrics: &Metrics,
+        parameters: &Parameters,
+        progress: &SessionProgress,
+    ) {
+        let round = progress.certified_round;
+        if self.head.take_if(|head| head.0 != round).is_some() && metrics.chain_halted.set(0) == 1 {
+            tracing::info!("the chain has resumed at round {round}");
+            self.log_limit = LogLimit::default();
+        }
+        let (_, seen_at) = self.head.get_or_insert((round, Instant::now()));
+        let halt_duration = seen_at.elapsed().saturating_sub(progress.status_age);
+        if halt_duration > compute_max_status_age(parameters) {
+            metrics.chain_halted.set(1);
+            if self.log_limit.admit_line("") {
+                tracing::warn!(
+                    "the chain has halted: validators answer, but have certified nothing after \
+                     round {round} for {halt_duration:.0?}; keep the daemon running, and see \
+                     `proofledger validators`"
+                );
+            }
         }
     }
 }
@@ -85,9 +122,13 @@ pub fn describe_collateral_risk(
 }
 
 fn is_stale(parameters: &Parameters, progress: &SessionProgress) -> bool {
+    progress.status_age > compute_max_status_age(parameters)
+}
+
+fn compute_max_status_age(parameters: &Parameters) -> Duration {
     let stale_rounds = parameters.checkpoint_interval_rounds
         + parameters.response_window_rounds.min(parameters.period_rounds) / 2;
-    progress.status_age > parameters.compute_min_duration(stale_rounds)
+    parameters.compute_min_duration(stale_rounds)
 }
 
 fn update_gauges(metrics: &Metrics, parameters: &Parameters, progress: &SessionProgress) {

@@ -5,21 +5,29 @@ use std::fs::{self, File};
 use std::io::{self, Read, Seek};
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use proofledger_types::{Digest, Evidence, Parameters, ProofScheme, SlotId, Statement};
+use tokio::sync::Semaphore;
 
 use crate::catalog::{Catalog, FileRecord, FileVersion};
 use crate::file_index::FileIndex;
 use crate::metrics::Metrics;
 use crate::scheduler::{IoTimer, TaskClass};
 use crate::state_disk::StateDisk;
+use crate::summary_cache::SummaryCache;
 use crate::tree_excerpt::{TreeExcerpt, read_excerpt};
+use crate::tree_summary::TreeSummary;
 use crate::trees::{Tree, TreeCache, TreeName};
 
 /// Reading all of a file up to this size takes no longer than sampling it.
-const MAX_SHORT_READ_BYTES: u64 = 1 << 20;
+pub const MAX_SHORT_READ_BYTES: u64 = 1 << 20;
+/// How long a task waits for the state directory if it can do without it at little cost.
+const SHORT_STATE_TIMEOUT: Duration = Duration::from_millis(100);
+/// The records and small trees that wait for the state directory. Further ones are not stored.
+const MAX_QUEUED_WRITE_BYTES: usize = 128 << 20;
+const QUEUED_RECORD_BYTES: u64 = 1024;
 /// An unchanged file with the wrong digest is not hashed again for this multiple of the time that
 /// hashing took, so that challenges to a damaged file cannot keep the disk busy.
 const REHASH_DELAY_FACTOR: u32 = 20;
@@ -57,10 +65,20 @@ pub fn read_first_byte(file: &File, timer: &IoTimer) -> io::Result<()> {
     timer.wrap_reader(file).read_exact(&mut [0])
 }
 
+/// What hashing a file yields.
+pub enum FileTree {
+    /// For a file of up to `MAX_SHORT_READ_BYTES`.
+    Outboard(Vec<u8>),
+    Summary(Arc<TreeSummary>),
+}
+
 pub struct SlotFiles {
     pub trees: TreeCache,
     pub catalog: Catalog,
     pub state_disk: StateDisk,
+    /// How long a task waits for the state directory if the alternative is to hash large files.
+    pub state_timeout: Duration,
+    pub summaries: Arc<SummaryCache>,
     pub index: Mutex<FileIndex>,
     pub metrics: Metrics,
     proof_scheme: ProofScheme,
@@ -68,13 +86,17 @@ pub struct SlotFiles {
     merkle_parameters: Parameters,
     /// The digest of each file that recently had the wrong one, and when to hash it again.
     wrong_digests: Mutex<HashMap<FileVersion, (Digest, Instant)>>,
+    write_permits: Arc<Semaphore>,
 }
 
 impl SlotFiles {
     pub fn new(parameters: &Parameters, state_directory: &Path, metrics: Metrics) -> Self {
         let shortest_window = parameters.period_rounds.min(parameters.response_window_rounds);
         Self {
-            state_disk: StateDisk::new(parameters.compute_min_duration(shortest_window / 4)),
+            state_disk: StateDisk::new(),
+            state_timeout: parameters.compute_min_duration(shortest_window / 4),
+            summaries: SummaryCache::new(TreeCache::new(state_directory), metrics.clone()),
+            write_permits: Semaphore::new(MAX_QUEUED_WRITE_BYTES).into(),
             trees: TreeCache::new(state_directory),
             catalog: Catalog::new(state_directory),
             index: Mutex::default(),
@@ -88,6 +110,10 @@ impl SlotFiles {
         }
     }
 
+    pub fn list_sample_offsets(&self, statement: &Statement) -> Vec<u64> {
+        statement.iter_sample_offsets(&self.merkle_parameters).collect()
+    }
+
     /// Returns `None` if the file needs a new tree, and is too large for a task of `class`.
     pub fn sample_file(
         &self,
@@ -99,9 +125,18 @@ impl SlotFiles {
     ) -> Result<Option<Evidence>, SampleError> {
         let (file, version) = open_file(path, timer)?;
         let (expected, size_bytes) = (statement.content.commitment, statement.content.size_bytes);
-        if let Some(tree) = self.read_tree(slot, *statement)
+        let summary = self.summaries.get_summary(expected);
+        let needs_summary = summary.is_none() && size_bytes > MAX_SHORT_READ_BYTES;
+        let timeout = if needs_summary { self.state_timeout } else { SHORT_STATE_TIMEOUT };
+        let stored_tree = self.read_tree(slot, *statement, timeout);
+        let is_state_hung = stored_tree.is_err();
+        let stored_tree = stored_tree.map_err(|error| self.metrics.report_state_result(Err(error)));
+        if let Ok(Some((name, tree))) = stored_tree
             && let Some(evidence) = self.open_verified_chunks(&file, tree, statement, timer)?
         {
+            if needs_summary {
+                self.summaries.load_summary(statement.content, name);
+            }
             return Ok(Some(evidence));
         }
         if version.size_bytes != size_bytes {
@@ -109,6 +144,15 @@ impl SlotFiles {
                 expected: size_bytes,
                 actual: version.size_bytes,
             });
+        }
+        if let Some(summary) = summary
+            && let Some(evidence) =
+                self.open_summarized_chunks(&file, &summary, statement, timer)?
+        {
+            if !is_state_hung {
+                self.summaries.rebuild_tree(statement.content, path.clone());
+            }
+            return Ok(Some(evidence));
         }
         let start_time = Instant::now();
         if let Some(&(actual, retry_time)) = self.wrong_digests.lock().get(&version)
@@ -122,14 +166,19 @@ impl SlotFiles {
             read_first_byte(&file, timer)?;
             return Ok(None);
         }
-        let mut tree = self.build_tree(&file, timer)?;
-        let evidence = self.open_verified_chunks(&file, &mut tree.outboard, statement, timer);
-        let content = tree.content;
-        self.store_tree(path, version, tree);
-        if content.commitment != expected {
-            self.delay_rehash(version, content.commitment, start_time);
-            return Err(SampleError::WrongDigest { expected, actual: content.commitment });
+        let (actual, tree) = self.hash_file(path, &file, version, timer)?;
+        if actual != expected {
+            self.delay_rehash(version, actual, start_time);
+            return Err(SampleError::WrongDigest { expected, actual });
         }
+        let evidence = match tree {
+            FileTree::Outboard(bytes) => {
+                self.open_verified_chunks(&file, io::Cursor::new(bytes), statement, timer)
+            }
+            FileTree::Summary(summary) => {
+                self.open_summarized_chunks(&file, &summary, statement, timer)
+            }
+        };
         evidence?.ok_or(SampleError::Modified).map(Some)
     }
 
@@ -143,49 +192,86 @@ impl SlotFiles {
         wrong_digests.insert(version, (digest, now + delay));
     }
 
-    /// A tree that hangs counts as lost.
-    fn read_tree(&self, slot: SlotId, statement: Statement) -> Option<TreeExcerpt> {
+    pub fn has_slot_named_trees(&self) -> bool {
+        let trees = self.trees.clone();
+        let list_trees = move || Ok(trees.list_trees()?);
+        let names = self.state_disk.run_task(&self.trees.directory, self.state_timeout, list_trees);
+        names.iter().flatten().any(|name| matches!(name, TreeName::Slot(_)))
+    }
+
+    /// Fails if the tree hangs.
+    fn read_tree(
+        &self,
+        slot: SlotId,
+        statement: Statement,
+        timeout: Duration,
+    ) -> anyhow::Result<Option<(TreeName, TreeExcerpt)>> {
         let (trees, parameters) = (self.trees.clone(), self.merkle_parameters.clone());
         let names = [TreeName::Commitment(statement.content.commitment), TreeName::Slot(slot)];
-        let result = self.state_disk.run_task(&self.trees.get_path(names[0]), move || {
+        self.state_disk.run_task(&self.trees.get_path(names[0]), timeout, move || {
             let read = |name| read_excerpt(&trees.get_path(name), &statement, &parameters).ok();
-            let excerpt = names.into_iter().find_map(read);
-            if excerpt.is_none() {
-                trees.create_directory();
-            }
-            Ok(excerpt)
-        });
-        result.map_err(|error| self.metrics.report_state_result(Err(error))).unwrap_or_default()
+            Ok(names.into_iter().find_map(|name| Some((name, read(name)?))))
+        })
     }
 
-    pub fn build_tree(&self, file: &File, timer: &IoTimer) -> io::Result<Tree> {
-        let tree = self.trees.build_tree(timer.wrap_reader(file))?;
-        self.metrics.hashed_bytes.inc_by(tree.content.size_bytes);
-        Ok(tree)
-    }
-
-    pub fn store_tree(&self, path: &Arc<Path>, version: FileVersion, tree: Tree) {
-        let commitment = tree.content.commitment;
-        self.store_record(FileRecord { path: path.clone(), commitment, version }, Some(tree));
+    /// Reads all of `file`, records it, and has its tree stored. Returns its commitment.
+    pub fn hash_file(
+        &self,
+        path: &Arc<Path>,
+        file: &File,
+        version: FileVersion,
+        timer: &IoTimer,
+    ) -> io::Result<(Digest, FileTree)> {
+        let (size_bytes, mut reader) = (version.size_bytes, timer.wrap_reader(file));
+        let build_record = |commitment| FileRecord { path: path.clone(), commitment, version };
+        if size_bytes <= MAX_SHORT_READ_BYTES {
+            let mut bytes = vec![0; size_bytes as usize];
+            reader.read_exact(&mut bytes)?;
+            self.metrics.hashed_bytes.inc_by(size_bytes);
+            let (mut tree, mut outboard) = (self.trees.build_tree(&bytes[..])?, Vec::new());
+            tree.outboard.rewind()?;
+            tree.outboard.read_to_end(&mut outboard)?;
+            let commitment = tree.content.commitment;
+            self.store_record(build_record(commitment), Some(tree));
+            return Ok((commitment, FileTree::Outboard(outboard)));
+        }
+        let group_bytes = self.summaries.choose_group_bytes(size_bytes);
+        let summary = Arc::new(TreeSummary::hash_file(reader, size_bytes, group_bytes)?);
+        self.metrics.hashed_bytes.inc_by(size_bytes);
+        let content = summary.compute_content();
+        self.summaries.insert_summary(content.commitment, summary.clone());
+        self.store_record(build_record(content.commitment), None);
+        self.summaries.rebuild_tree(content, path.clone());
+        Ok((content.commitment, FileTree::Summary(summary)))
     }
 
     /// A failure is reported, and costs no proof.
     pub fn store_record(&self, record: FileRecord, tree: Option<Tree>) {
         let is_new = self.index.lock().get_record(&record.path) != Some(&record);
         self.index.lock().extend([record.clone()]);
-        // Trees that wait for a hung disk would fill the memory.
-        if (!is_new && tree.is_none()) || self.state_disk.is_hung() {
+        if !is_new && tree.is_none() {
             return;
         }
+        let byte_count =
+            QUEUED_RECORD_BYTES + tree.as_ref().map_or(0, |tree| tree.content.size_bytes / 16);
+        let Ok(permit) = self.write_permits.clone().try_acquire_many_owned(byte_count as u32)
+        else {
+            return;
+        };
         let (trees, catalog, metrics) =
             (self.trees.clone(), self.catalog.clone(), self.metrics.clone());
         let tree_path = trees.get_path(TreeName::Commitment(record.commitment));
-        self.metrics.report_state_result(self.state_disk.run_task(&tree_path, move || {
-            if is_new {
-                metrics.report_state_result(catalog.append_record(&record));
-            }
-            tree.map_or(Ok(()), |mut tree| trees.store_tree(&mut tree))
-        }));
+        self.metrics.report_state_result(self.state_disk.run_task(
+            &tree_path,
+            SHORT_STATE_TIMEOUT,
+            move || {
+                let _permit = permit;
+                if is_new {
+                    metrics.report_state_result(catalog.append_record(&record));
+                }
+                tree.map_or(Ok(()), |mut tree| trees.store_tree(&mut tree))
+            },
+        ));
     }
 
     /// Returns `None` if the tree or a sampled chunk is damaged, and an error if `file` is unreadable.
@@ -197,15 +283,36 @@ impl SlotFiles {
         timer: &IoTimer,
     ) -> io::Result<Option<Evidence>> {
         let (parameters, mut file) = (&self.merkle_parameters, timer.wrap_reader(file));
-        let chunks = match statement.open_chunks(parameters, &mut file, timer.wrap_reader(tree)) {
-            Ok(chunks) if statement.verify_evidence(parameters, &chunks) => chunks,
-            Err(error) if file.has_read_error => return Err(error),
-            _ => return Ok(None),
-        };
-        Ok(Some(match self.proof_scheme {
-            ProofScheme::Merkle => chunks,
-            ProofScheme::Token => Evidence::Token(statement.compute_token()),
-        }))
+        match statement.open_chunks(parameters, &mut file, timer.wrap_reader(tree)) {
+            Err(error) if file.has_read_error => Err(error),
+            result => Ok(result.ok().and_then(|chunks| self.build_evidence(statement, chunks))),
+        }
+    }
+
+    /// Returns `None` if a sampled group is damaged, or if the slot has another size than its content.
+    fn open_summarized_chunks(
+        &self,
+        file: &File,
+        summary: &TreeSummary,
+        statement: &Statement,
+        timer: &IoTimer,
+    ) -> io::Result<Option<Evidence>> {
+        if summary.size_bytes != statement.content.size_bytes {
+            return Ok(None);
+        }
+        let offsets = statement.iter_sample_offsets(&self.merkle_parameters);
+        let openings = offsets.map(|offset| summary.open_chunk(timer.wrap_reader(file), offset));
+        Ok(self.build_evidence(statement, Evidence::Merkle(openings.collect::<io::Result<_>>()?)))
+    }
+
+    /// Returns `None` if `chunks` are invalid.
+    fn build_evidence(&self, statement: &Statement, chunks: Evidence) -> Option<Evidence> {
+        statement.verify_evidence(&self.merkle_parameters, &chunks).then(|| {
+            match self.proof_scheme {
+                ProofScheme::Merkle => chunks,
+                ProofScheme::Token => Evidence::Token(statement.compute_token()),
+            }
+        })
     }
 }
 

@@ -1,13 +1,15 @@
 //! The cache of Bao outboard trees. A tree is 1/16 of the size of its file.
 
 use std::fs::{self, Permissions};
-use std::io::{self, BufReader, Read, Seek};
+use std::io::{self, BufReader, Read, Seek, Write};
 use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use proofledger_types::{Digest, SlotContent, SlotId};
+use rustix::fs::{FallocateFlags, fallocate};
+use rustix::io::Errno;
 use tempfile::SpooledTempFile;
 
 /// The encoder makes five system calls per KiB of content when it writes to a file, so trees up to
@@ -32,7 +34,7 @@ pub struct Tree {
 /// gets from a tree.
 #[derive(Clone)]
 pub struct TreeCache {
-    directory: PathBuf,
+    pub directory: PathBuf,
 }
 
 impl TreeCache {
@@ -47,6 +49,20 @@ impl TreeCache {
     /// A failure shows when a tree is written.
     pub fn create_directory(&self) {
         let _ = fs::create_dir_all(&self.directory);
+    }
+
+    /// Fails if the tree of a file of `size_bytes` cannot be stored, which saves reading the file.
+    pub fn check_free_space(&self, size_bytes: u64) -> Result<()> {
+        self.create_directory();
+        let allocate_file = || -> io::Result<()> {
+            let mut file = tempfile::tempfile_in(&self.directory)?;
+            file.write_all(&[0])?;
+            match fallocate(&file, FallocateFlags::empty(), 0, size_bytes / 16) {
+                Err(error @ (Errno::NOSPC | Errno::DQUOT)) => Err(error.into()),
+                _ => Ok(()),
+            }
+        };
+        allocate_file().with_context(|| format!("cannot write to {}", self.directory.display()))
     }
 
     /// Reads all of `file`. Above 2 GiB, the directory must exist.

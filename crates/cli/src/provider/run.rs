@@ -2,6 +2,8 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::process::Command;
+use std::time::Duration;
 
 use anyhow::Result;
 use clap::Args;
@@ -15,6 +17,8 @@ use crate::network::{NetworkOptions, listen_for_shutdown};
 
 /// Further lines are dropped, so that a blocked standard error stops no proof.
 const MAX_QUEUED_LOG_LINES: usize = 16_384;
+/// A blocked standard error or output delays the exit by at most this long.
+const EXIT_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Prove slots and answer challenges until stopped
 ///
@@ -61,6 +65,16 @@ impl RunArguments {
             .buffered_lines_limit(MAX_QUEUED_LOG_LINES)
             .finish(std::io::stderr());
         log_format.install_subscriber(log_writer)?;
+        let result = self.run_daemon().await;
+        let exit_code = result.is_err().into();
+        std::thread::Builder::new().spawn(move || {
+            std::thread::sleep(EXIT_TIMEOUT);
+            std::process::exit(exit_code)
+        })?;
+        result
+    }
+
+    async fn run_daemon(self) -> Result<()> {
         let config = AgentConfig {
             provider: self.provider,
             key: files::read_key_file(&self.key)?.to_signing_key(),
@@ -68,7 +82,15 @@ impl RunArguments {
             state_directory: self.state_directory,
             max_receipt_bytes: u64::from(self.max_receipt_mib) << 20,
             metrics_address: self.metrics_address,
+            build_probe_command,
         };
         run_agent(&self.network.create_client()?, config, listen_for_shutdown()?).await
     }
+}
+
+fn build_probe_command() -> Command {
+    // Unlike the path of the executable, this link survives an upgrade.
+    let mut command = Command::new("/proc/self/exe");
+    command.args(["provider", "probe"]).env("TOKIO_WORKER_THREADS", "1");
+    command
 }

@@ -39,6 +39,10 @@ pub(super) struct SearchState {
     missing: BTreeSet<(u64, Digest)>,
     /// Slots whose identifier is the name of something else.
     wrong_names: HashSet<SlotId>,
+    /// Without such trees, each file has to be hashed anyway, so its name is no reason to skip it.
+    has_slot_named_trees: bool,
+    /// Files whose recorded content is not owed, and that were hashed again to check the record.
+    rechecked_paths: HashSet<Arc<Path>>,
     /// Requests without a candidate file, and since when they wait.
     waiting: HashMap<Digest, (Instant, Vec<EvidenceRequest>)>,
     /// The commitment of each slot in `waiting`. Other entries are removed once a period.
@@ -107,7 +111,8 @@ impl SearchState {
                 || index.get_paths(commitment).first().is_none_or(|first| **first != *path);
         }
         let owed_index = name
-            .filter(|slot| !self.wrong_names.contains(slot))
+            .filter(|_| self.has_slot_named_trees)
+            .filter(|&slot| !self.wrong_names.contains(&slot) && index.is_name_unique(slot))
             .and_then(|slot| self.owed_slots.binary_search_by_key(&slot, |owed| owed.slot).ok());
         owed_index.is_none_or(|owed_index| {
             !index.get_paths(self.owed_slots[owed_index].content.commitment).is_empty()
@@ -197,7 +202,11 @@ impl Prover {
     fn read_catalog(self: &Arc<Self>, visited: &VisitedDirectories) {
         let (catalog, mut cursor) = (self.files.catalog.clone(), *self.catalog_cursor.lock());
         let read = move || Ok((catalog.read_records(&mut cursor)?, cursor));
-        let result = self.files.state_disk.run_task(&self.files.catalog.path, read);
+        let result = self.files.state_disk.run_task(
+            &self.files.catalog.path,
+            self.files.state_timeout,
+            read,
+        );
         self.files.metrics.report_state_result(result.map(|(records, cursor)| {
             *self.catalog_cursor.lock() = cursor;
             let commitments = records.iter().map(|record| record.commitment).collect();
@@ -205,6 +214,8 @@ impl Prover {
             self.resume_requests(commitments);
         }));
         if !self.search.lock().missing.is_empty() {
+            let has_slot_named_trees = self.files.has_slot_named_trees();
+            self.search.lock().has_slot_named_trees = has_slot_named_trees;
             let roots = self.slot_directories.iter();
             let steps = roots.map(|root| (root.as_path().into(), ScanStep::ListDirectory));
             self.push_steps(TaskClass::Short, steps.collect(), visited);
@@ -268,14 +279,20 @@ impl Prover {
         }
         let version = FileVersion::from(&metadata);
         let known_commitment = self.files.index.lock().find_commitment(path, version);
-        let commitment = if let Some(commitment) = known_commitment {
+        // A disk can return wrong bytes once, and files on two disks can have equal metadata.
+        let is_trusted = |commitment: &Digest| {
+            let search = self.search.lock();
+            search.owed_commitments.contains(commitment)
+                || search.missing.contains(&(version.size_bytes, *commitment))
+                || search.rechecked_paths.contains(path)
+        };
+        let commitment = if let Some(commitment) = known_commitment.filter(is_trusted) {
             self.files.store_record(FileRecord { path: path.clone(), commitment, version }, None);
             commitment
         } else if may_hash_file(class, version.size_bytes) {
             let (file, version) = open_file(path, timer)?;
-            let tree = self.files.build_tree(&file, timer)?;
-            let commitment = tree.content.commitment;
-            self.files.store_tree(path, version, tree);
+            let (commitment, _) = self.files.hash_file(path, &file, version, timer)?;
+            self.search.lock().rechecked_paths.extend(known_commitment.map(|_| path.clone()));
             commitment
         } else {
             read_first_byte(&open_file(path, timer)?.0, timer)?;

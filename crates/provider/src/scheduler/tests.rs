@@ -71,3 +71,51 @@ fn cancelled_tasks_do_not_run_and_long_tasks_delay_no_short_one() {
     drop(outage);
     assert!(long_results.iter().count() <= LIMITS.active);
 }
+
+#[test]
+fn hung_files_take_few_threads_in_every_layout_and_in_successive_outages() {
+    let layouts: [fn(u32) -> String; 3] = [
+        |index| format!("/srv/{index}"),
+        |index| format!("/srv/{index}/data"),
+        |index| format!("/srv/{}/{}/{index}", index % 3, index / 3 % 16),
+    ];
+    for format_name in layouts {
+        let scheduler = DiskScheduler::new(TaskCounts { running: 1024, active: 64 }, LIMITS);
+        let hung_extensions = Arc::new(Mutex::new(Vec::new()));
+        let extensions = hung_extensions.clone();
+        let is_intact = move |path: &Path| {
+            !extensions.lock().iter().any(|hung| path.extension().unwrap() == *hung)
+        };
+        scheduler
+            .enable_quarantine(move |targets, _| {
+                std::thread::sleep(Duration::from_millis(5));
+                targets.iter().map(|(path, _)| is_intact(path)).collect()
+            })
+            .unwrap();
+        let push_files = |extension, count, task: ReadTask| {
+            let paths =
+                (0..count).map(|index| Path::new(&format_name(index)).with_extension(extension));
+            let tasks = paths.map(|path| (path.into(), Round::default(), task.clone()));
+            scheduler.push_tasks(TaskClass::Short, tasks.collect());
+        };
+        let wait_for_results = |results: &std::sync::mpsc::Receiver<()>, mut count| {
+            assert!((0..2000).any(|_| {
+                std::thread::sleep(STALL_CHECK_INTERVAL);
+                assert!(scheduler.detect_stalls().stalled_count <= 256);
+                count -= results.try_iter().count();
+                count == 0
+            }));
+        };
+        let (hung, hung_results) = create_task();
+        let outage = hung.disk.write();
+        for extension in ["first", "second"] {
+            hung_extensions.lock().push(extension);
+            let (intact, intact_results) = create_task();
+            push_files(extension, 3000, hung.clone());
+            push_files("intact", 100, intact);
+            wait_for_results(&intact_results, 100);
+        }
+        drop(outage);
+        wait_for_results(&hung_results, 6000);
+    }
+}

@@ -149,6 +149,26 @@ fn only_a_long_task_hashes_a_large_file() {
     assert_eq!(classes.map(|class| fixture.sample_file(0, class).unwrap()), [false, true, true]);
 }
 
+#[test]
+fn large_file_is_hashed_once_without_a_state_directory_and_gets_its_tree_later() {
+    let fixture = Fixture::new(ProofScheme::Merkle, 3_000_000);
+    fs::remove_dir_all(fixture.get_path("trees-v1")).unwrap();
+    fs::write(fixture.get_path("trees-v1"), "not a directory").unwrap();
+    (0..5).for_each(|period| fixture.prove_period(period).unwrap());
+    assert_eq!(fixture.files.metrics.hashed_bytes.get(), 3_000_000);
+
+    fs::remove_file(fixture.get_path("trees-v1")).unwrap();
+    assert!((0..6000).any(|period| {
+        fixture
+            .files
+            .summaries
+            .open_period(&[OwedSlot { slot: SLOT, content: fixture.get_content() }]);
+        fixture.prove_period(period).unwrap();
+        std::thread::sleep(Duration::from_millis(10));
+        fixture.get_tree_path().exists()
+    }));
+}
+
 proptest! {
     #[test]
     fn damaged_tree_is_rebuilt(tree in prop::collection::vec(any::<u8>(), 0..5000)) {

@@ -3,8 +3,8 @@
 //   hang   statx, open64, opendir and read block
 //   slow   each read takes 50 ms
 //   error  each read fails with EIO after a second
-// While the control file "full" exists, each write below "state" fails with ENOSPC. While
-// "hang-state" exists, the calls below "state" block.
+// While the control file "full" exists, each write or creation below "state" fails with ENOSPC.
+// While "hang-state" exists, the calls below "state" block.
 #define _GNU_SOURCE
 #include <dirent.h>
 #include <errno.h>
@@ -45,6 +45,10 @@ int open64(const char *path, int flags, ...) {
   mode_t mode = (flags & O_CREAT) || (flags & O_TMPFILE) == O_TMPFILE ? va_arg(arguments, mode_t) : 0;
   va_end(arguments);
   wait_for_disk(classify_path(path));
+  if ((flags & O_CREAT) && classify_path(path) == STATE_FILE && is_active("full")) {
+    errno = ENOSPC;
+    return -1;
+  }
   int descriptor = syscall(SYS_openat, AT_FDCWD, path, flags, mode);
   if (descriptor >= 0) descriptor_kinds[descriptor] = classify_path(path);
   return descriptor;

@@ -34,6 +34,14 @@ fn start_network_with(
         let directory = if slot < faulty_count { "slots-0/faulty" } else { "intact" };
         (ProviderId(0), format!("{directory}/{slot}.dat"), slot.to_le_bytes().repeat(1024))
     });
+    start_network_of_files(files, proof_scheme, configure)
+}
+
+fn start_network_of_files(
+    files: impl Iterator<Item = (ProviderId, String, Vec<u8>)>,
+    proof_scheme: ProofScheme,
+    configure: impl FnOnce(&mut Parameters),
+) -> Network {
     Network::start_with_files(proof_scheme, files, |config| {
         configure(&mut config.parameters);
         config.node_settings.insert("max_log_bytes".into(), (256 << 20).into());
@@ -134,6 +142,89 @@ fn hung_directory_costs_no_other_slot_and_is_reported() {
     agent.wait_for_output("confirms every proof");
 }
 
+/// Every ninth file is intact. The files are first indexed, and then unknown to the daemon.
+#[test]
+fn thousands_of_hung_files_cost_no_slot_in_their_directory() {
+    for is_indexed in [true, false] {
+        let files = (0..2700u32).map(|slot| {
+            let suffix = if slot % 9 == 8 { "" } else { "-faulty" };
+            (ProviderId(0), format!("slots-0/{slot}{suffix}.dat"), slot.to_le_bytes().repeat(16))
+        });
+        let network = start_network_of_files(files, ProofScheme::Merkle, |parameters| {
+            parameters.period_rounds = 36_000;
+        });
+        let directory = &network.directory;
+        fs::create_dir(directory.get_path("intact")).unwrap();
+        if is_indexed {
+            index_files(&network);
+        }
+        directory.write_file("hang", "");
+        let agent = start_agent(&network);
+        wait_until(|| fetch_metric(&agent, "proved_slots") == 300);
+        assert_challenge_is_answered(&network, 8);
+        assert!(fetch_metric(&agent, "stalled_disk_tasks") <= 128);
+        fs::remove_file(directory.get_path("hang")).unwrap();
+        wait_until(|| fetch_metric(&agent, "proved_slots") == 2700);
+    }
+}
+
+fn assert_challenge_is_answered(network: &Network, slot: u32) {
+    let command = format!("{} --slot {slot}", super::CHALLENGE_COMMAND);
+    assert_eq!(network.directory.query_json(&command)["verdict"], "not_missing");
+}
+
+#[test]
+fn unindexed_copy_replaces_a_hung_file_in_the_same_period() {
+    let network = start_network(2, 1, ProofScheme::Merkle, 36_000);
+    index_files(&network);
+    network.directory.write_file("hang", "");
+    let mut agent = start_agent(&network);
+    wait_until(|| fetch_metric(&agent, "stalled_disk_tasks") > 0);
+    network
+        .directory
+        .write_file("intact/copy", network.directory.read_file("slots-0/faulty/0.dat"));
+    agent.wait_for_output("confirms every proof period=0");
+}
+
+#[test]
+fn files_that_share_the_name_of_a_slot_are_all_found() {
+    let files = (0..144u32).map(|slot| {
+        (
+            ProviderId(0),
+            format!("slots-0/part-{}/{}", slot % 12, slot / 12),
+            slot.to_le_bytes().to_vec(),
+        )
+    });
+    let network = start_network_of_files(files, ProofScheme::Merkle, |parameters| {
+        parameters.period_rounds = 36_000;
+    });
+    start_agent(&network).wait_for_output("confirms every proof period=0");
+}
+
+#[test]
+fn wrong_catalog_record_hides_no_file() {
+    let network = start_network(2, 1, ProofScheme::Merkle, 36_000);
+    index_files(&network);
+    let (directory, catalog) = (&network.directory, "state-0/files-v1.jsonl");
+    let commitment = Digest::hash_bytes(&directory.read_file("intact/1.dat")).to_string();
+    let records = String::from_utf8(directory.read_file(catalog)).unwrap();
+    directory.write_file(catalog, records.replace(&commitment, &Digest([1; 32]).to_string()));
+    start_agent(&network).wait_for_output("confirms every proof period=0");
+}
+
+/// No request makes the restarted daemon read the file that is named by the proved slot 1.
+#[test]
+fn file_that_is_named_by_a_proved_slot_is_found_without_a_catalog() {
+    let files = [0, 1].map(|slot| (ProviderId(0), format!("slots-0/{}", 1 - slot), vec![slot]));
+    let network = start_network_of_files(files.into_iter(), ProofScheme::Merkle, |parameters| {
+        (parameters.period_rounds, parameters.response_window_rounds) = (36_000, 160);
+    });
+    start_agent(&network).wait_for_output("confirms every proof period=0");
+    fs::remove_dir_all(network.directory.get_path("state-0")).unwrap();
+    let _agent = start_agent(&network);
+    assert_challenge_is_answered(&network, 0);
+}
+
 #[test]
 fn slow_directory_costs_no_other_slot_and_keeps_proving() {
     let network = start_network(1200, 600, ProofScheme::Token, 80);
@@ -220,4 +311,38 @@ fn hung_state_disk_costs_no_slot() {
         assert!(list_missing_slots(&network, period).is_empty());
     }
     agent.wait_for_output("the state directory hangs");
+}
+
+/// One of the files is above 1 MiB.
+fn start_network_with_large_file() -> Network {
+    let files =
+        [100, 3 << 20].map(|size| (ProviderId(0), format!("slots-0/{size}.dat"), vec![1; size]));
+    start_network_of_files(files.into_iter(), ProofScheme::Merkle, |parameters| {
+        parameters.response_window_rounds = 160;
+    })
+}
+
+#[test]
+fn state_disk_that_is_hung_or_full_at_the_start_costs_one_read_of_each_file() {
+    for fault in ["hang-state", "full"] {
+        let network = start_network_with_large_file();
+        network.directory.write_file(fault, "");
+        let mut agent = start_agent(&network);
+        agent.wait_for_output("confirms every proof");
+        (0..2).for_each(|slot| assert_challenge_is_answered(&network, slot));
+        assert!(fetch_metric(&agent, "hashed_bytes_total") < 4 << 20);
+        agent.wait_for_output("check the disk of the state directory");
+    }
+}
+
+#[test]
+fn state_disk_that_hangs_later_costs_no_read_of_a_large_file() {
+    let network = start_network_with_large_file();
+    fs::create_dir(network.directory.get_path("intact")).unwrap();
+    index_files(&network);
+    let agent = start_agent(&network);
+    wait_until(|| fetch_metric(&agent, "tree_summaries") == 1);
+    network.directory.write_file("hang-state", "");
+    assert_challenge_is_answered(&network, 1);
+    assert!(fetch_metric(&agent, "hashed_bytes_total") < 1 << 20);
 }

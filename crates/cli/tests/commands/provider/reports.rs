@@ -65,6 +65,8 @@ fn challenge_at_risk_low_collateral_and_a_stale_status_are_reported() {
 
     (0..2).for_each(|index| network.devnet.get_validator(ValidatorIndex(index)).kill().unwrap());
     wait_until(|| directory.run_command(STATUS_COMMAND).contains("STALE"));
+    agent.wait_for_output("the chain has halted");
+    assert_eq!(fetch_metric(&agent, "chain_halted"), 1);
     (2..4).for_each(|index| network.devnet.get_validator(ValidatorIndex(index)).kill().unwrap());
     wait_until(|| fetch_metric(&agent, "status_stale") == 1);
 }
@@ -97,11 +99,16 @@ fn blocked_standard_error_does_not_stop_proofs() {
     writer.set_nonblocking(false).unwrap();
     let arguments = "provider run --provider 0 --key provider-0.key \
                      --slot-directory slots-0 --state-directory state-0";
-    let mut agent = network.directory.spawn_configured(arguments, |command| {
-        command.stderr(OwnedFd::from(writer));
-    });
+    let spawn_agent = || {
+        network.directory.spawn_configured(arguments, |command| {
+            command.stderr(OwnedFd::from(writer.try_clone().unwrap()));
+        })
+    };
+    let mut agent = spawn_agent();
     wait_until(|| {
         network.directory.try_command(STATUS_COMMAND).is_ok_and(|text| text.contains("3 confirmed"))
     });
+    // A second daemon is refused, and must exit although it cannot print why.
+    assert_eq!(spawn_agent().stop_with_signal(rustix::process::Signal::CONT).code(), Some(1));
     assert!(agent.stop_with_signal(rustix::process::Signal::TERM).success());
 }
