@@ -41,7 +41,7 @@ fn execute_payload(payload: &[u8]) {
         index: CommitIndex(1),
         digest: chain.id(),
         leader_round: Round(10),
-        time_ms: 0,
+        time_ms: 0, is_first_rank: true,
         blocks,
     };
     // A simulated certificate is forgeable, so a divergence is a valid result.

@@ -113,9 +113,14 @@ impl Generator {
         submissions
     }
 
-    fn build_payloads(&self, submissions: &[Submission], previous: &CommitOutput) -> Vec<Vec<u8>> {
+    fn build_payloads(
+        &self,
+        round: Round,
+        submissions: &[Submission],
+        previous: &CommitOutput,
+    ) -> Vec<Vec<u8>> {
+        let key = ValidatorKeys::from_seed(&SEED.derive_validator_seed(ValidatorIndex(0)));
         let certificate = previous.records.last().map(|CheckpointRecord { checkpoint, .. }| {
-            let key = ValidatorKeys::from_seed(&SEED.derive_validator_seed(ValidatorIndex(0)));
             let Vote { index, digest, share } = Vote::sign(
                 self.chain.latest_epoch(),
                 &key.bls_key,
@@ -124,7 +129,9 @@ impl Generator {
             );
             Certificate { index, digest, signers: Bitmap(vec![1]), signature: share }
         });
-        let header = encode(&PayloadHeader { votes: Vec::new(), certificate });
+        let mut header = PayloadHeader { votes: Vec::new(), certificate };
+        header.add_reveal(self.chain.latest_epoch(), &key.bls_key, round);
+        let header = encode(&header);
         let block_size = submissions.len().div_ceil(self.arguments.blocks_per_commit).max(1);
         let encode_block = |block: &[Submission]| {
             std::iter::once(header.clone())
@@ -171,7 +178,7 @@ fn run_period(generator: &mut Generator, executor: &mut Executor) -> Option<(Che
     let known_ignored = (!generator.arguments.verify_signatures).then_some(&[][..]);
     for round in 1..=generator.arguments.rounds {
         let submissions = generator.build_submissions(Round(round), &output);
-        let payloads = generator.build_payloads(&submissions, &output);
+        let payloads = generator.build_payloads(Round(round), &submissions, &output);
         let blocks = payloads.iter().map(|payload| (ValidatorIndex(0), &payload[..])).collect();
         let digest = Digest::hash_value("commit", &round);
         let commit = OrderedCommit {
@@ -179,6 +186,7 @@ fn run_period(generator: &mut Generator, executor: &mut Executor) -> Option<(Che
             digest,
             leader_round: Round(round),
             time_ms: 0,
+            is_first_rank: true,
             blocks,
         };
         let duration;

@@ -25,7 +25,9 @@ pub struct OrderedCommit<'a> {
     pub digest: Digest,
     pub leader_round: Round,
     pub time_ms: u64,
-    /// The author and the payload of each block.
+    /// No validator that ranks before the leader in its round was skipped.
+    pub is_first_rank: bool,
+    /// The author and the payload of each block. The leader's is last.
     pub blocks: Vec<(ValidatorIndex, &'a [u8])>,
 }
 
@@ -33,7 +35,7 @@ pub struct OrderedCommit<'a> {
 #[derive(Debug, Default)]
 pub struct CommitOutput {
     /// The ascending indexes, in `OrderedCommit::blocks`, of the blocks that had no effect because
-    /// of a malformed or oversized payload, an invalid client signature or an invalid certificate.
+    /// of a malformed or oversized payload, or an invalid client signature, reveal or certificate.
     pub ignored_blocks: Vec<u32>,
     /// The first challenge of each opening that the commit seeded, by `sequence`.
     pub new_challenges: Vec<ChallengeInfo>,
@@ -75,7 +77,7 @@ impl Executor {
     /// Applies the next commit.
     ///
     /// `known_ignored_blocks` is the authenticated `ignored_blocks` of an earlier execution of the
-    /// same commit; with it, no client signature or certificate is verified.
+    /// same commit; with it, no client signature, reveal or certificate is verified.
     /// `encode_consensus_state` is called if the commit yields a snapshot.
     pub fn execute_commit(
         &mut self,
@@ -92,7 +94,17 @@ impl Executor {
                 *payload = None;
             }
         }
+        let reveal = self.ledger.read().find_reveal(commit);
+        if let (Some(reveal), Some(payload @ Some(_))) = (&reveal, payloads.last_mut())
+            && !is_replay
+            && !reveal.is_valid(&self.epoch)
+        {
+            *payload = None;
+        }
         let ordered_certificates = self.order_certificates(commit, &mut payloads, is_replay)?;
+        if let (Some(reveal), Some(Some(_))) = (&reveal, payloads.last()) {
+            self.ledger.write().state.seeds.add_reveal(reveal);
+        }
         let ignored_blocks =
             (0..payloads.len() as u32).filter(|&index| payloads[index as usize].is_none());
         let mut output = CommitOutput {

@@ -15,6 +15,7 @@ use crate::challenges::ChallengeQueue;
 use crate::market::Market;
 use crate::payload::Item;
 use crate::period::PeriodState;
+use crate::seed_chain::SeedChain;
 use crate::slashing::{PendingMisses, Slasher};
 
 pub type SharedLedger = Arc<RwLock<Ledger>>;
@@ -38,6 +39,8 @@ pub struct State {
     pub market: Market,
     pub challenges: ChallengeQueue,
     pub slasher: Slasher,
+    #[borsh(skip)]
+    pub seeds: SeedChain,
 }
 
 /// The last commit whose items have been applied.
@@ -61,6 +64,7 @@ impl Ledger {
             market,
             challenges: ChallengeQueue::default(),
             slasher: Slasher::default(),
+            seeds: SeedChain::default(),
         };
         Self::from_state(epoch, state)
     }
@@ -200,7 +204,8 @@ impl Ledger {
     }
 
     fn open_next_period(&mut self, closed: ClosedPeriod, missing_slots: &[SlotId]) {
-        let State { market, challenges, slasher, commit, checkpoint_index, .. } = &mut self.state;
+        let seed = self.get_opening_seed();
+        let State { market, challenges, slasher, checkpoint_index, .. } = &mut self.state;
         if !closed.is_void {
             market.schedule_evictions(missing_slots, self.epoch.parameters().eviction_miss_count);
         }
@@ -209,7 +214,7 @@ impl Ledger {
         let period = closed.period + 1;
         let oldest_challenge = challenges.get_challenge(challenges.closed_end());
         slasher.prune_periods(oldest_challenge.map_or(period, |challenge| challenge.period));
-        let opened = PeriodState::new(period, commit.digest, *checkpoint_index, market);
+        let opened = PeriodState::new(period, seed, *checkpoint_index, market);
         self.state.previous_period = Some(std::mem::replace(&mut self.state.open_period, opened));
     }
 }

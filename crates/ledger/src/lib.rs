@@ -16,6 +16,7 @@ mod parallel;
 mod payload;
 mod period;
 mod queries;
+mod seed_chain;
 mod signatures;
 mod slashing;
 mod snapshot;

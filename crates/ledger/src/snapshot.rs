@@ -46,7 +46,12 @@ pub fn encode_snapshot(ledger: &Ledger, log: &CheckpointLog, consensus_state: &[
                 .then_some((provider, collateral))
         })
         .collect();
-    encode(&(SNAPSHOT_HEADER, consensus_state, log, &ledger.state, changed_collateral))
+    let mut bytes =
+        encode(&(SNAPSHOT_HEADER, consensus_state, log, &ledger.state, changed_collateral));
+    if ledger.epoch.config().uses_seed_chain {
+        bytes.extend(encode(&ledger.state.seeds));
+    }
+    bytes
 }
 
 /// Returns the consensus state in a snapshot, without authenticating or decoding the rest.
@@ -73,8 +78,13 @@ pub fn decode_snapshot(
         return Err(SnapshotError::DigestMismatch(checkpoint.index));
     }
     let body = bytes.strip_prefix(SNAPSHOT_HEADER).ok_or(SnapshotError::UnsupportedVersion)?;
+    let seed_bytes = if epoch.config().uses_seed_chain { 40 } else { 0 };
+    let (body, extension) = body.split_at(body.len().saturating_sub(seed_bytes));
     let (consensus_state, log, mut state, changed_collateral): (_, _, State, ChangedCollateral) =
         decode(body)?;
+    if !extension.is_empty() {
+        state.seeds = decode(extension)?;
+    }
     state.market.registry = registry;
     let mut ledger = Ledger::from_state(epoch, state);
     for (provider, collateral) in changed_collateral {

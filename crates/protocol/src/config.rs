@@ -35,6 +35,13 @@ pub struct ProtocolConfig {
     /// unverified. This bounds the pairings that it can cause.
     pub offender_rounds: u64,
 
+    /// Seeds come from the leaders' reveals instead of commit digests.
+    pub uses_seed_chain: bool,
+    /// Only the leaders of multiples of this reveal, so that short rounds do not multiply pairings.
+    pub reveal_interval_rounds: u64,
+    /// What a client can time is seeded by this many later reveals.
+    pub seed_delay_reveals: u64,
+
     /// Results stay available to resubmissions for this many rounds after a deadline or an expiry.
     pub challenge_retention_rounds: u64,
     /// The challenges of one slot in one interval share an opening, and only a customer's own
@@ -65,6 +72,10 @@ impl ProtocolConfig {
 
             max_proofs_per_submission: MAX_PROOFS_PER_SUBMISSION,
             offender_rounds: 256,
+
+            uses_seed_chain: version >= 2,
+            reveal_interval_rounds: (100 / parameters.min_round_interval_ms).clamp(1, 4),
+            seed_delay_reveals: 2,
 
             challenge_retention_rounds: 200,
             shares_openings: false,

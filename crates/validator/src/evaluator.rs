@@ -144,6 +144,7 @@ impl Evaluator {
         commit: &Commit,
         source: &CommitSource,
     ) -> Result<(), FatalError> {
+        let first_leader = self.commit_state.get_first_leader(&self.epoch, commit.leader().round());
         self.commit_state.apply_commit(&self.epoch, commit);
         let state = &self.commit_state;
         let (closed_round, known_ignored) = match source {
@@ -157,6 +158,7 @@ impl Evaluator {
             digest: state.digest(),
             leader_round: state.leader_round(),
             time_ms: state.time_ms(),
+            is_first_rank: commit.leader().author() == first_leader,
             blocks: commit
                 .blocks
                 .iter()

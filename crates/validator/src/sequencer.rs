@@ -15,7 +15,7 @@ use std::time::Duration;
 use proofledger_consensus::{Block, BlockEnvelope, Consensus, Event};
 use proofledger_ledger::split_payload;
 use proofledger_types::api::{NodePhase, Rejection};
-use proofledger_types::{Epoch, Limits, Round, ValidatorIndex};
+use proofledger_types::{BlsSecretKey, Epoch, Limits, Round, ValidatorIndex};
 use tracing::{debug, warn};
 
 use crate::backlog::{EvaluationBacklog, LogBacklog};
@@ -61,6 +61,7 @@ pub enum Effect<Ticket> {
 pub struct Sequencer<Ticket> {
     epoch: Arc<Epoch>,
     own_index: ValidatorIndex,
+    bls_key: BlsSecretKey,
     consensus: Consensus,
     budgets: PeerBudgets,
     mempool: Mempool<Ticket>,
@@ -127,6 +128,7 @@ impl<Ticket> Sequencer<Ticket> {
         let witness = Witness::restore(epoch.clone(), admission, &consensus, store)?;
         let mut sequencer = Self {
             own_index,
+            bls_key: keys.bls_key,
             consensus,
             budgets: PeerBudgets::new(epoch.clone(), now),
             mempool: Mempool::new(epoch.committee(), *epoch.limits()),

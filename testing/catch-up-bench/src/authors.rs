@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use proofledger_consensus::Block;
+use proofledger_consensus::{Block, CommitState};
 use proofledger_ledger::PayloadHeader;
 use proofledger_types::api::ChallengeInfo;
 use proofledger_types::{
@@ -78,12 +78,10 @@ impl Authors {
         let bodies: Vec<_> = rounds.iter().map(build_bodies).collect();
         let sign_payloads = |(round, bodies): (Round, Vec<_>)| {
             let feedback = if round == rounds[0] { feedback } else { &Feedback::default() };
-            let payloads =
-                self.validator_keys.par_iter().enumerate().map(|(position, (_, keys))| {
-                    let own_bodies =
-                        bodies.iter().skip(position).step_by(self.validator_keys.len());
-                    self.sign_payload(keys, feedback, own_bodies)
-                });
+            let payloads = self.validator_keys.par_iter().enumerate().map(|(position, author)| {
+                let own_bodies = bodies.iter().skip(position).step_by(self.validator_keys.len());
+                self.sign_payload(author, round, feedback, own_bodies)
+            });
             (round, payloads.collect())
         };
         let payloads: Vec<_> = bodies.into_par_iter().map(sign_payloads).collect();
@@ -111,7 +109,8 @@ impl Authors {
 
     fn sign_payload<'a>(
         &self,
-        keys: &ValidatorKeys,
+        (author, keys): &(ValidatorIndex, ValidatorKeys),
+        round: Round,
         feedback: &Feedback,
         bodies: impl Iterator<Item = &'a SubmissionBody>,
     ) -> Vec<u8> {
@@ -119,8 +118,12 @@ impl Authors {
             Vote::sign(self.chain.genesis_epoch(), &keys.bls_key, vote.index, vote.digest)
         };
         let votes = feedback.votes.iter().map(sign_vote).collect();
-        let mut payload =
-            encode(&PayloadHeader { votes, certificate: feedback.certificate.clone() });
+        let mut header = PayloadHeader { votes, certificate: feedback.certificate.clone() };
+        let epoch = self.chain.genesis_epoch();
+        if CommitState::new(epoch).get_first_leader(epoch, round) == *author {
+            header.add_reveal(epoch, &keys.bls_key, round);
+        }
+        let mut payload = encode(&header);
         for body in bodies {
             let key = match body {
                 SubmissionBody::Proofs { provider, .. }

@@ -307,6 +307,7 @@ impl Generator {
                 PayloadDefect::BadClientSignature,
                 PayloadDefect::Malformed { byte_count: 7 },
                 PayloadDefect::ForgedCertificate,
+                PayloadDefect::InvalidReveal,
             ])),
             11..13 => Attack::FalseWitness,
             13 => Attack::HostileFragments,

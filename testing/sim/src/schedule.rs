@@ -203,6 +203,8 @@ pub enum PayloadDefect {
         byte_count: usize,
     },
     ForgedCertificate,
+    /// Has an effect only in the rounds that the author leads.
+    InvalidReveal,
 }
 
 /// What is wrong with the answers to catch-up and recovery requests.

@@ -161,8 +161,9 @@ impl TestNode {
     /// Commits the next round, and certifies its checkpoint if it has one.
     pub fn commit_submissions(&mut self, submissions: &[Submission]) {
         let round = self.ledger.read().get_status().commit_round + 1;
-        let header =
+        let mut header =
             PayloadHeader { votes: Vec::new(), certificate: self.unordered_certificate.take() };
+        header.add_reveal(self.chain.latest_epoch(), &derive_keys().bls_key, round);
         let mut payload = encode(&header);
         payload.extend(submissions.iter().flat_map(encode));
         let commit = OrderedCommit {
@@ -170,6 +171,7 @@ impl TestNode {
             digest: Digest::hash_value("commit", &round),
             leader_round: round,
             time_ms: round.0 * 100,
+            is_first_rank: true,
             blocks: vec![(VALIDATOR, &payload)],
         };
         let output = self.executor.execute_commit(&commit, None, Vec::new).unwrap();

@@ -1,6 +1,6 @@
 //! An executor with the keys of every participant.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use parking_lot::RwLockReadGuard;
 use proofledger_ledger::*;
@@ -9,6 +9,9 @@ use proofledger_types::testnet::TestnetSeed;
 use proofledger_types::*;
 
 pub const SEED: TestnetSeed = TestnetSeed(3);
+/// Leads every commit of a [`Harness`].
+pub const LEADER: ValidatorIndex = ValidatorIndex(3);
+static LEADER_KEY: LazyLock<BlsSecretKey> = LazyLock::new(|| derive_bls_key(LEADER.0));
 pub const COUNTED: ItemCheck = ItemCheck::Decided(ItemResult::Receipted);
 
 /// Checkpoint `i` is at round `10 * i`, and checkpoint `10 * (p + 1)` closes period `p`.
@@ -31,9 +34,12 @@ pub fn build_registry() -> Registry {
     SEED.build_registry(2, 1, [0, 1, 0].map(ProviderId))
 }
 
+pub fn derive_bls_key(validator: u16) -> BlsSecretKey {
+    ValidatorKeys::from_seed(&SEED.derive_validator_seed(ValidatorIndex(validator))).bls_key
+}
+
 pub fn sign_vote(chain: &Chain, author: u16, index: CheckpointIndex, digest: Digest) -> Vote {
-    let keys = ValidatorKeys::from_seed(&SEED.derive_validator_seed(ValidatorIndex(author)));
-    Vote::sign(chain.genesis_epoch(), &keys.bls_key, index, digest)
+    Vote::sign(chain.genesis_epoch(), &derive_bls_key(author), index, digest)
 }
 
 pub fn derive_commit_digest(leader_round: Round) -> Digest {
@@ -87,6 +93,8 @@ pub struct Harness {
     pub executor: Executor,
     /// Checkpoint `i` is at index `i - 1`.
     pub records: Vec<CheckpointRecord>,
+    /// Whether the leaders of the next commits add their reveals.
+    pub is_revealing: bool,
 }
 
 impl Default for Harness {
@@ -108,7 +116,7 @@ impl Harness {
 
     fn from_genesis(chain: Arc<Chain>, registry: Arc<Registry>) -> Self {
         let executor = Executor::new(chain.genesis_epoch().clone(), registry.clone());
-        Self { chain, registry, executor, records: Vec::new() }
+        Self { chain, registry, executor, records: Vec::new(), is_revealing: true }
     }
 
     /// Returns another validator of the same chain, at genesis.
@@ -224,6 +232,10 @@ impl Harness {
         payload
     }
 
+    pub fn sign_reveal(&self, round: Round) -> Vote {
+        sign_reveal(self.chain.latest_epoch(), &LEADER_KEY, round)
+    }
+
     /// Executes a commit in which validator `i % 4` is the author of payload `i`. The consensus state
     /// of a snapshot is the encoded leader round.
     pub fn execute_commit(
@@ -233,12 +245,16 @@ impl Harness {
         known_ignored_blocks: Option<&[u32]>,
     ) -> Result<CommitOutput, Divergence> {
         let authors = self.chain.genesis_epoch().committee().iter_validators().cycle();
+        let votes = vec![self.sign_reveal(leader_round)];
+        let leader_payload = encode(&PayloadHeader { votes, certificate: None });
+        let leader_block = self.is_revealing.then_some((LEADER, leader_payload.as_slice()));
         let commit = OrderedCommit {
             index: self.get_status().commit_index + 1,
             digest: derive_commit_digest(leader_round),
             leader_round,
             time_ms: leader_round.0 * 100,
-            blocks: authors.zip(payloads.iter().map(Vec::as_slice)).collect(),
+            is_first_rank: true,
+            blocks: authors.zip(payloads.iter().map(Vec::as_slice)).chain(leader_block).collect(),
         };
         let output = self
             .executor

@@ -9,5 +9,6 @@ mod model;
 mod periods;
 mod randomized;
 mod scale;
+mod seeds;
 mod slashing;
 mod snapshots;

@@ -40,6 +40,8 @@ pub struct ModelRecord {
 pub struct Model {
     parameters: Parameters,
     round: Round,
+    /// The valid reveals, including that of the commit being applied.
+    pub reveals: Vec<BlsSignature>,
     collateral: Vec<Amount>,
     quotas: Vec<u32>,
     slot_count: usize,
@@ -94,6 +96,11 @@ impl Model {
                 self.emit_checkpoint(crossed_round);
             }
         }
+    }
+
+    fn compute_seed(&self) -> Digest {
+        let add_reveal = |seed, reveal| Digest::hash_value("proofledger/v2/seed", &(seed, reveal));
+        self.reveals.iter().fold(Digest::default(), add_reveal)
     }
 
     fn is_checkpoint_round(&self, round: Round) -> bool {
@@ -269,7 +276,7 @@ impl Model {
             }
         }
         if closed_period.is_some() {
-            self.open_period(derive_commit_digest(self.round), CheckpointIndex(checkpoint));
+            self.open_period(self.compute_seed(), CheckpointIndex(checkpoint));
         }
         let reported_count: usize = self.records.iter().map(|record| record.slashes.len()).sum();
         let leaves = self.list_statuses().iter().map(merkle::hash_leaf).collect();

@@ -30,7 +30,6 @@ fn closing_commit_counts_and_the_next_does_not() {
         harness.assert_rejected(&late[0], Rejection::TooLate);
         let status = harness.get_status();
         assert_eq!((status.period, status.deadline_round, status.proved_count), (1, Round(200), 0));
-        assert_eq!(status.period_seed, derive_commit_digest(Round(closing_round)));
     }
 }
 

@@ -24,6 +24,7 @@ struct RandomCommit {
     bodies: Vec<SubmissionBody>,
     /// The index of its certificate, or 0.
     certified_index: CheckpointIndex,
+    reveal: Option<BlsSignature>,
     output: CommitOutput,
 }
 
@@ -125,10 +126,13 @@ impl History {
             *payload.last_mut().unwrap() ^= 1;
             payloads.push(payload);
         }
+        self.harness.is_revealing = self.rng.random_ratio(4, 5);
+        let reveal = self.harness.is_revealing.then(|| self.harness.sign_reveal(round).share);
         let output = self.harness.commit_payloads(round, &payloads);
         RandomCommit {
             round,
             payloads,
+            reveal,
             bodies,
             certified_index: CheckpointIndex(certified_index),
             output,
@@ -183,6 +187,7 @@ fn ledger_agrees_with_the_naive_model() {
         let mut model = Model::new(&history.harness.chain, &history.harness.registry);
         for _ in 0..COMMIT_COUNT {
             let (commit, record_count) = (history.commit_next_round(), model.records.len());
+            model.reveals.extend(commit.reveal);
             model.apply_commit(commit.round, &commit.bodies, commit.certified_index);
             let records: Vec<_> = commit.output.records.into_iter().map(summarize_record).collect();
             assert_eq!(records, model.records[record_count..], "seed {seed}");
@@ -207,8 +212,10 @@ fn replay_from_any_snapshot_equals_the_uninterrupted_run() {
                 .executor
                 .install_snapshot(&output.records.last().unwrap().checkpoint, bytes)
                 .unwrap();
-            for RandomCommit { round, payloads, output, .. } in commits[start + 1..].iter().take(25)
+            for RandomCommit { round, payloads, reveal, output, .. } in
+                commits[start + 1..].iter().take(25)
             {
+                replica.is_revealing = reveal.is_some();
                 let replayed =
                     replica.execute_commit(*round, payloads, Some(&output.ignored_blocks)).unwrap();
                 // The records include the digests of the later snapshots.

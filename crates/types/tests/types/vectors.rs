@@ -62,6 +62,11 @@ fn build_vectors() -> Value {
         "certified_checkpoint": describe_value(&certified),
         "checkpoint_digest": digest,
         "vote_message": hash_vote(chain.genesis_epoch(), index, digest),
+        "reveal": {
+            "validator": 1,
+            "round": 7,
+            "vote": describe_value(&sign_reveal(chain.genesis_epoch(), &derive_keys(1).bls_key, Round(7))),
+        },
         "slashes": describe_value(&record.slashes),
         "verdicts": verdicts,
         "owed_slots": describe_value(&list_owed_slots(ProviderId(2))),

@@ -42,7 +42,11 @@ impl<Ticket> Sequencer<Ticket> {
     /// caller must then skip `round`: promises bind only a block that is signed, and the batches
     /// are queued again like those of any block that is never committed.
     pub(super) fn build_payload(&mut self, round: Round) -> Option<Vec<u8>> {
-        let mut payload = encode(&self.outbox.take_header(round));
+        let mut header = self.outbox.take_header(round);
+        if self.consensus.commit_state().get_first_leader(&self.epoch, round) == self.own_index {
+            header.add_reveal(&self.epoch, &self.bls_key, round);
+        }
+        let mut payload = encode(&header);
         let forwarded = self.witness.take_due_submissions(round);
         let item_count = forwarded.iter().map(|submission| submission.body.count_items()).sum();
         self.mempool.fill_payload(round, &mut payload, item_count);

@@ -7,7 +7,7 @@ use proofledger_consensus::{Block, BlockEnvelope, BlockHeader, BlockRef};
 use proofledger_ledger::split_payload;
 use proofledger_types::{
     Certificate, Chain, Digest, Round, StakeTally, Submission, ValidatorIndex, ValidatorKeys, Vote,
-    encode,
+    encode, hash_reveal, sign_reveal,
 };
 use rand::RngExt;
 
@@ -45,9 +45,21 @@ impl BlockForger {
             PayloadDefect::ForgedCertificate => {
                 let (mut header, _) = split_payload(&payload, self.chain.genesis_epoch().limits())
                     .expect("an own payload has a header");
+                // The reference ledger does not know whether this block is ignored.
+                let reveal_message = hash_reveal(self.chain.latest_epoch(), block.round());
+                header.votes.retain(|vote| vote.digest != reveal_message);
                 header.certificate =
                     header.votes.last().map(|vote| self.forge_certificate(vote, block.round()));
                 payload = encode(&header);
+            }
+            PayloadDefect::InvalidReveal => {
+                let epoch = self.chain.latest_epoch();
+                let (mut header, submissions) =
+                    split_payload(&payload, epoch.limits()).expect("an own payload has a header");
+                let next_reveal = sign_reveal(epoch, &self.keys.bls_key, block.round() + 1);
+                let digest = hash_reveal(epoch, block.round());
+                header.votes.insert(0, Vote { digest, ..next_reveal });
+                payload = [&encode(&header), submissions].concat();
             }
         }
         let digests = digests.iter().map(|digest| *self.replacements.get(digest).unwrap_or(digest));

@@ -4,6 +4,7 @@
 mod challenges;
 mod market;
 mod periods;
+mod seeds;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -17,6 +18,7 @@ use self::challenges::Challenge;
 use self::market::Slot;
 use super::announcements::Announcements;
 use crate::violation::Checked;
+use seeds::Seeds;
 
 /// The obligations that closed at one checkpoint without valid evidence in the agreed order.
 pub struct Uncounted {
@@ -40,6 +42,7 @@ pub struct ReferenceLedger {
     /// are only bounded here: whether a period is void, and which challenges close.
     pub unapplied_commits: VecDeque<Arc<Commit>>,
     pub announcements: Announcements,
+    pub seeds: Seeds,
     last_commit: (CommitIndex, Digest, Round),
     checkpoint_round: Round,
     /// The checkpoint that opened `period`.
@@ -62,6 +65,7 @@ impl ReferenceLedger {
             pruned_challenge_count: 0,
             unapplied_commits: VecDeque::new(),
             announcements: Announcements::new(is_honest),
+            seeds: Seeds::new(chain.genesis_epoch()),
             last_commit: (CommitIndex(0), chain.id(), Round(0)),
             checkpoint_round: Round(0),
             opening_index: CheckpointIndex(0),
@@ -133,6 +137,11 @@ impl ReferenceLedger {
                 continue;
             };
             let Some(bodies) = self.authenticate_submissions(bytes) else { continue };
+            if block.reference() == commit.leader().reference()
+                && !self.seeds.apply_leader(&self.epoch, commit, &header)
+            {
+                continue;
+            }
             if let Some(certificate) = header.certificate {
                 self.announcements.add_certificate(
                     &self.chain,
@@ -145,6 +154,7 @@ impl ReferenceLedger {
                 self.apply_submission(body, covering_index);
             }
         }
+        self.seeds.finish_commit(&self.epoch, commit);
     }
 
     /// Returns `None` if any submission is malformed or has an invalid signature, or if there are

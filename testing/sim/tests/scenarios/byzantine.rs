@@ -60,7 +60,9 @@ fn coalition_with_fast_clocks_cannot_hurry_a_deadline() {
 #[test]
 fn blocks_with_invalid_payloads_are_ordered_and_ignored() {
     use PayloadDefect::*;
-    for defect in [BadClientSignature, Malformed { byte_count: 7 }, ForgedCertificate] {
+    for defect in
+        [BadClientSignature, Malformed { byte_count: 7 }, ForgedCertificate, InvalidReveal]
+    {
         let reports = run_attack(Attack::InvalidPayload(defect));
         assert!(sum_counter(&reports, Counter::IgnoredBlocks) > 0, "{defect:?}");
     }

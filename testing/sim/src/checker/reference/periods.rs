@@ -49,8 +49,11 @@ impl ReferenceLedger {
                 *slot = Slot::new(slot.content, owner);
             }
         }
-        (self.period, self.period_seed, self.opening_index) =
-            (period + 1, self.last_commit.1, checkpoint.index);
+        let uses_seed_chain = self.epoch.config().uses_seed_chain;
+        let seed = if uses_seed_chain { self.seeds.seed } else { self.last_commit.1 };
+        let (index, actual) = (checkpoint.index, checkpoint.period_seed);
+        ensure!(Verdict, actual == seed, "checkpoint {index} has seed {actual}, expected {seed}");
+        (self.period, self.period_seed, self.opening_index) = (period + 1, seed, index);
         Ok(unproved)
     }
 }
