@@ -1,6 +1,7 @@
 //! Runs 100 validators on five regions in virtual time, and prints one table row per scenario.
 //!
-//! Latencies include the network and a 2 ms disk sync, but no CPU time. Blocks have no payload.
+//! Latencies include the network and a 2 ms disk sync, but no CPU time. Blocks are empty unless
+//! the scenario says otherwise.
 
 #[expect(dead_code, reason = "the tests use the rest")]
 #[path = "../tests/consensus/fixture.rs"]
@@ -25,6 +26,8 @@ const DRAIN_MS: u64 = 3000;
 #[derive(Clone, Copy)]
 enum Fault {
     None,
+    /// No fault, but every block has a payload of this many bytes.
+    Load(usize),
     Kill,
     Pause,
     /// Broadcasts reach only half of the validators.
@@ -43,6 +46,13 @@ fn main() {
         ("Healthy", Simulated, Fault::None, WARMUP_MS..WARMUP_MS + 20_000),
         ("Healthy, first 3 s", Simulated, Fault::None, 0..3000),
         ("Healthy, real signatures", Real, Fault::None, 3000..6000),
+        (
+            "Healthy, 123 KiB blocks",
+            Simulated,
+            Fault::Load(123 << 10),
+            WARMUP_MS..WARMUP_MS + 20_000,
+        ),
+        ("Healthy, 2 MiB blocks", Simulated, Fault::Load(2 << 20), WARMUP_MS..WARMUP_MS + 20_000),
         ("32% killed", Simulated, Fault::Kill, WARMUP_MS..WARMUP_MS + 20_000),
         ("32% killed, first 2 s", Simulated, Fault::Kill, WARMUP_MS..WARMUP_MS + 2000),
         ("32% paused, first 2 s", Simulated, Fault::Pause, WARMUP_MS..WARMUP_MS + 2000),
@@ -94,6 +104,11 @@ fn inject_fault(network: &mut Network, fault: Fault) -> Vec<usize> {
     let faulty: Vec<_> = members.iter_ones().collect();
     match fault {
         Fault::None => return Vec::new(),
+        Fault::Load(byte_count) => {
+            let payload = bytes::Bytes::from(vec![0; byte_count]);
+            network.validators.iter_mut().for_each(|validator| validator.payload = payload.clone());
+            return Vec::new();
+        }
         Fault::Kill => faulty.iter().for_each(|&index| network.stop_validator(index, false)),
         Fault::Pause => faulty.iter().for_each(|&index| network.pause_validator(index, 60_000)),
         Fault::Withhold => {

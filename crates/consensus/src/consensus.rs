@@ -83,7 +83,7 @@ impl Consensus {
         match message {
             Message::Block(envelope) => self.queue_block(now, from, envelope, false),
             Message::FetchResponse(envelopes) => {
-                self.intake.fetcher.record_response(from);
+                self.intake.fetcher.tracker.record_response(from);
                 for envelope in envelopes {
                     self.queue_block(now, from, envelope, true);
                 }
@@ -93,6 +93,13 @@ impl Consensus {
                 let nodes = select_queried(&self.view, queries);
                 let message = build_response(dag, limits.fetch_response_bytes, nodes);
                 self.view.events.push_back(Event::Send { to: from, message });
+            }
+            Message::ProbeRequest(request_count) => {
+                let message = Message::ProbeResponse(request_count);
+                self.view.events.push_back(Event::Send { to: from, message });
+            }
+            Message::ProbeResponse(request_count) => {
+                self.intake.fetcher.tracker.close_requests(from, request_count);
             }
             Message::Floor(floor) => _ = self.view.record_floor(from, floor),
             Message::Equivocation(proof) => {
@@ -104,7 +111,10 @@ impl Consensus {
                 }
             }
             Message::HistoryRequest { known_rounds } => {
-                let nodes = select_history(dag, known_rounds);
+                self.view.dag.mark_own_history(self.view.own_index);
+                let dag = &self.view.dag;
+                let nodes =
+                    select_history(dag, self.view.state.get_floor(&self.view.epoch), known_rounds);
                 let message = build_response(dag, limits.fetch_response_bytes, nodes);
                 self.view.events.push_back(Event::Send { to: from, message });
             }
@@ -125,6 +135,8 @@ impl Consensus {
     /// Marks `peer` as connected and sends it what it may have missed. It may be repeated.
     pub fn handle_connected(&mut self, _now: Duration, peer: ValidatorIndex) {
         self.view.peers[peer.to_usize()].is_connected = true;
+        // The requests of an earlier connection get no answer.
+        self.intake.fetcher.tracker.close_requests(peer, u64::MAX);
         let proofs = self.view.equivocators.iter_proofs(self.view.get_shared_floor());
         let proofs = proofs.map(|proof| Message::Equivocation(proof.into()));
         let messages = proofs.chain(self.build_progress_messages());

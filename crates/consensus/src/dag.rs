@@ -21,6 +21,8 @@ pub(crate) struct Node {
     /// `parent_digests` is omitted when each parent is the first block at its position.
     pub envelope: Option<BlockEnvelope>,
     pub is_committed: bool,
+    /// As of the last call of [`Dag::mark_own_history`].
+    pub is_in_own_history: bool,
     /// The round of the latest own proposal that this block is, or descends from.
     pub own_round: Round,
     has_twin: bool,
@@ -29,7 +31,14 @@ pub(crate) struct Node {
 impl Node {
     pub fn new(envelope: BlockEnvelope, own_round: Round) -> Self {
         let (reference, envelope) = (envelope.block.reference(), Some(envelope));
-        Self { reference, envelope, is_committed: false, own_round, has_twin: false }
+        Self {
+            reference,
+            envelope,
+            is_committed: false,
+            is_in_own_history: false,
+            own_round,
+            has_twin: false,
+        }
     }
 
     /// The node must be uncommitted.
@@ -53,6 +62,7 @@ struct Layer {
     author_stake: Stake,
     quorum_time: Option<Duration>,
     payload_bytes: usize,
+    uncommitted_count: usize,
 }
 
 impl Layer {
@@ -88,6 +98,7 @@ pub(crate) struct Dag {
     quorum_round: Round,
     /// Up to this round, the first block at a position may differ between the log and the DAG.
     ambiguous_round: Round,
+    inserted_count: u64,
 }
 
 impl Dag {
@@ -100,6 +111,7 @@ impl Dag {
             accepted_rounds: vec![Round(0); committee.size()],
             quorum_round: Round(0),
             ambiguous_round: Round(0),
+            inserted_count: 0,
         }
     }
 
@@ -122,6 +134,11 @@ impl Dag {
         self.quorum_round
     }
 
+    /// The number of nodes that were ever inserted.
+    pub fn inserted_count(&self) -> u64 {
+        self.inserted_count
+    }
+
     pub fn get_accepted_round(&self, author: ValidatorIndex) -> Round {
         self.accepted_rounds[author.to_usize()]
     }
@@ -133,6 +150,17 @@ impl Dag {
     /// Returns the nodes of `round` in their order of acceptance.
     pub fn get_nodes(&self, round: Round) -> &[Node] {
         self.get_layer(round).map_or(&[], |layer| &layer.nodes)
+    }
+
+    /// Iterates over the uncommitted nodes above `floor`, in the order of their ids.
+    pub fn iter_uncommitted(&self, floor: Round) -> impl Iterator<Item = (NodeId, &Node)> {
+        Round::iter(floor + 1..=self.highest_round())
+            .filter(|&round| self.get_layer(round).is_some_and(|layer| layer.uncommitted_count > 0))
+            .flat_map(|round| {
+                let nodes = self.get_nodes(round).iter().enumerate();
+                nodes.map(move |(index, node)| (NodeId { round, index }, node))
+            })
+            .filter(|(_, node)| !node.is_committed)
     }
 
     /// Returns the stake of the authors that have a block in `round`.
@@ -169,6 +197,10 @@ impl Dag {
     /// Returns the first accepted block of `author` in `round`.
     pub fn find_first(&self, round: Round, author: ValidatorIndex) -> Option<&Node> {
         self.find_node(BlockQuery { round, author, digest: None }).map(|(_, node)| node)
+    }
+
+    pub fn find_first_id(&self, round: Round, author: ValidatorIndex) -> Option<NodeId> {
+        self.find_node(BlockQuery { round, author, digest: None }).map(|(id, _)| id)
     }
 
     /// Calls `visit` for each retained parent of an uncommitted node.
@@ -232,6 +264,7 @@ impl Dag {
                 author_stake: Stake(0),
                 quorum_time: None,
                 payload_bytes: 0,
+                uncommitted_count: 0,
             });
         }
         let layer = &mut self.layers[(round - self.first_layer_round) as usize];
@@ -246,7 +279,9 @@ impl Dag {
         }
         layer.payload_bytes +=
             node.envelope.as_ref().map_or(0, |envelope| envelope.block.payload().len());
+        layer.uncommitted_count += usize::from(!node.is_committed);
         layer.nodes.push(node);
+        self.inserted_count += 1;
         if self.committee.is_quorum(layer.author_stake) {
             layer.quorum_time.get_or_insert(now);
             self.quorum_round = self.quorum_round.max(round);
@@ -264,8 +299,14 @@ impl Dag {
         block: Option<Arc<Block>>,
     ) {
         let envelope = block.map(BlockEnvelope::from);
-        let node =
-            Node { reference, envelope, is_committed: true, own_round: Round(0), has_twin: false };
+        let node = Node {
+            reference,
+            envelope,
+            is_committed: true,
+            is_in_own_history: false,
+            own_round: Round(0),
+            has_twin: false,
+        };
         self.insert_node(now, node);
         let (id, _) =
             self.find_node(reference.into()).expect("rounds above the floor are retained");
@@ -273,8 +314,23 @@ impl Dag {
     }
 
     pub fn mark_committed(&mut self, id: NodeId) {
-        self.layers[(id.round - self.first_layer_round) as usize].nodes[id.index].is_committed =
-            true;
+        let layer = &mut self.layers[(id.round - self.first_layer_round) as usize];
+        let was_committed = std::mem::replace(&mut layer.nodes[id.index].is_committed, true);
+        layer.uncommitted_count -= usize::from(!was_committed);
+    }
+
+    /// Marks the latest block of `own_index` and its uncommitted ancestors.
+    pub fn mark_own_history(&mut self, own_index: ValidatorIndex) {
+        let mut stack =
+            Vec::from_iter(self.find_first_id(self.get_accepted_round(own_index), own_index));
+        while let Some(id) = stack.pop() {
+            let node =
+                &mut self.layers[(id.round - self.first_layer_round) as usize].nodes[id.index];
+            if !node.is_committed && !node.is_in_own_history && node.envelope.is_some() {
+                node.is_in_own_history = true;
+                self.visit_parents(self.get_node(id), |parent_id, _| stack.push(parent_id));
+            }
+        }
     }
 
     /// Evicts the blocks below `min_round`, and as many more rounds as needed to leave at most

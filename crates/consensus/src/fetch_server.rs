@@ -54,7 +54,14 @@ pub(crate) fn select_queried(view: &View, queries: Vec<BlockQuery>) -> impl Iter
 
 /// Selects nothing if the requester's gap starts below the retained rounds: it could accept none
 /// of the blocks, and has to catch up instead.
-pub(crate) fn select_history(dag: &Dag, known_rounds: Vec<Round>) -> impl Iterator<Item = &Node> {
+///
+/// Above `floor` it selects only blocks that are committed or in the own history. The others may be
+/// gigabytes that a coalition revealed to this validator alone.
+pub(crate) fn select_history(
+    dag: &Dag,
+    floor: Round,
+    known_rounds: Vec<Round>,
+) -> impl Iterator<Item = &Node> {
     let is_retained =
         known_rounds.iter().any(|round| (dag.lowest_round() - 1..Round::MAX).contains(round));
     let last_round = if is_retained { dag.highest_round() } else { Round(0) };
@@ -62,6 +69,7 @@ pub(crate) fn select_history(dag: &Dag, known_rounds: Vec<Round>) -> impl Iterat
         move |node| {
             let known_round = known_rounds.get(node.reference.author.to_usize());
             known_round.is_some_and(|&round| node.reference.round > round)
+                && (node.reference.round <= floor || node.is_committed || node.is_in_own_history)
         },
     )
 }

@@ -7,9 +7,10 @@ use proofledger_protocol::ValidatorIndex;
 
 use crate::dag::Blocker;
 use crate::history_fetcher::HistoryFetcher;
+use crate::request_tracker::{RequestId, RequestTracker};
 use crate::view::View;
 use crate::waiting::{Approval, WaitingBlock, WaitingSet, get_near_limit};
-use crate::{BlockEnvelope, BlockQuery, BlockRef, Event, Message};
+use crate::{BlockEnvelope, BlockQuery, BlockRef, Message};
 
 /// How long a missing parent may take to arrive by itself.
 const FETCH_DELAY: Duration = Duration::from_millis(25);
@@ -23,14 +24,14 @@ pub(crate) const STALL_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long a peer that failed to deliver is asked after the others.
 const FAILURE_PENALTY: Duration = Duration::from_secs(30);
 
+/// The latest attempt at one query.
 #[derive(Clone)]
 struct Request {
     peer: ValidatorIndex,
     sent_at: Duration,
     timeout: Duration,
-    attempt_count: u64,
-    /// The other peers that were asked because commits stall, and have not answered since.
-    hedged_peers: Vec<ValidatorIndex>,
+    /// The requests with this query that await an answer, to `peer` and to others.
+    unanswered: Vec<RequestId>,
 }
 
 /// A peer that has waiting blocks.
@@ -72,6 +73,7 @@ impl Queries {
 pub(crate) struct Fetcher {
     /// Rebuilt by each sweep, so a query disappears with the last block that needs it.
     requests: BTreeMap<BlockQuery, Request>,
+    pub tracker: RequestTracker,
     history: HistoryFetcher,
     /// When each peer last failed to deliver.
     failure_times: Vec<Option<Duration>>,
@@ -83,6 +85,7 @@ impl Fetcher {
     pub fn new(validator_count: usize) -> Self {
         Self {
             requests: BTreeMap::new(),
+            tracker: RequestTracker::new(validator_count),
             history: HistoryFetcher::new(validator_count),
             failure_times: vec![None; validator_count],
             last_sweep_at: Duration::ZERO,
@@ -102,14 +105,6 @@ impl Fetcher {
         if received.parent_digests.is_some() {
             self.requests.remove(&reference.into());
         }
-    }
-
-    pub fn record_response(&mut self, peer: ValidatorIndex) {
-        // A response has a size limit, so the peer may have to be asked for the rest.
-        for request in self.requests.values_mut() {
-            request.hedged_peers.retain(|&hedged| hedged != peer);
-        }
-        self.history.record_response(peer);
     }
 
     /// Ensures that a sweep runs when the parents of `block` are due to be fetched.
@@ -143,8 +138,7 @@ impl Fetcher {
                 self.open_request(now, view, source, *query, previous_requests.get(query))
             });
             if !queries.is_empty() {
-                let message = Message::FetchRequest(queries);
-                view.events.push_back(Event::Send { to: source.peer, message });
+                self.tracker.send_request(now, view, source.peer, Message::FetchRequest(queries));
             }
         }
         let near_limit = get_near_limit(view);
@@ -153,7 +147,8 @@ impl Fetcher {
         };
         let peers = (sources.iter().map(|source| source.peer))
             .filter(|&peer| waiting.iter_source(peer).any(follows_gap));
-        self.history.send_requests(now, view, waiting, peers);
+        self.history.send_requests(now, view, waiting, &mut self.tracker, peers);
+        sources.iter().for_each(|source| self.tracker.probe_peer(now, view, source.peer));
     }
 
     /// Returns the peers that have waiting blocks. The first is the best one to ask: it has not
@@ -199,30 +194,33 @@ impl Fetcher {
     ) -> Vec<BlockQuery> {
         let (floor, near_limit) = (view.get_shared_floor(), get_near_limit(view));
         let mut queries = Queries::default();
-        // A peer that is far ahead has no near block, but holds what the others' blocks lack.
-        let is_ahead = source.fanout > 1 && view.get_signed_round(source.peer) > near_limit;
-        let all_blocks = is_ahead.then(|| waiting.iter_blocks().map(|(_, block)| block));
-        let own_blocks = (!is_ahead).then(|| waiting.iter_source(source.peer));
-        let (mut stack, recent): (Vec<_>, Vec<_>) = (all_blocks.into_iter().flatten())
-            .chain(own_blocks.into_iter().flatten())
-            .take_while(|block| block.received.envelope.block.round() <= near_limit)
+        let is_near = |block: &&WaitingBlock| block.received.envelope.block.round() <= near_limit;
+        let is_own = |WaitingBlock { received, .. }: &WaitingBlock| {
+            received.source == source.peer || received.envelope.block.author() == source.peer
+        };
+        let mut roots = Vec::from_iter(waiting.iter_source(source.peer).take_while(is_near));
+        // A peer that is far ahead has no near block, but holds what the others' blocks lack. Its
+        // own come first, because the invented parents of the others could fill every request.
+        if source.fanout > 1 && view.get_signed_round(source.peer) > near_limit {
+            roots = waiting.iter_blocks().map(|(_, block)| block).take_while(is_near).collect();
+            roots.sort_by_key(|block| !is_own(block));
+        }
+        let (due, recent): (Vec<_>, Vec<_>) = (roots.into_iter())
             .filter(|block| !block.is_twin)
             .partition(|block| now >= get_fetch_time(block));
         recent.into_iter().for_each(|block| self.schedule_sweep(now, view, block));
         // An unacceptable twin may occupy a parent's position, which only the digests reveal.
         // The block must be the source's own, because another one may be that twin.
-        let stalled = stack
-            .iter()
-            .filter(|block| block.received.source == source.peer && is_stalled(now, block));
+        let stalled = due.iter().filter(|block| is_own(block) && is_stalled(now, block));
         let mut envelopes = stalled.map(|block| &block.received.envelope);
         if let Some(envelope) = envelopes.find(|envelope| envelope.parent_digests.is_none()) {
             queries.insert(envelope.block.reference().into());
         }
-        stack.retain(|block| visited.visit_block(source, block));
-        stack.reverse();
+        let (mut stack, mut due) = (Vec::new(), due.into_iter());
         let max_queries = view.epoch.limits().fetch_queries;
         while queries.ordered.len() < max_queries
-            && let Some(WaitingBlock { received, blocker, approval, .. }) = stack.pop()
+            && let Some(WaitingBlock { received, blocker, approval, .. }) =
+                stack.pop().or_else(|| due.find(|block| visited.visit_block(source, block)))
         {
             if *approval == Approval::OverBudget {
                 continue;
@@ -267,34 +265,31 @@ impl Fetcher {
         query: BlockQuery,
         previous: Option<&Request>,
     ) -> bool {
-        if let Some(Request { peer: first_peer, hedged_peers, .. }) = self.requests.get_mut(&query)
-        {
-            let committee = view.epoch.committee();
-            let stake = hedged_peers.iter().map(|&hedged| committee.get_stake(hedged)).sum();
-            let is_hedged = hedged_peers.len() + 1 < fanout
-                && !committee.exceeds_one_third(stake)
-                && *first_peer != peer
-                && !hedged_peers.contains(&peer);
-            hedged_peers.extend(is_hedged.then_some(peer));
-            return is_hedged;
+        let request = self.requests.entry(query).or_insert_with(|| {
+            let (sent_at, timeout) = (now, Duration::ZERO);
+            previous.cloned().unwrap_or(Request { peer, sent_at, timeout, unanswered: Vec::new() })
+        });
+        request.unanswered.retain(|&id| self.tracker.is_unanswered(id));
+        let asked_peers = request.unanswered.iter().map(|id| id.peer);
+        if asked_peers.clone().any(|asked| asked == peer) {
+            return false;
         }
-        let pending = previous.filter(|request| !request.is_expired(now));
-        let timeout = previous.map_or(Duration::ZERO, |request| request.timeout) + REQUEST_TIMEOUT;
-        let attempt_count = previous.map_or(0, |request| request.attempt_count) + 1;
-        // A hedge can be lost, so hedges are repeated with exponential backoff.
-        let hedged_peers = previous
-            .filter(|_| attempt_count < 4 || !attempt_count.is_power_of_two())
-            .map(|request| request.hedged_peers.clone())
-            .unwrap_or_default();
-        let retry = Request {
-            peer,
-            sent_at: now,
-            timeout: timeout.min(MAX_REQUEST_TIMEOUT),
-            attempt_count,
-            hedged_peers,
-        };
-        self.requests.insert(query, pending.cloned().unwrap_or(retry));
-        pending.is_none()
+        if request.is_expired(now) {
+            (request.peer, request.sent_at) = (peer, now);
+            request.timeout = MAX_REQUEST_TIMEOUT.min(request.timeout + REQUEST_TIMEOUT);
+        } else {
+            let committee = view.epoch.committee();
+            let hedged_peers = asked_peers.filter(|&asked| asked != request.peer);
+            let stake = hedged_peers.clone().map(|hedged| committee.get_stake(hedged)).sum();
+            if peer == request.peer
+                || hedged_peers.count() + 1 >= fanout
+                || committee.exceeds_one_third(stake)
+            {
+                return false;
+            }
+        }
+        request.unanswered.push(self.tracker.get_next_id(peer));
+        true
     }
 }
 

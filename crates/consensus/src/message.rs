@@ -27,6 +27,9 @@ pub enum Message {
     /// The sender has synced commits that raise its floor to at least this round.
     Floor(Round),
     Equivocation(Box<EquivocationProof>),
+    /// Requests a `ProbeResponse` with this number, after the answers to all earlier requests.
+    ProbeRequest(u64),
+    ProbeResponse(u64),
 }
 
 fn read_fetched_blocks(reader: &mut impl Read) -> io::Result<Vec<BlockEnvelope>> {

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use proofledger_protocol::{Round, Stake, StakeTally, ValidatorIndex};
 
+use crate::credit::{Credit, CreditPlan};
 use crate::dag::Node;
 use crate::view::View;
 use crate::{BlockRef, get_securing_distance};
@@ -28,12 +29,13 @@ pub(crate) struct Pacemaker {
     last_proposal: Option<(Round, Duration)>,
     /// For each author, the highest round that a proposal has cited.
     cited_rounds: Vec<Round>,
+    credit: Credit,
 }
 
 impl Pacemaker {
     pub fn new(validator_count: usize, leader_timeout: Duration) -> Self {
-        let cited_rounds = vec![Round(0); validator_count];
-        Self { leader_timeout, signing_floor: Round(0), last_proposal: None, cited_rounds }
+        let (cited_rounds, credit) = (vec![Round(0); validator_count], Credit::default());
+        Self { leader_timeout, signing_floor: Round(0), last_proposal: None, cited_rounds, credit }
     }
 
     pub fn raise_signing_floor(&mut self, round: Round) {
@@ -44,16 +46,25 @@ impl Pacemaker {
     /// the block must wait unless more blocks arrive.
     pub fn plan_proposal(&self, now: Duration, view: &View) -> Option<(Round, Duration)> {
         let (round, paced_time) = self.pace_round(view)?;
-        let has_quorum = view.epoch.committee().is_quorum(view.dag.get_author_stake(round));
-        if now < paced_time || round == 1 || has_quorum {
+        if now < paced_time || round == 1 {
             return Some((round, paced_time));
         }
-        let wait = ParentWait { view, now, round: round - 1, timeout: self.get_timeout(view) };
+        let timeout_factor = compute_timeout_factor(view);
+        let plan = &self.credit.get_plan(view, round, timeout_factor);
+        // Each leader timeout of waiting for cheaper parents adds one shared credit.
+        let credit_time = view.dag.get_quorum_time(round - 1)?
+            + self.leader_timeout.mul_f64(plan.overdraft_ratio);
+        if view.epoch.committee().is_quorum(view.dag.get_author_stake(round)) {
+            return Some((round, credit_time));
+        }
+        let timeout = self.leader_timeout * timeout_factor;
+        let wait = ParentWait { view, plan, now, round: round - 1, timeout };
         let deadline = wait.wait_for_leader().or_else(|| wait.wait_for_votes());
-        Some((round, deadline.or_else(|| wait.wait_for_citable_quorum()).unwrap_or(now)))
+        let deadline = deadline.or_else(|| wait.wait_for_citable_quorum()).unwrap_or(now);
+        Some((round, deadline.max(credit_time)))
     }
 
-    /// Like [`Self::plan_proposal`], but without the waits for the leader and for votes.
+    /// Like [`Self::plan_proposal`], but without the waits for the leader, for votes and for credit.
     pub fn pace_round(&self, view: &View) -> Option<(Round, Duration)> {
         let round = self.select_round(view);
         if round == 1 {
@@ -91,28 +102,18 @@ impl Pacemaker {
         if head_round.saturating_sub(round) > MAX_BACKFILL_ROUNDS { head_round } else { round }
     }
 
-    /// A decided round shows that the timeout suffices, so a stall below it is due to faulty
-    /// leaders, which a longer timeout would help. Its leader may be faulty too, hence the slow growth.
-    fn get_timeout(&self, view: &View) -> Duration {
-        let count_rounds_above = |round| view.dag.quorum_round().saturating_sub(round);
-        let fast_doublings =
-            count_rounds_above(view.get_decided_round() + STALL_ROUNDS) / ROUNDS_PER_DOUBLING;
-        let slow_doublings = count_rounds_above(view.state.leader_round() + MAX_FULL_SPEED_ROUNDS)
-            / ROUNDS_PER_INTERVAL_DOUBLING;
-        self.leader_timeout * (1 << fast_doublings.max(slow_doublings).min(MAX_DOUBLINGS))
-    }
-
     /// Records a proposal for `round` and returns its parents in author order: the newest block
-    /// of each author, unless an earlier proposal cites it.
+    /// of each author that the credit covers, unless an earlier proposal cites it.
     pub fn select_parents(&mut self, now: Duration, view: &View, round: Round) -> Vec<BlockRef> {
         let committee = view.epoch.committee();
         let lowest_round = round.saturating_sub(view.epoch.parameters().gc_depth);
+        let plan = self.credit.get_plan(view, round, compute_timeout_factor(view));
         let newest_blocks = committee.iter_validators().filter_map(|author| {
             let first_round = lowest_round.max(self.cited_rounds[author.to_usize()] + 1);
             let last_round = view.dag.get_accepted_round(author).min(round - 1);
             Round::iter(first_round..=last_round)
                 .rev()
-                .find_map(|round| view.dag.find_first(round, author))
+                .find_map(|round| plan.find_covered(view, round, author))
         });
         let (excluded, mut parents): (Vec<_>, Vec<_>) = newest_blocks
             .map(|node| node.reference)
@@ -130,15 +131,28 @@ impl Pacemaker {
         for parent in &parents {
             self.cited_rounds[parent.author.to_usize()] = parent.round;
         }
+        self.credit.record_proposal(&plan);
         self.last_proposal = Some((round, now));
         parents
     }
+}
+
+/// A decided round shows that the timeout suffices, so a stall below it is due to faulty
+/// leaders, which a longer timeout would help. Its leader may be faulty too, hence the slow growth.
+fn compute_timeout_factor(view: &View) -> u32 {
+    let count_rounds_above = |round| view.dag.quorum_round().saturating_sub(round);
+    let fast_doublings =
+        count_rounds_above(view.get_decided_round() + STALL_ROUNDS) / ROUNDS_PER_DOUBLING;
+    let slow_doublings = count_rounds_above(view.state.leader_round() + MAX_FULL_SPEED_ROUNDS)
+        / ROUNDS_PER_INTERVAL_DOUBLING;
+    1 << fast_doublings.max(slow_doublings).min(MAX_DOUBLINGS)
 }
 
 /// Decides whether to wait for more blocks of `round`, which already has a quorum. Each wait is
 /// returned as the time at which it ends.
 struct ParentWait<'a> {
     view: &'a View,
+    plan: &'a CreditPlan,
     now: Duration,
     round: Round,
     timeout: Duration,
@@ -156,7 +170,8 @@ impl ParentWait<'_> {
     }
 
     fn find_citable(&self, author: ValidatorIndex) -> Option<&Node> {
-        self.view.dag.find_first(self.round, author).filter(|_| !self.view.is_excluded(author))
+        let node = self.plan.find_covered(self.view, self.round, author);
+        node.filter(|_| !self.view.is_excluded(author))
     }
 
     /// Waits for the best-ranked validator whose block is present or expected.

@@ -18,7 +18,6 @@ use rand::seq::SliceRandom;
 use crate::byzantine::FalseWitness;
 use crate::{Random, choose_item};
 use blocks::BlockFactory;
-use moves::MAX_FILLER_BYTES;
 pub use strategy::*;
 
 /// The probability per round that the audiences get new members.

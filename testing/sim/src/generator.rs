@@ -31,11 +31,12 @@ pub fn generate_schedule(seed: u64) -> Schedule {
         0..32 => Profile::Coalition,
         32..40 => Profile::ManySmallMembers,
         40..45 => Profile::Capacity,
+        45..48 => Profile::WithheldHistory,
         _ => Profile::NoCoalition,
     };
     let stakes = match profile {
         Profile::NoCoalition | Profile::Coalition => generator.draw_stakes(),
-        Profile::ManySmallMembers | Profile::Capacity => generator.draw_bimodal_stakes(profile),
+        _ => generator.draw_bimodal_stakes(profile),
     };
     let parameters = generator.draw_parameters(seed, profile);
     let delays = generator.draw_delays(parameters.min_round_interval());
@@ -86,6 +87,8 @@ enum Profile {
     ManySmallMembers,
     /// Such members get their blocks committed and fill the limits, which are all low.
     Capacity,
+    /// Such members withhold many rounds of large blocks, and fetch responses are small.
+    WithheldHistory,
 }
 
 struct Generator(Random);
@@ -129,6 +132,7 @@ impl Generator {
                 .div_ceil(checkpoint_interval_rounds),
             gc_depth: match profile {
                 Profile::Capacity => self.choose_value([12, 20, 20, 60]),
+                Profile::WithheldHistory => self.choose_value([20, 60, 60]),
                 _ => self.choose_value([3, 3, 3, 4, 5, 6, 12, 60]),
             },
             reputation_interval_commits: self.choose_value([1, 2, 3, 7, 20]),

@@ -101,7 +101,8 @@ fn restarted_validator_serves_the_retained_rounds() {
         panic!("no response was sent");
     };
     assert!(served.is_sorted_by_key(|envelope| envelope.block.round()));
-    assert!(dag.blocks.values().all(|envelope| served.contains(envelope)));
+    let history = dag.collect_history(dag.get_reference(dag.get_highest_round(), 0), |_| true);
+    assert!(history.iter().all(|reference| served.contains(&dag.blocks[reference])));
 }
 
 #[test]
@@ -407,7 +408,8 @@ fn history_is_requested_from_twice_as_many_peers_after_silence() {
     }
     let request_counts = [(); 6].map(|()| {
         observer.advance_ms(1000);
-        observer.sent.drain(..).count()
+        let messages = observer.sent.drain(..);
+        messages.filter(|(_, message)| matches!(message, Message::HistoryRequest { .. })).count()
     });
     assert_eq!(request_counts, [1, 2, 4, 8, 16, 1]);
 }
@@ -422,6 +424,7 @@ fn rounds_larger_than_a_response_are_fetched_in_parallel() {
             dag.insert_block(fill_payload(&dag, envelope));
         }
     }
+    dag.add_rounds_by(&[0], 1);
     let (mut server, mut observer) = (Observer::observe(&dag), Observer::new(&dag, 0));
     let parents = Vec::from_iter(
         dag.list_round(Round(12)).into_iter().map(|parent| BlockRef { round: Round(99), ..parent }),

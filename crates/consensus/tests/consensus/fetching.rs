@@ -1,13 +1,20 @@
 //! Fetches between two real validators, of histories that are built to be slow to fetch.
 
-use proofledger_consensus::{BlockRef, Message};
+use proofledger_consensus::{BlockRef, MAX_PAYLOAD_BYTES, Message};
 use proofledger_types::{Digest, Round};
 
 use crate::acceptance::fill_payload;
 use crate::builder::DagBuilder;
+use crate::fixture::to_validator;
 use crate::observer::Observer;
 
 const MAX_ROUND_TRIPS: usize = 200;
+
+fn serve_request(server: &mut Observer, request: Message) -> Message {
+    server.sent.clear();
+    server.receive_message(0, request);
+    server.sent.remove(0).1
+}
 
 /// Lets `server` answer for every peer of `client`, which is validator 0, and returns the number
 /// of round trips of 100 ms until `client` accepts `root`.
@@ -15,9 +22,7 @@ fn count_round_trips(client: &mut Observer, server: &mut Observer, root: BlockRe
     for round_trip_count in 1..=MAX_ROUND_TRIPS {
         client.advance_ms(100);
         for (peer, request) in std::mem::take(&mut client.sent) {
-            server.sent.clear();
-            server.receive_message(0, request);
-            server.sent.drain(..).for_each(|(_, response)| client.receive_message(peer, response));
+            client.receive_message(peer, serve_request(server, request));
         }
         if client.accepted.contains(&root) {
             return round_trip_count;
@@ -56,11 +61,11 @@ fn withheld_chain_is_fetched_in_few_round_trips() {
         }
         let (mut client, mut server) = (Observer::observe(&dag), Observer::new(&dag, 1));
         server.deliver_all(&dag);
-        let epoch = add_chain(&mut dag, 6, &HONEST, Round(55));
+        let chain = add_chain(&mut dag, 6, &HONEST, Round(55));
         dag.add_block(
             5,
             Round(56),
-            &[&dag.list_blocks(Round(55), &HONEST)[..], &epoch[54..]].concat(),
+            &[&dag.list_blocks(Round(55), &HONEST)[..], &chain[54..]].concat(),
         );
         let root = dag.add_blocks(Round(57), &[1], |_, parent| parent != 6)[0];
         server.deliver_all(&dag);
@@ -111,12 +116,12 @@ fn sources_that_never_answer_delay_only_the_first_block_of_a_chain() {
     dag.add_rounds_by(&others, 8);
     let (honest_source, mut client) = (34, Observer::new(&dag, 0));
     client.receive_blocks(&dag, &Vec::from_iter(dag.blocks.keys().copied()));
-    let epoch = add_chain(&mut dag, 99, &others, Round(8));
+    let chain = add_chain(&mut dag, 99, &others, Round(8));
     for source in 1..=honest_source {
         let child = dag.add_blocks(Round(9), &[source], |_, _| true)[0];
         client.receive_message(source, Message::Block(dag.blocks[&child].clone()));
     }
-    while !client.accepted.contains(&epoch[7]) {
+    while !client.accepted.contains(&chain[7]) {
         client.advance_ms(10);
         for (_, query) in client.take_queries().iter().filter(|(peer, _)| *peer == honest_source) {
             let envelopes = Vec::from_iter(dag.find_block(*query));
@@ -132,13 +137,13 @@ fn source_that_delivers_a_parent_keeps_its_rank() {
     dag.add_rounds_by(&others, 4);
     let mut client = Observer::new(&dag, 0);
     client.receive_blocks(&dag, &Vec::from_iter(dag.blocks.keys().copied()));
-    let epoch = add_chain(&mut dag, 6, &others, Round(4));
+    let chain = add_chain(&mut dag, 6, &others, Round(4));
     for source in [1, 2] {
         let child = dag.add_blocks(Round(5), &[source], |_, _| true)[0];
         client.receive_message(source, Message::Block(dag.blocks[&child].clone()));
         client.advance_ms(1);
     }
-    while !client.accepted.contains(&epoch[3]) {
+    while !client.accepted.contains(&chain[3]) {
         client.advance_ms(10);
         for (peer, query) in client.take_queries() {
             assert_eq!(peer, 1, "{query:?} was not sent to the first source");
@@ -163,4 +168,106 @@ fn equivocator_is_asked_after_other_sources_in_a_stall() {
     }
     client.advance_ms(100);
     assert_eq!(Vec::from_iter(client.take_queries().iter().map(|(peer, _)| *peer)), [1, 1]);
+}
+
+/// Returns a DAG of `validator_count` validators in which validator 0 has only round 1, and all
+/// others are in round 12. Validator 1 has all of it.
+fn build_gap(validator_count: usize) -> (DagBuilder, Observer, Observer) {
+    let mut dag = DagBuilder::with_rounds(validator_count, 1);
+    let (client, mut server) = (Observer::observe(&dag), Observer::new(&dag, 1));
+    dag.add_rounds_by(&Vec::from_iter(1..validator_count), 11);
+    server.receive_blocks(&dag, &Vec::from_iter(dag.blocks.keys().copied()));
+    (dag, client, server)
+}
+
+fn deliver_heads(client: &mut Observer, dag: &DagBuilder) {
+    for head in dag.list_round(dag.get_highest_round()) {
+        client.receive_message(head.author.to_usize(), Message::Block(dag.blocks[&head].clone()));
+    }
+}
+
+/// Validator 3 forwards the honest blocks first, so that it is their only source. It also occupies
+/// its own positions with blocks that have invented parents, which history requests then omit.
+#[test]
+fn forwarded_blocks_and_invented_parents_do_not_stop_a_catch_up() {
+    for has_digests in [false, true] {
+        let (dag, mut client, mut server) = build_gap(100);
+        for reference in dag.blocks.keys().filter(|block| (2..12).contains(&block.round.0)) {
+            let mut envelope = dag.blocks[reference].clone();
+            if (3..7).contains(&reference.author.0) && reference.round == 2 {
+                let mut parents = dag.list_round(Round(1));
+                parents.iter_mut().for_each(|parent| parent.digest = reference.digest);
+                envelope =
+                    dag.fixture.sign_block(reference.author.to_usize(), Round(2), 0, &parents);
+            } else if !has_digests {
+                envelope.parent_digests = None;
+            }
+            client.receive_message(3, Message::Block(envelope));
+        }
+        client.consensus.handle_disconnected(client.now, to_validator(3));
+        deliver_heads(&mut client, &dag);
+        assert!(count_round_trips(&mut client, &mut server, dag.get_reference(Round(12), 1)) <= 20);
+    }
+}
+
+#[test]
+fn empty_history_answers_do_not_cost_a_timeout_per_faulty_peer() {
+    let (dag, mut client, mut server) = build_gap(100);
+    deliver_heads(&mut client, &dag);
+    let start_time = client.now;
+    while !client.accepted.contains(&dag.get_reference(Round(12), 1)) {
+        client.advance_ms(100);
+        for (peer, request) in std::mem::take(&mut client.sent) {
+            let request = if peer <= 33 { Message::FetchRequest(Vec::new()) } else { request };
+            client.receive_message(peer, serve_request(&mut server, request));
+        }
+        assert!((client.now - start_time).as_secs() < 5, "the gap is open after 5 s");
+    }
+}
+
+/// The server has accepted full blocks that no validator cites.
+#[test]
+fn history_answer_omits_blocks_that_commits_have_passed_over() {
+    let mut dag = DagBuilder::with_rounds(4, 0);
+    dag.add_rounds_by(&[0, 1, 2], 30);
+    let (mut client, mut server) = (Observer::new(&dag, 0), Observer::new(&dag, 1));
+    for round in Round::iter(1..25) {
+        let uncited =
+            dag.fixture.sign_block(3, round, 0, &dag.list_blocks(Round((round - 1).0), &[0, 1, 2]));
+        dag.insert_block(fill_payload(&dag, uncited));
+    }
+    server.deliver_all(&dag);
+    client.receive_blocks(&dag, &[dag.get_reference(Round(30), 1)]);
+    assert_eq!(count_round_trips(&mut client, &mut server, dag.get_reference(Round(30), 1)), 1);
+}
+
+/// A response with blocks takes 3 s, as it does if the source serves a whole committee. Each
+/// repeated request would delay the next one by a duplicate.
+#[test]
+fn slow_source_is_not_asked_again_before_it_answers() {
+    let mut dag = DagBuilder::with_rounds(31, 0);
+    dag.add_rounds_by(&Vec::from_iter(0..21), 1);
+    let (mut client, mut server) = (Observer::observe(&dag), Observer::new(&dag, 1));
+    for author in 21..31 {
+        dag.insert_block(fill_payload(&dag, dag.fixture.sign_block(author, Round(1), 0, &[])));
+    }
+    let root = dag.add_blocks(Round(2), &[1], |_, _| true)[0];
+    server.deliver_all(&dag);
+    client.receive_blocks(&dag, &[root]);
+    let mut transfer_count = 0;
+    while !client.accepted.contains(&root) {
+        while client.sent.is_empty() {
+            client.advance_ms(100);
+        }
+        let response = serve_request(&mut server, client.sent.remove(0).1);
+        if borsh::object_length(&response).unwrap() > MAX_PAYLOAD_BYTES {
+            (0..30).for_each(|_| client.advance_ms(100));
+            transfer_count += 1;
+        }
+        client.receive_message(1, response);
+        assert!(
+            transfer_count <= 10,
+            "5 responses hold all blocks, but {transfer_count} were sent"
+        );
+    }
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use proofledger_consensus::{Commit, Consensus, Event, Message};
 use proofledger_types::{Round, Stake};
 use rand::rngs::ChaCha8Rng;
@@ -63,6 +64,10 @@ pub struct Validator {
     pub proposals: BTreeMap<Round, Proposal>,
     /// The seconds that the validator's clock gains per second.
     pub clock_gain: u32,
+    /// The payload of every own block.
+    pub payload: Bytes,
+    /// When the uplink has sent all queued messages.
+    uplink_idle_at: Duration,
     log: Vec<Event>,
     synced_length: usize,
     synced_round: Round,
@@ -85,6 +90,8 @@ pub struct Network {
     pub now: Duration,
     pub validators: Vec<Validator>,
     pub links: LinkModel,
+    /// The rate at which each validator sends, to all peers together and in order.
+    pub uplink_bytes_per_second: f64,
     pub commits: Vec<Arc<Commit>>,
     pub statistics: Statistics,
     queue: BTreeMap<(Duration, u64), (usize, Input)>,
@@ -98,6 +105,7 @@ impl Network {
             fixture,
             now: Duration::ZERO,
             links,
+            uplink_bytes_per_second: f64::INFINITY,
             commits: Vec::new(),
             statistics: Statistics::default(),
             queue: BTreeMap::new(),
@@ -141,6 +149,11 @@ impl Network {
     /// Freezes a validator with its connections open.
     pub fn pause_validator(&mut self, index: usize, duration_ms: u64) {
         self.validators[index].paused_until = self.now + Duration::from_millis(duration_ms);
+    }
+
+    /// Delivers `message` at once, even if `from` is stopped.
+    pub fn inject_message(&mut self, from: usize, to: usize, message: Message) {
+        self.handle_input(to, Input::Message(from, message));
     }
 
     pub fn run_for_ms(&mut self, duration_ms: u64) {
@@ -193,7 +206,8 @@ impl Network {
         let proposal_round = consensus.get_proposal_round(now);
         if let Some(round) = proposal_round {
             assert!(round > validator.synced_round, "validator {index} signs round {round} again");
-            events.push(Event::Accepted(consensus.propose(now, now.as_millis() as u64, "".into())));
+            let payload = validator.payload.clone();
+            events.push(Event::Accepted(consensus.propose(now, now.as_millis() as u64, payload)));
             let proposal = Proposal { proposed_at: self.now, secured_at: None, committed_at: None };
             validator.proposals.insert(round, proposal);
         }
@@ -248,7 +262,8 @@ impl Network {
     }
 
     fn send_message(&mut self, from: usize, to: usize, mut message: Message) {
-        self.statistics.sent_bytes += borsh::object_length(&message).unwrap();
+        let byte_count = borsh::object_length(&message).unwrap();
+        self.statistics.sent_bytes += byte_count;
         match message {
             Message::Block(_) => self.statistics.block_message_count += 1,
             Message::FetchResponse(_) => {}
@@ -257,7 +272,10 @@ impl Network {
         if self.validators[to].consensus.is_some()
             && let Some(delay) = (self.links)(from, to, &mut message)
         {
-            self.schedule_input(self.now + delay, to, Input::Message(from, message));
+            let sent_at = self.now.max(self.validators[from].uplink_idle_at)
+                + Duration::from_secs_f64(byte_count as f64 / self.uplink_bytes_per_second);
+            self.validators[from].uplink_idle_at = sent_at;
+            self.schedule_input(sent_at + delay, to, Input::Message(from, message));
         }
     }
 }

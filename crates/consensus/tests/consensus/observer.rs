@@ -126,12 +126,15 @@ impl Observer {
         self.advance_ms(0);
     }
 
-    /// Removes the sent messages, and returns each fetch query with its receiver.
+    /// Removes the sent messages, answers the probes, and returns each fetch query with its receiver.
     pub fn take_queries(&mut self) -> Vec<(usize, BlockQuery)> {
         let mut queries = Vec::new();
         for (peer, message) in self.sent.drain(..) {
             if let Message::FetchRequest(request) = message {
                 queries.extend(request.into_iter().map(|query| (peer, query)));
+            } else if let Message::ProbeRequest(request_count) = message {
+                let response = Message::ProbeResponse(request_count);
+                self.consensus.handle_message(self.now, to_validator(peer), response);
             }
         }
         queries

@@ -55,12 +55,15 @@ pub(super) fn estimate_message(message: &PeerMessage, byte_count: usize) -> Cost
         PeerMessage::Consensus(Message::FetchResponse(envelopes)) => {
             SIGNATURE_COST + BATCHED_SIGNATURE_COST * envelopes.len() as Cost
         }
-        PeerMessage::Replication(ReplicationMessage::Ping | ReplicationMessage::Pong) => 0,
+        PeerMessage::Replication(ReplicationMessage::Ping | ReplicationMessage::Pong)
+        | PeerMessage::Consensus(Message::ProbeResponse(_)) => 0,
         PeerMessage::Consensus(Message::Equivocation(_)) => 2 * SIGNATURE_COST,
         PeerMessage::Replication(_) | PeerMessage::Consensus(Message::Floor(_)) => REPLICATION_COST,
         PeerMessage::CatchUpResponse(CatchUpResponse::Inventory(_)) => LOOKUP_COST + field_cost,
         PeerMessage::CatchUpResponse(CatchUpResponse::Chunk { .. }) => LOOKUP_COST,
-        PeerMessage::Consensus(Message::FetchRequest(_) | Message::HistoryRequest { .. })
+        PeerMessage::Consensus(
+            Message::FetchRequest(_) | Message::HistoryRequest { .. } | Message::ProbeRequest(_),
+        )
         | PeerMessage::RecoveryQuery
         | PeerMessage::CatchUpRequest(_) => field_cost,
     };
@@ -71,8 +74,9 @@ pub(super) fn estimate_message(message: &PeerMessage, byte_count: usize) -> Cost
 pub(super) fn is_request(message: &PeerMessage) -> bool {
     matches!(
         message,
-        PeerMessage::Consensus(Message::FetchRequest(_) | Message::HistoryRequest { .. })
-            | PeerMessage::RecoveryQuery
+        PeerMessage::Consensus(
+            Message::FetchRequest(_) | Message::HistoryRequest { .. } | Message::ProbeRequest(_)
+        ) | PeerMessage::RecoveryQuery
             | PeerMessage::CatchUpRequest(_)
     )
 }

@@ -18,6 +18,8 @@ pub struct BlockFactory {
     pub filler: Vec<u8>,
     /// The round from which an author's blocks lack `filler`.
     pub filler_end_rounds: BTreeMap<ValidatorIndex, Round>,
+    /// If set, it replaces the payload of new blocks.
+    pub payload_override: Option<Vec<u8>>,
     /// The blocks with a complete history, which new blocks cite by default.
     citable: BTreeMap<Round, BTreeMap<ValidatorIndex, BlockRef>>,
     signed: BTreeMap<BlockRef, BlockEnvelope>,
@@ -36,6 +38,7 @@ impl BlockFactory {
             keys,
             filler,
             filler_end_rounds: BTreeMap::new(),
+            payload_override: None,
             citable: BTreeMap::new(),
             signed: BTreeMap::new(),
             uncited: BTreeSet::new(),
@@ -89,6 +92,7 @@ impl BlockFactory {
         if self.filler_end_rounds.get(&author).is_none_or(|&end_round| round < end_round) {
             payload.extend(&self.filler);
         }
+        let payload = self.payload_override.clone().unwrap_or(payload).into();
         let block = Block::sign(
             self.chain.genesis_epoch(),
             key,
@@ -96,7 +100,7 @@ impl BlockFactory {
             round,
             random.random(),
             &parents,
-            payload.into(),
+            payload,
         );
         let parent_digests = Some(parents.iter().map(|parent| parent.digest).collect());
         let envelope = BlockEnvelope { block: Arc::new(block), parent_digests };

@@ -15,6 +15,10 @@ const MAX_BLOCKS_PER_POSITION: usize = 8;
 const MAX_FLOOD_COPIES: usize = 40;
 /// Longer fragments would only make a run slower.
 pub const MAX_FILLER_BYTES: usize = 2048;
+/// With the lowest `fetch_response_bytes`, a response holds one such block.
+pub const REVEALED_PAYLOAD_BYTES: usize = 4096;
+/// A shorter history is withheld further.
+const MIN_REVEALED_ROUNDS: u64 = 24;
 /// A witness accepts a label at most this far above its DAG.
 const MAX_LABEL_LEAD_ROUNDS: u64 = 4;
 /// A witness forwards a fragment at most this many rounds after its label.
@@ -32,6 +36,7 @@ impl Coalition {
             Move::InventParent => _ = self.invent_parent(victim, state),
             Move::EquivocateInHistory => _ = self.equivocate_in_history(victim, round),
             Move::HideParentDigests => _ = self.hide_parent_digests(victim, round),
+            Move::RevealHistory => self.reveal_history(victim, state),
             Move::BypassVictim => {
                 let mut others = self.recipients.clone();
                 others.retain(|&other| other != victim);
@@ -66,6 +71,36 @@ impl Coalition {
                 recipients.iter().for_each(|&to| self.send_block(to, envelope.clone()));
             }
         }
+    }
+
+    /// Each block cites a random subset of the previous ones, so that some lack an own parent.
+    fn reveal_history(&mut self, victim: ValidatorIndex, state: &Consensus) {
+        let is_unused = |&round: &Round| !self.factory.is_position_used(round, self.members[0]);
+        let rounds = Vec::from_iter(
+            Round::iter(state.get_shared_floor() + 1..=state.own_round()).filter(is_unused),
+        );
+        let gc_depth = self.chain.genesis_epoch().parameters().gc_depth;
+        if (rounds.len() as u64) < MIN_REVEALED_ROUNDS.min(gc_depth) {
+            return;
+        }
+        let citation_probability = choose_item(&[0.3, 1.0], &mut self.random);
+        self.factory.payload_override = Some(vec![u8::MAX; REVEALED_PAYLOAD_BYTES]);
+        let mut previous: Vec<BlockRef> = Vec::new();
+        for round in rounds {
+            let candidates = std::mem::take(&mut previous);
+            for author in self.members.clone() {
+                let mut parents = candidates.clone();
+                parents.retain(|parent| {
+                    round - parent.round <= gc_depth
+                        && self.random.random_bool(citation_probability)
+                });
+                if let Some(envelope) = self.sign_block(round, author, &parents) {
+                    previous.push(envelope.block.reference());
+                    self.send_block(victim, envelope);
+                }
+            }
+        }
+        self.factory.payload_override = None;
     }
 
     /// A block cannot cite the floor from the head, so an older block links the two.

@@ -1,6 +1,6 @@
 //! The choices from which a coalition draws its behavior.
 
-use super::MAX_FILLER_BYTES;
+use super::moves::{MAX_FILLER_BYTES, REVEALED_PAYLOAD_BYTES};
 
 /// A coalition draws uniformly from each list. Short lists make one run repeat a few moves often.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -27,8 +27,11 @@ impl Strategy {
     /// Returns the heap that the coalition's traffic may add at a validator: four blocks with a
     /// payload per member in each of the 100 retained rounds.
     pub(crate) fn compute_heap_allowance(&self, member_count: usize) -> u64 {
-        let has_payload = self.moves.contains(&Move::FillWitness);
-        (usize::from(has_payload) * member_count * 400 * MAX_FILLER_BYTES) as u64
+        let count_bytes =
+            |next_move, byte_count| usize::from(self.moves.contains(&next_move)) * byte_count;
+        let payload_bytes = count_bytes(Move::FillWitness, MAX_FILLER_BYTES)
+            .max(count_bytes(Move::RevealHistory, REVEALED_PAYLOAD_BYTES));
+        (member_count * 400 * payload_bytes) as u64
     }
 }
 
@@ -74,6 +77,8 @@ pub enum Move {
     EquivocateInHistory,
     /// Sends the victim equivocating blocks, and a child whose parents it cannot derive.
     HideParentDigests,
+    /// Sends the victim alone a large block for each unused position above its floor.
+    RevealHistory,
     /// Announces a floor to the victim alone.
     AnnounceFloor,
     /// Sends a new block to everyone but the victim.

@@ -77,6 +77,17 @@ impl Generator {
                 answer_percent: 100,
                 ..strategy
             },
+            Profile::WithheldHistory => Strategy {
+                audiences: [Nobody; 4].map(|audience| vec![audience]),
+                occasions: vec![Broadcast, UndecidedLeader, Start],
+                moves: self.draw_each([
+                    (RevealHistory, 1.0),
+                    (DecideLeader, 0.1),
+                    (HideParentDigests, 0.1),
+                    (Flood, 0.1),
+                ]),
+                ..strategy
+            },
             _ => strategy,
         }
     }

@@ -12,7 +12,9 @@ impl Generator {
     pub(super) fn draw_limits(&mut self, profile: Profile) -> Limits {
         raise_catch_up_rate(
             match self.choose_value([Some(0.0), Some(0.0), Some(0.5), Some(1.0), Some(1.0), None]) {
-                Some(probability) if profile != Profile::Capacity => {
+                Some(probability)
+                    if !matches!(profile, Profile::Capacity | Profile::WithheldHistory) =>
+                {
                     self.draw_independent_limits(probability)
                 }
                 _ => self.draw_similar_limits(),

@@ -1,0 +1,156 @@
+//! The credit for bytes that an own block references and that peers may lack.
+
+use std::time::Duration;
+
+use proofledger_consensus::{BlockRef, DEFAULT_LEADER_TIMEOUT, MAX_PAYLOAD_BYTES};
+use proofledger_types::{Round, Stake};
+
+use crate::acceptance::fill_payload;
+use crate::builder::DagBuilder;
+use crate::fixture::Fixture;
+use crate::network::{Network, build_uniform_links, build_wide_area_links};
+use crate::observer::Observer;
+
+static FULL_PAYLOAD: [u8; MAX_PAYLOAD_BYTES] = [0; MAX_PAYLOAD_BYTES];
+/// The full blocks that fit in the default shared credit.
+const SHARED_CREDIT_BLOCKS: u32 = 6;
+
+/// Adds a full block by `author` in each round of `dag`, and returns the last one.
+fn add_full_chain(dag: &mut DagBuilder, author: usize) -> BlockRef {
+    let last_round = dag.get_highest_round();
+    for round in Round::iter(Round(1)..=last_round) {
+        let empty = dag.fixture.sign_block(author, round, 0, &dag.list_round(Round((round - 1).0)));
+        dag.insert_block(fill_payload(dag, empty));
+    }
+    dag.get_reference(last_round, author)
+}
+
+/// Delivers `dag` to validator `index` in one burst, without `absent`.
+fn observe_without(dag: &DagBuilder, index: usize, absent: Option<BlockRef>) -> Observer {
+    let mut observer = Observer::new(dag, index);
+    let references = dag.blocks.keys().copied().filter(|&block| Some(block) != absent);
+    observer.receive_blocks(dag, &Vec::from_iter(references));
+    observer
+}
+
+#[test]
+fn leader_over_the_credit_gets_no_vote_and_causes_no_wait() {
+    let mut dag = DagBuilder::with_rounds(4, 0);
+    let ranking = dag.get_ranking(Round(30));
+    dag.add_rounds_by(&ranking[1..], 30);
+    let leader = add_full_chain(&mut dag, ranking[0]);
+    let mut observer = observe_without(&dag, ranking[3], None);
+    observer.advance_ms(50);
+    let proposal = observer.propose_block(&mut dag);
+    assert!(!dag.list_parents(proposal).contains(&leader));
+}
+
+/// An honest leader's history can hold a whole shared credit that only it has spent.
+#[test]
+fn leader_and_votes_may_exceed_the_shared_credit() {
+    let round = Round(SHARED_CREDIT_BLOCKS.into()) + 4;
+    for is_leader in [true, false] {
+        let mut dag = DagBuilder::with_rounds(4, 0);
+        let (ranking, voted) = (dag.get_ranking(round), dag.get_ranking(round - 1)[0]);
+        let followers =
+            Vec::from_iter(ranking[1..].iter().copied().filter(|&index| index != voted));
+        let author = if is_leader { ranking[0] } else { followers[0] };
+        let others = Vec::from_iter((0..4).filter(|&index| index != author));
+        dag.add_rounds_by(&others, round.0);
+        let head = add_full_chain(&mut dag, author);
+        if !is_leader {
+            // This block is no vote, so the quorum of votes needs `head`.
+            dag.blocks.remove(&dag.get_reference(round, followers[1]));
+            dag.add_blocks(round, &followers[1..2], |_, parent| parent != voted);
+        }
+        let index = others.into_iter().find(|&index| index != followers[1]).unwrap();
+        let mut observer = observe_without(&dag, index, None);
+        observer.advance_ms(1000);
+        let proposal = observer.propose_block(&mut dag);
+        assert!(dag.list_parents(proposal).contains(&head));
+    }
+}
+
+#[test]
+fn parent_over_the_credit_completes_a_quorum_only_after_a_proportional_wait() {
+    for credit_count in [3, 6] {
+        let (mut dag, round) = (DagBuilder::with_rounds(4, 0), credit_count * SHARED_CREDIT_BLOCKS);
+        dag.add_rounds_by(&[0, 1, 2], round.into());
+        let (head, late) = (add_full_chain(&mut dag, 3), dag.get_reference(Round(round.into()), 2));
+        for is_late_block_delivered in [false, true] {
+            let mut observer = observe_without(&dag, 0, Some(late));
+            let rounds = [credit_count - 1, credit_count]
+                .map(|count| observer.consensus.get_proposal_round(count * DEFAULT_LEADER_TIMEOUT));
+            assert_eq!(rounds, [None, Some(head.round + 1)]);
+            observer.advance_ms(10_000);
+            observer.receive_blocks(&dag, is_late_block_delivered.then_some(late).as_slice());
+            let proposal = observer.propose_block(&mut dag);
+            assert_eq!(dag.list_parents(proposal).contains(&head), !is_late_block_delivered);
+            dag.blocks.remove(&proposal);
+        }
+    }
+}
+
+/// Validators 5 and 6 supply the observer alone, whose blocks its peers therefore do not cite. Each
+/// empty block of 5 cites a new full block of 6, and neither cites its author's previous one.
+#[test]
+fn credit_is_not_restored_until_a_quorum_references_the_blocks() {
+    const PEERS: [usize; 4] = [1, 2, 3, 4];
+    let mut dag = DagBuilder::new(Fixture::new(&[
+        Stake(3),
+        Stake(3),
+        Stake(3),
+        Stake(3),
+        Stake(3),
+        Stake(1),
+        Stake(1),
+    ]));
+    let mut observer = Observer::new(&dag, 0);
+    for round in Round::iter(1..=50) {
+        observer.advance_ms(1000);
+        observer.propose_block(&mut dag);
+        let parents = dag.list_blocks(Round((round - 1).0), &PEERS);
+        dag.insert_block(fill_payload(&dag, dag.fixture.sign_block(6, round, 0, &parents)));
+        dag.add_blocks(round, &[5], |_, parent| parent != 0 && parent != 5);
+        dag.add_blocks(round, &PEERS, |_, parent| PEERS.contains(&parent));
+        observer.receive_blocks(&dag, &dag.list_round(round));
+    }
+    let history = dag.collect_history(dag.get_reference(Round(50), 0), |_| true);
+    let full_count = history.iter().filter(|block| block.author.to_usize() == 6).count() as u32;
+    assert!(
+        (1..=2 * SHARED_CREDIT_BLOCKS + 1).contains(&full_count),
+        "{full_count} are referenced"
+    );
+}
+
+#[test]
+fn full_blocks_change_no_parent_and_no_proposal_time() {
+    let [empty_headers, full_headers] = [0, MAX_PAYLOAD_BYTES].map(|byte_count| {
+        let mut network = Network::start(Fixture::new(&[Stake(1); 10]), build_wide_area_links(1));
+        for validator in &mut network.validators {
+            validator.payload = FULL_PAYLOAD[..byte_count].into();
+        }
+        network.run_for_ms(2000);
+        let headers =
+            network.commits.iter().flat_map(|commit| &commit.blocks).map(|block| block.header());
+        Vec::from_iter(headers.map(|header| (header.timestamp_ms, header.parent_ages.clone())))
+    });
+    assert!(empty_headers.len() > 200 && empty_headers == full_headers);
+}
+
+/// Validator 0 fills every block, and none of its messages arrives for `outage_ms`.
+#[test]
+fn backlog_of_an_honest_validator_is_committed() {
+    for outage_ms in [2000, 6000] {
+        let mut network = Network::start(Fixture::new(&[Stake(1); 7]), build_uniform_links(5));
+        network.validators[0].payload = FULL_PAYLOAD[..].into();
+        network.links = Box::new(|from, _, _| (from != 0).then_some(Duration::from_millis(5)));
+        network.run_for_ms(outage_ms);
+        network.links = build_uniform_links(5);
+        network.run_for_ms(4000);
+        let proposals = network.validators[0].proposals.values().rev().skip(6);
+        let committed_count =
+            proposals.take_while(|proposal| proposal.committed_at.is_some()).count();
+        assert!(committed_count >= 74, "only the last {committed_count} blocks are committed");
+    }
+}
