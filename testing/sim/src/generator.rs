@@ -64,6 +64,9 @@ pub fn generate_schedule(seed: u64) -> Schedule {
     if generator.0.random_bool(0.15) {
         generator.add_sdk_providers(&mut schedule);
     }
+    if profile == Profile::WithheldHistory {
+        schedule.parameters.period_rounds += schedule.parameters.gc_depth / 3;
+    }
     schedule.faults = generator.draw_faults(&schedule, profile);
     for fault in &schedule.faults {
         if let FaultKind::Byzantine(Attack::Coalition(strategy)) = &fault.kind {
@@ -113,7 +116,7 @@ impl Generator {
 
     fn draw_bimodal_stakes(&mut self, profile: Profile) -> Vec<Stake> {
         let small_count =
-            self.0.random_range(if profile == Profile::Capacity { 9..=14 } else { 4..=14 });
+            self.0.random_range(if profile == Profile::ManySmallMembers { 4..=14 } else { 9..=14 });
         [vec![Stake(2 * small_count as u64 / 3 + 1); 3], vec![Stake(1); small_count]].concat()
     }
 
@@ -132,7 +135,7 @@ impl Generator {
                 .div_ceil(checkpoint_interval_rounds),
             gc_depth: match profile {
                 Profile::Capacity => self.choose_value([12, 20, 20, 60]),
-                Profile::WithheldHistory => self.choose_value([20, 60, 60]),
+                Profile::WithheldHistory => self.choose_value([20, 60, 60, 60]),
                 _ => self.choose_value([3, 3, 3, 4, 5, 6, 12, 60]),
             },
             reputation_interval_commits: self.choose_value([1, 2, 3, 7, 20]),

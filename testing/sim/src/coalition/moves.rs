@@ -15,10 +15,10 @@ const MAX_BLOCKS_PER_POSITION: usize = 8;
 const MAX_FLOOD_COPIES: usize = 40;
 /// Longer fragments would only make a run slower.
 pub const MAX_FILLER_BYTES: usize = 2048;
-/// With the lowest `fetch_response_bytes`, a response holds one such block.
-pub const REVEALED_PAYLOAD_BYTES: usize = 4096;
+/// With a low `fetch_response_bytes`, a response holds one such block.
+pub const REVEALED_PAYLOAD_BYTES: usize = 8192;
 /// A shorter history is withheld further.
-const MIN_REVEALED_ROUNDS: u64 = 24;
+const MIN_REVEALED_ROUNDS: u64 = 48;
 /// A witness accepts a label at most this far above its DAG.
 const MAX_LABEL_LEAD_ROUNDS: u64 = 4;
 /// A witness forwards a fragment at most this many rounds after its label.

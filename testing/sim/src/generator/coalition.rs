@@ -80,6 +80,7 @@ impl Generator {
             Profile::WithheldHistory => Strategy {
                 audiences: [Nobody; 4].map(|audience| vec![audience]),
                 occasions: vec![Broadcast, UndecidedLeader, Start],
+                answer_percent: self.choose_value([0, 0, 0, 50]),
                 moves: self.draw_each([
                     (RevealHistory, 1.0),
                     (DecideLeader, 0.1),
