@@ -108,7 +108,10 @@ impl CatchUp {
             claims: vec![PeerClaims::default(); validator_count],
             network: PeerClaims::default(),
             round_trips: RoundTrips::new(validator_count),
-            downloader: Downloader::new(validator_count, limits.blob_chunk_bytes),
+            downloader: Downloader::new(
+                config.chain.latest_epoch().committee(),
+                limits.blob_chunk_bytes,
+            ),
             commits: CommitFetch::new(config.chain.latest_epoch().clone()),
             snapshot: SnapshotFetch::default(),
             backfill: Backfill::new(limits, gaps),

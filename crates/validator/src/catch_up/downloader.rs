@@ -1,15 +1,17 @@
 //! Downloads blobs in chunks, each from one peer, and prefers the peers that answer fastest.
 
+mod snapshot_source;
 #[cfg(test)]
 mod tests;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use proofledger_types::ValidatorIndex;
+use proofledger_types::{Committee, ValidatorIndex};
 
 use super::{BlobRequest, Link};
 use crate::{BlobId, CatchUpRequest};
+use snapshot_source::SnapshotSource;
 
 /// A chunk is due within this time plus the peer's latency and two round trips of the link.
 const CHUNK_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -49,13 +51,21 @@ pub(super) struct Downloader {
     chunk_bytes: usize,
     peers: Vec<Peer>,
     downloads: BTreeMap<BlobId, Download>,
+    snapshot_source: SnapshotSource,
     has_snapshot_failed: bool,
 }
 
 impl Downloader {
-    pub fn new(validator_count: usize, chunk_bytes: usize) -> Self {
-        let peers = vec![Peer::default(); validator_count];
-        Self { chunk_bytes, peers, downloads: BTreeMap::new(), has_snapshot_failed: false }
+    pub fn new(committee: &Committee, chunk_bytes: usize) -> Self {
+        let peers = vec![Peer::default(); committee.size()];
+        let snapshot_source = SnapshotSource::new(committee);
+        Self {
+            chunk_bytes,
+            peers,
+            downloads: BTreeMap::new(),
+            snapshot_source,
+            has_snapshot_failed: false,
+        }
     }
 
     /// Any change of a connection loses the requests that were in flight on it.
@@ -151,6 +161,10 @@ impl Downloader {
             0 => download.bytes = chunk,
             _ => download.bytes.extend(chunk),
         }
+        // The commits that honest peers refused meanwhile are no longer needed.
+        if is_last && matches!(blob, BlobId::Snapshot(_)) {
+            self.peers.iter_mut().for_each(|peer| peer.latency = None);
+        }
         is_last.then(|| self.downloads.remove(&blob))?.map(|download| download.bytes)
     }
 
@@ -170,11 +184,13 @@ impl Downloader {
                 .downloads
                 .get(&blob)
                 .is_some_and(|download| self.is_overdue(now, link, download))
+                || self.abandon_slow_snapshot(now, link, blob)
             {
                 self.fail_download(now, blob);
             }
             if !self.downloads.contains_key(&blob)
-                && let Some(peer) = self.choose_peer(now, link, |peer| can_serve(peer, blob))
+                && let Some(peer) =
+                    self.choose_source(now, link, blob, |peer| can_serve(peer, blob))
             {
                 self.downloads.insert(
                     blob,
@@ -224,6 +240,42 @@ impl Downloader {
         let latency = self.peers[download.peer.to_usize()].get_latency();
         let timeout = (CHUNK_TIMEOUT + latency).min(MAX_CHUNK_TIMEOUT) + 2 * link.round_trip;
         download.request_times.front().is_some_and(|&requested_at| now >= requested_at + timeout)
+    }
+
+    /// Returns whether `blob` is a snapshot that is to be requested from another peer.
+    fn abandon_slow_snapshot(&mut self, now: Duration, link: Link, blob: BlobId) -> bool {
+        let (BlobId::Snapshot(_), Some(download)) = (blob, self.downloads.get(&blob)) else {
+            return false;
+        };
+        let grace_period = MAX_CHUNK_TIMEOUT + 2 * link.round_trip;
+        let elapsed = (now - download.started_at).saturating_sub(grace_period);
+        self.snapshot_source.abandon_if_slow(link, elapsed, download.bytes.len() / self.chunk_bytes)
+    }
+
+    fn choose_source(
+        &mut self,
+        now: Duration,
+        link: Link,
+        blob: BlobId,
+        can_serve: impl Fn(ValidatorIndex) -> bool,
+    ) -> Option<ValidatorIndex> {
+        // `retry_at` is ignored, because honest peers keep refusing the pruned commits.
+        let is_available =
+            |peer: ValidatorIndex| self.peers[peer.to_usize()].is_connected && can_serve(peer);
+        match (blob, self.snapshot_source.peer) {
+            (BlobId::SnapshotCheckpoint, previous) => {
+                let peer = match previous {
+                    Some(_) => self.snapshot_source.draw_peer(now, is_available),
+                    None => self.choose_peer(now, link, &can_serve),
+                };
+                Some(*self.snapshot_source.peer.insert(peer?))
+            }
+            (BlobId::Snapshot(_), Some(peer)) => {
+                self.has_snapshot_failed |= !is_available(peer);
+                is_available(peer).then_some(peer)
+            }
+            _ => self.choose_peer(now, link, can_serve),
+        }
     }
 
     /// Returns the best peer with capacity, unless waiting for a much better busy one is faster. Blobs are

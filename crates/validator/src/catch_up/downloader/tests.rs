@@ -1,5 +1,5 @@
 use super::*;
-use proofledger_types::{CheckpointIndex, CommitIndex};
+use proofledger_types::{CheckpointIndex, CommitIndex, Stake};
 
 const CHUNK_BYTES: usize = 10;
 const PEER: ValidatorIndex = ValidatorIndex(0);
@@ -7,7 +7,7 @@ const PEER: ValidatorIndex = ValidatorIndex(0);
 /// Downloads `blobs` from one peer over a round trip of 24 s, and returns the round trips taken.
 fn count_round_trips(mut blobs: Vec<BlobRequest>) -> u32 {
     let link = Link { round_trip: Duration::from_secs(24), extra_chunks: 32 };
-    let mut downloader = Downloader::new(1, CHUNK_BYTES);
+    let mut downloader = Downloader::new(&Committee::new(vec![Stake(1)]), CHUNK_BYTES);
     downloader.set_connected(PEER, true);
     let is_finished = |&count: &u32| {
         let now = count * link.round_trip;
@@ -31,4 +31,138 @@ fn slow_link_carries_a_window_of_chunks_per_round_trip() {
     assert_eq!(count_round_trips(vec![(BlobId::Snapshot(CheckpointIndex(1)), 600)]), 2);
     let ranges = (0..60).map(|start| (BlobId::Commits { start: CommitIndex(start), count: 1 }, 9));
     assert_eq!(count_round_trips(ranges.collect()), 2);
+}
+
+const FAULTY_COUNT: u16 = 33;
+const HONEST_LATENCY: Duration = Duration::from_millis(100);
+/// Only the faulty peers retain the snapshot of index 1.
+const CURRENT_SNAPSHOT: BlobId = BlobId::Snapshot(CheckpointIndex(2));
+const SNAPSHOT_BYTES: u64 = 100 * CHUNK_BYTES as u64 + 1;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Attack {
+    None,
+    /// Names a snapshot that the honest peers have pruned, and leaves its download to them.
+    PrunedSnapshot,
+    /// Answers each chunk a second later than the last one, up to the longest timeout.
+    SlowChunks,
+    /// Sends a whole snapshot, which then fails verification.
+    FalseSnapshot,
+}
+
+/// Returns a downloader whose faulty peers have answered inventory requests fastest.
+fn connect_committee() -> Downloader {
+    let mut downloader = Downloader::new(&Committee::new(vec![Stake(1); 100]), CHUNK_BYTES);
+    for peer in (0..100).map(ValidatorIndex) {
+        downloader.set_connected(peer, true);
+        downloader.set_initial_latency(peer, HONEST_LATENCY * u32::from(peer.0 >= FAULTY_COUNT));
+    }
+    downloader
+}
+
+/// Requests blobs as a snapshot fetch does, and returns the time at which the true state is complete.
+fn download_snapshot(
+    downloader: &mut Downloader,
+    mut now: Duration,
+    attack: Attack,
+    honest_latency: Duration,
+) -> Duration {
+    let link = Link { round_trip: HONEST_LATENCY, extra_chunks: 0 };
+    let (mut needed, start_time) = (BlobId::SnapshotCheckpoint, now);
+    loop {
+        assert!(now < start_time + 2000 * honest_latency, "{attack:?} stops the download");
+        let is_hiding = attack == Attack::PrunedSnapshot && needed != BlobId::SnapshotCheckpoint;
+        let can_serve = |peer: ValidatorIndex, _| peer.0 >= FAULTY_COUNT || !is_hiding;
+        let request =
+            downloader.plan_requests(now, link, &[(needed, SNAPSHOT_BYTES)], can_serve).pop();
+        if downloader.take_snapshot_failure() {
+            needed = BlobId::SnapshotCheckpoint;
+            continue;
+        }
+        let Some((peer, CatchUpRequest::Chunk { blob, offset })) = request else {
+            now += HONEST_LATENCY;
+            continue;
+        };
+        let is_honest = peer.0 >= FAULTY_COUNT;
+        now += match attack {
+            _ if is_honest => honest_latency,
+            Attack::SlowChunks => Duration::from_secs((offset / CHUNK_BYTES as u64).min(9)),
+            _ => HONEST_LATENCY * 9 / 10,
+        };
+        let chunk = match blob {
+            BlobId::SnapshotCheckpoint => Some(vec![1 + u8::from(is_honest)]),
+            _ if is_honest && blob != CURRENT_SNAPSHOT => None,
+            _ => Some(vec![0; CHUNK_BYTES.min((SNAPSHOT_BYTES - offset) as usize)]),
+        };
+        match downloader.handle_chunk(now, peer, blob, offset, chunk) {
+            Some(bytes) if blob == BlobId::SnapshotCheckpoint => {
+                needed = BlobId::Snapshot(CheckpointIndex(bytes[0].into()));
+            }
+            Some(_) if is_honest || attack == Attack::None => return now,
+            Some(_) => {
+                downloader.penalize_peer(now, peer);
+                needed = BlobId::SnapshotCheckpoint;
+            }
+            None => {}
+        }
+    }
+}
+
+#[test]
+fn faulty_peers_cannot_keep_naming_a_pruned_snapshot() {
+    download_snapshot(
+        &mut connect_committee(),
+        Duration::ZERO,
+        Attack::PrunedSnapshot,
+        HONEST_LATENCY,
+    );
+}
+
+#[test]
+fn faulty_peers_cannot_keep_a_snapshot_download_by_answering_slowly() {
+    download_snapshot(&mut connect_committee(), Duration::ZERO, Attack::SlowChunks, HONEST_LATENCY);
+}
+
+#[test]
+fn faulty_peers_cannot_each_waste_a_snapshot_download() {
+    download_snapshot(
+        &mut connect_committee(),
+        Duration::ZERO,
+        Attack::FalseSnapshot,
+        HONEST_LATENCY,
+    );
+}
+
+#[test]
+fn snapshot_is_downloaded_if_every_honest_peer_is_slow() {
+    download_snapshot(
+        &mut connect_committee(),
+        Duration::ZERO,
+        Attack::SlowChunks,
+        15 * HONEST_LATENCY,
+    );
+}
+
+/// The faulty peers claim no commits until the honest ones have refused the pruned ones many times.
+#[test]
+fn refusals_of_pruned_commits_do_not_count_after_a_snapshot() {
+    let (mut downloader, mut now) = (connect_committee(), Duration::ZERO);
+    let link = Link { round_trip: HONEST_LATENCY, extra_chunks: 0 };
+    let blob = BlobId::Commits { start: CommitIndex(1), count: 1 };
+    for _ in 0..2000 {
+        now += HONEST_LATENCY;
+        for (peer, _) in
+            downloader.plan_requests(now, link, &[(blob, 1)], |peer, _| peer.0 >= FAULTY_COUNT)
+        {
+            downloader.handle_chunk(now, peer, blob, 0, None);
+        }
+    }
+    now = download_snapshot(&mut downloader, now, Attack::None, HONEST_LATENCY);
+    let is_served_by_honest_peer = |_| {
+        let (peer, _) = downloader.plan_requests(now, link, &[(blob, 1)], |_, _| true)[0];
+        now += Duration::from_secs(1);
+        downloader.handle_chunk(now, peer, blob, 0, Some(vec![0]));
+        peer.0 >= FAULTY_COUNT
+    };
+    assert!((0..=FAULTY_COUNT).any(is_served_by_honest_peer));
 }

@@ -1,0 +1,64 @@
+//! Chooses the peer that supplies a snapshot's checkpoint and its state.
+//!
+//! A snapshot is verified only when it is complete, so a faulty peer can rank first and waste a
+//! whole download. Each attempt after the first is therefore drawn by stake: two in three are honest.
+
+use std::time::Duration;
+
+use proofledger_types::{Committee, Digest, Stake, ValidatorIndex};
+
+use super::{Link, RETRY_DELAY};
+
+/// The average time per chunk, without round trips, above which a download is first abandoned.
+const INITIAL_CHUNK_TIME: Duration = Duration::from_millis(500);
+
+pub(super) struct SnapshotSource {
+    committee: Committee,
+    /// The peer of the latest attempt.
+    pub peer: Option<ValidatorIndex>,
+    max_chunk_time: Duration,
+    next_draw_at: Duration,
+}
+
+impl SnapshotSource {
+    pub fn new(committee: &Committee) -> Self {
+        Self {
+            committee: committee.clone(),
+            peer: None,
+            max_chunk_time: INITIAL_CHUNK_TIME,
+            next_draw_at: Duration::ZERO,
+        }
+    }
+
+    pub fn draw_peer(
+        &mut self,
+        now: Duration,
+        is_available: impl Fn(ValidatorIndex) -> bool,
+    ) -> Option<ValidatorIndex> {
+        if now < self.next_draw_at {
+            return None;
+        }
+        self.next_draw_at = now + RETRY_DELAY;
+        let mut candidates = self.committee.iter_validators().filter(|&peer| is_available(peer));
+        let total_stake: Stake =
+            candidates.clone().map(|peer| self.committee.get_stake(peer)).sum();
+        let digest = Digest::hash_bytes(&now.as_nanos().to_le_bytes());
+        let random = u64::from_le_bytes(std::array::from_fn(|index| digest.0[index]));
+        let (target, mut cumulative_stake) = (random.checked_rem(total_stake.0)?, Stake(0));
+        candidates.find(|&peer| {
+            cumulative_stake += self.committee.get_stake(peer);
+            cumulative_stake > target
+        })
+    }
+
+    /// Returns whether `elapsed` is too long for `chunk_count` chunks. The limit then doubles,
+    /// because the own link may be the cause.
+    pub fn abandon_if_slow(&mut self, link: Link, elapsed: Duration, chunk_count: usize) -> bool {
+        let chunk_time = self.max_chunk_time + link.round_trip / (1 + link.extra_chunks as u32);
+        let is_slow = elapsed > chunk_time * chunk_count as u32;
+        if is_slow {
+            self.max_chunk_time *= 2;
+        }
+        is_slow
+    }
+}
