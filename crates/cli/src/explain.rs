@@ -8,7 +8,8 @@ use clap::Args;
 use proofledger_client::Client;
 use proofledger_types::api::VerdictInfo;
 use proofledger_types::{
-    Chain, ChallengeId, Obligation, Period, Receipt, SlotId, ValidatorIndex, Verdict, files,
+    Chain, ChallengeId, Obligation, Period, Receipt, SlotId, ValidatorIndex, Verdict, VerdictProof,
+    files,
 };
 use serde_json::json;
 
@@ -64,7 +65,7 @@ impl ExplainArguments {
     pub async fn run(self) -> Result<()> {
         let client = self.options.network.create_checked_client().await?;
         let obligation = self.resolve_obligation(&client).await?;
-        let receipts = self.collect_receipts(client.chain(), obligation)?;
+        let receipts = self.read_receipt_files(client.chain())?;
         let result = match self.wait {
             true => tokio::select! {
                 result = client.wait_for_verdict(obligation) => result,
@@ -80,6 +81,7 @@ impl ExplainArguments {
             }
             result => result?,
         };
+        let receipts = self.collect_receipts(client.chain(), &info.proof, receipts)?;
         let path = self.output.unwrap_or_else(|| match obligation {
             Obligation::Proof { slot, period } => {
                 format!("evidence-slot-{slot}-period-{period}.json").into()
@@ -104,20 +106,40 @@ impl ExplainArguments {
         })
     }
 
-    /// Returns the shortest authentic receipt for `obligation` from each signer.
-    fn collect_receipts(&self, chain: &Chain, obligation: Obligation) -> Result<Vec<Receipt>> {
-        let mut receipts = Vec::new();
-        if let Some(directory) = &self.state_directory {
-            receipts = proofledger_provider::find_receipts(directory, obligation)?;
-            // The directory may have served another chain before.
-            receipts.retain(|receipt| receipt.verify(chain).is_ok());
-        }
-        for path in &self.receipt_files {
+    fn read_receipt_files(&self, chain: &Chain) -> Result<Vec<Receipt>> {
+        let read_file = |path: &PathBuf| {
             let receipt = read_receipt(path)?;
             receipt.verify(chain).with_context(|| path.display().to_string())?;
-            let is_relevant = receipt.obligations.contains(&obligation);
-            ensure!(is_relevant, "{}: the receipt does not list {obligation}", path.display());
-            receipts.push(receipt);
+            Ok(receipt)
+        };
+        self.receipt_files.iter().map(read_file).collect()
+    }
+
+    /// Returns each signer's shortest authentic receipt for the obligation of `proof`, or for the
+    /// response that it shares. `receipts` are those of `receipt_files`.
+    fn collect_receipts(
+        &self,
+        chain: &Chain,
+        proof: &VerdictProof,
+        mut receipts: Vec<Receipt>,
+    ) -> Result<Vec<Receipt>> {
+        let first_challenge = proof.find_missed_challenge().and_then(|miss| miss.first_challenge);
+        let mut obligations = vec![proof.obligation];
+        obligations.extend(first_challenge.map(|challenge| Obligation::Response { challenge }));
+        for (path, receipt) in self.receipt_files.iter().zip(&receipts) {
+            ensure!(
+                receipt.obligations.iter().any(|listed| obligations.contains(listed)),
+                "{}: the receipt does not list {}",
+                path.display(),
+                proof.obligation
+            );
+        }
+        if let Some(directory) = &self.state_directory {
+            for obligation in obligations {
+                let stored = proofledger_provider::find_receipts(directory, obligation)?;
+                // The directory may have served another chain before.
+                receipts.extend(stored.into_iter().filter(|receipt| receipt.verify(chain).is_ok()));
+            }
         }
         receipts.sort_by_key(|receipt| (receipt.validator, receipt.obligations.len()));
         receipts.dedup_by_key(|receipt| receipt.validator);

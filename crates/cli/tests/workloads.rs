@@ -125,6 +125,15 @@ fn validators_catch_up_from_empty_stale_and_old_disks() {
 }
 
 #[test]
+fn every_challenge_of_a_burst_is_counted_and_has_the_verdict_of_its_opening() {
+    let workload = SHORT_WORKLOAD.replace("0.05 }", "0.05, unanswered_challenge_fraction = 0.3 }")
+        + "fault = [{ kind = 'challenge_burst', at_round = 30, challenges = 3000, provider = 1 }]";
+    let report = Bench::new(&workload).run_for_report("", 0);
+    assert_exercised(&report, 1, 4);
+    assert!(report["challenge_latency_ms"]["count"].as_u64() >= Some(3000), "{report:#}");
+}
+
+#[test]
 fn unknown_key_exits_with_2_and_is_named() {
     let output = Bench::new("[load]\nperiodz = 1").build_command("").output().unwrap();
     assert_exit_code(&output, 2);

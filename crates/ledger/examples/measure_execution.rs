@@ -104,8 +104,8 @@ impl Generator {
         }
         for info in previous.new_challenges.iter().filter(|info| info.terms.challenge.0 % 1000 > 0)
         {
-            let (provider, OpenChallenge { challenge, seed, .. }) = (info.provider, info.terms);
-            let evidence = build_token(Obligation::Response { challenge }, seed, info.content);
+            let (provider, challenge) = (info.provider, info.terms.challenge);
+            let evidence = Evidence::Token(info.terms.to_statement(info.content).compute_token());
             let body = SubmissionBody::Response { provider, challenge, evidence };
             submissions.push(body.sign(chain, &self.provider_keys[provider.to_usize()]));
         }

@@ -8,13 +8,15 @@ use std::collections::{BTreeMap, HashMap, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_types::{
-    ChallengeId, CheckpointIndex, CustomerId, Digest, MissedChallenge, OpenChallenge, Parameters,
-    Period, ProtocolConfig, ProviderId, Round, SlotId,
+    ChallengeId, CheckpointIndex, CustomerId, MissedChallenge, OpenChallenge, Parameters, Period,
+    ProtocolConfig, ProviderId, Round, SlotId,
 };
 
 use self::capacity::CustomerUsage;
 use self::openings::{OpeningNumber, OpeningState, Openings, Target, compute_interval_end};
 use crate::accounts::Accounts;
+use crate::ledger::CommitSummary;
+use crate::seed_chain::SeedChain;
 
 /// What a customer signs. Two requests are the same challenge if all their fields are equal.
 #[derive(Clone, Copy)]
@@ -242,18 +244,28 @@ impl ChallengeQueue {
         }
     }
 
-    /// Gives `seed`, which results from `reveal_count` reveals, to the openings that are due at the
-    /// commit before checkpoint `covering_index`. Returns their first challenges, by `sequence`.
+    /// Seeds the openings that are due at `commit`, which checkpoint `covering_index` covers.
+    /// Returns their first challenges, by `sequence`.
     pub fn seed_openings(
         &mut self,
         config: &ProtocolConfig,
-        leader_round: Round,
-        (seed, reveal_count): (Digest, u64),
+        accounts: &mut Accounts,
+        commit: &CommitSummary,
+        seeds: &SeedChain,
         covering_index: CheckpointIndex,
     ) -> Vec<ChallengeId> {
-        self.openings.advance_intervals(leader_round, reveal_count, 2);
+        let seed = if config.shares_openings { seeds.get_seed() } else { commit.digest };
+        self.openings.advance_intervals(
+            commit.leader_round,
+            seeds.reveal_count(),
+            config.seed_delay_reveals,
+        );
         let next_id = self.get_next_id();
         let seeded = self.openings.seed_due_openings(seed, next_id);
+        for &id in &seeded {
+            // The provider's status holds the seed.
+            accounts.edit_account(self.get_opening(id).target.provider);
+        }
         let seeded_end = self.openings.find_first_unseeded().unwrap_or(next_id);
         let uncovered =
             self.batches.iter_mut().rev().take_while(|batch| batch.covering_index.is_none());

@@ -102,8 +102,14 @@ impl Ledger {
 
         let (config, state) = (self.epoch.config(), &mut self.state);
         state.challenges.finish_batch(&config.parameters, leader_round);
-        let (seed, covering_index) = ((digest, index.0), state.checkpoint_index + 1);
-        let seeded = state.challenges.seed_openings(config, leader_round, seed, covering_index);
+        let covering_index = state.checkpoint_index + 1;
+        let seeded = state.challenges.seed_openings(
+            config,
+            &mut self.accounts,
+            &state.commit,
+            &state.seeds,
+            covering_index,
+        );
         state.challenges.announce_batches(&config.parameters, leader_round, certified_index);
         state.open_period.record_announcement(certified_index, leader_round);
         state.slasher.slash_misses(&mut self.accounts, certified_index, &self.epoch);

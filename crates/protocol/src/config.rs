@@ -78,7 +78,7 @@ impl ProtocolConfig {
             seed_delay_reveals: 2,
 
             challenge_retention_rounds: 200,
-            shares_openings: false,
+            shares_openings: version >= 2,
             // Rounds can be far slower than their minimum, so the response window caps the interval.
             opening_interval_rounds: 1000_u64
                 .div_ceil(parameters.min_round_interval_ms)

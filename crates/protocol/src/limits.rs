@@ -73,9 +73,9 @@ define_limits! {
     /// The proposed but uncommitted payload, in full queues.
     uncommitted_queues: 1..=16,
 
-    /// The unanswered challenges of one provider. It bounds the size of a provider status.
+    /// The unanswered challenges of one provider, in protocol version 1.
     open_challenges_per_provider: 1..=1 << 18,
-    /// The unanswered challenges of all providers.
+    /// The unanswered challenges of all providers, in protocol version 1.
     open_challenges: open_challenges_per_provider..=1 << 21,
     /// The challenges in memory, including answered and closed ones.
     retained_challenges: open_challenges..=1 << 23,

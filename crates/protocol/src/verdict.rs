@@ -167,6 +167,16 @@ impl VerdictProof {
         self.verify_path()
     }
 
+    /// Returns the entry for `obligation`, if that is a missed response.
+    pub fn find_missed_challenge(&self) -> Option<&MissedChallenge> {
+        match (&self.chunk, self.obligation) {
+            (VerdictChunk::Challenges(misses), Obligation::Response { challenge }) => {
+                misses.iter().find(|miss| miss.challenge == challenge)
+            }
+            _ => None,
+        }
+    }
+
     /// Checks the chunk against `certified`, which the caller has authenticated.
     pub fn verify_path(&self) -> Result<Verdict, VerificationError> {
         let (checkpoint, obligation) = (&self.certified.checkpoint, self.obligation);

@@ -38,8 +38,8 @@ pub struct Clients {
     market_key: SigningKey,
     tasks: BTreeMap<Round, Vec<Task>>,
     round: Round,
-    /// The first challenge that no validator has published.
-    pub next_challenge: ChallengeId,
+    /// The `sequence` of the first opening that no validator has published.
+    pub next_opening: u64,
     pub cheated_obligations: BTreeSet<Obligation>,
     /// A valid proof that its provider never sent, signed with the wrong key.
     pub unauthorized_proof: Option<Submission>,
@@ -58,7 +58,7 @@ impl Clients {
             market_key: seed.derive_market_seed().to_signing_key(),
             tasks: BTreeMap::new(),
             round: Round(0),
-            next_challenge: ChallengeId(0),
+            next_opening: 0,
             cheated_obligations: BTreeSet::new(),
             unauthorized_proof: None,
         }
@@ -112,19 +112,20 @@ impl Clients {
         }
     }
 
-    /// Plans a response to each challenge that no validator has published before.
+    /// Plans a response to each opening that no validator has published before.
     pub fn plan_responses(&mut self, ledger: &ReferenceLedger, challenges: Vec<ChallengeInfo>) {
         for ChallengeInfo { terms, provider, .. } in challenges {
-            let OpenChallenge { challenge, slot, seed, earliest_deadline_round, .. } = terms;
-            if challenge < self.next_challenge {
+            let OpenChallenge { challenge, earliest_deadline_round, .. } = terms;
+            let sequence = terms.get_opening().sequence.expect("a published opening is seeded");
+            if sequence < self.next_opening {
                 continue;
             }
-            self.next_challenge = ChallengeId(challenge.0 + 1);
+            self.next_opening = sequence + 1;
             if self.load.uses_sdk(provider) {
                 continue;
             }
             let obligation = Obligation::Response { challenge };
-            let valid = ledger.build_evidence(obligation, slot, seed);
+            let valid = ledger.build_response_evidence(&terms);
             if let Some(evidence) = self.draw_evidence(obligation, &valid, false) {
                 let deadline_round = earliest_deadline_round + ANNOUNCEMENT_ROUNDS;
                 let body = SubmissionBody::Response { provider, challenge, evidence };

@@ -11,7 +11,7 @@ async fn start_market() -> TestNode {
         let slots = (provider..SLOT_COUNT).step_by(3).filter(|slot| ![5, 8].contains(slot));
         node.commit_submissions(&[node.sign_proofs(slots)]);
     }
-    node.commit_submissions(&[4, 5, 6].map(|slot| node.sign_challenge(slot)));
+    node.commit_seeded_challenges([4, 5, 6]);
     node.commit_submissions(&[node.sign_response(2)]);
     node
 }

@@ -198,6 +198,16 @@ impl TestNode {
         }
     }
 
+    /// Commits a challenge for each of `slots`, then the rounds that seed their openings.
+    pub fn commit_seeded_challenges(&mut self, slots: impl IntoIterator<Item = u32>) {
+        let submissions: Vec<_> = slots.into_iter().map(|slot| self.sign_challenge(slot)).collect();
+        self.commit_submissions(&submissions);
+        let config = self.chain.latest_epoch().config();
+        for _ in 0..config.opening_interval_rounds + config.seed_delay_reveals {
+            self.commit_submissions(&[]);
+        }
+    }
+
     pub fn store_history(&self, records: &[CheckpointRecord], certificate: Option<&Certificate>) {
         let mut writer = self.history.begin_write().unwrap();
         records.iter().for_each(|record| writer.insert_record(record).unwrap());
@@ -262,8 +272,7 @@ impl TestNode {
     pub fn sign_response(&self, challenge: u64) -> Submission {
         let challenge = ChallengeId(challenge);
         let info = self.ledger.read().get_challenge(challenge).unwrap();
-        let evidence =
-            build_evidence(Obligation::Response { challenge }, info.terms.seed, info.terms.slot);
+        let evidence = Evidence::Token(info.terms.to_statement(info.content).compute_token());
         let provider = info.provider;
         self.sign_as_provider(provider, SubmissionBody::Response { provider, challenge, evidence })
     }

@@ -102,9 +102,9 @@ async fn open_challenges_are_listed_and_certified() {
     let connection = node.connect().await;
     let path = "/v1/certified-status?providers=1,99,0";
     connection.send_get(path).await.assert_error(503, "not_ready", "no certified").await;
-    node.commit_submissions(&[1, 4, 7].map(|slot| node.sign_challenge(slot)));
+    node.commit_seeded_challenges([1, 4, 7]);
     node.commit_submissions(&[node.sign_response(1)]);
-    node.advance_to_round(Round(10));
+    node.advance_to_round(Round(20));
 
     let open: Vec<ChallengeInfo> =
         connection.list_items("/v1/providers/1/challenges?limit=1").await;

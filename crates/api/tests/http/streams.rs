@@ -15,13 +15,14 @@ async fn assert_challenges(events: &mut EventReader, expected_ids: impl IntoIter
 async fn a_stream_sends_the_open_challenges_of_its_providers_then_the_new_ones() {
     let mut node = TestNode::start("").await;
     let connection = node.connect().await;
-    node.commit_submissions(&[0, 1, 2, 3, 4, 5].map(|slot| node.sign_challenge(slot)));
+    // These slots have the same intervals, so they are seeded in order of their challenges.
+    node.commit_seeded_challenges([0, 10, 20, 30, 40, 50]);
     node.commit_submissions(&[node.sign_response(4)]);
 
     let path = "/v1/challenges/stream?providers=2,1&cursor=2";
     let mut events = connection.send_get(path).await.into_events();
     assert_challenges(&mut events, [2, 5]).await;
-    node.commit_submissions(&[6, 7, 8].map(|slot| node.sign_challenge(slot)));
+    node.commit_seeded_challenges([60, 70, 80]);
     assert_challenges(&mut events, [7, 8]).await;
 
     let resume = async |id| {
@@ -32,19 +33,35 @@ async fn a_stream_sends_the_open_challenges_of_its_providers_then_the_new_ones()
 }
 
 #[tokio::test]
+async fn a_stream_sends_one_event_per_opening_in_order_of_the_seeds() {
+    let mut node = TestNode::start("").await;
+    let path = "/v1/challenges/stream?providers=0";
+    let mut events = node.connect().await.send_get(path).await.into_events();
+    node.commit_submissions(&[node.sign_challenge(9)]);
+    node.commit_seeded_challenges([9, 3]);
+    node.commit_seeded_challenges([9]);
+    for expected in [(0, 2, 1), (1, 0, 2), (2, 3, 1)] {
+        let (id, ChallengeInfo { terms, .. }) = events.read_event().await;
+        assert_eq!((id, terms.challenge.0, terms.get_opening().challenge_count), expected);
+    }
+}
+
+#[tokio::test]
 async fn a_stalled_consumer_loses_nothing_and_delays_no_other() {
     let mut node = TestNode::start("").await;
     let path = "/v1/challenges/stream?providers=0,1,2";
     let mut stalled = node.connect().await.send_get(path).await.into_events();
     let mut active = node.connect().await.send_get(path).await.into_events();
-    for first_slot in (0..3000).step_by(600) {
-        let slots = first_slot..first_slot + 600;
-        node.commit_submissions(
-            &slots.clone().map(|slot| node.sign_challenge(slot)).collect::<Vec<_>>(),
-        );
-        assert_challenges(&mut active, slots.map(u64::from)).await;
+    // Each round from 4 to 13 seeds 300 of these slots, in order of their challenges.
+    let slots = (2..12).flat_map(|first_slot| (first_slot..).step_by(10).take(300));
+    node.commit_submissions(&slots.map(|slot| node.sign_challenge(slot)).collect::<Vec<_>>());
+    for index in 0..10 {
+        node.advance_to_round(Round(4 + index));
+        assert_challenges(&mut active, 300 * index..300 * (index + 1)).await;
     }
     assert_challenges(&mut stalled, 0..3000).await;
+    let mut late = node.connect().await.send_get(path).await.into_events();
+    assert_challenges(&mut late, 0..3000).await;
 }
 
 #[tokio::test]
@@ -53,7 +70,7 @@ async fn a_stream_sends_the_challenges_that_a_snapshot_skipped() {
     let mut events =
         node.connect().await.send_get("/v1/challenges/stream?providers=0").await.into_events();
     node.skipped_records = Some(Vec::new());
-    node.commit_submissions(&[node.sign_challenge(0)]);
+    node.commit_seeded_challenges([0]);
     node.feeds.reset_streams();
     assert_challenges(&mut events, [0]).await;
 }

@@ -162,6 +162,10 @@ impl<'a> Verifier<'a> {
         let verdict = proof.verify(self.chain)?;
         self.record_checkpoints(&proof.certified);
         self.findings.push(Finding::Verdict { obligation: proof.obligation, verdict });
+        self.findings.extend(proof.find_missed_challenge().and_then(|miss| {
+            let (challenge, first_challenge) = (miss.challenge, miss.first_challenge?);
+            Some(Finding::SharedOpening { challenge, first_challenge })
+        }));
         Ok(verdict)
     }
 

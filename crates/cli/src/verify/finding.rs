@@ -3,8 +3,8 @@
 use std::collections::HashSet;
 
 use proofledger_types::{
-    Chain, Checkpoint, CheckpointIndex, Obligation, ProviderId, Slash, Stake, ValidatorIndex,
-    Verdict,
+    Chain, ChallengeId, Checkpoint, CheckpointIndex, Obligation, ProviderId, Slash, Stake,
+    ValidatorIndex, Verdict,
 };
 use serde::Serialize;
 
@@ -15,6 +15,7 @@ pub enum Finding {
     Certificate { checkpoint: CheckpointIndex, signer_count: usize, signed_stake: Stake },
     Checkpoint(Box<Checkpoint>),
     Verdict { obligation: Obligation, verdict: Verdict },
+    SharedOpening { challenge: ChallengeId, first_challenge: ChallengeId },
     Slash(Slash),
     Status { provider: ProviderId, checkpoint: CheckpointIndex },
     Receipt { validator: ValidatorIndex, obligations: Vec<Obligation> },
@@ -26,7 +27,10 @@ pub enum Finding {
 /// Returns a finding for each receipt that lists an obligation with the verdict `Missing`.
 pub fn find_broken_receipts(findings: &[Finding]) -> Vec<Finding> {
     let missing = findings.iter().filter_map(|finding| match finding {
-        Finding::Verdict { obligation, verdict: Verdict::Missing } => Some(obligation),
+        Finding::Verdict { obligation, verdict: Verdict::Missing } => Some(*obligation),
+        Finding::SharedOpening { first_challenge, .. } => {
+            Some(Obligation::Response { challenge: *first_challenge })
+        }
         _ => None,
     });
     let (missing, mut broken) = (missing.collect::<HashSet<_>>(), Vec::new());
@@ -58,6 +62,10 @@ impl Finding {
             Self::Verdict { obligation, verdict: Verdict::NotMissing } => {
                 format!("Valid verdict: {obligation} is not missing.")
             }
+            Self::SharedOpening { challenge, first_challenge } => format!(
+                "Challenge {challenge} shares the opening of challenge {first_challenge}, whose \
+                 response is therefore missing too."
+            ),
             Self::Slash(Slash { sequence, slot, period, provider, amount, .. }) => format!(
                 "Valid slash: slash {sequence} burned {amount} of the collateral of provider \
                  {provider} for slot {slot} in period {period}."

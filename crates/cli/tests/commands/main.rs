@@ -1,5 +1,6 @@
 //! Runs the `proofledger` binary as its users do, with validators and agents as real processes.
 
+mod challenges;
 mod founding;
 mod harness;
 mod local_network;

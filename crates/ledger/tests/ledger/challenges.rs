@@ -12,9 +12,21 @@ fn get_deadline(harness: &Harness, challenge: u64) -> Option<Round> {
     harness.read_ledger().get_challenge(ChallengeId(challenge)).unwrap().deadline_round
 }
 
+/// Returns a chain of each version whose checkpoint 2 covers `challenge_count` seeded openings.
+fn start_each_version(challenge_count: u64) -> [Harness; 2] {
+    [1, 2].map(|version| {
+        let mut harness = Harness::with_version(version);
+        let bodies =
+            (0..challenge_count).map(|nonce| build_challenge(2 * nonce as u32, nonce, Round(20)));
+        harness.commit_bodies(Round(1), &bodies.collect::<Vec<_>>());
+        harness.commit_each_round(Round(20));
+        harness
+    })
+}
+
 #[test]
-fn response_window_starts_at_the_covering_certificate() {
-    let mut harness = Harness::default();
+fn response_window_starts_at_the_covering_certificate_in_version_1() {
+    let mut harness = Harness::with_version(1);
     harness.commit_bodies(Round(10), &[build_challenge(0, 0, Round(20))]);
     let output = harness.commit_bodies(Round(11), &[build_challenge(1, 1, Round(20))]);
     assert_eq!(output.new_challenges[0].terms.earliest_deadline_round, 40);
@@ -31,40 +43,43 @@ fn response_window_starts_at_the_covering_certificate() {
 
 #[test]
 fn response_counts_up_to_the_closing_commit() {
-    let mut harness = Harness::default();
-    harness.commit_bodies(Round(10), &[0, 1].map(|nonce| build_challenge(0, nonce, Round(20))));
-    harness.commit_certificate(Round(13), CheckpointIndex(1));
-    let [last, late] = [0, 1].map(|challenge| [harness.build_response(challenge)]);
-    assert_eq!(harness.check_item(&last[0]), ItemCheck::Admissible { deadline_round: Round(40) });
-    harness.commit_bodies(Round(40), &last);
-    harness.commit_bodies(Round(41), &late);
+    for mut harness in start_each_version(2) {
+        harness.commit_certificate(Round(23), CheckpointIndex(2));
+        let [last, late] = [0, 1].map(|challenge| [harness.build_response(challenge)]);
+        assert_eq!(
+            harness.check_item(&last[0]),
+            ItemCheck::Admissible { deadline_round: Round(50) }
+        );
+        harness.commit_bodies(Round(50), &last);
+        harness.commit_bodies(Round(51), &late);
 
-    assert_eq!(harness.list_missed_challenges(), [(1, Round(40))]);
-    assert_eq!(harness.check_item(&last[0]), COUNTED);
-    harness.assert_rejected(&late[0], Rejection::TooLate);
+        assert_eq!(harness.list_missed_challenges(), [(1, Round(50))]);
+        assert_eq!(harness.check_item(&last[0]), COUNTED);
+        harness.assert_rejected(&late[0], Rejection::TooLate);
+    }
 }
 
 #[test]
 fn closing_commit_counts_after_a_stall_longer_than_the_retention() {
-    let mut harness = Harness::default();
-    harness.commit_bodies(Round(10), &[0, 1].map(|nonce| build_challenge(0, nonce, Round(20))));
-    harness.commit_certificate(Round(13), CheckpointIndex(1));
-    harness.commit_bodies(Round(1000), &[harness.build_response(0)]);
-    assert_eq!(harness.list_missed_challenges(), [(1, Round(40))]);
+    for mut harness in start_each_version(2) {
+        harness.commit_certificate(Round(23), CheckpointIndex(2));
+        harness.commit_bodies(Round(1000), &[harness.build_response(0)]);
+        assert_eq!(harness.list_missed_challenges(), [(1, Round(50))]);
+    }
 }
 
 #[test]
 fn invalid_responses_are_rejected_with_their_cause_and_never_count() {
-    let mut harness = Harness::default();
-    harness.commit_bodies(Round(10), &[build_challenge(0, 0, Round(20))]);
-    let valid = harness.build_response(0);
-    harness.start_replica().assert_rejected(&valid, Rejection::UnknownChallenge);
-    let invalid = [forge_evidence(valid.clone()), replace_provider(valid, 1)];
-    harness.assert_rejected(&invalid[0], Rejection::InvalidEvidence);
-    harness.assert_rejected(&invalid[1], Rejection::WrongProvider);
-    harness.commit_certificate(Round(13), CheckpointIndex(1));
-    harness.commit_bodies(Round(40), &invalid);
-    assert_eq!(harness.list_missed_challenges(), [(0, Round(40))]);
+    for mut harness in start_each_version(1) {
+        let valid = harness.build_response(0);
+        harness.start_replica().assert_rejected(&valid, Rejection::UnknownChallenge);
+        let invalid = [forge_evidence(valid.clone()), replace_provider(valid, 1)];
+        harness.assert_rejected(&invalid[0], Rejection::InvalidEvidence);
+        harness.assert_rejected(&invalid[1], Rejection::WrongProvider);
+        harness.commit_certificate(Round(23), CheckpointIndex(2));
+        harness.commit_bodies(Round(50), &invalid);
+        assert_eq!(harness.list_missed_challenges(), [(0, Round(50))]);
+    }
 }
 
 #[test]
@@ -77,17 +92,18 @@ fn challenge_is_filed_only_within_its_lifetime() {
     assert_eq!(harness.check_item(&bodies[1]), ItemCheck::Admissible { deadline_round: Round(30) });
     harness.assert_rejected(&bodies[3], Rejection::ExpiryTooFar);
     harness.assert_rejected(&build_challenge(3, 0, Round(40)), Rejection::UnknownSlot);
-    assert_eq!(harness.commit_bodies(Round(30), &bodies).new_challenges.len(), 2);
+    assert_eq!(harness.file_challenges(Round(30), &bodies), 2);
     assert_eq!(harness.check_item(&bodies[1]), FIRST_FILED);
 }
 
 #[test]
 fn replayed_challenge_is_never_filed_again_even_after_it_is_forgotten() {
     let mut harness = Harness::default();
-    let duplicates = [build_challenge(0, 0, Round(60)), build_challenge(0, 0, Round(60))];
+    let duplicates = [build_challenge(2, 0, Round(60)), build_challenge(2, 0, Round(60))];
     harness.commit_bodies(Round(10), &duplicates);
-    harness.commit_certificate(Round(13), CheckpointIndex(1));
-    for round in 14..=61 + ProtocolConfig::default().challenge_retention_rounds {
+    harness.commit_each_round(Round(20));
+    harness.commit_certificate(Round(23), CheckpointIndex(2));
+    for round in 24..=61 + ProtocolConfig::default().challenge_retention_rounds {
         assert_eq!(harness.check_item(&duplicates[0]), FIRST_FILED, "round {round}");
         harness.commit_bodies(Round(round), &duplicates);
     }
@@ -102,8 +118,8 @@ fn quota_is_per_period() {
     registry.customers[0].challenge_quota = 2;
     let mut harness = Harness::new(build_parameters(), registry);
     let bodies = [0, 0, 1, 2].map(|nonce| build_challenge(0, nonce, Round(120)));
-    assert_eq!(harness.commit_bodies(Round(90), &bodies).new_challenges.len(), 2);
+    assert_eq!(harness.file_challenges(Round(90), &bodies), 2);
     harness.assert_rejected(&bodies[3], Rejection::QuotaExceeded);
-    assert_eq!(harness.commit_bodies(Round(100), &bodies).new_challenges.len(), 0);
-    assert_eq!(harness.commit_bodies(Round(101), &bodies).new_challenges.len(), 1);
+    assert_eq!(harness.file_challenges(Round(100), &bodies), 0);
+    assert_eq!(harness.file_challenges(Round(101), &bodies), 1);
 }

@@ -114,7 +114,14 @@ impl Harness {
         Self::from_genesis(chain.unwrap().into(), registry.into())
     }
 
-    fn from_genesis(chain: Arc<Chain>, registry: Arc<Registry>) -> Self {
+    /// Like [`Self::default`], on a chain that starts in protocol `version`.
+    pub fn with_version(version: ProtocolVersion) -> Self {
+        let Self { chain, registry, .. } = Self::default();
+        let chain = Chain::new(Genesis { version, ..chain.genesis().clone() });
+        Self::from_genesis(chain.unwrap().into(), registry)
+    }
+
+    pub fn from_genesis(chain: Arc<Chain>, registry: Arc<Registry>) -> Self {
         let executor = Executor::new(chain.genesis_epoch().clone(), registry.clone());
         Self { chain, registry, executor, records: Vec::new(), is_revealing: true }
     }
@@ -278,6 +285,20 @@ impl Harness {
         let output = self.commit_payloads(leader_round, &payloads);
         assert!(output.ignored_blocks.is_empty());
         output
+    }
+
+    /// Returns the number of challenges that the commit of `bodies` files.
+    pub fn file_challenges(&mut self, leader_round: Round, bodies: &[SubmissionBody]) -> u64 {
+        let previous_count = self.get_status().challenge_count;
+        self.commit_bodies(leader_round, bodies);
+        self.get_status().challenge_count - previous_count
+    }
+
+    /// Commits each round up to `last_round`, so that the intervals that end get their seeds.
+    pub fn commit_each_round(&mut self, last_round: Round) {
+        for round in Round::iter(self.get_status().commit_round + 1..=last_round) {
+            self.commit_bodies(round, &[]);
+        }
     }
 
     pub fn commit_certificate(

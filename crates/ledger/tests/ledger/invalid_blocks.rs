@@ -61,12 +61,12 @@ fn invalid_signature_is_found_in_a_commit_of_several_batches() {
     });
     let payloads = [first, corrupt_last_signature(second.clone())];
     let output = harness.commit_payloads(Round(1), &payloads);
-    assert_eq!((output.ignored_blocks, output.new_challenges.len()), (vec![1], 2500));
+    assert_eq!((output.ignored_blocks, harness.get_status().challenge_count), (vec![1], 2500));
 
     // The offender's blocks are now verified apart, with the same results.
     assert_eq!(harness.commit_payloads(Round(2), &payloads).ignored_blocks, [1]);
-    let output = harness.commit_payloads(Round(3), &[payloads[0].clone(), second]);
-    assert_eq!(output.new_challenges.len(), 2500);
+    harness.commit_payloads(Round(3), &[payloads[0].clone(), second]);
+    assert_eq!(harness.get_status().challenge_count, 5000);
 }
 
 #[test]

@@ -6,6 +6,7 @@ mod harness;
 mod invalid_blocks;
 mod market;
 mod model;
+mod openings;
 mod periods;
 mod randomized;
 mod scale;

@@ -62,6 +62,7 @@ fn obligations_stay_with_the_previous_owner_of_a_moved_slot() {
     harness.commit_bodies(Round(1), &harness.build_operations(&[build_move(0, 1)]));
     let proof = harness.build_proofs(&[0]);
     harness.settle_period(&[proof.clone(), build_challenge(0, 0, Round(100))]);
+    harness.commit_each_round(Round(120));
     assert_eq!(harness.check_item(&proof), COUNTED);
     assert!(harness.check_item(&replace_provider(harness.build_response(0), 0)).is_admissible());
     harness
@@ -78,7 +79,7 @@ fn new_customer_has_its_quota_from_the_next_period() {
     harness.commit_bodies(Round(90), &harness.build_operations(&[build_customer_registration(1)]));
     harness.assert_rejected(&challenge[0], Rejection::QuotaExceeded);
     harness.commit_bodies(Round(100), &[]);
-    assert_eq!(harness.commit_bodies(Round(101), &challenge).new_challenges.len(), 1);
+    assert_eq!(harness.file_challenges(Round(101), &challenge), 1);
 }
 
 #[test]

@@ -1,10 +1,13 @@
 //! A naive implementation of docs/protocol.md. It keeps all history and has no index.
 
+mod challenges;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use proofledger_types::*;
 
-use crate::harness::{SEED, derive_commit_digest};
+use self::challenges::ModelChallenge;
+use crate::harness::SEED;
 
 struct ModelPeriod {
     seed: Digest,
@@ -13,15 +16,6 @@ struct ModelPeriod {
     opening_index: CheckpointIndex,
     announcement_round: Option<Round>,
     proved: BTreeSet<usize>,
-}
-
-struct ModelChallenge {
-    body: SubmissionBody,
-    terms: OpenChallenge,
-    miss: MissedChallenge,
-    covering_index: CheckpointIndex,
-    deadline_round: Option<Round>,
-    is_open: bool,
 }
 
 /// What the model predicts for one checkpoint.
@@ -50,6 +44,7 @@ pub struct Model {
     sequence: u64,
     periods: Vec<ModelPeriod>,
     challenges: Vec<ModelChallenge>,
+    opening_count: u64,
     /// Every miss, as the slash that it would cause.
     misses: Vec<Slash>,
     slashes: Vec<Slash>,
@@ -90,6 +85,7 @@ impl Model {
     ) {
         let previous_round = std::mem::replace(&mut self.round, round);
         bodies.iter().for_each(|body| _ = self.apply_body(body));
+        self.seed_challenges();
         self.apply_certificate(certified_index);
         for crossed_round in Round::iter(previous_round + 1..=round) {
             if self.is_checkpoint_round(crossed_round) {
@@ -108,14 +104,8 @@ impl Model {
             || round.is_multiple_of(self.parameters.period_rounds)
     }
 
-    fn find_response_deadline(&self) -> Option<Round> {
-        let window_end = self.round + self.parameters.response_window_rounds;
-        Round::iter(window_end..).find(|&round| self.is_checkpoint_round(round))
-    }
-
     fn apply_body(&mut self, body: &SubmissionBody) -> Option<()> {
-        let (earliest_deadline_round, open_period) =
-            (self.find_response_deadline()?, self.periods.len() as Period - 1);
+        let open_period = self.periods.len() as Period - 1;
         let open = self.periods.last_mut()?;
         match *body {
             SubmissionBody::Proofs { provider, period, ref proofs } => {
@@ -134,10 +124,7 @@ impl Model {
                 }
             }
             SubmissionBody::Response { provider, challenge, ref evidence } => {
-                let entry = self.challenges.get_mut(challenge.to_usize())?;
-                let OpenChallenge { seed, slot, .. } = entry.terms;
-                entry.is_open &= entry.miss.provider != provider
-                    || !is_valid_token(Obligation::Response { challenge }, seed, slot, evidence);
+                self.apply_response(provider, challenge, evidence)?;
             }
             SubmissionBody::Challenge { customer, slot, expiry_round, .. } => {
                 let provider = (*open.owners.get(slot.to_usize())?)?;
@@ -149,28 +136,7 @@ impl Model {
                     return None;
                 }
                 *quota = quota.checked_sub(1)?;
-                let challenge = ChallengeId(self.challenges.len() as u64);
-                let seed = derive_commit_digest(self.round);
-                self.challenges.push(ModelChallenge {
-                    body: body.clone(),
-                    terms: OpenChallenge {
-                        challenge,
-                        slot,
-                        seed,
-                        earliest_deadline_round,
-                        opening: None,
-                    },
-                    miss: MissedChallenge {
-                        challenge,
-                        slot,
-                        period: open_period,
-                        provider,
-                        first_challenge: None,
-                    },
-                    covering_index: CheckpointIndex(self.records.len() as u64 + 1),
-                    deadline_round: None,
-                    is_open: true,
-                });
+                self.add_challenge(body, slot, open_period, provider);
             }
             SubmissionBody::Market { sequence, ref operation } => {
                 self.sequence +=
@@ -210,10 +176,7 @@ impl Model {
     }
 
     fn apply_certificate(&mut self, index: CheckpointIndex) {
-        let deadline_round = self.find_response_deadline();
-        for entry in self.challenges.iter_mut().filter(|entry| entry.covering_index <= index) {
-            entry.deadline_round = entry.deadline_round.or(deadline_round);
-        }
+        self.announce_challenges(index);
         for period in self.periods.iter_mut().filter(|period| period.opening_index <= index) {
             period.announcement_round = period.announcement_round.or(Some(self.round));
         }
@@ -337,10 +300,7 @@ impl Model {
                     proved.insert(index);
                 }
             }
-            let is_open =
-                |entry: &&ModelChallenge| entry.is_open && entry.miss.provider == provider;
-            let open_challenges =
-                self.challenges.iter().filter(is_open).map(|entry| entry.terms).collect();
+            let open_challenges = self.list_open_challenges(provider);
             let (owed_count, owed_digest) = (owed.len() as u32, hash_owed_slots(&owed));
             ProviderStatus {
                 provider,

@@ -130,10 +130,11 @@ fn merkle_scheme_counts_only_openings_of_the_committed_file() {
         };
         SlotProof { slot, evidence }
     });
-    let output = harness.commit_bodies(Round(1), &[build_challenge(0, 0, Round(5))]);
-    let OpenChallenge { challenge, seed, .. } = output.new_challenges[0].terms;
-    let obligation = Obligation::Response { challenge };
-    let evidence = open_file(Statement::new(obligation, seed, content), &file);
+    harness.commit_bodies(Round(1), &[build_challenge(0, 0, Round(5))]);
+    harness.commit_each_round(Round(12));
+    let challenge = ChallengeId(0);
+    let terms = harness.read_ledger().get_challenge(challenge).unwrap().terms;
+    let evidence = open_file(terms.to_statement(content), &file);
     let response = SubmissionBody::Response { provider, challenge, evidence };
     let proofs = SubmissionBody::Proofs { provider, period: 0, proofs: proofs.into() };
     harness.settle_period(&[proofs, response.clone()]);

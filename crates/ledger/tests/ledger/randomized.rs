@@ -72,12 +72,13 @@ impl History {
             0..4 => self.harness.build_proofs(&slots),
             4..6 => SubmissionBody::Challenge {
                 customer: CustomerId(rng.random_range(0..status.customer_count)),
-                slot,
+                // Few slots get most challenges, so that openings have several.
+                slot: if rng.random() { SlotId(slot.0 % 3) } else { slot },
                 nonce: rng.random_range(0..2),
                 expiry_round: status.commit_round + rng.random_range(0..30),
             },
             6 => {
-                let id = status.challenge_count.checked_sub(rng.random_range(1..6))?;
+                let id = status.challenge_count.checked_sub(rng.random_range(1..25))?;
                 self.harness.read_ledger().get_challenge(ChallengeId(id))?;
                 self.harness.build_response(id)
             }
@@ -174,6 +175,12 @@ fn assert_queries_match(harness: &Harness, statuses: &[ProviderStatus]) {
         assert!(proved_indexes.eq(expected.proved.iter_ones()));
         let challenges = ledger.iter_open_challenges(expected.provider, ChallengeId(0));
         assert_eq!(challenges.map(|info| info.terms).collect::<Vec<_>>(), expected.open_challenges);
+        let mut seeded = expected.open_challenges.clone();
+        seeded.retain(OpenChallenge::is_seeded);
+        seeded.sort_by_key(|terms| terms.get_opening().sequence);
+        assert!(
+            ledger.iter_seeded_challenges(expected.provider, 0).map(|info| info.terms).eq(seeded)
+        );
     }
     let owed_count: u32 = statuses.iter().map(|status| status.owed_count).sum();
     assert_eq!(ledger.get_status().owed_count, owed_count);

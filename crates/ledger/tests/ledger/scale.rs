@@ -40,11 +40,12 @@ fn slashes_beyond_the_limit_follow_in_the_next_checkpoint() {
 }
 
 #[test]
-fn open_challenges_of_one_provider_are_bounded() {
-    let mut harness = Harness::default();
+fn open_challenges_of_one_provider_are_bounded_only_in_version_1() {
+    let mut harness = Harness::with_version(1);
     let nonces = 0..=Limits::default().open_challenges_per_provider as u64;
     let bodies: Vec<_> = nonces.map(|nonce| build_challenge(0, nonce, Round(40))).collect();
     assert_eq!(harness.commit_bodies(Round(1), &bodies).new_challenges.len(), bodies.len() - 1);
+    assert_eq!(Harness::default().file_challenges(Round(1), &bodies), bodies.len() as u64);
     let refused = bodies.last().unwrap();
     harness.assert_rejected(refused, Rejection::LimitExceeded);
     assert!(harness.check_item(&build_challenge(1, 0, Round(40))).is_admissible());

@@ -39,7 +39,8 @@ fn proof_does_not_excuse_a_missed_challenge() {
     let mut harness = Harness::default();
     harness
         .commit_bodies(Round(10), &[harness.build_proofs(&[1]), build_challenge(1, 0, Round(20))]);
-    harness.commit_certificate(Round(13), CheckpointIndex(1));
+    harness.commit_each_round(Round(20));
+    harness.commit_certificate(Round(23), CheckpointIndex(2));
     harness.settle_period(&[harness.build_proofs(&[0, 2])]);
     assert_eq!(harness.list_slashes(), [(1, 0, 1)]);
     assert_eq!(harness.records[10].slashes[0].challenge, Some(ChallengeId(0)));
@@ -47,11 +48,12 @@ fn proof_does_not_excuse_a_missed_challenge() {
 
 #[test]
 fn slot_is_slashed_once_even_if_its_challenges_close_periods_later() {
-    for response_window_rounds in [20, 250, 285] {
+    for response_window_rounds in [10, 240, 275] {
         let parameters = Parameters { response_window_rounds, ..build_parameters() };
         let mut harness = Harness::new(parameters, build_registry());
         harness.commit_bodies(Round(10), &[0, 1].map(|nonce| build_challenge(1, nonce, Round(20))));
-        harness.commit_certificate(Round(13), CheckpointIndex(1));
+        harness.commit_each_round(Round(20));
+        harness.commit_certificate(Round(23), CheckpointIndex(2));
         harness.settle_period(&[harness.build_proofs(&[0, 2])]);
         for _ in 1..5 {
             harness.settle_period(&[harness.build_proofs(&[0, 2]), harness.build_proofs(&[1])]);

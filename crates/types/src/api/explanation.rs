@@ -4,9 +4,7 @@ use macro_rules_attribute::apply;
 use proofledger_protocol::wire_type;
 
 use super::VerdictInfo;
-use crate::{
-    Chain, MissedChallenge, Obligation, Slash, StakeTally, Verdict, VerdictChunk, VerdictProof,
-};
+use crate::{Chain, Obligation, Slash, StakeTally, Verdict, VerdictProof};
 
 /// `GET /v1/periods/{period}/slots/{slot}/explanation` and
 /// `GET /v1/challenges/{challenge}/explanation`.
@@ -50,27 +48,23 @@ impl VerdictInfo {
                  valid proof had been counted, or the slot had no provider and owed none."
             ),
             (Obligation::Response { challenge }, Verdict::Missing) => {
-                let origin = self.find_missed_challenge().map_or_else(String::new, |miss| {
+                let miss = self.proof.find_missed_challenge();
+                let opening =
+                    miss.and_then(|miss| miss.first_challenge).map_or_else(String::new, |first| {
+                        format!(" The response to challenge {first} would have answered it.")
+                    });
+                let origin = miss.map_or_else(String::new, |miss| {
                     format!(" from provider {} for slot {}", miss.provider, miss.slot)
                 });
                 format!(
                     "The response to challenge {challenge} is missing: the agreed order contained \
-                     no valid response{origin} when {deadline}."
+                     no valid response{origin} when {deadline}.{opening}"
                 )
             }
             (Obligation::Response { challenge }, Verdict::NotMissing) => format!(
                 "The response to challenge {challenge} is not missing: a valid response had been \
                  counted when {deadline}."
             ),
-        }
-    }
-
-    fn find_missed_challenge(&self) -> Option<&MissedChallenge> {
-        match (&self.proof.chunk, self.proof.obligation) {
-            (VerdictChunk::Challenges(misses), Obligation::Response { challenge }) => {
-                misses.iter().find(|miss| miss.challenge == challenge)
-            }
-            _ => None,
         }
     }
 

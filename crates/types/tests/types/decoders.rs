@@ -58,6 +58,14 @@ fn corrupted_submit_requests_decode_canonically_or_not_at_all() {
 }
 
 #[test]
+fn challenge_extensions_have_one_encoding_even_for_the_marker_identifier() {
+    let (terms, miss) = build_shared_challenge();
+    let marker =
+        MissedChallenge { challenge: ChallengeId(u64::MAX), first_challenge: None, ..miss };
+    check_decoders((terms, miss, marker), drop);
+}
+
+#[test]
 fn corrupted_receipts_never_verify() {
     let chain = build_chain(SignatureMode::Real, &[Stake(1); 4]);
     let challenge = ChallengeId(7);

@@ -155,6 +155,19 @@ fn build_status(provider: ProviderId) -> ProviderStatus {
     }
 }
 
+/// Returns the last challenge of a shared opening, and its entry as a miss.
+pub fn build_shared_challenge() -> (OpenChallenge, MissedChallenge) {
+    let (first_challenge, challenge, slot) = (ChallengeId(1400), ChallengeId(1409), SlotId(3));
+    let (last_challenge, sequence) = (challenge, Some(900));
+    let opening = Some(Opening { first_challenge, last_challenge, challenge_count: 4, sequence });
+    let (seed, earliest_deadline_round) = (Digest([4; 32]), Round(1450));
+    let (provider, first_challenge) = (ProviderId(2), Some(first_challenge));
+    (
+        OpenChallenge { challenge, slot, seed, earliest_deadline_round, opening },
+        MissedChallenge { challenge, slot, period: 1, provider, first_challenge },
+    )
+}
+
 fn build_status_tree() -> merkle::MerkleTree {
     let leaves = (0..3).map(|provider| merkle::hash_leaf(&build_status(ProviderId(provider))));
     merkle::MerkleTree::new(leaves.collect())

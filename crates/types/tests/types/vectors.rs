@@ -26,6 +26,17 @@ fn describe_evidence(size_bytes: usize) -> Value {
     })
 }
 
+fn describe_shared_opening() -> Value {
+    let (terms, miss) = build_shared_challenge();
+    let content = build_statement(&build_file(10)).content;
+    json!({
+        "open_challenge": describe_value(&terms),
+        "missed_challenge": describe_value(&miss),
+        "content": content,
+        "token": terms.to_statement(content).compute_token(),
+    })
+}
+
 fn build_vectors() -> Value {
     let chain = build_chain(SignatureMode::Real, &[Stake(4), Stake(3), Stake(2), Stake(1)]);
     let record = build_record(&chain);
@@ -69,6 +80,7 @@ fn build_vectors() -> Value {
         },
         "slashes": describe_value(&record.slashes),
         "verdicts": verdicts,
+        "shared_opening": describe_shared_opening(),
         "owed_slots": describe_value(&list_owed_slots(ProviderId(2))),
         "status_leaf": merkle::hash_leaf(&status_proof.status),
         "status_proof": describe_value(&status_proof),

@@ -151,10 +151,11 @@ impl ReferenceLedger {
                 );
             }
             for body in bodies {
-                self.apply_submission(body, covering_index);
+                self.apply_submission(body);
             }
         }
         self.seeds.finish_commit(&self.epoch, commit);
+        self.seed_challenges(covering_index);
     }
 
     /// Returns `None` if any submission is malformed or has an invalid signature, or if there are
@@ -186,7 +187,7 @@ impl ReferenceLedger {
     }
 
     /// The clients sign only for their own obligations, so ownership needs no check.
-    fn apply_submission(&mut self, body: SubmissionBody, covering_index: CheckpointIndex) {
+    fn apply_submission(&mut self, body: SubmissionBody) {
         match body {
             SubmissionBody::Proofs { period, proofs, .. } if period == self.period => {
                 self.apply_proofs(period, proofs)
@@ -195,7 +196,7 @@ impl ReferenceLedger {
                 self.apply_response(challenge, evidence)
             }
             SubmissionBody::Challenge { customer, slot, nonce, expiry_round } => {
-                self.file_challenge(customer, slot, nonce, expiry_round, covering_index)
+                self.file_challenge(customer, slot, nonce, expiry_round)
             }
             SubmissionBody::Market { sequence, operation } if sequence == self.market_sequence => {
                 self.market_sequence += 1;

@@ -156,7 +156,7 @@ impl Simulation<'_> {
             return;
         };
         for &info in challenges.iter().filter(|info| schedule.load.uses_sdk(info.provider)) {
-            let is_new = info.terms.challenge >= self.clients.next_challenge;
+            let is_new = info.terms.get_opening().sequence >= Some(self.clients.next_opening);
             for validator in self.chain.genesis_epoch().committee().iter_validators() {
                 let streamed = match schedule.is_honest(validator) {
                     true => Some(info).filter(|_| validator == publisher),

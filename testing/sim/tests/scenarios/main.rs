@@ -45,10 +45,11 @@ fn assert_only_cheaters_missed(report: &Report) {
             .slots
             .iter()
             .map(|&slot| Obligation::Proof { slot, period: checkpoint.period - 1 });
-        let responses = missing
-            .challenges
-            .iter()
-            .map(|miss| Obligation::Response { challenge: miss.challenge });
+        let name_response = |challenge| Obligation::Response { challenge };
+        let mut shared = missing.challenges.iter().filter_map(|miss| miss.first_challenge);
+        assert!(shared.all(|first| report.cheated_obligations.contains(&name_response(first))));
+        let firsts = missing.challenges.iter().filter(|miss| miss.first_challenge.is_none());
+        let responses = firsts.map(|miss| name_response(miss.challenge));
         let cheated = report.cheated_obligations.iter().copied();
         let expected =
             cheated.filter(|&obligation| checkpoint.find_chunk_index(obligation).is_some());

@@ -1,0 +1,141 @@
+//! The model's challenges. An opening is the set of those with one slot, period and interval.
+
+use proofledger_types::*;
+
+use super::Model;
+use crate::harness::SEED;
+
+pub struct ModelChallenge {
+    pub body: SubmissionBody,
+    pub miss: MissedChallenge,
+    commit_round: Round,
+    interval_end: Round,
+    /// The number of reveals after the commit that ended the interval.
+    reveal_count: Option<usize>,
+    /// With the `sequence` of the opening.
+    seed: Option<(Digest, u64)>,
+    earliest_deadline_round: Option<Round>,
+    covering_index: Option<CheckpointIndex>,
+    pub deadline_round: Option<Round>,
+    pub is_open: bool,
+}
+
+impl ModelChallenge {
+    fn get_first(&self) -> ChallengeId {
+        self.miss.first_challenge.unwrap_or(self.miss.challenge)
+    }
+}
+
+impl Model {
+    pub(super) fn add_challenge(
+        &mut self,
+        body: &SubmissionBody,
+        slot: SlotId,
+        period: Period,
+        provider: ProviderId,
+    ) {
+        let Parameters { min_round_interval_ms, response_window_rounds, .. } = self.parameters;
+        let length = 1000_u64.div_ceil(min_round_interval_ms).min(response_window_rounds);
+        let is_end = |round: &Round| round % length == u64::from(slot.0) % length;
+        let interval_end = Round::iter(self.round + 1..).find(is_end).unwrap();
+        let first = self.challenges.iter().find(|entry| {
+            (entry.miss.slot, entry.miss.period, entry.interval_end) == (slot, period, interval_end)
+        });
+        let challenge = ChallengeId(self.challenges.len() as u64);
+        let first_challenge = first.map(|entry| entry.miss.challenge);
+        self.challenges.push(ModelChallenge {
+            body: body.clone(),
+            miss: MissedChallenge { challenge, slot, period, provider, first_challenge },
+            commit_round: self.round,
+            interval_end,
+            reveal_count: None,
+            seed: None,
+            earliest_deadline_round: None,
+            covering_index: None,
+            deadline_round: None,
+            is_open: true,
+        });
+    }
+
+    pub(super) fn apply_response(
+        &mut self,
+        provider: ProviderId,
+        challenge: ChallengeId,
+        evidence: &Evidence,
+    ) -> Option<()> {
+        let named = self.challenges.get(challenge.to_usize())?;
+        let (slot, first) = (named.miss.slot, named.get_first());
+        let message = encode(&(2_u8, slot, SEED.derive_slot_content(slot).commitment));
+        let token = blake3::keyed_hash(&named.seed?.0.0, &message).into();
+        if named.is_open && named.miss.provider == provider && *evidence == Evidence::Token(token) {
+            self.challenges
+                .iter_mut()
+                .for_each(|entry| entry.is_open &= entry.get_first() != first);
+        }
+        Some(())
+    }
+
+    pub(super) fn seed_challenges(&mut self) {
+        let unseeded = self.challenges.iter().filter(|entry| entry.seed.is_none());
+        let last_end = unseeded.map(|entry| entry.interval_end).fold(self.round, Round::max);
+        let (earliest_deadline, seed) =
+            (self.find_response_deadline(last_end), self.compute_seed());
+        for index in 0..self.challenges.len() {
+            let first_seed = self.challenges[self.challenges[index].get_first().to_usize()].seed;
+            let entry = &mut self.challenges[index];
+            entry.earliest_deadline_round.get_or_insert(earliest_deadline);
+            if entry.seed.is_none()
+                && entry.interval_end <= self.round
+                && self.reveals.len() >= *entry.reveal_count.get_or_insert(self.reveals.len()) + 2
+            {
+                entry.seed = first_seed.or(Some((seed, self.opening_count)));
+                self.opening_count += u64::from(first_seed.is_none());
+            }
+        }
+        let first_unseeded = self.challenges.iter().find(|entry| entry.seed.is_none());
+        let unseeded_round = first_unseeded.map_or(Round::MAX, |entry| entry.commit_round);
+        for entry in self.challenges.iter_mut().filter(|entry| entry.commit_round < unseeded_round)
+        {
+            entry.covering_index.get_or_insert(CheckpointIndex(self.records.len() as u64 + 1));
+        }
+    }
+
+    pub(super) fn announce_challenges(&mut self, index: CheckpointIndex) {
+        let deadline_round = self.find_response_deadline(self.round);
+        for entry in &mut self.challenges {
+            if entry.covering_index.is_some_and(|covering_index| covering_index <= index) {
+                entry.deadline_round.get_or_insert(deadline_round);
+            }
+        }
+    }
+
+    fn find_response_deadline(&self, start_round: Round) -> Round {
+        let lengths = [self.parameters.checkpoint_interval_rounds, self.parameters.period_rounds];
+        Round::iter(start_round + self.parameters.response_window_rounds..)
+            .find(|round| lengths.iter().any(|&length| round.is_multiple_of(length)))
+            .unwrap()
+    }
+
+    pub(super) fn list_open_challenges(&self, provider: ProviderId) -> Vec<OpenChallenge> {
+        let is_listed = |entry: &&ModelChallenge| {
+            entry.is_open && entry.miss.provider == provider && entry.miss.first_challenge.is_none()
+        };
+        let build_terms = |entry: &ModelChallenge| {
+            let MissedChallenge { challenge, slot, .. } = entry.miss;
+            let mut members = self.challenges.iter().filter(|other| other.get_first() == challenge);
+            OpenChallenge {
+                challenge,
+                slot,
+                seed: entry.seed.unwrap_or_default().0,
+                earliest_deadline_round: entry.earliest_deadline_round.unwrap(),
+                opening: Some(Opening {
+                    first_challenge: challenge,
+                    challenge_count: members.clone().count() as u32,
+                    last_challenge: members.next_back().unwrap().miss.challenge,
+                    sequence: entry.seed.map(|(_, sequence)| sequence),
+                }),
+            }
+        };
+        self.challenges.iter().filter(is_listed).map(build_terms).collect()
+    }
+}
