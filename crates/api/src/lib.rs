@@ -8,7 +8,7 @@ mod error;
 mod extract;
 mod feeds;
 mod format;
-mod limits;
+mod isolation;
 mod metrics;
 mod middleware;
 mod progress;
@@ -16,7 +16,6 @@ mod routes;
 mod server;
 mod state;
 mod tls;
-mod work_queue;
 
 use std::sync::Arc;
 

@@ -52,6 +52,7 @@ pub struct Metrics {
     request_durations: Family<RequestLabels, Histogram>,
     item_counts: Family<[(&'static str, ResultLabel); 1], Counter>,
     receipt_latencies: Histogram,
+    pub displaced_connections: Counter,
 }
 
 impl Metrics {
@@ -72,7 +73,13 @@ impl Metrics {
             "Time from the end of a request body to its signed receipt",
             receipt_latencies.clone(),
         );
-        Self { registry, request_durations, item_counts, receipt_latencies }
+        let displaced_connections = Counter::default();
+        prefixed.register(
+            "displaced_connections",
+            "Connections closed for a client that was below its share",
+            displaced_connections.clone(),
+        );
+        Self { registry, request_durations, item_counts, receipt_latencies, displaced_connections }
     }
 
     pub fn record_request(&self, route: Cow<'static, str>, status: StatusCode, duration: Duration) {

@@ -13,14 +13,14 @@ use axum::response::{IntoResponse, Response};
 use proofledger_types::api::STALE_HEADER;
 
 use crate::error::ApiResult;
-use crate::limits::{Client, Resource};
+use crate::isolation::Resource;
 use crate::server::ConnectionContext;
 use crate::state::{ApiState, SharedState};
 
-/// Smaller responses are never refused, so that status queries work at `max_buffered_bytes`.
-const MIN_COUNTED_RESPONSE_BYTES: usize = 16 << 10;
+/// The memory of a request and its response, beside their bodies.
+const REQUEST_OVERHEAD_BYTES: usize = 2 << 10;
 
-/// Applies [`limit_and_measure_request`] and the buffer limit to the requests of the router.
+/// Applies [`limit_and_measure_request`] to the requests of the router.
 pub async fn limit_routed_request(
     State(state): State<SharedState>,
     Extension(connection): Extension<Arc<ConnectionContext>>,
@@ -29,8 +29,10 @@ pub async fn limit_routed_request(
 ) -> Response {
     // The label is the route's pattern, so clients cannot create time series.
     let route = request.extensions().get().map_or("unknown", MatchedPath::as_str).to_owned();
-    let handler = async || reserve_response(&connection.client, next.run(request).await).await;
-    limit_and_measure_request(&state, &connection.client, route.into(), handler).await
+    limit_and_measure_request(&state, &connection, Resource::QueryBytes, route.into(), async || {
+        Ok(next.run(request).await)
+    })
+    .await
 }
 
 /// The extension of a response that no later commit can change.
@@ -59,28 +61,37 @@ pub async fn mark_stale(
     response
 }
 
-/// Calls `handler` unless `client` is over its request rate.
+/// Calls `handler` within the client's limits, and holds `resource` until the response is written.
 pub async fn limit_and_measure_request(
     state: &ApiState,
-    client: &Client,
+    connection: &ConnectionContext,
+    resource: Resource,
     route: Cow<'static, str>,
     handler: impl AsyncFnOnce() -> ApiResult,
 ) -> Response {
-    let start = Instant::now();
-    let response = match client.admit_request(start) {
-        Ok(()) => handler().await.into_response(),
-        Err(refusal) => refusal.into_response(),
+    let (start, resources) = (Instant::now(), &connection.resources);
+    let result: ApiResult = async {
+        let mut reservation = resources.reserve_resource(resource, REQUEST_OVERHEAD_BYTES)?;
+        let response = match resources.get_client().admit_request(&state.config, start) {
+            Ok(()) => handler().await.into_response(),
+            Err(refusal) => refusal.into_response(),
+        };
+        // An event stream has no length, and a limit of its own.
+        let Some(byte_count) = response.body().size_hint().exact() else { return Ok(response) };
+        reservation.raise_amount(REQUEST_OVERHEAD_BYTES + byte_count as usize)?;
+        Ok(attach_guard(response, reservation).await)
+    }
+    .await;
+    let response = match result {
+        Ok(response) => response,
+        Err(refusal) => {
+            let permit = connection.refusal_permits.clone().try_acquire_owned();
+            attach_guard(refusal.into_response(), permit.map_err(|_| resources.closed.cancel()))
+                .await
+        }
     };
     state.metrics.record_request(route, response.status(), start.elapsed());
     response
-}
-
-async fn reserve_response(client: &Arc<Client>, response: Response) -> ApiResult {
-    let byte_count = response.body().size_hint().lower() as usize;
-    if byte_count < MIN_COUNTED_RESPONSE_BYTES {
-        return Ok(response);
-    }
-    Ok(attach_guard(response, client.reserve_resource(Resource::BufferedBytes, byte_count)?).await)
 }
 
 /// Produces pages no faster than the client reads them. A gateway asks for thousands at once,
@@ -90,7 +101,7 @@ pub async fn queue_page(
     request: Request,
     next: Next,
 ) -> ApiResult {
-    let permit = connection.page_queue.acquire_permit().await?;
+    let permit = connection.page_permits.clone().acquire_owned().await;
     Ok(attach_guard(next.run(request).await, permit).await)
 }
 

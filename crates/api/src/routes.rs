@@ -28,6 +28,7 @@ use utoipa_axum::router::OpenApiRouter;
 use self::submit::{SUBMIT_PATH, post_submissions};
 use crate::error::{ApiError, ErrorCode};
 use crate::format::JSON_CONTENT_TYPE;
+use crate::isolation::{Resource, authenticate_connection};
 use crate::middleware::{limit_and_measure_request, limit_routed_request, mark_stale};
 use crate::server::ConnectionContext;
 use crate::state::{ApiState, SharedState};
@@ -50,7 +51,7 @@ pub struct Api {
     pub router: Router,
     /// Notifying it makes the server read its TLS files again.
     pub tls_reload_requests: Arc<Notify>,
-    state: SharedState,
+    pub(crate) state: SharedState,
 }
 
 impl Api {
@@ -66,12 +67,20 @@ impl Api {
         connection: Arc<ConnectionContext>,
         mut request: Request,
     ) -> Response {
+        authenticate_connection(&self.state.context, &connection, request.headers());
         // Most requests are submissions, so they skip the router (journal/api-request-cost.md).
         if request.method() == Method::POST && request.uri().path() == SUBMIT_PATH {
-            let (state, client) = (State(self.state.clone()), connection.client.clone());
-            let handler = || post_submissions(state, Extension(connection), request);
-            return limit_and_measure_request(&self.state, &client, SUBMIT_PATH.into(), handler)
-                .await;
+            let (state, resource) = (&self.state, Resource::SubmissionBytes);
+            let handler =
+                || post_submissions(State(state.clone()), Extension(connection.clone()), request);
+            return limit_and_measure_request(
+                state,
+                &connection,
+                resource,
+                SUBMIT_PATH.into(),
+                handler,
+            )
+            .await;
         }
         request.extensions_mut().insert(connection);
         let Ok(response) = self.router.clone().call(request).await;

@@ -5,7 +5,7 @@ use std::io;
 use std::num::NonZeroUsize;
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use axum::BoxError;
 use axum::body::Body;
@@ -14,11 +14,13 @@ use axum::response::{IntoResponse, Response};
 use axum::serve::Listener;
 use hyper::body::Incoming;
 use hyper::service::service_fn;
-use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
 use hyper_util::server::graceful::{GracefulShutdown, Watcher};
+use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::either::Either;
@@ -26,9 +28,8 @@ use tokio_util::sync::CancellationToken;
 
 use crate::config::to_duration;
 use crate::error::ApiResult;
-use crate::limits::{Client, ClientTable, Reservation, Resource};
+use crate::isolation::{Connection, CpuScheduler, Reservation, Resource, ResourceTable};
 use crate::tls::{ServerCertificate, serve_reloads};
-use crate::work_queue::WorkQueue;
 use crate::{Api, ApiConfig};
 
 /// Connections over a limit that may wait for their JSON refusal. Further ones are closed at once.
@@ -45,12 +46,17 @@ const HTTP2_STREAM_WINDOW_BYTES: u32 = 1 << 20;
 const HTTP2_CONNECTION_WINDOW_BYTES: u32 = 8 << 20;
 /// The pages that one connection may have in production or unsent. Its further requests wait.
 const MAX_ACTIVE_PAGES: usize = 32;
+/// A connection is closed if it has not read more refusals for lack of memory than this.
+const MAX_UNSENT_REFUSALS: usize = 256;
 
 /// The request extension that tells a handler about its connection.
 pub struct ConnectionContext {
-    pub client: Arc<Client>,
+    pub resources: Arc<Connection>,
+    /// The last valid credential.
+    pub credential: Mutex<Vec<u8>>,
+    pub refusal_permits: Arc<Semaphore>,
     /// Not shared within a client, so that a stalled connection delays only itself.
-    pub page_queue: WorkQueue,
+    pub page_permits: Arc<Semaphore>,
     pub shutdown: CancellationToken,
 }
 
@@ -66,9 +72,11 @@ pub async fn serve(
     config: &ApiConfig,
     shutdown: impl Future<Output = ()>,
 ) -> io::Result<()> {
+    let displaced_connections = api.state.metrics.displaced_connections.clone();
+    let table = ResourceTable::new(fit_to_file_limit(config.clone()), displaced_connections);
     let server = Arc::new(Server::new(api, config)?);
-    let mut clients = ClientTable::new(fit_to_file_limit(config.clone()));
     let refusal_permits = Arc::new(Semaphore::new(MAX_REFUSED_CONNECTIONS));
+    let _dispatcher = JoinSet::from_iter([server.scheduler.clone().run_dispatcher()]);
     let connections = GracefulShutdown::new();
     let mut shutdown = pin!(shutdown);
     loop {
@@ -76,12 +84,13 @@ pub async fn serve(
             accepted = Listener::accept(&mut listener) => accepted,
             () = &mut shutdown => break,
         };
-        let client = clients.get_client(address.ip(), Instant::now());
-        let reservation = client.reserve_resource(Resource::Connections, 1);
+        let resources = table.add_connection(address.ip());
+        let reservation = resources.reserve_resource(Resource::Connections, 1);
         let is_admitted = reservation.is_ok();
         let (server, watcher) = (server.clone(), connections.watcher());
         let connection = async move {
-            if let Err(error) = server.serve_connection(stream, reservation, watcher).await {
+            let task = pin!(server.serve_connection(stream, &resources, reservation, watcher));
+            if let Some(Err(error)) = server.scheduler.run_task(&resources, task).await {
                 tracing::debug!(%address, error, "a client connection failed");
             }
         };
@@ -112,9 +121,21 @@ fn fit_to_file_limit(mut config: ApiConfig) -> ApiConfig {
     config
 }
 
+/// Runs the tasks of HTTP/2 requests within the share of their connection's client.
+#[derive(Clone)]
+struct RequestExecutor(Arc<CpuScheduler>, Arc<Connection>);
+
+impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for RequestExecutor {
+    fn execute(&self, task: F) {
+        // Boxed, because each enclosing future would hold a copy.
+        let (Self(scheduler, connection), task) = (self.clone(), Box::pin(task));
+        tokio::spawn(async move { scheduler.run_task(&connection, task).await });
+    }
+}
+
 struct Server {
     api: Arc<Api>,
-    http: Builder<TokioExecutor>,
+    scheduler: Arc<CpuScheduler>,
     tls: Option<TlsAcceptor>,
     config: ApiConfig,
     shutdown: CancellationToken,
@@ -122,8 +143,18 @@ struct Server {
 
 impl Server {
     fn new(api: Api, config: &ApiConfig) -> io::Result<Self> {
-        let header_timeout = to_duration(config.header_timeout_ms);
-        let mut http = Builder::new(TokioExecutor::new());
+        let certificate = config.tls.as_ref().map(ServerCertificate::load).transpose()?;
+        let reloads = serve_reloads(certificate.clone(), api.tls_reload_requests.clone());
+        let shutdown = CancellationToken::new();
+        tokio::spawn(shutdown.clone().run_until_cancelled_owned(reloads));
+        let tls = certificate.map(ServerCertificate::build_acceptor);
+        let scheduler = Arc::new(CpuScheduler::new());
+        Ok(Self { api: Arc::new(api), scheduler, tls, config: config.clone(), shutdown })
+    }
+
+    fn build_http(&self, resources: &Arc<Connection>) -> Builder<RequestExecutor> {
+        let header_timeout = to_duration(self.config.header_timeout_ms);
+        let mut http = Builder::new(RequestExecutor(self.scheduler.clone(), resources.clone()));
         http.http1()
             .timer(TokioTimer::new())
             .header_read_timeout(header_timeout)
@@ -140,17 +171,13 @@ impl Server {
             .max_pending_accept_reset_streams(MAX_HTTP2_STREAMS as usize)
             .initial_stream_window_size(HTTP2_STREAM_WINDOW_BYTES)
             .initial_connection_window_size(HTTP2_CONNECTION_WINDOW_BYTES);
-        let certificate = config.tls.as_ref().map(ServerCertificate::load).transpose()?;
-        let reloads = serve_reloads(certificate.clone(), api.tls_reload_requests.clone());
-        let shutdown = CancellationToken::new();
-        tokio::spawn(shutdown.clone().run_until_cancelled_owned(reloads));
-        let tls = certificate.map(ServerCertificate::build_acceptor);
-        Ok(Self { api: Arc::new(api), http, tls, config: config.clone(), shutdown })
+        http
     }
 
     async fn serve_connection(
         &self,
         stream: TcpStream,
+        resources: &Arc<Connection>,
         reservation: ApiResult<Reservation>,
         watcher: Watcher,
     ) -> Result<(), BoxError> {
@@ -166,17 +193,20 @@ impl Server {
                 Either::Right(Box::new(timeout(handshake_timeout, handshake).await??))
             }
         };
-        let context = reservation.as_ref().map_err(Clone::clone).map(|reservation| {
+        let context = reservation.as_ref().map_err(Clone::clone).map(|_| {
             Arc::new(ConnectionContext {
-                client: reservation.client().clone(),
-                page_queue: WorkQueue::new("pages", MAX_ACTIVE_PAGES),
+                resources: resources.clone(),
+                credential: Mutex::default(),
+                refusal_permits: Semaphore::new(MAX_UNSENT_REFUSALS).into(),
+                page_permits: Semaphore::new(MAX_ACTIVE_PAGES).into(),
                 shutdown: self.shutdown.clone(),
             })
         });
         let api = self.api.clone();
         let service =
             service_fn(move |request| answer_request(api.clone(), context.clone(), request));
-        watcher.watch(self.http.serve_connection(TokioIo::new(stream), service)).await
+        let http = self.build_http(resources);
+        watcher.watch(http.serve_connection(TokioIo::new(stream), service)).await
     }
 }
 

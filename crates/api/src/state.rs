@@ -14,9 +14,9 @@ use tokio::task::{JoinSet, spawn_blocking};
 
 use crate::error::{ApiResult, ErrorCode};
 use crate::format::Format;
+use crate::isolation::{CURRENT_CONNECTION, Resource, WorkQueue};
 use crate::metrics::Metrics;
 use crate::progress::ProgressLog;
-use crate::work_queue::WorkQueue;
 use crate::{ApiConfig, ApiContext};
 
 /// The largest value, by the length of its binary encoding, that the server's thread turns into JSON.
@@ -126,11 +126,14 @@ impl ApiState {
         format: Format,
         value: impl BorshSerialize + Serialize + Send + 'static,
     ) -> ApiResult {
-        let is_fast = format == Format::Binary
-            || borsh::object_length(&value)
-                .is_ok_and(|length| length <= MAX_INLINE_JSON_SOURCE_BYTES);
-        let encode = move || Ok(format.encode_response(&value));
-        if is_fast { encode() } else { self.list_queries.run_job(encode).await }
+        let length = borsh::object_length(&value).unwrap_or_default();
+        if format == Format::Binary || length <= MAX_INLINE_JSON_SOURCE_BYTES {
+            return Ok(format.encode_response(&value));
+        }
+        // A value takes up to twice its binary length in memory.
+        let _reservation =
+            CURRENT_CONNECTION.get().reserve_resource(Resource::QueryBytes, 2 * length)?;
+        self.list_queries.run_job(move || Ok(format.encode_response(&value))).await
     }
 }
 

@@ -14,6 +14,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::ClientError;
 use crate::certificates::VerifiedCache;
+use crate::credentials::Credentials;
 use crate::endpoint::{Endpoint, build_connector};
 use crate::health::CheckHistory;
 use crate::policy::{Context, Health, HedgeBudget, NetworkView, Route, START_TIME, Timing};
@@ -89,6 +90,7 @@ pub(crate) struct Shared {
     pub config: ClientConfig,
     pub timing: Timing,
     pub links: Vec<Link>,
+    pub credentials: Arc<Credentials>,
     /// Read for every decision and written a few times a second, so readers take no lock.
     pub view: ArcSwap<NetworkView>,
     view_writer: Mutex<()>,
@@ -160,12 +162,14 @@ impl Client {
         let first_choice = config.first_choice.unwrap_or(view.get_fallback_order(0)[0]);
         check_member(&chain, first_choice)?;
         let connector = build_connector(&config)?;
+        let credentials = Arc::new(Credentials::new(chain.clone()));
         let validators = chain.latest_epoch().committee().iter_validators();
         let links = validators.map(|index| Link {
             endpoint: Endpoint::new(
                 index,
                 &chain.get_addresses(index).api_url,
                 connector.clone(),
+                credentials.clone(),
                 config.request_timeout,
             ),
             current_endpoint: OnceLock::new(),
@@ -178,6 +182,7 @@ impl Client {
         let shutdown = CancellationToken::new();
         let shared = Arc::new(Shared {
             links: links.collect(),
+            credentials,
             chain,
             config,
             timing: view.timing,

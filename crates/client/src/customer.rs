@@ -1,6 +1,6 @@
 //! Challenges and market operations.
 
-use proofledger_types::api::{ItemResult, LedgerStatus, NodeStatus, Rejection};
+use proofledger_types::api::{Account, ItemResult, LedgerStatus, NodeStatus, Rejection};
 use proofledger_types::{
     ChallengeId, Committee, CustomerId, MarketOperation, Round, SigningKey, SlotId, SubmissionBody,
 };
@@ -33,6 +33,7 @@ impl Client {
     ) -> Result<ChallengeId, ClientError> {
         let deadline = Instant::now() + self.shared.config.retry_timeout;
         let lifetime = self.chain().latest_epoch().parameters().challenge_lifetime_rounds;
+        self.shared.credentials.add_account(Account::Customer(customer), key);
         let mut min_round = Round(0);
         loop {
             let round = self.wait_for_recent_round(min_round, deadline).await?;

@@ -2,6 +2,7 @@
 
 use std::error::Error;
 use std::fmt::Display;
+use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::BorshDeserialize;
@@ -13,10 +14,11 @@ use hyper::{Method, Request};
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::{Client as HttpClient, connect::HttpConnector};
 use hyper_util::rt::{TokioExecutor, TokioTimer};
-use proofledger_types::api::{BINARY_CONTENT_TYPE, ErrorBody, STALE_HEADER};
+use proofledger_types::api::{BINARY_CONTENT_TYPE, CREDENTIAL_HEADER, ErrorBody, STALE_HEADER};
 use proofledger_types::{DecodeError, ValidatorIndex};
 use serde::de::DeserializeOwned;
 
+use crate::credentials::Credentials;
 use crate::tls::build_tls_config;
 use crate::{ClientConfig, ClientError};
 
@@ -46,6 +48,7 @@ pub(crate) struct Endpoint {
     base_url: String,
     request_timeout: Duration,
     refuses_stale_answers: bool,
+    credentials: Arc<Credentials>,
     /// Holds one connection, which it opens on demand.
     http: HttpClient<Connector, Full<Bytes>>,
 }
@@ -55,6 +58,7 @@ impl Endpoint {
         validator: ValidatorIndex,
         api_url: &str,
         connector: Connector,
+        credentials: Arc<Credentials>,
         request_timeout: Duration,
     ) -> Self {
         let http = HttpClient::builder(TokioExecutor::new())
@@ -70,6 +74,7 @@ impl Endpoint {
             base_url: api_url.trim_end_matches('/').into(),
             request_timeout,
             refuses_stale_answers: false,
+            credentials,
             http,
         }
     }
@@ -88,6 +93,9 @@ impl Endpoint {
     ) -> Result<Incoming, ClientError> {
         let mut builder =
             Request::builder().uri(format!("{}{path}", self.base_url)).header(ACCEPT, accept);
+        if let Some(credential) = self.credentials.get_header(self.validator) {
+            builder = builder.header(CREDENTIAL_HEADER, credential);
+        }
         if body.is_some() {
             builder = builder.method(Method::POST).header(CONTENT_TYPE, BINARY_CONTENT_TYPE);
         }

@@ -11,6 +11,7 @@
 mod batch_queue;
 mod certificates;
 mod client;
+mod credentials;
 mod customer;
 mod endpoint;
 mod epochs;

@@ -9,6 +9,7 @@ mod timers;
 
 use std::sync::Arc;
 
+use proofledger_types::api::Account;
 use proofledger_types::{
     Evidence, Period, ProviderId, SigningKey, SlotId, Statement, ValidatorIndex,
 };
@@ -132,6 +133,7 @@ impl Client {
         if !self.shared.view.load().clock.is_anchored() {
             self.shared.request_survey();
         }
+        self.shared.credentials.add_account(Account::Provider(config.provider), &config.key);
         let client = self.with_first_choice(config.first_choice.unwrap_or(self.first_choice));
         let driver = Driver::new(client, config);
         driver.update_session(|_, _| ());

@@ -4,8 +4,8 @@ use std::hint::black_box;
 
 use proofledger_types::api::{ItemResult, Rejection};
 use proofledger_types::{
-    ChallengeId, Evidence, MarketOperation, Obligation, Period, ProviderId, PublicKey, Round,
-    SlotId, SlotProof, Statement, SubmissionBody,
+    ChallengeId, CustomerId, Evidence, MarketOperation, Obligation, Period, ProviderId, PublicKey,
+    Round, SlotId, SlotProof, Statement, SubmissionBody,
 };
 
 use crate::Ledger;
@@ -51,9 +51,13 @@ impl Ledger {
             SubmissionBody::Proofs { provider, .. } | SubmissionBody::Response { provider, .. } => {
                 market.get_provider(provider)?.public_key
             }
-            SubmissionBody::Challenge { customer, .. } => market.get_customer(customer)?.public_key,
+            SubmissionBody::Challenge { customer, .. } => self.get_customer_key(customer)?,
             SubmissionBody::Market { .. } => self.epoch.identity().market_public_key(),
         })
+    }
+
+    pub fn get_customer_key(&self, customer: CustomerId) -> Option<PublicKey> {
+        Some(self.state.market.get_customer(customer)?.public_key)
     }
 
     /// Checks item `item_index` of `body` for inclusion in a later commit.

@@ -55,12 +55,18 @@ pub enum Domain {
     Block,
     Submission,
     Receipt,
+    Credential,
 }
 
 /// Returns the namespace of each [`Domain`], in declaration order.
-pub(crate) fn build_namespaces(chain_id: Digest) -> [Vec<u8>; 3] {
-    ["proofledger/v1/block", "proofledger/v1/submission", "proofledger/v1/receipt"]
-        .map(|tag| [tag.as_bytes(), &chain_id.0].concat())
+pub(crate) fn build_namespaces(chain_id: Digest) -> [Vec<u8>; 4] {
+    [
+        "proofledger/v1/block",
+        "proofledger/v1/submission",
+        "proofledger/v1/receipt",
+        "proofledger/v2/credential",
+    ]
+    .map(|tag| [tag.as_bytes(), &chain_id.0].concat())
 }
 
 /// One signature to verify.

@@ -3,6 +3,7 @@
 //! Bodies are JSON, or the binary encoding when `Content-Type` (requests) or `Accept` (responses)
 //! is [`BINARY_CONTENT_TYPE`].
 
+mod credential;
 mod explanation;
 mod history;
 mod market;
@@ -12,6 +13,7 @@ mod submit;
 use macro_rules_attribute::apply;
 use proofledger_protocol::wire_type;
 
+pub use credential::*;
 pub use explanation::*;
 pub use history::*;
 pub use market::*;

@@ -17,9 +17,9 @@ use utoipa_axum::routes;
 use crate::error::{ApiError, ApiResult, ErrorCode};
 use crate::extract::{PageLimit, PageQuery, Path, Query};
 use crate::format::Format;
+use crate::isolation::WorkQueue;
 use crate::middleware::{mark_final, queue_page};
 use crate::state::{ApiState, SharedState};
-use crate::work_queue::WorkQueue;
 
 pub fn build_routes() -> OpenApiRouter<SharedState> {
     OpenApiRouter::new()

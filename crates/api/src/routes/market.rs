@@ -13,6 +13,7 @@ use utoipa_axum::routes;
 use crate::error::{ApiResult, ErrorCode};
 use crate::extract::{PageLimit, PageQuery, Path, ProviderList, Query};
 use crate::format::Format;
+use crate::isolation::{CURRENT_CONNECTION, Resource};
 use crate::middleware::queue_page;
 use crate::state::{ApiState, SharedState};
 
@@ -214,6 +215,7 @@ async fn scan_page<T>(
 ) -> ApiResult<Page<T>> {
     state.check_caught_up()?;
     let (mut items, mut cursor, mut scanned_period) = (Vec::new(), query.cursor, None);
+    let mut reservation = CURRENT_CONNECTION.get().reserve_resource(Resource::QueryBytes, 0)?;
     loop {
         {
             let ledger = state.context.ledger.read();
@@ -233,6 +235,7 @@ async fn scan_page<T>(
                 cursor = identifier + 1;
             }
         }
+        reservation.raise_amount(items.capacity() * size_of::<T>())?;
         tokio::task::yield_now().await;
     }
 }

@@ -23,7 +23,7 @@ use utoipa_axum::routes;
 use crate::error::{ApiResult, ErrorCode};
 use crate::extract::{ProviderList, Query};
 use crate::feeds::Subscription;
-use crate::limits::{Reservation, Resource};
+use crate::isolation::{Reservation, Resource};
 use crate::server::ConnectionContext;
 use crate::state::SharedState;
 
@@ -217,7 +217,7 @@ async fn start_stream(
     state: SharedState,
     cursor: u64,
 ) -> ApiResult {
-    let _reservation = connection.client.reserve_resource(Resource::Streams, 1)?;
+    let _reservation = connection.resources.reserve_resource(Resource::Streams, 1)?;
     let mut reader =
         EventReader { source, state, was_stale: false, cursor, has_backlog: false, _reservation };
     // The first read precedes the response headers, so that its error gets an HTTP status.

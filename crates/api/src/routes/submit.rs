@@ -20,7 +20,7 @@ use crate::ApiContext;
 use crate::config::to_duration;
 use crate::error::{ApiResult, ErrorCode};
 use crate::format::Format;
-use crate::limits::{Reservation, Resource};
+use crate::isolation::{Reservation, Resource};
 use crate::server::ConnectionContext;
 use crate::state::SharedState;
 
@@ -48,7 +48,7 @@ pub async fn post_submissions(
     let format = Format::from_content_type(request.headers())?;
     let response_format = Format::from_accept(request.headers());
     let max_bytes = if format == Format::Json { MAX_JSON_BYTES } else { MAX_SUBMIT_BYTES };
-    let mut reservation = connection.client.reserve_resource(Resource::BufferedBytes, 0)?;
+    let mut reservation = connection.resources.reserve_resource(Resource::SubmissionBytes, 0)?;
     let body_timeout = to_duration(state.config.body_timeout_ms);
     let bytes = read_body(request.into_body(), max_bytes, body_timeout, &mut reservation).await?;
 
@@ -86,7 +86,7 @@ async fn read_body(
         while let Some(chunk) = chunks.next().await {
             let chunk = chunk.map_err(|error| ErrorCode::InvalidBody.with_message(error))?;
             check_size(bytes.len() + chunk.len(), max_bytes, "bytes or more")?;
-            reservation.add_amount(chunk.len())?;
+            reservation.raise_amount(bytes.len() + chunk.len())?;
             bytes.extend_from_slice(&chunk);
         }
         Ok(bytes)

@@ -2,6 +2,7 @@
 
 mod connection;
 mod history;
+mod isolation;
 mod limits;
 mod node;
 mod queries;

@@ -20,7 +20,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::connection::Connection;
 
-const SEED: TestnetSeed = TestnetSeed(7);
+pub const SEED: TestnetSeed = TestnetSeed(7);
 const VALIDATOR: ValidatorIndex = ValidatorIndex(0);
 /// Slot `i` belongs to provider `i % PROVIDER_COUNT`.
 pub const PROVIDER_COUNT: u32 = 3;

@@ -1,0 +1,80 @@
+//! The state that all connections of one client share.
+
+use std::net::{IpAddr, Ipv6Addr};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicUsize};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use proofledger_types::api::Account;
+
+use super::resources::RESOURCE_COUNT;
+use crate::ApiConfig;
+use crate::error::{ApiResult, ErrorCode};
+
+pub const POOL_COUNT: usize = 3;
+/// A client may send the requests of this much time at once.
+const BURST_DURATION: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, derive_more::Display)]
+pub enum ClientId {
+    Address(IpAddr),
+    Account(Account),
+}
+
+impl ClientId {
+    pub fn from_address(address: IpAddr) -> Self {
+        Self::Address(match address.to_canonical() {
+            // One host can use every address of its /64 prefix.
+            IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
+            address => address,
+        })
+    }
+
+    pub fn get_pool_index(self) -> usize {
+        match self {
+            Self::Account(Account::Provider(_)) => 0,
+            Self::Account(Account::Customer(_)) => 1,
+            Self::Address(_) => 2,
+        }
+    }
+}
+
+pub struct Client {
+    pub(super) id: ClientId,
+    /// At least 1.
+    pub(super) weight: AtomicU32,
+    /// Changes only under the lock of the resource table.
+    pub(super) usage: [AtomicUsize; RESOURCE_COUNT],
+    /// Its position in each [`super::fair_queue::FairQueue`], by the queue's name.
+    pub(super) virtual_times: Mutex<Vec<(&'static str, u128)>>,
+    /// When the client has its whole burst again (the generic cell rate algorithm).
+    pub(super) replenished_at: Mutex<Instant>,
+}
+
+impl Client {
+    pub(super) fn new(id: ClientId) -> Self {
+        let (usage, virtual_times) = Default::default();
+        Self { id, weight: 1.into(), usage, virtual_times, replenished_at: Instant::now().into() }
+    }
+
+    /// Returns `amount` per unit of weight, with 32 fractional bits.
+    pub(super) fn divide_by_weight(&self, amount: u128) -> u128 {
+        (amount << 32) / u128::from(self.weight.load(Relaxed))
+    }
+
+    /// Counts one request against the rate limit.
+    pub fn admit_request(&self, config: &ApiConfig, now: Instant) -> ApiResult<()> {
+        let rate = config.max_requests_per_second_per_client.get();
+        let mut replenished_at = self.replenished_at.lock();
+        let next = now.max(*replenished_at) + Duration::from_secs(1) / rate;
+        if next > now + BURST_DURATION {
+            return Err(ErrorCode::ClientLimit.with_message(format_args!(
+                "client {} exceeds max_requests_per_second_per_client = {rate}",
+                self.id
+            )));
+        }
+        *replenished_at = next;
+        Ok(())
+    }
+}

@@ -1,0 +1,84 @@
+//! The request header that tells a validator for whom a connection speaks.
+
+use std::time::{Duration, SystemTime};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{
+    Chain, CustomerId, Domain, ProviderId, PublicKey, Signature, SignedMessage, SigningKey,
+    ValidatorId, decode, encode,
+};
+
+pub const CREDENTIAL_HEADER: &str = "proofledger-credential";
+/// The largest difference between the time of a credential and the validator's clock.
+pub const CREDENTIAL_LIFETIME: Duration = Duration::from_secs(600);
+
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    derive_more::Display,
+)]
+pub enum Account {
+    #[display("provider {_0}")]
+    Provider(ProviderId),
+    #[display("customer {_0}")]
+    Customer(CustomerId),
+}
+
+/// Gives a connection to one validator the share of `account`. It authorizes nothing else.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Credential {
+    pub account: Account,
+    pub unix_time_seconds: u64,
+    /// Covers the encoding of `(validator, account, unix_time_seconds)`.
+    pub signature: Signature,
+}
+
+fn to_unix_seconds(time: SystemTime) -> u64 {
+    time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs()
+}
+
+impl Credential {
+    pub fn sign(
+        chain: &Chain,
+        validator: ValidatorId,
+        account: Account,
+        key: &SigningKey,
+        now: SystemTime,
+    ) -> Self {
+        let unix_time_seconds = to_unix_seconds(now);
+        let message = encode(&(validator, account, unix_time_seconds));
+        let signature = chain.identity().sign_message(Domain::Credential, key, &message);
+        Self { account, unix_time_seconds, signature }
+    }
+
+    pub fn is_valid(
+        &self,
+        chain: &Chain,
+        validator: ValidatorId,
+        public_key: PublicKey,
+        now: SystemTime,
+    ) -> bool {
+        let Self { account, unix_time_seconds, signature } = *self;
+        let message = &encode(&(validator, account, unix_time_seconds));
+        let signed = SignedMessage { public_key, message, signature };
+        to_unix_seconds(now).abs_diff(unix_time_seconds) <= CREDENTIAL_LIFETIME.as_secs()
+            && chain.identity().verify_signature(Domain::Credential, &signed)
+    }
+
+    pub fn to_header(&self) -> String {
+        hex::encode(encode(self))
+    }
+
+    pub fn from_header(header: &[u8]) -> Option<Self> {
+        decode(&hex::decode(header).ok()?).ok()
+    }
+}
