@@ -37,7 +37,7 @@ impl Chain {
     fn from_genesis(genesis: Genesis, limits: Limits) -> Result<Self, GenesisError> {
         genesis.validate()?;
         let identity = Arc::new(ChainIdentity::new(&genesis));
-        let epoch = Epoch::new(identity, EpochDescriptor::from_genesis(&genesis), limits)?;
+        let epoch = Epoch::new(identity, EpochDescriptor::from_genesis(&genesis), limits, &[])?;
         Ok(Self::from_epoch(genesis, Arc::new(epoch)))
     }
 

@@ -68,16 +68,20 @@ pub struct Epoch {
 }
 
 impl Epoch {
-    /// Validates `descriptor`, including every BLS proof of possession.
+    /// Validates `descriptor`, including the proof of possession of every BLS key that `verified` lacks.
     pub(crate) fn new(
         identity: Arc<ChainIdentity>,
         descriptor: EpochDescriptor,
         limits: Limits,
+        verified: &[Member],
     ) -> Result<Self, GenesisError> {
         let EpochDescriptor { protocol_version, ref parameters, ref validators, .. } = descriptor;
         let entries = validators.iter().map(|member| &member.entry);
         parameters.validate()?;
-        validate_validators(entries.clone(), identity.signature_mode())?;
+        validate_validators(entries.clone(), |key| {
+            identity.signature_mode() == SignatureMode::Real
+                && !verified.iter().any(|member| member.entry.bls_public_key == *key)
+        })?;
         let committee = Committee::new(entries.clone().map(|entry| entry.stake).collect());
         let bls_keys = entries
             .filter(|_| identity.signature_mode() == SignatureMode::Real)
@@ -89,7 +93,12 @@ impl Epoch {
 
     /// Returns the epoch of `descriptor`, which the caller has authenticated.
     pub fn build_successor(&self, descriptor: EpochDescriptor) -> Result<Self, GenesisError> {
-        Self::new(self.identity.clone(), descriptor, self.config.limits)
+        Self::new(
+            self.identity.clone(),
+            descriptor,
+            self.config.limits,
+            &self.descriptor.validators,
+        )
     }
 
     /// Returns the next epoch if this one's committee has certified `handover`.

@@ -188,7 +188,7 @@ impl Genesis {
 
 pub(crate) fn validate_validators<'a>(
     entries: impl ExactSizeIterator<Item = &'a ValidatorEntry>,
-    signature_mode: SignatureMode,
+    needs_possession_check: impl Fn(&BlsPublicKey) -> bool,
 ) -> Result<(), GenesisError> {
     check_range("the validator count", entries.len() as u64, 1..=MAX_VALIDATORS as u64)?;
     let mut seen_keys = HashSet::new();
@@ -201,7 +201,7 @@ pub(crate) fn validate_validators<'a>(
             "repeats a public key"
         } else if !entry.public_key.is_valid() || !entry.transport_public_key.is_valid() {
             "has an invalid Ed25519 key"
-        } else if signature_mode == SignatureMode::Real
+        } else if needs_possession_check(&entry.bls_public_key)
             && !entry.bls_public_key.verify_possession(&entry.bls_proof_of_possession)
         {
             "has an invalid BLS key or proof of possession"
