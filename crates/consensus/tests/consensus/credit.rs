@@ -138,13 +138,20 @@ fn full_blocks_change_no_parent_and_no_proposal_time() {
     assert!(empty_headers.len() > 200 && empty_headers == full_headers);
 }
 
-/// Validator 0 fills every block, and none of its messages arrives for `outage_ms`.
+/// The first validators fill every block, and reach only each other for `outage_ms`. After more than
+/// `gc_depth` rounds, their oldest citable block fits only because they stopped citing each other.
 #[test]
 fn backlog_of_an_honest_validator_is_committed() {
-    for outage_ms in [2000, 6000] {
-        let mut network = Network::start(Fixture::new(&[Stake(1); 7]), build_uniform_links(5));
-        network.validators[0].payload = FULL_PAYLOAD[..].into();
-        network.links = Box::new(|from, _, _| (from != 0).then_some(Duration::from_millis(5)));
+    for (lagging_count, byte_count, outage_ms) in
+        [(1, 2 << 20, 2000), (1, 2 << 20, 6000), (3, 2 << 20, 6000)]
+    {
+        let mut network = Network::start(Fixture::new(&[1; 10].map(Stake)), build_uniform_links(5));
+        for validator in &mut network.validators[..lagging_count] {
+            validator.payload = FULL_PAYLOAD[..byte_count].into();
+        }
+        network.links = Box::new(move |from, to, _| {
+            (from >= lagging_count || to < lagging_count).then_some(Duration::from_millis(5))
+        });
         network.run_for_ms(outage_ms);
         network.links = build_uniform_links(5);
         network.run_for_ms(4000);
