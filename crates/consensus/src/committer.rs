@@ -93,7 +93,7 @@ impl RoundDecider {
             self.tally.count_votes(committee, dag);
             if committee.is_quorum(self.tally.non_voters.stake()) {
                 self.skip_rank(committee);
-            } else if let Some(leader) = self.tally.count_certificates(committee, dag) {
+            } else if let Some(leader) = self.tally.count_precommits(committee, dag) {
                 self.decision = Decision::Commit(leader);
             } else {
                 return;
@@ -105,7 +105,8 @@ impl RoundDecider {
         let history = collect_ancestors(dag, anchor, self.round + 2);
         while self.decision == Decision::Undecided {
             self.tally.count_votes(committee, dag);
-            match history.iter().find_map(|node| self.tally.find_certified(committee, dag, node)) {
+            match history.iter().find_map(|node| self.tally.find_precommitted(committee, dag, node))
+            {
                 Some(leader) => self.decision = Decision::Commit(leader),
                 None => self.skip_rank(committee),
             }
@@ -113,16 +114,16 @@ impl RoundDecider {
     }
 }
 
-/// The votes and certificates for the blocks of one (round, author).
+/// The votes and precommits for the blocks of one (round, author).
 struct PositionTally {
     round: Round,
     leader: ValidatorIndex,
     /// For each node of `round + 1`, the index of the block of `leader` that it cites.
     votes: Vec<Option<usize>>,
     non_voters: StakeTally,
-    /// The number of nodes of `round + 2` that `certifiers` reflects.
+    /// The number of nodes of `round + 2` that `precommitters` reflects.
     examined_count: usize,
-    certifiers: BTreeMap<NodeId, StakeTally>,
+    precommitters: BTreeMap<NodeId, StakeTally>,
 }
 
 impl PositionTally {
@@ -133,7 +134,7 @@ impl PositionTally {
             votes: Vec::new(),
             non_voters: StakeTally::new(committee),
             examined_count: 0,
-            certifiers: BTreeMap::new(),
+            precommitters: BTreeMap::new(),
         }
     }
 
@@ -148,15 +149,15 @@ impl PositionTally {
         }
     }
 
-    /// Returns the block for which a quorum of authors have a certificate.
-    fn count_certificates(&mut self, committee: &Committee, dag: &Dag) -> Option<NodeId> {
+    /// Returns the block for which a quorum of authors have a precommit.
+    fn count_precommits(&mut self, committee: &Committee, dag: &Dag) -> Option<NodeId> {
         for node in &dag.get_nodes(self.round + 2)[self.examined_count..] {
             self.examined_count += 1;
-            let Some(leader) = self.find_certified(committee, dag, node) else { continue };
-            let certifiers =
-                self.certifiers.entry(leader).or_insert_with(|| StakeTally::new(committee));
-            certifiers.insert(committee, node.reference.author);
-            if committee.is_quorum(certifiers.stake()) {
+            let Some(leader) = self.find_precommitted(committee, dag, node) else { continue };
+            let precommitters =
+                self.precommitters.entry(leader).or_insert_with(|| StakeTally::new(committee));
+            precommitters.insert(committee, node.reference.author);
+            if committee.is_quorum(precommitters.stake()) {
                 return Some(leader);
             }
         }
@@ -164,20 +165,20 @@ impl PositionTally {
     }
 
     /// Returns the block for which the parents of `node`, of `round + 2`, hold a quorum of votes.
-    fn find_certified(&self, committee: &Committee, dag: &Dag, node: &Node) -> Option<NodeId> {
+    fn find_precommitted(&self, committee: &Committee, dag: &Dag, node: &Node) -> Option<NodeId> {
         let mut vote_stakes: Vec<Stake> = vec![Stake(0); dag.get_nodes(self.round).len()];
-        let mut certified = None;
+        let mut precommitted = None;
         dag.visit_parents(node, |id, voter| {
             if id.round == self.round + 1
                 && let Some(index) = self.votes[id.index]
             {
                 vote_stakes[index] += committee.get_stake(voter.reference.author);
                 if committee.is_quorum(vote_stakes[index]) {
-                    certified = Some(NodeId { round: self.round, index });
+                    precommitted = Some(NodeId { round: self.round, index });
                 }
             }
         });
-        certified
+        precommitted
     }
 }
 

@@ -25,7 +25,7 @@ pub(crate) struct Node {
     pub is_in_own_history: bool,
     /// The round of the latest own proposal that this block is, or descends from.
     pub own_round: Round,
-    has_twin: bool,
+    has_conflict: bool,
 }
 
 impl Node {
@@ -37,7 +37,7 @@ impl Node {
             is_committed: false,
             is_in_own_history: false,
             own_round,
-            has_twin: false,
+            has_conflict: false,
         }
     }
 
@@ -58,7 +58,7 @@ struct Layer {
     nodes: Vec<Node>,
     /// For each author, the index of its first node.
     first_indexes: Vec<Option<u32>>,
-    twin_indexes: BTreeMap<(ValidatorIndex, Digest), usize>,
+    conflicting_indexes: BTreeMap<(ValidatorIndex, Digest), usize>,
     author_stake: Stake,
     quorum_time: Option<Duration>,
     payload_bytes: usize,
@@ -67,8 +67,8 @@ struct Layer {
 
 impl Layer {
     #[cold]
-    fn find_twin(&self, author: ValidatorIndex, digest: Digest) -> Option<usize> {
-        self.twin_indexes.get(&(author, digest)).copied()
+    fn find_conflicting(&self, author: ValidatorIndex, digest: Digest) -> Option<usize> {
+        self.conflicting_indexes.get(&(author, digest)).copied()
     }
 }
 
@@ -185,7 +185,7 @@ impl Dag {
         if let Some(digest) = query.digest
             && digest != layer.nodes[index].reference.digest
         {
-            index = layer.find_twin(query.author, digest)?;
+            index = layer.find_conflicting(query.author, digest)?;
         }
         Some((NodeId { round: query.round, index }, &layer.nodes[index]))
     }
@@ -225,7 +225,7 @@ impl Dag {
                 Some((_, node)) => {
                     digests.push(node.reference.digest.0);
                     own_ancestor_round = node.own_round.max(own_ancestor_round);
-                    is_ambiguous |= node.has_twin || node.envelope.is_none();
+                    is_ambiguous |= node.has_conflict || node.envelope.is_none();
                     is_ambiguous |= parent.round <= self.ambiguous_round;
                 }
                 None if parent.round > floor => return Err(Blocker::MissingParent(parent)),
@@ -260,7 +260,7 @@ impl Dag {
             self.layers.push_back(Layer {
                 nodes: Vec::with_capacity(self.committee.size()),
                 first_indexes: vec![None; self.committee.size()],
-                twin_indexes: BTreeMap::new(),
+                conflicting_indexes: BTreeMap::new(),
                 author_stake: Stake(0),
                 quorum_time: None,
                 payload_bytes: 0,
@@ -270,9 +270,9 @@ impl Dag {
         let layer = &mut self.layers[(round - self.first_layer_round) as usize];
         let first_index = &mut layer.first_indexes[author.to_usize()];
         if let Some(first_index) = *first_index {
-            layer.nodes[first_index as usize].has_twin = true;
-            node.has_twin = true;
-            layer.twin_indexes.insert((author, digest), layer.nodes.len());
+            layer.nodes[first_index as usize].has_conflict = true;
+            node.has_conflict = true;
+            layer.conflicting_indexes.insert((author, digest), layer.nodes.len());
         } else {
             *first_index = Some(layer.nodes.len() as u32);
             layer.author_stake += self.committee.get_stake(author);
@@ -305,7 +305,7 @@ impl Dag {
             is_committed: true,
             is_in_own_history: false,
             own_round: Round(0),
-            has_twin: false,
+            has_conflict: false,
         };
         self.insert_node(now, node);
         let (id, _) =

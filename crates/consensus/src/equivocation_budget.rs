@@ -2,8 +2,9 @@
 //!
 //! A block that is the first at its position is a *root*. Its cost is the size of the uncommitted
 //! blocks by equivocators that it reaches through such blocks alone. A root is accepted only within
-//! the budget, and a twin only as part of a root's cost. The cost does not depend on who sent a
-//! block or on what is already accepted, so what one validator accepts, its peers accept too.
+//! the budget, and a conflicting block only as part of a root's cost. The cost does not depend on
+//! who sent a block or on what is already accepted, so what one validator accepts, its peers accept
+//! too.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -193,7 +194,7 @@ impl EquivocationBudget {
         }
         let roots: Vec<_> = (waiting.iter_blocks())
             .take_while(|(reference, _)| reference.round <= get_near_limit(view))
-            .filter(|(_, block)| !block.is_twin)
+            .filter(|(_, block)| !block.is_conflicting)
             .filter_map(|(root, block)| Some((root, block, self.growth.get_budget(view, root)?)))
             .filter(|(root, block, _)| {
                 traversals.contains_key(root)
@@ -201,9 +202,9 @@ impl EquivocationBudget {
             })
             .map(|(root, _, budget)| (root, budget))
             .collect();
-        // Only twins need the approval of a root, and most have it from an earlier call.
-        let twins: BTreeSet<_> = (waiting.iter_blocks())
-            .filter(|(_, block)| block.is_twin && block.approval != Approval::Approved)
+        // Only conflicting blocks need the approval of a root, and most have it from an earlier call.
+        let conflicting_blocks: BTreeSet<_> = (waiting.iter_blocks())
+            .filter(|(_, block)| block.is_conflicting && block.approval != Approval::Approved)
             .map(|(reference, _)| reference)
             .take_while(|reference| reference.round <= get_near_limit(view))
             .collect();
@@ -223,7 +224,7 @@ impl EquivocationBudget {
                 let is_complete = traversal.frontier.is_empty();
                 let approval = if is_complete { Approval::Approved } else { Approval::Pending };
                 waiting.set_approval(root, approval);
-                let members = traversal.visited.intersection(&twins);
+                let members = traversal.visited.intersection(&conflicting_blocks);
                 for &member in members.filter(|member| !traversal.frontier.contains(member)) {
                     waiting.set_approval(member, Approval::Approved);
                 }

@@ -206,11 +206,12 @@ impl Fetcher {
             roots.sort_by_key(|block| !is_own(block));
         }
         let (due, recent): (Vec<_>, Vec<_>) = (roots.into_iter())
-            .filter(|block| !block.is_twin)
+            .filter(|block| !block.is_conflicting)
             .partition(|block| now >= get_fetch_time(block));
         recent.into_iter().for_each(|block| self.schedule_sweep(now, view, block));
-        // An unacceptable twin may occupy a parent's position, which only the digests reveal.
-        // The block must be the source's own, because another one may be that twin.
+        // An unacceptable conflicting block may occupy a parent's position, which only the digests
+        // reveal. The block must be the source's own, because another one may be that conflicting
+        // block.
         let stalled = due.iter().filter(|block| is_own(block) && is_stalled(now, block));
         let mut envelopes = stalled.map(|block| &block.received.envelope);
         if let Some(envelope) = envelopes.find(|envelope| envelope.parent_digests.is_none()) {
@@ -227,7 +228,8 @@ impl Fetcher {
             }
             if *blocker == Some(Blocker::UnknownDigests) {
                 queries.insert(received.envelope.block.reference().into());
-                // The likely cause is a twin by a known equivocator. Asking now saves a round trip.
+                // The likely cause is a conflicting block by a known equivocator. Asking now saves
+                // a round trip.
                 (received.envelope.iter_parents())
                     .filter(|parent| parent.round > floor && view.is_equivocator(parent.author))
                     .for_each(|parent| queries.insert(parent));

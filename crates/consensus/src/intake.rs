@@ -60,15 +60,21 @@ impl Intake {
                 WaitingBlock { received: merge_copies(earlier.received, received), ..earlier }
             }
             None => {
-                let is_twin = self.detect_equivocation(view, &received.envelope.block);
-                if is_twin && !received.is_fetched {
+                let is_conflicting = self.detect_equivocation(view, &received.envelope.block);
+                if is_conflicting && !received.is_fetched {
                     return;
                 }
-                WaitingBlock { received, blocker: None, is_twin, approval: Approval::Pending }
+                WaitingBlock {
+                    received,
+                    blocker: None,
+                    is_conflicting,
+                    approval: Approval::Pending,
+                }
             }
         };
-        // A twin is dropped unless it is approved, and must not be requested again at once.
-        if !block.is_twin {
+        // A conflicting block is dropped unless it is approved, and must not be requested again at
+        // once.
+        if !block.is_conflicting {
             self.fetcher.complete_requests(&block.received.envelope);
         }
         self.waiting.arrivals.extend(view.has_equivocators().then_some(reference));

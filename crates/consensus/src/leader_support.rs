@@ -1,6 +1,6 @@
 //! Finds the committed leaders that could not be committed directly.
 //!
-//! How a leader was decided differs between validators, so this counts its certificates among the
+//! How a leader was decided differs between validators, so this counts its precommits among the
 //! committed blocks, which all validators share.
 
 use std::io::{self, Read, Write};
@@ -15,7 +15,7 @@ struct Tally {
     round: Round,
     leader: ValidatorIndex,
     has_voted: Vec<bool>,
-    has_certified: Vec<bool>,
+    has_precommitted: Vec<bool>,
 }
 
 impl Tally {
@@ -24,7 +24,7 @@ impl Tally {
         if block.round() == self.round + 1 {
             self.has_voted[author] |= ages[self.leader.to_usize()] == 1;
         } else if block.round() == self.round + 2 {
-            self.has_certified[author] |=
+            self.has_precommitted[author] |=
                 is_quorum(committee, |voter| self.has_voted[voter] && ages[voter] == 1);
         }
     }
@@ -41,7 +41,7 @@ pub(crate) struct LeaderSupport(Vec<Tally>);
 
 impl LeaderSupport {
     /// Counts the blocks of `commit`, and returns the earlier leaders whose deadline it passes
-    /// without a quorum of certificates.
+    /// without a quorum of precommits.
     pub fn count_commit(&mut self, epoch: &Epoch, commit: &Commit) -> Vec<ValidatorIndex> {
         let (committee, support_rounds) = (epoch.committee(), epoch.config().leader_support_rounds);
         for tally in &mut self.0 {
@@ -49,7 +49,7 @@ impl LeaderSupport {
         }
         let leader_round = commit.leader().round();
         (self.0.extract_if(.., |tally| tally.round + support_rounds <= leader_round))
-            .filter(|tally| !is_quorum(committee, |author| tally.has_certified[author]))
+            .filter(|tally| !is_quorum(committee, |author| tally.has_precommitted[author]))
             .map(|tally| tally.leader)
             .collect()
     }
@@ -57,7 +57,7 @@ impl LeaderSupport {
     pub fn add_leader(&mut self, committee: &Committee, leader: &Block) {
         let flags = vec![false; committee.size()];
         let (round, leader) = (leader.round(), leader.author());
-        self.0.push(Tally { round, leader, has_voted: flags.clone(), has_certified: flags });
+        self.0.push(Tally { round, leader, has_voted: flags.clone(), has_precommitted: flags });
     }
 }
 

@@ -87,7 +87,7 @@ impl Pacemaker {
     }
 
     /// Round k is passed over only if round k - 1 is decided, because its blocks are the votes
-    /// and certificates that the two rounds below it need.
+    /// and precommits that the two rounds below it need.
     fn select_round(&self, view: &View) -> Round {
         let (head_round, leader_round) = (view.dag.quorum_round() + 1, view.state.leader_round());
         let mut last_round = view.get_own_round();

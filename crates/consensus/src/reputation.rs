@@ -28,7 +28,7 @@ impl Reputation {
         &self.demoted
     }
 
-    /// Counts the citations of `block`. Twins must not both be counted.
+    /// Counts the citations of `block`. Conflicting blocks must not both be counted.
     pub fn count_citations(&mut self, epoch: &Epoch, block: &Block) {
         let (committee, total_weight) = (epoch.committee(), epoch.config().total_citation_weight);
         let scaled_stake =
@@ -54,7 +54,7 @@ impl Reputation {
     /// most half of the stake, so honest leaders remain however the scores are manipulated.
     ///
     /// From protocol version 2 the latest penalties come first. Otherwise a coalition could fill that
-    /// half with honest leaders, from which it withholds certificates, and then fail with impunity.
+    /// half with honest leaders, from which it withholds precommits, and then fail with impunity.
     pub fn update_demoted(&mut self, epoch: &Epoch, commit_index: CommitIndex) {
         let committee = epoch.committee();
         let best_score = self.scores.iter().copied().fold(0, u64::max);

@@ -60,14 +60,14 @@ pub(crate) struct WaitingBlock {
     /// `None` if the block lacks only its approval.
     pub blocker: Option<Blocker>,
     /// Whether the position was occupied when the block arrived.
-    pub is_twin: bool,
+    pub is_conflicting: bool,
     pub approval: Approval,
 }
 
 impl WaitingBlock {
     pub fn lacks_approval(&self, view: &View) -> bool {
         self.approval != Approval::Approved
-            && (self.is_twin || needs_approval(view, &self.received.envelope.block))
+            && (self.is_conflicting || needs_approval(view, &self.received.envelope.block))
     }
 }
 
@@ -77,8 +77,9 @@ struct SourceUsage {
     cost: usize,
 }
 
-/// Up to the near limit it holds what the DAG could: one block per position, and approved twins.
-/// Above that each source has its own quota, so a faulty peer cannot evict the blocks of another.
+/// Up to the near limit it holds what the DAG could: one block per position, and approved
+/// conflicting blocks. Above that each source has its own quota, so a faulty peer cannot evict the
+/// blocks of another.
 pub(crate) struct WaitingSet {
     blocks: BTreeMap<BlockRef, WaitingBlock>,
     sources: Vec<SourceUsage>,
@@ -148,9 +149,9 @@ impl WaitingSet {
         Some(block)
     }
 
-    /// Accepts every block that has become acceptable, and drops the obsolete ones and the twins
-    /// that are not approved. Parents have lower rounds than their children, so one ascending pass
-    /// is enough, unless it adds to `arrivals`.
+    /// Accepts every block that has become acceptable, and drops the obsolete ones and the
+    /// conflicting blocks that are not approved. Parents have lower rounds than their children, so
+    /// one ascending pass is enough, unless it adds to `arrivals`.
     pub fn release_blocks(&mut self, now: Duration, view: &mut View) {
         let floor = view.get_shared_floor();
         let mut released = Vec::new();
@@ -160,7 +161,7 @@ impl WaitingSet {
             }
             if reference.round <= floor
                 || view.dag.contains(reference.into())
-                || (block.is_twin && block.lacks_approval(view))
+                || (block.is_conflicting && block.lacks_approval(view))
             {
                 released.push(reference);
                 continue;

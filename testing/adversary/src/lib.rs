@@ -26,13 +26,13 @@ pub struct Adversary {
     own_index: ValidatorIndex,
     keys: ValidatorKeys,
     pub behaviors: Behaviors,
-    /// The twin of the latest own block.
-    twin: Option<Arc<Block>>,
+    /// The block that conflicts with the latest own block.
+    conflicting: Option<Arc<Block>>,
 }
 
 impl Adversary {
     pub fn new(epoch: Arc<Epoch>, own_index: ValidatorIndex, keys: ValidatorKeys) -> Self {
-        Self { epoch, own_index, keys, behaviors: Behaviors::default(), twin: None }
+        Self { epoch, own_index, keys, behaviors: Behaviors::default(), conflicting: None }
     }
 
     /// Returns what to send to `peer` instead of `message`, and after what extra delay.
@@ -52,7 +52,7 @@ impl Adversary {
         let round = envelope.block.round();
         let mut envelope = envelope.clone();
         if self.behaviors.equivocate && self.is_in_second_half(peer, round) {
-            envelope.block = self.sign_twin(&envelope);
+            envelope.block = self.sign_conflicting(&envelope);
         }
         let mut delay = Duration::ZERO;
         if self.behaviors.withhold && !self.is_in_second_half(peer, round) {
@@ -88,9 +88,9 @@ impl Adversary {
         (start + rotation) % total >= total / 2
     }
 
-    fn sign_twin(&mut self, BlockEnvelope { block, .. }: &BlockEnvelope) -> Arc<Block> {
-        self.twin.take_if(|twin| twin.round() != block.round());
-        let twin = self.twin.get_or_insert_with(|| {
+    fn sign_conflicting(&mut self, BlockEnvelope { block, .. }: &BlockEnvelope) -> Arc<Block> {
+        self.conflicting.take_if(|conflicting| conflicting.round() != block.round());
+        let conflicting = self.conflicting.get_or_insert_with(|| {
             let mut header = block.header().clone();
             header.timestamp_ms ^= 1;
             Arc::new(Block::sign_header(
@@ -100,6 +100,6 @@ impl Adversary {
                 block.payload().clone(),
             ))
         });
-        twin.clone()
+        conflicting.clone()
     }
 }

@@ -103,5 +103,5 @@ impl Attacker {
     }
 }
 
-/// `Attack::Flood` signs twins for fewer than this many rounds ahead.
+/// `Attack::Flood` signs conflicting blocks for fewer than this many rounds ahead.
 pub const FLOOD_LEAD_ROUNDS: u64 = 8;

@@ -74,8 +74,9 @@ impl<'a> Checker<'a> {
             self.ledger.unapplied_commits.push_back(commit.clone());
             for block in &commit.blocks {
                 self.commit_authors.entry(index).or_default().push(block.author());
-                let is_twin = !self.ordered_positions.insert((block.round(), block.author()));
-                self.report.counters.add(Counter::OrderedTwins, is_twin.into());
+                let is_conflicting =
+                    !self.ordered_positions.insert((block.round(), block.author()));
+                self.report.counters.add(Counter::OrderedEquivocations, is_conflicting.into());
             }
             digest
         });

@@ -25,7 +25,7 @@ pub enum Counter {
     /// Blocks with an invalid payload in the agreed order.
     IgnoredBlocks,
     /// Blocks in the agreed order whose round and author had been ordered before.
-    OrderedTwins,
+    OrderedEquivocations,
     /// Second blocks by validators that lost the disk with a block that no quorum had cited.
     ExcusedEquivocations,
     FetchedCommits,

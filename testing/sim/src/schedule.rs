@@ -175,13 +175,15 @@ pub enum Attack {
     Equivocate,
     Withhold,
     BadVotes,
-    /// Runs a second instance from a copy of the disk, whose blocks go only to `audience`, so twins
-    /// cite twins. With `is_isolated`, the other validators hear nothing from `audience`.
+    /// Runs a second instance from a copy of the disk, whose blocks go only to `audience`, so
+    /// conflicting blocks cite each other. With `is_isolated`, the other validators hear nothing
+    /// from `audience`.
     Fork {
         audience: Vec<ValidatorIndex>,
         is_isolated: bool,
     },
-    /// Adds far-future blocks, twins with invented parents and blocks in the name of other authors.
+    /// Adds far-future blocks, conflicting blocks with invented parents and blocks in the name of
+    /// other authors.
     Flood {
         payload_bytes: usize,
     },

@@ -408,7 +408,7 @@ fn honest_receipt_for_an_invalid_submission_is_cheater_escaped() {
 }
 
 #[test]
-fn twins_are_honest_equivocation_unless_the_author_is_byzantine() {
+fn conflicting_blocks_are_honest_equivocation_unless_the_author_is_byzantine() {
     let mut fixture = Fixture::build_valid();
     fixture.history.samples.equivocators.extend([ValidatorIndex(2), ValidatorIndex(3)]);
     fixture.history.faults.byzantine_validators.insert(ValidatorIndex(3));

@@ -106,23 +106,26 @@ fn restarted_validator_serves_the_retained_rounds() {
 }
 
 #[test]
-fn twin_of_a_known_equivocator_is_fetched_in_one_round_trip() {
+fn conflicting_block_of_a_known_equivocator_is_fetched_in_one_round_trip() {
     let mut dag = DagBuilder::with_rounds(4, 1);
     let mut observer = Observer::observe(&dag);
-    let twin = dag.add_block(3, Round(1), &[]);
-    let child =
-        dag.add_block(1, Round(2), &[dag.list_blocks(Round(1), &[1, 2]), vec![twin]].concat());
-    observer.receive_blocks(&dag, &[twin, child]);
+    let conflicting = dag.add_block(3, Round(1), &[]);
+    let child = dag.add_block(
+        1,
+        Round(2),
+        &[dag.list_blocks(Round(1), &[1, 2]), vec![conflicting]].concat(),
+    );
+    observer.receive_blocks(&dag, &[conflicting, child]);
     observer.advance_ms(10);
-    let position = BlockQuery { digest: None, ..twin.into() };
+    let position = BlockQuery { digest: None, ..conflicting.into() };
     assert_eq!(observer.take_queries(), [(1, child.into()), (1, position)]);
-    let envelopes = [twin, child].map(|reference| dag.blocks[&reference].clone());
+    let envelopes = [conflicting, child].map(|reference| dag.blocks[&reference].clone());
     observer.receive_message(1, Message::FetchResponse(envelopes.to_vec()));
     assert!(observer.accepted.contains(&child));
 }
 
 #[test]
-fn unacceptable_twin_does_not_hide_the_cited_block() {
+fn unacceptable_conflicting_block_does_not_hide_the_cited_block() {
     let dag = DagBuilder::with_rounds(4, 3);
     let mut observer = Observer::new(&dag, 0);
     observer.receive_message(3, Message::Block(sign_orphan(&dag, Round(2), 0)));
@@ -162,8 +165,8 @@ fn rising_floor_releases_a_waiting_block_and_ends_its_fetches() {
 fn far_future_blocks_and_invented_parents_take_bounded_memory() {
     let dag = DagBuilder::with_rounds(4, 0);
     let mut observer = Observer::new(&dag, 0);
-    let twins = (0..2000).map(|variant| sign_orphan(&dag, Round(2), variant));
-    assert_eq!(count_retained(&mut observer, twins), 1);
+    let conflicting_blocks = (0..2000).map(|variant| sign_orphan(&dag, Round(2), variant));
+    assert_eq!(count_retained(&mut observer, conflicting_blocks), 1);
     let small_blocks = (3..5000).map(|round| sign_orphan(&dag, Round(round), 0));
     assert!(count_retained(&mut observer, small_blocks) <= (8 << 20) / (4 << 10));
     let large_blocks =
@@ -324,9 +327,9 @@ fn block_above_the_floor_is_served_with_the_digests_of_evicted_parents() {
 }
 
 /// A power cut keeps a block from catch-up but loses its commit, so the restore drops the block.
-/// Its twin then takes the position, and an own block cites that twin without digests.
+/// A conflicting block then takes the position, and an own block cites it without digests.
 #[test]
-fn own_block_is_restored_if_the_first_logged_twin_of_its_parent_was_dropped() {
+fn own_block_is_restored_if_the_first_logged_conflicting_block_of_its_parent_was_dropped() {
     let mut dag = DagBuilder::with_rounds(4, 0);
     let mut observer = Observer::new(&dag, 0);
     let run_round = |dag: &mut DagBuilder, observer: &mut Observer| {
@@ -336,12 +339,12 @@ fn own_block_is_restored_if_the_first_logged_twin_of_its_parent_was_dropped() {
         observer.advance_ms(1000);
     };
     run_round(&mut dag, &mut observer);
-    let first_twin = dag.fixture.sign_block(3, Round(1), 100, &[]).block;
-    let parents = [dag.list_blocks(Round(1), &[0, 1, 2]), vec![first_twin.reference()]].concat();
-    let second_twin = dag.fixture.sign_block(3, Round(2), 100, &parents).block;
+    let first_block = dag.fixture.sign_block(3, Round(1), 100, &[]).block;
+    let parents = [dag.list_blocks(Round(1), &[0, 1, 2]), vec![first_block.reference()]].concat();
+    let second_block = dag.fixture.sign_block(3, Round(2), 100, &parents).block;
     let mut blocks =
         Vec::from_iter(parents[..3].iter().map(|parent| dag.blocks[parent].block.clone()));
-    blocks.extend([first_twin, second_twin]);
+    blocks.extend([first_block, second_block]);
     observer.log.extend(blocks[3..].iter().map(|block| Event::Accepted(block.clone().into())));
     observer.restart();
     observer.advance_ms(1000);

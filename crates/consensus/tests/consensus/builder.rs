@@ -60,9 +60,10 @@ impl DagBuilder {
     }
 
     pub fn find_block(&self, query: BlockQuery) -> Option<BlockEnvelope> {
-        let twins = self.list_blocks(query.round, &[query.author.to_usize()]);
-        let found =
-            twins.iter().find(|twin| query.digest.is_none_or(|digest| digest == twin.digest));
+        let conflicting_blocks = self.list_blocks(query.round, &[query.author.to_usize()]);
+        let found = conflicting_blocks
+            .iter()
+            .find(|conflicting| query.digest.is_none_or(|digest| digest == conflicting.digest));
         found.map(|reference| self.blocks[reference].clone())
     }
 
@@ -93,7 +94,7 @@ impl DagBuilder {
         reference
     }
 
-    /// Adds a block, which is a twin if the position is occupied.
+    /// Adds a block, which conflicts if the position is occupied.
     pub fn add_block(&mut self, author: usize, round: Round, parents: &[BlockRef]) -> BlockRef {
         self.insert_block(self.fixture.sign_block(author, round, self.blocks.len() as u64, parents))
     }

@@ -140,7 +140,7 @@ fn equivocators_are_detected_and_then_cost_no_rounds() {
         {
             let header = envelope.block.header().clone();
             envelope.block =
-                Arc::new(Block::sign_header(&epoch, &keys[from], header, "twin".into()));
+                Arc::new(Block::sign_header(&epoch, &keys[from], header, "conflicting".into()));
         }
         Some(Duration::from_millis(5))
     });

@@ -13,19 +13,19 @@ fn is_ordered(observer: &Observer, reference: BlockRef) -> bool {
 }
 
 #[test]
-fn direct_commit_needs_certificates_from_more_than_two_thirds() {
-    for (certifier_count, is_committed) in [(4, false), (5, true)] {
+fn direct_commit_needs_precommits_from_more_than_two_thirds() {
+    for (precommit_count, is_committed) in [(4, false), (5, true)] {
         let mut dag = DagBuilder::with_rounds(6, 1);
         let leader = dag.get_ranking(Round(1))[0];
         dag.add_round(|author, parent| parent != leader || author < 5);
-        dag.add_round(|author, parent| parent != 0 || author < certifier_count);
+        dag.add_round(|author, parent| parent != 0 || author < precommit_count);
         let expected = Vec::from_iter(is_committed.then(|| dag.get_reference(Round(1), leader)));
         assert_eq!(Observer::observe(&dag).list_leaders(), expected);
     }
 }
 
 #[test]
-fn votes_from_exactly_two_thirds_make_no_certificate() {
+fn votes_from_exactly_two_thirds_make_no_precommit() {
     let mut dag = DagBuilder::with_rounds(6, 1);
     let leader = dag.get_ranking(Round(1))[0];
     dag.add_round(|author, parent| parent != leader || author < 4);
@@ -42,7 +42,7 @@ fn next_rank_commits_in_the_same_round_when_better_ranks_are_absent() {
 }
 
 #[test]
-fn anchor_commits_an_undecided_rank_only_if_it_reaches_a_certificate() {
+fn anchor_commits_an_undecided_rank_only_if_it_reaches_a_precommit() {
     for (is_reached, expected_rank) in [(true, 0), (false, 1)] {
         let mut dag = DagBuilder::with_rounds(4, 1);
         let ranking = dag.get_ranking(Round(1));
@@ -63,19 +63,22 @@ fn anchor_commits_an_undecided_rank_only_if_it_reaches_a_certificate() {
 }
 
 #[test]
-fn leader_that_splits_the_vote_between_twins_is_skipped_and_both_are_ordered() {
+fn leader_that_splits_the_vote_between_conflicting_blocks_is_skipped_and_both_are_ordered() {
     let mut dag = DagBuilder::with_rounds(4, 1);
     let ranking = dag.get_ranking(Round(1));
-    let twins = [dag.get_reference(Round(1), ranking[0]), dag.add_block(ranking[0], Round(1), &[])];
+    let conflicting_blocks =
+        [dag.get_reference(Round(1), ranking[0]), dag.add_block(ranking[0], Round(1), &[])];
     for author in 0..4 {
-        let parents = [dag.list_blocks(Round(1), &ranking[1..]), vec![twins[author % 2]]].concat();
+        let parents =
+            [dag.list_blocks(Round(1), &ranking[1..]), vec![conflicting_blocks[author % 2]]]
+                .concat();
         dag.add_block(author, Round(2), &parents);
     }
     dag.add_full_rounds(4);
     let observer = Observer::observe(&dag);
     assert_eq!(observer.list_leaders()[0], dag.get_reference(Round(1), ranking[1]));
-    assert!(twins.iter().all(|&twin| is_ordered(&observer, twin)));
-    assert!(observer.consensus.has_equivocated(twins[0].author));
+    assert!(conflicting_blocks.iter().all(|&conflicting| is_ordered(&observer, conflicting)));
+    assert!(observer.consensus.has_equivocated(conflicting_blocks[0].author));
     assert!(
         observer
             .commits

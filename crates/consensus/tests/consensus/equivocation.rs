@@ -16,11 +16,13 @@ const HONEST: [usize; 7] = [0, 1, 2, 3, 4, 5, 6];
 /// The empty blocks that fit in the default budget.
 const BUDGET_BLOCK_COUNT: usize = 1024;
 
-/// Each block cites new twins by validators 7 to 9, down to `depth` rounds below it.
-fn add_twin_tree(dag: &mut DagBuilder, author: usize, round: Round, depth: u64) -> BlockRef {
+/// Each block cites new conflicting blocks by validators 7 to 9, down to `depth` rounds below it.
+fn add_conflicting_tree(dag: &mut DagBuilder, author: usize, round: Round, depth: u64) -> BlockRef {
     let mut parents = dag.list_blocks(round - 1, &HONEST);
     if depth > 0 {
-        parents.extend([7, 8, 9].map(|parent| add_twin_tree(dag, parent, round - 1, depth - 1)));
+        parents.extend(
+            [7, 8, 9].map(|parent| add_conflicting_tree(dag, parent, round - 1, depth - 1)),
+        );
     }
     dag.add_block(author, round, &parents)
 }
@@ -48,25 +50,29 @@ fn deliver_root(
 }
 
 #[test]
-fn twins_that_cite_twins_are_retained_only_within_the_budget() {
+fn conflicting_blocks_that_cite_each_other_are_retained_only_within_the_budget() {
     let mut dag = build_honest_rounds();
     let mut observer = Observer::observe(&dag);
-    let root = add_twin_tree(&mut dag, 10, Round(8), 7);
+    let root = add_conflicting_tree(&mut dag, 10, Round(8), 7);
     let counts = [5, 60].map(|duration_seconds| {
         assert!(!deliver_root(&mut observer, &dag, root, duration_seconds));
-        let twins = dag.blocks.values().filter(|envelope| envelope.block.author().0 >= 7);
-        twins.filter(|twin| Arc::strong_count(&twin.block) > 1).count()
+        let conflicting_blocks =
+            dag.blocks.values().filter(|envelope| envelope.block.author().0 >= 7);
+        conflicting_blocks.filter(|conflicting| Arc::strong_count(&conflicting.block) > 1).count()
     });
-    assert!((21..=BUDGET_BLOCK_COUNT).contains(&counts[0]), "{counts:?} twins are retained");
+    assert!(
+        (21..=BUDGET_BLOCK_COUNT).contains(&counts[0]),
+        "{counts:?} conflicting blocks are retained"
+    );
     assert_eq!(counts[0], counts[1]);
 }
 
 /// Otherwise a validator could be fed, in parts, a history that its peers refuse as a whole.
 #[test]
-fn accepted_twins_count_toward_the_budget_of_a_later_block() {
+fn accepted_conflicting_blocks_count_toward_the_budget_of_a_later_block() {
     let mut dag = build_honest_rounds();
     let mut observer = Observer::observe(&dag);
-    let subtrees = [7, 8, 9].map(|author| add_twin_tree(&mut dag, author, Round(7), 5));
+    let subtrees = [7, 8, 9].map(|author| add_conflicting_tree(&mut dag, author, Round(7), 5));
     let honest_parents = dag.list_blocks(Round(7), &HONEST);
     for (author, subtree) in (10..).zip(subtrees) {
         let part = dag.add_block(author, Round(8), &[&honest_parents[..], &[subtree]].concat());
@@ -85,8 +91,9 @@ fn budget_grows_only_while_a_quorum_needs_the_block() {
     let mut observer = Observer::observe(&dag);
     let mut parents = Vec::new();
     for round in Round::iter(1..=10) {
-        let twin = fill_payload(&dag, dag.fixture.sign_block(3, round, 0, &parents));
-        parents = [dag.list_blocks(round, &[0, 1, 2]), vec![dag.insert_block(twin)]].concat();
+        let conflicting = fill_payload(&dag, dag.fixture.sign_block(3, round, 0, &parents));
+        parents =
+            [dag.list_blocks(round, &[0, 1, 2]), vec![dag.insert_block(conflicting)]].concat();
     }
     let root = dag.add_block(1, Round(11), &parents);
     assert!(!deliver_root(&mut observer, &dag, root, 10));
@@ -128,7 +135,7 @@ fn one_validator_cannot_grow_the_dag_while_rounds_stall() {
     let mut observer = Observer::observe(&dag);
     let (attacker, epoch) = (3, dag.fixture.epoch.clone());
     let header = dag.blocks[&dag.get_reference(Round(5), attacker)].block.header().clone();
-    let sign_twin = |timestamp_ms| {
+    let sign_conflicting = |timestamp_ms| {
         let header = BlockHeader { timestamp_ms, ..header.clone() };
         let payload = vec![0; MAX_PAYLOAD_BYTES].into();
         let key = &dag.fixture.keys[attacker];
@@ -138,16 +145,18 @@ fn one_validator_cannot_grow_the_dag_while_rounds_stall() {
     let mut parents = dag.list_round(Round(5));
     parents[attacker].digest = Default::default();
     let child = dag.fixture.sign_block(attacker, Round(6), 0, &parents).block;
-    observer.receive_message(attacker, Message::Block(sign_twin(1000).into()));
+    observer.receive_message(attacker, Message::Block(sign_conflicting(1000).into()));
     observer.receive_message(attacker, Message::Block(child.into()));
-    let mut twins = Vec::new();
+    let mut conflicting_blocks = Vec::new();
     for step in 0..1200 {
         observer.advance_ms(50);
-        let twin = sign_twin(2000 + step);
-        twins.push(twin.reference());
-        observer.receive_message(attacker, Message::FetchResponse(vec![twin.into()]));
+        let conflicting = sign_conflicting(2000 + step);
+        conflicting_blocks.push(conflicting.reference());
+        observer.receive_message(attacker, Message::FetchResponse(vec![conflicting.into()]));
     }
-    let retained = twins.into_iter().filter_map(|twin| observer.consensus.find_block(twin));
+    let retained = conflicting_blocks
+        .into_iter()
+        .filter_map(|conflicting| observer.consensus.find_block(conflicting));
     let retained_bytes: usize = retained.map(|envelope| envelope.block.payload().len()).sum();
     assert_eq!(observer.consensus.highest_round(), 5);
     assert!(retained_bytes < 64 << 20, "the DAG holds {} MiB after 60 s", retained_bytes >> 20);
@@ -187,8 +196,9 @@ fn short_stalls_do_not_add_up_to_a_large_budget() {
         for round in Round::iter(round - 10..round) {
             let first = dag.fixture.sign_block(7, round, 0, &dag.list_blocks(round - 1, &HONEST));
             observer.receive_message(7, Message::Block(first));
-            let twin = fill_payload(&dag, dag.fixture.sign_block(7, round, 0, &parents));
-            parents = [dag.list_blocks(round, &HONEST), vec![dag.insert_block(twin)]].concat();
+            let conflicting = fill_payload(&dag, dag.fixture.sign_block(7, round, 0, &parents));
+            parents =
+                [dag.list_blocks(round, &HONEST), vec![dag.insert_block(conflicting)]].concat();
         }
         // With the observer and the author of `root`, a quorum is proposing.
         let blocks = dag.add_blocks(round, &HONEST, |_, parent| parent < 7);

@@ -47,16 +47,17 @@ fn add_chain(
     epoch
 }
 
-/// Validator 6 reveals its chain to the server alone, through a block of validator 5. With twins
-/// the two can repeat that in every round. A newer block hides the chain from a `HistoryRequest`.
+/// Validator 6 reveals its chain to the server alone, through a block of validator 5. With
+/// conflicting blocks the two can repeat that in every round. A newer block hides the chain from a
+/// `HistoryRequest`.
 #[test]
 fn withheld_chain_is_fetched_in_few_round_trips() {
     const HONEST: [usize; 5] = [0, 1, 2, 3, 4];
-    for has_twins in [false, true] {
+    for has_conflicts in [false, true] {
         let mut dag = DagBuilder::with_rounds(7, 0);
         dag.add_rounds_by(&HONEST, 56);
         dag.add_blocks(Round(56), &[6], |_, _| true);
-        if has_twins {
+        if has_conflicts {
             add_chain(&mut dag, 6, &HONEST, Round(55));
         }
         let (mut client, mut server) = (Observer::observe(&dag), Observer::new(&dag, 1));
@@ -71,12 +72,16 @@ fn withheld_chain_is_fetched_in_few_round_trips() {
         server.deliver_all(&dag);
         client.receive_blocks(&dag, &[root]);
         let count = count_round_trips(&mut client, &mut server, root);
-        assert!(count <= 4, "the fetch took {count} round trips, and has_twins is {has_twins}");
+        assert!(
+            count <= 4,
+            "the fetch took {count} round trips, and has_conflicts is {has_conflicts}"
+        );
     }
 }
 
-/// The client holds an unacceptable chain of validator 9, and its peers cite a twin of the chain's
-/// last block. Two large twins fill every answer to a `HistoryRequest`.
+/// The client holds an unacceptable chain of validator 9, and its peers cite a block that conflicts
+/// with the chain's last block. Two large conflicting blocks fill every answer to a
+/// `HistoryRequest`.
 #[test]
 fn invented_parents_do_not_displace_the_query_for_parent_digests() {
     let (mut dag, honest) = (DagBuilder::with_rounds(10, 0), Vec::from_iter(0..9));
@@ -92,9 +97,9 @@ fn invented_parents_do_not_displace_the_query_for_parent_digests() {
         client.receive_message(9, Message::Block(orphan));
     }
     for round in [38, 39] {
-        let twin =
+        let conflicting =
             dag.fixture.sign_block(9, Round(round), 0, &dag.list_blocks(Round(round - 1), &honest));
-        dag.insert_block(fill_payload(&dag, twin));
+        dag.insert_block(fill_payload(&dag, conflicting));
     }
     dag.add_blocks(Round(40), &[9], |_, parent| parent != 9);
     dag.add_rounds_by(&honest[1..], 2);

@@ -41,7 +41,7 @@ impl Fixture {
         Self { keys: keys.collect(), epoch }
     }
 
-    /// Signs a block whose `timestamp_ms` is `variant`, which tells twins apart.
+    /// Signs a block whose `timestamp_ms` is `variant`, which tells conflicting blocks apart.
     pub fn sign_block(
         &self,
         author: usize,

@@ -1,4 +1,4 @@
-//! Random DAGs with twins, each seen through many partial views and delivery orders.
+//! Random DAGs with conflicting blocks, each seen through many partial views and delivery orders.
 //!
 //! `MODEL_DAG_COUNT` sets the number of DAGs.
 

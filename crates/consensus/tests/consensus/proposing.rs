@@ -74,7 +74,7 @@ fn leader_whose_blocks_lag_is_not_waited_for() {
 }
 
 #[test]
-fn proposal_waits_for_a_vote_that_completes_a_certificate() {
+fn proposal_waits_for_a_vote_that_completes_a_precommit() {
     let (mut dag, ranking, mut observer) = start_first_round();
     observer.deliver_all(&dag);
     observer.propose_block(&mut dag);

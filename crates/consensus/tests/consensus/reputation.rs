@@ -78,7 +78,7 @@ fn restarts_before_on_and_after_each_boundary_change_no_commit() {
 }
 
 /// The attacker's leader block and vote miss one validator, and its next block omits a vote. Two
-/// certificates remain, so each round that it leads is committed only through an anchor.
+/// precommits remain, so each round that it leads is committed only through an anchor.
 #[test]
 fn leader_that_is_always_committed_indirectly_is_demoted() {
     let (mut dag, attacker) = (DagBuilder::with_rounds(4, 3), 3);
@@ -108,7 +108,7 @@ fn leader_that_is_always_committed_indirectly_is_demoted() {
     );
 }
 
-/// Validators 7 to 9 withhold their certificates from an honest leader, and as leaders four rounds
+/// Validators 7 to 9 withhold their precommits from an honest leader, and as leaders four rounds
 /// later omit that of the distant validator 6. From round 300 they also split their own votes.
 #[test]
 fn coalition_gains_no_rounds_by_getting_honest_leaders_penalized() {
@@ -118,7 +118,7 @@ fn coalition_gains_no_rounds_by_getting_honest_leaders_penalized() {
     for round in 5..1000 {
         let state = observer.consensus.commit_state();
         let get_leader = |round| state.get_first_leader(&epoch, round).to_usize();
-        // For each age, whether the leader of `round - age` is deprived of its certificates.
+        // For each age, whether the leader of `round - age` is deprived of its precommits.
         let is_target: [bool; 5] = std::array::from_fn(|age| {
             let leaders =
                 [0, 1, 2, 3, 4, 5].map(|offset| get_leader(Round(round - age as u64 + offset)));

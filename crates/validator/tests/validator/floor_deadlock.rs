@@ -39,7 +39,7 @@ fn assert_commits_resume(
     }));
     let withheld = cluster.sign_block(attacker, Round((leader_round - 1).0), 0, &parents, &[]);
 
-    // Its leader block and its vote reach only `voters`, whose certificates are one short of a quorum.
+    // Its leader block and its vote reach only `voters`, whose precommits are one short of a quorum.
     let parents = cluster.run_until_round(Round((leader_round - 1).0));
     let leader = cluster.sign_block(attacker, Round(leader_round.0), 0, &parents, &[]);
     let mut parents = cluster.run_until_round(Round(leader_round.0));
@@ -49,18 +49,18 @@ fn assert_commits_resume(
     let mut parents = cluster.run_until_round(Round((leader_round + 1).0));
     cluster.send_block(&vote, voters.clone());
     parents.push(vote.block.reference());
-    let certificate = cluster.sign_block(attacker, Round((leader_round + 2).0), 0, &parents, &[]);
+    let precommit = cluster.sign_block(attacker, Round((leader_round + 2).0), 0, &parents, &[]);
 
-    // Only `targets` get the last certificate, which no block will cite. They commit, their floor
+    // Only `targets` get the last precommit, which no block will cite. They commit, their floor
     // covers the false parent, and their next blocks descend from `withheld`.
     let mut parents = cluster.run_until_round(Round((leader_round + 2).0));
     parents.push(withheld.block.reference());
     let descendant = cluster.sign_block(attacker, Round((leader_round + 3).0), 0, &parents, &[]);
     let parents = cluster.run_until_round(Round((leader_round + 3).0));
-    for envelope in [&certificate, &withheld, &descendant] {
+    for envelope in [&precommit, &withheld, &descendant] {
         cluster.send_block(envelope, targets.clone());
     }
-    // A newer block keeps `certificate` out of every answer to a `HistoryRequest`.
+    // A newer block keeps `precommit` out of every answer to a `HistoryRequest`.
     let newest = cluster.sign_block(attacker, Round((leader_round + 4).0), 0, &parents, &[]);
     cluster.run_until_round(Round((leader_round + 4).0));
     cluster.send_block(&newest, voters);

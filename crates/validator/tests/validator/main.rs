@@ -2,6 +2,7 @@
 
 mod admission;
 mod cluster;
+mod conflicting_history_stall;
 mod corruption;
 mod durable_cluster;
 mod floor_deadlock;
@@ -12,5 +13,4 @@ mod promises;
 mod recovery;
 mod slow_link;
 mod submissions;
-mod twin_history_stall;
 mod witness;

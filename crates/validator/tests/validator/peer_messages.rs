@@ -210,7 +210,7 @@ fn corrupted_catch_up_responses_do_not_stop_a_catch_up() {
 }
 
 #[test]
-fn unacceptable_twin_does_not_block_a_lagging_validator() {
+fn unacceptable_conflicting_block_does_not_block_a_lagging_validator() {
     let mut edits = [None; 49];
     (edits[22], edits[35], edits[48]) = (Some((24, 0, 255)), Some((64, 0, 0)), Some((8218, 0, 0)));
     check_live_traffic(&Network::new(&[Stake(1); 4]), &edits);

@@ -25,8 +25,8 @@ impl BlockForger {
         Self { chain, keys, replacements: BTreeMap::new() }
     }
 
-    /// Replaces an own block. It cites the earlier replacements, so that peers see no twin and
-    /// keep ordering this author's blocks.
+    /// Replaces an own block. It cites the earlier replacements, so that peers see no conflicting
+    /// block and keep ordering this author's blocks.
     pub fn corrupt_payload(
         &mut self,
         envelope: &mut BlockEnvelope,
@@ -81,8 +81,8 @@ impl BlockForger {
         }
     }
 
-    /// Returns blocks that a peer can never accept: a twin and future blocks with invented parents,
-    /// and a block in the name of another, possibly unknown, author.
+    /// Returns blocks that a peer can never accept: a conflicting block and future blocks with
+    /// invented parents, and a block in the name of another, possibly unknown, author.
     pub fn sign_flood_blocks(
         &self,
         BlockEnvelope { block, parent_digests }: &BlockEnvelope,

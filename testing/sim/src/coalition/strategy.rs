@@ -6,7 +6,7 @@ use super::moves::{MAX_FILLER_BYTES, REVEALED_PAYLOAD_BYTES};
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Strategy {
     /// The recipients of the regular blocks of a round that is 0, 1, 2 or more rounds after one that
-    /// a member leads: the leader block, its votes, its certificates and all others.
+    /// a member leads: the leader block, its votes, its precommits and all others.
     pub audiences: [Vec<Audience>; 4],
     pub parent_selections: Vec<ParentSelection>,
     /// The events that make a validator the victim of `moves`.
@@ -53,7 +53,7 @@ pub enum Audience {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ParentSelection {
     All,
-    /// A random bare quorum, which is often no vote or no certificate.
+    /// A random bare quorum, which is often no vote or no precommit.
     BareQuorum,
 }
 
@@ -61,7 +61,7 @@ pub enum ParentSelection {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Occasion {
     Broadcast,
-    /// It has broadcast a block although the certificates of a round have not decided its leader.
+    /// It has broadcast a block although the precommits of a round have not decided its leader.
     UndecidedLeader,
     Commit,
     Start,
@@ -69,7 +69,7 @@ pub enum Occasion {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Move {
-    /// Sends the victim late votes or certificates for its first undecided leader.
+    /// Sends the victim late votes or precommits for its first undecided leader.
     DecideLeader,
     /// Sends the victim a block whose history has an invented parent near the victim's floor.
     InventParent,

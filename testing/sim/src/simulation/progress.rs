@@ -178,13 +178,14 @@ impl Simulation<'_> {
         };
         let round = self.checker.blocks.get_round();
         self.checker.lag.record_health(round, health);
-        // Twins that were signed ahead split the votes of their rounds, even after the attack ends.
+        // Conflicting blocks that were signed ahead split the votes of their rounds, even after the
+        // attack ends.
         if self
             .iter_active_faults()
             .any(|fault| matches!(fault.kind, FaultKind::Byzantine(Attack::Flood { .. })))
         {
-            for twin_round in Round::iter(round..round + FLOOD_LEAD_ROUNDS) {
-                self.checker.lag.record_health(twin_round, Health::Adversarial);
+            for conflict_round in Round::iter(round..round + FLOOD_LEAD_ROUNDS) {
+                self.checker.lag.record_health(conflict_round, Health::Adversarial);
             }
         }
     }

@@ -164,10 +164,10 @@ impl Simulation<'_> {
             let is_second_side = |id: HostId| {
                 if is_forked(id) { id.is_fork } else { audience.contains(&id.validator) }
             };
-            let is_twin = packet.is_proposal && is_forked(packet.from);
+            let is_conflicting = packet.is_proposal && is_forked(packet.from);
             match (is_second_side(packet.from), is_second_side(to)) {
-                (true, false) => is_twin || is_forked(to) || *is_isolated,
-                (false, true) => is_twin,
+                (true, false) => is_conflicting || is_forked(to) || *is_isolated,
+                (false, true) => is_conflicting,
                 _ => false,
             }
         })

@@ -22,13 +22,13 @@ fn censors_cause_no_slash() {
 
 #[test]
 fn equivocators_change_no_verdict() {
-    assert!(sum_counter(&run_attack(Attack::Equivocate), Counter::OrderedTwins) > 0);
+    assert!(sum_counter(&run_attack(Attack::Equivocate), Counter::OrderedEquivocations) > 0);
 }
 
 #[test]
-fn twins_that_cite_twins_change_no_verdict() {
+fn conflicting_blocks_that_cite_each_other_change_no_verdict() {
     let fork = Attack::Fork { audience: [2, 3].map(ValidatorIndex).into(), is_isolated: false };
-    assert!(sum_counter(&run_attack(fork), Counter::OrderedTwins) > 0);
+    assert!(sum_counter(&run_attack(fork), Counter::OrderedEquivocations) > 0);
 }
 
 #[test]
@@ -70,7 +70,7 @@ fn blocks_with_invalid_payloads_are_ordered_and_ignored() {
 
 /// Each honest validator is sent 75 MiB of blocks that it can never accept.
 #[test]
-fn far_future_blocks_and_twins_with_invented_parents_use_bounded_memory() {
+fn far_future_blocks_and_conflicting_blocks_with_invented_parents_use_bounded_memory() {
     let reports = run_variants(1, |schedule| {
         schedule.load.period_count = 10;
         schedule.max_heap_bytes = 12 << 20;

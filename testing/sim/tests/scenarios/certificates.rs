@@ -44,7 +44,8 @@ fn dark_slots_among_two_million_give_one_certificate_within_ten_rounds() {
     assert_outage_is_certified_in_time(&schedule, &run_checked(&schedule));
 }
 
-/// Three validators forget the twins in a restart, so only they cite the equivocator again.
+/// Three validators forget the conflicting blocks in a restart, so only they cite the equivocator
+/// again.
 #[test]
 fn former_equivocator_does_not_split_the_votes_of_honest_validators() {
     let reports = (0..8).map(|seed| {

@@ -16,7 +16,7 @@ fn random_schedules_keep_every_promise() {
         SecuredWithoutBlock,
         Slashes,
         IgnoredBlocks,
-        OrderedTwins,
+        OrderedEquivocations,
         FetchedCommits,
         InstalledSnapshots,
         LagChecksFromDeadline,

@@ -79,10 +79,10 @@ fn killing_every_validator_loses_no_receipted_proof_and_slashes_nothing_twice() 
     reports.iter().for_each(assert_deadline_was_contested);
 }
 
-/// Validator 0 and a twin of validator 1 hold half of the stake, and both cite blocks that the
-/// others never see.
+/// Validator 0 and a second instance of validator 1 hold half of the stake, and both cite blocks
+/// that the others never see.
 #[test]
-fn twin_that_cites_an_isolated_validator_secures_no_receipt() {
+fn conflicting_block_that_cites_an_isolated_validator_secures_no_receipt() {
     let reports = run_variants(24, |schedule| {
         use_late_clients(schedule);
         let fork = Attack::Fork { audience: vec![ValidatorIndex(0)], is_isolated: true };

@@ -1,5 +1,5 @@
 //! Less than 1/3 of stake must not stall the chain by giving one honest validator a history of
-//! twins that its peers refuse or fetch only slowly.
+//! conflicting blocks that its peers refuse or fetch only slowly.
 
 use std::collections::BTreeMap;
 
@@ -13,19 +13,20 @@ const BYZANTINE_COUNT: usize = 10;
 const LAYER_COUNT: u64 = 7;
 
 #[test]
-fn history_of_twins_does_not_stall_an_honest_quorum() {
+fn history_of_conflicting_blocks_does_not_stall_an_honest_quorum() {
     let parameters = Parameters { signatures: SignatureMode::Simulated, ..Parameters::default() };
     let stakes = [1; HONEST_COUNT + BYZANTINE_COUNT];
     let mut cluster = Cluster::start(parameters, &stakes.map(Stake), HONEST_COUNT);
     // `root_author` never equivocates, so honest validators cite it.
     let (root_author, equivocators) = (HONEST_COUNT, HONEST_COUNT + 1..stakes.len());
-    let twin_count = 2 * BYZANTINE_COUNT;
+    let conflict_count = 2 * BYZANTINE_COUNT;
     let (mut blocks, mut previous_layer) = (BTreeMap::new(), Vec::<Vec<_>>::new());
     for round in 10..10 + LAYER_COUNT {
         let honest_parents = cluster.run_until_round(Round(round - 1));
-        let mut sign_twin = |author: usize, variant: usize| {
-            let cited_variant = (variant * equivocators.len() + author) % twin_count;
-            let cited = previous_layer.iter().map(|twins| twins[cited_variant]);
+        let mut sign_conflicting = |author: usize, variant: usize| {
+            let cited_variant = (variant * equivocators.len() + author) % conflict_count;
+            let cited =
+                previous_layer.iter().map(|conflicting_blocks| conflicting_blocks[cited_variant]);
             let parents: Vec<_> = honest_parents.iter().copied().chain(cited).collect();
             let envelope = cluster.sign_block(author, Round(round), variant as u64, &parents, &[]);
             let reference = envelope.block.reference();
@@ -33,15 +34,17 @@ fn history_of_twins_does_not_stall_an_honest_quorum() {
             reference
         };
         previous_layer = (equivocators.clone())
-            .map(|author| (0..twin_count).map(|variant| sign_twin(author, variant)).collect())
+            .map(|author| {
+                (0..conflict_count).map(|variant| sign_conflicting(author, variant)).collect()
+            })
             .collect();
     }
     let root_round = 10 + LAYER_COUNT;
     let mut parents = cluster.run_until_round(Round(root_round - 1));
-    parents.extend(previous_layer.iter().map(|twins| twins[0]));
+    parents.extend(previous_layer.iter().map(|conflicting_blocks| conflicting_blocks[0]));
     let root = cluster.sign_block(root_author, Round(root_round), 0, &parents, &[]);
 
-    // Each Byzantine validator supplies validator 0 with two twins per position.
+    // Each Byzantine validator supplies validator 0 with two conflicting blocks per position.
     let attack_start = cluster.now;
     cluster.get_validator(0).sequencer.handle_connected(attack_start, to_validator(root_author));
     cluster.send_block(&root, 0..1);
