@@ -14,7 +14,9 @@ use hyper::{Method, Request};
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::{Client as HttpClient, connect::HttpConnector};
 use hyper_util::rt::{TokioExecutor, TokioTimer};
-use proofledger_types::api::{BINARY_CONTENT_TYPE, CREDENTIAL_HEADER, ErrorBody, STALE_HEADER};
+use proofledger_types::api::{
+    BINARY_CONTENT_TYPE, CREDENTIAL_HEADER, ErrorBody, STALE_HEADER, SubmitResponse,
+};
 use proofledger_types::{DecodeError, ValidatorIndex};
 use serde::de::DeserializeOwned;
 
@@ -164,6 +166,11 @@ impl Endpoint {
         let bytes = self.fetch_bytes(path, BINARY_CONTENT_TYPE, body).await?;
         T::deserialize(&mut &bytes[..])
             .map_err(|error| self.to_invalid_response(DecodeError::from(error)))
+    }
+
+    pub async fn post_submissions(&self, body: Bytes) -> Result<SubmitResponse, ClientError> {
+        let bytes = self.fetch_bytes("/v1/submissions", BINARY_CONTENT_TYPE, Some(body)).await?;
+        SubmitResponse::decode_answer(&bytes).map_err(|error| self.to_invalid_response(error))
     }
 
     pub fn to_invalid_response(&self, cause: impl Display) -> ClientError {

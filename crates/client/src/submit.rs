@@ -11,7 +11,7 @@ use tokio::time::timeout;
 
 use crate::policy::{Context, Delivery, Fanout, Route, Targets};
 use crate::submit_outcomes::{GroupOutcomes, ItemOutcome, Trust, is_final};
-use crate::submit_queue::{Group, Lane, Outgoing, Recipient, Reply, SUBMIT_PATH, to_rejection};
+use crate::submit_queue::{Group, Lane, Outgoing, Recipient, Reply, to_rejection};
 use crate::{Client, ClientError};
 
 /// The most groups of one call that are in flight together.
@@ -141,7 +141,7 @@ impl Client {
     /// Posts `body` as an encoded `SubmitRequest`. The response is not verified.
     pub async fn submit_encoded(&self, body: Vec<u8>) -> Result<SubmitResponse, ClientError> {
         let body = bytes::Bytes::from(body);
-        self.fetch_from_any(|endpoint| endpoint.fetch_binary(SUBMIT_PATH, Some(body.clone()))).await
+        self.fetch_from_any(|endpoint| endpoint.post_submissions(body.clone())).await
     }
 
     async fn deliver_all(

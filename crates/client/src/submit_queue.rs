@@ -16,7 +16,6 @@ use crate::policy::Job;
 use crate::session::Driver;
 use crate::submit_outcomes::is_accepted;
 
-pub(crate) const SUBMIT_PATH: &str = "/v1/submissions";
 /// A request also holds the number of submissions and `wait_for_commit`.
 pub(crate) const MAX_SUBMISSION_BYTES: usize = MAX_SUBMIT_BYTES - 5;
 /// Counting each item as at least this many bytes keeps a request within both of its limits.
@@ -220,8 +219,7 @@ impl Shared {
         let (link, sent_at) = (self.get_link(validator), self.get_time());
         let health = if lane == Lane::Receipt { &link.health } else { &link.commit_health };
         health.lock().record_request(sent_at);
-        let result =
-            link.endpoint.fetch_binary::<SubmitResponse>(SUBMIT_PATH, Some(body.into())).await;
+        let result = link.endpoint.post_submissions(body.into()).await;
         let is_sample =
             matches!(&result, Ok(body) if body.results.iter().copied().any(is_accepted));
         health.lock().record_response(self.get_time(), sent_at, is_sample);

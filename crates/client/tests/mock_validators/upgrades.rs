@@ -87,7 +87,8 @@ async fn answers_can_gain_fields() {
 #[test]
 fn rejection_of_a_later_release_is_retried() {
     let expected = ItemResult::Rejected { reason: Rejection::Unknown };
-    assert_eq!(decode::<ItemResult>(&[3, 200]).unwrap(), expected);
+    let answer = SubmitResponse::decode_answer(&[2, 0, 0, 0, 3, 200, 0, 0, 99]).unwrap();
+    assert_eq!(answer.results, [expected, ItemResult::Receipted]);
     let text = r#"{"status": "rejected", "reason": "new_reason", "new_field": 1}"#;
     assert_eq!(serde_json::from_str::<ItemResult>(text).unwrap(), expected);
     assert!(Rejection::Unknown.is_retryable());

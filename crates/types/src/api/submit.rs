@@ -1,9 +1,10 @@
 //! Submitting, and the result of each item.
 
+use borsh::BorshDeserialize;
 use macro_rules_attribute::apply;
 use proofledger_protocol::wire_type;
 
-use crate::{ChallengeId, Receipt, Submission};
+use crate::{ChallengeId, DecodeError, Receipt, Submission, encode};
 
 pub use crate::{MAX_SUBMIT_BYTES, MAX_SUBMIT_ITEMS};
 
@@ -88,11 +89,6 @@ impl Rejection {
     }
 }
 
-fn read_rejection(reader: &mut impl std::io::Read) -> std::io::Result<Rejection> {
-    let tag = borsh::BorshDeserialize::deserialize_reader(reader)?;
-    Ok(crate::decode(&[tag]).unwrap_or(Rejection::Unknown))
-}
-
 /// The result of one proof, response, challenge or market operation.
 #[apply(wire_type)]
 #[derive(Copy, Hash)]
@@ -101,11 +97,12 @@ pub enum ItemResult {
     /// The receipt lists the obligation of this proof or response.
     Receipted,
     /// The challenge was committed under this identifier.
-    Filed { challenge: ChallengeId },
+    Filed {
+        challenge: ChallengeId,
+    },
     /// The market operation was committed.
     Applied,
     Rejected {
-        #[borsh(deserialize_with = "read_rejection")]
         reason: Rejection,
     },
 }
@@ -116,4 +113,23 @@ pub struct SubmitResponse {
     pub results: Vec<ItemResult>,
     /// Present if any item is `receipted`. It lists their obligations in request order.
     pub receipt: Option<Receipt>,
+}
+
+impl SubmitResponse {
+    /// Decodes the answer of a possibly later release, with unknown reasons and trailing bytes.
+    pub fn decode_answer(mut bytes: &[u8]) -> Result<Self, DecodeError> {
+        let unknown = ItemResult::Rejected { reason: Rejection::Unknown };
+        let [rejected_tag, unknown_tag] = encode(&unknown)[..] else { unreachable!() };
+        let results = (0..u32::deserialize(&mut bytes)?).map(|_| match *bytes {
+            [tag, reason, ref rest @ ..] if tag == rejected_tag && reason >= unknown_tag => {
+                bytes = rest;
+                Ok(unknown)
+            }
+            _ => ItemResult::deserialize(&mut bytes),
+        });
+        Ok(Self {
+            results: results.collect::<Result<_, _>>()?,
+            receipt: Option::deserialize(&mut bytes)?,
+        })
+    }
 }
