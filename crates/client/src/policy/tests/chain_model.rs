@@ -15,6 +15,8 @@ pub const ORDERING_ROUNDS: u64 = 2;
 /// The leader of round `r` is committed in round `r + 2`.
 pub const COMMIT_ROUNDS: u64 = 2;
 pub const CERTIFICATE_ROUNDS: u64 = 3;
+/// A challenge is filed this many rounds before it gets its seed.
+const SEEDING_ROUNDS: u64 = 7;
 const OWED_SLOT_COUNT: u32 = 6;
 
 pub struct ChainModel {
@@ -23,7 +25,7 @@ pub struct ChainModel {
     pub round_times: Vec<Duration>,
     /// The commit time of each leader round.
     pub commit_times_ms: Vec<u64>,
-    /// The leader round of each challenge, in ascending order.
+    /// The leader round that seeds each challenge, in ascending order.
     pub challenge_rounds: Vec<Round>,
     /// The leader round at which each fulfilled obligation was counted.
     pub counted_rounds: BTreeMap<Obligation, Round>,
@@ -53,7 +55,8 @@ impl ChainModel {
         let slot = SlotId(self.get_period(round - 1) + challenge.0 as u32 % OWED_SLOT_COUNT);
         let earliest_deadline_round = round + self.parameters.response_window_rounds;
         let seed = Digest([round.0 as u8 | 1; 32]);
-        Some(OpenChallenge { challenge, slot, seed, earliest_deadline_round, opening: None })
+        let terms = OpenChallenge { challenge, slot, seed, earliest_deadline_round, opening: None };
+        Some(OpenChallenge { opening: Some(terms.get_opening()), ..terms })
     }
 
     pub fn iter_challenges(&self) -> impl Iterator<Item = ChallengeId> + use<> {
@@ -79,7 +82,7 @@ impl ChainModel {
 
     /// Returns the result that an honest validator gives for an item that arrives in `round`.
     pub fn submit_item(&mut self, job: &Job, round: Round) -> ItemResult {
-        let Statement { obligation, seed, content, .. } = job.statement;
+        let Statement { obligation, seed, content, shared_slot } = job.statement;
         let (created_round, expected) = match obligation {
             Obligation::Proof { slot, period } => (
                 Round(u64::from(period) * self.parameters.period_rounds),
@@ -94,7 +97,9 @@ impl ChainModel {
         };
         let reason = if round < created_round + COMMIT_ROUNDS {
             Rejection::UnknownChallenge
-        } else if (content, seed) != (TestnetSeed(0).derive_slot_content(expected.0), expected.1) {
+        } else if (content, seed) != (TestnetSeed(0).derive_slot_content(expected.0), expected.1)
+            || shared_slot.is_some() != matches!(obligation, Obligation::Response { .. })
+        {
             Rejection::InvalidEvidence
         } else if round + ORDERING_ROUNDS <= self.get_deadline(obligation) {
             self.counted_rounds.entry(obligation).or_insert(round + ORDERING_ROUNDS);
@@ -121,7 +126,10 @@ impl ChainModel {
             commit_time_ms: self.commit_times_ms[round as usize],
             period: self.get_period(Round(round)),
             period_seed: get_period_seed(self.get_period(Round(round))),
-            challenge_count: self.challenge_rounds.partition_point(|&other| other <= round) as u64,
+            challenge_count: self
+                .challenge_rounds
+                .partition_point(|&other| other <= round + SEEDING_ROUNDS)
+                as u64,
             closed_challenge_end: ChallengeId(
                 self.iter_challenges().take_while(is_closed).count() as u64
             ),
@@ -141,7 +149,13 @@ impl ChainModel {
         let open_challenges = (checkpoint.closed_challenge_end.0..checkpoint.challenge_count)
             .map(ChallengeId)
             .filter(|&challenge| !self.is_counted(Obligation::Response { challenge }, round))
-            .filter_map(|challenge| self.get_terms(challenge));
+            .filter_map(|challenge| {
+                let mut terms = self.get_terms(challenge)?;
+                if round < self.challenge_rounds[challenge.to_usize()] {
+                    (terms.seed, terms.opening.as_mut()?.sequence) = Default::default();
+                }
+                Some(terms)
+            });
         ProviderStatus {
             provider: ProviderId(0),
             collateral: Amount(0),

@@ -351,7 +351,7 @@ impl Simulation {
         let mut terms = self.model.get_terms(challenge).unwrap();
         match (
             self.resolve_fault(self.validators[validator.to_usize()].stream_fault),
-            self.rng.random_range(0..5),
+            self.rng.random_range(0..6),
         ) {
             _ if !self.session.is_subscribed(validator) => return,
             (Fault::None, _) => {}
@@ -359,6 +359,7 @@ impl Simulation {
             (Fault::Lie, 1) => terms.slot.0 += 1,
             (Fault::Lie, 2) => terms.challenge.0 += 1,
             (Fault::Lie, 3) => terms.challenge.0 = u64::MAX - challenge.0,
+            (Fault::Lie, 4) => terms.opening = None,
             (Fault::Lie, _) => terms.earliest_deadline_round = Round::MAX,
             _ => return,
         }
