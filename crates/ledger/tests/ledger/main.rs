@@ -13,3 +13,4 @@ mod scale;
 mod seeds;
 mod slashing;
 mod snapshots;
+mod version_1;

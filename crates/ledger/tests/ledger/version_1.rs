@@ -1,0 +1,165 @@
+//! Protocol version 1 gives the results of release 0.1.0, bit for bit.
+//!
+//! That release computed [`EXPECTED_DIGESTS`] from the same histories, so neither they nor the
+//! generator may change.
+
+use proofledger_types::*;
+
+use crate::harness::*;
+
+const COMMIT_COUNT: usize = 1500;
+const EXPECTED_DIGESTS: [&str; 6] = ["dae4ef782b381aade10786be5fdb1a19c2826739d7234efc5bb3e30054474bf6", "1ce8fc6bc039ce1340a672a1886060a3e95a9a99937713e49f16e44bdc562c74", "9eb51ca3c1afa88cc4c233031a6ede69bb697cca846810c74416a400300aebdc", "ccc3bc8d9de67ac9e6dcbcc40eee4353c947013dbe693030517e544b11d7038e", "32b8a9264a9475102a3f22c3135743fada0bcd2eebe9f1ff694b917b99f8eddb", "058475eb1e5eafb4a6d90c7660762bd7974ec7ac6bfe3b152bf211a7af097abf"];
+
+/// Returns a chain that starts in `version`, with four validators of the given `stakes`.
+pub fn start_in_version(
+    version: u32,
+    parameters: Parameters,
+    stakes: [u64; 4],
+    registry: Registry,
+) -> Harness {
+    let genesis =
+        Genesis { version, ..SEED.build_genesis(parameters, &stakes.map(Stake), &registry) };
+    Harness::from_genesis(Chain::new(genesis).unwrap().into(), registry.into())
+}
+
+struct History {
+    /// A hash chain replaces a library's generator, whose output may change.
+    random_state: Digest,
+    harness: Harness,
+}
+
+impl History {
+    fn new(seed: u64) -> Self {
+        let parameters = Parameters {
+            period_rounds: 8 + 13 * seed,
+            response_window_rounds: 60 - 11 * seed,
+            checkpoint_interval_rounds: 1 + 2 * seed,
+            snapshot_interval_checkpoints: 1 + seed % 3,
+            eviction_miss_count: seed as u32 % 4,
+            ..build_parameters()
+        };
+        let mut registry = SEED.build_registry(3, 2, (0..20).map(|slot| ProviderId(slot % 3)));
+        registry.providers[0].collateral = Amount(1050);
+        registry.customers[1].challenge_quota = 1;
+        let harness = start_in_version(1, parameters, [7, 1, 1, 1], registry);
+        Self { random_state: Digest::hash_value("seed", &seed), harness }
+    }
+
+    fn draw_below(&mut self, limit: u32) -> u32 {
+        self.random_state = Digest::hash_bytes(&self.random_state.0);
+        u32::from_le_bytes(*self.random_state.0.first_chunk().unwrap()) % limit
+    }
+
+    fn generate_operation(&mut self, slot: SlotId, provider: ProviderId) -> MarketOperation {
+        let status = self.harness.get_status();
+        let new_slot = SlotId(status.slot_count + self.draw_below(2));
+        let record = SlotRecord { provider, content: SEED.derive_slot_content(new_slot) };
+        match self.draw_below(16) {
+            0 => build_provider_registration(provider.0),
+            1 => build_customer_registration(self.draw_below(status.customer_count + 1)),
+            2 => MarketOperation::AddCollateral {
+                provider,
+                amount: Amount(self.draw_below(300).into()),
+            },
+            3 => MarketOperation::AssignSlot { slot: new_slot, record },
+            4 => MarketOperation::ReleaseSlot { slot },
+            5 if status.commit_index > 1000 => MarketOperation::RegisterProvider {
+                provider,
+                record: self.harness.registry.providers[0],
+            },
+            _ => MarketOperation::MoveSlot { slot, provider },
+        }
+    }
+
+    fn generate_body(&mut self) -> Option<SubmissionBody> {
+        let status = self.harness.get_status();
+        let slots = [(); 4].map(|()| self.draw_below(status.slot_count + 1));
+        let (slot, provider) = (SlotId(slots[0]), self.draw_below(status.provider_count + 1));
+        let body = match self.draw_below(10) {
+            0..4 => self.harness.build_proofs(&slots),
+            4..6 => SubmissionBody::Challenge {
+                customer: CustomerId(self.draw_below(status.customer_count)),
+                slot,
+                nonce: self.draw_below(2).into(),
+                expiry_round: status.commit_round + u64::from(self.draw_below(60)),
+            },
+            6..8 => {
+                let id = status.challenge_count.checked_sub((1 + self.draw_below(5)).into())?;
+                self.harness.read_ledger().get_challenge(ChallengeId(id))?;
+                self.harness.build_response(id)
+            }
+            _ => SubmissionBody::Market {
+                sequence: status.market_sequence + u64::from(self.draw_below(2)),
+                operation: self.generate_operation(slot, ProviderId(provider)),
+            },
+        };
+        Some(match self.draw_below(12) {
+            0 => forge_evidence(body),
+            1 => replace_provider(body, provider % status.provider_count),
+            _ => body,
+        })
+    }
+
+    /// Returns a signed submission with a tag that version 1 lacks, and fields that are all zero.
+    fn generate_unknown_submission(&mut self) -> Vec<u8> {
+        let (tag_offset, sequence) =
+            (self.draw_below(3) as u8, self.harness.get_status().market_sequence);
+        let (seed, mut body) = match self.draw_below(2) {
+            0 => (SEED.derive_provider_seed(ProviderId(0)), vec![4 + tag_offset]),
+            _ => (SEED.derive_market_seed(), encode(&(3_u8, sequence, 6 + tag_offset))),
+        };
+        body.extend(vec![0; 4 * self.draw_below(4) as usize]);
+        let identity = self.harness.chain.identity();
+        body.extend(identity.sign_message(Domain::Submission, &seed.to_signing_key(), &body).0);
+        body
+    }
+
+    fn generate_payload(&mut self) -> Vec<u8> {
+        let index = (self.harness.records.len() as u64).saturating_sub(self.draw_below(2).into());
+        let mut certificate = (index > 0 && self.draw_below(5) == 0)
+            .then(|| self.harness.certify_checkpoint(CheckpointIndex(index)));
+        if self.draw_below(300) == 0 {
+            certificate.iter_mut().for_each(|certificate| certificate.signature.0[0] ^= 1);
+        }
+        let bodies: Vec<_> = (0..self.draw_below(6)).filter_map(|_| self.generate_body()).collect();
+        self.harness.build_payload(certificate, &bodies)
+    }
+
+    /// Only validator 3 adds invalid submissions, so that the certificates of the others count.
+    fn generate_payloads(&mut self) -> Vec<Vec<u8>> {
+        let mut payloads: Vec<_> = (0..4).map(|_| self.generate_payload()).collect();
+        match self.draw_below(8) {
+            0 => *payloads[3].last_mut().unwrap() ^= 1,
+            1 | 2 => payloads[3].extend(self.generate_unknown_submission()),
+            _ => {}
+        }
+        payloads
+    }
+
+    /// Returns a digest of every ignored block and checkpoint. Checkpoints cover the verdicts, the
+    /// slashes, the provider statuses and the snapshots.
+    fn compute_digest(mut self) -> Digest {
+        let mut digest = Digest::default();
+        for _ in 0..COMMIT_COUNT {
+            let max_gap = match self.draw_below(200) {
+                0 => 400,
+                1..6 => 60,
+                _ => 2,
+            };
+            let gap = u64::from(1 + self.draw_below(max_gap));
+            let round = self.harness.get_status().commit_round + gap;
+            let payloads = self.generate_payloads();
+            let output = self.harness.commit_payloads(round, &payloads);
+            let results = (digest, output.ignored_blocks, output.records, output.snapshot);
+            digest = Digest::hash_value("commit", &results);
+        }
+        assert!(self.harness.list_slashes().len() > 100, "the history must be eventful");
+        digest
+    }
+}
+
+#[test]
+fn pseudo_random_histories_have_the_digests_of_the_first_release() {
+    let digests = [0, 1, 2, 3, 4, 5].map(|seed| History::new(seed).compute_digest().to_string());
+    assert_eq!(digests, EXPECTED_DIGESTS);
+}
