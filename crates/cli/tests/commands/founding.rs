@@ -182,7 +182,7 @@ fn node_locks_its_data_directory_until_sigterm_stops_it_with_code_0() {
 }
 
 /// Holds a port against other tests, while a node can still listen on it.
-fn reserve_port() -> TcpSocket {
+pub fn reserve_port() -> TcpSocket {
     let socket = TcpSocket::new_v4().unwrap();
     socket.set_reuseaddr(true).unwrap();
     socket.bind(([127, 0, 0, 1], 0).into()).unwrap();

@@ -35,7 +35,11 @@ impl WorkingDirectory {
 
     /// `arguments` is split at whitespace.
     pub fn build_command(&self, arguments: &str) -> Command {
-        let mut command = Command::new(BINARY);
+        self.build_program_command(BINARY, arguments)
+    }
+
+    fn build_program_command(&self, program: &str, arguments: &str) -> Command {
+        let mut command = Command::new(program);
         command.args(arguments.split_whitespace()).current_dir(&self.0).stdin(Stdio::null());
         command.env_clear().env("TMPDIR", self.0.path());
         command
@@ -80,9 +84,18 @@ impl WorkingDirectory {
         arguments: &str,
         configure: impl FnOnce(&mut Command),
     ) -> Process {
+        self.spawn_program(BINARY, arguments, configure)
+    }
+
+    pub fn spawn_program(
+        &self,
+        program: &str,
+        arguments: &str,
+        configure: impl FnOnce(&mut Command),
+    ) -> Process {
         let log = NamedTempFile::new().unwrap();
         let open_log = || File::options().append(true).open(&log).unwrap();
-        let mut command = self.build_command(arguments);
+        let mut command = self.build_program_command(program, arguments);
         configure(command.stdout(open_log()).stderr(open_log()));
         Process { child: command.spawn().unwrap(), log }
     }

@@ -11,4 +11,5 @@ mod provider;
 mod queries;
 mod recover;
 mod slashes;
+mod upgrade;
 mod verify;

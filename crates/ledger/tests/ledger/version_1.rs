@@ -8,7 +8,14 @@ use proofledger_types::*;
 use crate::harness::*;
 
 const COMMIT_COUNT: usize = 1500;
-const EXPECTED_DIGESTS: [&str; 6] = ["dae4ef782b381aade10786be5fdb1a19c2826739d7234efc5bb3e30054474bf6", "1ce8fc6bc039ce1340a672a1886060a3e95a9a99937713e49f16e44bdc562c74", "9eb51ca3c1afa88cc4c233031a6ede69bb697cca846810c74416a400300aebdc", "ccc3bc8d9de67ac9e6dcbcc40eee4353c947013dbe693030517e544b11d7038e", "32b8a9264a9475102a3f22c3135743fada0bcd2eebe9f1ff694b917b99f8eddb", "058475eb1e5eafb4a6d90c7660762bd7974ec7ac6bfe3b152bf211a7af097abf"];
+const EXPECTED_DIGESTS: [&str; 6] = [
+    "dae4ef782b381aade10786be5fdb1a19c2826739d7234efc5bb3e30054474bf6",
+    "1ce8fc6bc039ce1340a672a1886060a3e95a9a99937713e49f16e44bdc562c74",
+    "9eb51ca3c1afa88cc4c233031a6ede69bb697cca846810c74416a400300aebdc",
+    "ccc3bc8d9de67ac9e6dcbcc40eee4353c947013dbe693030517e544b11d7038e",
+    "32b8a9264a9475102a3f22c3135743fada0bcd2eebe9f1ff694b917b99f8eddb",
+    "058475eb1e5eafb4a6d90c7660762bd7974ec7ac6bfe3b152bf211a7af097abf",
+];
 
 /// Returns a chain that starts in `version`, with four validators of the given `stakes`.
 pub fn start_in_version(
