@@ -231,8 +231,11 @@ fn main() {
     let snapshot = run_period(&mut generator, &mut executor);
     print_resident_memory("after the period");
     if let Some((checkpoint, bytes)) = snapshot {
-        let ((_, view), duration) =
-            time_call(|| executor.install_snapshot(&checkpoint, &bytes).unwrap());
+        let ((_, view), duration) = time_call(|| {
+            executor
+                .install_snapshot(generator.chain.latest_epoch().clone(), &checkpoint, &bytes)
+                .unwrap()
+        });
         println!("installed a snapshot of {} bytes in {duration:.2?}", bytes.len());
         let providers = (0..generator.arguments.providers).map(ProviderId);
         let (count, duration) =

@@ -86,6 +86,13 @@ impl CheckpointLog {
         }
     }
 
+    /// Counts the certificate of the previous epoch's last checkpoint as ordered, because no block of
+    /// `epoch` precedes it. Offenses are forgotten with the validator indexes that they name.
+    pub fn start_epoch(&mut self, epoch: &Epoch) {
+        self.mark_certified(epoch.descriptor().first_checkpoint - 1);
+        self.offense_rounds.clear();
+    }
+
     pub fn mark_certified(&mut self, index: CheckpointIndex) {
         self.digests.drain(..(index - self.certified_index) as usize);
         self.certified_index = index;

@@ -82,7 +82,8 @@ impl Ledger {
                 self.check_market_operation(sequence, operation)
             }
         };
-        result.unwrap_or_else(|reason| ItemCheck::Decided(ItemResult::Rejected { reason }))
+        let reject = |reason| ItemCheck::Decided(ItemResult::Rejected { reason });
+        self.limit_to_epoch(result.unwrap_or_else(reject))
     }
 
     /// Loads the slot records that `body` names into the cache. In a loop that does nothing else,
@@ -229,6 +230,7 @@ impl Ledger {
             sequence,
             operation,
         )?;
+        self.check_schedule(operation)?;
         Ok(ItemCheck::Admissible { deadline_round: self.get_status().deadline_round })
     }
 }

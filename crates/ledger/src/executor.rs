@@ -5,8 +5,8 @@ use std::sync::Arc;
 use parking_lot::{RwLock, RwLockWriteGuard};
 use proofledger_types::api::ChallengeInfo;
 use proofledger_types::{
-    Certificate, Checkpoint, CheckpointRecord, CommitIndex, Digest, Epoch, Registry, Round,
-    ValidatorIndex, hash_slashes,
+    Certificate, Checkpoint, CheckpointRecord, CommitIndex, Digest, Epoch, EpochDescriptor,
+    Registry, Round, ValidatorIndex, hash_slashes,
 };
 
 use crate::checkpoint_log::CheckpointLog;
@@ -47,6 +47,8 @@ pub struct CommitOutput {
     pub status_view: Option<Arc<StatusView>>,
     /// The snapshot that the last record authenticates, if it has one.
     pub snapshot: Option<Vec<u8>>,
+    /// Present if the last record closes the epoch. That record always has a snapshot.
+    pub next_epoch: Option<EpochDescriptor>,
 }
 
 /// The only writer of a [`Ledger`]. Signatures, evidence and trees are hashed outside the write
@@ -74,7 +76,19 @@ impl Executor {
         &self.ledger
     }
 
-    /// Applies the next commit.
+    /// Returns the successor of an epoch that has closed.
+    pub fn get_next_epoch(&self) -> Option<EpochDescriptor> {
+        self.ledger.read().get_next_epoch()
+    }
+
+    /// Migrates the state to `epoch`, whose descriptor must be [`Self::get_next_epoch`].
+    pub fn start_epoch(&mut self, epoch: Arc<Epoch>) {
+        self.ledger.write().start_epoch(epoch.clone());
+        self.log.start_epoch(&epoch);
+        self.epoch = epoch;
+    }
+
+    /// Applies the next commit. The epoch must not have closed.
     ///
     /// `known_ignored_blocks` is the authenticated `ignored_blocks` of an earlier execution of the
     /// same commit; with it, no client signature, reveal or certificate is verified.
@@ -85,6 +99,7 @@ impl Executor {
         known_ignored_blocks: Option<&[u32]>,
         encode_consensus_state: impl FnOnce() -> Vec<u8>,
     ) -> Result<CommitOutput, Divergence> {
+        assert!(!self.ledger.read().is_closed(), "commit {} follows the close", commit.index);
         let is_replay = known_ignored_blocks.is_some();
         let mut payloads = self.parse_payloads(commit, is_replay);
         let invalid_blocks = known_ignored_blocks
@@ -114,24 +129,26 @@ impl Executor {
             ..CommitOutput::default()
         };
         self.emit_checkpoints(&mut output, encode_consensus_state);
+        output.next_epoch = self.get_next_epoch();
         Ok(output)
     }
 
-    /// Replaces the state with the snapshot of `checkpoint`, which the caller has authenticated.
+    /// Replaces the state with the snapshot of `checkpoint`, which `epoch` has certified.
     /// Returns the consensus state and the provider statuses. An error leaves the state unchanged.
     pub fn install_snapshot(
         &mut self,
+        epoch: Arc<Epoch>,
         checkpoint: &Checkpoint,
         bytes: &[u8],
     ) -> Result<(Vec<u8>, Arc<StatusView>), SnapshotError> {
         let registry = self.ledger.read().state.market.registry.clone();
         let (mut ledger, log, consensus_state) =
-            decode_snapshot(self.epoch.clone(), registry, checkpoint, bytes)?;
+            decode_snapshot(epoch.clone(), registry, checkpoint, bytes)?;
         let status_view = StatusView::new(&mut ledger);
         if status_view.root() != checkpoint.provider_root {
             return Err(SnapshotError::ProviderRootMismatch(checkpoint.index));
         }
-        self.log = log;
+        (self.epoch, self.log) = (epoch, log);
         self.log.append_digest(checkpoint.compute_digest());
         self.status_view = Arc::new(status_view);
         // The swap frees the old state after the lock is released.
@@ -189,6 +206,11 @@ impl Executor {
     /// Applies the items and the certificates of `commit`, and returns the new challenges.
     fn apply_payloads(&self, commit: &OrderedCommit, payloads: &Payloads) -> Vec<ChallengeInfo> {
         let mut ledger = self.ledger.write();
+        let announcements =
+            commit.blocks.iter().zip(payloads).filter_map(|(block, payload)| {
+                Some((block.0, payload.as_ref()?.announced_version))
+            });
+        ledger.record_support(commit.leader_round, announcements);
         let items = payloads.iter().flatten().flat_map(|payload| &payload.items);
         let seeded = ledger.apply_commit(commit, items, self.log.certified_index());
         let ledger = RwLockWriteGuard::downgrade(ledger);
@@ -206,13 +228,14 @@ impl Executor {
         let snapshot_interval = self.epoch.parameters().snapshot_interval_checkpoints;
         let mut encode_consensus_state = Some(encode_consensus_state);
         let mut is_snapshot_due = false;
-        while self.ledger.read().is_checkpoint_due() {
+        let is_checkpoint_due = |ledger: &Ledger| ledger.is_checkpoint_due() && !ledger.is_closed();
+        while is_checkpoint_due(&self.ledger.read()) {
             let mut record = self.build_record();
             is_snapshot_due |= record.checkpoint.index.is_multiple_of(snapshot_interval);
             // Consensus state exists only between commits, so the commit's last checkpoint has it.
             let ledger = self.ledger.read();
-            if is_snapshot_due
-                && !ledger.is_checkpoint_due()
+            if (is_snapshot_due || ledger.is_closed())
+                && !is_checkpoint_due(&ledger)
                 && let Some(encode) = encode_consensus_state.take()
             {
                 let bytes = encode_snapshot(&ledger, &self.log, &encode());
@@ -228,7 +251,7 @@ impl Executor {
     /// Closes the next checkpoint round and computes the roots of its record.
     fn build_record(&mut self) -> CheckpointRecord {
         let mut ledger = self.ledger.write();
-        let mut record = ledger.close_checkpoint();
+        let mut record = ledger.close_checkpoint_or_epoch();
         let changed_providers = ledger.accounts.take_changed();
         let ledger = RwLockWriteGuard::downgrade(ledger);
         self.status_view = Arc::new(self.status_view.build_successor(&ledger, &changed_providers));

@@ -17,6 +17,7 @@ use crate::payload::Item;
 use crate::period::PeriodState;
 use crate::seed_chain::SeedChain;
 use crate::slashing::{PendingMisses, Slasher};
+use crate::upgrades::Upgrades;
 
 pub type SharedLedger = Arc<RwLock<Ledger>>;
 
@@ -41,6 +42,8 @@ pub struct State {
     pub slasher: Slasher,
     #[borsh(skip)]
     pub seeds: SeedChain,
+    #[borsh(skip)]
+    pub upgrades: Upgrades,
 }
 
 /// The last commit whose items have been applied.
@@ -65,6 +68,7 @@ impl Ledger {
             challenges: ChallengeQueue::default(),
             slasher: Slasher::default(),
             seeds: SeedChain::default(),
+            upgrades: Upgrades::default(),
         };
         Self::from_state(epoch, state)
     }
@@ -142,10 +146,12 @@ impl Ledger {
                     );
                 }
             }
+            Item::Market { ref operation, .. } if self.check_schedule(operation).is_err() => {}
             Item::Market { sequence, ref operation } => {
                 let (config, market) = (self.epoch.config(), &mut self.state.market);
                 if market.check_operation(config, &self.accounts, sequence, operation).is_ok() {
                     market.apply_operation(config, &mut self.accounts, operation);
+                    self.update_schedule(operation);
                 }
             }
         }

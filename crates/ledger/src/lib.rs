@@ -5,11 +5,13 @@
 //! to one validator. `docs/protocol.md` states the rules.
 
 mod accounts;
+mod boundary;
 mod certifier;
 mod challenges;
 mod checkpoint_log;
 mod checks;
 mod executor;
+mod gating;
 mod ledger;
 mod market;
 mod parallel;
@@ -20,7 +22,9 @@ mod seed_chain;
 mod signatures;
 mod slashing;
 mod snapshot;
+mod snapshot_extension;
 mod status_view;
+mod upgrades;
 
 pub use certifier::Certifier;
 pub use checkpoint_log::Divergence;

@@ -148,6 +148,7 @@ impl Market {
                 check_slot(slot)
             }
             MarketOperation::ReleaseSlot { slot } => check_slot(slot),
+            MarketOperation::ScheduleUpgrade { .. } | MarketOperation::CancelUpgrade => Ok(()),
         }
     }
 
@@ -177,6 +178,7 @@ impl Market {
             MarketOperation::ReleaseSlot { slot } => {
                 self.pending_owners.insert(slot, None);
             }
+            MarketOperation::ScheduleUpgrade { .. } | MarketOperation::CancelUpgrade => {}
         }
         if self.recent_operations.len() == config.retained_operation_count {
             self.recent_operations.pop_front();

@@ -2,8 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_types::{
-    Certificate, ChallengeId, Limits, MarketOperation, Signature, SignedMessage, SlotId,
-    SubmissionBody, Vote,
+    Certificate, ChallengeId, Limits, MarketOperation, ProtocolConfig, ProtocolVersion, Signature,
+    SignedMessage, SlotId, SubmissionBody, Vote,
 };
 
 use crate::Ledger;
@@ -20,6 +20,21 @@ const TYPICAL_SUBMISSION_BYTES: usize = 114;
 pub struct PayloadHeader {
     pub votes: Vec<Vote>,
     pub certificate: Option<Certificate>,
+}
+
+impl PayloadHeader {
+    /// Announces `max_version` if it is later than the active version.
+    pub fn announce_version(&mut self, max_version: ProtocolVersion, config: &ProtocolConfig) {
+        if max_version > config.version {
+            self.append_vote(Vote::announce_version(max_version), &config.limits);
+        }
+    }
+
+    /// Appends `vote`. A full header drops its oldest vote, which a later certificate covers.
+    pub fn append_vote(&mut self, vote: Vote, limits: &Limits) {
+        self.votes.push(vote);
+        self.votes.drain(..self.votes.len().saturating_sub(limits.block_votes));
+    }
 }
 
 /// Returns the header and the encoded submissions, or `None` if the header is malformed or has more
@@ -50,6 +65,7 @@ pub enum Item {
 /// A well-formed payload whose signatures are not verified yet.
 pub struct ParsedPayload<'a> {
     pub certificate: Option<Certificate>,
+    pub announced_version: Option<ProtocolVersion>,
     pub items: Vec<Item>,
     pub signatures: Vec<SignedMessage<'a>>,
 }
@@ -70,6 +86,7 @@ pub fn parse_payload<'a>(
         bodies.drain(..).for_each(|body| append_items(ledger, body, &mut items));
     };
     let header = visit_submissions(payload, ledger.epoch.limits(), |body, message, signature| {
+        ledger.check_kind(&body).ok()?;
         if !is_replay {
             let public_key = ledger.get_signer_key(&body)?;
             signatures.push(SignedMessage { public_key, message, signature });
@@ -81,7 +98,8 @@ pub fn parse_payload<'a>(
         Some(())
     })?;
     check_group(&mut bodies);
-    Some(ParsedPayload { certificate: header.certificate, items, signatures })
+    let announced_version = header.votes.iter().filter_map(Vote::get_announced_version).max();
+    Some(ParsedPayload { certificate: header.certificate, announced_version, items, signatures })
 }
 
 /// Returns whether execution accepts the encoding of `payload` and its numbers of items and votes.

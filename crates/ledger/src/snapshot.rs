@@ -11,8 +11,10 @@ use proofledger_types::{
 use crate::Ledger;
 use crate::checkpoint_log::CheckpointLog;
 use crate::ledger::State;
+use crate::snapshot_extension::{decode_extension, encode_extension, is_extension_empty};
 
-const SNAPSHOT_HEADER: &[u8; 24] = b"proofledger snapshot v1\n";
+/// The header of each format. Format 2 is format 1 followed by the extension.
+const HEADERS: [&[u8; 24]; 2] = [b"proofledger snapshot v1\n", b"proofledger snapshot v2\n"];
 
 /// The reason why a snapshot cannot be installed.
 #[derive(Debug, thiserror::Error)]
@@ -21,7 +23,7 @@ pub enum SnapshotError {
     WrongChain { expected: Digest, actual: Digest },
     #[error("the snapshot does not have the size and digest that checkpoint {0} names")]
     DigestMismatch(CheckpointIndex),
-    #[error("the snapshot does not have format version 1")]
+    #[error("the snapshot does not have format version 1 or 2")]
     UnsupportedVersion,
     #[error(transparent)]
     Malformed(#[from] DecodeError),
@@ -46,17 +48,25 @@ pub fn encode_snapshot(ledger: &Ledger, log: &CheckpointLog, consensus_state: &[
                 .then_some((provider, collateral))
         })
         .collect();
-    let mut bytes =
-        encode(&(SNAPSHOT_HEADER, consensus_state, log, &ledger.state, changed_collateral));
-    if ledger.epoch.config().uses_seed_chain {
-        bytes.extend(encode(&ledger.state.seeds));
+    let has_extension = ledger.accepts_upgrades();
+    let header = HEADERS[usize::from(has_extension)];
+    let mut bytes = encode(&(header, consensus_state, log, &ledger.state, changed_collateral));
+    match has_extension {
+        true => encode_extension(&ledger.state, &mut bytes),
+        false => debug_assert!(is_extension_empty(&ledger.state)),
     }
     bytes
 }
 
+/// Returns whether the snapshot has the extension, and the bytes after its header.
+fn split_header(bytes: &[u8]) -> Option<(bool, &[u8])> {
+    let (header, body) = bytes.split_first_chunk()?;
+    HEADERS.contains(&header).then_some((header == HEADERS[1], body))
+}
+
 /// Returns the consensus state in a snapshot, without authenticating or decoding the rest.
 pub fn read_consensus_state(snapshot_bytes: &[u8]) -> Option<Vec<u8>> {
-    Vec::deserialize(&mut snapshot_bytes.strip_prefix(SNAPSHOT_HEADER)?).ok()
+    Vec::deserialize(&mut split_header(snapshot_bytes)?.1).ok()
 }
 
 /// Returns the ledger, the log without the digest of `checkpoint`, and the consensus state.
@@ -77,14 +87,14 @@ pub fn decode_snapshot(
     if checkpoint.snapshot != Some(summarize_snapshot(bytes)) {
         return Err(SnapshotError::DigestMismatch(checkpoint.index));
     }
-    let body = bytes.strip_prefix(SNAPSHOT_HEADER).ok_or(SnapshotError::UnsupportedVersion)?;
-    let seed_bytes = if epoch.config().uses_seed_chain { 40 } else { 0 };
-    let (body, extension) = body.split_at(body.len().saturating_sub(seed_bytes));
+    let (has_extension, mut unread) =
+        split_header(bytes).ok_or(SnapshotError::UnsupportedVersion)?;
     let (consensus_state, log, mut state, changed_collateral): (_, _, State, ChangedCollateral) =
-        decode(body)?;
-    if !extension.is_empty() {
-        state.seeds = decode(extension)?;
+        BorshDeserialize::deserialize(&mut unread).map_err(DecodeError::from)?;
+    if has_extension {
+        decode_extension(&mut state, &mut unread).map_err(DecodeError::from)?;
     }
+    decode::<()>(unread)?;
     state.market.registry = registry;
     let mut ledger = Ledger::from_state(epoch, state);
     for (provider, collateral) in changed_collateral {

@@ -139,6 +139,7 @@ pub(crate) fn load_identity(config: &NodeConfig) -> anyhow::Result<Config> {
         leader_timeout: Duration::from_millis(config.leader_timeout_ms.get()),
         receipt_target: Duration::from_millis(config.receipt_target_ms.into()),
         snapshot_threshold_commits: config.snapshot_threshold_commits,
+        max_protocol_version: proofledger_types::LATEST_PROTOCOL_VERSION,
     })
 }
 

@@ -4,7 +4,8 @@ use macro_rules_attribute::apply;
 
 use crate::{
     Bitmap, BlsSecretKey, BlsSignature, Chain, ChallengeId, CheckpointIndex, CommitIndex, Digest,
-    Epoch, EpochIndex, Obligation, Period, ProtocolVersion, Round, Stake, ValidatorIndex,
+    Epoch, EpochIndex, Obligation, Period, ProtocolVersion, Round, ScheduledUpgrade, Stake,
+    ValidatorIndex,
 };
 
 /// A period whose deadline passed at a checkpoint.
@@ -90,6 +91,7 @@ pub struct CheckpointExtension {
     pub next_epoch: Option<Digest>,
     /// The number of openings seeded since genesis, which is the next `Opening::sequence`.
     pub opening_count: u64,
+    pub scheduled_upgrade: Option<ScheduledUpgrade>,
 }
 
 impl Checkpoint {

@@ -17,6 +17,14 @@ pub struct ProtocolConfig {
     pub parameters: Parameters,
     pub limits: Limits,
 
+    /// Release 0.1.0 ran this version. It knows no announcement, schedule or checkpoint extension.
+    pub predates_upgrades: bool,
+    /// A validator's support for a version ends this many rounds after its last committed block.
+    pub support_lifetime_rounds: u64,
+    /// The least distance from the commit of a schedule to the epoch's end. It exceeds the rounds
+    /// ahead for which release 0.1.0, which expects no such end, made promises.
+    pub upgrade_notice_rounds: u64,
+
     pub max_payload_bytes: usize,
     /// The rounds from a fragment's label to the witness's block that must forward it.
     pub promise_rounds: u64,
@@ -61,8 +69,15 @@ pub struct ProtocolConfig {
 
 impl ProtocolConfig {
     /// Returns the rules of `version`. One that this build lacks gets those of the latest.
-    pub fn new(version: ProtocolVersion, parameters: Parameters, limits: Limits) -> Self {
+    pub fn new(version: ProtocolVersion, mut parameters: Parameters, limits: Limits) -> Self {
+        if version == crate::TEST_PROTOCOL_VERSION {
+            parameters.slash_amount = parameters.slash_amount.saturating_mul(2);
+        }
         Self {
+            predates_upgrades: version == 1,
+            support_lifetime_rounds: 64,
+            upgrade_notice_rounds: 64,
+
             max_payload_bytes: MAX_PAYLOAD_BYTES,
             promise_rounds: (parameters.gc_depth - 1).min(16),
             total_citation_weight: 1 << 20,

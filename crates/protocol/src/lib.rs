@@ -30,6 +30,7 @@ mod reveal;
 mod status;
 mod submission;
 mod units;
+mod upgrade;
 mod verdict;
 
 pub use address_book::*;
@@ -56,4 +57,5 @@ pub use reveal::{hash_reveal, sign_reveal};
 pub use status::*;
 pub use submission::*;
 pub use units::*;
+pub use upgrade::*;
 pub use verdict::*;

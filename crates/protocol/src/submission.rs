@@ -4,8 +4,8 @@ use macro_rules_attribute::apply;
 
 use crate::{
     Amount, Chain, ChainIdentity, ChallengeId, CustomerId, CustomerRecord, Domain, Evidence,
-    Obligation, Period, ProviderId, ProviderRecord, Round, Signature, SigningKey, SlotId,
-    SlotRecord, encode,
+    Obligation, Period, ProtocolVersion, ProviderId, ProviderRecord, Round, Signature, SigningKey,
+    SlotId, SlotRecord, encode,
 };
 
 /// The most proofs under one signature.
@@ -27,6 +27,8 @@ pub enum MarketOperation {
     AssignSlot { slot: SlotId, record: SlotRecord },
     MoveSlot { slot: SlotId, provider: ProviderId },
     ReleaseSlot { slot: SlotId },
+    ScheduleUpgrade { protocol_version: ProtocolVersion, first_period: Period },
+    CancelUpgrade,
 }
 
 /// The signed part of a submission.

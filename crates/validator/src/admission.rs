@@ -156,8 +156,8 @@ impl Admission {
         submissions.retain(|_| rejections.next() == Some(None));
     }
 
-    /// Returns, for each submission, the reason why its signature is not acceptable. One bad
-    /// signature in a block would void all its submissions, receipted ones included.
+    /// Returns, for each submission, the reason why its kind or signature is not acceptable. One
+    /// such submission in a block would void all the others, receipted ones included.
     ///
     /// If `is_shedding`, a new challenge is refused without the cost of verifying its signature.
     fn authenticate_submissions(
@@ -169,6 +169,7 @@ impl Admission {
         let ledger = self.ledger.read();
         let messages: Vec<_> = std::iter::zip(submissions, encodings)
             .map(|(&Submission { ref body, signature }, encoding)| {
+                ledger.check_kind(body)?;
                 if is_shedding
                     && Priority::from_body(body) == Priority::Challenge
                     && ledger.check_item(body, 0).is_admissible()

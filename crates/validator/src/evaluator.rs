@@ -191,7 +191,8 @@ impl Evaluator {
     fn install_snapshot(&mut self, snapshot: &Snapshot) -> Result<(), FatalError> {
         let Snapshot { certified, bytes } = snapshot;
         let checkpoint = &certified.checkpoint;
-        let (consensus_state, statuses) = self.executor.install_snapshot(checkpoint, bytes)?;
+        let (consensus_state, statuses) =
+            self.executor.install_snapshot(self.epoch.clone(), checkpoint, bytes)?;
         self.commit_state = decode(&consensus_state)?;
         self.unsettled.clear();
         // The certificate of the next checkpoint settles this one, so it needs no vote.

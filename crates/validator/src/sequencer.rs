@@ -15,7 +15,7 @@ use std::time::Duration;
 use proofledger_consensus::{Block, BlockEnvelope, Consensus, Event};
 use proofledger_ledger::split_payload;
 use proofledger_types::api::{NodePhase, Rejection};
-use proofledger_types::{BlsSecretKey, Epoch, Limits, Round, ValidatorIndex};
+use proofledger_types::{BlsSecretKey, Epoch, Limits, ProtocolVersion, Round, ValidatorIndex};
 use tracing::{debug, warn};
 
 use crate::backlog::{EvaluationBacklog, LogBacklog};
@@ -62,6 +62,7 @@ pub struct Sequencer<Ticket> {
     epoch: Arc<Epoch>,
     own_index: ValidatorIndex,
     bls_key: BlsSecretKey,
+    max_protocol_version: ProtocolVersion,
     consensus: Consensus,
     budgets: PeerBudgets,
     mempool: Mempool<Ticket>,
@@ -129,6 +130,7 @@ impl<Ticket> Sequencer<Ticket> {
         let mut sequencer = Self {
             own_index,
             bls_key: keys.bls_key,
+            max_protocol_version: config.max_protocol_version,
             consensus,
             budgets: PeerBudgets::new(epoch.clone(), now),
             mempool: Mempool::new(epoch.committee(), *epoch.limits()),

@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use proofledger_consensus::Commit;
-use proofledger_types::{Chain, CommitIndex, Registry, ValidatorIndex, ValidatorKeys, decode};
+use proofledger_types::{
+    Chain, CommitIndex, ProtocolVersion, Registry, ValidatorIndex, ValidatorKeys, decode,
+};
 
 use crate::evaluator::get_earliest_close;
 use crate::vote_outbox::VoteOutbox;
@@ -25,6 +27,8 @@ pub struct Config {
     pub receipt_target: Duration,
     /// Catch-up prefers a snapshot that skips at least this many commits.
     pub snapshot_threshold_commits: u64,
+    /// The latest protocol version that the validator announces and runs.
+    pub max_protocol_version: ProtocolVersion,
 }
 
 /// What the sequencer needs from the replay of the log.

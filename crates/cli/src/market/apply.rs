@@ -147,6 +147,7 @@ fn plan_operation(
         )
         .and(check_identifier("provider", provider.0, *provider_count)),
         MarketOperation::ReleaseSlot { slot } => check_identifier("slot", slot.0, *slot_count),
+        MarketOperation::ScheduleUpgrade { .. } | MarketOperation::CancelUpgrade => Ok(()),
     }?;
     *market_sequence += 1;
     Ok(PlannedOperation { operation, sequence: *market_sequence - 1, row_number })
@@ -209,5 +210,7 @@ fn describe_operation(operation: &MarketOperation) -> String {
         }
         MoveSlot { slot, provider } => format!("Moved slot {slot} to provider {provider}"),
         ReleaseSlot { slot } => format!("Released slot {slot}"),
+        ScheduleUpgrade { protocol_version, .. } => format!("Scheduled version {protocol_version}"),
+        CancelUpgrade => "Cancelled the upgrade".into(),
     }
 }

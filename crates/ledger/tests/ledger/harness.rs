@@ -131,6 +131,15 @@ impl Harness {
         Self::from_genesis(self.chain.clone(), self.registry.clone())
     }
 
+    pub fn install_snapshot(
+        &mut self,
+        checkpoint: &Checkpoint,
+        bytes: &[u8],
+    ) -> Result<(Vec<u8>, Arc<StatusView>), SnapshotError> {
+        let epoch = self.chain.find_certifying_epoch(checkpoint.index).clone();
+        self.executor.install_snapshot(epoch, checkpoint, bytes)
+    }
+
     pub fn read_ledger(&self) -> RwLockReadGuard<'_, Ledger> {
         self.executor.ledger().read()
     }

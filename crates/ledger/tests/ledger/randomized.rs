@@ -215,10 +215,7 @@ fn replay_from_any_snapshot_equals_the_uninterrupted_run() {
         for (start, RandomCommit { output, .. }) in commits.iter().enumerate() {
             let Some(bytes) = &output.snapshot else { continue };
             let mut replica = history.harness.start_replica();
-            replica
-                .executor
-                .install_snapshot(&output.records.last().unwrap().checkpoint, bytes)
-                .unwrap();
+            replica.install_snapshot(&output.records.last().unwrap().checkpoint, bytes).unwrap();
             for RandomCommit { round, payloads, reveal, output, .. } in
                 commits[start + 1..].iter().take(25)
             {

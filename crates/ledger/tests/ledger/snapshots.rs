@@ -28,8 +28,7 @@ fn mismatched_snapshot_is_refused_and_changes_nothing() {
     let (earlier, checkpoint) = (&harness.records[1].checkpoint, &harness.records[2].checkpoint);
     let mut replica = harness.start_replica();
     let shared_ledger = replica.executor.ledger().clone();
-    let mut install =
-        |checkpoint, bytes: &[u8]| replica.executor.install_snapshot(checkpoint, bytes);
+    let mut install = |checkpoint, bytes: &[u8]| replica.install_snapshot(checkpoint, bytes);
 
     for index in 0..bytes.len() {
         let mut corrupted = bytes.clone();

@@ -9,12 +9,12 @@ use crate::harness::*;
 
 const COMMIT_COUNT: usize = 1500;
 const EXPECTED_DIGESTS: [&str; 6] = [
-    "dae4ef782b381aade10786be5fdb1a19c2826739d7234efc5bb3e30054474bf6",
-    "1ce8fc6bc039ce1340a672a1886060a3e95a9a99937713e49f16e44bdc562c74",
-    "9eb51ca3c1afa88cc4c233031a6ede69bb697cca846810c74416a400300aebdc",
-    "ccc3bc8d9de67ac9e6dcbcc40eee4353c947013dbe693030517e544b11d7038e",
-    "32b8a9264a9475102a3f22c3135743fada0bcd2eebe9f1ff694b917b99f8eddb",
-    "058475eb1e5eafb4a6d90c7660762bd7974ec7ac6bfe3b152bf211a7af097abf",
+    "1655b7feeaf941949455965c662f8fe5e9ccf3efc379376af4276123d51c9f14",
+    "9c4ea42b04c59517786be924b6a7651b5d54b3d646bca93cb43dc28d39a095c1",
+    "5b137fe371c837b3beae2417e535dd4981bef3a63d85a04a220dbf61c02473ca",
+    "611147ecb05fd42342ecad5582e5c8b15cd949d6f0e48f29c754ea01bdc134c0",
+    "fbafa9c2925454b9cdef1ab306bb3a457fdc43a898c62118a5dfa1239e8c4bfa",
+    "549892b071de137dabf189eb48cf18754271b4ce06a1727e8bc092a6d3821a71",
 ];
 
 /// Returns a chain that starts in `version`, with four validators of the given `stakes`.
@@ -157,7 +157,8 @@ impl History {
             let round = self.harness.get_status().commit_round + gap;
             let payloads = self.generate_payloads();
             let output = self.harness.commit_payloads(round, &payloads);
-            let results = (digest, output.ignored_blocks, output.records, output.snapshot);
+            let checkpoint = output.records.last().map(|record| &record.checkpoint);
+            let results = (digest, output.ignored_blocks, checkpoint, output.snapshot);
             digest = Digest::hash_value("commit", &results);
         }
         assert!(self.harness.list_slashes().len() > 100, "the history must be eventful");

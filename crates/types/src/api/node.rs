@@ -3,7 +3,10 @@
 use macro_rules_attribute::apply;
 use proofledger_protocol::wire_type;
 
-use crate::{CheckpointIndex, CommitIndex, Digest, Period, Round, Stake, ValidatorIndex};
+use crate::{
+    CheckpointIndex, CommitIndex, Digest, EpochIndex, Period, ProtocolVersion, Round,
+    ScheduledUpgrade, Stake, ValidatorIndex,
+};
 
 #[apply(wire_type)]
 #[derive(Copy, Default)]
@@ -112,6 +115,18 @@ pub struct LedgerStatus {
     pub slash_count: u64,
     /// The `sequence` of the next market operation.
     pub market_sequence: u64,
+}
+
+/// The active protocol version, and the progress toward the next.
+#[apply(wire_type)]
+pub struct ProtocolStatus {
+    pub epoch: EpochIndex,
+    pub version: ProtocolVersion,
+    pub scheduled_upgrade: Option<ScheduledUpgrade>,
+    /// The running validators that announce `version + 1`.
+    pub supporting_validators: Vec<ValidatorIndex>,
+    pub supporting_stake: Stake,
+    pub total_stake: Stake,
 }
 
 /// `GET /v1/status`. `GET /v1/validators` gives a list of [`PeerStatus`].

@@ -64,6 +64,12 @@ pub enum Rejection {
     InvalidPublicKey,
     #[error("the operation would exceed a ledger limit")]
     LimitExceeded,
+    #[error("the active protocol version does not have this kind of submission")]
+    InactiveKind,
+    #[error("protocol_version is not the successor of the active version")]
+    UnexpectedVersion,
+    #[error("no upgrade is scheduled")]
+    NoScheduledUpgrade,
 
     /// Never sent. It must be the last variant.
     #[error("the validator gave a reason that this release does not know")]

@@ -43,6 +43,7 @@ impl<Ticket> Sequencer<Ticket> {
     /// are queued again like those of any block that is never committed.
     pub(super) fn build_payload(&mut self, round: Round) -> Option<Vec<u8>> {
         let mut header = self.outbox.take_header(round);
+        header.announce_version(self.max_protocol_version, self.epoch.config());
         if self.consensus.commit_state().get_first_leader(&self.epoch, round) == self.own_index {
             header.add_reveal(&self.epoch, &self.bls_key, round);
         }

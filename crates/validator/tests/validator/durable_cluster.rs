@@ -94,6 +94,7 @@ impl Cluster {
             leader_timeout: Duration::from_millis(250),
             receipt_target: Duration::ZERO,
             snapshot_threshold_commits: 2000,
+            max_protocol_version: LATEST_PROTOCOL_VERSION,
         };
         let (mut sequencer, evaluator) =
             restore(config, self.registry.clone(), &*storage, self.now, |_| Ok(())).unwrap();

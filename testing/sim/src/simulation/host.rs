@@ -44,6 +44,7 @@ impl Host {
                 leader_timeout,
                 receipt_target,
                 snapshot_threshold_commits,
+                max_protocol_version: proofledger_types::LATEST_PROTOCOL_VERSION,
             },
             disk: Disk::new_initialized(),
             process: None,

@@ -35,6 +35,7 @@ impl ReferenceLedger {
             }
             MarketOperation::MoveSlot { slot, provider } => (slot, Some(provider)),
             MarketOperation::ReleaseSlot { slot } => (slot, None),
+            MarketOperation::ScheduleUpgrade { .. } | MarketOperation::CancelUpgrade => return,
         };
         self.slots[slot.to_usize()].next_owner = Some(next_owner);
     }

@@ -1,0 +1,31 @@
+//! The kinds of submission that the active protocol version has.
+
+use proofledger_types::api::Rejection;
+use proofledger_types::{MarketOperation, SubmissionBody};
+
+use crate::Ledger;
+use crate::checks::require;
+
+impl Ledger {
+    /// Fails if a block that holds `body` is malformed, as it is for a binary that cannot decode
+    /// `body`. Once it passes, it passes in every later state, so no admitted submission voids a block.
+    pub fn check_kind(&self, body: &SubmissionBody) -> Result<(), Rejection> {
+        use MarketOperation::*;
+        match body {
+            SubmissionBody::Proofs { .. }
+            | SubmissionBody::Challenge { .. }
+            | SubmissionBody::Response { .. } => Ok(()),
+            SubmissionBody::Market { operation, .. } => match operation {
+                RegisterProvider { .. }
+                | RegisterCustomer { .. }
+                | AddCollateral { .. }
+                | AssignSlot { .. }
+                | MoveSlot { .. }
+                | ReleaseSlot { .. } => Ok(()),
+                ScheduleUpgrade { .. } | CancelUpgrade => {
+                    require(self.accepts_upgrades(), Rejection::NotReady)
+                }
+            },
+        }
+    }
+}

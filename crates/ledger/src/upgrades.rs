@@ -1,0 +1,122 @@
+//! The validators' support for the next protocol version, and the market's schedule for it.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use proofledger_types::api::{ProtocolStatus, Rejection};
+use proofledger_types::{
+    MarketOperation, Period, ProtocolVersion, Round, ScheduledUpgrade, Stake, ValidatorIndex,
+};
+
+use crate::Ledger;
+use crate::checks::require;
+
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub struct Upgrades {
+    /// One commit of a version that predates upgrades held announcements of more than 1/3 of stake.
+    is_unlocked: bool,
+    /// The validators whose last committed block announced the next version, with the leader round
+    /// of that commit.
+    supporters: BTreeMap<ValidatorIndex, Round>,
+    schedule: Option<ScheduledUpgrade>,
+    /// The version of the next epoch, from the closing checkpoint on.
+    pub next_version: Option<ProtocolVersion>,
+}
+
+impl Ledger {
+    /// Returns whether the state may hold what release 0.1.0 lacks. If so, an honest validator with
+    /// a later binary signed a committed block, so that release evaluated no later commit.
+    pub(crate) fn accepts_upgrades(&self) -> bool {
+        !self.epoch.config().predates_upgrades || self.state.upgrades.is_unlocked
+    }
+
+    pub fn get_scheduled_upgrade(&self) -> Option<ScheduledUpgrade> {
+        self.state.upgrades.schedule
+    }
+
+    pub fn get_protocol_status(&self) -> ProtocolStatus {
+        ProtocolStatus {
+            epoch: self.epoch.index(),
+            version: self.epoch.config().version,
+            scheduled_upgrade: self.get_scheduled_upgrade(),
+            supporting_validators: self.state.upgrades.supporters.keys().copied().collect(),
+            supporting_stake: self.sum_supporting_stake(),
+            total_stake: self.epoch.committee().total_stake(),
+        }
+    }
+
+    fn sum_supporting_stake(&self) -> Stake {
+        let supporters = self.state.upgrades.supporters.keys();
+        supporters.map(|&validator| self.epoch.committee().get_stake(validator)).sum()
+    }
+
+    /// Records the author and the announced version of each block that counts in the commit at
+    /// `leader_round`.
+    pub(crate) fn record_support(
+        &mut self,
+        leader_round: Round,
+        announcements: impl Iterator<Item = (ValidatorIndex, Option<ProtocolVersion>)>,
+    ) {
+        let (config, supporters) = (self.epoch.config(), &mut self.state.upgrades.supporters);
+        supporters.retain(|_, round| leader_round < *round + config.support_lifetime_rounds);
+        for (author, max_version) in announcements {
+            match max_version > Some(config.version) {
+                true => supporters.insert(author, leader_round),
+                false => supporters.remove(&author),
+            };
+        }
+        if !self.accepts_upgrades() {
+            match self.epoch.committee().exceeds_one_third(self.sum_supporting_stake()) {
+                true => self.state.upgrades.is_unlocked = true,
+                false => self.state.upgrades.supporters.clear(),
+            }
+        }
+    }
+
+    /// Checks `operation` if it changes the schedule.
+    pub(crate) fn check_schedule(&self, operation: &MarketOperation) -> Result<(), Rejection> {
+        match *operation {
+            MarketOperation::ScheduleUpgrade { protocol_version, .. } => require(
+                protocol_version == self.epoch.config().version + 1,
+                Rejection::UnexpectedVersion,
+            ),
+            MarketOperation::CancelUpgrade => {
+                require(self.get_scheduled_upgrade().is_some(), Rejection::NoScheduledUpgrade)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Applies `operation` if it changes the schedule. It has passed [`Self::check_schedule`].
+    pub(crate) fn update_schedule(&mut self, operation: &MarketOperation) {
+        self.state.upgrades.schedule = match *operation {
+            MarketOperation::ScheduleUpgrade { protocol_version, first_period } => {
+                let first_period = first_period.max(self.compute_min_first_period());
+                Some(ScheduledUpgrade { protocol_version, first_period })
+            }
+            MarketOperation::CancelUpgrade => None,
+            _ => return,
+        };
+    }
+
+    /// Returns the first period whose opening lies beyond every round that an existing receipt can
+    /// rely on: the next period's deadline and, for release 0.1.0, `upgrade_notice_rounds`.
+    fn compute_min_first_period(&self) -> Period {
+        let notice_end = self.state.commit.leader_round + self.epoch.config().upgrade_notice_rounds;
+        let excess_rounds = notice_end.saturating_sub(self.get_period_deadline());
+        let period_count = excess_rounds.div_ceil(self.epoch.parameters().period_rounds).max(1);
+        self.state.open_period.period + 1 + period_count as Period
+    }
+
+    /// Returns the scheduled version if the next period may start in it.
+    pub(crate) fn get_imminent_version(&self) -> Option<ProtocolVersion> {
+        let ScheduledUpgrade { protocol_version, first_period } = self.get_scheduled_upgrade()?;
+        (first_period <= self.state.open_period.period + 1).then_some(protocol_version)
+    }
+
+    /// Returns the next epoch's version if closing the open period in this commit ends the epoch.
+    pub(crate) fn get_due_version(&self) -> Option<ProtocolVersion> {
+        self.get_imminent_version()
+            .filter(|_| self.epoch.committee().is_quorum(self.sum_supporting_stake()))
+    }
+}
