@@ -10,7 +10,7 @@ use proofledger_ledger::{Executor, OrderedCommit, read_consensus_state};
 use proofledger_types::api::*;
 use proofledger_types::testnet::TestnetSeed;
 use proofledger_types::*;
-use proofledger_validator::PeerMessage;
+use proofledger_validator::PeerEnvelope;
 use serde::de::DeserializeOwned;
 
 static GENESIS: LazyLock<(Arc<Chain>, Arc<Registry>)> = LazyLock::new(|| {
@@ -51,7 +51,7 @@ fn execute_payload(payload: &[u8]) {
 libfuzzer_sys::fuzz_target!(|input: (u8, &[u8])| {
     let ((format, bytes), chain) = (input, &GENESIS.0);
     match format {
-        0 => _ = decode_prefix::<PeerMessage>(bytes),
+        0 => _ = decode_prefix::<PeerEnvelope>(bytes),
         1 => _ = decode_prefix::<Block>(bytes).map(|block| block.verify(chain.genesis_epoch())),
         2 => _ = decode_prefix::<Commit>(bytes).map(|commit| commit.leader().round()),
         3 => _ = read_consensus_state(bytes).and_then(|state| decode_prefix::<CommitState>(&state)),

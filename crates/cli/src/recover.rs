@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use clap::Args;
 use proofledger_node::{NodeConfig, RecoveryRequest};
-use proofledger_types::{Certificate, CheckpointIndex, ValidatorIndex, files};
+use proofledger_types::{Certificate, CheckpointIndex, ValidatorId, files};
 use serde_json::Value;
 
 /// Continue a halted chain from the newest surviving state, after too many disks were lost
@@ -44,7 +44,7 @@ impl RecoverArguments {
             source_directory: self.from,
             checkpoint_index: self.checkpoint,
             certificates: certificates.collect::<Result<_>>()?,
-            excluded_validators: self.exclude.into_iter().map(ValidatorIndex).collect(),
+            excluded_validators: self.exclude.into_iter().map(ValidatorId).collect(),
         };
         let state = proofledger_node::recover(&NodeConfig::read_file(&self.config)?, request)?;
         let config_file = self.config.display();

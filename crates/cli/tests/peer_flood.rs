@@ -12,7 +12,7 @@ use proofledger_devnet::{Devnet, DevnetConfig};
 use proofledger_transport::{Frame, Transport, TransportConfig, TransportEvent};
 use proofledger_types::testnet::TestnetSeed;
 use proofledger_types::{
-    CommitIndex, Parameters, Registry, Round, Stake, ValidatorIndex, ValidatorKeys,
+    CommitIndex, EpochIndex, Parameters, Registry, Round, Stake, ValidatorIndex, ValidatorKeys,
 };
 use proofledger_validator::*;
 use tempfile::TempDir;
@@ -56,7 +56,7 @@ impl Flood {
         }
         let mut flood = Self { devnet, transport, _directory: directory };
         let block = Message::Block(flood.sign_block(MAX_PAYLOAD_BYTES));
-        let frame = Frame::from_value(&PeerMessage::Consensus(block));
+        let frame = encode_frame(PeerMessage::Consensus(block));
         flood.transport.send_frame(TARGET, frame, Duration::ZERO);
         flood
     }
@@ -88,13 +88,13 @@ impl Flood {
         );
         let forged = BlockEnvelope::from(Arc::new(forged));
         let query = BlockQuery { round: Round(1), author: FLOODER, digest: None };
-        let encode_consensus = |message| Frame::from_value(&PeerMessage::Consensus(message));
-        let encode_request = |request| Frame::from_value(&PeerMessage::CatchUpRequest(request));
+        let encode_consensus = |message| encode_frame(PeerMessage::Consensus(message));
+        let encode_request = |request| encode_frame(PeerMessage::CatchUpRequest(request));
         let duplicate = Message::Block(self.sign_block(MAX_PAYLOAD_BYTES));
         let blob = BlobId::Commits { start: CommitIndex(1), count: 30 };
         vec![
-            ("recovery queries", Frame::from_value(&PeerMessage::RecoveryQuery)),
-            ("pings", Frame::from_value(&PeerMessage::Replication(ReplicationMessage::Ping))),
+            ("recovery queries", encode_frame(PeerMessage::RecoveryQuery)),
+            ("pings", encode_frame(PeerMessage::Replication(ReplicationMessage::Ping))),
             ("heartbeats", Frame::new(&[])),
             ("malformed messages", Frame::new(&[u8::MAX])),
             ("duplicate blocks", encode_consensus(duplicate)),
@@ -186,4 +186,8 @@ fn measure_floods() {
             peak_mib - start_mib
         );
     }
+}
+
+fn encode_frame(message: PeerMessage) -> Frame {
+    Frame::from_value(&message.into_envelope(EpochIndex(0)))
 }

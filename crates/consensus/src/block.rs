@@ -6,7 +6,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use proofledger_protocol::{
-    Digest, Domain, Epoch, Round, Signature, SignedMessage, SigningKey, Stake, ValidatorIndex,
+    Digest, Domain, Epoch, EpochIndex, Round, Signature, SignedMessage, SigningKey, Stake,
+    ValidatorIndex,
 };
 
 use crate::BlockQuery;
@@ -42,7 +43,7 @@ pub struct Block {
     header: BlockHeader,
     payload: Bytes,
     signature: Signature,
-    /// The signed message.
+    /// Covers the header and the payload.
     #[borsh(skip)]
     content_digest: Digest,
     /// Covers the signature, so a copy with a bad signature is a different block.
@@ -55,7 +56,7 @@ pub struct Block {
 pub enum BlockError {
     #[error("author {0} is not in the committee")]
     UnknownAuthor(ValidatorIndex),
-    #[error("round is {0}, but must be from 1 to {MAX_ROUND}")]
+    #[error("round is {0}, but must be from the epoch's first_round to {MAX_ROUND}")]
     RoundOutOfRange(Round),
     #[error("the payload has {0} bytes, which exceeds max_payload_bytes")]
     PayloadTooLarge(usize),
@@ -70,7 +71,7 @@ pub enum BlockError {
 }
 
 impl Block {
-    /// Signs a block. `parents` may be in any order, and is empty in round 1.
+    /// Signs a block. `parents` may be in any order, and is empty in the epoch's first round.
     ///
     /// # Panics
     /// Unless `parents` are by distinct committee members and 1 to 255 rounds below `round`.
@@ -106,7 +107,7 @@ impl Block {
         payload: Bytes,
     ) -> Self {
         Self::assemble(header, payload, |digest| {
-            epoch.identity().sign_message(Domain::Block, key, &digest.0)
+            epoch.identity().sign_message(Domain::Block, key, &bind_to_epoch(epoch, digest).0)
         })
     }
 
@@ -169,7 +170,7 @@ impl Block {
     /// Checks every validity rule, including the signature.
     pub fn verify(&self, epoch: &Epoch) -> Result<(), BlockError> {
         self.check_structure(epoch)?;
-        if epoch.identity().verify_signature(Domain::Block, &self.to_signed_message(epoch)) {
+        if Self::verify_signatures(epoch, [self].into_iter()) {
             Ok(())
         } else {
             Err(BlockError::InvalidSignature(self.author()))
@@ -183,7 +184,8 @@ impl Block {
         if !committee.contains(author) {
             return Err(BlockError::UnknownAuthor(author));
         }
-        if !(Round(1)..=MAX_ROUND).contains(&round) {
+        let first_round = epoch.descriptor().first_round;
+        if !(first_round..=MAX_ROUND).contains(&round) {
             return Err(BlockError::RoundOutOfRange(round));
         }
         if self.payload.len() > epoch.config().max_payload_bytes {
@@ -193,7 +195,7 @@ impl Block {
         if expected != actual {
             return Err(BlockError::WrongAgeCount { expected, actual });
         }
-        let max_age = epoch.parameters().gc_depth.min(round - Round(1));
+        let max_age = epoch.parameters().gc_depth.min(round - first_round);
         let age = parent_ages.iter().copied().fold(0, u8::max);
         if u64::from(age) > max_age {
             return Err(BlockError::ParentTooOld { age, max_age });
@@ -201,19 +203,25 @@ impl Block {
         let ages = committee.iter_validators().zip(parent_ages);
         let stake =
             ages.map(|(parent, &age)| committee.get_stake(parent) * u64::from(age == 1)).sum();
-        if round > 1 && !committee.is_quorum(stake) {
+        if round > first_round && !committee.is_quorum(stake) {
             return Err(BlockError::NoParentQuorum(stake));
         }
         Ok(())
     }
 
-    /// The author must be a committee member.
-    pub(crate) fn to_signed_message(&self, epoch: &Epoch) -> SignedMessage<'_> {
-        SignedMessage {
-            public_key: epoch.get_member(self.author()).entry.public_key,
-            message: &self.content_digest.0,
-            signature: self.signature,
-        }
+    /// Returns whether all signatures are valid. Each author must be a committee member.
+    pub(crate) fn verify_signatures<'a>(
+        epoch: &Epoch,
+        blocks: impl Iterator<Item = &'a Self> + Clone,
+    ) -> bool {
+        let digests: Vec<_> =
+            blocks.clone().map(|block| bind_to_epoch(epoch, block.content_digest)).collect();
+        let messages = blocks.zip(&digests).map(|(block, digest)| SignedMessage {
+            public_key: epoch.get_member(block.author()).entry.public_key,
+            message: &digest.0,
+            signature: block.signature,
+        });
+        epoch.identity().verify_signatures(Domain::Block, &Vec::from_iter(messages))
     }
 
     /// Returns whether `digests` is the parent list that the header commits to.
@@ -246,7 +254,7 @@ pub(crate) struct SignedHeader {
 impl SignedHeader {
     pub fn is_valid(&self, epoch: &Epoch) -> bool {
         let Some(author) = epoch.get_validator(self.header.author) else { return false };
-        let message = &hash_content(&self.header, self.payload_digest).0;
+        let message = &bind_to_epoch(epoch, hash_content(&self.header, self.payload_digest)).0;
         let signed =
             SignedMessage { public_key: author.public_key, message, signature: self.signature };
         self.header.parent_ages.len() == epoch.committee().size()
@@ -256,6 +264,15 @@ impl SignedHeader {
 
 fn hash_content(header: &BlockHeader, payload_digest: Digest) -> Digest {
     Digest::hash_value("proofledger/v1/block-content", &(header, payload_digest))
+}
+
+/// Returns the message that an author signs. Consecutive epochs share some round numbers, so a block
+/// of one must be neither valid nor evidence of equivocation in the other.
+fn bind_to_epoch(epoch: &Epoch, content_digest: Digest) -> Digest {
+    match epoch.index() {
+        EpochIndex(0) => content_digest,
+        index => Digest::hash_value("proofledger/v2/epoch-block", &(index, content_digest)),
+    }
 }
 
 fn count_parents(ages: &[u8]) -> usize {

@@ -48,6 +48,17 @@ impl CommitState {
         }
     }
 
+    /// Returns the state before the first commit of `epoch`. `self` is that of the closing commit.
+    pub fn start_epoch(&self, epoch: &Epoch) -> Self {
+        let &Self { index, digest, leader_round, time_ms, .. } = self;
+        assert_eq!(
+            leader_round + 1,
+            epoch.descriptor().first_round,
+            "the last commit closes no epoch"
+        );
+        Self { index, digest, leader_round, time_ms, ..Self::new(epoch) }
+    }
+
     /// Applies `commit`, which must be authentic.
     ///
     /// # Panics

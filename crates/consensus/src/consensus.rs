@@ -195,6 +195,20 @@ impl Consensus {
         }
     }
 
+    /// Withholds the commits after the first one whose leader round is at least `round`. Blocks are
+    /// still accepted and proposed, as in any stall of the commits.
+    pub fn set_commit_limit(&mut self, round: Round) {
+        self.view.commit_limit = round;
+    }
+
+    pub fn commit_limit(&self) -> Round {
+        self.view.commit_limit
+    }
+
+    pub fn is_at_commit_limit(&self) -> bool {
+        self.view.state.leader_round() >= self.view.commit_limit
+    }
+
     /// Forbids proposals at or below `round`. The signing floor never decreases.
     pub fn set_signing_floor(&mut self, round: Round) {
         self.pacemaker.raise_signing_floor(round);

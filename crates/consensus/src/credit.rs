@@ -91,7 +91,9 @@ impl Credit {
     }
 
     fn compute_plan(&self, view: &View, key: PlanKey) -> CreditPlan {
-        let Some(limits) = compute_exceeded_limits(view).filter(|_| key.round > 1) else {
+        let Some(limits) = compute_exceeded_limits(view)
+            .filter(|_| key.round > view.epoch.descriptor().first_round)
+        else {
             return CreditPlan::default();
         };
         let graph = CostGraph::build(view, &self.payers);

@@ -102,14 +102,14 @@ pub(crate) struct Dag {
 }
 
 impl Dag {
-    pub fn new(committee: &Committee) -> Self {
+    pub fn new(committee: &Committee, first_round: Round) -> Self {
         Self {
             committee: committee.clone(),
-            first_layer_round: Round(1),
-            lowest_round: Round(1),
+            first_layer_round: first_round,
+            lowest_round: first_round,
             layers: VecDeque::new(),
-            accepted_rounds: vec![Round(0); committee.size()],
-            quorum_round: Round(0),
+            accepted_rounds: vec![first_round - 1; committee.size()],
+            quorum_round: first_round - 1,
             ambiguous_round: Round(0),
             inserted_count: 0,
         }

@@ -46,7 +46,7 @@ impl Pacemaker {
     /// the block must wait unless more blocks arrive.
     pub fn plan_proposal(&self, now: Duration, view: &View) -> Option<(Round, Duration)> {
         let (round, paced_time) = self.pace_round(view)?;
-        if now < paced_time || round == 1 {
+        if now < paced_time || round == view.epoch.descriptor().first_round {
             return Some((round, paced_time));
         }
         let timeout_factor = compute_timeout_factor(view);
@@ -67,7 +67,7 @@ impl Pacemaker {
     /// Like [`Self::plan_proposal`], but without the waits for the leader, for votes and for credit.
     pub fn pace_round(&self, view: &View) -> Option<(Round, Duration)> {
         let round = self.select_round(view);
-        if round == 1 {
+        if round == view.epoch.descriptor().first_round {
             return Some((round, Duration::ZERO));
         }
         let quorum_time = view.dag.get_quorum_time(round - 1)?;

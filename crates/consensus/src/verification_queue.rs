@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use proofledger_protocol::{Domain, Epoch, Round, Stake};
+use proofledger_protocol::{Epoch, Round, Stake};
 
 use crate::Block;
 use crate::view::View;
@@ -66,9 +66,7 @@ impl VerificationQueue {
 
     /// Empties the queue, and returns the blocks with valid signatures from the lowest round.
     pub fn take_verified(&mut self, epoch: &Epoch) -> Vec<ReceivedBlock> {
-        let messages: Vec<_> =
-            self.iter_blocks().map(|block| block.to_signed_message(epoch)).collect();
-        if !epoch.identity().verify_signatures(Domain::Block, &messages) {
+        if !Block::verify_signatures(epoch, self.iter_blocks()) {
             // A source with one invalid signature is faulty, so its other blocks are not checked.
             let mut is_faulty = vec![false; epoch.committee().size()];
             self.blocks.retain(|ReceivedBlock { envelope, source, .. }| {

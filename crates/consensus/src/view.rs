@@ -37,6 +37,8 @@ pub(crate) struct View {
     pub secured: SecuredTracker,
     pub shared_floor: SharedFloor,
     pub equivocators: Equivocators,
+    /// No commit follows one whose leader round is at least this.
+    pub commit_limit: Round,
     committer: Committer,
 }
 
@@ -45,9 +47,10 @@ impl View {
         let mut view = Self {
             own_index,
             state,
-            dag: Dag::new(epoch.committee()),
+            dag: Dag::new(epoch.committee(), epoch.descriptor().first_round),
             peers: vec![Peer::default(); epoch.committee().size()],
             events: VecDeque::new(),
+            commit_limit: Round::MAX,
             committer: Committer::default(),
             secured: SecuredTracker::default(),
             shared_floor: SharedFloor::new(epoch.committee()),
@@ -139,8 +142,9 @@ impl View {
     /// Commits every decided leader, and returns whether there was one.
     pub fn commit_leaders(&mut self) -> bool {
         let start_index = self.state.index();
-        while let Some(leader) =
-            self.committer.find_next_leader(self.epoch.committee(), &self.dag, &self.state)
+        while self.state.leader_round() < self.commit_limit
+            && let Some(leader) =
+                self.committer.find_next_leader(self.epoch.committee(), &self.dag, &self.state)
         {
             let commit = linearize_history(&self.epoch, &mut self.dag, &self.state, leader);
             self.apply_commit(&commit);

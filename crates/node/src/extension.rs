@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use axum::Router;
 use proofledger_api::Sequencing;
-use proofledger_types::ValidatorIndex;
+use proofledger_types::{Epoch, ValidatorIndex};
 use proofledger_validator::{Config, EvaluatorEffect, PeerMessage};
 
 /// Every default leaves the node unchanged.
@@ -19,6 +19,9 @@ pub trait Extension: Send + Sync + 'static {
         );
         Ok(())
     }
+
+    /// Precedes the messages of each epoch, including the one in which the node starts.
+    fn start_epoch(&self, _epoch: &Arc<Epoch>) {}
 
     /// Returns whether outgoing messages pass through [`Self::rewrite_message`].
     fn rewrites_messages(&self) -> bool {

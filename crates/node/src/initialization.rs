@@ -20,12 +20,12 @@ pub enum Initialization {
 /// Creates the data directory of a validator of a new network. Without this step the node treats
 /// an empty directory as a lost disk.
 pub fn initialize(config: &NodeConfig) -> anyhow::Result<Initialization> {
-    let Config { chain, own_index, .. } = load_identity(config)?;
+    let Config { chain, own_id, .. } = load_identity(config)?;
     let marker_file = get_marker_file(config, &chain);
     if marker_file.exists() && !Storage::exists(&config.data_directory) {
         return Ok(Initialization::Repeated { marker_file });
     }
-    Storage::initialize(&config.data_directory, &chain, own_index)?;
+    Storage::initialize(&config.data_directory, &chain, own_id)?;
     mark_key_as_used(config, &chain);
     Ok(Initialization::Created)
 }

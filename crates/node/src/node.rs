@@ -9,9 +9,9 @@ use prometheus_client::metrics::counter::Counter;
 use proofledger_api::{ApiContext, Feeds};
 use proofledger_storage::Storage;
 use proofledger_transport::{Transport, TransportConfig};
-use proofledger_types::{ValidatorKeys, files};
+use proofledger_types::{ValidatorIndex, ValidatorKeys, files};
 use proofledger_validator::{
-    Admission, Config, Evaluator, MAX_PEER_MESSAGE_BYTES, PEER_PROTOCOL_VERSION, Sequencer, restore,
+    Config, Evaluator, MAX_PEER_MESSAGE_BYTES, PEER_PROTOCOL_VERSION, Sequencer, restore,
 };
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
@@ -45,16 +45,18 @@ pub(crate) fn run<E: Extension>(config: &NodeConfig, control_stdin: bool) -> any
         .build_global()?;
 
     let identity = load_identity(config)?;
-    let Config { chain, own_index, .. } = identity.clone();
+    let Config { chain, own_id, .. } = identity.clone();
     let extension = Arc::new(E::new(&identity));
     let (storage, log_writer) =
-        Storage::open(&config.data_directory, &chain, own_index, config.max_log_bytes)?;
+        Storage::open(&config.data_directory, &chain, own_id, config.max_log_bytes)?;
     let feeds = Arc::new(Feeds::default());
     let (sequencer, evaluator) = restore_state(config, identity.clone(), &storage, &feeds)?;
     if evaluator.commit_state().index() > 0 {
         mark_key_as_used(config, &chain);
     }
-    let mut transport = bind_transport(config, &identity)?;
+    let own_index = identity.find_own_index(sequencer.epoch())?;
+    extension.start_epoch(sequencer.epoch());
+    let mut transport = bind_transport(config, &identity, own_index)?;
     let (handle, inbox) = SequencerHandle::new(transport.get_waker());
 
     let supervisor = Supervisor::new();
@@ -69,17 +71,11 @@ pub(crate) fn run<E: Extension>(config: &NodeConfig, control_stdin: bool) -> any
         })?;
     }
 
-    let ledger = evaluator.ledger().clone();
     let api_context = ApiContext {
         chain: chain.clone(),
         validator: own_index,
-        admission: Admission::new(
-            chain.latest_epoch().clone(),
-            own_index,
-            identity.keys.signing_key,
-            ledger.clone(),
-        ),
-        ledger,
+        admission: sequencer.admission().clone(),
+        ledger: evaluator.ledger().clone(),
         history: storage.history().clone(),
         sequencing: extension.clone().wrap_sequencing(handle.clone()),
         feeds: feeds.clone(),
@@ -108,8 +104,8 @@ pub(crate) fn run<E: Extension>(config: &NodeConfig, control_stdin: bool) -> any
         log_commands: Vec::new(),
         archive_commands: Vec::new(),
         peer_metrics,
-        serving_bytes: vec![0; chain.latest_epoch().committee().size()],
-        chain,
+        serving_bytes: vec![0; sequencer.epoch().committee().size()],
+        epoch: sequencer.epoch().clone(),
         sequencer,
         transport,
         inbox,
@@ -126,15 +122,14 @@ pub(crate) fn load_identity(config: &NodeConfig) -> anyhow::Result<Config> {
         Arc::new(files::read_chain(&config.genesis_file).context("cannot use genesis_file")?);
     let seed = files::read_key_file(&config.key_file).context("cannot use key_file")?;
     let keys = ValidatorKeys::from_seed(&seed);
-    let own_index =
-        chain.latest_epoch().find_validator(&keys.signing_key.public_key()).with_context(|| {
-            let (key_file, genesis_file) =
-                (config.key_file.display(), config.genesis_file.display());
-            format!("the key in {key_file} belongs to no validator in {genesis_file}")
-        })?;
+    let epoch = chain.genesis_epoch().clone();
+    let own_index = epoch.find_validator(&keys.signing_key.public_key()).with_context(|| {
+        let (key_file, genesis_file) = (config.key_file.display(), config.genesis_file.display());
+        format!("the key in {key_file} belongs to no validator in {genesis_file}")
+    })?;
     Ok(Config {
         chain,
-        own_index,
+        own_id: epoch.get_member(own_index).id,
         keys,
         leader_timeout: Duration::from_millis(config.leader_timeout_ms.get()),
         receipt_target: Duration::from_millis(config.receipt_target_ms.into()),
@@ -150,7 +145,7 @@ pub(crate) fn restore_state(
     feeds: &Feeds,
 ) -> anyhow::Result<(Sequencer<Ticket>, Evaluator)> {
     let started_at = Instant::now();
-    info!(validator = %identity.own_index, chain_id = %identity.chain.id(), "restoring the state from disk");
+    info!(validator = %identity.own_id, chain_id = %identity.chain.id(), "restoring the state from disk");
     let registry = files::read_registry(&config.registry_file, &identity.chain);
     let registry = Arc::new(registry.context("cannot use registry_file")?);
     let mut routed = RoutedEffects::default();
@@ -162,16 +157,21 @@ pub(crate) fn restore_state(
         Ok(())
     })?;
     storage.archive(routed.archive_commands)?;
+    let (epoch, protocol_version) = (sequencer.epoch().index(), sequencer.epoch().config().version);
     let (commit_index, elapsed) = (evaluator.commit_state().index(), started_at.elapsed());
-    info!(commit_index = commit_index.0, ?elapsed, "restored the state");
+    info!(commit_index = commit_index.0, %epoch, protocol_version, ?elapsed, "restored the state");
     Ok((sequencer, evaluator))
 }
 
-fn bind_transport(config: &NodeConfig, identity: &Config) -> anyhow::Result<Transport> {
+fn bind_transport(
+    config: &NodeConfig,
+    identity: &Config,
+    own_index: ValidatorIndex,
+) -> anyhow::Result<Transport> {
     let listen_address = config.peer_listen_address;
     Transport::bind(TransportConfig {
         chain: identity.chain.clone(),
-        own_index: identity.own_index,
+        own_index,
         transport_seed: identity.keys.transport_seed.clone(),
         listen_address,
         protocol_version: PEER_PROTOCOL_VERSION,

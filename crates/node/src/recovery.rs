@@ -1,14 +1,14 @@
 //! Offline recovery for a network whose intact validators are no quorum.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
 use proofledger_api::Feeds;
 use proofledger_storage::Storage;
 use proofledger_types::{
-    Certificate, CertifiedCheckpoint, Chain, CheckpointIndex, CommitIndex, StakeTally,
-    ValidatorIndex,
+    Certificate, CertifiedCheckpoint, Chain, CheckpointIndex, CommitIndex, StakeTally, ValidatorId,
 };
 use proofledger_validator::{Config, RecoveryPlan, Store};
 
@@ -22,25 +22,27 @@ pub struct RecoveryRequest {
     pub checkpoint_index: Option<CheckpointIndex>,
     /// Certificates that the continued history must contain.
     pub certificates: Vec<Certificate>,
-    pub excluded_validators: Vec<ValidatorIndex>,
+    pub excluded_validators: Vec<ValidatorId>,
 }
 
 /// Checks `request`, and prepares the data directory for the next start. Returns a description of
 /// the state that the validator continues from.
 pub fn recover(config: &NodeConfig, mut request: RecoveryRequest) -> Result<String> {
-    let identity = load_identity(config)?;
-    let (chain, own_path) = (&identity.chain, config.data_directory.display());
-    let plan = build_plan(&identity, request.excluded_validators)?;
-    let own = Storage::open_unshared(&config.data_directory, chain, identity.own_index)?;
+    let mut identity = load_identity(config)?;
+    let own_path = config.data_directory.display();
+
+    let own = Storage::open_unshared(&config.data_directory, &identity.chain, identity.own_id)?;
     ensure!(
         own.read_signing_floor()?.is_none() || own.read_recovery_plan()?.is_some(),
         "{own_path} is neither empty nor known to be stale, so it needs no recovery; \
          start `proofledger node`, which checks it against the other validators"
     );
     let (own_commit_index, mut newest) = replay_log(config, &identity, &own)?;
-    let (mut source, mut owner) = (None, identity.own_index);
+    let (mut source, mut owner) = (None, identity.own_id);
     if let Some(path) = &request.source_directory {
-        let (storage, source_owner) = Storage::open_source(path, chain)
+        // Each directory must hold the handovers that its own state needs.
+        identity.chain = Arc::new(identity.chain.clone_at_genesis());
+        let (storage, source_owner) = Storage::open_source(path, &identity.chain)
             .with_context(|| format!("cannot recover from {}", path.display()))?;
         let (commit_index, source_newest) = replay_log(config, &identity, &storage)?;
         ensure!(
@@ -51,6 +53,7 @@ pub fn recover(config: &NodeConfig, mut request: RecoveryRequest) -> Result<Stri
         request.certificates.extend(newest.map(|certified| certified.certificate));
         (source, owner, newest) = (Some(storage), source_owner, source_newest);
     }
+    let (chain, plan) = (&identity.chain, build_plan(&identity, request.excluded_validators)?);
     let newest = newest.context(
         "the data directory holds no certified checkpoint; pass a surviving one with --from",
     )?;
@@ -70,14 +73,16 @@ pub fn recover(config: &NodeConfig, mut request: RecoveryRequest) -> Result<Stri
     Ok(state)
 }
 
-fn build_plan(identity: &Config, excluded: Vec<ValidatorIndex>) -> Result<RecoveryPlan> {
-    let committee = identity.chain.latest_epoch().committee();
-    for &validator in &excluded {
-        let is_peer = committee.contains(validator) && validator != identity.own_index;
-        ensure!(is_peer, "--exclude {validator} is not the index of another validator");
-    }
+fn build_plan(identity: &Config, excluded: Vec<ValidatorId>) -> Result<RecoveryPlan> {
+    let epoch = identity.chain.latest_epoch();
+    let find_peer = |&id: &ValidatorId| {
+        let index = epoch.find_member(|member| member.id == id && id != identity.own_id);
+        index.with_context(|| format!("--exclude {id} is not the index of another validator"))
+    };
+    let indexes = excluded.iter().map(find_peer).collect::<Result<Vec<_>>>()?;
+    let committee = epoch.committee();
     let total_stake = committee.total_stake();
-    let stake = total_stake - StakeTally::from_validators(committee, excluded.clone()).stake();
+    let stake = total_stake - StakeTally::from_validators(committee, indexes).stake();
     ensure!(
         committee.is_quorum(stake),
         "--exclude leaves {stake} of {total_stake} stake, but rounds need more than 2/3"
@@ -111,7 +116,7 @@ fn check_certificate(chain: &Chain, storage: &Storage, certificate: &Certificate
     }
 }
 
-fn describe_state(owner: ValidatorIndex, certified: &CertifiedCheckpoint) -> String {
+fn describe_state(owner: ValidatorId, certified: &CertifiedCheckpoint) -> String {
     let checkpoint = &certified.checkpoint;
     let age = (UNIX_EPOCH + Duration::from_millis(checkpoint.commit_time_ms)).elapsed();
     format!(

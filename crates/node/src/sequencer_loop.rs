@@ -8,9 +8,9 @@ use std::time::{Duration, Instant, SystemTime};
 
 use prometheus_client::metrics::counter::Counter;
 use proofledger_transport::{Frame, Transport, TransportEvent};
-use proofledger_types::{Chain, Round, ValidatorIndex};
+use proofledger_types::{Epoch, Round, ValidatorIndex};
 use proofledger_validator::{
-    ArchiveCommand, Effect, LogCommand, PeerMessage, Sequencer, estimate_answer_bytes,
+    ArchiveCommand, Effect, LogCommand, PeerEnvelope, Sequencer, estimate_answer_bytes,
 };
 
 use crate::Extension;
@@ -23,7 +23,8 @@ const PUBLISHED_LEADER_COUNT: usize = 256;
 const PUBLISH_INTERVAL: Duration = Duration::from_millis(250);
 
 pub(crate) struct SequencerLoop<E> {
-    pub chain: Arc<Chain>,
+    /// The epoch of the effects that have been carried out.
+    pub epoch: Arc<Epoch>,
     pub sequencer: Sequencer<Ticket>,
     pub transport: Transport,
     pub inbox: SequencerInbox,
@@ -89,7 +90,7 @@ impl<E: Extension> SequencerLoop<E> {
                 }
                 Completion::Served(ServedRequest { peer, request, answer, cpu_time }) => {
                     self.serving_bytes[peer.to_usize()] -=
-                        estimate_answer_bytes(self.chain.latest_epoch().limits(), request);
+                        estimate_answer_bytes(self.epoch.limits(), request);
                     self.sequencer.charge_served(peer, request, cpu_time);
                     self.transport.send_frame(peer, answer, Duration::ZERO);
                 }
@@ -105,13 +106,15 @@ impl<E: Extension> SequencerLoop<E> {
         let mut evaluator_inputs = Vec::new();
         while let Some(effect) = self.sequencer.poll_effect() {
             match effect {
-                Effect::Send { to, message } => self.send_message([to], &message),
-                Effect::Broadcast(message) => {
-                    self.send_message(
-                        self.chain.latest_epoch().committee().iter_validators(),
-                        &message,
-                    );
+                Effect::Send { to, envelope } => self.send_message([to], &envelope),
+                Effect::Broadcast(envelope) => {
+                    self.send_message(self.epoch.committee().iter_validators(), &envelope);
                 }
+                Effect::StartEpoch(epoch) => {
+                    self.extension.start_epoch(&epoch);
+                    self.epoch = epoch;
+                }
+                Effect::Stop(error) => return Err(error.into()),
                 Effect::Log(command) => {
                     self.log_commands.push(command);
                     if let Some(LogCommand::Sync) = self.log_commands.last() {
@@ -122,8 +125,8 @@ impl<E: Extension> SequencerLoop<E> {
                 Effect::Evaluate(input) => evaluator_inputs.push(input),
                 Effect::Serve { peer, request } => {
                     self.serving_bytes[peer.to_usize()] +=
-                        estimate_answer_bytes(self.chain.latest_epoch().limits(), request);
-                    self.workers.server.send((peer, request))?;
+                        estimate_answer_bytes(self.epoch.limits(), request);
+                    self.workers.server.send((peer, request, self.epoch.index()))?;
                 }
                 Effect::Resolve(ticket, outcome) => {
                     // The client may have stopped waiting.
@@ -147,14 +150,17 @@ impl<E: Extension> SequencerLoop<E> {
     fn send_message(
         &mut self,
         peers: impl IntoIterator<Item = ValidatorIndex>,
-        message: &PeerMessage,
+        envelope: &PeerEnvelope,
     ) {
-        let frame = Frame::from_value(message);
+        let frame = Frame::from_value(envelope);
         for peer in peers {
             if !self.extension.rewrites_messages() {
                 self.transport.send_frame(peer, frame.clone(), Duration::ZERO);
-            } else if let Some((message, delay)) = self.extension.rewrite_message(peer, message) {
-                self.transport.send_frame(peer, Frame::from_value(&message), delay);
+            } else if let Some((message, delay)) =
+                self.extension.rewrite_message(peer, &envelope.message)
+            {
+                let frame = Frame::from_value(&message.into_envelope(envelope.epoch));
+                self.transport.send_frame(peer, frame, delay);
             }
         }
     }
@@ -163,12 +169,11 @@ impl<E: Extension> SequencerLoop<E> {
         let consensus = self.sequencer.get_status();
         let state = self.sequencer.consensus().commit_state();
         let rounds = Round::iter(consensus.round + 1..).take(PUBLISHED_LEADER_COUNT);
-        let leaders =
-            rounds.map(|round| state.get_first_leader(self.chain.latest_epoch(), round)).collect();
+        let leaders = rounds.map(|round| state.get_first_leader(&self.epoch, round)).collect();
         let peers = self.sequencer.get_peer_statuses();
         *self.handle.status.write() = PublishedStatus { consensus, peers, leaders };
         let usages = self.sequencer.iter_peer_usages();
-        for (peer, usage) in self.chain.latest_epoch().committee().iter_validators().zip(usages) {
+        for (peer, usage) in self.epoch.committee().iter_validators().zip(usages) {
             self.peer_metrics.update_peer(peer, usage, self.transport.has_duplicate_key(peer));
         }
     }

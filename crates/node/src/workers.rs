@@ -7,7 +7,7 @@ use std::time::Duration;
 use proofledger_api::Feeds;
 use proofledger_storage::{LogWriter, Storage};
 use proofledger_transport::Frame;
-use proofledger_types::{Limits, ValidatorIndex};
+use proofledger_types::{EpochIndex, Limits, ValidatorIndex};
 use proofledger_validator::{
     ArchiveCommand, CatchUpRequest, Evaluator, EvaluatorEffect, EvaluatorInput, EvaluatorReport,
     LogCommand, serve_request,
@@ -27,7 +27,7 @@ pub(crate) struct Workers {
     pub log: Sender<Vec<LogCommand>>,
     pub evaluator: Sender<Vec<EvaluatorInput>>,
     pub archive: SyncSender<Vec<ArchiveCommand>>,
-    pub server: Sender<(ValidatorIndex, CatchUpRequest)>,
+    pub server: Sender<(ValidatorIndex, CatchUpRequest, EpochIndex)>,
 }
 
 pub(crate) struct ServedRequest {
@@ -110,13 +110,13 @@ impl WorkerContext {
 
     fn run_server(
         &self,
-        requests: &Receiver<(ValidatorIndex, CatchUpRequest)>,
+        requests: &Receiver<(ValidatorIndex, CatchUpRequest, EpochIndex)>,
     ) -> anyhow::Result<()> {
         let read_cpu_time = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime));
-        for (peer, request) in requests {
+        for (peer, request, epoch) in requests {
             let start_time = read_cpu_time()?;
-            let answer =
-                Frame::from_value(&serve_request(&*self.storage, request, &Limits::default())?);
+            let message = serve_request(&*self.storage, request, &Limits::default())?;
+            let answer = Frame::from_value(&message.into_envelope(epoch));
             let cpu_time = read_cpu_time()? - start_time;
             let served = ServedRequest { peer, request, answer, cpu_time };
             self.sequencer.send_completion(Completion::Served(served));

@@ -246,7 +246,10 @@ impl Epoch {
         }
         let mut last = &certified.checkpoint;
         for successor in &certified.successors {
-            if successor.previous_digest != last.compute_digest() {
+            // A committee certifies nothing after its closing checkpoint.
+            if successor.previous_digest != last.compute_digest()
+                || last.get_next_epoch_digest().is_some()
+            {
                 return Err(VerificationError::BrokenHashChain(last.index));
             }
             last = successor;

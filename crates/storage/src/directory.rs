@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofledger_types::{Digest, ValidatorIndex};
+use proofledger_types::{Digest, ValidatorId};
 
 use crate::StorageError;
 use crate::error::{Result, access_path, report_corruption};
@@ -18,6 +18,7 @@ const FORMAT_VERSION: u32 = 1;
 const IDENTITY_FILE: &str = "identity";
 pub const HISTORY_FILE: &str = "history.redb";
 pub const CHECKSUM_EXTENSION: &str = "checksums";
+pub const HANDOVER_EXTENSION: &str = "handover";
 pub const SEGMENT_EXTENSION: &str = "segment";
 pub const SNAPSHOT_EXTENSION: &str = "snapshot";
 /// Added to the name of a file while it is being written or removed.
@@ -50,7 +51,7 @@ pub fn remove_in_steps(path: &Path) -> Result<()> {
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Identity {
     chain_id: Digest,
-    validator: ValidatorIndex,
+    validator: ValidatorId,
     checksum_seed: u64,
 }
 
@@ -90,7 +91,7 @@ pub struct Directory {
 
 impl Directory {
     /// Locks the directory, creating it if necessary. Also returns whether it held no data.
-    pub fn open(path: &Path, chain_id: Digest, validator: ValidatorIndex) -> Result<(Self, bool)> {
+    pub fn open(path: &Path, chain_id: Digest, validator: ValidatorId) -> Result<(Self, bool)> {
         let file = access_path(path, || fs::create_dir_all(path).and_then(|()| File::open(path)))?;
         match file.try_lock() {
             Err(TryLockError::WouldBlock) => return Err(StorageError::InUse(path.to_owned())),
@@ -112,11 +113,11 @@ impl Directory {
     }
 
     /// Returns the validator that the directory at `path` belongs to.
-    pub fn read_owner(path: &Path) -> Result<ValidatorIndex> {
+    pub fn read_owner(path: &Path) -> Result<ValidatorId> {
         Ok(Identity::read_file(path)?.validator)
     }
 
-    /// Replaces the log, snapshots and history with copies from `source`, then calls `finish`.
+    /// Replaces all data files with copies from `source`, then calls `finish`.
     /// Meanwhile there is no identity file, so a partial copy cannot be opened.
     pub fn replace_data(&self, source: &Self, finish: impl FnOnce() -> Result<()>) -> Result<()> {
         let identity = Identity::read_file(&self.path)?;
@@ -141,7 +142,9 @@ impl Directory {
 
     fn list_data_paths(&self) -> Result<Vec<PathBuf>> {
         let mut paths = vec![self.path.join(HISTORY_FILE)];
-        for extension in [SEGMENT_EXTENSION, SNAPSHOT_EXTENSION, CHECKSUM_EXTENSION] {
+        for extension in
+            [SEGMENT_EXTENSION, SNAPSHOT_EXTENSION, HANDOVER_EXTENSION, CHECKSUM_EXTENSION]
+        {
             paths.extend(self.list_paths(extension)?);
         }
         Ok(paths)
@@ -242,7 +245,7 @@ impl Directory {
         })
     }
 
-    fn read_identity(&self, chain_id: Digest, validator: ValidatorIndex) -> Result<Identity> {
+    fn read_identity(&self, chain_id: Digest, validator: ValidatorId) -> Result<Identity> {
         let path = self.path.clone();
         match Identity::read_file(&path)? {
             Identity { chain_id: actual, .. } if actual != chain_id => {

@@ -3,7 +3,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
-use proofledger_types::{CheckpointIndex, Digest, ValidatorIndex};
+use proofledger_types::{CheckpointIndex, Digest, ValidatorId};
 
 /// A history query or write failed.
 #[derive(Debug, thiserror::Error)]
@@ -52,7 +52,7 @@ pub enum StorageError {
     #[error("{} belongs to chain {actual}, but genesis describes chain {expected}", path.display())]
     WrongChain { path: PathBuf, expected: Digest, actual: Digest },
     #[error("{} belongs to validator {actual}, but this is validator {expected}", path.display())]
-    WrongValidator { path: PathBuf, expected: ValidatorIndex, actual: ValidatorIndex },
+    WrongValidator { path: PathBuf, expected: ValidatorId, actual: ValidatorId },
     #[error(transparent)]
     History(#[from] HistoryError),
 }

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use proofledger_types::{Chain, ValidatorIndex};
+use proofledger_types::{Chain, ValidatorId};
 use proofledger_validator::RecoveryPlan;
 
 use crate::Storage;
@@ -14,17 +14,13 @@ const PLAN_FILE: &str = "recovery-plan";
 
 impl Storage {
     /// Opens the existing data directory of any validator of `chain`, and returns that validator.
-    pub fn open_source(directory: &Path, chain: &Chain) -> Result<(Self, ValidatorIndex)> {
+    pub fn open_source(directory: &Path, chain: &Chain) -> Result<(Self, ValidatorId)> {
         let owner = Directory::read_owner(directory)?;
         Ok((Self::open_unshared(directory, chain, owner)?, owner))
     }
 
     /// Like [`Self::open`], but nothing is appended to the log or pruned from it.
-    pub fn open_unshared(
-        directory: &Path,
-        chain: &Chain,
-        validator: ValidatorIndex,
-    ) -> Result<Self> {
+    pub fn open_unshared(directory: &Path, chain: &Chain, validator: ValidatorId) -> Result<Self> {
         let storage = Self::open(directory, chain, validator, u64::MAX)?.0;
         Ok(std::sync::Arc::into_inner(storage).expect("the writer has been dropped"))
     }

@@ -6,6 +6,7 @@
 
 mod directory;
 mod error;
+mod handovers;
 mod history;
 mod import;
 mod log;

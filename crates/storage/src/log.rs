@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
 use proofledger_consensus::BlockEnvelope;
-use proofledger_types::{CommitIndex, Round, ValidatorIndex, encode};
+use proofledger_types::{CommitIndex, EpochIndex, Round, ValidatorIndex, encode};
 use proofledger_validator::{CommitSummary, Fragment};
 
 use self::format::*;
@@ -71,6 +71,10 @@ impl Log {
 
     pub fn get_signing_floor(&self) -> Option<Round> {
         self.catalog.lock().active.state.signing_floor
+    }
+
+    pub fn get_epoch(&self) -> EpochIndex {
+        self.catalog.lock().active.state.epoch_start.map_or(EpochIndex(0), |start| start.epoch)
     }
 
     pub fn get_last_summary_index(&self) -> CommitIndex {
@@ -186,7 +190,8 @@ impl Log {
         })
     }
 
-    /// Passes every record of the segments that reach `min_round` to `handle_record`, in log order.
+    /// Passes the records of the last epoch, from the segments that reach `min_round`, to
+    /// `handle_record` in log order.
     fn scan_records(
         &self,
         min_round: Round,
@@ -197,9 +202,14 @@ impl Log {
             let catalog = self.catalog.lock();
             catalog.sealed.iter().copied().chain([catalog.active.state]).collect()
         };
+        let epoch_start = states.last().and_then(|state| state.epoch_start);
         for state in states.into_iter().filter(|state| state.max_block_round >= min_round) {
             let file = self.open_segment(state.segment)?;
-            scan_segment(&file, state.segment, Some(state.end_offset), &mut handle_record)?;
+            scan_segment(&file, state.segment, Some(state.end_offset), |location, record| {
+                if epoch_start.is_none_or(|start| location > start.location) {
+                    handle_record(location, record);
+                }
+            })?;
         }
         Ok(())
     }

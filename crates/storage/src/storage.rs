@@ -2,11 +2,12 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use proofledger_consensus::BlockEnvelope;
 use proofledger_types::{
     Certificate, CertifiedCheckpoint, Chain, Checkpoint, CheckpointIndex, CheckpointRecord,
-    CommitIndex, Round, ValidatorIndex,
+    CommitIndex, EpochIndex, Handover, Round, ValidatorId, ValidatorIndex,
 };
 use proofledger_validator::{
     ArchiveCommand, CommitSummary, Fragment, HistoryGap, LogCommand, RecoveryPlan, Store,
@@ -15,6 +16,7 @@ use proofledger_validator::{
 
 use crate::directory::{Directory, HISTORY_FILE};
 use crate::error::Result;
+use crate::handovers::{read_handovers, save_handover};
 use crate::import::{read_plan, remove_plan};
 use crate::log::{Appender, Log};
 use crate::progress::record_archive_step;
@@ -26,7 +28,8 @@ const RETENTION_MARGIN_ROUNDS: u64 = 100;
 
 /// An open data directory. Any thread may read it.
 pub struct Storage {
-    gc_depth: u64,
+    /// The largest of all known epochs.
+    gc_depth: AtomicU64,
     history: Arc<History>,
     log: Arc<Log>,
     snapshots: Snapshots,
@@ -35,13 +38,13 @@ pub struct Storage {
 
 impl Storage {
     /// Prepares `directory` for a new network, whose validator has signed nothing.
-    pub fn initialize(directory: &Path, chain: &Chain, validator: ValidatorIndex) -> Result<()> {
+    pub fn initialize(directory: &Path, chain: &Chain, validator: ValidatorId) -> Result<()> {
         let (locked, true) = Directory::open(directory, chain.id(), validator)? else {
             return Err(StorageError::AlreadyInitialized(directory.to_owned()));
         };
         let log = Log::open(Arc::new(locked), 0)?;
         let mut appender =
-            Appender::open(Arc::new(log), chain.latest_epoch().parameters().gc_depth)?;
+            Appender::open(Arc::new(log), chain.genesis_epoch().parameters().gc_depth)?;
         appender.set_signing_floor(Some(Round(0)))?;
         appender.sync_records()
     }
@@ -50,11 +53,13 @@ impl Storage {
     pub fn open(
         directory: &Path,
         chain: &Chain,
-        validator: ValidatorIndex,
+        validator: ValidatorId,
         max_log_bytes: u64,
     ) -> Result<(Arc<Self>, LogWriter)> {
-        let gc_depth = chain.latest_epoch().parameters().gc_depth;
         let directory = Arc::new(Directory::open(directory, chain.id(), validator)?.0);
+        let handovers = read_handovers(&directory)?;
+        let gc_depths = handovers.iter().map(|handover| handover.next_epoch.parameters.gc_depth);
+        let gc_depth = gc_depths.fold(chain.genesis_epoch().parameters().gc_depth, u64::max);
         let snapshots = Snapshots::open(directory.clone())?;
         let log = Arc::new(Log::open(directory.clone(), max_log_bytes)?);
         let appender = Some(Appender::open(log.clone(), gc_depth)?);
@@ -67,7 +72,8 @@ impl Storage {
         if let Some(certified) = snapshots.get_latest_checkpoint() {
             history.set_snapshot_checkpoint(certified.checkpoint);
         }
-        let storage = Arc::new(Self { gc_depth, history, log, snapshots, directory });
+        let storage =
+            Arc::new(Self { gc_depth: gc_depth.into(), history, log, snapshots, directory });
         Ok((storage.clone(), LogWriter { storage, appender }))
     }
 
@@ -124,7 +130,7 @@ impl Storage {
         else {
             return Ok(());
         };
-        let retained_rounds = 2 * self.gc_depth + RETENTION_MARGIN_ROUNDS;
+        let retained_rounds = 2 * self.gc_depth.load(Ordering::Relaxed) + RETENTION_MARGIN_ROUNDS;
         let min_round = checkpoint.commit_round.saturating_sub(retained_rounds);
         self.log.prune_segments(checkpoint.commit_index, min_round)
     }
@@ -156,6 +162,14 @@ impl LogWriter {
                         remove_plan(&self.storage.directory)?;
                     }
                 }
+                LogCommand::SaveHandover(handover) => {
+                    appender.sync_records()?;
+                    save_handover(&self.storage.directory, &handover)?;
+                    let gc_depth = handover.next_epoch.parameters.gc_depth;
+                    self.storage.gc_depth.fetch_max(gc_depth, Ordering::Relaxed);
+                    appender.raise_gc_depth(gc_depth);
+                }
+                LogCommand::StartEpoch(epoch) => appender.start_epoch(epoch)?,
                 LogCommand::Sync => appender.sync_records()?,
                 LogCommand::InstallSnapshot(snapshot) => {
                     appender.sync_records()?;
@@ -189,6 +203,14 @@ impl Store for Storage {
 
     fn read_recovery_plan(&self) -> StoreResult<Option<RecoveryPlan>> {
         Ok(read_plan(&self.directory)?)
+    }
+
+    fn read_handovers(&self) -> StoreResult<Vec<Handover>> {
+        Ok(read_handovers(&self.directory)?)
+    }
+
+    fn get_log_epoch(&self) -> EpochIndex {
+        self.log.get_epoch()
     }
 
     fn read_blocks(&self, min_round: Round) -> StoreResult<Vec<BlockEnvelope>> {

@@ -27,14 +27,21 @@ pub(crate) struct EvaluationBacklog<Ticket> {
     byte_count: usize,
     /// A moving average of the time from a commit to the end of its evaluation.
     mean_delay: Duration,
+    /// The leader round of the last entry that was added.
+    leader_round: Round,
 }
 
 impl<Ticket> EvaluationBacklog<Ticket> {
-    pub fn new() -> Self {
-        Self { entries: VecDeque::new(), byte_count: 0, mean_delay: Duration::ZERO }
+    pub fn new(leader_round: Round) -> Self {
+        Self { entries: VecDeque::new(), byte_count: 0, mean_delay: Duration::ZERO, leader_round }
     }
 
-    pub fn push(&mut self, entry: Unevaluated<Ticket>) {
+    pub fn leader_round(&self) -> Round {
+        self.leader_round
+    }
+
+    pub fn push(&mut self, entry: Unevaluated<Ticket>, leader_round: Round) {
+        self.leader_round = leader_round;
         self.byte_count += entry.byte_count;
         self.entries.push_back(entry);
     }
@@ -88,6 +95,7 @@ pub(crate) struct LogBacklog {
     /// The writes since the last requested sync.
     open: SyncGroup,
     last_sync_at: Duration,
+    finished_count: u64,
     /// When the most urgent acknowledgement of `open` needs its sync.
     acknowledgement_due_at: Option<Duration>,
 }
@@ -129,16 +137,30 @@ impl LogBacklog {
         }
     }
 
-    pub fn start_sync(&mut self, now: Duration, has_proposal: bool, leader_round: Round) {
+    /// Returns the number of the sync, from 1.
+    pub fn start_sync(&mut self, now: Duration, has_proposal: bool, leader_round: Round) -> u64 {
         self.requested.push_back(SyncGroup {
             has_proposal,
             leader_round,
             ..std::mem::take(&mut self.open)
         });
         (self.last_sync_at, self.acknowledgement_due_at) = (now, None);
+        self.finished_count + self.requested.len() as u64
+    }
+
+    pub fn has_synced(&self, sync_number: u64) -> bool {
+        self.finished_count >= sync_number
+    }
+
+    /// Drops the proposal and the acknowledgements that await a sync, because their epoch is over.
+    pub fn cancel_completions(&mut self) {
+        for group in self.requested.iter_mut().chain([&mut self.open]) {
+            *group = SyncGroup { byte_count: group.byte_count, ..SyncGroup::default() };
+        }
     }
 
     pub fn finish_sync(&mut self) -> SyncGroup {
+        self.finished_count += 1;
         self.requested.pop_front().expect("the host reports each sync once")
     }
 }

@@ -13,9 +13,7 @@ use std::time::Duration;
 
 use borsh::BorshDeserialize;
 use proofledger_consensus::{Commit, CommitState};
-use proofledger_types::{
-    Checkpoint, CheckpointIndex, CommitIndex, Committee, Epoch, Limits, ValidatorIndex,
-};
+use proofledger_types::{Chain, CommitIndex, Committee, Epoch, EpochIndex, Limits, ValidatorIndex};
 use tracing::{debug, info};
 
 use crate::{
@@ -78,6 +76,8 @@ struct PeerClaims {
 }
 
 pub(crate) struct CatchUp {
+    chain: Arc<Chain>,
+    /// The epoch whose committee serves and attests.
     epoch: Arc<Epoch>,
     snapshot_threshold_commits: u64,
     claims: Vec<PeerClaims>,
@@ -99,22 +99,19 @@ pub(crate) struct CatchUp {
 }
 
 impl CatchUp {
-    pub fn new(config: &Config, gaps: Vec<HistoryGap>, now: Duration) -> Self {
-        let (validator_count, limits) =
-            (config.chain.latest_epoch().committee().size(), *config.chain.latest_epoch().limits());
+    pub fn new(config: &Config, epoch: Arc<Epoch>, now: Duration) -> Self {
+        let (validator_count, limits) = (epoch.committee().size(), *epoch.limits());
         Self {
-            epoch: config.chain.latest_epoch().clone(),
+            chain: config.chain.clone(),
+            epoch: epoch.clone(),
             snapshot_threshold_commits: config.snapshot_threshold_commits,
             claims: vec![PeerClaims::default(); validator_count],
             network: PeerClaims::default(),
             round_trips: RoundTrips::new(validator_count),
-            downloader: Downloader::new(
-                config.chain.latest_epoch().committee(),
-                limits.blob_chunk_bytes,
-            ),
-            commits: CommitFetch::new(config.chain.latest_epoch().clone()),
+            downloader: Downloader::new(epoch.committee(), limits.blob_chunk_bytes),
+            commits: CommitFetch::new(epoch),
             snapshot: SnapshotFetch::default(),
-            backfill: Backfill::new(limits, gaps),
+            backfill: Backfill::new(limits),
             progress: (CommitIndex(0), now),
             last_probe: (CommitIndex(0), now),
             next_log_at: now,
@@ -141,10 +138,17 @@ impl CatchUp {
         self.downloader.set_connected(peer, is_connected);
     }
 
-    /// Schedules the backfill of the records from `first_index` through `last`.
-    pub fn add_history_gap(&mut self, first_index: CheckpointIndex, last: &Checkpoint) {
-        let last_digest = last.compute_digest();
-        self.backfill.add_gap(HistoryGap { first_index, last_index: last.index, last_digest });
+    pub fn add_history_gap(&mut self, gap: HistoryGap) {
+        self.backfill.add_gap(gap);
+    }
+
+    pub fn inherit_backfill(&mut self, previous: Self) {
+        self.backfill = previous.backfill;
+    }
+
+    /// Returns the epoch of the snapshot that [`Self::poll_fetched`] would return.
+    pub fn get_snapshot_epoch(&self, commit_index: CommitIndex) -> Option<EpochIndex> {
+        self.snapshot.get_downloaded_epoch(commit_index)
     }
 
     pub fn handle_response(
@@ -166,11 +170,11 @@ impl CatchUp {
         let outcome = match blob {
             BlobId::Commits { .. } => self.commits.handle_blob(blob, &bytes),
             BlobId::SnapshotCheckpoint => {
-                self.snapshot.handle_checkpoint(&self.epoch, &bytes, self.progress.0)
+                self.snapshot.handle_checkpoint(&self.chain, &bytes, self.progress.0)
             }
             BlobId::Snapshot(_) => self.snapshot.handle_state(bytes),
             BlobId::Checkpoints { .. } | BlobId::Records { .. } => {
-                self.backfill.handle_blob(&self.epoch, blob, &bytes)
+                self.backfill.handle_blob(&self.chain, blob, &bytes)
             }
         };
         if outcome.is_none() {

@@ -1,7 +1,7 @@
 //! The errors that stop a validator.
 
 use proofledger_ledger::{Divergence, SnapshotError};
-use proofledger_types::{CommitIndex, DecodeError};
+use proofledger_types::{CommitIndex, DecodeError, EpochIndex, ProtocolVersion, ValidatorId};
 
 use crate::StoreError;
 
@@ -19,4 +19,13 @@ pub enum FatalError {
     Decode(#[from] DecodeError),
     #[error("stored commit {0} does not continue the commit before it")]
     BrokenCommitChain(CommitIndex),
+    #[error("the stored handover to epoch {0} is missing or invalid")]
+    MissingHandover(EpochIndex),
+    #[error(
+        "epoch {epoch} uses protocol version {required}, but this binary supports versions up to \
+         {supported}; install a newer release and start it on the same data directory"
+    )]
+    UnsupportedVersion { epoch: EpochIndex, required: ProtocolVersion, supported: ProtocolVersion },
+    #[error("the committee of epoch {epoch} has no validator {id} with this node's key")]
+    NotInCommittee { epoch: EpochIndex, id: ValidatorId },
 }

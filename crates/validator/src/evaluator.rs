@@ -4,11 +4,14 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use proofledger_consensus::{Commit, CommitState};
-use proofledger_ledger::{Certifier, Executor, OrderedCommit, SharedLedger, StatusView};
+use proofledger_ledger::{
+    Certifier, Divergence, Executor, OrderedCommit, SharedLedger, StatusView,
+};
 use proofledger_types::api::{CertificateTiming, ChallengeInfo};
 use proofledger_types::{
-    BlsSecretKey, Certificate, CertifiedCheckpoint, Checkpoint, CheckpointIndex, CommitIndex,
-    Epoch, Registry, Round, ValidatorIndex, Vote, decode, encode,
+    BlsSecretKey, Certificate, CertifiedCheckpoint, Chain, Checkpoint, CheckpointIndex,
+    CommitIndex, Epoch, EpochIndex, Handover, Registry, Round, ValidatorIndex, Vote, decode,
+    encode,
 };
 
 use crate::{ArchiveCommand, FatalError, Snapshot};
@@ -38,6 +41,8 @@ pub enum EvaluatorInput {
     Votes(Vec<BlockVote>),
     /// An authenticated snapshot that is ahead of every earlier input.
     Snapshot(Arc<Snapshot>),
+    /// The verified handover of the epoch that the earlier inputs have closed.
+    StartEpoch(Arc<Handover>),
 }
 
 /// What the sequencer learns from the evaluator.
@@ -50,10 +55,14 @@ pub enum EvaluatorReport {
     Certified(Certificate),
     /// The certificate of this checkpoint has been ordered.
     Settled(CheckpointIndex),
+    /// The closing checkpoint of the epoch is certified.
+    Handover(Arc<Handover>),
     /// The last report about a commit or a snapshot.
     Evaluated {
         index: CommitIndex,
         ignored_blocks: Vec<u32>,
+        /// See [`Evaluator::get_commit_limit`].
+        commit_limit: Round,
     },
 }
 
@@ -84,6 +93,7 @@ struct Unsettled {
 }
 
 pub struct Evaluator {
+    chain: Arc<Chain>,
     epoch: Arc<Epoch>,
     bls_key: BlsSecretKey,
     executor: Executor,
@@ -95,7 +105,9 @@ pub struct Evaluator {
 }
 
 impl Evaluator {
-    pub fn new(epoch: Arc<Epoch>, registry: Arc<Registry>, bls_key: BlsSecretKey) -> Self {
+    /// Creates the state at genesis.
+    pub fn new(chain: Arc<Chain>, registry: Arc<Registry>, bls_key: BlsSecretKey) -> Self {
+        let epoch = chain.genesis_epoch().clone();
         Self {
             bls_key,
             executor: Executor::new(epoch.clone(), registry),
@@ -103,8 +115,13 @@ impl Evaluator {
             commit_state: CommitState::new(&epoch),
             unsettled: VecDeque::new(),
             effects: Vec::new(),
+            chain,
             epoch,
         }
+    }
+
+    pub fn epoch(&self) -> &Arc<Epoch> {
+        &self.epoch
     }
 
     pub fn ledger(&self) -> &SharedLedger {
@@ -115,6 +132,21 @@ impl Evaluator {
         &self.commit_state
     }
 
+    /// Returns whether the last commit closed the epoch.
+    pub fn is_closed(&self) -> bool {
+        self.ledger().read().get_next_epoch().is_some()
+    }
+
+    /// Returns a lower bound on the leader round of the epoch's last commit. It is above the last
+    /// leader round unless the epoch is closed.
+    pub fn get_commit_limit(&self) -> Round {
+        let leader_round = self.commit_state.leader_round();
+        match self.is_closed() {
+            true => leader_round,
+            false => self.ledger().read().get_earliest_epoch_end().max(leader_round + 1),
+        }
+    }
+
     pub fn handle_input(
         &mut self,
         input: EvaluatorInput,
@@ -122,6 +154,7 @@ impl Evaluator {
         match input {
             EvaluatorInput::Commit(commit, source) => self.evaluate_commit(&commit, &source)?,
             EvaluatorInput::Snapshot(snapshot) => self.install_snapshot(&snapshot)?,
+            EvaluatorInput::StartEpoch(handover) => self.start_epoch(&handover)?,
             EvaluatorInput::Votes(votes) => {
                 for BlockVote { author, block_round, vote } in votes {
                     self.certifier.add_vote(author, block_round, vote);
@@ -183,14 +216,53 @@ impl Evaluator {
         if let Some(statuses) = output.status_view {
             self.retain_state(statuses, output.snapshot);
         }
-        let ignored_blocks = output.ignored_blocks;
-        self.send_report(EvaluatorReport::Evaluated { index: commit.index, ignored_blocks });
+        self.report_evaluated(output.ignored_blocks);
+        Ok(())
+    }
+
+    fn report_evaluated(&mut self, ignored_blocks: Vec<u32>) {
+        let (index, commit_limit) = (self.commit_state.index(), self.get_commit_limit());
+        self.send_report(EvaluatorReport::Evaluated { index, ignored_blocks, commit_limit });
+    }
+
+    /// Reports the handover if `certified` is the closing checkpoint.
+    fn report_handover(&mut self, certified: &CertifiedCheckpoint) {
+        let next_epoch = self.ledger().read().get_next_epoch();
+        if let Some(next_epoch) = certified.checkpoint.get_next_epoch_digest().and(next_epoch) {
+            let handover = Handover { certified: certified.clone(), next_epoch };
+            self.send_report(EvaluatorReport::Handover(Arc::new(handover)));
+        }
+    }
+
+    fn set_epoch(&mut self, index: EpochIndex) -> Result<(), FatalError> {
+        if index != self.epoch.index() {
+            self.epoch =
+                self.chain.get_epoch(index).ok_or(FatalError::MissingHandover(index))?.clone();
+            self.certifier = Certifier::new(self.epoch.clone());
+        }
+        Ok(())
+    }
+
+    fn start_epoch(&mut self, handover: &Handover) -> Result<(), FatalError> {
+        let certificate @ &Certificate { index, digest, .. } = &handover.certified.certificate;
+        let own_digest = self.unsettled.back().map(|entry| entry.checkpoint.compute_digest());
+        if own_digest.is_some_and(|own_digest| own_digest != digest) {
+            return Err(Divergence { index, own_digest, certified_digest: digest }.into());
+        }
+        self.attach_certificate(certificate, None);
+        self.unsettled.clear();
+        self.set_epoch(handover.next_epoch.index)?;
+        self.certifier.discard_through(index);
+        self.commit_state = self.commit_state.start_epoch(&self.epoch);
+        self.executor.start_epoch(self.epoch.clone());
+        self.send_report(EvaluatorReport::Settled(index));
         Ok(())
     }
 
     fn install_snapshot(&mut self, snapshot: &Snapshot) -> Result<(), FatalError> {
         let Snapshot { certified, bytes } = snapshot;
         let checkpoint = &certified.checkpoint;
+        self.set_epoch(checkpoint.get_epoch())?;
         let (consensus_state, statuses) =
             self.executor.install_snapshot(self.epoch.clone(), checkpoint, bytes)?;
         self.commit_state = decode(&consensus_state)?;
@@ -201,8 +273,8 @@ impl Evaluator {
         self.effects.push(EvaluatorEffect::PublishView(Arc::new(view)));
         self.effects.push(EvaluatorEffect::ResetStreams);
         self.send_report(EvaluatorReport::Settled(checkpoint.index));
-        let index = checkpoint.commit_index;
-        self.send_report(EvaluatorReport::Evaluated { index, ignored_blocks: Vec::new() });
+        self.report_handover(certified);
+        self.report_evaluated(Vec::new());
         Ok(())
     }
 
@@ -261,6 +333,7 @@ impl Evaluator {
         }
         if let Some((position, bytes)) = newest_snapshot {
             let snapshot = Arc::new(Snapshot { certified: certify_entry(position), bytes });
+            self.report_handover(&snapshot.certified);
             self.effects.push(EvaluatorEffect::Archive(ArchiveCommand::SaveSnapshot(snapshot)));
         }
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use proofledger_types::api::Rejection;
-use proofledger_types::{Committee, Limits, Round, SubmissionBody};
+use proofledger_types::{Committee, Epoch, Limits, Round, SubmissionBody};
 
 use crate::PayloadPosition;
 
@@ -33,7 +33,7 @@ pub struct Batch {
     /// The number of providers in the ledger that checked the batch.
     pub(crate) provider_count: u32,
     item_count: usize,
-    /// The earliest deadline of an item.
+    /// The earliest deadline of an item, or the earliest end of the epoch if that is lower.
     deadline_round: Round,
     waits_for_commit: bool,
 }
@@ -220,6 +220,23 @@ impl<Ticket> Mempool<Ticket> {
             }
         }
         expired
+    }
+
+    /// Empties the mempool, and returns the batches whose clients still wait.
+    pub fn take_waiting(&mut self) -> Vec<(Batch, Ticket)> {
+        (self.queued_bytes, self.proposed_bytes) = (0, 0);
+        let proposed = std::mem::take(&mut self.proposed).into_values().flatten();
+        let queued = std::mem::take(&mut self.queue).into_values();
+        let entries = proposed.chain(self.replicated.drain(..)).chain(queued);
+        entries.filter_map(|entry| Some((entry.batch, entry.ticket?))).collect()
+    }
+
+    /// Queues the waiting batches for the first blocks of `epoch`. Every receipted one has counted.
+    /// Their `deadline_round` is below every round of `epoch`, so only its ledger can decide them.
+    pub fn start_epoch(&mut self, epoch: &Epoch) {
+        let waiting = self.take_waiting();
+        *self = Self::new(epoch.committee(), *epoch.limits());
+        waiting.into_iter().for_each(|(batch, ticket)| self.add_batch(batch, ticket, None));
     }
 
     fn remove_block(&mut self, round: Round) -> Vec<Entry<Ticket>> {

@@ -4,14 +4,24 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_consensus::{Block, Message};
-use proofledger_types::{CheckpointIndex, CommitIndex, Round, ValidatorIndex};
+use proofledger_types::{
+    CheckpointIndex, CommitIndex, EpochIndex, Handover, Round, ValidatorIndex, Vote,
+};
 
 use crate::{CommitSummary, Fragment, ReplicationMessage};
 
 /// The version of [`PeerMessage`]. Validators agree on it when they connect.
-pub const PEER_PROTOCOL_VERSION: u32 = 2;
-/// The largest encoded [`PeerMessage`].
+pub const PEER_PROTOCOL_VERSION: u32 = 3;
+/// The largest encoded [`PeerEnvelope`].
 pub const MAX_PEER_MESSAGE_BYTES: usize = 9 << 20;
+
+/// A message as it is sent.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct PeerEnvelope {
+    /// The epoch of the sender's DAG.
+    pub epoch: EpochIndex,
+    pub message: PeerMessage,
+}
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum PeerMessage {
@@ -22,6 +32,28 @@ pub enum PeerMessage {
     CatchUpRequest(CatchUpRequest),
     CatchUpResponse(CatchUpResponse),
     Replication(ReplicationMessage),
+    /// The sender's vote for the last checkpoint of the epoch. It has synced the closing commit.
+    ClosingVote(Vote),
+    /// Asks for the handover that closes this epoch.
+    HandoverRequest(EpochIndex),
+    Handover(Arc<Handover>),
+}
+
+impl PeerMessage {
+    pub fn into_envelope(self, epoch: EpochIndex) -> PeerEnvelope {
+        PeerEnvelope { epoch, message: self }
+    }
+
+    /// Returns whether the message means nothing to a validator in another epoch.
+    pub(crate) fn is_bound_to_epoch(&self) -> bool {
+        !matches!(
+            self,
+            Self::CatchUpRequest(_)
+                | Self::CatchUpResponse(_)
+                | Self::HandoverRequest(_)
+                | Self::Handover(_)
+        )
+    }
 }
 
 /// What a validator knows about its own data directory.

@@ -15,7 +15,7 @@ use std::time::Duration;
 use proofledger_types::{Epoch, Round, ValidatorIndex};
 use tracing::warn;
 
-use crate::PeerMessage;
+use crate::PeerEnvelope;
 use account::Account;
 pub use account::PeerUsage;
 use cost::Cost;
@@ -48,10 +48,22 @@ impl PeerBudgets {
             accounts: vec![account; epoch.committee().size()],
             backlogged: BTreeSet::new(),
             refilled_at: now,
-            refilled_round: Round(0),
+            refilled_round: epoch.descriptor().first_round - 1,
             next_log_at: now + LOG_INTERVAL,
             epoch,
         }
+    }
+
+    /// Moves the balances and queues of `peer` from `previous`, where it has `previous_index`.
+    pub fn inherit_account(
+        &mut self,
+        peer: ValidatorIndex,
+        previous: &mut Self,
+        previous_index: ValidatorIndex,
+    ) {
+        self.accounts[peer.to_usize()] =
+            std::mem::take(&mut previous.accounts[previous_index.to_usize()]);
+        self.backlogged.extend(previous.backlogged.contains(&previous_index).then_some(peer));
     }
 
     pub fn iter_usages(&self) -> impl Iterator<Item = PeerUsage> {
@@ -70,50 +82,50 @@ impl PeerBudgets {
         (!self.backlogged.is_empty()).then_some(self.refilled_at + REFILL_INTERVAL)
     }
 
-    /// Returns `message` if it is to be handled now, and otherwise queues it.
+    /// Returns `envelope` if it is to be handled now, and otherwise queues it.
     pub fn admit_message(
         &mut self,
         peer: ValidatorIndex,
-        message: PeerMessage,
-    ) -> Option<PeerMessage> {
+        envelope: PeerEnvelope,
+    ) -> Option<PeerEnvelope> {
         let (account, byte_count) =
-            (&mut self.accounts[peer.to_usize()], cost::count_bytes(&message));
+            (&mut self.accounts[peer.to_usize()], cost::count_bytes(&envelope.message));
         if !account.is_throttled() {
-            return self.charge_message(peer, message, byte_count);
+            return self.charge_message(peer, envelope, byte_count);
         }
         let max_bytes = self.epoch.limits().peer_deferred_bytes;
         account.usage.dropped_count +=
-            account.deferred.push_message(message, byte_count, max_bytes);
+            account.deferred.push_message(envelope, byte_count, max_bytes);
         None
     }
 
-    /// Returns `message` unless it is a request, which is queued.
+    /// Returns `envelope` unless it is a request, which is queued.
     fn charge_message(
         &mut self,
         peer: ValidatorIndex,
-        message: PeerMessage,
+        envelope: PeerEnvelope,
         byte_count: usize,
-    ) -> Option<PeerMessage> {
-        self.charge_input(peer, cost::estimate_message(&message, byte_count));
-        if !cost::is_request(&message) {
-            return Some(message);
+    ) -> Option<PeerEnvelope> {
+        self.charge_input(peer, cost::estimate_message(&envelope.message, byte_count));
+        if !cost::is_request(&envelope.message) {
+            return Some(envelope);
         }
         let account = &mut self.accounts[peer.to_usize()];
         let max_bytes = self.epoch.limits().peer_request_bytes;
         account.usage.dropped_count +=
-            account.requests.push_message(message, byte_count, max_bytes);
+            account.requests.push_message(envelope, byte_count, max_bytes);
         self.backlogged.insert(peer);
         None
     }
 
     /// Returns the next queued message or request that `peer` can afford.
-    pub fn poll_message(&mut self, peer: ValidatorIndex) -> Option<PeerMessage> {
+    pub fn poll_message(&mut self, peer: ValidatorIndex) -> Option<PeerEnvelope> {
         let index = peer.to_usize();
         while self.accounts[index].message_balance > 0
-            && let Some((message, byte_count)) = self.accounts[index].deferred.pop_message()
+            && let Some((envelope, byte_count)) = self.accounts[index].deferred.pop_message()
         {
-            if let Some(message) = self.charge_message(peer, message, byte_count) {
-                return Some(message);
+            if let Some(envelope) = self.charge_message(peer, envelope, byte_count) {
+                return Some(envelope);
             }
         }
         let account = &mut self.accounts[index];

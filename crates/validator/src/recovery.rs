@@ -10,7 +10,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_consensus::{Block, BlockRef, Consensus, get_securing_distance};
 use proofledger_types::api::RecoveryWait;
-use proofledger_types::{Committee, Epoch, Round, Stake, ValidatorIndex};
+use proofledger_types::{Committee, Epoch, Round, Stake, ValidatorId, ValidatorIndex};
 use tracing::{info, warn};
 
 use crate::replication::get_promise_horizon;
@@ -18,13 +18,17 @@ use crate::{DiskState, Fragment, RecoveryAnswer};
 
 /// How long a disk that a quorum has not contradicted is still checked against the other peers.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
+/// An unanswered query is repeated at this interval.
+const QUERY_INTERVAL: Duration = Duration::from_secs(1);
+/// The same for a peer that has reported a confirmed disk. Its answers are large and rarely change.
+const REFRESH_INTERVAL: Duration = Duration::from_secs(30);
 const WAIT_LOG_INTERVAL: Duration = Duration::from_secs(5);
 
 /// The operators' decision to continue from the surviving state, made with `proofledger recover`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct RecoveryPlan {
     /// The validators whose state is given up. Every other validator must answer.
-    pub excluded_validators: BTreeSet<ValidatorIndex>,
+    pub excluded_validators: BTreeSet<ValidatorId>,
 }
 
 pub(crate) struct Recovery {
@@ -43,6 +47,8 @@ pub(crate) struct Recovery {
     quorum_at: Option<Duration>,
     wait: Option<RecoveryWait>,
     next_log_at: Duration,
+    next_query_at: Duration,
+    next_refresh_at: Duration,
 }
 
 /// Returns for how many rounds after an own block later ones must keep its promises to forward,
@@ -52,37 +58,61 @@ fn get_horizon(epoch: &Epoch) -> u64 {
 }
 
 impl Recovery {
-    /// `signing_floor` is the stored one.
-    pub fn new(
-        epoch: Arc<Epoch>,
-        own_index: ValidatorIndex,
-        consensus: &Consensus,
-        signing_floor: Option<Round>,
-        plan: Option<RecoveryPlan>,
-        now: Duration,
-    ) -> Self {
-        let is_disk_lost = signing_floor.is_none() && plan.is_none();
-        if is_disk_lost {
-            warn!("the data directory is empty or stale; no block is signed until recovery ends");
-        }
-        // Under a plan, the stored floor is that of the validator whose directory was copied.
-        let signing_floor = signing_floor.filter(|_| plan.is_none());
-        // Own blocks below the horizon may have been pruned, and bind no later block.
-        let pruned_round =
-            consensus.commit_state().leader_round().saturating_sub(get_horizon(&epoch));
-        let logged_round = consensus.own_round().max(pruned_round);
+    pub fn new(epoch: Arc<Epoch>, own_index: ValidatorIndex, now: Duration) -> Self {
         Self {
-            epoch,
             own_index,
-            disk_state: if is_disk_lost { DiskState::Lost } else { DiskState::Unconfirmed },
-            plan,
-            known_round: logged_round.max(signing_floor.unwrap_or(Round(0))),
+            disk_state: DiskState::Unconfirmed,
+            plan: None,
+            known_round: epoch.descriptor().first_round - 1,
             proposals: VecDeque::new(),
             answers: BTreeMap::new(),
             quorum_at: None,
             wait: None,
             next_log_at: now + WAIT_LOG_INTERVAL,
+            next_query_at: now,
+            next_refresh_at: now,
+            epoch,
         }
+    }
+
+    /// Continues the recovery of an earlier epoch, whose rounds and answers mean nothing in this one.
+    pub fn inherit_disk_state(&mut self, previous: Self) {
+        (self.disk_state, self.plan) = (previous.disk_state, previous.plan);
+    }
+
+    /// `signing_floor` is the stored one.
+    pub fn restore_disk_state(
+        &mut self,
+        consensus: &Consensus,
+        signing_floor: Option<Round>,
+        plan: Option<RecoveryPlan>,
+    ) {
+        if signing_floor.is_none() && plan.is_none() {
+            warn!("the data directory is empty or stale; no block is signed until recovery ends");
+            self.disk_state = DiskState::Lost;
+        }
+        // Under a plan, the stored floor is that of the validator whose directory was copied.
+        let signing_floor = signing_floor.filter(|_| plan.is_none());
+        // Own blocks below the horizon may have been pruned, and bind no later block.
+        let pruned_round =
+            consensus.commit_state().leader_round().saturating_sub(get_horizon(&self.epoch));
+        let logged_round = consensus.own_round().max(pruned_round);
+        self.known_round = logged_round.max(signing_floor.unwrap_or(Round(0)));
+        self.plan = plan;
+    }
+
+    /// Returns the peers for which a query is due, if they still need one.
+    pub fn take_due_queries(&mut self, now: Duration) -> Vec<ValidatorIndex> {
+        if now < self.next_query_at {
+            return Vec::new();
+        }
+        self.next_query_at = now + QUERY_INTERVAL;
+        let is_refresh = now >= self.next_refresh_at;
+        if is_refresh {
+            self.next_refresh_at = now + REFRESH_INTERVAL;
+        }
+        let peers = self.epoch.committee().iter_validators();
+        peers.filter(|&peer| is_refresh || !self.is_peer_confirmed(peer)).collect()
     }
 
     /// Returns whether the validator must not sign blocks or make promises.
@@ -99,14 +129,15 @@ impl Recovery {
     }
 
     pub fn needs_answer(&self, peer: ValidatorIndex) -> bool {
+        let id = self.epoch.get_member(peer).id;
         let is_excluded =
-            self.plan.as_ref().is_some_and(|plan| plan.excluded_validators.contains(&peer));
+            self.plan.as_ref().is_some_and(|plan| plan.excluded_validators.contains(&id));
         // A peer can finish its own recovery, or find its own disk stale.
         let is_settled = !self.is_active() && self.answers.contains_key(&peer);
         peer != self.own_index && !is_excluded && !is_settled
     }
 
-    pub fn is_peer_confirmed(&self, peer: ValidatorIndex) -> bool {
+    fn is_peer_confirmed(&self, peer: ValidatorIndex) -> bool {
         self.answers.get(&peer).is_some_and(|answer| answer.disk_state == DiskState::Confirmed)
     }
 
@@ -208,7 +239,9 @@ impl Recovery {
         let quorum_at = *self.quorum_at.get_or_insert(now);
         if self.disk_state == DiskState::Lost {
             let round = signed_round.saturating_add(get_horizon(&self.epoch));
-            let has_passed = consensus.highest_round() > round;
+            // If the epoch closed below `signed_round`, the forgotten blocks may be of the next one.
+            let has_passed =
+                consensus.highest_round() > round && consensus.commit_limit() >= signed_round;
             return has_passed.then_some(round).ok_or(RecoveryWait::NetworkProgress { round });
         }
         if self.plan.is_some() {

@@ -1,6 +1,8 @@
 //! Joins consensus with admission, the log, the evaluator, catch-up and recovery.
 
+mod boundary;
 mod catch_up;
+mod epoch_core;
 mod evaluation;
 mod pacing;
 mod peer_messages;
@@ -15,22 +17,20 @@ use std::time::Duration;
 use proofledger_consensus::{Block, BlockEnvelope, Consensus, Event};
 use proofledger_ledger::split_payload;
 use proofledger_types::api::{NodePhase, Rejection};
-use proofledger_types::{BlsSecretKey, Epoch, Limits, ProtocolVersion, Round, ValidatorIndex};
+use proofledger_types::{Epoch, Limits, Round, ValidatorIndex};
 use tracing::{debug, warn};
 
 use crate::backlog::{EvaluationBacklog, LogBacklog};
-use crate::catch_up::CatchUp;
 use crate::mempool::Mempool;
-use crate::peer_budget::{PeerBudgets, cost};
-use crate::recovery::Recovery;
-use crate::replication::{Planner, Replicator, Witness};
+use crate::peer_budget::cost;
 use crate::startup::Replay;
 use crate::vote_outbox::VoteOutbox;
 use crate::{
     Admission, ArchiveCommand, Batch, BatchOutcome, BlockVote, CatchUpRequest, CommitSource,
-    Config, Evaluator, EvaluatorInput, LogCommand, PeerMessage, ReplicationMessage, Store,
-    StoreResult,
+    Config, Evaluator, EvaluatorInput, FatalError, LogCommand, PeerEnvelope, PeerMessage,
+    ReplicationMessage, Store,
 };
+use epoch_core::EpochCore;
 use pacing::Pacing;
 
 /// The interval of the checks that no input triggers.
@@ -42,10 +42,10 @@ const MAX_INPUT_INTERVAL: Duration = Duration::from_millis(4);
 pub enum Effect<Ticket> {
     Send {
         to: ValidatorIndex,
-        message: PeerMessage,
+        envelope: PeerEnvelope,
     },
     /// Send to every other validator.
-    Broadcast(PeerMessage),
+    Broadcast(PeerEnvelope),
     Log(LogCommand),
     Archive(ArchiveCommand),
     Evaluate(EvaluatorInput),
@@ -55,37 +55,25 @@ pub enum Effect<Ticket> {
         request: CatchUpRequest,
     },
     Resolve(Ticket, BatchOutcome),
+    /// Every [`ValidatorIndex`] in a later effect or call is one of this epoch. Only
+    /// [`Sequencer::advance`] causes it.
+    StartEpoch(Arc<Epoch>),
+    /// End the process.
+    Stop(FatalError),
 }
 
 /// The ordering part of a validator. Every `now` is monotonic time.
 pub struct Sequencer<Ticket> {
-    epoch: Arc<Epoch>,
-    own_index: ValidatorIndex,
-    bls_key: BlsSecretKey,
-    max_protocol_version: ProtocolVersion,
-    consensus: Consensus,
-    budgets: PeerBudgets,
+    config: Config,
+    core: EpochCore,
     mempool: Mempool<Ticket>,
-    planner: Planner,
-    replicator: Replicator,
-    replication_paused_until: Duration,
-    witness: Witness,
     outbox: VoteOutbox,
-    catch_up: CatchUp,
-    recovery: Recovery,
     pacing: Pacing,
     evaluation: EvaluationBacklog<Ticket>,
     log: LogBacklog,
     is_archive_busy: bool,
-    /// Votes for the evaluator. They are forwarded in groups, to wake its thread less often.
-    new_votes: Vec<BlockVote>,
-    /// The leader round of the last commit handed to the evaluator.
-    leader_round: Round,
-    is_connected: Vec<bool>,
     phase: NodePhase,
     next_tick_at: Duration,
-    next_query_at: Duration,
-    next_refresh_at: Duration,
     effects: VecDeque<Effect<Ticket>>,
 }
 
@@ -96,93 +84,86 @@ impl<Ticket> Sequencer<Ticket> {
         replay: Replay,
         store: &impl Store,
         now: Duration,
-    ) -> StoreResult<Self> {
-        let catch_up = CatchUp::new(&config, store.read_history_gaps()?, now);
-        let epoch = config.chain.latest_epoch().clone();
-        let Config { own_index, keys, leader_timeout, receipt_target, .. } = config;
-        let state = evaluator.commit_state().clone();
+    ) -> Result<Self, FatalError> {
+        let (epoch, state) = (evaluator.epoch(), evaluator.commit_state().clone());
         let leader_round = state.leader_round();
         let certified_round =
             (replay.outbox.get_oldest_uncertified_round().unwrap_or(leader_round))
                 .saturating_sub(epoch.parameters().checkpoint_interval_rounds);
-        let blocks =
-            store.read_blocks(Consensus::get_restore_round(&epoch, &state, certified_round))?;
-        let new_votes =
-            blocks.iter().flat_map(|logged| extract_votes(&logged.block, epoch.limits())).collect();
-        let signing_key = keys.signing_key;
-        let admission = Admission::new(
-            epoch.clone(),
-            own_index,
-            signing_key.clone(),
-            evaluator.ledger().clone(),
+        // A snapshot can become durable before the log has reached its epoch.
+        let is_log_current = store.get_log_epoch() == epoch.index();
+        let (mut blocks, mut signing_floor) = (Vec::new(), store.read_signing_floor()?);
+        if is_log_current {
+            blocks =
+                store.read_blocks(Consensus::get_restore_round(epoch, &state, certified_round))?;
+        } else {
+            signing_floor = signing_floor.and(Some(Round(0)));
+        }
+        let (own_index, signing_key) =
+            (config.find_own_index(epoch)?, config.keys.signing_key.clone());
+        let admission =
+            Admission::new(epoch.clone(), own_index, signing_key, evaluator.ledger().clone());
+        let mut core = EpochCore::new(&config, epoch.clone(), admission, state, blocks, now)?;
+        core.consensus.set_commit_limit(evaluator.get_commit_limit());
+        core.recovery.restore_disk_state(
+            &core.consensus,
+            signing_floor,
+            store.read_recovery_plan()?,
         );
-        let consensus_config = proofledger_consensus::Config {
-            epoch: epoch.clone(),
-            own_index,
-            signing_key,
-            leader_timeout,
-        };
-        let consensus = Consensus::new(consensus_config, state, blocks, now);
-        let (signing_floor, plan) = (store.read_signing_floor()?, store.read_recovery_plan()?);
-        let recovery =
-            Recovery::new(epoch.clone(), own_index, &consensus, signing_floor, plan, now);
-        let witness = Witness::restore(epoch.clone(), admission, &consensus, store)?;
+        store.read_history_gaps()?.into_iter().for_each(|gap| core.catch_up.add_history_gap(gap));
+        let mut effects = VecDeque::new();
+        if is_log_current {
+            core.witness.restore_promises(&core.consensus, store)?;
+        } else {
+            effects.push_back(Effect::Log(LogCommand::StartEpoch(epoch.index())));
+        }
         let mut sequencer = Self {
-            own_index,
-            bls_key: keys.bls_key,
-            max_protocol_version: config.max_protocol_version,
-            consensus,
-            budgets: PeerBudgets::new(epoch.clone(), now),
+            core,
             mempool: Mempool::new(epoch.committee(), *epoch.limits()),
-            planner: Planner::new(epoch.committee(), own_index, receipt_target),
-            replicator: Replicator::default(),
-            replication_paused_until: now,
-            witness,
             outbox: replay.outbox,
-            catch_up,
-            recovery,
-            pacing: Pacing::new(leader_timeout),
-            evaluation: EvaluationBacklog::new(),
+            pacing: Pacing::new(config.leader_timeout),
+            evaluation: EvaluationBacklog::new(leader_round),
             log: LogBacklog::default(),
             is_archive_busy: false,
-            new_votes,
-            leader_round,
-            is_connected: epoch
-                .committee()
-                .iter_validators()
-                .map(|peer| peer == own_index)
-                .collect(),
             phase: NodePhase::Starting,
             next_tick_at: now,
-            next_query_at: now,
-            next_refresh_at: now,
-            effects: VecDeque::new(),
-            epoch,
+            effects,
+            config,
         };
         for summary in replay.new_summaries {
             sequencer.append_summary(summary);
         }
+        if let Some(handover) = replay.handover {
+            sequencer.handle_handover(now, own_index, handover);
+        }
         Ok(sequencer)
+    }
+
+    /// The epoch of the DAG. The chain may already know a later one.
+    pub fn epoch(&self) -> &Arc<Epoch> {
+        &self.core.epoch
+    }
+
+    pub fn admission(&self) -> &Admission {
+        self.core.witness.admission()
     }
 
     /// Reports a new connection. It may replace one whose end was not reported.
     pub fn handle_connected(&mut self, now: Duration, peer: ValidatorIndex) {
-        self.budgets.charge_input(peer, cost::CONNECTION_COST);
-        self.set_connected(now, peer, true);
+        self.core.budgets.charge_input(peer, cost::CONNECTION_COST);
+        self.core.set_connected(peer, true);
+        self.next_tick_at = now;
+        self.send_initial_messages(now, peer);
+    }
+
+    fn send_initial_messages(&mut self, now: Duration, peer: ValidatorIndex) {
         self.send_recovery_query(peer);
-        self.consensus.handle_connected(now, peer);
+        self.core.consensus.handle_connected(now, peer);
     }
 
     pub fn handle_disconnected(&mut self, now: Duration, peer: ValidatorIndex) {
-        self.set_connected(now, peer, false);
-        self.consensus.handle_disconnected(now, peer);
-    }
-
-    fn set_connected(&mut self, now: Duration, peer: ValidatorIndex, is_connected: bool) {
-        self.is_connected[peer.to_usize()] = is_connected;
-        self.budgets.clear_queues(peer);
-        self.catch_up.set_connected(peer, is_connected);
-        self.planner.set_connected(peer, is_connected);
+        self.core.set_connected(peer, false);
+        self.core.consensus.handle_disconnected(now, peer);
         self.next_tick_at = now;
     }
 
@@ -209,9 +190,9 @@ impl<Ticket> Sequencer<Ticket> {
                 ReplicationMessage::Acknowledgement(acknowledgement),
             );
         }
-        self.consensus.handle_commits_synced(group.leader_round);
+        self.core.consensus.handle_commits_synced(group.leader_round);
         if group.has_proposal {
-            self.consensus.handle_proposal_synced(now);
+            self.core.consensus.handle_proposal_synced(now);
             self.accompany_broadcast(now);
         }
     }
@@ -225,16 +206,24 @@ impl<Ticket> Sequencer<Ticket> {
     pub fn advance(&mut self, now: Duration, unix_time_ms: u64) {
         self.advance_budgets(now);
         self.advance_consensus(now);
+        let mut outcome = self.advance_boundary(now);
         let is_tick = now >= self.next_tick_at;
-        if is_tick || self.catch_up.has_work() {
-            self.advance_catch_up(now);
+        if outcome.is_ok() && (is_tick || self.core.catch_up.has_work()) {
+            outcome = self.advance_catch_up(now);
+        }
+        if let Err(error) = outcome {
+            return self.effects.push_back(Effect::Stop(error));
         }
         let has_recovered = self.advance_recovery(now);
         if let Some(round) = self.get_due_round(now) {
             self.propose_block(now, unix_time_ms, round);
         }
         self.send_fragments(now, now);
-        if self.log.get_sync_time(self.epoch.limits()).is_some_and(|sync_time| now >= sync_time) {
+        if self
+            .log
+            .get_sync_time(self.core.epoch.limits())
+            .is_some_and(|sync_time| now >= sync_time)
+        {
             self.start_sync(now, false);
         }
         if is_tick || has_recovered {
@@ -252,11 +241,11 @@ impl<Ticket> Sequencer<Ticket> {
     /// Returns when to call [`Self::advance`] if no input comes first.
     pub fn get_next_timeout(&self, now: Duration) -> Duration {
         [
-            self.consensus.get_next_timeout(now),
-            self.budgets.get_next_timeout(),
+            self.core.consensus.get_next_timeout(now),
+            self.core.budgets.get_next_timeout(),
             self.pacing.get_next_timeout(now),
-            self.replicator.next_send_at(),
-            self.log.get_sync_time(self.epoch.limits()),
+            self.core.replicator.next_send_at(),
+            self.log.get_sync_time(self.core.epoch.limits()),
         ]
         .into_iter()
         .flatten()
@@ -270,13 +259,13 @@ impl<Ticket> Sequencer<Ticket> {
     }
 
     fn advance_consensus(&mut self, now: Duration) {
-        self.consensus.advance(now);
+        self.core.consensus.advance(now);
         self.check_fetched_own_blocks(now);
-        while let Some(event) = self.consensus.poll_event() {
+        while let Some(event) = self.core.consensus.poll_event() {
             match event {
                 Event::Accepted(envelope) => self.append_block(envelope),
                 Event::Committed(commit) => {
-                    let closed_round = self.consensus.highest_round();
+                    let closed_round = self.core.consensus.highest_round();
                     let (leader, is_replicating) =
                         (commit.leader().reference(), self.is_replicating());
                     let evaluation_delay = self.evaluation.mean_delay();
@@ -297,34 +286,39 @@ impl<Ticket> Sequencer<Ticket> {
                     self.send_message(to, PeerMessage::Consensus(message))
                 }
                 Event::Broadcast(message) => {
-                    self.effects.push_back(Effect::Broadcast(PeerMessage::Consensus(message)));
+                    self.broadcast_message(PeerMessage::Consensus(message))
                 }
                 Event::Equivocation { author, round } => {
                     warn!(%author, round = round.0, "a validator signed two blocks for one round");
                 }
             }
         }
-        self.pacing.observe_round(now, self.consensus.highest_round(), self.epoch.parameters());
+        self.pacing.observe_round(
+            now,
+            self.core.consensus.highest_round(),
+            self.core.epoch.parameters(),
+        );
     }
 
     fn propose_block(&mut self, now: Duration, unix_time_ms: u64, round: Round) {
         let Some(payload) = self.build_payload(round) else {
-            return self.consensus.set_signing_floor(round);
+            return self.core.consensus.set_signing_floor(round);
         };
-        let envelope = self.consensus.propose(now, unix_time_ms, payload.into());
+        let envelope = self.core.consensus.propose(now, unix_time_ms, payload.into());
         self.pacing.record_proposal(now);
-        self.recovery.record_proposal(envelope.block.reference());
+        self.core.recovery.record_proposal(envelope.block.reference());
         self.append_block(envelope);
         self.start_sync(now, true);
     }
 
-    fn start_sync(&mut self, now: Duration, has_proposal: bool) {
-        self.log.start_sync(now, has_proposal, self.leader_round);
+    /// Returns the number of the sync.
+    fn start_sync(&mut self, now: Duration, has_proposal: bool) -> u64 {
         self.effects.push_back(Effect::Log(LogCommand::Sync));
+        self.log.start_sync(now, has_proposal, self.evaluation.leader_round())
     }
 
     fn append_block(&mut self, envelope: BlockEnvelope) {
-        self.new_votes.extend(extract_votes(&envelope.block, self.epoch.limits()));
+        self.core.new_votes.extend(extract_votes(&envelope.block, self.core.epoch.limits()));
         self.log.add_bytes(envelope.block.encoded_len());
         self.effects.push_back(Effect::Log(LogCommand::AppendBlock(envelope)));
     }
@@ -335,7 +329,7 @@ impl<Ticket> Sequencer<Ticket> {
 
     /// Returns whether consensus messages are being dropped.
     pub fn is_backlog_full(&self) -> bool {
-        self.count_backlog_bytes() > self.epoch.limits().backlog_bytes
+        self.count_backlog_bytes() > self.core.epoch.limits().backlog_bytes
     }
 
     fn resolve_tickets(

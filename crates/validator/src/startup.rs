@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use proofledger_consensus::Commit;
 use proofledger_types::{
-    Chain, CommitIndex, ProtocolVersion, Registry, ValidatorIndex, ValidatorKeys, decode,
+    Chain, CommitIndex, Epoch, EpochIndex, Handover, ProtocolVersion, Registry, ValidatorId,
+    ValidatorIndex, ValidatorKeys, decode,
 };
 
 use crate::evaluator::get_earliest_close;
@@ -18,8 +19,9 @@ use crate::{
 /// The identity and the local settings of a validator. No setting can affect a verdict.
 #[derive(Clone)]
 pub struct Config {
+    /// The validator adds each handover to it, so no other validator may share it.
     pub chain: Arc<Chain>,
-    pub own_index: ValidatorIndex,
+    pub own_id: ValidatorId,
     pub keys: ValidatorKeys,
     /// How long a proposer waits for the leader's block.
     pub leader_timeout: Duration,
@@ -27,8 +29,30 @@ pub struct Config {
     pub receipt_target: Duration,
     /// Catch-up prefers a snapshot that skips at least this many commits.
     pub snapshot_threshold_commits: u64,
-    /// The latest protocol version that the validator announces and runs.
+    /// The latest protocol version that the validator announces. It stops at a later one.
     pub max_protocol_version: ProtocolVersion,
+}
+
+impl Config {
+    pub(crate) fn get_epoch(&self, index: EpochIndex) -> Result<&Arc<Epoch>, FatalError> {
+        self.chain.get_epoch(index).ok_or(FatalError::MissingHandover(index))
+    }
+
+    /// Fails if the validator cannot take part in `epoch`.
+    pub fn find_own_index(&self, epoch: &Epoch) -> Result<ValidatorIndex, FatalError> {
+        let (required, supported) = (epoch.config().version, self.max_protocol_version);
+        if required > supported {
+            return Err(FatalError::UnsupportedVersion {
+                epoch: epoch.index(),
+                required,
+                supported,
+            });
+        }
+        let (id, public_key) = (self.own_id, self.keys.signing_key.public_key());
+        let index =
+            epoch.find_member(|member| (member.id, member.entry.public_key) == (id, public_key));
+        index.ok_or(FatalError::NotInCommittee { epoch: epoch.index(), id })
+    }
 }
 
 /// What the sequencer needs from the replay of the log.
@@ -37,6 +61,8 @@ pub(crate) struct Replay {
     pub outbox: VoteOutbox,
     /// The summaries of the commits that were logged but not evaluated.
     pub new_summaries: Vec<CommitSummary>,
+    /// A closing snapshot can become durable before its handover does.
+    pub handover: Option<Arc<Handover>>,
 }
 
 /// Rebuilds a validator from `store`. The effects of the replay, none of which is a report, go to
@@ -48,8 +74,13 @@ pub fn restore<Ticket>(
     now: Duration,
     mut handle_effect: impl FnMut(EvaluatorEffect) -> StoreResult<()>,
 ) -> Result<(Sequencer<Ticket>, Evaluator), FatalError> {
-    let mut evaluator =
-        Evaluator::new(config.chain.genesis_epoch().clone(), registry, config.keys.bls_key.clone());
+    for handover in store.read_handovers()? {
+        let index = EpochIndex(config.chain.latest_epoch().index().0 + 1);
+        config.chain.add_handover(&handover).or(Err(FatalError::MissingHandover(index)))?;
+    }
+    config.find_own_index(config.chain.latest_epoch())?;
+    let log_epoch = config.get_epoch(store.get_log_epoch())?.index();
+    let mut evaluator = Evaluator::new(config.chain.clone(), registry, config.keys.bls_key.clone());
     let mut replay = Replay::default();
     let mut evaluate_input = |evaluator: &mut Evaluator, input| {
         let mut ignored = Vec::new();
@@ -58,8 +89,11 @@ pub fn restore<Ticket>(
                 EvaluatorEffect::Report(EvaluatorReport::Evaluated { ignored_blocks, .. }) => {
                     ignored = ignored_blocks;
                 }
+                EvaluatorEffect::Report(EvaluatorReport::Handover(handover)) => {
+                    replay.handover = Some(handover);
+                }
                 EvaluatorEffect::Report(report) => {
-                    replay.outbox.handle_report(report, config.chain.genesis_epoch().limits())
+                    replay.outbox.handle_report(report, evaluator.epoch().limits())
                 }
                 effect => handle_effect(effect)?,
             }
@@ -73,6 +107,12 @@ pub fn restore<Ticket>(
         evaluate_input(&mut evaluator, EvaluatorInput::Snapshot(Arc::new(snapshot)))?;
     }
     for index in CommitIndex::iter(evaluator.commit_state().index() + 1..CommitIndex::MAX) {
+        let epoch = evaluator.epoch().index();
+        if epoch < log_epoch && evaluator.is_closed() {
+            let handover = config.chain.iter_handovers().nth(epoch.to_usize());
+            let handover = Arc::new(handover.expect("the chain knows log_epoch").clone());
+            evaluate_input(&mut evaluator, EvaluatorInput::StartEpoch(handover))?;
+        }
         let Some(bytes) = store.read_commit(index)? else { break };
         let commit: Commit = decode(&bytes)?;
         if (commit.index, commit.previous_digest) != (index, evaluator.commit_state().digest()) {
@@ -91,6 +131,8 @@ pub fn restore<Ticket>(
             replay.new_summaries.push(CommitSummary { index, digest, byte_count, ignored_blocks });
         }
     }
-
+    if evaluator.epoch().index() < log_epoch {
+        return Err(FatalError::BrokenCommitChain(evaluator.commit_state().index() + 1));
+    }
     Ok((Sequencer::new(config, &evaluator, replay, store, now)?, evaluator))
 }

@@ -7,7 +7,7 @@ use proofledger_consensus::{BlockEnvelope, Commit};
 use proofledger_types::api::CertificateTiming;
 use proofledger_types::{
     Certificate, CertifiedCheckpoint, Checkpoint, CheckpointIndex, CheckpointRecord, CommitIndex,
-    Digest, Round, ValidatorIndex,
+    Digest, EpochIndex, Handover, Round, ValidatorIndex,
 };
 
 use crate::{Fragment, RecoveryPlan};
@@ -49,6 +49,11 @@ pub enum LogCommand {
     InstallSnapshot(Arc<Snapshot>),
     /// Replaces the value of [`Store::read_signing_floor`]. Pruning must not lose it.
     SetSigningFloor(Option<Round>),
+    /// Saves the next handover for ever. It must be durable before any later command is.
+    SaveHandover(Arc<Handover>),
+    /// Marks later blocks and fragments as those of this epoch. In the same atomic step, a signing
+    /// floor other than `None` becomes 0.
+    StartEpoch(EpochIndex),
     /// Makes every earlier command durable. The host then calls `Sequencer::handle_log_synced`,
     /// once for each `Sync`.
     Sync,
@@ -92,10 +97,16 @@ pub trait Store {
         Ok(None)
     }
 
-    /// Returns every logged block whose round is at least `min_round`, in log order.
+    /// Returns the saved handovers, in the order of their epochs.
+    fn read_handovers(&self) -> StoreResult<Vec<Handover>>;
+
+    /// Returns the epoch of the last [`LogCommand::StartEpoch`], or 0.
+    fn get_log_epoch(&self) -> EpochIndex;
+
+    /// Returns every block of the log's epoch whose round is at least `min_round`, in log order.
     fn read_blocks(&self, min_round: Round) -> StoreResult<Vec<BlockEnvelope>>;
 
-    /// Returns every logged fragment whose label is at least `min_round`, in log order.
+    /// Returns every fragment of the log's epoch whose label is at least `min_round`, in log order.
     fn read_fragments(&self, min_round: Round) -> StoreResult<Vec<(ValidatorIndex, Fragment)>>;
 
     /// Returns the encoding of the [`Commit`].

@@ -48,7 +48,9 @@ impl VoteOutbox {
                 self.unsent.retain(|vote| vote.index > index);
                 self.certificate.take_if(|(certificate, _)| certificate.index <= index);
             }
-            EvaluatorReport::Certified(_) | EvaluatorReport::Evaluated { .. } => {}
+            EvaluatorReport::Certified(_)
+            | EvaluatorReport::Handover(_)
+            | EvaluatorReport::Evaluated { .. } => {}
         }
     }
 
@@ -65,12 +67,16 @@ impl VoteOutbox {
         self.uncertified.front().map(|&(_, round)| round)
     }
 
+    pub fn get_newest_uncertified_vote(&self) -> Option<Vote> {
+        self.uncertified.back().map(|&(vote, _)| vote)
+    }
+
     /// Returns the header for the own block at `round`. The newest vote is repeated until it is
     /// certified, because the block that first carried it may never reach a quorum.
     pub fn take_header(&mut self, round: Round) -> PayloadHeader {
         let mut votes: Vec<_> = self.unsent.drain(..).collect();
         if votes.is_empty() {
-            votes.extend(self.uncertified.back().map(|&(vote, _)| vote));
+            votes.extend(self.get_newest_uncertified_vote());
         }
         let due = self.certificate.as_mut().filter(|(_, due_round)| round >= *due_round);
         let certificate = due.map(|(certificate, due_round)| {

@@ -35,6 +35,13 @@ impl Adversary {
         Self { epoch, own_index, keys, behaviors: Behaviors::default(), conflicting: None }
     }
 
+    pub fn start_epoch(&mut self, epoch: Arc<Epoch>) {
+        let own_index = epoch.find_validator(&self.keys.signing_key.public_key());
+        let own_index = own_index.expect("a validator enters only an epoch that it belongs to");
+        *self =
+            Self { behaviors: self.behaviors, ..Self::new(epoch, own_index, self.keys.clone()) };
+    }
+
     /// Returns what to send to `peer` instead of `message`, and after what extra delay.
     pub fn rewrite_message(
         &mut self,

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use proofledger_adversary::{Adversary, Behaviors};
 use proofledger_api::Sequencing;
 use proofledger_node::{Extension, NodeArguments};
-use proofledger_types::ValidatorIndex;
+use proofledger_types::{Epoch, ValidatorIndex};
 use proofledger_validator::{Config, EvaluatorEffect, EvaluatorReport, PeerMessage};
 
 #[global_allocator]
@@ -34,11 +34,13 @@ impl Byzantine {
 
 impl Extension for Byzantine {
     fn new(config: &Config) -> Self {
-        Self(Mutex::new(Adversary::new(
-            config.chain.genesis_epoch().clone(),
-            config.own_index,
-            config.keys.clone(),
-        )))
+        let epoch = config.chain.genesis_epoch().clone();
+        let own_index = config.find_own_index(&epoch).expect("the node found its key in genesis");
+        Self(Mutex::new(Adversary::new(epoch, own_index, config.keys.clone())))
+    }
+
+    fn start_epoch(&self, epoch: &Arc<Epoch>) {
+        self.0.lock().start_epoch(epoch.clone());
     }
 
     fn set_behaviors(&self, names: &[String]) -> anyhow::Result<()> {

@@ -12,7 +12,7 @@ use proofledger_consensus::{
 };
 use proofledger_storage::{LogWriter, Storage};
 use proofledger_types::api::LedgerStatus;
-use proofledger_types::{Chain, Checkpoint, Limits, Registry, Round, decode, encode};
+use proofledger_types::{Chain, Checkpoint, Limits, Registry, Round, ValidatorId, decode, encode};
 use proofledger_validator::{
     CommitSource, CommitSummary, Evaluator, EvaluatorEffect, EvaluatorInput, EvaluatorReport,
     LogCommand, Store, extract_votes,
@@ -42,7 +42,8 @@ pub fn open_history(
     chain: &Arc<Chain>,
     registry: Registry,
 ) -> Result<(Arc<Storage>, GeneratedHistory)> {
-    let (storage, log_writer) = Storage::open(directory, chain, ABSENT_VALIDATOR, u64::MAX)?;
+    let (storage, log_writer) =
+        Storage::open(directory, chain, ValidatorId(ABSENT_VALIDATOR.0), u64::MAX)?;
     // The chain id, which `Storage::open` checks, covers every other option of the scenario.
     let summary_file = directory.join(format!("summary-{}.bin", scenario.challenges_per_round));
     if !summary_file.exists() {
@@ -75,7 +76,7 @@ fn generate_history(
     let mut consensus =
         Consensus::new(config, CommitState::new(chain.genesis_epoch()), Vec::new(), Duration::ZERO);
     let mut authors = Authors::new(scenario, chain.clone(), registry.clone());
-    let evaluator = Evaluator::new(chain.genesis_epoch().clone(), registry.clone(), keys.bls_key);
+    let evaluator = Evaluator::new(chain.clone(), registry.clone(), keys.bls_key);
     let mut recorder = Recorder { evaluator, storage, log_writer, feedback: Feedback::default() };
 
     let (mut blocks, mut events) = (Vec::new(), Vec::new());
@@ -181,7 +182,11 @@ impl Recorder<'_> {
                 EvaluatorEffect::Report(EvaluatorReport::Certified(certificate)) => {
                     self.feedback.certificate = Some(certificate);
                 }
-                EvaluatorEffect::Report(EvaluatorReport::Evaluated { index, ignored_blocks }) => {
+                EvaluatorEffect::Report(EvaluatorReport::Evaluated {
+                    index,
+                    ignored_blocks,
+                    ..
+                }) => {
                     ensure!(ignored_blocks.is_empty(), "commit {index} has an invalid block");
                 }
                 _ => {}

@@ -8,9 +8,10 @@ use anyhow::Result;
 use proofledger_consensus::{Block, BlockEnvelope, Message};
 use proofledger_storage::Storage;
 use proofledger_transport::{Frame, Transport, TransportConfig, TransportEvent};
-use proofledger_types::{Chain, CommitIndex, decode, encode};
+use proofledger_types::{Chain, CommitIndex, decode};
 use proofledger_validator::{
-    CatchUpResponse, MAX_PEER_MESSAGE_BYTES, PEER_PROTOCOL_VERSION, PeerMessage, serve_request,
+    CatchUpResponse, MAX_PEER_MESSAGE_BYTES, PEER_PROTOCOL_VERSION, PeerEnvelope, PeerMessage,
+    serve_request,
 };
 
 use crate::scenario::derive_keys;
@@ -54,13 +55,16 @@ impl Peers {
                 TransportEvent::Disconnected(_) | TransportEvent::Read { .. } => {}
             })?;
             for (peer, reply) in replies {
-                transport.send_frame(peer, Frame::new(&encode(&reply?)), self.delay);
+                let reply = reply?.into_envelope(self.chain.latest_epoch().index());
+                transport.send_frame(peer, Frame::from_value(&reply), self.delay);
             }
         }
     }
 
     fn answer_message(&self, bytes: &[u8]) -> Result<Option<PeerMessage>> {
-        let PeerMessage::CatchUpRequest(request) = decode(bytes)? else { return Ok(None) };
+        let PeerMessage::CatchUpRequest(request) = decode::<PeerEnvelope>(bytes)?.message else {
+            return Ok(None);
+        };
         let mut reply =
             serve_request(&*self.storage, request, self.chain.genesis_epoch().limits())?;
         if let PeerMessage::CatchUpResponse(CatchUpResponse::Inventory(inventory)) = &mut reply

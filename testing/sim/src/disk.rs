@@ -6,7 +6,7 @@ use std::sync::Arc;
 use proofledger_consensus::{Block, BlockEnvelope, Commit};
 use proofledger_types::{
     Certificate, CertifiedCheckpoint, Checkpoint, CheckpointIndex, CheckpointRecord, CommitIndex,
-    Digest, Round, ValidatorIndex, decode, encode,
+    Digest, EpochIndex, Handover, Round, ValidatorIndex, decode, encode,
 };
 use proofledger_validator::{
     CommitSummary, Fragment, HistoryGap, LogCommand, Snapshot, Store, StoreResult,
@@ -48,6 +48,7 @@ enum LogEntry {
     Commit(CommitIndex),
     Summary(CommitIndex),
     Fragment(ValidatorIndex, Fragment),
+    EpochStart,
 }
 
 #[derive(Clone)]
@@ -67,6 +68,8 @@ pub struct Disk {
     last_commit_index: CommitIndex,
     last_summary_index: CommitIndex,
     signing_floor: Option<Round>,
+    log_epoch: EpochIndex,
+    handovers: Vec<Arc<Handover>>,
     snapshot: Option<Arc<Snapshot>>,
     previous_snapshot: Option<Arc<Snapshot>>,
     records: BTreeMap<CheckpointIndex, Arc<CheckpointRecord>>,
@@ -121,6 +124,12 @@ impl Disk {
                 }
                 LogCommand::InstallSnapshot(snapshot) => self.save_snapshot(snapshot),
                 LogCommand::SetSigningFloor(floor) => self.signing_floor = floor,
+                LogCommand::SaveHandover(handover) => self.handovers.push(handover),
+                LogCommand::StartEpoch(epoch) => {
+                    self.log.push_back(LogEntry::EpochStart);
+                    self.log_epoch = epoch;
+                    self.signing_floor = self.signing_floor.and(Some(Round(0)));
+                }
                 LogCommand::Sync => {}
             }
         }
@@ -208,17 +217,23 @@ impl Disk {
                 fragment.start.round < commit_round.saturating_sub(round_count)
             }
             LogEntry::Commit(index) | LogEntry::Summary(index) => *index <= commit_index,
+            LogEntry::EpochStart => true,
         };
         while let Some(entry) = self.log.pop_front_if(is_prunable) {
             match entry {
                 LogEntry::Block(envelope) => {
                     _ = self.logged_digests.remove(&envelope.block.digest())
                 }
-                LogEntry::Fragment(..) => {}
+                LogEntry::Fragment(..) | LogEntry::EpochStart => {}
                 LogEntry::Commit(index) => drop(self.commits.remove(&index)),
                 LogEntry::Summary(index) => drop(self.summaries.remove(&index)),
             }
         }
+    }
+
+    fn iter_epoch_entries(&self) -> impl Iterator<Item = &LogEntry> {
+        let start = self.log.iter().rposition(|entry| matches!(entry, LogEntry::EpochStart));
+        self.log.range(start.unwrap_or(0)..)
     }
 
     /// Returns whether every record up to a certificate at or after `index` is stored.
@@ -233,8 +248,16 @@ impl Store for Disk {
         Ok(self.signing_floor)
     }
 
+    fn read_handovers(&self) -> StoreResult<Vec<Handover>> {
+        Ok(self.handovers.iter().map(|handover| Handover::clone(handover)).collect())
+    }
+
+    fn get_log_epoch(&self) -> EpochIndex {
+        self.log_epoch
+    }
+
     fn read_blocks(&self, min_round: Round) -> StoreResult<Vec<BlockEnvelope>> {
-        let envelopes = self.log.iter().filter_map(|entry| match entry {
+        let envelopes = self.iter_epoch_entries().filter_map(|entry| match entry {
             LogEntry::Block(envelope) if envelope.block.round() >= min_round => Some(envelope),
             _ => None,
         });
@@ -242,7 +265,7 @@ impl Store for Disk {
     }
 
     fn read_fragments(&self, min_round: Round) -> StoreResult<Vec<(ValidatorIndex, Fragment)>> {
-        let fragments = self.log.iter().filter_map(|entry| match entry {
+        let fragments = self.iter_epoch_entries().filter_map(|entry| match entry {
             LogEntry::Fragment(author, fragment) if fragment.start.round >= min_round => {
                 Some((*author, fragment.clone()))
             }

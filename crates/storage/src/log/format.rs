@@ -1,10 +1,11 @@
 //! The records of a log segment, and the scan that tells a torn tail from corruption.
 
+use std::io::{self, Read, Write};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_consensus::Block;
-use proofledger_types::{CommitIndex, Digest, Round, ValidatorIndex, decode};
+use proofledger_types::{CommitIndex, Digest, EpochIndex, Round, ValidatorIndex, decode};
 use proofledger_validator::{CommitSummary, Fragment};
 
 use crate::error::Result;
@@ -55,6 +56,8 @@ pub enum Record {
     Summary(CommitSummary),
     SigningFloor(Option<Round>),
     Fragment(ValidatorIndex, Fragment),
+    /// Later blocks and fragments belong to this epoch.
+    Epoch(EpochIndex),
 }
 
 /// Returns the encoding of the block in the body of a [`Record::Block`]. Decoding would hash it.
@@ -75,6 +78,24 @@ pub struct LogState {
     pub commit_round: Round,
     pub summary_index: CommitIndex,
     pub signing_floor: Option<Round>,
+    /// The last [`Record::Epoch`]. It must be the last field: `None` has no bytes.
+    #[borsh(serialize_with = "write_epoch_start", deserialize_with = "read_epoch_start")]
+    pub epoch_start: Option<EpochStart>,
+}
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct EpochStart {
+    pub epoch: EpochIndex,
+    pub location: Location,
+}
+
+fn write_epoch_start(start: &Option<EpochStart>, writer: &mut impl Write) -> io::Result<()> {
+    start.map_or(Ok(()), |start| start.serialize(writer))
+}
+
+fn read_epoch_start(reader: &mut impl Read) -> io::Result<Option<EpochStart>> {
+    let mut bytes = Vec::new();
+    (reader.read_to_end(&mut bytes)? > 0).then(|| borsh::from_slice(&bytes)).transpose()
 }
 
 /// The commits and summaries of one segment, in ascending order.
@@ -114,6 +135,10 @@ impl SegmentContents {
                 self.index.summaries.push(summary);
             }
             Record::SigningFloor(floor) => state.signing_floor = floor,
+            Record::Epoch(epoch) => {
+                state.epoch_start = Some(EpochStart { epoch, location });
+                state.signing_floor = state.signing_floor.and(Some(Round(0)));
+            }
         }
         state.end_offset = location.get_end().into();
     }

@@ -5,7 +5,7 @@ use std::mem;
 use std::sync::Arc;
 
 use proofledger_consensus::{BlockEnvelope, BlockRef, Commit};
-use proofledger_types::{CommitIndex, Round, ValidatorIndex};
+use proofledger_types::{CommitIndex, EpochIndex, Round, ValidatorIndex};
 use proofledger_validator::{CommitSummary, Fragment};
 use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
 
@@ -84,6 +84,15 @@ impl Appender {
 
     pub fn set_signing_floor(&mut self, floor: Option<Round>) -> Result<()> {
         self.append_record(Record::SigningFloor(floor)).map(drop)
+    }
+
+    pub fn start_epoch(&mut self, epoch: EpochIndex) -> Result<()> {
+        self.uncommitted_blocks.clear();
+        self.append_record(Record::Epoch(epoch)).map(drop)
+    }
+
+    pub fn raise_gc_depth(&mut self, gc_depth: u64) {
+        self.gc_depth = self.gc_depth.max(gc_depth);
     }
 
     /// Makes the appended records durable and visible.

@@ -3,7 +3,7 @@
 use std::fs;
 
 use proofledger_types::testnet::TestnetSeed;
-use proofledger_types::{Round, ValidatorIndex};
+use proofledger_types::{Round, ValidatorId};
 use proofledger_validator::{RecoveryPlan, Store};
 
 use super::fixtures::*;
@@ -17,11 +17,11 @@ fn only_an_initialized_directory_may_sign_from_the_start() {
         directory.open_storage().unwrap().0.read_signing_floor().unwrap()
     };
     fs::remove_dir(missing.path()).unwrap();
-    Storage::initialize(directory.path(), &CHAIN, VALIDATOR).unwrap();
+    Storage::initialize(directory.path(), &CHAIN, OWNER).unwrap();
     assert_eq!((read_floor(&directory), read_floor(&missing)), (Some(Round(0)), None));
 
     for used in [&directory, &missing] {
-        let outcome = Storage::initialize(used.path(), &CHAIN, VALIDATOR);
+        let outcome = Storage::initialize(used.path(), &CHAIN, OWNER);
         assert!(matches!(outcome, Err(StorageError::AlreadyInitialized(_))));
     }
     fs::remove_file(&directory.list_files("segment")[0]).unwrap();
@@ -35,7 +35,7 @@ fn directory_in_use_is_refused() {
     let opened = directory.open_storage().unwrap();
     assert!(matches!(directory.open_storage(), Err(StorageError::InUse(_))));
     assert!(matches!(
-        Storage::initialize(directory.path(), &CHAIN, VALIDATOR),
+        Storage::initialize(directory.path(), &CHAIN, OWNER),
         Err(StorageError::InUse(_))
     ));
     drop(opened);
@@ -45,10 +45,9 @@ fn directory_in_use_is_refused() {
 #[test]
 fn another_chain_validator_or_version_is_refused() {
     let directory = DataDirectory::new();
-    Storage::initialize(directory.path(), &CHAIN, ValidatorIndex(1)).unwrap();
+    Storage::initialize(directory.path(), &CHAIN, ValidatorId(1)).unwrap();
     assert!(matches!(directory.open_storage(), Err(StorageError::WrongValidator { .. })));
-    let outcome =
-        Storage::open(directory.path(), &build_chain(TestnetSeed(2)), ValidatorIndex(1), 0);
+    let outcome = Storage::open(directory.path(), &build_chain(TestnetSeed(2)), ValidatorId(1), 0);
     assert!(matches!(outcome, Err(StorageError::WrongChain { .. })));
 
     let mut writer = RecordWriter::open(directory.path().join("identity"), 0, 0).unwrap();
@@ -62,7 +61,7 @@ fn another_chain_validator_or_version_is_refused() {
 #[test]
 fn damaged_or_missing_identity_is_an_error() {
     let directory = DataDirectory::new();
-    Storage::initialize(directory.path(), &CHAIN, VALIDATOR).unwrap();
+    Storage::initialize(directory.path(), &CHAIN, OWNER).unwrap();
     let is_corrupt = || matches!(directory.open_storage(), Err(StorageError::Corrupt { .. }));
     let path = directory.path().join("identity");
     assert_damage_is_detected(&path, is_corrupt);
@@ -74,9 +73,9 @@ fn damaged_or_missing_identity_is_an_error() {
 #[test]
 fn failed_repetition_of_an_import_keeps_the_earlier_plan() {
     let (directory, source) = (DataDirectory::new(), DataDirectory::new());
-    Storage::initialize(source.path(), &CHAIN, VALIDATOR).unwrap();
+    Storage::initialize(source.path(), &CHAIN, OWNER).unwrap();
     let source = Storage::open_source(source.path(), &CHAIN).unwrap().0;
-    let open_own = || Storage::open_unshared(directory.path(), &CHAIN, VALIDATOR).unwrap();
+    let open_own = || Storage::open_unshared(directory.path(), &CHAIN, OWNER).unwrap();
     let plan = RecoveryPlan::default();
     open_own().prepare_recovery(Some(source), &plan).unwrap();
 

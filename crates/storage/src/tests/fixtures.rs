@@ -15,6 +15,7 @@ use tempfile::TempDir;
 use crate::error::Result;
 use crate::{LogWriter, Storage};
 
+pub const OWNER: ValidatorId = ValidatorId(0);
 pub const VALIDATOR: ValidatorIndex = ValidatorIndex(0);
 /// The smallest limit, which gives the smallest segments.
 pub const MAX_LOG_BYTES: u64 = 256 << 10;
@@ -47,7 +48,7 @@ impl DataDirectory {
     }
 
     pub fn open_storage(&self) -> Result<(Arc<Storage>, LogWriter)> {
-        Storage::open(self.path(), &CHAIN, VALIDATOR, MAX_LOG_BYTES)
+        Storage::open(self.path(), &CHAIN, OWNER, MAX_LOG_BYTES)
     }
 
     /// Returns the paths with `extension` in ascending order.

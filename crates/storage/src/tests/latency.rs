@@ -41,7 +41,7 @@ fn measure_rounds(writer: &mut LogWriter, start: Instant) -> Vec<Duration> {
 fn measure_sync_latency_of_a_hundred_validators() {
     let directories: Vec<_> = (0..VALIDATOR_COUNT).map(|_| DataDirectory::new()).collect();
     let open_storage = |directory: &DataDirectory| {
-        Storage::open(directory.path(), &CHAIN, VALIDATOR, 1 << 30).unwrap()
+        Storage::open(directory.path(), &CHAIN, OWNER, 1 << 30).unwrap()
     };
     let mut validators: Vec<_> = directories.iter().map(open_storage).collect();
     let (snapshot, start) = (&build_snapshot_at(Round(1000), SNAPSHOT_BYTES), Instant::now());

@@ -8,7 +8,7 @@ use std::process::Command;
 use std::sync::Arc;
 
 use proofledger_consensus::BlockEnvelope;
-use proofledger_types::{CommitIndex, Round, encode};
+use proofledger_types::{CommitIndex, EpochIndex, Round, encode};
 use proofledger_validator::{
     ArchiveCommand, CommitSummary, Fragment, LogCommand, PayloadPosition, Store,
 };
@@ -25,6 +25,7 @@ const MAX_COMMIT_INDEX: CommitIndex = CommitIndex(60);
 /// Everything that can be read from a log.
 #[derive(Debug, Default, PartialEq)]
 struct Contents {
+    epoch: EpochIndex,
     signing_floor: Option<Round>,
     blocks: Vec<BlockEnvelope>,
     commits: BTreeMap<CommitIndex, Vec<u8>>,
@@ -46,20 +47,29 @@ fn compute_contents(commands: &[LogCommand]) -> Contents {
             }
             LogCommand::AppendSummary(summary) => contents.summaries.push(summary),
             LogCommand::SetSigningFloor(floor) => contents.signing_floor = floor,
-            LogCommand::AppendFragment(..) | LogCommand::InstallSnapshot(_) | LogCommand::Sync => {}
+            LogCommand::StartEpoch(epoch) => {
+                contents.epoch = epoch;
+                contents.blocks.clear();
+                contents.signing_floor = contents.signing_floor.map(|_| Round(0));
+            }
+            LogCommand::AppendFragment(..)
+            | LogCommand::SaveHandover(_)
+            | LogCommand::InstallSnapshot(_)
+            | LogCommand::Sync => {}
         }
     }
     contents
 }
 
 fn lock_directory(directory: &DataDirectory) -> Arc<Directory> {
-    Arc::new(Directory::open(directory.path(), CHAIN.id(), VALIDATOR).unwrap().0)
+    Arc::new(Directory::open(directory.path(), CHAIN.id(), OWNER).unwrap().0)
 }
 
 fn read_contents(directory: &Arc<Directory>) -> Result<Contents> {
     let log = Log::open(directory.clone(), MAX_LOG_BYTES)?;
     let (signing_floor, blocks) = (log.get_signing_floor(), log.read_blocks(Round(0))?);
-    let mut contents = Contents { signing_floor, blocks, ..Contents::default() };
+    let mut contents =
+        Contents { epoch: log.get_epoch(), signing_floor, blocks, ..Contents::default() };
     for index in CommitIndex::iter(CommitIndex(0)..=MAX_COMMIT_INDEX) {
         contents.commits.extend(log.read_commit(index)?.map(|bytes| (index, bytes)));
         contents.summaries.extend(log.read_summaries(index, 1)?);
@@ -101,6 +111,31 @@ fn restart_after_any_command_continues_the_log() {
         assert!(contents == compute_contents(&commands[..=position]), "command {position}");
     }
     assert!(directory.list_files("segment").len() > 3);
+}
+
+#[test]
+fn new_epoch_hides_the_blocks_and_promises_of_the_old_one_but_keeps_its_commits() {
+    for signing_floor in [None, Some(Round(9))] {
+        let directory = DataDirectory::new();
+        let start = PayloadPosition { round: Round(8), offset: 0 };
+        let fragment = Fragment { start, provider_count: 1, bytes: vec![9].into() };
+        let mut commands = build_log_commands(Round(1)..=Round(4), 3000);
+        commands.extend([
+            LogCommand::SetSigningFloor(signing_floor),
+            LogCommand::AppendBlock(build_block(Round(7), 0, 10).into()),
+            LogCommand::AppendFragment(VALIDATOR, fragment),
+            LogCommand::StartEpoch(EpochIndex(1)),
+        ]);
+        commands.extend(build_log_commands(Round(5)..=Round(12), 3000));
+        let mut executed_count = 0;
+        for group in commands.split_inclusive(|command| matches!(command, LogCommand::Sync)) {
+            execute_commands(&directory, group);
+            executed_count += group.len();
+            let contents = read_contents(&lock_directory(&directory)).unwrap();
+            assert!(contents == compute_contents(&commands[..executed_count]), "{executed_count}");
+        }
+        assert!(directory.open_storage().unwrap().0.read_fragments(Round(0)).unwrap().is_empty());
+    }
 }
 
 #[test]
@@ -289,7 +324,7 @@ proptest! {
 #[test]
 fn pruning_keeps_the_limit_and_what_a_restart_needs() {
     let directory = DataDirectory::new();
-    Storage::initialize(directory.path(), &CHAIN, VALIDATOR).unwrap();
+    Storage::initialize(directory.path(), &CHAIN, OWNER).unwrap();
     let (storage, mut writer) = directory.open_storage().unwrap();
     let commands = build_log_commands(Round(1)..=Round(300), 500);
     writer.execute(commands.clone()).unwrap();
@@ -340,7 +375,7 @@ fn full_disk_stops_the_writer_and_keeps_the_synced_commands() {
     let commands = build_log_commands(Round(1)..=Round(3), 10);
     if let Some(path) = std::env::var_os(DIRECTORY_VARIABLE) {
         let (storage, mut writer) =
-            Storage::open(path.as_ref(), &CHAIN, VALIDATOR, MAX_LOG_BYTES).unwrap();
+            Storage::open(path.as_ref(), &CHAIN, OWNER, MAX_LOG_BYTES).unwrap();
         writer.execute(commands).unwrap();
         let error = writer.execute(build_log_commands(Round(4)..=Round(4), 3 << 20)).unwrap_err();
         assert!(error.to_string().contains("0000000001.segment: File too large"), "{error}");

@@ -4,7 +4,7 @@
 //! bound the size of their records.
 
 use proofledger_types::{
-    Certificate, Checkpoint, CheckpointIndex, CheckpointRecord, Epoch, Limits,
+    Certificate, Chain, Checkpoint, CheckpointIndex, CheckpointRecord, Limits,
     MAX_CHECKPOINT_BYTES, MissedChallenge, Slash, SlotId,
 };
 use tracing::info;
@@ -29,8 +29,8 @@ pub(super) struct Backfill {
 }
 
 impl Backfill {
-    pub fn new(limits: Limits, gaps: Vec<HistoryGap>) -> Self {
-        Self { limits, gaps, headers: Vec::new(), commands: Vec::new() }
+    pub fn new(limits: Limits) -> Self {
+        Self { limits, gaps: Vec::new(), headers: Vec::new(), commands: Vec::new() }
     }
 
     pub fn add_gap(&mut self, gap: HistoryGap) {
@@ -68,10 +68,10 @@ impl Backfill {
     }
 
     /// Returns `None` if `bytes` do not belong to the hash chain.
-    pub fn handle_blob(&mut self, epoch: &Epoch, blob: BlobId, bytes: &[u8]) -> Option<()> {
+    pub fn handle_blob(&mut self, chain: &Chain, blob: BlobId, bytes: &[u8]) -> Option<()> {
         match self.plan_blob().map(|(planned, _)| planned).filter(|&planned| planned == blob) {
             Some(BlobId::Checkpoints { count, .. }) => {
-                self.add_headers(epoch, decode_items(bytes, count as usize)?)
+                self.add_headers(chain, decode_items(bytes, count as usize)?)
             }
             Some(BlobId::Records { count, .. }) => {
                 self.add_records(decode_items(bytes, count as usize)?)
@@ -82,7 +82,7 @@ impl Backfill {
 
     fn add_headers(
         &mut self,
-        epoch: &Epoch,
+        chain: &Chain,
         entries: Vec<(Checkpoint, Option<Certificate>)>,
     ) -> Option<()> {
         let gap = self.gaps[0];
@@ -97,10 +97,18 @@ impl Backfill {
             let Some(earlier_slashes) = previous_slash_count.replace(checkpoint.slash_count) else {
                 continue;
             };
-            let certificate = certificate
-                .filter(|_| Some(position) == last_certified || checkpoint.closed_period.is_some());
+            // No certificate of a later epoch proves a closing checkpoint, so a peer cannot omit its own.
+            let handover = chain.iter_handovers().nth(checkpoint.get_epoch().to_usize());
+            let certificate =
+                match handover.filter(|_| checkpoint.get_next_epoch_digest().is_some()) {
+                    Some(handover) => Some(handover.certified.certificate.clone()),
+                    None => certificate.filter(|_| {
+                        Some(position) == last_certified || checkpoint.closed_period.is_some()
+                    }),
+                };
             if let Some(certificate) = &certificate {
                 let is_for_checkpoint = certificate.digest == checkpoint.compute_digest();
+                let epoch = chain.find_certifying_epoch(checkpoint.index);
                 epoch.verify_certificate(certificate).ok().filter(|()| is_for_checkpoint)?;
             }
             // No item's encoding is longer than its size in memory.

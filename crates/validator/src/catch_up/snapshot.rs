@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use proofledger_consensus::CommitState;
 use proofledger_ledger::read_consensus_state;
-use proofledger_types::{CertifiedCheckpoint, CommitIndex, Digest, Epoch, decode};
+use proofledger_types::{CertifiedCheckpoint, Chain, CommitIndex, Digest, EpochIndex, decode};
 
 use super::BlobRequest;
 use crate::{BlobId, Snapshot};
@@ -40,7 +40,7 @@ impl SnapshotFetch {
     /// Returns `None` unless `bytes` are a certified snapshot checkpoint after `commit_index`.
     pub fn handle_checkpoint(
         &mut self,
-        epoch: &Epoch,
+        chain: &Chain,
         bytes: &[u8],
         commit_index: CommitIndex,
     ) -> Option<()> {
@@ -49,7 +49,10 @@ impl SnapshotFetch {
             .checkpoint
             .snapshot
             .filter(|_| certified.checkpoint.commit_index > commit_index)?;
-        epoch.verify_checkpoint(&certified).ok()?;
+        chain
+            .find_certifying_epoch(certified.checkpoint.index)
+            .verify_checkpoint(&certified)
+            .ok()?;
         self.certified = Some(certified);
         Some(())
     }
@@ -64,6 +67,11 @@ impl SnapshotFetch {
         let state = decode(&read_consensus_state(&bytes)?).ok()?;
         self.downloaded = Some((Arc::new(Snapshot { certified, bytes }), state));
         Some(())
+    }
+
+    pub fn get_downloaded_epoch(&self, commit_index: CommitIndex) -> Option<EpochIndex> {
+        let (snapshot, state) = self.downloaded.as_ref()?;
+        (state.index() > commit_index).then(|| snapshot.certified.checkpoint.get_epoch())
     }
 
     pub fn take_snapshot(

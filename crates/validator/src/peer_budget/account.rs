@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::cost::Cost;
-use crate::PeerMessage;
+use crate::PeerEnvelope;
 
 /// What one peer has used since the start.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -53,7 +53,7 @@ impl Account {
 #[derive(Clone, Default)]
 pub(super) struct MessageQueue {
     /// Each message with its encoded size.
-    entries: VecDeque<(PeerMessage, usize)>,
+    entries: VecDeque<(PeerEnvelope, usize)>,
     encoded_bytes: usize,
 }
 
@@ -62,29 +62,29 @@ impl MessageQueue {
         self.entries.is_empty()
     }
 
-    /// Appends `message`, and returns how many of the oldest were dropped to fit `max_bytes`.
+    /// Appends `envelope`, and returns how many of the oldest were dropped to fit `max_bytes`.
     pub fn push_message(
         &mut self,
-        message: PeerMessage,
+        envelope: PeerEnvelope,
         byte_count: usize,
         max_bytes: usize,
     ) -> u64 {
-        self.entries.push_back((message, byte_count));
+        self.entries.push_back((envelope, byte_count));
         self.encoded_bytes += byte_count;
         let mut dropped_count = 0;
-        while self.encoded_bytes + self.entries.len() * size_of::<PeerMessage>() > max_bytes {
+        while self.encoded_bytes + self.entries.len() * size_of::<PeerEnvelope>() > max_bytes {
             self.pop_message();
             dropped_count += 1;
         }
         dropped_count
     }
 
-    pub fn pop_message(&mut self) -> Option<(PeerMessage, usize)> {
-        let (message, byte_count) = self.entries.pop_front()?;
+    pub fn pop_message(&mut self) -> Option<(PeerEnvelope, usize)> {
+        let (envelope, byte_count) = self.entries.pop_front()?;
         self.encoded_bytes -= byte_count;
         if self.entries.is_empty() {
             self.entries.shrink_to_fit();
         }
-        Some((message, byte_count))
+        Some((envelope, byte_count))
     }
 }

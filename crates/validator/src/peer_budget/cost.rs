@@ -20,6 +20,8 @@ const REPLICATION_COST: Cost = 8_000;
 /// A signature that is verified alone.
 const SIGNATURE_COST: Cost = 60_000;
 const BATCHED_SIGNATURE_COST: Cost = 20_000;
+/// A BLS signature.
+const PAIRING_COST: Cost = 1_500_000;
 /// Looking up the blocks of one request, or the summaries of one inventory.
 const LOOKUP_COST: Cost = 100_000;
 /// A TLS handshake, and the latest own block that follows it.
@@ -51,6 +53,7 @@ pub(super) fn estimate_message(message: &PeerMessage, byte_count: usize) -> Cost
     let field_cost = 2 * byte_count as Cost;
     let work = match message {
         PeerMessage::Consensus(Message::Block(_)) => SIGNATURE_COST,
+        PeerMessage::ClosingVote(_) | PeerMessage::Handover(_) => PAIRING_COST + field_cost,
         PeerMessage::RecoveryAnswer(_) => SIGNATURE_COST + field_cost,
         PeerMessage::Consensus(Message::FetchResponse(envelopes)) => {
             SIGNATURE_COST + BATCHED_SIGNATURE_COST * envelopes.len() as Cost
@@ -65,6 +68,7 @@ pub(super) fn estimate_message(message: &PeerMessage, byte_count: usize) -> Cost
             Message::FetchRequest(_) | Message::HistoryRequest { .. } | Message::ProbeRequest(_),
         )
         | PeerMessage::RecoveryQuery
+        | PeerMessage::HandoverRequest(_)
         | PeerMessage::CatchUpRequest(_) => field_cost,
     };
     MESSAGE_COST + estimate_half(byte_count) + work
@@ -77,6 +81,7 @@ pub(super) fn is_request(message: &PeerMessage) -> bool {
         PeerMessage::Consensus(
             Message::FetchRequest(_) | Message::HistoryRequest { .. } | Message::ProbeRequest(_)
         ) | PeerMessage::RecoveryQuery
+            | PeerMessage::HandoverRequest(_)
             | PeerMessage::CatchUpRequest(_)
     )
 }

@@ -39,11 +39,22 @@ pub(crate) struct Planner {
     receipt_target: Duration,
     /// `None` while disconnected.
     links: Vec<Option<Link>>,
+    paused_until: Duration,
 }
 
 impl Planner {
     pub fn new(committee: &Committee, own_index: ValidatorIndex, receipt_target: Duration) -> Self {
-        Self { own_index, receipt_target, links: vec![None; committee.size()] }
+        Self {
+            own_index,
+            receipt_target,
+            links: vec![None; committee.size()],
+            paused_until: Duration::ZERO,
+        }
+    }
+
+    /// Plans no route before `time`.
+    pub fn pause_until(&mut self, time: Duration) {
+        self.paused_until = time;
     }
 
     pub fn set_connected(&mut self, peer: ValidatorIndex, is_connected: bool) {
@@ -105,7 +116,7 @@ impl Planner {
             return Vec::new();
         };
         let target = self.receipt_target.max(quorum_round_trip + MIN_TARGET_SLACK);
-        if quorum_round_trip + 2 * round_duration <= target {
+        if now < self.paused_until || quorum_round_trip + 2 * round_duration <= target {
             return Vec::new();
         }
         let mut routes: Vec<_> = round_trips

@@ -34,18 +34,26 @@ pub(crate) struct Witness {
 }
 
 impl Witness {
+    pub fn new(epoch: Arc<Epoch>, admission: Admission) -> Self {
+        let authors = vec![Author::default(); epoch.committee().size()];
+        Self { epoch, admission, authors, provider_count: 0, last_adopted_label: Round(0) }
+    }
+
+    pub fn admission(&self) -> &Admission {
+        &self.admission
+    }
+
     /// Rebuilds the open promises from the fragments and releases in `store`.
-    pub fn restore(
-        epoch: Arc<Epoch>,
-        admission: Admission,
+    pub fn restore_promises(
+        &mut self,
         consensus: &Consensus,
         store: &impl Store,
-    ) -> StoreResult<Self> {
+    ) -> StoreResult<()> {
         let state = consensus.commit_state();
         let next_round = consensus.own_round().max(state.leader_round()) + 1;
         let logged =
-            store.read_fragments(next_round.saturating_sub(epoch.config().promise_rounds))?;
-        let mut authors = vec![Author::default(); epoch.committee().size()];
+            store.read_fragments(next_round.saturating_sub(self.epoch.config().promise_rounds))?;
+        let authors = &mut self.authors;
         for (author, fragment) in logged {
             let prefix =
                 authors[author.to_usize()].prefixes.entry(fragment.start.round).or_default();
@@ -53,18 +61,16 @@ impl Witness {
             prefix.extend_from_slice(&fragment.bytes);
         }
         authors.iter_mut().for_each(|author| author.prefixes.retain(|_, bytes| !bytes.is_empty()));
-        let mut witness =
-            Self { epoch, admission, authors, provider_count: 0, last_adopted_label: Round(0) };
         // A log from peer protocol version 1 has no releases, so they follow from its commits.
         for index in CommitIndex::iter(CommitIndex(1)..=state.index()).rev() {
-            if !witness.exceeds_capacity() {
+            if !self.exceeds_capacity() {
                 break;
             }
             let Some(bytes) = store.read_commit(index)? else { break };
             let commit = decode(&bytes).map_err(|error| StoreError(error.into()))?;
-            witness.release_committed(&commit, |_, _, _| true);
+            self.release_committed(&commit, |_, _, _| true);
         }
-        Ok(witness)
+        Ok(())
     }
 
     /// Promises to forward `fragment`, or returns `None` to refuse it.

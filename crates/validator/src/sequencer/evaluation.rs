@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use proofledger_consensus::Commit;
-use proofledger_types::Round;
+use proofledger_types::{CommitIndex, Round};
 
 use super::{Effect, Sequencer};
 use crate::backlog::Unevaluated;
@@ -14,9 +14,19 @@ use crate::{
 
 impl<Ticket> Sequencer<Ticket> {
     pub fn handle_report(&mut self, now: Duration, report: EvaluatorReport) {
-        let EvaluatorReport::Evaluated { index, ignored_blocks } = report else {
-            return self.outbox.handle_report(report, self.epoch.limits());
-        };
+        match report {
+            EvaluatorReport::Evaluated { index, ignored_blocks, commit_limit } => {
+                self.core.consensus.set_commit_limit(commit_limit);
+                self.finish_evaluation(now, index, ignored_blocks);
+            }
+            EvaluatorReport::Handover(handover) => {
+                self.handle_handover(now, self.core.own_index, handover)
+            }
+            report => self.outbox.handle_report(report, self.core.epoch.limits()),
+        }
+    }
+
+    fn finish_evaluation(&mut self, now: Duration, index: CommitIndex, ignored_blocks: Vec<u32>) {
         let Unevaluated { commit, byte_count, tickets, .. } = self.evaluation.pop(now, index);
         if let Some(commit) = commit {
             self.release_promises(&commit, &ignored_blocks);
@@ -37,7 +47,7 @@ impl<Ticket> Sequencer<Ticket> {
         if let CommitSource::Replayed { .. } = source {
             self.log.add_bytes(byte_count);
         }
-        let own_blocks = commit.blocks.iter().filter(|block| block.author() == self.own_index);
+        let own_blocks = commit.blocks.iter().filter(|block| block.author() == self.core.own_index);
         let tickets =
             own_blocks.flat_map(|block| self.mempool.take_committed(block.round())).collect();
         let entry = Unevaluated {
@@ -56,13 +66,13 @@ impl<Ticket> Sequencer<Ticket> {
 
     /// Adds `entry` to the backlog, with the consequences of its reaching `leader_round`.
     pub(super) fn track_evaluation(&mut self, mut entry: Unevaluated<Ticket>, leader_round: Round) {
-        let parameters = self.epoch.parameters();
-        let next_checkpoint_round = parameters.round_up_to_checkpoint(self.leader_round + 1);
+        let parameters = self.core.epoch.parameters();
+        let next_checkpoint_round =
+            parameters.round_up_to_checkpoint(self.evaluation.leader_round() + 1);
         entry.checkpoint_round = Some(next_checkpoint_round).filter(|&round| round <= leader_round);
         let floor = leader_round.saturating_sub(parameters.gc_depth);
         entry.tickets.extend(self.mempool.requeue_collected(floor, leader_round));
-        self.evaluation.push(entry);
-        self.leader_round = leader_round;
+        self.evaluation.push(entry, leader_round);
     }
 
     pub(super) fn append_summary(&mut self, summary: CommitSummary) {
@@ -71,8 +81,8 @@ impl<Ticket> Sequencer<Ticket> {
     }
 
     pub(super) fn forward_votes(&mut self) {
-        if !self.new_votes.is_empty() {
-            let votes = std::mem::take(&mut self.new_votes);
+        if !self.core.new_votes.is_empty() {
+            let votes = std::mem::take(&mut self.core.new_votes);
             self.effects.push_back(Effect::Evaluate(EvaluatorInput::Votes(votes)));
         }
     }

@@ -54,6 +54,14 @@ impl Pacing {
         }
     }
 
+    /// Continues from `round`, which the DAG of the previous epoch may have passed.
+    pub fn restart_rounds(&mut self, round: Round) {
+        if let Some((last_round, _)) = &mut self.progress {
+            self.last_slow_round = round + self.last_slow_round.saturating_sub(*last_round);
+            *last_round = round;
+        }
+    }
+
     pub fn is_stalled(&self, now: Duration, parameters: &Parameters) -> bool {
         // A slow round must not count as a stall, or slow rounds would never end.
         let timeout = STALL_TIMEOUT.max(2 * self.slow_interval) + parameters.min_round_interval();
@@ -80,10 +88,13 @@ impl<Ticket> Sequencer<Ticket> {
     /// Returns the round to propose now, if any.
     pub(super) fn get_due_round(&mut self, now: Duration) -> Option<Round> {
         self.pacing.is_delaying = false;
-        if self.recovery.is_active() || self.evaluation.len() >= MAX_UNEVALUATED_COMMITS {
+        if self.core.recovery.is_active()
+            || self.is_superseded()
+            || self.evaluation.len() >= MAX_UNEVALUATED_COMMITS
+        {
             return None;
         }
-        let round = self.consensus.get_proposal_round(now)?;
+        let round = self.core.consensus.get_proposal_round(now)?;
         let unvoted_round = self.evaluation.get_oldest_checkpoint_round();
         if unvoted_round.is_some_and(|unvoted| round >= unvoted + VOTE_DUE_ROUNDS) {
             return None;
@@ -94,7 +105,7 @@ impl<Ticket> Sequencer<Ticket> {
         // Once an honest validator has proposed the round, waiting would only make this one lag.
         self.pacing.is_delaying = is_slow_round
             && now < self.pacing.last_proposal_at + self.pacing.slow_interval
-            && !self.has_network_reached(round);
+            && !self.core.has_network_reached(round);
         (!self.pacing.is_delaying).then_some(round)
     }
 

@@ -40,9 +40,9 @@ impl Network {
         let derive_keys = |index| ValidatorKeys::from_seed(&SEED.derive_validator_seed(index));
         let keys = chain.genesis_epoch().committee().iter_validators().map(derive_keys).collect();
         let directory = TempDir::new().unwrap();
-        Storage::initialize(directory.path(), &chain, ValidatorIndex(0)).unwrap();
+        Storage::initialize(directory.path(), &chain, ValidatorId(0)).unwrap();
         let (storage, writer) =
-            Storage::open(directory.path(), &chain, ValidatorIndex(0), 8 << 20).unwrap();
+            Storage::open(directory.path(), &chain, ValidatorId(0), 8 << 20).unwrap();
         Self { chain, keys, storage, registry, writer, _directory: directory }
     }
 
@@ -57,12 +57,10 @@ impl Network {
     }
 
     fn start_validator(&self, index: usize, snapshot_threshold_commits: u64) -> Validator {
-        let (chain, keys) = (self.chain.clone(), self.keys[index].clone());
-        let own_index = ValidatorIndex(index as u16);
         let config = Config {
-            chain: chain.clone(),
-            own_index,
-            keys: keys.clone(),
+            chain: self.chain.clone(),
+            own_id: ValidatorId(index as u16),
+            keys: self.keys[index].clone(),
             leader_timeout: Duration::from_millis(100),
             receipt_target: Duration::ZERO,
             snapshot_threshold_commits,
@@ -71,12 +69,7 @@ impl Network {
         let (sequencer, evaluator) =
             restore(config, self.registry.clone(), &*self.storage, Duration::ZERO, |_| Ok(()))
                 .unwrap();
-        let admission = Admission::new(
-            chain.genesis_epoch().clone(),
-            own_index,
-            keys.signing_key,
-            evaluator.ledger().clone(),
-        );
+        let admission = sequencer.admission().clone();
         let (log, archive, outcomes, unevaluated, is_evaluator_paused) = Default::default();
         Validator {
             sequencer,
@@ -181,7 +174,11 @@ impl<'a> Cluster<'a> {
         self.now += STEP_DURATION;
         for Packet { from, to, message } in self.packets.drain(..) {
             if let Some(validator) = self.validators.get_mut(to.to_usize()) {
-                validator.sequencer.handle_message(self.now, from, message);
+                validator.sequencer.handle_message(
+                    self.now,
+                    from,
+                    message.into_envelope(EpochIndex(0)),
+                );
             }
         }
         for index in 0..self.validators.len() {
@@ -199,8 +196,9 @@ impl<'a> Cluster<'a> {
         let mut send_message = |to, message| self.packets.push(Packet { from, to, message });
         while let Some(effect) = validator.sequencer.poll_effect() {
             match effect {
-                Effect::Send { to, message } => send_message(to, message),
-                Effect::Broadcast(message) => {
+                Effect::StartEpoch(_) | Effect::Stop(_) => panic!("unexpected {effect:?}"),
+                Effect::Send { to, envelope } => send_message(to, envelope.message),
+                Effect::Broadcast(PeerEnvelope { message, .. }) => {
                     (self.network.chain.genesis_epoch().committee().iter_validators())
                         .filter(|&to| to != from)
                         .for_each(|to| send_message(to, message.clone()))

@@ -19,6 +19,7 @@ const STEP_DURATION: Duration = Duration::from_millis(10);
 pub struct Packet {
     pub from: usize,
     pub to: usize,
+    pub epoch: EpochIndex,
     pub message: PeerMessage,
 }
 
@@ -27,6 +28,7 @@ pub struct Validator {
     pub evaluator: Evaluator,
     pub slashes: Vec<Slash>,
     pub ignored_block_count: usize,
+    pub error: Option<FatalError>,
     admission: Admission,
     outcome: Option<BatchOutcome>,
     storage: Arc<Storage>,
@@ -46,6 +48,10 @@ pub struct Cluster {
 
 pub fn to_validator(index: usize) -> ValidatorIndex {
     ValidatorIndex(index as u16)
+}
+
+pub fn to_id(index: usize) -> ValidatorId {
+    ValidatorId(index as u16)
 }
 
 impl Cluster {
@@ -76,21 +82,21 @@ impl Cluster {
         };
         for index in 0..running_count {
             let path = cluster.directories[index].path();
-            Storage::initialize(path, &cluster.chain, to_validator(index)).unwrap();
+            Storage::initialize(path, &cluster.chain, to_id(index)).unwrap();
             cluster.start_validator(index);
         }
         cluster
     }
 
     pub fn start_validator(&mut self, index: usize) {
-        let (chain, keys) = (self.chain.clone(), self.keys[index].clone());
+        let (chain, keys) = (Arc::new(self.chain.clone_at_genesis()), self.keys[index].clone());
         let own_index = to_validator(index);
         let (storage, writer) =
-            Storage::open(self.directories[index].path(), &chain, own_index, 8 << 20).unwrap();
+            Storage::open(self.directories[index].path(), &chain, to_id(index), 8 << 20).unwrap();
         let config = Config {
-            chain: chain.clone(),
-            own_index,
-            keys: keys.clone(),
+            chain,
+            own_id: to_id(index),
+            keys,
             leader_timeout: Duration::from_millis(250),
             receipt_target: Duration::ZERO,
             snapshot_threshold_commits: 2000,
@@ -98,9 +104,7 @@ impl Cluster {
         };
         let (mut sequencer, evaluator) =
             restore(config, self.registry.clone(), &*storage, self.now, |_| Ok(())).unwrap();
-        let ledger = evaluator.ledger().clone();
-        let admission =
-            Admission::new(chain.genesis_epoch().clone(), own_index, keys.signing_key, ledger);
+        let admission = sequencer.admission().clone();
         for (peer_index, peer) in self.validators.iter_mut().enumerate() {
             if let Some(peer) = peer {
                 peer.sequencer.handle_connected(self.now, own_index);
@@ -113,6 +117,7 @@ impl Cluster {
             evaluator,
             slashes,
             ignored_block_count,
+            error: None,
             admission,
             outcome,
             storage,
@@ -163,9 +168,13 @@ impl Cluster {
 
     pub fn run_step(&mut self) {
         self.now += STEP_DURATION;
-        for Packet { from, to, message } in std::mem::take(&mut self.packets) {
+        for Packet { from, to, epoch, message } in std::mem::take(&mut self.packets) {
             if let Some(validator) = &mut self.validators[to] {
-                validator.sequencer.handle_message(self.now, to_validator(from), message);
+                validator.sequencer.handle_message(
+                    self.now,
+                    to_validator(from),
+                    message.into_envelope(epoch),
+                );
             }
         }
         (0..self.validators.len()).for_each(|index| self.advance_validator(index));
@@ -174,18 +183,25 @@ impl Cluster {
     fn advance_validator(&mut self, from: usize) {
         let (now, validator_count) = (self.now, self.validators.len());
         let Some(validator) = &mut self.validators[from] else { return };
-        let mut send_message = |to, message| self.packets.push(Packet { from, to, message });
+        let mut send_message = |to, PeerEnvelope { epoch, message }| {
+            self.packets.push(Packet { from, to, epoch, message })
+        };
         validator.sequencer.advance(now, now.as_millis() as u64);
         while let Some(effect) = validator.sequencer.poll_effect() {
             match effect {
-                Effect::Send { to, message } => send_message(to.to_usize(), message),
-                Effect::Broadcast(message) => (0..validator_count)
+                Effect::Send { to, envelope } => send_message(to.to_usize(), envelope),
+                Effect::Broadcast(envelope) => (0..validator_count)
                     .filter(|&to| to != from)
-                    .for_each(|to| send_message(to, message.clone())),
+                    .for_each(|to| send_message(to, envelope.clone())),
+                Effect::StartEpoch(_) => {}
+                Effect::Stop(error) => validator.error = Some(error),
                 Effect::Serve { peer, request } => {
                     let response =
                         serve_request(&*validator.storage, request, &Limits::default()).unwrap();
-                    send_message(peer.to_usize(), response);
+                    send_message(
+                        peer.to_usize(),
+                        response.into_envelope(validator.sequencer.epoch().index()),
+                    );
                 }
                 Effect::Log(command) => {
                     let is_sync = matches!(command, LogCommand::Sync);
@@ -267,7 +283,13 @@ impl Cluster {
     pub fn send_block(&mut self, envelope: &BlockEnvelope, recipients: std::ops::Range<usize>) {
         let from = envelope.block.author().to_usize();
         let message = PeerMessage::Consensus(Message::Block(envelope.clone()));
-        self.packets.extend(recipients.map(|to| Packet { from, to, message: message.clone() }));
+        let epoch = EpochIndex(0);
+        self.packets.extend(recipients.map(|to| Packet {
+            from,
+            to,
+            epoch,
+            message: message.clone(),
+        }));
     }
 
     pub fn sign_proofs(&self, provider: ProviderId, proofs: Vec<SlotProof>) -> Submission {

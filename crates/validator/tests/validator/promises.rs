@@ -54,7 +54,7 @@ impl Cluster {
         let fragment = build_fragment(round, bytes);
         let message =
             PeerMessage::Replication(ReplicationMessage::Fragment { fragment, sync_delay_ms: 0 });
-        self.packets.push(Packet { from: author, to: 0, message });
+        self.packets.push(Packet { epoch: EpochIndex(0), from: author, to: 0, message });
         self.run_step();
         self.packets.iter().filter(|packet| packet.to == author).any(
             |Packet { message, .. }| {
@@ -255,7 +255,11 @@ fn acknowledgement_waits_for_the_sync_of_its_fragment() {
         std::iter::from_fn(|| sequencer.poll_effect())
             .any(|effect| matches!(effect, Effect::Send { to, .. } if to == to_validator(4)))
     };
-    sequencer.handle_message(now, to_validator(4), PeerMessage::Replication(message));
+    sequencer.handle_message(
+        now,
+        to_validator(4),
+        PeerMessage::Replication(message).into_envelope(EpochIndex(0)),
+    );
     sequencer.advance(now, 0);
     assert!(!has_answer(sequencer));
     sequencer.handle_log_synced(now);
@@ -269,7 +273,7 @@ fn prefix_from_a_recovery_answer_does_not_suspend_its_alleged_author() {
     cluster.restart_witness();
     let fragments = vec![(to_validator(5), build_fragment(LABEL, &bytes))];
     let message = PeerMessage::RecoveryAnswer(RecoveryAnswer { fragments, ..Default::default() });
-    cluster.packets.push(Packet { from: 4, to: 0, message });
+    cluster.packets.push(Packet { epoch: EpochIndex(0), from: 4, to: 0, message });
     cluster.run_until_proposal(LABEL + 2);
     // The log does not record that the prefix was adopted.
     cluster.restart_witness();

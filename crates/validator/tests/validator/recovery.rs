@@ -33,7 +33,7 @@ impl Cluster {
 
     fn initialize_disk(&self, index: usize) -> TempDir {
         let disk = TempDir::new().unwrap();
-        Storage::initialize(disk.path(), &self.chain, to_validator(index)).unwrap();
+        Storage::initialize(disk.path(), &self.chain, to_id(index)).unwrap();
         disk
     }
 
@@ -213,9 +213,9 @@ impl Cluster {
     /// Does what `proofledger recover` does on an empty disk, and starts the validator.
     fn recover_from(&mut self, index: usize, source: &TempDir, excluded: &[usize]) {
         let disk = TempDir::new().unwrap();
-        let own = Storage::open_unshared(disk.path(), &self.chain, to_validator(index)).unwrap();
+        let own = Storage::open_unshared(disk.path(), &self.chain, to_id(index)).unwrap();
         let source = Storage::open_source(source.path(), &self.chain).unwrap().0;
-        let excluded_validators = excluded.iter().copied().map(to_validator).collect();
+        let excluded_validators = excluded.iter().copied().map(to_id).collect();
         own.prepare_recovery(Some(source), &RecoveryPlan { excluded_validators }).unwrap();
         self.restart_with_disk(index, disk);
     }

@@ -91,9 +91,15 @@ impl Simulation<'_> {
             let (input, copy_count) = match action {
                 LinkAction::Connect => (Input::Connected(member), 1),
                 LinkAction::Disconnect => (Input::Disconnected(member), 1),
-                LinkAction::Send { message, copy_count } => {
-                    (Input::Message(member, self.encode_message(&message)?), copy_count)
-                }
+                LinkAction::Send { message, copy_count } => (
+                    Input::Message(
+                        member,
+                        self.encode_message(
+                            &message.into_envelope(self.chain.latest_epoch().index()),
+                        )?,
+                    ),
+                    copy_count,
+                ),
             };
             for input in std::iter::repeat_n(input, copy_count) {
                 self.push_input(recipient.into(), input);

@@ -257,7 +257,9 @@ impl<'a> Simulation<'a> {
     fn start_fork(&mut self, id: HostId) -> Checked {
         self.get_host(id).disk = self.get_host(id.validator).disk.take_backup();
         self.start_process(id)?;
-        let answer = encode(&PeerMessage::RecoveryAnswer(RecoveryAnswer::default()));
+        let epoch = self.get_host(id).disk.get_log_epoch();
+        let answer =
+            encode(&PeerMessage::RecoveryAnswer(RecoveryAnswer::default()).into_envelope(epoch));
         for peer in self
             .chain
             .genesis_epoch()

@@ -38,8 +38,8 @@ impl Host {
         Self {
             attacker: Attacker::new(chain.clone(), own_index, keys.clone()),
             config: Config {
+                own_id: chain.genesis_epoch().get_member(own_index).id,
                 chain,
-                own_index,
                 keys,
                 leader_timeout,
                 receipt_target,
@@ -72,11 +72,12 @@ impl Simulation<'_> {
             effects.push(effect);
             Ok(())
         };
+        let config = Config { chain: Arc::new(config.chain.clone_at_genesis()), ..config.clone() };
         let (sequencer, evaluator) =
-            restore(config.clone(), self.registry.clone(), disk, Duration::ZERO, collect_effect)
+            restore(config, self.registry.clone(), disk, Duration::ZERO, collect_effect)
                 .map_err(Violation::from_error)?;
         info!(status = ?sequencer.get_status(), own_round = sequencer.consensus().own_round().0, "restored");
-        let mut process = Box::new(Process::new(id, config, sequencer, evaluator, self.now));
+        let mut process = Box::new(Process::new(id, sequencer, evaluator, self.now));
         for effect in effects {
             self.execute_evaluator_effect(&mut process, effect)?;
         }

@@ -66,12 +66,12 @@ pub struct Process {
 impl Process {
     pub fn new(
         id: HostId,
-        config: &Config,
+
         sequencer: Sequencer<Ticket>,
         evaluator: Evaluator,
         now: Duration,
     ) -> Self {
-        let (signing_key, ledger) = (config.keys.signing_key.clone(), evaluator.ledger().clone());
+        let admission = sequencer.admission().clone();
         Self {
             id,
             clock: Clock::new(now),
@@ -80,12 +80,7 @@ impl Process {
             view: None,
             lossy_until: Duration::ZERO,
             evaluator,
-            admission: Admission::new(
-                config.chain.genesis_epoch().clone(),
-                id.validator,
-                signing_key,
-                ledger,
-            ),
+            admission,
             evaluations: WorkQueue::new(),
             log_syncs: WorkQueue::new(),
             archive_writes: WorkQueue::new(),
@@ -180,11 +175,12 @@ impl Simulation<'_> {
                     .is_some_and(|coalition| coalition.members.contains(&from))
                     && process.sequencer.get_throttled_peers().contains(&from) => {}
             Input::Message(from, bytes) => {
-                let message = decode(&bytes).map_err(Violation::from_error)?;
+                let PeerEnvelope { epoch, message } =
+                    decode(&bytes).map_err(Violation::from_error)?;
                 if let Some(reply) =
                     self.get_host(process.id).attacker.intercept_message(from, &message)
                 {
-                    self.send_message(process, Some(from), reply)?;
+                    self.send_message(process, Some(from), reply.into_envelope(epoch))?;
                 } else if let Some(message) = self.filter_leader_blocks(process, message) {
                     trace!(%from, "received {:.300}", format!("{message:?}"));
                     if matches!(message, PeerMessage::Consensus(_))
@@ -192,7 +188,11 @@ impl Simulation<'_> {
                     {
                         process.lossy_until = self.now + REBROADCAST_TIMEOUT;
                     }
-                    process.sequencer.handle_message(local_time, from, message);
+                    process.sequencer.handle_message(
+                        local_time,
+                        from,
+                        message.into_envelope(epoch),
+                    );
                 }
             }
             Input::Request(request, call_id) => {
@@ -244,8 +244,10 @@ impl Simulation<'_> {
     fn execute_effect(&mut self, process: &mut Process, effect: Effect<Ticket>) -> Checked {
         let id = process.id;
         match effect {
-            Effect::Send { to, message } => self.send_message(process, Some(to), message)?,
-            Effect::Broadcast(message) => self.send_message(process, None, message)?,
+            Effect::Send { to, envelope } => self.send_message(process, Some(to), envelope)?,
+            Effect::Broadcast(envelope) => self.send_message(process, None, envelope)?,
+            Effect::StartEpoch(epoch) => self.get_host(id).attacker.adversary.start_epoch(epoch),
+            Effect::Stop(error) => return Err(Violation::from_error(error)),
             Effect::Log(command) => self.write_log(process, command)?,
             Effect::Archive(command) => self.write_archive(process, command)?,
             Effect::Evaluate(input) => self.queue_evaluation(process, input),
@@ -253,7 +255,11 @@ impl Simulation<'_> {
                 let limits = *self.chain.genesis_epoch().limits();
                 let answer = serve_request(&self.get_host(id).disk, request, &limits)
                     .map_err(Violation::from_error)?;
-                self.send_message(process, Some(peer), answer)?;
+                self.send_message(
+                    process,
+                    Some(peer),
+                    answer.into_envelope(process.sequencer.epoch().index()),
+                )?;
             }
             Effect::Resolve(ticket, outcome) => {
                 if outcome == BatchOutcome::Secured {
@@ -298,7 +304,7 @@ impl Simulation<'_> {
 
     fn queue_evaluation(&mut self, process: &mut Process, input: EvaluatorInput) {
         let catch_up_counter = match input {
-            EvaluatorInput::Votes(_) => {
+            EvaluatorInput::Votes(_) | EvaluatorInput::StartEpoch(_) => {
                 return process.evaluations.push(self.now, Duration::ZERO, input);
             }
             EvaluatorInput::Commit(_, CommitSource::Decided { .. }) => None,

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use proofledger_consensus::{BlockEnvelope, Message};
 use proofledger_types::{ValidatorIndex, encode};
-use proofledger_validator::{MAX_PEER_MESSAGE_BYTES, PeerMessage, ReplicationMessage};
+use proofledger_validator::{
+    MAX_PEER_MESSAGE_BYTES, PeerEnvelope, PeerMessage, ReplicationMessage,
+};
 use rand::RngExt;
 use tracing::debug;
 
@@ -26,7 +28,7 @@ impl Simulation<'_> {
         &mut self,
         process: &Process,
         recipient: Option<ValidatorIndex>,
-        mut message: PeerMessage,
+        PeerEnvelope { epoch, mut message }: PeerEnvelope,
     ) -> Checked {
         let from = process.id;
         self.observe_message(from.validator, &message)?;
@@ -42,7 +44,7 @@ impl Simulation<'_> {
             peers.filter(|&peer| peer != from.validator && recipient.is_none_or(|to| to == peer));
         let host = &mut self.hosts[from.to_usize()];
         if host.attacker.attacks().is_empty() {
-            let bytes = self.encode_message(&message)?;
+            let bytes = self.encode_message(&message.into_envelope(epoch))?;
             peers.for_each(|to| {
                 self.send_bytes(from, to, bytes.clone(), is_proposal, Duration::ZERO)
             });
@@ -64,7 +66,7 @@ impl Simulation<'_> {
             if let Some((message, peer_delay)) =
                 self.get_host(from).attacker.adversary.rewrite_message(to, message)
             {
-                let bytes = self.encode_message(&message)?;
+                let bytes = self.encode_message(&message.into_envelope(epoch))?;
                 self.send_bytes(from, to, bytes, is_proposal, delay + peer_delay);
             }
         }
@@ -98,8 +100,8 @@ impl Simulation<'_> {
         Ok(())
     }
 
-    pub(super) fn encode_message(&mut self, message: &PeerMessage) -> Checked<Rc<[u8]>> {
-        let bytes = encode(message);
+    pub(super) fn encode_message(&mut self, envelope: &PeerEnvelope) -> Checked<Rc<[u8]>> {
+        let bytes = encode(envelope);
         let byte_count = bytes.len();
         ensure!(
             Memory,

@@ -1,0 +1,221 @@
+//! The end of an epoch: the closing vote, the exchange of handovers, and the start of the next core.
+//! `docs/epochs.md` has the argument.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use proofledger_consensus::CommitState;
+use proofledger_ledger::Divergence;
+use proofledger_types::{EpochIndex, Handover, ValidatorIndex, Vote};
+use tracing::{debug, error, info};
+
+use super::epoch_core::EpochCore;
+use super::{Effect, Sequencer};
+use crate::{BatchOutcome, BlockVote, EvaluatorInput, FatalError, LogCommand, PeerMessage};
+
+/// The interval at which a closing vote or a request for a handover is repeated.
+const REPEAT_INTERVAL: Duration = Duration::from_secs(1);
+/// A validator that cannot enter the next epoch serves its peers for this long before it stops.
+const STOP_DELAY: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy, Default)]
+struct Peer {
+    /// The highest epoch of a message on the current connection.
+    epoch: EpochIndex,
+    next_request_at: Duration,
+}
+
+#[derive(Default)]
+pub(super) struct Boundary {
+    peers: Vec<Peer>,
+    /// When the closing commit had been evaluated.
+    closed_at: Option<Duration>,
+    /// The number of the sync that covers the closing commit and every known handover.
+    sync_number: u64,
+    next_broadcast_at: Duration,
+    stop_at: Option<Duration>,
+}
+
+impl Boundary {
+    pub fn new(validator_count: usize) -> Self {
+        Self { peers: vec![Peer::default(); validator_count], ..Self::default() }
+    }
+
+    pub fn get_peer_epoch(&self, peer: ValidatorIndex) -> EpochIndex {
+        self.peers[peer.to_usize()].epoch
+    }
+
+    pub fn forget_peer(&mut self, peer: ValidatorIndex) {
+        self.peers[peer.to_usize()] = Peer::default();
+    }
+
+    pub fn is_stopping(&self) -> bool {
+        self.stop_at.is_some()
+    }
+}
+
+impl<Ticket> Sequencer<Ticket> {
+    /// Returns whether the last commit of the epoch has been evaluated.
+    pub(super) fn is_closed(&self) -> bool {
+        self.core.consensus.is_at_commit_limit() && self.evaluation.len() == 0
+    }
+
+    /// Returns whether a handover to a later epoch is known.
+    pub(super) fn is_superseded(&self) -> bool {
+        self.config.chain.latest_epoch().index() > self.core.epoch.index()
+    }
+
+    /// Returns whether the core may be replaced. A late report about an old commit would be applied
+    /// to the new core, and a restart cannot read a snapshot without the handovers before it.
+    pub(super) fn can_leave_epoch(&self) -> bool {
+        let boundary = &self.core.boundary;
+        self.evaluation.len() == 0
+            && self.log.has_synced(boundary.sync_number)
+            && !boundary.is_stopping()
+    }
+
+    /// Notes that `peer` sent a message in `epoch`.
+    pub(super) fn observe_peer_epoch(
+        &mut self,
+        now: Duration,
+        peer: ValidatorIndex,
+        epoch: EpochIndex,
+    ) {
+        let state = &mut self.core.boundary.peers[peer.to_usize()];
+        let has_entered = state.epoch < epoch && epoch == self.core.epoch.index();
+        state.epoch = state.epoch.max(epoch);
+        let known_epoch = self.config.chain.latest_epoch().index();
+        if epoch > known_epoch && now >= state.next_request_at {
+            state.next_request_at = now + REPEAT_INTERVAL;
+            self.send_message(peer, PeerMessage::HandoverRequest(known_epoch));
+        } else if has_entered {
+            // The peer may have dropped everything that it got in this epoch.
+            self.core.planner.set_connected(peer, true);
+            self.send_initial_messages(now, peer);
+        }
+    }
+
+    /// Returns the handover that closes `epoch`.
+    fn find_handover(&self, epoch: EpochIndex) -> Option<Arc<Handover>> {
+        self.config.chain.iter_handovers().nth(epoch.to_usize()).cloned().map(Arc::new)
+    }
+
+    pub(super) fn answer_handover_request(&mut self, peer: ValidatorIndex, epoch: EpochIndex) {
+        if let Some(handover) = self.find_handover(epoch) {
+            self.send_message(peer, PeerMessage::Handover(handover));
+        }
+    }
+
+    /// Verifies and stores a handover from `source`, which may be this validator.
+    pub(super) fn handle_handover(
+        &mut self,
+        now: Duration,
+        source: ValidatorIndex,
+        handover: Arc<Handover>,
+    ) {
+        let chain = self.config.chain.clone();
+        if handover.next_epoch.index <= chain.latest_epoch().index() {
+            return;
+        }
+        let epoch = match chain.add_handover(&handover) {
+            Ok(epoch) => epoch,
+            Err(error) => return debug!(peer = %source, %error, "ignoring an invalid handover"),
+        };
+        if let Err(error) = self.config.find_own_index(epoch) {
+            error!("{error}; the node stops in {} s", STOP_DELAY.as_secs());
+            self.core.boundary.stop_at.get_or_insert(now + STOP_DELAY);
+            self.core.boundary.next_broadcast_at = now;
+            self.update_phase(now);
+            let tickets = self.mempool.take_waiting().into_iter().map(|(_, ticket)| ticket);
+            self.resolve_tickets(tickets, BatchOutcome::Unsecured);
+        }
+        self.effects.push_back(Effect::Log(LogCommand::SaveHandover(handover)));
+        self.core.boundary.sync_number = self.start_sync(now, false);
+        self.core.boundary.peers[source.to_usize()].next_request_at = now;
+        self.next_tick_at = now;
+    }
+
+    pub(super) fn handle_closing_vote(&mut self, author: ValidatorIndex, vote: Vote) {
+        let block_round = self.core.consensus.highest_round();
+        self.core.new_votes.push(BlockVote { author, block_round, vote });
+        self.forward_votes();
+    }
+
+    pub(super) fn advance_boundary(&mut self, now: Duration) -> Result<(), FatalError> {
+        let is_closed = self.is_closed();
+        if is_closed && self.core.boundary.closed_at.is_none() {
+            let (epoch, round) = (self.core.epoch.index(), self.evaluation.leader_round());
+            info!(%epoch, %round, "the epoch has closed");
+            self.core.boundary.closed_at = Some(now);
+            self.core.boundary.sync_number = self.start_sync(now, false);
+        }
+        let boundary = &mut self.core.boundary;
+        if !(is_closed || boundary.is_stopping()) || !self.log.has_synced(boundary.sync_number) {
+            return Ok(());
+        }
+        let is_broadcast_due = now >= boundary.next_broadcast_at;
+        if is_broadcast_due {
+            boundary.next_broadcast_at = now + REPEAT_INTERVAL;
+        }
+        if let Some(stop_at) = boundary.stop_at {
+            // No peer asks a validator that stays in the old epoch for the handover.
+            if is_broadcast_due && let Some(handover) = self.find_handover(self.core.epoch.index())
+            {
+                self.broadcast_message(PeerMessage::Handover(handover));
+            }
+            if now >= stop_at {
+                self.config.find_own_index(self.config.chain.latest_epoch())?;
+            }
+        } else if let Some(handover) = self.find_handover(self.core.epoch.index()) {
+            self.enter_next_epoch(now, handover)?;
+        } else if is_broadcast_due && let Some(vote) = self.outbox.get_newest_uncertified_vote() {
+            // A validator that is recovering, or far below the old DAG's head, signs no block.
+            self.broadcast_message(PeerMessage::ClosingVote(vote));
+            self.handle_closing_vote(self.core.own_index, vote);
+        }
+        Ok(())
+    }
+
+    fn enter_next_epoch(
+        &mut self,
+        now: Duration,
+        handover: Arc<Handover>,
+    ) -> Result<(), FatalError> {
+        let (closing, state) = (&handover.certified, self.core.consensus.commit_state());
+        if closing.checkpoint.commit_digest != state.digest() {
+            let (index, certified_digest) = (closing.certificate.index, closing.certificate.digest);
+            return Err(Divergence { index, own_digest: None, certified_digest }.into());
+        }
+        let index = handover.next_epoch.index;
+        let state = state.start_epoch(self.config.get_epoch(index)?);
+        self.replace_core(now, index, state)?;
+        self.effects.push_back(Effect::Log(LogCommand::StartEpoch(index)));
+        self.effects.push_back(Effect::Evaluate(EvaluatorInput::StartEpoch(handover)));
+        Ok(())
+    }
+
+    /// Continues from `state` in epoch `index`. The caller tells the log and the evaluator.
+    pub(super) fn replace_core(
+        &mut self,
+        now: Duration,
+        index: EpochIndex,
+        state: CommitState,
+    ) -> Result<(), FatalError> {
+        let (epoch, admission) = (self.config.get_epoch(index)?.clone(), self.admission().clone());
+        let (leader_round, protocol_version) = (state.leader_round(), epoch.config().version);
+        let core = EpochCore::new(&self.config, epoch.clone(), admission, state, Vec::new(), now)?;
+        let previous = std::mem::replace(&mut self.core, core);
+        let handover_time = previous.boundary.closed_at.map(|closed_at| now - closed_at);
+        let handover_ms = handover_time.map(|time| time.as_millis());
+        info!(epoch = %index, protocol_version, %leader_round, handover_ms, "entered an epoch");
+        self.core.inherit_state(now, previous);
+        // Only the evaluator can tell that a commit of the new epoch does not close it.
+        self.core.consensus.set_commit_limit(epoch.descriptor().first_round);
+        self.log.cancel_completions();
+        self.pacing.restart_rounds(leader_round);
+        self.next_tick_at = now;
+        self.mempool.start_epoch(&epoch);
+        self.effects.push_back(Effect::StartEpoch(epoch));
+        Ok(())
+    }
+}

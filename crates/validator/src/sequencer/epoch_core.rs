@@ -1,0 +1,114 @@
+//! The state of the sequencer that belongs to one epoch. It is rebuilt at each boundary.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use proofledger_consensus::{BlockEnvelope, CommitState, Consensus};
+use proofledger_types::{Epoch, Round, Stake, ValidatorIndex};
+
+use super::boundary::Boundary;
+use super::extract_votes;
+use crate::catch_up::CatchUp;
+use crate::peer_budget::PeerBudgets;
+use crate::recovery::Recovery;
+use crate::replication::{Planner, Replicator, Witness};
+use crate::{Admission, BlockVote, Config, FatalError};
+
+/// Every [`ValidatorIndex`] in it is one of `epoch`.
+pub(super) struct EpochCore {
+    pub epoch: Arc<Epoch>,
+    pub own_index: ValidatorIndex,
+    pub consensus: Consensus,
+    pub budgets: PeerBudgets,
+    pub planner: Planner,
+    pub replicator: Replicator,
+    pub witness: Witness,
+    pub catch_up: CatchUp,
+    pub recovery: Recovery,
+    pub boundary: Boundary,
+    pub is_connected: Vec<bool>,
+    /// Votes for the evaluator. They are forwarded in groups, to wake its thread less often.
+    pub new_votes: Vec<BlockVote>,
+}
+
+impl EpochCore {
+    /// Returns a core without peers or promises, whose disk is unconfirmed.
+    pub fn new(
+        config: &Config,
+        epoch: Arc<Epoch>,
+        admission: Admission,
+        state: CommitState,
+        blocks: Vec<BlockEnvelope>,
+        now: Duration,
+    ) -> Result<Self, FatalError> {
+        let (own_index, committee) = (config.find_own_index(&epoch)?, epoch.committee());
+        let consensus_config = proofledger_consensus::Config {
+            epoch: epoch.clone(),
+            own_index,
+            signing_key: config.keys.signing_key.clone(),
+            leader_timeout: config.leader_timeout,
+        };
+        let new_votes =
+            blocks.iter().flat_map(|logged| extract_votes(&logged.block, epoch.limits())).collect();
+        Ok(Self {
+            own_index,
+            consensus: Consensus::new(consensus_config, state, blocks, now),
+            budgets: PeerBudgets::new(epoch.clone(), now),
+            planner: Planner::new(committee, own_index, config.receipt_target),
+            replicator: Replicator::default(),
+            witness: Witness::new(epoch.clone(), admission),
+            catch_up: CatchUp::new(config, epoch.clone(), now),
+            recovery: Recovery::new(epoch.clone(), own_index, now),
+            boundary: Boundary::new(committee.size()),
+            is_connected: committee.iter_validators().map(|peer| peer == own_index).collect(),
+            new_votes,
+            epoch,
+        })
+    }
+
+    /// Takes over what outlives an epoch: the state of the disk, the backfill, and the connection
+    /// and the debt of each validator that stays.
+    pub fn inherit_state(&mut self, now: Duration, mut previous: Self) {
+        for peer in self.epoch.clone().committee().iter_validators() {
+            let id = self.epoch.get_member(peer).id;
+            let Some(previous_index) = previous.epoch.find_member(|member| member.id == id) else {
+                continue;
+            };
+            if peer != self.own_index && previous.is_connected[previous_index.to_usize()] {
+                self.set_connected(peer, true);
+                self.consensus.handle_connected(now, peer);
+            }
+            self.budgets.inherit_account(peer, &mut previous.budgets, previous_index);
+        }
+        self.recovery.inherit_disk_state(previous.recovery);
+        self.catch_up.inherit_backfill(previous.catch_up);
+    }
+
+    pub fn set_connected(&mut self, peer: ValidatorIndex, is_connected: bool) {
+        self.is_connected[peer.to_usize()] = is_connected;
+        self.budgets.clear_queues(peer);
+        self.catch_up.set_connected(peer, is_connected);
+        self.boundary.forget_peer(peer);
+        // A peer in another epoch would drop the ping that the planner waits for.
+        let is_in_epoch = self.boundary.get_peer_epoch(peer) == self.epoch.index();
+        self.planner.set_connected(peer, is_connected && is_in_epoch);
+    }
+
+    /// Returns whether more than 1/3 of stake has signed a block at or above `round`.
+    pub fn has_network_reached(&self, round: Round) -> bool {
+        self.epoch.committee().exceeds_one_third(self.sum_stake(|validator| {
+            self.consensus.get_latest_block(validator).is_some_and(|block| block.round() >= round)
+        }))
+    }
+
+    pub fn has_connected_quorum(&self) -> bool {
+        let stake = self.sum_stake(|validator| self.is_connected[validator.to_usize()]);
+        self.epoch.committee().is_quorum(stake)
+    }
+
+    fn sum_stake(&self, is_included: impl Fn(ValidatorIndex) -> bool) -> Stake {
+        let committee = self.epoch.committee();
+        let included = committee.iter_validators().filter(|&validator| is_included(validator));
+        included.map(|validator| committee.get_stake(validator)).sum()
+    }
+}
