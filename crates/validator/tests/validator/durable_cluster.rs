@@ -31,7 +31,8 @@ pub struct Validator {
     pub error: Option<FatalError>,
     admission: Admission,
     outcome: Option<BatchOutcome>,
-    storage: Arc<Storage>,
+    pub storage: Arc<Storage>,
+    pub withholds_votes: bool,
     pub writer: LogWriter,
 }
 
@@ -41,6 +42,11 @@ pub struct Cluster {
     pub now: Duration,
     /// The messages that the next step delivers.
     pub packets: Vec<Packet>,
+    /// These two apply to the validators that start later.
+    pub max_protocol_version: ProtocolVersion,
+    pub snapshot_threshold_commits: u64,
+    /// No effect is carried out after this many further ones that can sync a file.
+    pub remaining_durable_writes: Option<usize>,
     keys: Vec<ValidatorKeys>,
     registry: Arc<Registry>,
     directories: Vec<TempDir>,
@@ -67,28 +73,41 @@ impl Cluster {
         stakes: &[Stake],
         running_count: usize,
     ) -> Self {
-        let registry = Arc::new(registry);
-        let genesis = SEED.build_genesis(parameters, stakes, &registry);
-        let chain = Arc::new(Chain::new(genesis).unwrap());
-        let derive_keys = |index| ValidatorKeys::from_seed(&SEED.derive_validator_seed(index));
-        let mut cluster = Self {
-            keys: chain.genesis_epoch().committee().iter_validators().map(derive_keys).collect(),
-            validators: stakes.iter().map(|_| None).collect(),
-            directories: stakes.iter().map(|_| TempDir::new().unwrap()).collect(),
-            now: Duration::ZERO,
-            packets: Vec::new(),
-            chain,
-            registry,
-        };
-        for index in 0..running_count {
-            let path = cluster.directories[index].path();
-            Storage::initialize(path, &cluster.chain, to_id(index)).unwrap();
-            cluster.start_validator(index);
-        }
+        let mut cluster = Self::new(SEED.build_genesis(parameters, stakes, &registry), registry);
+        cluster.initialize_validators(running_count);
         cluster
     }
 
+    pub fn new(genesis: Genesis, registry: Registry) -> Self {
+        let indexes = 0..genesis.validators.len();
+        let chain = Arc::new(Chain::new(genesis).unwrap());
+        let derive_keys = |index| ValidatorKeys::from_seed(&SEED.derive_validator_seed(index));
+        Self {
+            max_protocol_version: LATEST_PROTOCOL_VERSION,
+            snapshot_threshold_commits: 2000,
+            remaining_durable_writes: None,
+            keys: chain.genesis_epoch().committee().iter_validators().map(derive_keys).collect(),
+            validators: indexes.clone().map(|_| None).collect(),
+            directories: indexes.map(|_| TempDir::new().unwrap()).collect(),
+            now: Duration::ZERO,
+            packets: Vec::new(),
+            chain,
+            registry: Arc::new(registry),
+        }
+    }
+
+    pub fn initialize_validators(&mut self, count: usize) {
+        for index in 0..count {
+            Storage::initialize(self.get_directory(index), &self.chain, to_id(index)).unwrap();
+            self.start_validator(index);
+        }
+    }
+
     pub fn start_validator(&mut self, index: usize) {
+        self.try_start_validator(index).unwrap();
+    }
+
+    pub fn try_start_validator(&mut self, index: usize) -> Result<(), FatalError> {
         let (chain, keys) = (Arc::new(self.chain.clone_at_genesis()), self.keys[index].clone());
         let own_index = to_validator(index);
         let (storage, writer) =
@@ -99,11 +118,15 @@ impl Cluster {
             keys,
             leader_timeout: Duration::from_millis(250),
             receipt_target: Duration::ZERO,
-            snapshot_threshold_commits: 2000,
-            max_protocol_version: LATEST_PROTOCOL_VERSION,
+            snapshot_threshold_commits: self.snapshot_threshold_commits,
+            max_protocol_version: self.max_protocol_version,
+        };
+        let handle_effect = |effect| match effect {
+            EvaluatorEffect::Archive(command) => Ok(storage.archive(vec![command])?),
+            _ => Ok(()),
         };
         let (mut sequencer, evaluator) =
-            restore(config, self.registry.clone(), &*storage, self.now, |_| Ok(())).unwrap();
+            restore(config, self.registry.clone(), &*storage, self.now, handle_effect)?;
         let admission = sequencer.admission().clone();
         for (peer_index, peer) in self.validators.iter_mut().enumerate() {
             if let Some(peer) = peer {
@@ -118,11 +141,13 @@ impl Cluster {
             slashes,
             ignored_block_count,
             error: None,
+            withholds_votes: false,
             admission,
             outcome,
             storage,
             writer,
         });
+        Ok(())
     }
 
     pub fn stop_validator(&mut self, index: usize) {
@@ -187,7 +212,16 @@ impl Cluster {
             self.packets.push(Packet { from, to, epoch, message })
         };
         validator.sequencer.advance(now, now.as_millis() as u64);
-        while let Some(effect) = validator.sequencer.poll_effect() {
+        while self.remaining_durable_writes != Some(0)
+            && let Some(effect) = validator.sequencer.poll_effect()
+        {
+            if matches!(
+                effect,
+                Effect::Log(LogCommand::Sync | LogCommand::SaveHandover(_)) | Effect::Evaluate(_)
+            ) {
+                self.remaining_durable_writes =
+                    self.remaining_durable_writes.map(|count| count - 1);
+            }
             match effect {
                 Effect::Send { to, envelope } => send_message(to.to_usize(), envelope),
                 Effect::Broadcast(envelope) => (0..validator_count)
@@ -297,16 +331,28 @@ impl Cluster {
         SubmissionBody::Proofs { provider, period: 0, proofs }.sign(&self.chain, &key)
     }
 
-    /// Submits the valid proof for slot 0 in period 0, and returns the verified receipt.
+    /// Submits the valid proof for slot 0 in the open period, and returns the verified receipt.
     pub fn obtain_receipt(&mut self, index: usize) -> Receipt {
-        let (slot, now) = (SlotId(0), self.now);
+        let api::LedgerStatus { period, period_seed: seed, .. } =
+            self.get_validator(index).evaluator.ledger().read().get_status();
+        let (slot, provider) = (SlotId(0), ProviderId(0));
         let statement = Statement::new(
-            Obligation::Proof { slot, period: 0 },
-            self.chain.id(),
+            Obligation::Proof { slot, period },
+            seed,
             SEED.derive_slot_content(slot),
         );
-        let proof = SlotProof { slot, evidence: Evidence::Token(statement.compute_token()) };
-        let submissions = vec![self.sign_proofs(ProviderId(0), vec![proof])];
+        let proofs = vec![SlotProof { slot, evidence: Evidence::Token(statement.compute_token()) }];
+        let key = SEED.derive_provider_seed(provider).to_signing_key();
+        let submission =
+            SubmissionBody::Proofs { provider, period, proofs }.sign(&self.chain, &key);
+        let response = self.submit_and_wait(index, submission);
+        let receipt = response.receipt.unwrap_or_else(|| panic!("{:?}", response.results));
+        receipt.verify(&self.chain).unwrap();
+        receipt
+    }
+
+    pub fn submit_and_wait(&mut self, index: usize, submission: Submission) -> api::SubmitResponse {
+        let (submissions, now) = (vec![submission], self.now);
         let request = api::SubmitRequest { submissions, wait_for_commit: false };
         let validator = self.get_validator(index);
         let (pending, mut batches) = validator.admission.admit_request(request, true, false);
@@ -314,10 +360,7 @@ impl Cluster {
         self.run_until(|cluster| cluster.get_validator(index).outcome.is_some());
         let validator = self.get_validator(index);
         let outcome = validator.outcome.take().unwrap();
-        let response = validator.admission.finish_request(pending, &[outcome]);
-        let receipt = response.receipt.unwrap_or_else(|| panic!("{:?}", response.results));
-        receipt.verify(&self.chain).unwrap();
-        receipt
+        validator.admission.finish_request(pending, &[outcome])
     }
 }
 
@@ -325,6 +368,7 @@ impl Validator {
     fn evaluate_input(&mut self, now: Duration, input: EvaluatorInput) {
         for effect in self.evaluator.handle_input(input).unwrap() {
             match effect {
+                EvaluatorEffect::Report(EvaluatorReport::Voted { .. }) if self.withholds_votes => {}
                 EvaluatorEffect::Report(report) => {
                     if let EvaluatorReport::Evaluated { ignored_blocks, .. } = &report {
                         self.ignored_block_count += ignored_blocks.len();

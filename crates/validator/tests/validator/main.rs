@@ -5,6 +5,7 @@ mod cluster;
 mod conflicting_history_stall;
 mod corruption;
 mod durable_cluster;
+mod epochs;
 mod floor_deadlock;
 mod overload;
 mod peer_budget;

@@ -21,13 +21,13 @@ fn start_cluster(validator_count: usize) -> Cluster {
 }
 
 impl Cluster {
-    fn restart_with_disk(&mut self, index: usize, disk: TempDir) {
+    pub fn restart_with_disk(&mut self, index: usize, disk: TempDir) {
         self.stop_validator(index);
         self.restore_backup(index, disk);
         self.start_validator(index);
     }
 
-    fn restart_with_empty_disk(&mut self, index: usize) {
+    pub fn restart_with_empty_disk(&mut self, index: usize) {
         self.restart_with_disk(index, TempDir::new().unwrap());
     }
 
@@ -47,7 +47,7 @@ impl Cluster {
 
     /// Runs for a minute, in which `index` must keep waiting, and returns its last reason.
     #[track_caller]
-    fn expect_wait(&mut self, index: usize) -> RecoveryWait {
+    pub fn expect_wait(&mut self, index: usize) -> RecoveryWait {
         self.run_step();
         assert!(!self.run_with_timeout(60, |cluster| cluster.get_wait(index).is_none()));
         assert!(matches!(self.get_phase(index), NodePhase::Recovering | NodePhase::CatchingUp));
@@ -88,7 +88,7 @@ impl Cluster {
     }
 
     #[track_caller]
-    fn assert_no_equivocation(&self) {
+    pub fn assert_no_equivocation(&self) {
         for validator in self.validators.iter().flatten() {
             let peers = validator.sequencer.get_peer_statuses();
             assert!(peers.iter().all(|peer| !peer.has_equivocated), "{peers:?}");
@@ -211,7 +211,7 @@ fn late_answer_stops_a_validator_that_has_trusted_a_stale_disk() {
 
 impl Cluster {
     /// Does what `proofledger recover` does on an empty disk, and starts the validator.
-    fn recover_from(&mut self, index: usize, source: &TempDir, excluded: &[usize]) {
+    pub fn recover_from(&mut self, index: usize, source: &TempDir, excluded: &[usize]) {
         let disk = TempDir::new().unwrap();
         let own = Storage::open_unshared(disk.path(), &self.chain, to_id(index)).unwrap();
         let source = Storage::open_source(source.path(), &self.chain).unwrap().0;
