@@ -115,7 +115,8 @@ pub fn render_metrics(state: &ApiState) -> String {
 fn register_status(registry: &mut Registry, state: &ApiState) {
     let NodeStatus { validator, consensus, ledger, certified_checkpoint_index, .. } =
         state.get_node_status();
-    let epoch = state.context.ledger.read().epoch().clone(); let committee = epoch.committee();
+    let epoch = state.context.ledger.read().epoch().clone();
+    let committee = epoch.committee();
     let peers = state.context.sequencing.get_peer_statuses();
     let connected = peers.iter().filter(|peer| peer.is_connected).map(|peer| peer.validator);
     let connected_stake =
@@ -128,7 +129,9 @@ fn register_status(registry: &mut Registry, state: &ApiState) {
             (consensus.phase == NodePhase::Ready && consensus.backfill_checkpoint_count == 0)
                 .into(),
         ),
-        ("epoch", "Epoch of the ledger", epoch.index().0.into()), ("protocol_version", "Protocol version of that epoch", epoch.config().version.into()), ("round", "Highest round of an accepted block", consensus.round.0),
+        ("epoch", "Epoch of the ledger", epoch.index().0.into()),
+        ("protocol_version", "Protocol version of that epoch", epoch.config().version.into()),
+        ("round", "Highest round of an accepted block", consensus.round.0),
         ("commit_index", "Last ordered commit", consensus.commit_index.0),
         ("network_commit_index", "Target of a catch-up", consensus.network_commit_index.0),
         ("evaluated_commit_index", "Last evaluated commit", ledger.commit_index.0),

@@ -20,6 +20,7 @@ mod run;
 mod samples;
 mod scenario;
 mod supervisor;
+mod upgrade;
 mod workload;
 
 pub use arguments::BenchArguments;

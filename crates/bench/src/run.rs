@@ -17,6 +17,7 @@ use crate::report::{Outcome, evaluate_history};
 use crate::samples::{SharedSamples, sample_validator};
 use crate::scenario::Scenario;
 use crate::supervisor::{Progress, Scope, Supervisor};
+use crate::upgrade::{check_upgrade, schedule_upgrade};
 use crate::workload::Workload;
 
 /// How long sessions get, after the last certificate, to learn their outcomes.
@@ -161,8 +162,8 @@ async fn record_history(
     })
 }
 
-/// Runs the load to its last verdict. The one generator that has `samples` also observes the
-/// validators, and returns the certified state.
+/// Runs the load to its last verdict. The one generator that has `samples` also schedules the
+/// upgrade, observes the validators, and returns the certified state.
 async fn offer_load(
     supervisor: &mut Supervisor<'_>,
     generator: &Generator,
@@ -170,6 +171,11 @@ async fn offer_load(
 ) -> Result<Option<LedgerRecord>> {
     let monitor = supervisor.monitor.clone();
     supervisor.wait_for("the provider sessions", |_| generator.is_ready().then_some(())).await?;
+    if samples.is_some() {
+        supervisor
+            .run_task(schedule_upgrade(supervisor.scenario.clone(), monitor.clone()))
+            .await??;
+    }
     let load_start = generator.start_load();
     supervisor.start_fault_clock();
     supervisor.report_event(format!("started the load in round {}", monitor.get_round()));
@@ -185,11 +191,10 @@ async fn offer_load(
     let validator = supervisor.wait_for_verdicts().await?;
     let mut record = None;
     if samples.is_some() {
-        let fetch = fetch_certified_state(
-            monitor.client.with_validator(validator),
-            supervisor.scenario.clone(),
-        );
-        record = Some(supervisor.run_task(fetch).await??);
+        let (client, scenario) =
+            (monitor.client.with_validator(validator), supervisor.scenario.clone());
+        supervisor.run_task(check_upgrade(scenario.clone(), client.clone())).await??;
+        record = Some(supervisor.run_task(fetch_certified_state(client, scenario)).await??);
     }
     let drain_deadline = Instant::now() + DRAIN_TIMEOUT;
     let is_done = || generator.is_drained() || drain_deadline <= Instant::now();

@@ -4,7 +4,10 @@ use std::path::Path;
 
 use proofledger_devnet::DevnetConfig;
 use proofledger_types::testnet::TestnetSeed;
-use proofledger_types::{ChallengeId, Digest, Genesis, Period, Registry, SlotId};
+use proofledger_types::{
+    ChallengeId, Digest, Genesis, LATEST_PROTOCOL_VERSION, Period, ProtocolVersion, Registry,
+    SlotId,
+};
 
 use crate::history::ObligationFlags;
 use crate::market::Market;
@@ -48,7 +51,12 @@ impl Scenario {
     pub fn build_genesis(&self) -> Genesis {
         let (parameters, stakes) =
             (self.workload.derive_parameters(), self.workload.derive_stakes());
-        self.seed.build_genesis(parameters, &stakes, &self.build_registry())
+        let genesis = self.seed.build_genesis(parameters, &stakes, &self.build_registry());
+        Genesis { version: self.get_genesis_version(), ..genesis }
+    }
+
+    pub fn get_genesis_version(&self) -> ProtocolVersion {
+        self.workload.get_upgrade_period().map_or(LATEST_PROTOCOL_VERSION, |_| 1)
     }
 
     pub fn build_devnet_config(&self, directory: &Path, binary: &Path) -> DevnetConfig {
@@ -56,6 +64,7 @@ impl Scenario {
             (self.workload.derive_parameters(), self.workload.derive_stakes());
         DevnetConfig {
             node_settings: self.workload.node.clone(),
+            protocol_version: self.get_genesis_version(),
             core_limit: self.workload.committee.cores,
             ..DevnetConfig::new(directory, binary, self.seed, parameters, stakes)
         }

@@ -99,6 +99,9 @@ impl Workload {
         let min_customers = u32::from(load.challenges_per_second > 0.0);
         check_range("market.customers", market.customers, min_customers..=1_000_000)?;
         check_range("load.periods", load.periods, 1..=10_000)?;
+        if let Some(period) = self.protocol.upgrade_period {
+            check_range("protocol.upgrade_period", period, 2..=load.periods)?;
+        }
         let proof_counts = 1..=MAX_PROOFS_PER_SUBMISSION;
         check_range("load.proofs_per_submission", load.proofs_per_submission, proof_counts)?;
         check_range("load.challenges_per_second", load.challenges_per_second, 0.0..=1e7)?;
@@ -117,6 +120,10 @@ impl Workload {
         ]
         .into_iter()
         .try_for_each(|(key, fraction)| check_range(key, fraction, 0.0..=1.0))
+    }
+
+    pub(crate) fn get_upgrade_period(&self) -> Option<Period> {
+        self.protocol.upgrade_period
     }
 
     fn count_validators(&self) -> usize {

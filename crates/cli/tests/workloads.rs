@@ -134,6 +134,11 @@ fn every_challenge_of_a_burst_is_counted_and_has_the_verdict_of_its_opening() {
 }
 
 #[test]
+fn upgrade_under_load_breaks_no_promise() {
+    run_repository_workload("upgrade", 7);
+}
+
+#[test]
 fn unknown_key_exits_with_2_and_is_named() {
     let output = Bench::new("[load]\nperiodz = 1").build_command("").output().unwrap();
     assert_exit_code(&output, 2);

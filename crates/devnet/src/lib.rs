@@ -17,7 +17,10 @@ use anyhow::{Context, Result, ensure};
 use proofledger_client::{Client, ClientConfig};
 use proofledger_types::api::NodePhase;
 use proofledger_types::testnet::TestnetSeed;
-use proofledger_types::{Chain, Parameters, Registry, Stake, ValidatorIndex, files};
+use proofledger_types::{
+    Chain, LATEST_PROTOCOL_VERSION, Parameters, ProtocolVersion, Registry, Stake, ValidatorIndex,
+    files,
+};
 use rayon::prelude::*;
 
 pub use placement::{HostLayout, Placement};
@@ -38,6 +41,8 @@ pub struct DevnetConfig {
     pub binary: PathBuf,
     /// Gives the keys of the validators and of the market.
     pub seed: TestnetSeed,
+    /// The version of epoch 0.
+    pub protocol_version: ProtocolVersion,
     pub parameters: Parameters,
     /// One entry per validator.
     pub stakes: Vec<Stake>,
@@ -61,6 +66,7 @@ impl DevnetConfig {
             directory: directory.into(),
             binary: binary.into(),
             seed,
+            protocol_version: LATEST_PROTOCOL_VERSION,
             parameters,
             stakes,
             node_settings: toml::Table::new(),
@@ -89,6 +95,7 @@ impl Devnet {
 
         let mut genesis =
             config.seed.build_genesis(config.parameters.clone(), &config.stakes, registry);
+        genesis.version = config.protocol_version;
         let local_listeners = config.placement.assign_addresses(&mut genesis)?;
         let chain = Arc::new(Chain::new(genesis)?);
         files::write_json(&genesis_file, chain.genesis())?;

@@ -33,6 +33,8 @@ pub(crate) struct ProtocolSection {
     pub(super) checkpoint_interval_rounds: Option<u64>,
     pub(super) snapshot_interval_checkpoints: Option<u64>,
     pub(super) gc_depth: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(super) upgrade_period: Option<Period>,
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -92,6 +94,7 @@ impl Default for ProtocolSection {
             checkpoint_interval_rounds: None,
             snapshot_interval_checkpoints: None,
             gc_depth: None,
+            upgrade_period: None,
         }
     }
 }
