@@ -50,18 +50,12 @@ impl Ledger {
         }
     }
 
-    /// Keeps a receipt from relying on a round after the epoch's end. A closed epoch passes no
-    /// further deadline, so only its successor can tell whether an item is late.
+    /// A closed epoch passes no further deadline, so only its successor can tell whether an item is late.
     pub(crate) fn limit_to_epoch(&self, check: ItemCheck) -> ItemCheck {
         let reject = |reason| ItemCheck::Decided(ItemResult::Rejected { reason });
-        match check {
-            ItemCheck::Admissible { deadline_round } => ItemCheck::Admissible {
-                deadline_round: deadline_round.min(self.get_earliest_epoch_end()),
-            },
-            _ if self.is_closed() && check == reject(Rejection::TooLate) => {
-                reject(Rejection::NotReady)
-            }
-            _ => check,
+        match self.is_closed() && check == reject(Rejection::TooLate) {
+            true => reject(Rejection::NotReady),
+            false => check,
         }
     }
 

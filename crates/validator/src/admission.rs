@@ -97,6 +97,7 @@ impl Admission {
                         priority,
                         wait_for_commit,
                         ledger.get_status().provider_count,
+                        ledger.get_earliest_epoch_end(),
                     ));
                 }
                 batches[batch_index].add_submission(encoding, body.count_items(), deadline_round);

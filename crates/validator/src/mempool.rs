@@ -33,13 +33,20 @@ pub struct Batch {
     /// The number of providers in the ledger that checked the batch.
     pub(crate) provider_count: u32,
     item_count: usize,
-    /// The earliest deadline of an item, or the earliest end of the epoch if that is lower.
+    /// The earliest deadline of an item.
     deadline_round: Round,
+    /// The earliest end of the epoch whose ledger checked the batch.
+    epoch_end_round: Round,
     waits_for_commit: bool,
 }
 
 impl Batch {
-    pub(crate) fn new(priority: Priority, wait_for_commit: bool, provider_count: u32) -> Self {
+    pub(crate) fn new(
+        priority: Priority,
+        wait_for_commit: bool,
+        provider_count: u32,
+        epoch_end_round: Round,
+    ) -> Self {
         // Only the validity of a proof or response is independent of what else is ordered.
         let waits_for_commit = wait_for_commit || priority != Priority::Obligation;
         Self {
@@ -48,6 +55,7 @@ impl Batch {
             provider_count,
             item_count: 0,
             deadline_round: Round::MAX,
+            epoch_end_round,
             waits_for_commit,
         }
     }
@@ -84,10 +92,11 @@ struct Entry<Ticket> {
 
 impl<Ticket> Entry<Ticket> {
     /// Returns the ticket if the batch gets a receipt, given that every block above `by_round`
-    /// descends from a block that contains it. The closing leader must be such a block.
+    /// descends from a block that contains it. The leaders that close its period and its epoch
+    /// must be such blocks.
     fn take_secured(&mut self, by_round: Round) -> Option<Ticket> {
-        self.ticket
-            .take_if(|_| !self.batch.waits_for_commit && by_round < self.batch.deadline_round)
+        let end_round = self.batch.deadline_round.min(self.batch.epoch_end_round);
+        self.ticket.take_if(|_| !self.batch.waits_for_commit && by_round < end_round)
     }
 }
 
@@ -232,7 +241,7 @@ impl<Ticket> Mempool<Ticket> {
     }
 
     /// Queues the waiting batches for the first blocks of `epoch`. Every receipted one has counted.
-    /// Their `deadline_round` is below every round of `epoch`, so only its ledger can decide them.
+    /// Their `epoch_end_round` is below every round of `epoch`, so only its ledger can decide them.
     pub fn start_epoch(&mut self, epoch: &Epoch) {
         let waiting = self.take_waiting();
         *self = Self::new(epoch.committee(), *epoch.limits());

@@ -4,7 +4,7 @@ use proofledger_types::api::MAX_SUBMIT_BYTES;
 use super::*;
 
 fn build_batch(byte_count: usize, item_count: usize, deadline_round: Round) -> Batch {
-    let mut batch = Batch::new(Priority::Obligation, false, 1);
+    let mut batch = Batch::new(Priority::Obligation, false, 1, Round::MAX);
     batch.add_submission(&vec![0; byte_count], item_count, deadline_round);
     batch
 }
@@ -50,4 +50,19 @@ fn only_the_latest_prefix_is_exempt_from_the_item_limit() {
         mempool.fill_payload(Round(round), &mut Vec::new(), mempool.limits.block_items - 20);
     }
     assert_eq!([3, 4].map(|round| mempool.take_committed(Round(round))), [vec![3, 1], vec![2]]);
+}
+
+#[test]
+fn batch_of_an_earlier_epoch_is_never_secured_and_expires_only_at_its_deadline() {
+    let mut mempool = Mempool::new(&Committee::new(vec![Stake(1); 4]), Limits::default());
+    mempool.add_batch(
+        Batch { epoch_end_round: Round(10), ..build_batch(1, 1, Round(100)) },
+        (),
+        None,
+    );
+    mempool.fill_payload(Round(11), &mut Vec::new(), 0);
+    assert_eq!(mempool.take_secured(Round(11), Round(12)), []);
+    assert_eq!(mempool.requeue_collected(Round(11), Round(71)), []);
+    mempool.fill_payload(Round(74), &mut Vec::new(), 0);
+    assert_eq!(mempool.requeue_collected(Round(74), Round(134)), [()]);
 }

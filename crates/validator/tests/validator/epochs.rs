@@ -103,6 +103,29 @@ fn proof_that_is_admitted_after_the_close_gets_its_receipt_in_the_next_epoch() {
 }
 
 #[test]
+fn response_whose_deadline_is_after_the_close_gets_no_receipt_from_an_unordered_block() {
+    let mut cluster = start_cluster();
+    cluster.approach_close(30);
+    let (customer, provider, challenge) = (CustomerId(0), ProviderId(0), ChallengeId(0));
+    let body =
+        SubmissionBody::Challenge { customer, slot: SlotId(0), nonce: 0, expiry_round: Round(200) };
+    let submission =
+        body.sign(&cluster.chain, &SEED.derive_customer_seed(customer).to_signing_key());
+    assert_eq!(cluster.submit_and_wait(0, submission).results, [ItemResult::Filed { challenge }]);
+
+    // The witnesses acknowledge the response at once, for a round that the epoch does not reach.
+    cluster.approach_close(0);
+    let terms =
+        cluster.get_validator(0).evaluator.ledger().read().get_challenge(challenge).unwrap().terms;
+    let token = terms.to_statement(SEED.derive_slot_content(SlotId(0))).compute_token();
+    let body = SubmissionBody::Response { provider, challenge, evidence: Evidence::Token(token) };
+    let submission =
+        body.sign(&cluster.chain, &SEED.derive_provider_seed(provider).to_signing_key());
+    assert_eq!(cluster.submit_and_wait(0, submission).results, [ItemResult::Receipted]);
+    assert_eq!(cluster.get_epoch(0).index(), EpochIndex(1));
+}
+
+#[test]
 fn validators_stay_ready_through_a_handover() {
     let mut cluster = start_cluster();
     cluster.run_until(|cluster| {
