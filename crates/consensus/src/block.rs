@@ -1,6 +1,7 @@
 //! Blocks, their compact parent lists and the validity rules.
 
 use std::io::{self, Read};
+use std::ops::Deref;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -285,13 +286,17 @@ fn hash_parents(digests: &[[u8; 32]]) -> Digest {
 
 /// A block as it is sent and logged.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct BlockEnvelope {
-    pub block: Arc<Block>,
+pub struct BlockEnvelope<B = Arc<Block>> {
+    pub block: B,
     /// The digests of the parents in author order. If absent, the reader takes them from its DAG.
     pub parent_digests: Option<Vec<Digest>>,
 }
 
-impl BlockEnvelope {
+impl<B: Deref<Target = Block>> BlockEnvelope<B> {
+    pub(crate) fn map_block<T>(self, convert: impl FnOnce(B) -> T) -> BlockEnvelope<T> {
+        BlockEnvelope { block: convert(self.block), parent_digests: self.parent_digests }
+    }
+
     /// Iterates over the parents. Any `parent_digests` must match the block's header.
     pub(crate) fn iter_parents(&self) -> impl Iterator<Item = BlockQuery> + '_ {
         self.block.iter_parent_positions().enumerate().map(|(index, (round, author))| {

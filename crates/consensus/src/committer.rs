@@ -216,7 +216,7 @@ pub(crate) fn linearize_history(
     dag.mark_committed(leader);
     while let Some(id) = stack.pop() {
         let (node, marked_count) = (dag.get_node(id), stack.len());
-        blocks.push(node.get_envelope().block.clone());
+        blocks.push(node.get_envelope().block.as_arc().clone());
         dag.visit_parents(node, |id, parent| {
             if id.round > floor && !parent.is_committed {
                 stack.push(id);

@@ -12,6 +12,7 @@ use crate::intake::Intake;
 use crate::pacemaker::{MAX_UNCOMMITTED_ROUNDS, Pacemaker};
 use crate::restore::restore_dag;
 use crate::shared_floor::compute_announced_floor;
+use crate::verified_block::VerifiedBlock;
 use crate::view::{View, get_lowest_retained_round};
 use crate::waiting::ReceivedBlock;
 use crate::{Block, BlockEnvelope, BlockRef, Commit, CommitState, Event, Message};
@@ -227,9 +228,10 @@ impl Consensus {
         let block = Block::sign(epoch, key, *own_index, round, timestamp_ms, &parents, payload);
         block.check_structure(epoch).expect("an own block is valid");
         let parent_digests = Some(parents.iter().map(|parent| parent.digest).collect());
-        let envelope = BlockEnvelope { block: Arc::new(block), parent_digests };
+        let block = VerifiedBlock::from_trusted(Arc::new(block));
+        let envelope = BlockEnvelope { block, parent_digests };
         let resolved = dag.resolve_block(&envelope, Round(0)).expect("the parents are in the DAG");
-        self.unsynced_proposal.insert(resolved).envelope.clone()
+        self.unsynced_proposal.insert(resolved).envelope.to_unverified()
     }
 
     /// Adds the proposal to the DAG and broadcasts it. Before the sync it must not count in a
@@ -237,7 +239,7 @@ impl Consensus {
     pub fn handle_proposal_synced(&mut self, now: Duration) {
         let proposal = self.unsynced_proposal.take().expect("a proposal awaits its sync");
         // The envelope has parent digests only if a peer is unlikely to derive them.
-        self.broadcast_messages(now, [Message::Block(proposal.envelope.clone())]);
+        self.broadcast_messages(now, [Message::Block(proposal.envelope.to_unverified())]);
         self.view.accept_proposal(now, proposal);
         self.advance(now);
     }
@@ -268,8 +270,9 @@ impl Consensus {
     /// Applies the next commit, which catch-up has authenticated, and emits no event for it.
     pub fn apply_commit(&mut self, now: Duration, commit: &Commit) {
         for block in &commit.blocks {
-            self.view.record_signed_block(block);
-            self.view.dag.insert_committed(now, block.reference(), Some(block.clone()));
+            let block = VerifiedBlock::from_trusted(block.clone());
+            self.view.record_signed_block(&block);
+            self.view.dag.insert_committed(now, block.reference(), Some(block));
         }
         self.view.apply_commit(commit);
     }
@@ -324,7 +327,7 @@ impl Consensus {
     /// Returns the highest validly signed block of `author`, accepted or not. An unsynced own
     /// block is never returned.
     pub fn get_latest_block(&self, author: ValidatorIndex) -> Option<&Arc<Block>> {
-        self.view.get_peer(author).latest_block.as_ref()
+        self.view.get_peer(author).latest_block.as_ref().map(VerifiedBlock::as_arc)
     }
 
     /// Returns a retained block, with its parent digests if they are still known.

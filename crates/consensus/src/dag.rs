@@ -1,12 +1,12 @@
 //! The accepted blocks, indexed by round and author.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
 use std::time::Duration;
 
 use proofledger_protocol::{Committee, Digest, Round, Stake, ValidatorIndex};
 
-use crate::{Block, BlockEnvelope, BlockQuery, BlockRef};
+use crate::verified_block::{VerifiedBlock, VerifiedEnvelope};
+use crate::{BlockEnvelope, BlockQuery, BlockRef};
 
 /// The location of a node: its round and its index in that round's order of acceptance.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -19,7 +19,7 @@ pub(crate) struct Node {
     pub reference: BlockRef,
     /// `None` for a committed block that is known only from a snapshot, and for an evicted one.
     /// `parent_digests` is omitted when each parent is the first block at its position.
-    pub envelope: Option<BlockEnvelope>,
+    pub envelope: Option<VerifiedEnvelope>,
     pub is_committed: bool,
     /// As of the last call of [`Dag::mark_own_history`].
     pub is_in_own_history: bool,
@@ -29,7 +29,7 @@ pub(crate) struct Node {
 }
 
 impl Node {
-    pub fn new(envelope: BlockEnvelope, own_round: Round) -> Self {
+    pub fn new(envelope: VerifiedEnvelope, own_round: Round) -> Self {
         let (reference, envelope) = (envelope.block.reference(), Some(envelope));
         Self {
             reference,
@@ -42,7 +42,7 @@ impl Node {
     }
 
     /// The node must be uncommitted.
-    pub fn get_envelope(&self) -> &BlockEnvelope {
+    pub fn get_envelope(&self) -> &VerifiedEnvelope {
         self.envelope.as_ref().expect("only a committed node can lack its block")
     }
 
@@ -83,7 +83,7 @@ pub(crate) enum Blocker {
 /// A block whose parents above the floor are all accepted.
 pub(crate) struct ResolvedBlock {
     /// Has `parent_digests` only if a parent's position does not hold exactly that one block.
-    pub envelope: BlockEnvelope,
+    pub envelope: VerifiedEnvelope,
     /// The round of the latest own proposal among the ancestors.
     pub own_ancestor_round: Round,
 }
@@ -215,7 +215,7 @@ impl Dag {
     /// Finds the parents of a valid block. Any `parent_digests` must match the block's header.
     pub fn resolve_block(
         &self,
-        envelope: &BlockEnvelope,
+        envelope: &VerifiedEnvelope,
         floor: Round,
     ) -> Result<ResolvedBlock, Blocker> {
         let mut digests = Vec::with_capacity(self.committee.size());
@@ -246,7 +246,7 @@ impl Dag {
     /// Returns the block of `node` with explicit parent digests, if they are still known.
     pub fn expand_node(&self, node: &Node) -> Option<BlockEnvelope> {
         let get_digest = |round, author| Some(self.find_first(round, author)?.reference.digest);
-        Some(node.envelope.clone()?.expand_parents(get_digest))
+        Some(node.envelope.as_ref()?.to_unverified().expand_parents(get_digest))
     }
 
     /// Inserts `node`, unless it is present or its round has been evicted.
@@ -296,9 +296,9 @@ impl Dag {
         &mut self,
         now: Duration,
         reference: BlockRef,
-        block: Option<Arc<Block>>,
+        block: Option<VerifiedBlock>,
     ) {
-        let envelope = block.map(BlockEnvelope::from);
+        let envelope = block.map(|block| BlockEnvelope { block, parent_digests: None });
         let node = Node {
             reference,
             envelope,

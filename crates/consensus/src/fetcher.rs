@@ -8,9 +8,10 @@ use proofledger_protocol::ValidatorIndex;
 use crate::dag::Blocker;
 use crate::history_fetcher::HistoryFetcher;
 use crate::request_tracker::{RequestId, RequestTracker};
+use crate::verified_block::VerifiedEnvelope;
 use crate::view::View;
 use crate::waiting::{Approval, WaitingBlock, WaitingSet, get_near_limit};
-use crate::{BlockEnvelope, BlockQuery, BlockRef, Message};
+use crate::{BlockQuery, BlockRef, Message};
 
 /// How long a missing parent may take to arrive by itself.
 const FETCH_DELAY: Duration = Duration::from_millis(25);
@@ -99,7 +100,7 @@ impl Fetcher {
 
     /// A query by digest stays open until the parent digests arrive, so that it times out and
     /// moves to another peer if they are needed and the first peer omits them.
-    pub fn complete_requests(&mut self, received: &BlockEnvelope) {
+    pub fn complete_requests(&mut self, received: &VerifiedEnvelope) {
         let reference = received.block.reference();
         self.requests.remove(&BlockQuery::for_position(reference));
         if received.parent_digests.is_some() {

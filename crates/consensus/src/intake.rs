@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use crate::equivocation_budget::EquivocationBudget;
 use crate::fetcher::Fetcher;
-use crate::verification_queue::VerificationQueue;
+use crate::verification_queue::{UnverifiedBlock, VerificationQueue};
 use crate::view::View;
 use crate::waiting::{Approval, ReceivedBlock, WaitingBlock, WaitingSet};
 use crate::{Block, BlockEnvelope, BlockQuery, EquivocationProof};
@@ -26,7 +26,7 @@ impl Intake {
         }
     }
 
-    pub fn queue_block(&mut self, view: &mut View, received: ReceivedBlock) {
+    pub fn queue_block(&mut self, view: &mut View, received: UnverifiedBlock) {
         let BlockEnvelope { block, parent_digests } = &received.envelope;
         if block.check_structure(&view.epoch).is_err()
             || block.round() <= view.get_shared_floor().min(view.get_signed_round(block.author()))

@@ -32,6 +32,7 @@ mod restore;
 mod secured;
 mod shared_floor;
 mod verification_queue;
+mod verified_block;
 mod view;
 mod waiting;
 

@@ -5,11 +5,14 @@ use std::time::Duration;
 
 use crate::BlockEnvelope;
 use crate::dag::Node;
+use crate::verified_block::{VerifiedBlock, VerifiedEnvelope};
 use crate::view::View;
 use proofledger_protocol::Round;
 
 /// Inserts the committed blocks of `view.state` and the blocks of `logged` into an empty DAG.
-pub(crate) fn restore_dag(now: Duration, view: &mut View, mut logged: Vec<BlockEnvelope>) {
+pub(crate) fn restore_dag(now: Duration, view: &mut View, logged: Vec<BlockEnvelope>) {
+    let mut logged: Vec<_> =
+        logged.into_iter().map(|entry| entry.map_block(VerifiedBlock::from_trusted)).collect();
     let floor = view.state.get_floor(&view.epoch);
     // An entry without parent digests cites the first logged block at each position.
     let mut first_digests = BTreeMap::new();
@@ -19,7 +22,7 @@ pub(crate) fn restore_dag(now: Duration, view: &mut View, mut logged: Vec<BlockE
     }
 
     let committed: BTreeSet<_> = view.state.iter_committed().collect();
-    let is_final = |envelope: &mut BlockEnvelope| {
+    let is_final = |envelope: &mut VerifiedEnvelope| {
         envelope.block.round() <= floor || committed.contains(&envelope.block.reference())
     };
     for envelope in logged.extract_if(.., is_final) {

@@ -11,7 +11,8 @@ use crate::dag::{Dag, Node, ResolvedBlock};
 use crate::equivocation::Equivocators;
 use crate::secured::SecuredTracker;
 use crate::shared_floor::{SharedFloor, compute_announced_floor};
-use crate::{Block, Commit, CommitState, EquivocationProof, Event};
+use crate::verified_block::VerifiedBlock;
+use crate::{Commit, CommitState, EquivocationProof, Event};
 
 /// The rounds below the last committed leader that serve fetches, if `gc_depth` is smaller.
 const MIN_RETAINED_ROUNDS: u64 = 100;
@@ -24,7 +25,7 @@ pub(crate) fn get_lowest_retained_round(epoch: &Epoch, state: &CommitState) -> R
 pub(crate) struct Peer {
     pub is_connected: bool,
     /// The highest block with a valid signature, accepted or not.
-    pub latest_block: Option<Arc<Block>>,
+    pub latest_block: Option<VerifiedBlock>,
 }
 
 pub(crate) struct View {
@@ -98,7 +99,7 @@ impl View {
         author != self.own_index && self.equivocators.is_excluded(author, self.get_shared_floor())
     }
 
-    pub fn record_signed_block(&mut self, block: &Arc<Block>) {
+    pub fn record_signed_block(&mut self, block: &VerifiedBlock) {
         if block.round() > self.get_signed_round(block.author()) {
             self.peers[block.author().to_usize()].latest_block = Some(block.clone());
         }
@@ -125,7 +126,7 @@ impl View {
 
     /// Adds a received block to the DAG.
     pub fn accept_block(&mut self, now: Duration, resolved: ResolvedBlock) {
-        self.events.push_back(Event::Accepted(resolved.envelope.clone()));
+        self.events.push_back(Event::Accepted(resolved.envelope.to_unverified()));
         self.secured.count_block(&self.epoch, &resolved, &mut self.events);
         self.dag.insert_node(now, Node::new(resolved.envelope, resolved.own_ancestor_round));
     }

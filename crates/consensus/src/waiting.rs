@@ -7,6 +7,7 @@ use proofledger_protocol::{Digest, Round, ValidatorIndex};
 
 use crate::dag::Blocker;
 use crate::equivocation_budget::needs_approval;
+use crate::verified_block::VerifiedBlock;
 use crate::view::View;
 use crate::{Block, BlockEnvelope, BlockQuery, BlockRef};
 
@@ -39,8 +40,8 @@ fn compute_catch_up_quota(view: &View, source: ValidatorIndex) -> usize {
     factor as usize * view.epoch.limits().waiting_bytes
 }
 
-pub(crate) struct ReceivedBlock {
-    pub envelope: BlockEnvelope,
+pub(crate) struct ReceivedBlock<B = VerifiedBlock> {
+    pub envelope: BlockEnvelope<B>,
     /// The peer that sent the block. If it is honest, it holds the block's history.
     pub source: ValidatorIndex,
     pub received_at: Duration,
