@@ -37,7 +37,7 @@ took longer than the 11.4 s that the check allows. History answers kept repeatin
 
 Each attempt changes the trace, and with it the size of the attack, so the pass was no cure: at c65ffcb, 2 of 100,000 (6352 and 99012) fail in the same way.
 The stall lasts as long as the transfer, and three attempts at a faster transfer only moved the failing seed.
-Only a limit on the uncommitted bytes that a validator cites per author would remove it.
+Only a limit on the uncommitted bytes that a validator cites per author would remove it. That is now the [credit](reference-credit.md).
 
 ## A regression from these changes
 
