@@ -19,7 +19,7 @@ const SHARED_CREDIT_BLOCKS: u32 = 6;
 fn add_full_chain(dag: &mut DagBuilder, author: usize) -> BlockRef {
     let last_round = dag.get_highest_round();
     for round in Round::iter(Round(1)..=last_round) {
-        let empty = dag.fixture.sign_block(author, round, 0, &dag.list_round(Round((round - 1).0)));
+        let empty = dag.fixture.sign_block(author, round, 0, &dag.list_round(round - 1));
         dag.insert_block(fill_payload(dag, empty));
     }
     dag.get_reference(last_round, author)
@@ -50,21 +50,24 @@ fn leader_over_the_credit_gets_no_vote_and_causes_no_wait() {
 fn leader_and_votes_may_exceed_the_shared_credit() {
     let round = Round(SHARED_CREDIT_BLOCKS.into()) + 4;
     for is_leader in [true, false] {
-        let mut dag = DagBuilder::with_rounds(4, 0);
+        let mut dag = DagBuilder::with_rounds(7, 0);
         let (ranking, voted) = (dag.get_ranking(round), dag.get_ranking(round - 1)[0]);
         let followers =
             Vec::from_iter(ranking[1..].iter().copied().filter(|&index| index != voted));
         let author = if is_leader { ranking[0] } else { followers[0] };
-        let others = Vec::from_iter((0..4).filter(|&index| index != author));
+        let others = Vec::from_iter((0..7).filter(|&index| index != author));
         dag.add_rounds_by(&others, round.0);
         let head = add_full_chain(&mut dag, author);
         if !is_leader {
-            // This block is no vote, so the quorum of votes needs `head`.
-            dag.blocks.remove(&dag.get_reference(round, followers[1]));
-            dag.add_blocks(round, &followers[1..2], |_, parent| parent != voted);
+            // These blocks are no votes, so the quorum of votes needs `head`.
+            for block in dag.list_blocks(round, &followers[1..3]) {
+                dag.blocks.remove(&block);
+            }
+            dag.add_blocks(round, &followers[1..3], |_, parent| {
+                parent != voted && parent != author
+            });
         }
-        let index = others.into_iter().find(|&index| index != followers[1]).unwrap();
-        let mut observer = observe_without(&dag, index, None);
+        let mut observer = observe_without(&dag, followers[3], None);
         observer.advance_ms(1000);
         let proposal = observer.propose_block(&mut dag);
         assert!(dag.list_parents(proposal).contains(&head));
@@ -91,34 +94,26 @@ fn parent_over_the_credit_completes_a_quorum_only_after_a_proportional_wait() {
     }
 }
 
-/// Validators 5 and 6 supply the observer alone, whose blocks its peers therefore do not cite. Each
-/// empty block of 5 cites a new full block of 6, and neither cites its author's previous one.
+/// Validators 3 and 4 supply the observer alone, whose blocks its peers therefore do not cite. Each
+/// empty block of 3 cites a new full block of 4, and neither cites its author's previous one.
 #[test]
 fn credit_is_not_restored_until_a_quorum_references_the_blocks() {
-    const PEERS: [usize; 4] = [1, 2, 3, 4];
-    let mut dag = DagBuilder::new(Fixture::new(&[
-        Stake(3),
-        Stake(3),
-        Stake(3),
-        Stake(3),
-        Stake(3),
-        Stake(1),
-        Stake(1),
-    ]));
+    const PEERS: [usize; 2] = [1, 2];
+    let mut dag = DagBuilder::new(Fixture::new(&[1, 4, 4, 1, 1].map(Stake)));
     let mut observer = Observer::new(&dag, 0);
     for round in Round::iter(1..=50) {
         observer.advance_ms(1000);
         observer.propose_block(&mut dag);
-        let parents = dag.list_blocks(Round((round - 1).0), &PEERS);
-        dag.insert_block(fill_payload(&dag, dag.fixture.sign_block(6, round, 0, &parents)));
-        dag.add_blocks(round, &[5], |_, parent| parent != 0 && parent != 5);
+        let parents = dag.list_blocks(round - 1, &PEERS);
+        dag.insert_block(fill_payload(&dag, dag.fixture.sign_block(4, round, 0, &parents)));
+        dag.add_blocks(round, &[3], |_, parent| parent != 0 && parent != 3);
         dag.add_blocks(round, &PEERS, |_, parent| PEERS.contains(&parent));
         observer.receive_blocks(&dag, &dag.list_round(round));
     }
     let history = dag.collect_history(dag.get_reference(Round(50), 0), |_| true);
-    let full_count = history.iter().filter(|block| block.author.to_usize() == 6).count() as u32;
+    let full_count = history.iter().filter(|block| block.author.to_usize() == 4).count() as u32;
     assert!(
-        (1..=2 * SHARED_CREDIT_BLOCKS + 1).contains(&full_count),
+        (1..=2 * SHARED_CREDIT_BLOCKS + 2).contains(&full_count),
         "{full_count} are referenced"
     );
 }

@@ -40,7 +40,7 @@ fn add_chain(
 ) -> Vec<BlockRef> {
     let mut epoch = Vec::new();
     for round in Round::iter(Round(1)..=last_round) {
-        let mut parents = dag.list_blocks(Round((round - 1).0), others);
+        let mut parents = dag.list_blocks(round - 1, others);
         parents.extend(epoch.last());
         epoch.push(dag.add_block(author, round, &parents));
     }
@@ -89,7 +89,7 @@ fn invented_parents_do_not_displace_the_query_for_parent_digests() {
     let (mut client, mut server) = (Observer::observe(&dag), Observer::new(&dag, 1));
     let mut previous = None;
     for round in Round::iter(2..=40) {
-        let mut parents = dag.list_round(Round((round - 1).0));
+        let mut parents = dag.list_round(round - 1);
         parents.iter_mut().for_each(|parent| parent.digest = Digest::default());
         parents.extend(previous);
         let orphan = dag.fixture.sign_block(9, round, 0, &parents);
@@ -211,6 +211,8 @@ fn forwarded_blocks_and_invented_parents_do_not_stop_a_catch_up() {
         }
         client.consensus.handle_disconnected(client.now, to_validator(3));
         deliver_heads(&mut client, &dag);
+        // In a long stall, every source is asked about every block.
+        client.advance_ms(10_000);
         assert!(count_round_trips(&mut client, &mut server, dag.get_reference(Round(12), 1)) <= 20);
     }
 }
@@ -237,8 +239,7 @@ fn history_answer_omits_blocks_that_commits_have_passed_over() {
     dag.add_rounds_by(&[0, 1, 2], 30);
     let (mut client, mut server) = (Observer::new(&dag, 0), Observer::new(&dag, 1));
     for round in Round::iter(1..25) {
-        let uncited =
-            dag.fixture.sign_block(3, round, 0, &dag.list_blocks(Round((round - 1).0), &[0, 1, 2]));
+        let uncited = dag.fixture.sign_block(3, round, 0, &dag.list_blocks(round - 1, &[0, 1, 2]));
         dag.insert_block(fill_payload(&dag, uncited));
     }
     server.deliver_all(&dag);
