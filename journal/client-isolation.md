@@ -35,7 +35,14 @@ Four validators on 2 cores, 4 honest daemons with 200 slots, one run each.
   one client, so the clock ran ahead of all others and the queue became round robin: `/metrics` took over 5 s behind
   200 strangers. The clock now stops at the earliest waiting client.
 
+## Padded and repeated proofs
+
+One valid proof admitted its whole submission, so 523 KB of junk per proof got 47 of 200 honest providers slashed.
+Refusing every submission with an invalid item would break the documented rule that one bad item voids no other, and would
+leave valid copies as padding. The mempool instead measures the bytes of the obligations that are new to it, and rations
+a batch in which they are less than half.
+
 ## Not covered
 
 A gateway for several providers has only its address's share. The mempool is still first come, first served, so a
-registered provider can fill it. HTTP/2 receive windows (8 MiB per connection) are outside the memory limit.
+provider with many slots can fill it once per period, and can send each proof to every validator. HTTP/2 receive windows (8 MiB per connection) are outside the memory limit.

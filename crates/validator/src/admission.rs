@@ -5,11 +5,14 @@ use std::sync::Arc;
 use proofledger_ledger::{ItemCheck, Ledger, SharedLedger};
 use proofledger_types::api::{ItemResult, Rejection, SubmitRequest, SubmitResponse};
 use proofledger_types::{
-    Domain, Epoch, Receipt, SignedMessage, SigningKey, Submission, SubmissionBody, ValidatorIndex,
-    encode,
+    Domain, Epoch, Obligation, Receipt, SignedMessage, SigningKey, Submission, SubmissionBody,
+    ValidatorIndex, encode,
 };
 
 use crate::mempool::{Batch, BatchOutcome, Priority};
+
+/// The encoding of a submission with one proof, without its evidence.
+const SUBMISSION_OVERHEAD_BYTES: usize = 81;
 
 /// The client-facing part of a validator. It is cheap to clone and may run on any thread.
 #[derive(Clone)]
@@ -76,7 +79,7 @@ impl Admission {
                 .iter()
                 .position(|batch| batch.priority == priority)
                 .unwrap_or(batches.len());
-            let mut earliest_deadline = None;
+            let (mut earliest_deadline, first_item) = (None, items.len());
             for item_index in 0..body.count_items() {
                 let check = match rejection {
                     Some(reason) => ItemCheck::Decided(reject(reason)),
@@ -100,7 +103,11 @@ impl Admission {
                         ledger.get_earliest_epoch_end(),
                     ));
                 }
-                batches[batch_index].add_submission(encoding, body.count_items(), deadline_round);
+                let batch = &mut batches[batch_index];
+                batch.add_submission(encoding, body.count_items(), deadline_round);
+                let admitted = (0..body.count_items())
+                    .filter(|index| matches!(items[first_item + index], ItemState::InBatch(_)));
+                batch.obligations.extend(admitted.filter_map(|index| measure_item(body, index)));
             }
         }
         (PendingRequest { submissions, items }, batches)
@@ -196,6 +203,17 @@ impl Admission {
             })
             .collect()
     }
+}
+
+/// Returns the obligation of an item, and the size of a submission with only that item.
+fn measure_item(body: &SubmissionBody, item_index: usize) -> Option<(Obligation, usize)> {
+    let evidence = match body {
+        SubmissionBody::Proofs { proofs, .. } => &proofs[item_index].evidence,
+        SubmissionBody::Response { evidence, .. } => evidence,
+        _ => return None,
+    };
+    let byte_count = SUBMISSION_OVERHEAD_BYTES + borsh::object_length(evidence).ok()?;
+    Some((body.get_obligation(item_index)?, byte_count))
 }
 
 /// Returns whether a proof or response with the result `check` has counted or never can. Any other

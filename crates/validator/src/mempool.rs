@@ -1,10 +1,13 @@
 //! Admitted submissions, from their arrival until their block is committed.
 
+mod redundancy;
+
 use std::collections::BTreeMap;
 
 use proofledger_types::api::Rejection;
-use proofledger_types::{Committee, Epoch, Limits, Round, SubmissionBody};
+use proofledger_types::{Committee, Epoch, Limits, Obligation, Round, SubmissionBody};
 
+use self::redundancy::RedundancyFilter;
 use crate::PayloadPosition;
 
 /// The order in which batches enter blocks.
@@ -32,6 +35,8 @@ pub struct Batch {
     pub(crate) bytes: Vec<u8>,
     /// The number of providers in the ledger that checked the batch.
     pub(crate) provider_count: u32,
+    /// What its admissible items fulfill, each with the bytes that a submission of its own would take.
+    pub(crate) obligations: Vec<(Obligation, usize)>,
     item_count: usize,
     /// The earliest deadline of an item.
     deadline_round: Round,
@@ -53,6 +58,7 @@ impl Batch {
             priority,
             bytes: Vec::new(),
             provider_count,
+            obligations: Vec::new(),
             item_count: 0,
             deadline_round: Round::MAX,
             epoch_end_round,
@@ -110,6 +116,7 @@ pub(crate) struct Mempool<Ticket> {
     /// The batches of each uncommitted own block.
     proposed: BTreeMap<Round, Vec<Entry<Ticket>>>,
     proposed_bytes: usize,
+    redundancy: RedundancyFilter,
     block_target_bytes: usize,
     limits: Limits,
 }
@@ -123,6 +130,7 @@ impl<Ticket> Mempool<Ticket> {
             queued_bytes: 0,
             proposed: BTreeMap::new(),
             proposed_bytes: 0,
+            redundancy: RedundancyFilter::default(),
             // The last batch, forwarded submissions and the header may exceed the target.
             block_target_bytes: (limits.round_target_bytes / committee.size())
                 .min(limits.block_target_bytes),
@@ -140,6 +148,12 @@ impl<Ticket> Mempool<Ticket> {
         !is_shed
             && self.queued_bytes < queue_limit
             && self.proposed_bytes < self.limits.uncommitted_queues * queue_limit
+    }
+
+    /// Returns whether `batch` is admitted, in which case [`Self::add_batch`] must follow.
+    pub fn admit_batch(&mut self, batch: &mut Batch, is_congested: bool) -> bool {
+        self.has_capacity(batch.priority, is_congested)
+            && self.redundancy.admit_batch(batch, &self.limits)
     }
 
     pub fn add_batch(
@@ -186,6 +200,7 @@ impl<Ticket> Mempool<Ticket> {
         }
         payload.reserve_exact(byte_count);
         entries.iter().for_each(|entry| payload.extend_from_slice(&entry.batch.bytes));
+        self.redundancy.record_block(&self.limits);
         self.proposed_bytes += byte_count;
         self.proposed.insert(round, entries);
     }
@@ -250,6 +265,7 @@ impl<Ticket> Mempool<Ticket> {
 
     fn remove_block(&mut self, round: Round) -> Vec<Entry<Ticket>> {
         let entries = self.proposed.remove(&round).unwrap_or_default();
+        entries.iter().for_each(|entry| self.redundancy.release_batch(&entry.batch));
         self.proposed_bytes -= count_bytes(&entries);
         entries
     }

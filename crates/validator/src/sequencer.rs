@@ -168,10 +168,10 @@ impl<Ticket> Sequencer<Ticket> {
     }
 
     /// Queues `batch`. Exactly one [`Effect::Resolve`] will carry `ticket`, unless commits stop.
-    pub fn handle_batch(&mut self, now: Duration, batch: Batch, ticket: Ticket) {
+    pub fn handle_batch(&mut self, now: Duration, mut batch: Batch, ticket: Ticket) {
         let reason = if self.phase != NodePhase::Ready {
             Rejection::NotReady
-        } else if !self.mempool.has_capacity(batch.priority, self.is_congested(now)) {
+        } else if !self.mempool.admit_batch(&mut batch, self.is_congested(now)) {
             Rejection::Overloaded
         } else {
             let replicated_end = self.replicate_batch(now, &batch);

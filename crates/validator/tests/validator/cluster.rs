@@ -26,6 +26,10 @@ pub struct Network {
 
 impl Network {
     pub fn new(stakes: &[Stake]) -> Self {
+        Self::with_slot_count(stakes, 4096)
+    }
+
+    pub fn with_slot_count(stakes: &[Stake], slot_count: usize) -> Self {
         let parameters = Parameters {
             signatures: SignatureMode::Simulated,
             min_round_interval_ms: 60,
@@ -34,7 +38,7 @@ impl Network {
             snapshot_interval_checkpoints: 10,
             ..Parameters::default()
         };
-        let registry = Arc::new(SEED.build_registry(1, 1, [ProviderId(0); 4096]));
+        let registry = Arc::new(SEED.build_registry(1, 1, vec![ProviderId(0); slot_count]));
         let chain =
             Arc::new(Chain::new(SEED.build_genesis(parameters, stakes, &registry)).unwrap());
         let derive_keys = |index| ValidatorKeys::from_seed(&SEED.derive_validator_seed(index));
