@@ -65,11 +65,14 @@ export async function renderOverview(network) {
 function renderCountdown({ genesis, status }) {
   const { consensus, ledger } = status;
   const periodRounds = genesis.parameters.period_rounds;
+  const postponement = ledger.postponed_rounds
+    ? `, postponed by ${formatNumber(ledger.postponed_rounds)}`
+    : "";
   return createStatistic(
     `Period ${ledger.period} closes in about`,
     formatDuration(status.deadline_estimated_in_ms),
     createProgressBar(consensus.round + periodRounds - ledger.deadline_round, periodRounds),
-    `at round ${formatNumber(ledger.deadline_round)}`,
+    `at round ${formatNumber(ledger.deadline_round)}${postponement}`,
   );
 }
 

@@ -141,6 +141,7 @@ fn register_status(registry: &mut Registry, state: &ApiState) {
         ("backfill_checkpoints", "Checkpoints to backfill", consensus.backfill_checkpoint_count),
         ("period", "Open period", ledger.period.into()),
         ("deadline_round", "Deadline of the open period", ledger.deadline_round.0),
+        ("postponed_rounds", "Rounds by which deadlines have moved", ledger.postponed_rounds),
         ("owed_proofs", "Proofs owed in the open period", ledger.owed_count.into()),
         ("counted_proofs", "Proofs counted in the open period", ledger.proved_count.into()),
         ("connected_stake", "Stake of this validator and its connected peers", connected_stake.0),

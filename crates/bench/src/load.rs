@@ -21,7 +21,7 @@ use std::time::Instant;
 use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
-use proofledger_types::{CustomerId, ProviderId, SigningKey};
+use proofledger_types::{CustomerId, Period, ProviderId, Round, SigningKey};
 use rayon::prelude::*;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::SetOnce;
@@ -187,9 +187,8 @@ impl LoadContext {
         let (monitor, workload) = (&self.monitor, &self.scenario.workload);
         for (stampede_start, period) in self.stampede_starts.iter().zip(0..) {
             // No proof exists before the seed of its period does.
-            let start_round = workload.get_stampede_round(period);
-            wait_until(|| monitor.get_round() >= start_round && monitor.has_period_opened(period))
-                .await;
+            wait_until(|| monitor.has_period_opened(period)).await;
+            wait_until(|| monitor.get_round() >= self.get_stampede_round(period)).await;
             let (start, cpu_seconds_before) = (Instant::now(), read_cpu_seconds());
             let end = start + workload.get_stampede_duration();
             let window = ((start - load_start).as_secs_f64(), (end - load_start).as_secs_f64());
@@ -214,8 +213,16 @@ impl LoadContext {
         .await;
     }
 
+    /// A stampede moves with its period's deadline until it starts.
+    fn get_stampede_round(&self, period: Period) -> Round {
+        self.scenario.workload.get_stampede_round(period)
+            + self.monitor.get_postponed_rounds(period)
+    }
+
     fn has_last_deadline_passed(&self) -> bool {
-        self.monitor.get_round() >= self.scenario.workload.get_last_deadline_round()
+        let last_period = self.scenario.workload.load.periods - 1;
+        self.monitor.has_period_opened(last_period)
+            && self.monitor.get_round() >= self.monitor.get_deadline_round(last_period)
     }
 }
 

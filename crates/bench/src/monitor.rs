@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use proofledger_client::Client;
-use proofledger_types::api::NodeStatus;
+use proofledger_types::api::{LedgerStatus, NodeStatus};
 use proofledger_types::{Digest, Period, Round, ValidatorIndex};
 use tokio::time::{Interval, MissedTickBehavior};
 
@@ -28,7 +28,8 @@ struct PolledState {
     /// Each status is stored with the time of its request.
     statuses: BTreeMap<ValidatorIndex, (Instant, NodeStatus)>,
     head: Option<NodeStatus>,
-    period_seeds: BTreeMap<Period, Digest>,
+    /// The last head of each period.
+    periods: BTreeMap<Period, LedgerStatus>,
 }
 
 impl Monitor {
@@ -60,7 +61,18 @@ impl Monitor {
     }
 
     pub fn get_period_seed(&self, period: Period) -> Option<Digest> {
-        self.state.lock().period_seeds.get(&period).copied()
+        self.state.lock().periods.get(&period).map(|ledger| ledger.period_seed)
+    }
+
+    /// Returns how far the deadline of `period` is known to have moved.
+    pub fn get_postponed_rounds(&self, period: Period) -> u64 {
+        let state = self.state.lock();
+        state.periods.range(..=period).next_back().map_or(0, |(_, ledger)| ledger.postponed_rounds)
+    }
+
+    pub fn get_deadline_round(&self, period: Period) -> Round {
+        let parameters = self.client.chain().latest_epoch().parameters();
+        parameters.get_deadline_round(period) + self.get_postponed_rounds(period)
     }
 
     pub fn has_period_opened(&self, period: Period) -> bool {
@@ -82,7 +94,7 @@ impl Monitor {
                     .as_ref()
                     .is_none_or(|head| head.ledger.commit_index <= ledger.commit_index)
                 {
-                    state.period_seeds.insert(ledger.period, ledger.period_seed);
+                    state.periods.insert(ledger.period, ledger);
                     state.head = Some(status.clone());
                 }
             }

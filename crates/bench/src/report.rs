@@ -38,6 +38,8 @@ pub struct Report {
     pub slashes: SlashCounts,
     pub late_starts: u64,
     pub void_periods: u64,
+    /// How far the deadline of the load's last period moved.
+    pub postponed_rounds: u64,
     pub faults_fired: u64,
     pub fault_events: Vec<String>,
     pub catch_up_seconds_max: f64,
@@ -126,6 +128,7 @@ fn build_report(scenario: &Scenario, history: &History, findings: &Findings) -> 
         },
         late_starts: findings.late_start_count,
         void_periods: findings.void_period_count,
+        postponed_rounds: findings.postponed_rounds,
         faults_fired: history.faults.fired_count,
         fault_events: history.faults.events.clone(),
         catch_up_seconds_max: compute_ratio(history.faults.catch_up_seconds_max, 1.0),

@@ -108,12 +108,15 @@ fn print_state(stale_reason: Option<String>, fields: &[(&str, String)]) -> Resul
 }
 
 pub fn describe_deadline(status: &NodeStatus) -> String {
+    let round = match (status.ledger.deadline_round, status.ledger.postponed_rounds) {
+        (round, 0) => round.to_string(),
+        (round, postponed_rounds) => format!("{round} (postponed by {postponed_rounds})"),
+    };
     if status.consensus.phase != NodePhase::Ready {
-        return format!("round {}: the time is unknown", status.ledger.deadline_round);
+        return format!("round {round}: the time is unknown");
     }
     format!(
-        "round {}: not before {} from now, estimated in {}",
-        status.ledger.deadline_round,
+        "round {round}: not before {} from now, estimated in {}",
         format_duration(Duration::from_millis(status.deadline_earliest_in_ms)),
         format_duration(Duration::from_millis(status.deadline_estimated_in_ms))
     )

@@ -139,6 +139,12 @@ fn upgrade_under_load_breaks_no_promise() {
 }
 
 #[test]
+fn late_announcement_postpones_the_deadline_and_no_cheater_escapes() {
+    let report = run_repository_workload("postponement", 3);
+    assert_ne!(report["postponed_rounds"], 0, "{report:#}");
+}
+
+#[test]
 fn unknown_key_exits_with_2_and_is_named() {
     let output = Bench::new("[load]\nperiodz = 1").build_command("").output().unwrap();
     assert_exit_code(&output, 2);

@@ -16,11 +16,6 @@ impl Ledger {
         &self.epoch
     }
 
-    /// Returns the deadline of the open period.
-    pub fn get_period_deadline(&self) -> Round {
-        self.epoch.parameters().get_deadline_round(self.state.open_period.period)
-    }
-
     /// Returns whether the epoch's last checkpoint has been emitted.
     pub(crate) fn is_closed(&self) -> bool {
         self.state.upgrades.next_version.is_some()
@@ -78,6 +73,7 @@ impl Ledger {
             protocol_version: config.version,
             next_epoch: self.get_next_epoch().map(|descriptor| descriptor.compute_digest()),
             opening_count: self.state.challenges.count_seeded_openings(),
+            postponed_rounds: self.state.postponed_rounds,
             scheduled_upgrade: self.get_scheduled_upgrade(),
         })
     }
@@ -102,5 +98,6 @@ impl Ledger {
     /// Converts the state from the `_previous` rules to those of the current epoch.
     fn migrate_state(&mut self, _previous: &ProtocolConfig) {
         self.state.upgrades = Upgrades::default();
+        self.postpone_unannounced_period();
     }
 }

@@ -132,8 +132,7 @@ impl Ledger {
                 self.state.market.get_content(slot),
             ),
             is_counted: period_state.proved.contains(slot.to_usize()),
-            deadline_round: self
-                .filter_deadline(self.epoch.parameters().get_deadline_round(period)),
+            deadline_round: self.filter_deadline(self.get_period_deadline()),
         };
         self.check_evidence(&obligation, provider, evidence)
     }

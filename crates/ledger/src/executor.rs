@@ -5,8 +5,8 @@ use std::sync::Arc;
 use parking_lot::{RwLock, RwLockWriteGuard};
 use proofledger_types::api::ChallengeInfo;
 use proofledger_types::{
-    Certificate, Checkpoint, CheckpointRecord, CommitIndex, Digest, Epoch, EpochDescriptor,
-    Registry, Round, ValidatorIndex, hash_slashes,
+    Certificate, Checkpoint, CheckpointIndex, CheckpointRecord, CommitIndex, Digest, Epoch,
+    EpochDescriptor, Registry, Round, ValidatorIndex, hash_slashes,
 };
 
 use crate::checkpoint_log::CheckpointLog;
@@ -45,6 +45,8 @@ pub struct CommitOutput {
     pub records: Vec<CheckpointRecord>,
     /// The provider statuses at the last record.
     pub status_view: Option<Arc<StatusView>>,
+    /// The provider statuses at the last record that opens a period, if there is one.
+    pub opening_view: Option<(CheckpointIndex, Arc<StatusView>)>,
     /// The snapshot that the last record authenticates, if it has one.
     pub snapshot: Option<Vec<u8>>,
     /// Present if the last record closes the epoch. That record always has a snapshot.
@@ -243,6 +245,9 @@ impl Executor {
                 output.snapshot = Some(bytes);
             }
             self.log.append_digest(record.checkpoint.compute_digest());
+            if record.checkpoint.closed_period.is_some() {
+                output.opening_view = Some((record.checkpoint.index, self.status_view.clone()));
+            }
             output.records.push(record);
             output.status_view = Some(self.status_view.clone());
         }

@@ -33,7 +33,8 @@ pub struct Ledger {
 pub struct State {
     pub commit: CommitSummary,
     pub checkpoint_index: CheckpointIndex,
-    next_checkpoint_round: Round,
+    /// The next regular one. A postponed deadline can precede it.
+    pub next_checkpoint_round: Round,
     pub open_period: PeriodState,
     /// Kept to answer the resubmission of a proof that was counted just before the deadline.
     pub previous_period: Option<PeriodState>,
@@ -42,6 +43,8 @@ pub struct State {
     pub slasher: Slasher,
     #[borsh(skip)]
     pub seeds: SeedChain,
+    #[borsh(skip)]
+    pub postponed_rounds: u64,
     #[borsh(skip)]
     pub upgrades: Upgrades,
 }
@@ -68,6 +71,7 @@ impl Ledger {
             challenges: ChallengeQueue::default(),
             slasher: Slasher::default(),
             seeds: SeedChain::default(),
+            postponed_rounds: 0,
             upgrades: Upgrades::default(),
         };
         Self::from_state(epoch, state)
@@ -102,6 +106,7 @@ impl Ledger {
         );
         let &OrderedCommit { index, digest, leader_round, time_ms, .. } = commit;
         self.state.commit = CommitSummary { index, digest, leader_round, time_ms };
+        self.postpone_unannounced_period();
         items.for_each(|item| self.apply_item(item));
 
         let (config, state) = (self.epoch.config(), &mut self.state);
@@ -158,22 +163,24 @@ impl Ledger {
     }
 
     pub(crate) fn is_checkpoint_due(&self) -> bool {
-        self.state.next_checkpoint_round <= self.state.commit.leader_round
+        self.get_next_checkpoint_round() <= self.state.commit.leader_round
     }
 
     /// Passes the deadlines at the next checkpoint round. The returned record lacks its roots and
     /// digests, which the caller computes outside the write lock.
     pub(crate) fn close_checkpoint(&mut self) -> CheckpointRecord {
+        let (round, deadline_round) =
+            (self.get_next_checkpoint_round(), self.get_period_deadline());
         let (parameters, state) = (self.epoch.parameters(), &mut self.state);
-        let (index, round) = (state.checkpoint_index + 1, state.next_checkpoint_round);
+        let index = state.checkpoint_index + 1;
         state.checkpoint_index = index;
         state.next_checkpoint_round = parameters.round_up_to_checkpoint(round + 1);
 
         let closed_challenge_start = state.challenges.closed_end();
         let challenges = state.challenges.close_batches(&mut self.accounts, round);
         let period = state.open_period.period;
-        let closed_period = (round == parameters.get_deadline_round(period))
-            .then(|| state.open_period.summarize_close(parameters));
+        let closed_period =
+            (round == deadline_round).then(|| state.open_period.summarize_close(parameters, round));
         let proofs = closed_period.map_or(Vec::new(), |closed| self.find_missing_proofs(closed));
         let slots = proofs.iter().map(|&(slot, _)| slot).collect();
         let missing = MissingSet { slots, challenges: challenges.clone() };
@@ -228,5 +235,6 @@ impl Ledger {
         slasher.prune_periods(oldest_challenge.map_or(period, |challenge| challenge.period));
         let opened = PeriodState::new(period, seed, *checkpoint_index, market);
         self.state.previous_period = Some(std::mem::replace(&mut self.state.open_period, opened));
+        self.postpone_unannounced_period();
     }
 }

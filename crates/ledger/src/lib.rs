@@ -10,6 +10,7 @@ mod certifier;
 mod challenges;
 mod checkpoint_log;
 mod checks;
+mod deadlines;
 mod executor;
 mod gating;
 mod ledger;

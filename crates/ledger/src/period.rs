@@ -47,8 +47,12 @@ impl PeriodState {
         }
     }
 
-    pub fn summarize_close(&self, parameters: &Parameters) -> ClosedPeriod {
-        let deadline_round = parameters.get_deadline_round(self.period);
+    pub fn is_announced(&self) -> bool {
+        self.announcement_round.is_some()
+    }
+
+    /// Postponement leaves at least a quarter of a period, so only version 1 has void periods.
+    pub fn summarize_close(&self, parameters: &Parameters, deadline_round: Round) -> ClosedPeriod {
         let rounds_left =
             self.announcement_round.map_or(0, |round| deadline_round.saturating_sub(round));
         let is_void = 4 * rounds_left < parameters.period_rounds;

@@ -49,10 +49,10 @@ impl Reveal {
 }
 
 impl PayloadHeader {
-    /// Adds the author's reveal for `round`, if that round has one and `votes` is not full.
+    /// Adds the author's reveal for `round`, if that round has one.
     pub fn add_reveal(&mut self, epoch: &Epoch, key: &BlsSecretKey, round: Round) {
-        if epoch.config().is_reveal_round(round) && self.votes.len() < epoch.limits().block_votes {
-            self.votes.insert(0, sign_reveal(epoch, key, round));
+        if epoch.config().is_reveal_round(round) {
+            self.append_vote(sign_reveal(epoch, key, round), epoch.limits());
         }
     }
 }
@@ -64,10 +64,9 @@ impl Ledger {
     /// block, and be skipped if it prefers that seed.
     pub(crate) fn find_reveal(&self, commit: &OrderedCommit) -> Option<Reveal> {
         let config = self.epoch.config();
-        if !(config.uses_seed_chain
-            && commit.is_first_rank
-            && config.is_reveal_round(commit.leader_round))
-        {
+        // Version 1 builds the seed of its successor's first period.
+        let is_needed = config.uses_seed_chain || self.get_scheduled_upgrade().is_some();
+        if !(is_needed && commit.is_first_rank && config.is_reveal_round(commit.leader_round)) {
             return None;
         }
         let &(leader, payload) = commit.blocks.last()?;
@@ -77,9 +76,9 @@ impl Ledger {
         Some(Reveal { leader, message, signature: vote.share })
     }
 
-    /// Returns the seed of a period that the last commit opens.
+    /// Returns the seed of the next period, if the last commit closes the open one.
     pub(crate) fn get_opening_seed(&self) -> Digest {
-        match self.epoch.config().uses_seed_chain {
+        match self.epoch.config().uses_seed_chain || self.get_due_version().is_some() {
             true => self.state.seeds.get_seed(),
             false => self.state.commit.digest,
         }

@@ -28,6 +28,7 @@ macro_rules! extension_fields {
 
 extension_fields! {
     upgrades,
+    postponed_rounds,
     seeds,
 }
 

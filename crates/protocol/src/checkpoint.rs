@@ -4,8 +4,8 @@ use macro_rules_attribute::apply;
 
 use crate::{
     Bitmap, BlsSecretKey, BlsSignature, Chain, ChallengeId, CheckpointIndex, CommitIndex, Digest,
-    Epoch, EpochIndex, Obligation, Period, ProtocolVersion, Round, ScheduledUpgrade, Stake,
-    ValidatorIndex,
+    Epoch, EpochIndex, Obligation, Parameters, Period, ProtocolVersion, Round, ScheduledUpgrade,
+    Stake, ValidatorIndex,
 };
 
 /// A period whose deadline passed at a checkpoint.
@@ -92,6 +92,8 @@ pub struct CheckpointExtension {
     /// The number of openings seeded since genesis, which is the next `Opening::sequence`.
     pub opening_count: u64,
     pub scheduled_upgrade: Option<ScheduledUpgrade>,
+    /// How far the deadline of `period`, and of every later period, has moved since genesis.
+    pub postponed_rounds: u64,
 }
 
 impl Checkpoint {
@@ -109,6 +111,15 @@ impl Checkpoint {
 
     pub fn get_opening_count(&self) -> u64 {
         self.extension.as_ref().map_or(self.challenge_count, |extension| extension.opening_count)
+    }
+
+    pub fn get_postponed_rounds(&self) -> u64 {
+        self.extension.as_ref().map_or(0, |extension| extension.postponed_rounds)
+    }
+
+    /// Returns a lower bound on the deadline of `period`. A later checkpoint may postpone it.
+    pub fn get_deadline_round(&self, parameters: &Parameters) -> Round {
+        parameters.get_deadline_round(self.period).saturating_add(self.get_postponed_rounds())
     }
 
     pub fn get_next_epoch_digest(&self) -> Option<Digest> {

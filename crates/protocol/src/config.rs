@@ -43,6 +43,10 @@ pub struct ProtocolConfig {
     /// unverified. This bounds the pairings that it can cause.
     pub offender_rounds: u64,
 
+    /// A late announcement postpones a period's deadline instead of making the period void.
+    pub postpones_deadlines: bool,
+    /// The rounds that postponement guarantees from a period's announcement to its deadline.
+    pub min_proof_window_rounds: u64,
     /// Seeds come from the leaders' reveals instead of commit digests.
     pub uses_seed_chain: bool,
     /// Only the leaders of multiples of this reveal, so that short rounds do not multiply pairings.
@@ -88,6 +92,9 @@ impl ProtocolConfig {
             max_proofs_per_submission: MAX_PROOFS_PER_SUBMISSION,
             offender_rounds: 256,
 
+            postpones_deadlines: version >= 2,
+            min_proof_window_rounds: (parameters.period_rounds.div_ceil(4))
+                .max(parameters.period_rounds.saturating_sub(32)),
             uses_seed_chain: version >= 2,
             reveal_interval_rounds: (100 / parameters.min_round_interval_ms).clamp(1, 4),
             seed_delay_reveals: 2,

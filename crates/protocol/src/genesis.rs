@@ -96,11 +96,13 @@ impl Parameters {
         Duration::from_millis(self.min_round_interval_ms.saturating_mul(round_count))
     }
 
+    /// Returns the deadline of `period` without any postponement. For the current one, use
+    /// [`crate::Checkpoint::get_deadline_round`].
     pub fn get_deadline_round(&self, period: Period) -> Round {
         Round((u64::from(period) + 1).saturating_mul(self.period_rounds))
     }
 
-    /// Returns the first checkpoint round that is at least `round`.
+    /// Returns the first checkpoint round that is at least `round`, apart from postponed deadlines.
     pub fn round_up_to_checkpoint(&self, round: Round) -> Round {
         let periodic = round.next_multiple_of(self.checkpoint_interval_rounds);
         periodic.min(round.next_multiple_of(self.period_rounds))

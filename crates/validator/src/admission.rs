@@ -99,7 +99,7 @@ impl Admission {
                     batches.push(Batch::new(
                         priority,
                         wait_for_commit,
-                        ledger.get_status().provider_count,
+                        &ledger.get_status(),
                         ledger.get_earliest_epoch_end(),
                     ));
                 }

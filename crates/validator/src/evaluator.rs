@@ -14,7 +14,7 @@ use proofledger_types::{
     encode,
 };
 
-use crate::{ArchiveCommand, FatalError, Snapshot};
+use crate::{ArchiveCommand, DeadlineClock, FatalError, Snapshot};
 
 /// Only this many of the newest uncertified checkpoints keep their status view and snapshot.
 const MAX_RETAINED_STATES: usize = 8;
@@ -63,6 +63,7 @@ pub enum EvaluatorReport {
         ignored_blocks: Vec<u32>,
         /// See [`Evaluator::get_commit_limit`].
         commit_limit: Round,
+        clock: DeadlineClock,
     },
 }
 
@@ -101,6 +102,9 @@ pub struct Evaluator {
     /// A replica of the sequencer's state that is in step with the ledger, for snapshots.
     commit_state: CommitState,
     unsettled: VecDeque<Unsettled>,
+    /// The statuses at the opening of the period, until a certificate covers it. That certificate
+    /// starts the proof window however old it is, so providers must be able to use it.
+    opening_view: Option<(CheckpointIndex, Arc<StatusView>)>,
     effects: Vec<EvaluatorEffect>,
 }
 
@@ -114,6 +118,7 @@ impl Evaluator {
             certifier: Certifier::new(epoch.clone()),
             commit_state: CommitState::new(&epoch),
             unsettled: VecDeque::new(),
+            opening_view: None,
             effects: Vec::new(),
             chain,
             epoch,
@@ -213,6 +218,7 @@ impl Evaluator {
             self.vote_for_checkpoint(&record.checkpoint, closed_round);
             self.effects.push(EvaluatorEffect::Archive(ArchiveCommand::AddRecord(record.into())));
         }
+        self.opening_view = output.opening_view.or(self.opening_view.take());
         if let Some(statuses) = output.status_view {
             self.retain_state(statuses, output.snapshot);
         }
@@ -222,7 +228,8 @@ impl Evaluator {
 
     fn report_evaluated(&mut self, ignored_blocks: Vec<u32>) {
         let (index, commit_limit) = (self.commit_state.index(), self.get_commit_limit());
-        self.send_report(EvaluatorReport::Evaluated { index, ignored_blocks, commit_limit });
+        let clock = DeadlineClock::new(&self.ledger().read());
+        self.send_report(EvaluatorReport::Evaluated { index, ignored_blocks, commit_limit, clock });
     }
 
     /// Reports the handover if `certified` is the closing checkpoint.
@@ -315,8 +322,9 @@ impl Evaluator {
 
         let (mut newest_statuses, mut newest_snapshot) = (None, None);
         for (position, entry) in self.unsettled.range_mut(..=end).enumerate() {
-            newest_statuses =
-                entry.statuses.take().map(|statuses| (position, statuses)).or(newest_statuses);
+            let opening = self.opening_view.take_if(|(index, _)| *index == entry.checkpoint.index);
+            let statuses = entry.statuses.take().or(opening.map(|(_, statuses)| statuses));
+            newest_statuses = statuses.map(|statuses| (position, statuses)).or(newest_statuses);
             newest_snapshot =
                 entry.snapshot.take().map(|bytes| (position, bytes)).or(newest_snapshot);
         }

@@ -16,6 +16,7 @@
 mod admission;
 mod backlog;
 mod catch_up;
+mod deadline_clock;
 mod error;
 mod evaluator;
 mod mempool;
@@ -30,6 +31,7 @@ mod vote_outbox;
 
 pub use admission::{Admission, PendingRequest};
 pub use catch_up::serve_request;
+pub use deadline_clock::DeadlineClock;
 pub use error::FatalError;
 pub use evaluator::{
     BlockVote, CertifiedView, CommitSource, Evaluator, EvaluatorEffect, EvaluatorInput,

@@ -4,11 +4,11 @@ mod redundancy;
 
 use std::collections::BTreeMap;
 
-use proofledger_types::api::Rejection;
+use proofledger_types::api::{LedgerStatus, Rejection};
 use proofledger_types::{Committee, Epoch, Limits, Obligation, Round, SubmissionBody};
 
 use self::redundancy::RedundancyFilter;
-use crate::PayloadPosition;
+use crate::{DeadlineClock, PayloadPosition};
 
 /// The order in which batches enter blocks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -40,6 +40,8 @@ pub struct Batch {
     item_count: usize,
     /// The earliest deadline of an item.
     deadline_round: Round,
+    /// The postponement that `deadline_round` includes.
+    postponed_rounds: u64,
     /// The earliest end of the epoch whose ledger checked the batch.
     epoch_end_round: Round,
     waits_for_commit: bool,
@@ -49,7 +51,7 @@ impl Batch {
     pub(crate) fn new(
         priority: Priority,
         wait_for_commit: bool,
-        provider_count: u32,
+        status: &LedgerStatus,
         epoch_end_round: Round,
     ) -> Self {
         // Only the validity of a proof or response is independent of what else is ordered.
@@ -57,10 +59,11 @@ impl Batch {
         Self {
             priority,
             bytes: Vec::new(),
-            provider_count,
+            provider_count: status.provider_count,
             obligations: Vec::new(),
             item_count: 0,
             deadline_round: Round::MAX,
+            postponed_rounds: status.postponed_rounds,
             epoch_end_round,
             waits_for_commit,
         }
@@ -231,12 +234,12 @@ impl<Ticket> Mempool<Ticket> {
     }
 
     /// Queues again the batches of own blocks at or below `floor`, which can never be committed.
-    /// Returns the tickets of those whose deadline has passed at `leader_round`.
-    pub fn requeue_collected(&mut self, floor: Round, leader_round: Round) -> Vec<Ticket> {
+    /// Returns the tickets of those whose deadline has passed at `clock`.
+    pub fn requeue_collected(&mut self, floor: Round, clock: DeadlineClock) -> Vec<Ticket> {
         let mut expired = Vec::new();
         while let Some((&round, _)) = self.proposed.range(..=floor).next() {
             for entry in self.remove_block(round) {
-                if entry.batch.deadline_round <= leader_round {
+                if clock.has_passed(entry.batch.deadline_round, entry.batch.postponed_rounds) {
                     expired.extend(entry.ticket);
                 } else {
                     self.enqueue_entry(entry);

@@ -27,8 +27,8 @@ use crate::startup::Replay;
 use crate::vote_outbox::VoteOutbox;
 use crate::{
     Admission, ArchiveCommand, Batch, BatchOutcome, BlockVote, CatchUpRequest, CommitSource,
-    Config, Evaluator, EvaluatorInput, FatalError, LogCommand, PeerEnvelope, PeerMessage,
-    ReplicationMessage, Store,
+    Config, DeadlineClock, Evaluator, EvaluatorInput, FatalError, LogCommand, PeerEnvelope,
+    PeerMessage, ReplicationMessage, Store,
 };
 use epoch_core::EpochCore;
 use pacing::Pacing;
@@ -70,6 +70,7 @@ pub struct Sequencer<Ticket> {
     outbox: VoteOutbox,
     pacing: Pacing,
     evaluation: EvaluationBacklog<Ticket>,
+    deadline_clock: DeadlineClock,
     log: LogBacklog,
     is_archive_busy: bool,
     phase: NodePhase,
@@ -123,6 +124,7 @@ impl<Ticket> Sequencer<Ticket> {
             outbox: replay.outbox,
             pacing: Pacing::new(config.leader_timeout),
             evaluation: EvaluationBacklog::new(leader_round),
+            deadline_clock: DeadlineClock::new(&evaluator.ledger().read()),
             log: LogBacklog::default(),
             is_archive_busy: false,
             phase: NodePhase::Starting,

@@ -166,6 +166,15 @@ impl<'a> Checker<'a> {
             self.chain.genesis_epoch().parameters().slash_amount,
         )?;
         self.report.counters.add(Counter::VoidPeriods, is_void.into());
+        let previous =
+            self.report.records.last().map(|last| last.checkpoint.get_postponed_rounds());
+        let shift = record.checkpoint.get_postponed_rounds().checked_sub(previous.unwrap_or(0));
+        ensure!(
+            Verdict,
+            shift.is_some(),
+            "checkpoint {index} moves the deadline to an earlier round"
+        );
+        self.report.counters.add(Counter::PostponedRounds, shift.unwrap_or(0));
         self.report.counters.add(Counter::Slashes, record.slashes.len() as u64);
         let record = Arc::new(record);
         self.report.records.push(record.clone());

@@ -106,7 +106,7 @@ impl Clients {
             proofs.extend(evidence.map(|evidence| SlotProof { slot, evidence }));
         }
         if !proofs.is_empty() {
-            let deadline_round = self.chain.genesis_epoch().parameters().get_deadline_round(period);
+            let deadline_round = ledger.deadline_bounds[0];
             let body = SubmissionBody::Proofs { provider, period, proofs };
             self.plan_obligation(body, deadline_round, status_bits);
         }

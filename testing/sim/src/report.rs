@@ -22,6 +22,7 @@ pub enum Counter {
     CensoredSdkRequests,
     Slashes,
     VoidPeriods,
+    PostponedRounds,
     /// Blocks with an invalid payload in the agreed order.
     IgnoredBlocks,
     /// Blocks in the agreed order whose round and author had been ordered before.

@@ -295,6 +295,36 @@ fn void_period_excuses_cheaters_only_after_a_fault_that_can_stall_commits() {
 }
 
 #[test]
+fn postponement_needs_a_fault_before_the_announcement() {
+    let mut fixture = Fixture::build_valid();
+    let mut ledger = fixture.build_ledger(&list_true_misses(), &[]);
+    ledger.checkpoints[0].round += 50;
+    for (fault_round, expected_count) in [(Round(83), 1), (Round(82), 0)] {
+        let (faults, mut findings) = (&mut fixture.history.faults, super::Findings::default());
+        faults.disruption_spans = vec![RoundSpan { first: fault_round, last: DEADLINE_ROUND }];
+        super::deadlines::check_deadlines(&fixture.chain, 1, faults, &ledger, &mut findings);
+        assert_eq!(findings.violations.late_certificate, expected_count);
+        assert_eq!(findings.postponed_rounds, 50);
+    }
+}
+
+#[test]
+fn nothing_excuses_a_void_period_in_version_2() {
+    let (fixture, mut findings) = (Fixture::build_valid(), super::Findings::default());
+    let mut ledger = fixture.build_ledger(&[], &[]);
+    ledger.checkpoints[0].extension =
+        Some(CheckpointExtension { protocol_version: 2, ..Default::default() });
+    super::deadlines::check_deadlines(
+        &fixture.chain,
+        1,
+        &fixture.history.faults,
+        &ledger,
+        &mut findings,
+    );
+    assert_eq!(findings.violations.cheater_escaped, 1);
+}
+
+#[test]
 fn censor_excuses_neither_a_void_period_nor_a_late_certificate() {
     let record_fault = |fixture: &mut Fixture, kind| {
         let text = format!("fault = [{{ kind = '{kind}', validators = [0] }}]");

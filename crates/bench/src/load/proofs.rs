@@ -46,9 +46,12 @@ impl Worker {
         // Early proofs start once the sessions know the seed, but no later than halfway to the
         // stampede, so that a slow session cannot hold back the load.
         context.load_start.wait().await;
-        let (monitor, stampede_round) = (&context.monitor, workload.get_stampede_round(period));
-        let halfway_round = workload.get_opening_round(period).midpoint(stampede_round);
+        let monitor = &context.monitor;
         wait_until(|| monitor.has_period_opened(period)).await;
+        let stampede_round = context.get_stampede_round(period);
+        let opening_round =
+            workload.get_opening_round(period) + monitor.get_postponed_rounds(period);
+        let halfway_round = opening_round.midpoint(stampede_round);
         wait_until(|| monitor.get_round() >= halfway_round || self.have_sessions_opened(period))
             .await;
         let early_duration =
@@ -133,9 +136,7 @@ impl Worker {
         let monitor = &self.context.monitor;
         let is_byzantine = monitor.faults.is_byzantine_fault_active();
         let margin = if is_byzantine { BYZANTINE_MARGIN_ROUNDS } else { PROTECTED_MARGIN_ROUNDS };
-        let deadline_round =
-            self.client.chain().latest_epoch().parameters().get_deadline_round(period);
-        let timing = if monitor.get_round() + margin <= deadline_round {
+        let timing = if monitor.get_round() + margin <= monitor.get_deadline_round(period) {
             Flags::ON_TIME
         } else {
             Flags::LATE

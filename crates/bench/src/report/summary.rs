@@ -35,8 +35,8 @@ impl Display for Report {
             (
                 "rounds",
                 format!(
-                    "{:.1}/s, certificate lag p50 {}, max {}",
-                    load.rounds_per_second, lag.p50, lag.max
+                    "{:.1}/s, certificate lag p50 {}, max {}, {} postponed",
+                    load.rounds_per_second, lag.p50, lag.max, self.postponed_rounds
                 ),
             ),
             (

@@ -89,9 +89,10 @@ impl Network {
     }
 
     pub fn wait_for_deadline(&self, period: Period) {
-        self.wait_for_round(
-            self.devnet.chain().genesis_epoch().parameters().get_deadline_round(period),
-        );
+        let get_period = || {
+            self.directory.query_json("certificate --validator 0")["checkpoint"]["period"].as_u64()
+        };
+        wait_until(|| get_period().unwrap() > period.into());
     }
 
     /// Returns `(period, slot, provider)` of every slash for the checkpoints up to the end of `period`.

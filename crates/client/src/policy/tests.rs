@@ -22,6 +22,7 @@ use super::{Context, HedgeBudget, NetworkView, Route, START_TIME, SessionEvent};
 const SHORT_WINDOW: Scenario = Scenario {
     response_window_rounds: 40,
     checkpoint_interval_rounds: 5,
+    postponed_rounds: 0,
     proof_margins: 20..=100,
     faults: BYZANTINE_FAULTS,
     faulty_thirds: 1,
@@ -168,6 +169,20 @@ fn adaptive_third_causes_no_miss_in_a_congested_network() {
     });
     assert_eq!(summary.first_missed, None);
     assert!(summary.congested_tick_count > 0);
+}
+
+#[test]
+fn proofs_become_urgent_at_the_postponed_deadline_and_not_before() {
+    let postponed = Scenario { postponed_rounds: 150, ..SHORT_WINDOW };
+    assert_eq!(run_seeds(&postponed).first_missed, None);
+    let summary = run_seeds(&Scenario {
+        faulty_thirds: 0,
+        is_irregular: false,
+        proof_margins: 100..=120,
+        response_window_rounds: 100,
+        ..postponed
+    });
+    assert!(summary.send_count <= summary.obligation_count * 101 / 100, "{summary:?}");
 }
 
 #[test]

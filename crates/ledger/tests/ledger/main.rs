@@ -8,6 +8,7 @@ mod market;
 mod model;
 mod openings;
 mod periods;
+mod postponement;
 mod randomized;
 mod scale;
 mod seeds;

@@ -6,6 +6,7 @@ use proofledger_types::api::{ItemResult, Rejection};
 use proofledger_types::*;
 
 use crate::harness::*;
+use crate::version_1::start_in_version;
 
 fn build_move(slot: u32, provider: u32) -> MarketOperation {
     MoveSlot { slot: SlotId(slot), provider: ProviderId(provider) }
@@ -140,7 +141,8 @@ fn only_consecutive_misses_of_one_owner_evict_a_slot() {
 
 #[test]
 fn void_period_keeps_the_miss_count_and_a_move_overrides_eviction() {
-    let mut harness = start_evicting_harness();
+    let parameters = Parameters { eviction_miss_count: 2, ..build_parameters() };
+    let mut harness = start_in_version(1, parameters, [7, 1, 1, 1], build_registry());
     harness.commit_bodies(Round(200), &[]);
     assert_eq!(list_owners(&harness), [Some(0), Some(1), Some(0)]);
     harness.commit_certificate(Round(201), CheckpointIndex(20));

@@ -14,7 +14,7 @@ struct ModelPeriod {
     owners: Vec<Option<ProviderId>>,
     quotas: Vec<u32>,
     opening_index: CheckpointIndex,
-    announcement_round: Option<Round>,
+    is_announced: bool,
     proved: BTreeSet<usize>,
 }
 
@@ -23,6 +23,7 @@ struct ModelPeriod {
 pub struct ModelRecord {
     pub round: Round,
     pub closed_period: Option<ClosedPeriod>,
+    pub deadline_round: Round,
     pub challenge_count: u64,
     pub closed_challenges: Vec<u64>,
     pub missing: MissingSet,
@@ -34,6 +35,7 @@ pub struct ModelRecord {
 pub struct Model {
     parameters: Parameters,
     round: Round,
+    deadline_round: Round,
     /// The valid reveals, including that of the commit being applied.
     pub reveals: Vec<BlsSignature>,
     collateral: Vec<Amount>,
@@ -84,11 +86,12 @@ impl Model {
         certified_index: CheckpointIndex,
     ) {
         let previous_round = std::mem::replace(&mut self.round, round);
+        self.postpone_deadline();
         bodies.iter().for_each(|body| _ = self.apply_body(body));
         self.seed_challenges();
         self.apply_certificate(certified_index);
         for crossed_round in Round::iter(previous_round + 1..=round) {
-            if self.is_checkpoint_round(crossed_round) {
+            if self.is_checkpoint_round(crossed_round) || crossed_round == self.deadline_round {
                 self.emit_checkpoint(crossed_round);
             }
         }
@@ -178,7 +181,7 @@ impl Model {
     fn apply_certificate(&mut self, index: CheckpointIndex) {
         self.announce_challenges(index);
         for period in self.periods.iter_mut().filter(|period| period.opening_index <= index) {
-            period.announcement_round = period.announcement_round.or(Some(self.round));
+            period.is_announced = true;
         }
         for miss in self.misses.extract_if(.., |miss| miss.checkpoint <= index) {
             if self
@@ -194,21 +197,24 @@ impl Model {
         }
     }
 
-    fn is_void(&self, period: usize) -> bool {
+    fn postpone_deadline(&mut self) {
         let period_rounds = self.parameters.period_rounds;
-        let last_round = (period as u64 + 1) * period_rounds - period_rounds.div_ceil(4);
-        self.periods[period].announcement_round.is_none_or(|round| round > last_round)
+        let is_short = |left: u64| 4 * left < period_rounds || left + 32 < period_rounds;
+        while !self.periods.last().unwrap().is_announced
+            && is_short(self.deadline_round.saturating_sub(self.round))
+        {
+            self.deadline_round += 1;
+        }
     }
 
     fn emit_checkpoint(&mut self, round: Round) {
         let (checkpoint, period) = (self.records.len() as u64 + 1, self.periods.len() - 1);
         let ModelPeriod { owners, proved, .. } = &self.periods[period];
-        let closed_period =
-            round.is_multiple_of(self.parameters.period_rounds).then(|| ClosedPeriod {
-                period: period as Period,
-                is_void: self.is_void(period),
-                slot_count: owners.len() as u32,
-            });
+        let closed_period = (round == self.deadline_round).then(|| ClosedPeriod {
+            period: period as Period,
+            is_void: false,
+            slot_count: owners.len() as u32,
+        });
         let (mut missing, mut closed_challenges) = (MissingSet::default(), Vec::new());
         let mut add_miss = |slot, period, provider, challenge| {
             self.misses.push(Slash {
@@ -221,7 +227,7 @@ impl Model {
                 checkpoint: CheckpointIndex(checkpoint),
             });
         };
-        if let Some(ClosedPeriod { period, is_void: false, .. }) = closed_period {
+        if let Some(ClosedPeriod { period, .. }) = closed_period {
             for (slot, owner) in (0..).map(SlotId).zip(owners) {
                 if let Some(provider) = owner.filter(|_| !proved.contains(&slot.to_usize())) {
                     missing.slots.push(slot);
@@ -246,6 +252,7 @@ impl Model {
         self.records.push(ModelRecord {
             round,
             closed_period,
+            deadline_round: self.deadline_round,
             challenge_count: self.challenges.len() as u64,
             closed_challenges,
             missing,
@@ -259,15 +266,17 @@ impl Model {
             self.collateral[provider.to_usize()] += amount;
         }
         let owners = (0..self.slot_count).map(|slot| self.take_next_owner(slot)).collect();
-        let (quotas, proved, announcement_round) = (self.quotas.clone(), BTreeSet::new(), None);
+        let (quotas, proved) = (self.quotas.clone(), BTreeSet::new());
         self.periods.push(ModelPeriod {
             seed,
             owners,
             quotas,
             opening_index,
-            announcement_round,
+            is_announced: false,
             proved,
         });
+        self.deadline_round += self.parameters.period_rounds;
+        self.postpone_deadline();
     }
 
     fn take_next_owner(&mut self, slot: usize) -> Option<ProviderId> {
@@ -275,13 +284,13 @@ impl Model {
             return owner;
         }
         let owner = self.periods.last()?.owners[slot]?;
-        let newest_first = self.periods.iter().enumerate().rev();
-        let misses = newest_first
-            .take_while(|(_, period)| period.owners.get(slot) == Some(&Some(owner)))
-            .filter(|&(index, _)| !self.is_void(index))
-            .take_while(|(_, period)| !period.proved.contains(&slot));
-        let is_evicted = !self.is_void(self.periods.len() - 1)
-            && (1..=misses.count() as u32).contains(&self.parameters.eviction_miss_count);
+        let misses = self
+            .periods
+            .iter()
+            .rev()
+            .take_while(|period| period.owners.get(slot) == Some(&Some(owner)))
+            .take_while(|period| !period.proved.contains(&slot));
+        let is_evicted = (1..=misses.count() as u32).contains(&self.parameters.eviction_miss_count);
         self.eviction_count += usize::from(is_evicted);
         (!is_evicted).then_some(owner)
     }

@@ -7,6 +7,7 @@ use proofledger_types::api::Rejection;
 use proofledger_types::*;
 
 use crate::harness::*;
+use crate::version_1::start_in_version;
 
 fn is_void(harness: &Harness, period: Period) -> bool {
     harness.find_closing_record(period).checkpoint.closed_period.unwrap().is_void
@@ -14,7 +15,7 @@ fn is_void(harness: &Harness, period: Period) -> bool {
 
 #[test]
 fn closing_commit_counts_and_the_next_does_not() {
-    for closing_round in [100, 101, 150] {
+    for (closing_round, next_deadline) in [(100, 200), (101, 200), (150, 151 + 68)] {
         let mut harness = Harness::default();
         let [early, last, late] = [0, 1, 2].map(|slot| [harness.build_proofs(&[slot])]);
         harness.commit_bodies(Round(99), &early);
@@ -29,7 +30,10 @@ fn closing_commit_counts_and_the_next_does_not() {
         assert_eq!(harness.check_item(&last[0]), COUNTED);
         harness.assert_rejected(&late[0], Rejection::TooLate);
         let status = harness.get_status();
-        assert_eq!((status.period, status.deadline_round, status.proved_count), (1, Round(200), 0));
+        assert_eq!(
+            (status.period, status.deadline_round, status.proved_count),
+            (1, Round(next_deadline), 0)
+        );
     }
 }
 
@@ -69,9 +73,9 @@ fn forged_token_does_not_void_its_batch_and_duplicates_count_once() {
 }
 
 #[test]
-fn period_is_void_if_announced_with_less_than_a_quarter_left() {
+fn version_1_period_is_void_if_announced_with_less_than_a_quarter_left() {
     for (announcement_round, expected_void) in [(175, false), (176, true), (200, true)] {
-        let mut harness = Harness::default();
+        let mut harness = start_in_version(1, build_parameters(), [7, 1, 1, 1], build_registry());
         harness.commit_bodies(Round(100), &[]);
         // Checkpoint 9 precedes the opening of period 1, so it announces nothing.
         harness.commit_certificate(Round(101), CheckpointIndex(9));
@@ -83,9 +87,9 @@ fn period_is_void_if_announced_with_less_than_a_quarter_left() {
 }
 
 #[test]
-fn one_commit_emits_every_crossed_checkpoint_and_voids_the_unannounced_periods() {
+fn version_1_commit_emits_every_crossed_checkpoint_and_voids_the_unannounced_periods() {
     let parameters = Parameters { checkpoint_interval_rounds: 60, ..build_parameters() };
-    let mut harness = Harness::new(parameters, build_registry());
+    let mut harness = start_in_version(1, parameters, [7, 1, 1, 1], build_registry());
     harness.commit_bodies(Round(310), &[harness.build_proofs(&[1])]);
 
     let rounds: Vec<_> = harness.records.iter().map(|record| record.checkpoint.round).collect();

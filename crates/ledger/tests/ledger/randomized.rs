@@ -147,11 +147,13 @@ impl History {
 }
 
 fn summarize_record(
+    parameters: &Parameters,
     CheckpointRecord { checkpoint, missing, slashes }: CheckpointRecord,
 ) -> ModelRecord {
     ModelRecord {
         round: checkpoint.round,
         closed_period: checkpoint.closed_period,
+        deadline_round: checkpoint.get_deadline_round(parameters),
         challenge_count: checkpoint.challenge_count,
         closed_challenges: (checkpoint.closed_challenge_start.0..checkpoint.closed_challenge_end.0)
             .collect(),
@@ -196,7 +198,10 @@ fn ledger_agrees_with_the_naive_model() {
             let (commit, record_count) = (history.commit_next_round(), model.records.len());
             model.reveals.extend(commit.reveal);
             model.apply_commit(commit.round, &commit.bodies, commit.certified_index);
-            let records: Vec<_> = commit.output.records.into_iter().map(summarize_record).collect();
+            let parameters = history.harness.chain.genesis_epoch().parameters();
+            let records = commit.output.records.into_iter();
+            let records: Vec<_> =
+                records.map(|record| summarize_record(parameters, record)).collect();
             assert_eq!(records, model.records[record_count..], "seed {seed}");
             assert_queries_match(&history.harness, &model.list_statuses());
         }

@@ -4,6 +4,7 @@ use proofledger_ledger::{CommitOutput, OrderedCommit, PayloadHeader};
 use proofledger_types::*;
 
 use crate::harness::*;
+use crate::version_1::start_in_version;
 
 const CLOSING_ROUND: Round = Round(100);
 /// A curve point whose order divides the cofactor. Adding it to a signature changes no pairing.
@@ -138,4 +139,33 @@ fn short_rounds_add_a_reveal_only_at_multiples_of_the_interval() {
     };
     assert_eq!(compute_seed(&[99, 100]), compute_seed(&[100]));
     assert_ne!(compute_seed(&[98, 100]), compute_seed(&[100]));
+}
+
+/// Returns a chain that left version 1 with period 1, at a commit of `closing_round` without a reveal.
+pub fn upgrade_from_version_1(last_reveal_round: Round, closing_round: Round) -> Harness {
+    let mut harness = start_in_version(1, build_parameters(), [7, 1, 1, 1], build_registry());
+    let support =
+        [encode(&PayloadHeader { votes: vec![Vote::announce_version(2)], certificate: None })];
+    harness.commit_payloads(Round(1), &support);
+    let schedule = MarketOperation::ScheduleUpgrade { protocol_version: 2, first_period: 2 };
+    harness.commit_bodies(Round(2), &harness.build_operations(&[schedule]));
+    harness.commit_bodies(last_reveal_round, &[]);
+    harness.is_revealing = false;
+    let next_epoch = harness.commit_payloads(closing_round, &support).next_epoch.unwrap();
+    harness
+        .executor
+        .start_epoch(harness.chain.genesis_epoch().build_successor(next_epoch).unwrap().into());
+    harness
+}
+
+#[test]
+fn first_seed_after_an_upgrade_depends_on_reveals_and_not_on_the_closing_commit() {
+    let compute_seed = |reveal_round, closing_round| {
+        let harness = upgrade_from_version_1(Round(reveal_round), Round(closing_round));
+        let seed = harness.get_status().period_seed;
+        assert_eq!(harness.find_closing_record(1).checkpoint.period_seed, seed);
+        seed
+    };
+    assert_eq!(compute_seed(199, 200), compute_seed(199, 201));
+    assert_ne!(compute_seed(199, 200), compute_seed(198, 200));
 }

@@ -101,7 +101,12 @@ pub struct LedgerStatus {
     /// The open period.
     pub period: Period,
     pub period_seed: Digest,
+    /// It can still move later if the period is not announced.
     pub deadline_round: Round,
+    /// How far `deadline_round` has moved since genesis. Only in JSON.
+    #[borsh(skip)]
+    #[serde(default)]
+    pub postponed_rounds: u64,
     pub owed_count: u32,
     pub proved_count: u32,
     /// Registered providers, including those that take effect in the next period.

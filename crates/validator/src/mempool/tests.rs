@@ -4,9 +4,13 @@ use proofledger_types::api::MAX_SUBMIT_BYTES;
 use super::*;
 
 fn build_batch(byte_count: usize, item_count: usize, deadline_round: Round) -> Batch {
-    let mut batch = Batch::new(Priority::Obligation, false, 1, Round::MAX);
+    let mut batch = Batch::new(Priority::Obligation, false, &LedgerStatus::default(), Round::MAX);
     batch.add_submission(&vec![0; byte_count], item_count, deadline_round);
     batch
+}
+
+fn build_clock(commit_round: u64, postponed_rounds: u64) -> DeadlineClock {
+    DeadlineClock { commit_round: Round(commit_round), postponed_rounds, ..Default::default() }
 }
 
 #[test]
@@ -62,7 +66,20 @@ fn batch_of_an_earlier_epoch_is_never_secured_and_expires_only_at_its_deadline()
     );
     mempool.fill_payload(Round(11), &mut Vec::new(), 0);
     assert_eq!(mempool.take_secured(Round(11), Round(12)), []);
-    assert_eq!(mempool.requeue_collected(Round(11), Round(71)), []);
+    assert_eq!(mempool.requeue_collected(Round(11), build_clock(71, 0)), []);
     mempool.fill_payload(Round(74), &mut Vec::new(), 0);
-    assert_eq!(mempool.requeue_collected(Round(74), Round(134)), [()]);
+    assert_eq!(mempool.requeue_collected(Round(74), build_clock(134, 0)), [()]);
+}
+
+#[test]
+fn batch_of_a_collected_block_is_queued_again_until_its_postponed_deadline() {
+    let mut mempool = Mempool::new(&Committee::new(vec![Stake(1); 4]), Limits::default());
+    let batch = Batch { postponed_rounds: 5, ..build_batch(1, 1, Round(105)) };
+    mempool.add_batch(batch, (), None);
+    let expired_counts = [129, 130].map(Round).map(|commit_round| {
+        let clock = build_clock(commit_round.0, 30);
+        mempool.fill_payload(commit_round - 60, &mut Vec::new(), 0);
+        mempool.requeue_collected(commit_round - 60, clock).len()
+    });
+    assert_eq!(expired_counts, [0, 1]);
 }

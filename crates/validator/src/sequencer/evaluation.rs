@@ -15,7 +15,8 @@ use crate::{
 impl<Ticket> Sequencer<Ticket> {
     pub fn handle_report(&mut self, now: Duration, report: EvaluatorReport) {
         match report {
-            EvaluatorReport::Evaluated { index, ignored_blocks, commit_limit } => {
+            EvaluatorReport::Evaluated { index, ignored_blocks, commit_limit, clock } => {
+                self.deadline_clock = clock;
                 self.core.consensus.set_commit_limit(commit_limit);
                 self.finish_evaluation(now, index, ignored_blocks);
             }
@@ -67,11 +68,12 @@ impl<Ticket> Sequencer<Ticket> {
     /// Adds `entry` to the backlog, with the consequences of its reaching `leader_round`.
     pub(super) fn track_evaluation(&mut self, mut entry: Unevaluated<Ticket>, leader_round: Round) {
         let parameters = self.core.epoch.parameters();
-        let next_checkpoint_round =
-            parameters.round_up_to_checkpoint(self.evaluation.leader_round() + 1);
-        entry.checkpoint_round = Some(next_checkpoint_round).filter(|&round| round <= leader_round);
+        let crossed_rounds = self.evaluation.leader_round() + 1..=leader_round;
+        let regular_round = parameters.round_up_to_checkpoint(*crossed_rounds.start());
+        let rounds = [regular_round, self.deadline_clock.period_deadline].into_iter();
+        entry.checkpoint_round = rounds.filter(|round| crossed_rounds.contains(round)).min();
         let floor = leader_round.saturating_sub(parameters.gc_depth);
-        entry.tickets.extend(self.mempool.requeue_collected(floor, leader_round));
+        entry.tickets.extend(self.mempool.requeue_collected(floor, self.deadline_clock));
         self.evaluation.push(entry, leader_round);
     }
 

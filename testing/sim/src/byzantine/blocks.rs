@@ -58,7 +58,8 @@ impl BlockForger {
                     split_payload(&payload, epoch.limits()).expect("an own payload has a header");
                 let next_reveal = sign_reveal(epoch, &self.keys.bls_key, block.round() + 1);
                 let digest = hash_reveal(epoch, block.round());
-                header.votes.insert(0, Vote { digest, ..next_reveal });
+                header.votes.retain(|vote| vote.digest != digest);
+                header.append_vote(Vote { digest, ..next_reveal }, epoch.limits());
                 payload = [&encode(&header), submissions].concat();
             }
         }

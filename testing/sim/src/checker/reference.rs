@@ -39,7 +39,7 @@ pub struct ReferenceLedger {
     closed_challenge_count: usize,
     pruned_challenge_count: usize,
     /// Commits are applied when a record names them, because a record settles two choices that
-    /// are only bounded here: whether a period is void, and which challenges close.
+    /// are only bounded here: when a period is announced, and which challenges close.
     pub unapplied_commits: VecDeque<Arc<Commit>>,
     pub announcements: Announcements,
     pub seeds: Seeds,
@@ -47,6 +47,8 @@ pub struct ReferenceLedger {
     checkpoint_round: Round,
     /// The checkpoint that opened `period`.
     opening_index: CheckpointIndex,
+    /// A lower and an upper bound on the deadline of `period`.
+    pub deadline_bounds: [Round; 2],
     pub period: Period,
     pub period_seed: Digest,
     pub market_sequence: u64,
@@ -69,6 +71,7 @@ impl ReferenceLedger {
             last_commit: (CommitIndex(0), chain.id(), Round(0)),
             checkpoint_round: Round(0),
             opening_index: CheckpointIndex(0),
+            deadline_bounds: [chain.genesis_epoch().parameters().get_deadline_round(0); 2],
             period: 0,
             period_seed: chain.id(),
             market_sequence: 0,
@@ -94,8 +97,9 @@ impl ReferenceLedger {
     pub fn check_record(&mut self, record: &CheckpointRecord) -> Checked<Uncounted> {
         let CheckpointRecord { checkpoint, missing, .. } = record;
         let index = checkpoint.index;
-        self.checkpoint_round =
+        let regular_round =
             self.epoch.parameters().round_up_to_checkpoint(self.checkpoint_round + 1);
+        self.checkpoint_round = regular_round.min(self.get_claimed_deadline(checkpoint));
         while self.last_commit.2 < self.checkpoint_round
             && let Some(commit) = self.unapplied_commits.pop_front()
         {
@@ -131,6 +135,7 @@ impl ReferenceLedger {
     fn apply_commit(&mut self, commit: &Commit, covering_index: CheckpointIndex) {
         self.prune_challenges(self.last_commit.2);
         let leader_round = commit.leader().round();
+        self.postpone_deadline(leader_round);
         self.last_commit = (commit.index, commit.compute_digest(), leader_round);
         for block in &commit.blocks {
             let Some((header, bytes)) = split_payload(block.payload(), self.epoch.limits()) else {

@@ -115,7 +115,11 @@ impl Simulation<'_> {
 
     /// Returns whether the last deadline is old enough for the next record to hold its slashes.
     fn is_load_settled(&self) -> bool {
-        self.checker.leader_round >= self.schedule.get_last_deadline() + 4
+        let (records, period_count) =
+            (&self.checker.report.records, self.schedule.load.period_count);
+        let closing =
+            records.get(records.partition_point(|record| record.checkpoint.period < period_count));
+        closing.is_some_and(|record| self.checker.leader_round >= record.checkpoint.round + 4)
     }
 
     /// Returns why `process` has not caught up with `target_round`.

@@ -98,20 +98,6 @@ fn hundred_validators_certify_an_outage_among_two_million_slots_with_the_next_le
 }
 
 #[test]
-fn commits_that_stall_across_deadlines_void_the_unannounced_periods() {
-    let reports = run_variants(6, |schedule| {
-        schedule.parameters.period_rounds = 12;
-        schedule.leader_timeout /= 100;
-        schedule.load.period_count = 6;
-        schedule.faults =
-            vec![Fault::new(FaultKind::SplitVotes, [], Round(20)).with_duration_ms(15_000)];
-    });
-    let longest_stall = reports.iter().map(|report| report.max_uncommitted_rounds).max();
-    assert!(longest_stall > Some(24), "commits stalled for only {longest_stall:?} rounds");
-    assert!(sum_counter(&reports, Counter::VoidPeriods) > 0);
-}
-
-#[test]
 fn slow_evaluation_delays_the_rounds_instead_of_the_certificate() {
     let reports = run_variants(4, |schedule| {
         let slow_evaluator =

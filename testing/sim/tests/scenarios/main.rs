@@ -4,6 +4,7 @@
 mod byzantine;
 mod catch_up;
 mod certificates;
+mod postponement;
 mod random;
 mod receipts;
 mod restart;
@@ -39,7 +40,8 @@ fn sum_counter(reports: &[Report], counter: Counter) -> u64 {
 
 /// Asserts that in the first two periods the cheaters, and nobody else, were certified as missing.
 fn assert_only_cheaters_missed(report: &Report) {
-    let records = report.records.iter().filter(|record| record.checkpoint.round <= SECOND_DEADLINE);
+    let open_count = report.records.partition_point(|record| record.checkpoint.period < 2);
+    let records = report.records.iter().take(open_count + 1);
     for CheckpointRecord { checkpoint, missing, .. } in records.map(|record| &**record) {
         let proofs = missing
             .slots

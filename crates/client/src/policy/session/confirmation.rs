@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use proofledger_types::api::ItemResult;
 use proofledger_types::{
-    Checkpoint, Digest, Obligation, OwedSlot, ProviderStatus, SlotContent, ValidatorIndex, Verdict,
+    Checkpoint, Digest, Obligation, OwedSlot, ProviderStatus, Round, SlotContent, ValidatorIndex,
+    Verdict,
 };
 
 use super::pending::{Pending, Stage};
@@ -49,6 +50,10 @@ fn find_obligation_state(
     if is_open { ObligationState::Open } else { ObligationState::Counted }
 }
 
+fn get_period_deadline(context: Context, checkpoint: &Checkpoint) -> Round {
+    checkpoint.get_deadline_round(context.view.chain.latest_epoch().parameters())
+}
+
 impl Session {
     /// Handles the verified answer to `Action::QueryStatus`, or `None` if there is none. It has no
     /// status if the provider is not registered at the checkpoint.
@@ -65,12 +70,7 @@ impl Session {
         self.review_pending(context, checkpoint, status);
         let progress = SessionProgress {
             period: checkpoint.period,
-            deadline_round: context
-                .view
-                .chain
-                .latest_epoch()
-                .parameters()
-                .get_deadline_round(checkpoint.period),
+            deadline_round: get_period_deadline(context, checkpoint),
             certified_round: checkpoint.commit_round,
             collateral: status.collateral,
             owed_count: status.owed_count,
@@ -135,7 +135,12 @@ impl Session {
         let included_until = context.view.clock.get_inclusion_time(checkpoint.into());
         (self.receipts, self.uncertified_count) = Default::default();
         let mut entries = std::mem::take(&mut self.pending);
+        let period_deadline = get_period_deadline(context, checkpoint);
         entries.retain(|&obligation, pending| {
+            if matches!(obligation, Obligation::Proof { period, .. } if period == checkpoint.period)
+            {
+                pending.deadline_round = Some(period_deadline);
+            }
             let obligation_state = find_obligation_state(obligation, pending, checkpoint, status);
             let is_kept = self.apply_obligation_state(
                 context,

@@ -56,7 +56,7 @@ impl Adversary {
     }
 
     fn get_attack_round(&self, model: &ChainModel, round: Round) -> Round {
-        let deadline_round = model.parameters.get_deadline_round(model.get_period(round));
+        let deadline_round = model.get_period_deadline(model.get_period(round));
         deadline_round.saturating_sub(self.attack_rounds)
     }
 

@@ -21,6 +21,8 @@ const OWED_SLOT_COUNT: u32 = 6;
 
 pub struct ChainModel {
     pub parameters: Parameters,
+    /// The postponement of the first deadline, and so of all.
+    pub postponed_rounds: u64,
     /// When each round starts.
     pub round_times: Vec<Duration>,
     /// The commit time of each leader round.
@@ -47,7 +49,11 @@ impl ChainModel {
     }
 
     pub fn get_period(&self, round: Round) -> Period {
-        (round / self.parameters.period_rounds) as Period
+        (round.saturating_sub(self.postponed_rounds) / self.parameters.period_rounds) as Period
+    }
+
+    pub fn get_period_deadline(&self, period: Period) -> Round {
+        self.parameters.get_deadline_round(period) + self.postponed_rounds
     }
 
     pub fn get_terms(&self, challenge: ChallengeId) -> Option<OpenChallenge> {
@@ -66,7 +72,7 @@ impl ChainModel {
     pub fn get_deadline(&self, obligation: Obligation) -> Round {
         let parameters = &self.parameters;
         match obligation {
-            Obligation::Proof { period, .. } => parameters.get_deadline_round(period),
+            Obligation::Proof { period, .. } => self.get_period_deadline(period),
             Obligation::Response { challenge } => {
                 let covering =
                     parameters.round_up_to_checkpoint(self.challenge_rounds[challenge.to_usize()]);
@@ -133,6 +139,10 @@ impl ChainModel {
             closed_challenge_end: ChallengeId(
                 self.iter_challenges().take_while(is_closed).count() as u64
             ),
+            extension: (self.postponed_rounds > 0).then(|| CheckpointExtension {
+                postponed_rounds: self.postponed_rounds.min(round),
+                ..CheckpointExtension::default()
+            }),
             ..Checkpoint::default()
         }
     }

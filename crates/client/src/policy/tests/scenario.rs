@@ -40,6 +40,7 @@ pub const BYZANTINE_FAULTS: &[Fault] =
 pub struct Scenario {
     pub response_window_rounds: u64,
     pub checkpoint_interval_rounds: u64,
+    pub postponed_rounds: u64,
     /// How many rounds before the deadline each proof starts.
     pub proof_margins: RangeInclusive<i64>,
     pub faults: &'static [Fault],
@@ -128,7 +129,8 @@ impl Scenario {
     }
 
     pub fn build_model(&self, parameters: &Parameters, rng: &mut ChaCha8Rng) -> ChainModel {
-        let last_round = parameters.get_deadline_round(PERIOD_COUNT - 1);
+        let postponed_rounds = self.postponed_rounds;
+        let last_round = parameters.get_deadline_round(PERIOD_COUNT - 1) + postponed_rounds;
         let max_round_ms = *[1, 2].choose(rng).unwrap() * ROUND_INTERVAL_MS;
         let (mut elapsed_ms, mut clock_offset_ms) = (0, 1000 * HOUR_MS);
         let (mut round_times, mut commit_times_ms) = (Vec::new(), Vec::<u64>::new());
@@ -151,6 +153,13 @@ impl Scenario {
             .collect();
         challenge_rounds.sort_unstable();
         let (parameters, counted_rounds) = (parameters.clone(), Default::default());
-        ChainModel { parameters, round_times, commit_times_ms, challenge_rounds, counted_rounds }
+        ChainModel {
+            parameters,
+            postponed_rounds,
+            round_times,
+            commit_times_ms,
+            challenge_rounds,
+            counted_rounds,
+        }
     }
 }

@@ -124,7 +124,7 @@ impl Simulation {
         for period in 0..PERIOD_COUNT {
             for &OwedSlot { slot, .. } in list_owed_slots(period).iter() {
                 let margin = self.rng.random_range(scenario.proof_margins.clone());
-                let round = self.model.parameters.get_deadline_round(period).0 as i64 - margin;
+                let round = self.model.get_period_deadline(period).0 as i64 - margin;
                 let time = self.model.round_times[round as usize];
                 self.start_times.insert(Obligation::Proof { slot, period }, time);
                 self.schedule_update(time, move |session, context| {

@@ -15,12 +15,44 @@ impl ReferenceLedger {
         }
     }
 
+    /// Postpones the deadline for a commit at `leader_round`, unless an earlier one has announced it.
+    pub(super) fn postpone_deadline(&mut self, leader_round: Round) {
+        let config = self.epoch.config();
+        let [lower, upper] = self.announcements.bound_announced_index(leader_round - 1);
+        for (deadline, announced) in self.deadline_bounds.iter_mut().zip([upper, lower]) {
+            if config.postpones_deadlines && announced < self.opening_index {
+                *deadline = (leader_round + config.min_proof_window_rounds).max(*deadline);
+            }
+        }
+    }
+
+    /// Returns the deadline of `self.period` according to `checkpoint`.
+    pub(super) fn get_claimed_deadline(&self, checkpoint: &Checkpoint) -> Round {
+        match checkpoint.closed_period {
+            Some(_) => checkpoint.round,
+            None => checkpoint.get_deadline_round(self.epoch.parameters()),
+        }
+    }
+
+    fn check_deadline(&self, checkpoint: &Checkpoint, deadline: Round) -> Checked {
+        let (index, period, [lower, upper]) = (checkpoint.index, self.period, self.deadline_bounds);
+        ensure!(
+            Verdict,
+            (lower..=upper).contains(&deadline),
+            "checkpoint {index} gives period {period} the deadline {deadline}, expected from \
+             {lower} to {upper}"
+        );
+        Ok(())
+    }
+
     pub(super) fn close_period(
         &mut self,
         checkpoint: &Checkpoint,
     ) -> Checked<Vec<(SlotId, Period, ProviderId)>> {
         let (parameters, period) = (self.epoch.parameters(), self.period);
-        if checkpoint.round != parameters.get_deadline_round(period) {
+        let deadline = self.get_claimed_deadline(checkpoint);
+        self.check_deadline(checkpoint, deadline)?;
+        if checkpoint.round != deadline {
             return Ok(Vec::new());
         }
         let announcement_round = checkpoint.round - parameters.period_rounds.div_ceil(4);
@@ -54,6 +86,9 @@ impl ReferenceLedger {
         let (index, actual) = (checkpoint.index, checkpoint.period_seed);
         ensure!(Verdict, actual == seed, "checkpoint {index} has seed {actual}, expected {seed}");
         (self.period, self.period_seed, self.opening_index) = (period + 1, seed, index);
+        self.deadline_bounds = [deadline + self.epoch.parameters().period_rounds; 2];
+        self.postpone_deadline(checkpoint.commit_round);
+        self.check_deadline(checkpoint, checkpoint.get_deadline_round(self.epoch.parameters()))?;
         Ok(unproved)
     }
 }

@@ -1,0 +1,49 @@
+//! Byzantine validators whose votes are needed choose which checkpoint is certified.
+
+use std::sync::Arc;
+
+use proofledger_consensus::{Block, Commit};
+use proofledger_ledger::PayloadHeader;
+use proofledger_types::testnet::TestnetSeed;
+use proofledger_types::*;
+use proofledger_validator::{
+    BlockVote, CommitSource, Evaluator, EvaluatorEffect, EvaluatorInput, EvaluatorReport,
+};
+
+/// That certificate starts the proof window, and a provider's session needs a status to act.
+#[test]
+fn old_certificate_for_only_the_opening_of_a_period_publishes_statuses() {
+    let (seed, author) = (TestnetSeed(1), ValidatorIndex(0));
+    let keys = ValidatorKeys::from_seed(&seed.derive_validator_seed(author));
+    let registry = seed.build_registry(1, 0, [ProviderId(0)]);
+    let parameters = Parameters { period_rounds: 100, ..Parameters::default() };
+    let chain = Chain::new(seed.build_genesis(parameters, &[Stake(1)], &registry)).unwrap();
+    let epoch = chain.genesis_epoch();
+    let mut evaluator =
+        Evaluator::new(chain.clone_at_genesis().into(), registry.into(), keys.bls_key);
+    let mut votes = Vec::new();
+    for round in Round::iter(110..400).step_by(10) {
+        let payload = encode(&PayloadHeader::default()).into();
+        let block = Block::sign(epoch, &keys.signing_key, author, round, 0, &[], payload);
+        let state = evaluator.commit_state();
+        let (index, previous_digest) = (state.index() + 1, state.digest());
+        let commit = Arc::new(Commit { index, previous_digest, blocks: vec![block.into()] });
+        let input = EvaluatorInput::Commit(commit, CommitSource::Decided { closed_round: round });
+        for effect in evaluator.handle_input(input).unwrap() {
+            if let EvaluatorEffect::Report(EvaluatorReport::Voted { vote, checkpoint_round }) =
+                effect
+                && checkpoint_round == 100
+            {
+                votes.push(BlockVote { author, block_round: Round(400), vote });
+            }
+        }
+    }
+    let effects = evaluator.handle_input(EvaluatorInput::Votes(votes)).unwrap();
+    let view = effects.into_iter().find_map(|effect| match effect {
+        EvaluatorEffect::PublishView(view) => Some(view),
+        _ => None,
+    });
+    let view = view.expect("no statuses were published");
+    assert_eq!(view.certified.checkpoint.period, 1);
+    view.statuses.prove_status(ProviderId(0)).unwrap().verify(&view.certified.checkpoint).unwrap();
+}

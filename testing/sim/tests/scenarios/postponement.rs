@@ -1,0 +1,70 @@
+//! Periods that are announced late.
+
+use proofledger_sim::{Attack, Counter, Fault, FaultKind, Report};
+use proofledger_types::{Obligation, Round, Stake};
+
+use crate::{POWER_CUT, run_variants, sum_counter};
+
+fn assert_no_cheater_escaped(report: &Report) {
+    for &obligation in &report.cheated_obligations {
+        let Obligation::Proof { slot, period } = obligation else { continue };
+        let closing = report.records.iter().find(|record| record.checkpoint.period > period);
+        assert!(closing.unwrap().missing.slots.contains(&slot), "{obligation} is not missing");
+    }
+}
+
+/// Six of seven validators stay connected and commit every round.
+#[test]
+fn withheld_votes_during_one_crash_only_delay_the_verdicts() {
+    let reports = run_variants(3, |schedule| {
+        schedule.stakes = vec![Stake(1); 7];
+        schedule.max_heap_bytes = 16 << 20;
+        schedule.faults = vec![
+            Fault::new(FaultKind::Byzantine(Attack::BadVotes), [0, 1], Round(1)),
+            Fault::new(POWER_CUT, [2], Round(38)).with_duration_ms(9000),
+        ];
+    });
+    assert_eq!(sum_counter(&reports, Counter::VoidPeriods), 0, "the cheaters escaped");
+    for report in &reports {
+        assert!(report.counters.get(Counter::PostponedRounds) > 0);
+        crate::assert_only_cheaters_missed(report);
+    }
+}
+
+fn run_commit_stall(genesis_version: u32) -> Vec<Report> {
+    let reports = run_variants(6, |schedule| {
+        schedule.genesis_version = genesis_version;
+        schedule.parameters.period_rounds = 12;
+        schedule.leader_timeout /= 100;
+        schedule.load.period_count = 6;
+        let stall = Fault::new(FaultKind::SplitVotes, [], Round(20));
+        schedule.faults = vec![stall.with_duration_ms(15_000)];
+    });
+    let longest_stall = reports.iter().map(|report| report.max_uncommitted_rounds).max();
+    assert!(longest_stall > Some(24), "commits stalled for only {longest_stall:?} rounds");
+    reports
+}
+
+#[test]
+fn commits_that_stall_across_deadlines_postpone_them() {
+    let reports = run_commit_stall(2);
+    assert!(sum_counter(&reports, Counter::PostponedRounds) > 0);
+    reports.iter().for_each(assert_no_cheater_escaped);
+}
+
+#[test]
+fn commits_that_stall_across_deadlines_void_the_unannounced_periods_of_version_1() {
+    let reports = run_commit_stall(1);
+    assert!(sum_counter(&reports, Counter::VoidPeriods) > 0);
+    assert_eq!(sum_counter(&reports, Counter::PostponedRounds), 0);
+}
+
+#[test]
+fn healthy_run_postpones_nothing_even_with_the_shortest_periods() {
+    for period_rounds in [8, 9, 12, 45] {
+        let reports = run_variants(3, |schedule| {
+            (schedule.parameters.period_rounds, schedule.load.period_count) = (period_rounds, 4);
+        });
+        assert_eq!(sum_counter(&reports, Counter::PostponedRounds), 0, "{period_rounds} rounds");
+    }
+}
