@@ -35,7 +35,16 @@ groups:
       - alert: ProviderCollateralLow
         expr: proofledger_provider_collateral_low == 1
         annotations:
-          summary: "One missed period would take all collateral of {{ $labels.instance }}"
+          summary: "One missed period would exhaust the collateral of {{ $labels.instance }} or release slots"
+      - alert: ProviderSlotsReleased
+        expr: proofledger_provider_released_slots > 0
+        annotations:
+          summary: "{{ $labels.instance }} has lost {{ $value }} slots for lack of collateral"
+      - alert: ProviderOffersPending
+        expr: proofledger_provider_pending_offers > 0
+        for: 1h
+        annotations:
+          summary: "{{ $labels.instance }} cannot accept {{ $value }} offers; its log names the reasons"
       - alert: ProviderSlotsEvicted
         expr: proofledger_provider_evicted_slots > min_over_time(proofledger_provider_evicted_slots[1d])
         annotations:

@@ -57,6 +57,16 @@ describe("in a period that stays open", () => {
     await page.getByText("This slot is released when period 0 closes").waitFor();
   });
 
+  test("an offer appears on the views of its slot and its provider", async () => {
+    await openView("slot/6");
+    await devnet.runCommand("market move --slot 6 --provider 1");
+    await page.getByText("offered to provider 1, which has not accepted it").waitFor();
+    await openView("provider/1");
+    await getPanel("Offers").getByRole("row", { name: /^6 .* pending$/ }).waitFor();
+    await devnet.runCommand("market move --slot 6 --provider 0");
+    await getPanel("Offers").waitFor({ state: "detached" });
+  });
+
   test("slashes are listed newest first", async () => {
     await openView("provider/1");
     const sequences = getPanel("Slashes").locator("td:first-child");

@@ -1,6 +1,6 @@
 // The views that a search leads to.
 
-/** @import { CertifiedCheckpoint, ChallengeInfo, Explanation, ProviderAccount, Slash, SlotInfo } from "openapi-schema" */
+/** @import { CertifiedCheckpoint, ChallengeInfo, Explanation, Offer, ProviderAccount, Slash, SlotInfo } from "openapi-schema" */
 /** @import { Columns } from "./components.js" */
 /** @import { Network } from "./main.js" */
 /** @typedef {SlotInfo & { slash: Slash | null }} SlotState a slot with its slash in the open period */
@@ -48,15 +48,30 @@ const CHALLENGE_COLUMNS = {
   Deadline: formatChallengeDeadline,
 };
 
+/** @type {Columns<Offer>} */
+const OFFER_COLUMNS = {
+  Slot: (offer) => createLink("slot", offer.slot),
+  Bytes: (offer) => formatNumber(offer.content.size_bytes),
+  Acceptance: renderOfferState,
+};
+
 /**
  * @param {Network} network
  * @param {number} provider
  */
 export async function renderProvider(network, provider) {
-  const { genesis, status } = network;
+  const { status } = network;
   /** @type {ProviderAccount} */
   const account = await fetchJson(`providers/${provider}`);
-  const [slashes, slots, challenges] = await Promise.all([
+  const [offers, slashes, slots, challenges] = await Promise.all([
+    account.offer_count
+      ? renderPagedPanel({
+          name: "offers",
+          title: "Offers",
+          path: `offers?provider=${provider}&`,
+          columns: OFFER_COLUMNS,
+        })
+      : "",
     renderPagedPanel({
       name: "slashes",
       title: "Slashes",
@@ -87,9 +102,7 @@ export async function renderProvider(network, provider) {
     createStatistic(
       "Collateral",
       formatNumber(account.collateral),
-      account.collateral < genesis.parameters.slash_amount
-        ? createBadge("bad", "less than one slash")
-        : "",
+      renderCollateralWarning(network, account),
     ),
     createStatistic(
       "Proofs counted",
@@ -105,6 +118,7 @@ export async function renderProvider(network, provider) {
       ? createBlock("message neutral", `This provider holds no slot in period ${account.period}.`)
       : "",
     statistics,
+    offers,
     slashes,
     createBlock("columns", slots, challenges),
   ];
@@ -127,6 +141,7 @@ export async function renderSlot(network, slot, lastPeriod) {
     Provider: createLink("provider", info.provider),
     "Provider in the next period": createLink("provider", info.next_provider),
     Bytes: formatNumber(info.content.size_bytes),
+    "Proof scheme": info.proof_scheme ?? "–",
     Commitment: createCode(info.content.commitment),
   });
   const olderPeriod = newestPeriod - VERDICTS_PER_PAGE;
@@ -316,6 +331,43 @@ function renderProofState({ provider, is_proved, slash }) {
   return createBadge(is_proved ? "good" : "warning", text);
 }
 
+/**
+ * @param {Network} network
+ * @param {ProviderAccount} account
+ */
+function renderCollateralWarning({ genesis }, { collateral, owed_count }) {
+  const coveredCount = BigInt(collateral) / BigInt(genesis.parameters.slash_amount);
+  if (coveredCount === 0n) return createBadge("bad", "less than one slash");
+  const text = `covers ${formatNumber(Number(coveredCount))} of ${formatNumber(owed_count)} slots`;
+  return coveredCount < owed_count ? createBadge("bad", text) : "";
+}
+
+/** @param {Offer} offer */
+function renderOfferState({ origin, is_accepted }) {
+  if (is_accepted) return createBadge("good", "accepted");
+  return origin === "market"
+    ? createBadge("warning", "pending")
+    : createBadge("bad", "released for lack of collateral");
+}
+
+/**
+ * @param {SlotInfo} info
+ * @param {Offer} offer
+ */
+function renderOfferMessage({ period, next_provider }, { provider, origin, is_accepted }) {
+  if (is_accepted) {
+    const text = `Provider ${provider} has accepted this slot, and owes it from period ${period + 1}.`;
+    return createBlock("message neutral", text);
+  }
+  const cause =
+    origin === "market"
+      ? `This slot is offered to provider ${provider}, which has not accepted it.`
+      : `This slot was released because provider ${provider} lacks collateral, and is offered to it again.`;
+  return next_provider == null
+    ? createBlock("message bad", `${cause} Without an acceptance, nobody proves its data in period ${period + 1}.`)
+    : createBlock("message warning", `${cause} Until then, provider ${next_provider} owes it.`);
+}
+
 /** @param {SlotState} state */
 function renderSlashMessage({ slash }) {
   if (!slash) return "";
@@ -333,7 +385,9 @@ function renderSlashMessage({ slash }) {
  * @param {Network} network
  * @param {SlotInfo} info
  */
-function renderOwnershipMessage({ genesis }, { provider, next_provider, period }) {
+function renderOwnershipMessage({ genesis }, info) {
+  const { provider, next_provider, period, offer } = info;
+  if (offer) return renderOfferMessage(info, offer);
   if (next_provider != null) return "";
   if (provider != null) {
     return createBlock("message warning", `This slot is released when period ${period} closes.`);

@@ -4,6 +4,7 @@ mod explorer;
 mod history;
 mod market;
 mod node;
+mod offers;
 mod streams;
 mod submit;
 
@@ -93,6 +94,7 @@ fn build_router(state: SharedState) -> Router {
         .merge(submit::build_routes())
         .merge(node::build_routes())
         .merge(market::build_routes())
+        .merge(offers::build_routes())
         .merge(history::build_routes())
         .merge(streams::build_routes())
         .split_for_parts();

@@ -6,6 +6,7 @@
 mod challenges;
 mod extras;
 mod filings;
+mod offers;
 mod proofs;
 mod recorder;
 #[cfg(test)]

@@ -38,8 +38,9 @@ impl Market {
         (0..self.group_offsets.len() as u32 - 1).map(ProviderId)
     }
 
+    /// Slots that are offered after genesis repeat the placement of the first ones.
     pub fn get_provider(&self, slot: SlotId) -> ProviderId {
-        self.slot_providers[slot.to_usize()]
+        self.slot_providers[slot.to_usize() % self.slot_providers.len()]
     }
 
     pub fn get_slots(&self, provider: ProviderId) -> &[SlotId] {

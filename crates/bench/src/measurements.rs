@@ -21,6 +21,8 @@ pub(crate) struct Counts {
     pub refused_challenges: u64,
     /// Duplicated challenges to which honest validators gave different identifiers.
     pub replayed_challenges: u64,
+    /// Offered slots that are owed in the period after the load.
+    pub offers_accepted: u64,
     pub duplicates_sent: u64,
     pub invalid_sent: u64,
     pub invalid_refused: u64,

@@ -97,6 +97,7 @@ impl Workload {
         check_range("market.providers", market.providers, 1..=10_000_000)?;
         check_range("market.slots", market.slots, market.providers..=200_000_000)?;
         let min_customers = u32::from(load.challenges_per_second > 0.0);
+        check_range("market.offers", market.offers, 0..=100_000)?;
         check_range("market.customers", market.customers, min_customers..=1_000_000)?;
         check_range("load.periods", load.periods, 1..=10_000)?;
         if let Some(period) = self.protocol.upgrade_period {

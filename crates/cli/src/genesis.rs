@@ -1,6 +1,7 @@
 //! `proofledger genesis`.
 
 mod input;
+mod market_checks;
 
 use std::collections::HashSet;
 use std::path::PathBuf;
@@ -13,6 +14,7 @@ use proofledger_types::{
 };
 
 use self::input::{Identifiers, read_records, read_validators};
+use self::market_checks::{check_unique_keys, warn_about_uncovered_slots};
 use crate::parameters;
 use crate::rows::parse_public_key;
 
@@ -88,6 +90,8 @@ impl GenesisArguments {
         let parameters = parameters::apply_assignments(defaults, &self.assignments)?;
         let validators = read_validators(&self.validators)?;
         let registry = self.read_registry()?;
+        check_unique_keys("provider", registry.providers.iter().map(|record| record.public_key))?;
+        check_unique_keys("customer", registry.customers.iter().map(|record| record.public_key))?;
         let chain = Chain::new(Genesis {
             version: LATEST_PROTOCOL_VERSION,
             name: self.name,
@@ -103,6 +107,7 @@ impl GenesisArguments {
         print_diagnostic!("Wrote {} and {}.", genesis_file.display(), registry_file.display());
         print_warnings(&chain);
         warn_about_repeated_slots(&registry.slots);
+        warn_about_uncovered_slots(chain.genesis_epoch().config(), &registry);
         print_summary(&chain, &registry)
     }
 

@@ -6,7 +6,7 @@ use anyhow::Result;
 use clap::Args;
 use proofledger_client::Pager;
 use proofledger_types::api::{MAX_PAGE_ITEMS, ProviderAccount, SlotInfo};
-use proofledger_types::{MissedChallenge, Slash, SlotId};
+use proofledger_types::{MissedChallenge, Offer, Slash, SlotId};
 use serde::Serialize;
 
 use crate::output::Stdout;
@@ -136,5 +136,21 @@ impl ListItem for SlotId {
 
     fn format_cells(&self) -> Vec<String> {
         vec![self.to_string()]
+    }
+}
+
+impl ListItem for Offer {
+    const COLUMNS: &[&str] =
+        &["slot", "provider", "is_accepted", "size_bytes", "commitment", "origin"];
+
+    fn format_cells(&self) -> Vec<String> {
+        vec![
+            self.slot.to_string(),
+            self.provider.to_string(),
+            self.is_accepted.to_string(),
+            self.content.size_bytes.to_string(),
+            self.content.commitment.to_string(),
+            format_cell(self.origin).replace('"', ""),
+        ]
     }
 }

@@ -2,6 +2,7 @@
 
 mod apply;
 mod assigned;
+mod preconditions;
 
 use std::path::PathBuf;
 
@@ -14,14 +15,16 @@ use proofledger_types::{
 };
 
 pub use self::assigned::AssignedContents;
+use crate::listing::ListOptions;
 use crate::network::NetworkOptions;
 use crate::rows::{CsvRecord, parse_public_key};
 use crate::table::Row;
 
 /// Change the market's providers, customers, collateral and slots
 ///
-/// Operations are signed with the market key and take effect when the next period opens. With
-/// --from-csv, every row is checked before the first one is signed.
+/// Operations are signed with the market key and take effect when the next period opens.
+/// `assign` and `move` make an offer, which takes effect only after its provider has accepted it.
+/// With --from-csv, every row is checked before the first one is signed.
 #[derive(Args)]
 #[command(after_help = "Examples:
   proofledger market register-provider --public-key \"$(proofledger keygen new.key)\" --collateral 5000
@@ -50,12 +53,20 @@ enum MarketCommand {
     RegisterCustomer(Input<RegisterCustomer>),
     /// Add to a provider's collateral (CSV columns: provider, amount)
     AddCollateral(Input<AddCollateral>),
-    /// Create a slot at a provider (CSV columns: provider, commitment, size_bytes; optionally slot)
+    /// Offer a new slot to a provider (CSV columns: provider, commitment, size_bytes; optionally slot)
     Assign(Input<AssignSlot>),
-    /// Give a slot to another provider (CSV columns: slot, provider)
+    /// Offer a slot to another provider (CSV columns: slot, provider)
     Move(Input<MoveSlot>),
-    /// End all obligations for a slot (CSV column: slot)
+    /// End all obligations for a slot, and withdraw its offer (CSV column: slot)
     Release(Input<ReleaseSlot>),
+    /// List the offers that wait for their acceptance or for the next period; needs no key
+    Offers {
+        /// List only the offers to this provider
+        #[arg(long)]
+        provider: Option<ProviderId>,
+        #[command(flatten)]
+        list: ListOptions,
+    },
 }
 
 impl MarketArguments {
@@ -67,6 +78,10 @@ impl MarketArguments {
             MarketCommand::Assign(input) => self.apply_input(input).await,
             MarketCommand::Move(input) => self.apply_input(input).await,
             MarketCommand::Release(input) => self.apply_input(input).await,
+            MarketCommand::Offers { provider, list } => {
+                let client = self.network.connect().await?.current_client;
+                list.print_list(client.list_offers(*provider)).await
+            }
         }
     }
 }
@@ -200,7 +215,7 @@ struct MoveSlot {
     /// The slot to move; it may have been released or evicted
     #[arg(long)]
     slot: SlotId,
-    /// The new provider, which needs the file before the next period
+    /// The new provider, which accepts once it has the file; the present one withdraws an offer
     #[arg(long)]
     provider: ProviderId,
 }

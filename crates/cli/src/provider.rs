@@ -2,6 +2,7 @@
 
 mod account;
 mod index;
+mod offers;
 mod run;
 mod scrub;
 mod status;

@@ -5,7 +5,9 @@ use std::time::Duration;
 use anyhow::Result;
 use clap::{Args, Subcommand};
 use proofledger_types::api::{NodePhase, NodeStatus, PeerStatus};
-use proofledger_types::{CheckpointIndex, Period, ProviderId, SlotId, ValidatorEntry};
+use proofledger_types::{
+    CheckpointIndex, Offer, OfferOrigin, Period, ProviderId, SlotId, ValidatorEntry,
+};
 use serde_json::json;
 
 use crate::connection::Connection;
@@ -202,8 +204,20 @@ async fn print_slot(slot: SlotId, options: QueryOptions) -> Result<()> {
             ("provider", format_provider(info.provider)),
             ("proof", proof.into()),
             ("provider in the next period", format_provider(info.next_provider)),
+            ("offer", info.offer.map_or("none".into(), describe_offer)),
         ],
     )
+}
+
+fn describe_offer(Offer { provider, origin, is_accepted, .. }: Offer) -> String {
+    let state = if is_accepted { "accepted" } else { "pending acceptance" };
+    let cause = match origin {
+        OfferOrigin::Market => "",
+        OfferOrigin::InsufficientCollateral => {
+            ", from which it was released for lack of collateral"
+        }
+    };
+    format!("{state} by provider {provider}{cause}")
 }
 
 async fn print_certificate(

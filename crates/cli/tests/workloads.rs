@@ -116,7 +116,7 @@ fn mass_outage_is_certified_in_time_while_the_next_leaders_are_dead() {
 
 #[test]
 fn censors_get_no_honest_provider_slashed() {
-    run_repository_workload("censorship", 5);
+    assert_eq!(run_repository_workload("censorship", 5)["offers_accepted"], 100);
 }
 
 #[test]

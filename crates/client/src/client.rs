@@ -18,7 +18,7 @@ use crate::credentials::Credentials;
 use crate::endpoint::{Endpoint, build_connector};
 use crate::health::CheckHistory;
 use crate::policy::{Context, Health, HedgeBudget, NetworkView, Route, START_TIME, Timing};
-use crate::session::{ChunkCache, SessionLinks, SessionTimers};
+use crate::session::{ChunkCache, MAX_ACCEPTANCE_THREADS, SessionLinks, SessionTimers};
 use crate::submit_queue::SubmitQueues;
 use crate::trial::TrialSubmission;
 
@@ -103,6 +103,7 @@ pub(crate) struct Shared {
     pub timers: SessionTimers,
     pub fetch_permits: Semaphore,
     pub proof_permits: Semaphore,
+    pub acceptance_permits: Semaphore,
     pub verdict_chunks: ChunkCache,
     /// A lower bound. The lock serializes this client's market operations.
     pub next_market_sequence: tokio::sync::Mutex<u64>,
@@ -196,6 +197,7 @@ impl Client {
             timers: SessionTimers::default(),
             fetch_permits: Semaphore::new(MAX_SESSION_FETCHES),
             proof_permits: Semaphore::new(MAX_PROOF_THREADS),
+            acceptance_permits: Semaphore::new(MAX_ACCEPTANCE_THREADS),
             verdict_chunks: ChunkCache::default(),
             next_market_sequence: tokio::sync::Mutex::new(0),
             submission_count: AtomicU64::new(0),

@@ -19,6 +19,7 @@ mod error;
 mod event_stream;
 mod failover;
 mod health;
+mod market_queries;
 mod pager;
 // Public for the simulator. It is not part of the stable interface.
 #[doc(hidden)]
@@ -36,7 +37,7 @@ pub use customer::MarketStatus;
 pub use error::ClientError;
 pub use event_stream::EventStream;
 pub use pager::Pager;
-pub use policy::{SessionEvent, SessionProgress};
+pub use policy::{OfferState, PendingOffer, SessionEvent, SessionProgress};
 pub use session::{
     EvidenceError, EvidenceRequest, EvidenceScheduler, EvidenceSource, ProviderSession,
     SessionConfig, SessionObserver, TokenEvidence,

@@ -3,6 +3,7 @@
 mod challenge_feed;
 mod driver;
 mod fetch;
+mod offers;
 mod scheduled;
 mod status_queue;
 mod timers;
@@ -16,10 +17,11 @@ use proofledger_types::{
 
 pub(crate) use self::driver::Driver;
 pub(crate) use self::fetch::ChunkCache;
+pub(crate) use self::offers::MAX_ACCEPTANCE_THREADS;
 pub use self::scheduled::{EvidenceRequest, EvidenceScheduler};
 pub(crate) use self::timers::SessionTimers;
 use crate::batch_queue::BatchQueue;
-use crate::{Client, SessionEvent, SessionProgress};
+use crate::{Client, PendingOffer, SessionEvent, SessionProgress};
 
 /// Why there is no evidence for an obligation.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -42,6 +44,17 @@ pub trait EvidenceSource: Send + Sync {
         slot: SlotId,
         statement: &Statement,
     ) -> Result<Evidence, EvidenceError>;
+
+    /// Builds the evidence that accepts an offer of `slot`, which the provider then owes. After an
+    /// error the offer stays pending, and the session asks again within a poll interval.
+    fn build_acceptance(
+        &self,
+        provider: ProviderId,
+        slot: SlotId,
+        statement: &Statement,
+    ) -> Result<Evidence, EvidenceError> {
+        self.build_evidence(provider, slot, statement)
+    }
 
     /// Returns whether `build_evidence` must run on the blocking thread pool.
     fn is_blocking(&self) -> bool {
@@ -119,7 +132,7 @@ impl SessionConfig {
     }
 }
 
-/// Proves, answers challenges and confirms both for one provider, until its last clone is dropped.
+/// Proves, answers challenges and accepts offers for one provider, until its last clone is dropped.
 #[derive(Clone)]
 #[must_use = "a session stops when it is dropped"]
 pub struct ProviderSession(Arc<Driver>);
@@ -148,6 +161,11 @@ impl ProviderSession {
         self.0.update_session(|session, context| {
             session.handle_proof_request(context, period, slots)
         });
+    }
+
+    /// Returns the certified offers to the provider, each with the reason why it is not owed yet.
+    pub fn list_offers(&self) -> Vec<PendingOffer> {
+        self.0.list_offers()
     }
 
     /// Returns `None` until the first status is verified.

@@ -28,7 +28,7 @@ pub(crate) enum Lane {
     Receipt,
     /// Proofs and responses with `wait_for_commit`.
     CommittedReceipt,
-    /// Challenges and market operations.
+    /// Challenges, market operations and acceptances.
     Commit,
 }
 
@@ -59,7 +59,9 @@ pub(crate) struct Group {
 impl Group {
     pub fn new(submission: Submission, wait_for_commit: bool) -> Result<Self, ClientError> {
         let lane = match submission.body {
-            SubmissionBody::Challenge { .. } | SubmissionBody::Market { .. } => Lane::Commit,
+            SubmissionBody::Challenge { .. }
+            | SubmissionBody::Market { .. }
+            | SubmissionBody::Acceptances { .. } => Lane::Commit,
             _ if wait_for_commit => Lane::CommittedReceipt,
             _ => Lane::Receipt,
         };
@@ -266,7 +268,11 @@ fn list_receipted(
         match (result, body, body.get_obligation(index)) {
             (ItemResult::Receipted, _, Some(obligation)) => receipted.push(obligation),
             (ItemResult::Filed { .. }, SubmissionBody::Challenge { .. }, _)
-            | (ItemResult::Applied, SubmissionBody::Market { .. }, _)
+            | (
+                ItemResult::Applied,
+                SubmissionBody::Market { .. } | SubmissionBody::Acceptances { .. },
+                _,
+            )
             | (ItemResult::Rejected { .. }, ..) => {}
             _ => return Err(format!("the result {result:?} is for another kind of submission")),
         }

@@ -105,7 +105,9 @@ impl Generator {
         for info in previous.new_challenges.iter().filter(|info| info.terms.challenge.0 % 1000 > 0)
         {
             let (provider, challenge) = (info.provider, info.terms.challenge);
-            let evidence = Evidence::Token(info.terms.to_statement(info.content).compute_token());
+            let evidence = Evidence::Token(
+                info.terms.to_statement(info.content, ProofScheme::Token).compute_token(),
+            );
             let body = SubmissionBody::Response { provider, challenge, evidence };
             submissions.push(body.sign(chain, &self.provider_keys[provider.to_usize()]));
         }
@@ -148,7 +150,7 @@ fn sample_zipf(rng: &mut StdRng, count: u32, exponent: f64) -> u32 {
 }
 
 fn build_token(obligation: Obligation, seed: Digest, content: SlotContent) -> Evidence {
-    Evidence::Token(Statement::new(obligation, seed, content).compute_token())
+    Evidence::Token(Statement::new(obligation, seed, content, ProofScheme::Token).compute_token())
 }
 
 /// Returns the CPU time of all threads, which excludes the time spent waiting for a core.

@@ -6,6 +6,7 @@ use std::sync::OnceLock;
 
 use proofledger_types::{Amount, Bitmap, Digest, ProviderId, SlotId};
 
+use crate::key_index::KeyIndex;
 use crate::market::{Market, SlotOwners};
 
 /// The number of consecutive providers that share one word of [`ChangedProviders`].
@@ -40,6 +41,7 @@ const UNOWNED: Placement = Placement { owner: ProviderId(u32::MAX), owed_index: 
 
 #[derive(Default)]
 pub struct Accounts {
+    pub keys: KeyIndex,
     accounts: Vec<Account>,
     placements: Vec<Placement>,
     changed: ChangedProviders,
@@ -58,7 +60,11 @@ impl Accounts {
                 Placement { owner, owed_index: slots.len() as u32 - 1 }
             })
         });
-        let mut accounts = Self { placements: placements.collect(), ..Self::default() };
+        let mut accounts = Self {
+            keys: KeyIndex::new(market),
+            placements: placements.collect(),
+            ..Self::default()
+        };
         accounts.accounts.reserve_exact(owed_slots.len());
         for (slots, provider) in owed_slots.into_iter().zip((0..).map(ProviderId)) {
             let record = market.get_provider(provider).expect("the provider is below the count");

@@ -81,6 +81,7 @@ impl Ledger {
     /// Prepares the state that `record` hands over, under the rules of the closing epoch.
     fn close_epoch(&mut self, record: &mut CheckpointRecord) {
         self.state.challenges.suspend_deadlines(record.checkpoint.round, record.checkpoint.index);
+        self.close_market_epoch();
     }
 
     /// Continues a closed ledger in `epoch`, whose version may encode every status differently.

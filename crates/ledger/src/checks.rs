@@ -48,7 +48,9 @@ impl Ledger {
     pub fn get_signer_key(&self, body: &SubmissionBody) -> Option<PublicKey> {
         let market = &self.state.market;
         Some(match *body {
-            SubmissionBody::Proofs { provider, .. } | SubmissionBody::Response { provider, .. } => {
+            SubmissionBody::Proofs { provider, .. }
+            | SubmissionBody::Response { provider, .. }
+            | SubmissionBody::Acceptances { provider, .. } => {
                 market.get_provider(provider)?.public_key
             }
             SubmissionBody::Challenge { customer, .. } => self.get_customer_key(customer)?,
@@ -81,6 +83,11 @@ impl Ledger {
             SubmissionBody::Market { sequence, ref operation } => {
                 self.check_market_operation(sequence, operation)
             }
+            SubmissionBody::Acceptances { provider, period, ref acceptances } => {
+                let acceptance = acceptances.get(item_index).ok_or(Rejection::InvalidProofCount);
+                acceptance
+                    .and_then(|acceptance| self.check_acceptance(provider, period, acceptance))
+            }
         };
         let reject = |reason| ItemCheck::Decided(ItemResult::Rejected { reason });
         self.limit_to_epoch(result.unwrap_or_else(reject))
@@ -102,7 +109,7 @@ impl Ledger {
                 }
             }
             SubmissionBody::Challenge { slot, .. } => load_owner(slot),
-            SubmissionBody::Response { .. } | SubmissionBody::Market { .. } => {}
+            _ => {}
         }
     }
 
@@ -130,6 +137,7 @@ impl Ledger {
                 Obligation::Proof { slot, period },
                 period_state.seed,
                 self.state.market.get_content(slot),
+                self.epoch.get_slot_scheme(slot),
             ),
             is_counted: period_state.proved.contains(slot.to_usize()),
             deadline_round: self.filter_deadline(self.get_period_deadline()),
@@ -153,7 +161,9 @@ impl Ledger {
         let content = self.state.market.get_content(challenge.terms.slot);
         let obligation = ObligationState {
             owner: challenge.provider,
-            statement: challenge.terms.to_statement(content),
+            statement: challenge
+                .terms
+                .to_statement(content, self.epoch.get_slot_scheme(challenge.terms.slot)),
             is_counted: challenge.is_answered,
             deadline_round: self.filter_deadline(deadline_round),
         };

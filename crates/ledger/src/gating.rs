@@ -15,6 +15,9 @@ impl Ledger {
             SubmissionBody::Proofs { .. }
             | SubmissionBody::Challenge { .. }
             | SubmissionBody::Response { .. } => Ok(()),
+            SubmissionBody::Acceptances { .. } => {
+                require(self.epoch.config().requires_acceptance, Rejection::InactiveKind)
+            }
             SubmissionBody::Market { operation, .. } => match operation {
                 RegisterProvider { .. }
                 | RegisterCustomer { .. }

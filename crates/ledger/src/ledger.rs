@@ -74,7 +74,9 @@ impl Ledger {
             postponed_rounds: 0,
             upgrades: Upgrades::default(),
         };
-        Self::from_state(epoch, state)
+        let mut ledger = Self::from_state(epoch, state);
+        ledger.enforce_collateral();
+        ledger
     }
 
     /// Rebuilds the indexes over `state`. Every provider has its registered collateral.
@@ -151,6 +153,7 @@ impl Ledger {
                     );
                 }
             }
+            Item::Acceptance { slot, sequence } => self.apply_acceptance(slot, sequence),
             Item::Market { ref operation, .. } if self.check_schedule(operation).is_err() => {}
             Item::Market { sequence, ref operation } => {
                 let (config, market) = (self.epoch.config(), &mut self.state.market);
@@ -223,6 +226,7 @@ impl Ledger {
     }
 
     fn open_next_period(&mut self, closed: ClosedPeriod, missing_slots: &[SlotId]) {
+        self.schedule_accepted_offers();
         let seed = self.get_opening_seed();
         let State { market, challenges, slasher, checkpoint_index, .. } = &mut self.state;
         if !closed.is_void {
@@ -236,5 +240,6 @@ impl Ledger {
         let opened = PeriodState::new(period, seed, *checkpoint_index, market);
         self.state.previous_period = Some(std::mem::replace(&mut self.state.open_period, opened));
         self.postpone_unannounced_period();
+        self.enforce_collateral();
     }
 }

@@ -4,17 +4,21 @@
 //! and those commits. The [`Certifier`] aggregates votes on the resulting checkpoints; it is local
 //! to one validator. `docs/protocol.md` states the rules.
 
+mod acceptance;
 mod accounts;
 mod boundary;
 mod certifier;
 mod challenges;
 mod checkpoint_log;
 mod checks;
+mod collateral;
 mod deadlines;
 mod executor;
 mod gating;
+mod key_index;
 mod ledger;
 mod market;
+mod offers;
 mod parallel;
 mod payload;
 mod period;

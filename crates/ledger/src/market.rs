@@ -7,12 +7,13 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_types::api::Rejection;
 use proofledger_types::{
-    Amount, CustomerId, CustomerRecord, MarketOperation, ProtocolConfig, ProviderId,
-    ProviderRecord, Registry, SlotContent, SlotId,
+    Amount, CustomerId, CustomerRecord, Limits, MarketOperation, OfferOrigin, ProtocolConfig,
+    ProviderId, ProviderRecord, Registry, SlotContent, SlotId,
 };
 
 use crate::accounts::Accounts;
 use crate::checks::require;
+use crate::offers::OfferTable;
 
 /// An owner for each of some slots. `None` is a released slot.
 pub type SlotOwners = BTreeMap<SlotId, Option<ProviderId>>;
@@ -35,6 +36,8 @@ pub struct Market {
     miss_counts: Vec<(SlotId, u8)>,
     next_sequence: u64,
     recent_operations: VecDeque<MarketOperation>,
+    #[borsh(skip)]
+    pub offers: OfferTable,
 }
 
 fn get_record<'a, T>(initial: &'a [T], added: &'a [T], index: usize) -> Option<&'a T> {
@@ -61,6 +64,10 @@ impl Market {
 
     pub fn pending_owners(&self) -> &SlotOwners {
         &self.pending_owners
+    }
+
+    pub fn get_pending_deposit(&self, provider: ProviderId) -> Amount {
+        self.pending_deposits.get(&provider).copied().unwrap_or_default()
     }
 
     pub fn count_providers(&self) -> u32 {
@@ -125,27 +132,39 @@ impl Market {
         let get_account = |id| accounts.get_account(id).ok_or(Rejection::UnknownProvider);
         let check_slot =
             |slot: SlotId| require(slot.0 < self.count_slots(), Rejection::UnknownSlot);
+        let check_unique = |is_registered: bool| {
+            require(!(is_registered && config.requires_unique_keys), Rejection::DuplicateKey)
+        };
+        let check_offer = |slot, provider| {
+            let has_capacity = !self.needs_offer(accounts, slot, provider)
+                || self.offers.has_capacity(&config.limits, slot, provider);
+            require(has_capacity, Rejection::TooManyOffers)
+        };
         match *operation {
             MarketOperation::RegisterProvider { provider, record } => {
                 check_new_identifier(provider.0, self.count_providers(), config.max_providers)?;
+                check_unique(accounts.keys.get_registration(record.public_key).provider.is_some())?;
                 require(record.public_key.is_valid(), Rejection::InvalidPublicKey)
             }
             MarketOperation::RegisterCustomer { customer, record } => {
                 check_new_identifier(customer.0, self.count_customers(), config.max_customers)?;
+                check_unique(accounts.keys.get_registration(record.public_key).customer.is_some())?;
                 require(record.public_key.is_valid(), Rejection::InvalidPublicKey)
             }
             MarketOperation::AddCollateral { provider, amount } => {
-                let pending = self.pending_deposits.get(&provider).unwrap_or(&Amount(0));
-                let total = (get_account(provider)?.collateral + *pending).checked_add(amount);
+                let pending = self.get_pending_deposit(provider);
+                let total = (get_account(provider)?.collateral + pending).checked_add(amount);
                 require(total.is_some(), Rejection::LimitExceeded)
             }
             MarketOperation::AssignSlot { slot, record } => {
                 get_account(record.provider)?;
-                check_new_identifier(slot.0, self.count_slots(), config.max_slots)
+                check_new_identifier(slot.0, self.count_slots(), config.max_slots)?;
+                check_offer(slot, record.provider)
             }
             MarketOperation::MoveSlot { slot, provider } => {
                 get_account(provider)?;
-                check_slot(slot)
+                check_slot(slot)?;
+                check_offer(slot, provider)
             }
             MarketOperation::ReleaseSlot { slot } => check_slot(slot),
             MarketOperation::ScheduleUpgrade { .. } | MarketOperation::CancelUpgrade => Ok(()),
@@ -160,24 +179,28 @@ impl Market {
         operation: &MarketOperation,
     ) {
         match *operation {
-            MarketOperation::RegisterProvider { record, .. } => {
+            MarketOperation::RegisterProvider { provider, record } => {
+                accounts.keys.insert_provider(record.public_key, provider);
                 self.added_providers.push(record);
                 accounts.add_account(record.collateral);
             }
-            MarketOperation::RegisterCustomer { record, .. } => self.added_customers.push(record),
+            MarketOperation::RegisterCustomer { customer, record } => {
+                accounts.keys.insert_customer(record.public_key, customer);
+                self.added_customers.push(record);
+            }
             MarketOperation::AddCollateral { provider, amount } => {
                 *self.pending_deposits.entry(provider).or_default() += amount;
+                // The status of a provider with offers shows the deposit.
+                accounts.edit_account(provider);
             }
             MarketOperation::AssignSlot { slot, record } => {
                 self.added_slots.push(record.content);
-                self.pending_owners.insert(slot, Some(record.provider));
+                self.assign_slot(config, accounts, slot, record.provider);
             }
             MarketOperation::MoveSlot { slot, provider } => {
-                self.pending_owners.insert(slot, Some(provider));
+                self.assign_slot(config, accounts, slot, provider);
             }
-            MarketOperation::ReleaseSlot { slot } => {
-                self.pending_owners.insert(slot, None);
-            }
+            MarketOperation::ReleaseSlot { slot } => self.schedule_owner(accounts, slot, None),
             MarketOperation::ScheduleUpgrade { .. } | MarketOperation::CancelUpgrade => {}
         }
         if self.recent_operations.len() == config.retained_operation_count {
@@ -185,6 +208,39 @@ impl Market {
         }
         self.recent_operations.push_back(operation.clone());
         self.next_sequence += 1;
+    }
+
+    /// Returns false if `provider` owes `slot`, and no release of it is pending.
+    fn needs_offer(&self, accounts: &Accounts, slot: SlotId, provider: ProviderId) -> bool {
+        accounts.get_owner(slot) != Some(provider) || self.pending_owners.contains_key(&slot)
+    }
+
+    fn assign_slot(
+        &mut self,
+        config: &ProtocolConfig,
+        accounts: &mut Accounts,
+        slot: SlotId,
+        provider: ProviderId,
+    ) {
+        if !config.requires_acceptance {
+            self.schedule_owner(accounts, slot, Some(provider));
+        } else if self.needs_offer(accounts, slot, provider) {
+            let entry = (slot, self.get_content(slot));
+            self.offers.insert_offer(accounts, entry, provider, OfferOrigin::Market);
+        } else {
+            self.offers.remove_offer(accounts, slot);
+        }
+    }
+
+    /// Sets the owner of `slot` from the next period, and removes its offer.
+    pub fn schedule_owner(
+        &mut self,
+        accounts: &mut Accounts,
+        slot: SlotId,
+        owner: Option<ProviderId>,
+    ) {
+        self.offers.remove_offer(accounts, slot);
+        self.pending_owners.insert(slot, owner);
     }
 
     /// Counts the ascending `missing_slots` of a period, and schedules the release of those that
@@ -211,8 +267,39 @@ impl Market {
         }
         let mut owners = take(&mut self.pending_owners);
         owners.retain(|&slot, owner| *owner != accounts.get_owner(slot));
-        self.previous_owners =
-            owners.keys().map(|&slot| (slot, accounts.get_owner(slot))).collect();
+        self.previous_owners.clear();
+        self.set_owners(accounts, owners);
+    }
+
+    /// Replaces the owners with which a period has just opened by `owners`, and offers each slot
+    /// that has no offer to the provider that loses it, as far as `limits` allow.
+    pub fn revoke_slots(
+        &mut self,
+        accounts: &mut Accounts,
+        limits: &Limits,
+        owners: SlotOwners,
+        origin: OfferOrigin,
+    ) {
+        for &slot in owners.keys() {
+            let provider = accounts.get_owner(slot).expect("a revoked slot has an owner");
+            if self.offers.get_offer(slot).is_none()
+                && self.offers.has_capacity(limits, slot, provider)
+            {
+                self.offers.insert_offer(
+                    accounts,
+                    (slot, self.get_content(slot)),
+                    provider,
+                    origin,
+                );
+            }
+        }
+        self.set_owners(accounts, owners);
+    }
+
+    fn set_owners(&mut self, accounts: &mut Accounts, owners: SlotOwners) {
+        for &slot in owners.keys() {
+            self.previous_owners.entry(slot).or_insert(accounts.get_owner(slot));
+        }
         self.miss_counts.retain(|(slot, _)| !owners.contains_key(slot));
         accounts.reassign_slots(&owners, self.count_slots());
         self.reassigned_owners.extend(owners);

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_types::{
     Certificate, ChallengeId, Limits, MarketOperation, ProtocolConfig, ProtocolVersion, Signature,
-    SignedMessage, SlotId, SubmissionBody, Vote,
+    SignedMessage, SlotAcceptance, SlotId, SubmissionBody, Vote,
 };
 
 use crate::Ledger;
@@ -59,6 +59,11 @@ pub enum Item {
     Market {
         sequence: u64,
         operation: Box<MarketOperation>,
+    },
+    /// Its evidence is valid for the offer with this `sequence`.
+    Acceptance {
+        slot: SlotId,
+        sequence: u64,
     },
 }
 
@@ -143,6 +148,17 @@ fn append_items(ledger: &Ledger, body: SubmissionBody, items: &mut Vec<Item>) {
         }
         SubmissionBody::Market { sequence, operation } => {
             items.push(Item::Market { sequence, operation: Box::new(operation) });
+        }
+        SubmissionBody::Acceptances { provider, period, ref acceptances } => {
+            let valid = acceptances
+                .iter()
+                .filter(|entry| ledger.verify_acceptance(provider, period, entry).is_ok());
+            items.extend(
+                valid.map(|&SlotAcceptance { slot, sequence, .. }| Item::Acceptance {
+                    slot,
+                    sequence,
+                }),
+            );
         }
     }
 }

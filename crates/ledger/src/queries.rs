@@ -33,6 +33,7 @@ impl Ledger {
 
     pub fn get_provider(&self, provider: ProviderId) -> Option<ProviderAccount> {
         let account = self.accounts.get_account(provider)?;
+        let offers = self.state.market.offers.get_provider_offers(provider);
         Some(ProviderAccount {
             provider,
             public_key: self.state.market.get_provider(provider)?.public_key,
@@ -41,18 +42,28 @@ impl Ledger {
             owed_count: account.owed_slots.len() as u32,
             proved_count: account.proved_count,
             open_challenge_count: account.open_challenge_count,
+            offer_count: offers.map_or(0, |own| own.offers.len() as u32),
+            pending_deposit: self.state.market.get_pending_deposit(provider),
         })
     }
 
     pub fn get_slot(&self, slot: SlotId) -> Option<SlotInfo> {
         let (market, open_period) = (&self.state.market, &self.state.open_period);
         let provider = self.accounts.get_owner(slot);
+        let offer = self.get_offer(slot);
+        let accepted_provider = offer.filter(|offer| offer.is_accepted).map(|offer| offer.provider);
         (slot.0 < market.count_slots()).then(|| SlotInfo {
             slot,
             content: market.get_content(slot),
             period: open_period.period,
             provider,
-            next_provider: market.pending_owners().get(&slot).copied().unwrap_or(provider),
+            next_provider: accepted_provider.or(market
+                .pending_owners()
+                .get(&slot)
+                .copied()
+                .unwrap_or(provider)),
+            offer,
+            proof_scheme: Some(self.epoch.get_slot_scheme(slot)),
             is_proved: open_period.proved.contains(slot.to_usize()),
         })
     }

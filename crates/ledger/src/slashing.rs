@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_types::{
-    Bitmap, ChallengeId, CheckpointIndex, Epoch, MissedChallenge, Period, ProviderId, Slash, SlotId,
+    Amount, Bitmap, ChallengeId, CheckpointIndex, Epoch, MissedChallenge, Period, ProviderId,
+    Slash, SlotId,
 };
 
 use crate::accounts::Accounts;
@@ -37,6 +38,9 @@ pub struct Slasher {
     slashed_slots: BTreeMap<Period, Bitmap>,
     /// The slashes since the last checkpoint.
     unreported: Vec<Slash>,
+    /// Their sum per provider. A snapshot is taken at a checkpoint, where this is empty.
+    #[borsh(skip)]
+    unreported_amounts: Vec<Amount>,
     slash_count: u64,
     settled_index: CheckpointIndex,
 }
@@ -58,7 +62,13 @@ impl Slasher {
     }
 
     pub fn take_slashes(&mut self) -> Vec<Slash> {
+        self.unreported_amounts.clear();
         std::mem::take(&mut self.unreported)
+    }
+
+    /// Returns the collateral that `provider` has lost since the last checkpoint.
+    pub fn get_unreported_amount(&self, provider: ProviderId) -> Amount {
+        self.unreported_amounts.get(provider.to_usize()).copied().unwrap_or_default()
     }
 
     /// Slashes the misses of the checkpoints up to `certified_index`, once per (slot, period).
@@ -85,6 +95,9 @@ impl Slasher {
                 let account = accounts.edit_account(provider);
                 let amount = epoch.parameters().slash_amount.min(account.collateral);
                 account.collateral -= amount;
+                let amounts = &mut self.unreported_amounts;
+                amounts.resize(amounts.len().max(provider.to_usize() + 1), Amount(0));
+                amounts[provider.to_usize()] += amount;
                 let sequence = self.slash_count;
                 let slash =
                     Slash { sequence, slot, period, provider, amount, challenge, checkpoint };
@@ -92,6 +105,20 @@ impl Slasher {
                 self.slash_count += 1;
             }
         }
+    }
+
+    /// Returns, for each of `provider_count` providers, the slashes that its pending misses cause.
+    pub fn count_unslashed_misses(&self, provider_count: u32) -> Vec<u64> {
+        let mut scratch = Self { slashed_slots: self.slashed_slots.clone(), ..Self::default() };
+        let mut counts = vec![0; provider_count as usize];
+        for PendingMisses { period, proofs, challenges, .. } in &self.pending {
+            let proofs = proofs.iter().map(|&(slot, provider)| (slot, *period, provider));
+            let challenges = challenges.iter().map(|miss| (miss.slot, miss.period, miss.provider));
+            for (slot, period, provider) in proofs.chain(challenges) {
+                counts[provider.to_usize()] += u64::from(scratch.mark_slashed(slot, period));
+            }
+        }
+        counts
     }
 
     /// Forgets the slashed slots of the periods that have no pending miss and precede

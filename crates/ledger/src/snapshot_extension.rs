@@ -30,6 +30,7 @@ extension_fields! {
     upgrades,
     postponed_rounds,
     seeds,
+    market.offers,
 }
 
 fn is_default<T: BorshSerialize + Default>(value: &T) -> bool {

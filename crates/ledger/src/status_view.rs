@@ -7,7 +7,8 @@ use std::{fmt, io};
 use borsh::BorshSerialize;
 use proofledger_types::merkle::{MerkleTree, hash_leaf_bytes, hash_node};
 use proofledger_types::{
-    ChallengeId, Digest, OwedSlot, ProviderId, StatusProof, decode, hash_owed_slots,
+    ChallengeId, Digest, Offer, OwedSlot, ProviderId, ProviderStatus, StatusProof, decode,
+    hash_owed_slots,
 };
 
 use crate::Ledger;
@@ -34,6 +35,8 @@ struct Page {
     tree: MerkleTree,
     /// The node at height log2([`PAGE_SIZE`]), or the root of the tree if it has no other page.
     root: Digest,
+    /// The offers of each provider that has any.
+    offers: Vec<(ProviderId, Arc<[Offer]>)>,
 }
 
 impl StatusView {
@@ -57,6 +60,13 @@ impl StatusView {
     /// The value of `Checkpoint::provider_root`.
     pub fn root(&self) -> Digest {
         self.upper_tree.root()
+    }
+
+    /// Returns the offers to `provider` at the checkpoint, in ascending order of slot.
+    pub fn get_offers(&self, provider: ProviderId) -> &[Offer] {
+        let page = self.pages.get(provider.to_usize() / PAGE_SIZE);
+        let entry = page.and_then(|page| page.offers.iter().find(|entry| entry.0 == provider));
+        entry.map_or(&[], |(_, offers)| offers)
     }
 
     /// Returns `None` if `provider` was not registered at the checkpoint.
@@ -101,7 +111,10 @@ impl Page {
         let tree = MerkleTree::new(leaves);
         let padding = 0..count_padding_levels(page_index, leaf_count);
         let root = padding.fold(tree.root(), |node, _| hash_node(&node, &Digest::default()));
-        Self { bytes, end_offsets, tree, root }
+        let providers = (page_index * PAGE_SIZE) as u32..((page_index + 1) * PAGE_SIZE) as u32;
+        let offers = ledger.state.market.offers.iter_providers(providers);
+        let offers = offers.map(|(&provider, own)| (provider, own.get_hashed_list().1.clone()));
+        Self { bytes, end_offsets, tree, root, offers: offers.collect() }
     }
 
     fn get_byte_range(&self, index: usize) -> Range<usize> {
@@ -123,6 +136,9 @@ fn encode_status(ledger: &Ledger, provider: ProviderId, bytes: &mut Vec<u8>) -> 
         let describe_slot = |&slot| OwedSlot { slot, content: market.get_content(slot) };
         hash_owed_slots(&account.owed_slots.iter().map(describe_slot).collect::<Vec<_>>())
     });
+    if let Some(summary) = ledger.summarize_offers(provider) {
+        (ProviderStatus::OFFERS_MARKER, summary).serialize(bytes)?;
+    }
     let owed_count = account.owed_slots.len() as u32;
     let open_count =
         ledger.epoch.config().max_status_openings.min(account.open_challenge_count as usize);

@@ -6,7 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use macro_rules_attribute::apply;
 
 use crate::{
-    ChallengeId, Digest, Obligation, Period, ProviderId, Round, SlotContent, SlotId, Statement,
+    ChallengeId, Digest, Obligation, Period, ProofScheme, ProviderId, Round, SlotContent, SlotId,
+    Statement,
 };
 
 /// The challenges of one slot that share a seed and a response: all those from `first_challenge` to
@@ -53,10 +54,10 @@ impl OpenChallenge {
     }
 
     /// Returns what a response must prove, once the challenge [is seeded](Self::is_seeded).
-    pub fn to_statement(&self, content: SlotContent) -> Statement {
+    pub fn to_statement(&self, content: SlotContent, scheme: ProofScheme) -> Statement {
         let obligation = Obligation::Response { challenge: self.challenge };
         let shared_slot = self.opening.map(|_| self.slot);
-        Statement { obligation, seed: self.seed, content, shared_slot }
+        Statement { obligation, seed: self.seed, content, scheme, shared_slot }
     }
 }
 

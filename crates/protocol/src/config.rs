@@ -69,6 +69,12 @@ pub struct ProtocolConfig {
     pub max_slots: u32,
     /// A resubmission of one of this many latest market operations is recognized as applied.
     pub retained_operation_count: usize,
+    /// `assign_slot` and `move_slot` make an offer, which the provider must accept.
+    pub requires_acceptance: bool,
+    /// A period opens with only those slots that their provider's collateral covers.
+    pub requires_collateral: bool,
+    /// A public key belongs to at most one provider and one customer.
+    pub requires_unique_keys: bool,
 }
 
 impl ProtocolConfig {
@@ -111,6 +117,9 @@ impl ProtocolConfig {
             max_customers: 1 << 24,
             max_slots: 1 << 30,
             retained_operation_count: 1 << 16,
+            requires_acceptance: version >= 2,
+            requires_collateral: version >= 2,
+            requires_unique_keys: version >= 2,
 
             version,
             parameters,

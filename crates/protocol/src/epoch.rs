@@ -8,7 +8,7 @@ use crate::genesis::validate_validators;
 use crate::{
     CertifiedCheckpoint, ChainIdentity, CheckpointIndex, Committee, Digest, EpochIndex, Genesis,
     GenesisError, Limits, Parameters, ProtocolConfig, ProtocolVersion, PublicKey, Round,
-    SignatureMode, ValidatorEntry, ValidatorId, ValidatorIndex, VerificationError,
+    SchemeRange, SignatureMode, ValidatorEntry, ValidatorId, ValidatorIndex, VerificationError,
 };
 
 /// A validator of one epoch. The digest of the epoch does not cover the entry's addresses.
@@ -29,6 +29,8 @@ pub struct EpochDescriptor {
     pub parameters: Parameters,
     /// In the order of their [`ValidatorIndex`].
     pub validators: Vec<Member>,
+    /// The slots that were created under an earlier `parameters.proof_scheme`, in ascending order.
+    pub earlier_schemes: Vec<SchemeRange>,
 }
 
 impl EpochDescriptor {
@@ -41,6 +43,7 @@ impl EpochDescriptor {
             first_checkpoint: CheckpointIndex(1),
             parameters: genesis.parameters.clone(),
             validators: entries.map(|(entry, id)| Member { id: ValidatorId(id), entry }).collect(),
+            earlier_schemes: Vec::new(),
         }
     }
 

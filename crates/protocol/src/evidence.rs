@@ -31,6 +31,8 @@ pub struct Statement {
     /// The seed of the period or of the challenge.
     pub seed: Digest,
     pub content: SlotContent,
+    /// The slot's scheme, from [`crate::Epoch::get_slot_scheme`].
+    pub scheme: ProofScheme,
     /// The slot of a shared opening. The evidence then depends on it instead of on the challenge's
     /// identifier, which a validator can vary.
     pub shared_slot: Option<SlotId>,
@@ -38,8 +40,13 @@ pub struct Statement {
 
 impl Statement {
     /// Returns the statement of a proof. [`crate::OpenChallenge::to_statement`] gives a response's.
-    pub fn new(obligation: Obligation, seed: Digest, content: SlotContent) -> Self {
-        Self { obligation, seed, content, shared_slot: None }
+    pub fn new(
+        obligation: Obligation,
+        seed: Digest,
+        content: SlotContent,
+        scheme: ProofScheme,
+    ) -> Self {
+        Self { obligation, seed, content, scheme, shared_slot: None }
     }
 
     /// Returns BLAKE3, keyed by the seed, of the obligation or shared slot and the commitment.
@@ -76,7 +83,7 @@ impl Statement {
 
     #[must_use]
     pub fn verify_evidence(&self, parameters: &Parameters, evidence: &Evidence) -> bool {
-        match (parameters.proof_scheme, evidence) {
+        match (self.scheme, evidence) {
             (ProofScheme::Token, Evidence::Token(token)) => *token == self.compute_token(),
             (ProofScheme::Merkle, Evidence::Merkle(openings)) => {
                 openings.len() == parameters.merkle_sample_count as usize

@@ -43,6 +43,7 @@ pub enum ProofScheme {
 #[serde(deny_unknown_fields)]
 pub struct Parameters {
     pub signatures: SignatureMode,
+    /// The scheme of new slots.
     pub proof_scheme: ProofScheme,
     /// Chunks opened by one `merkle` proof or response.
     pub merkle_sample_count: u32,

@@ -79,6 +79,10 @@ define_limits! {
     open_challenges: open_challenges_per_provider..=1 << 21,
     /// The challenges in memory, including answered and closed ones.
     retained_challenges: open_challenges..=1 << 23,
+    /// The offers to one provider. It bounds the size of their certified list.
+    offers_per_provider: 1..=1 << 17,
+    /// The offers to all providers.
+    offers: offers_per_provider..=1 << 22,
     /// The slashes of one record. Further certified misses are slashed after the next checkpoint.
     slashes_per_checkpoint: 1..=1 << 20,
     /// The uncertified own checkpoints, and the votes of one author. A later certificate covers a

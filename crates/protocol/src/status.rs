@@ -1,11 +1,14 @@
 //! The certified status of a provider, which one untrusted validator can serve but not forge.
 
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
 use macro_rules_attribute::apply;
 
 use crate::merkle::{compute_root, hash_leaf};
 use crate::{
-    Amount, Bitmap, ChallengeId, Checkpoint, Digest, OpenChallenge, ProviderId, SlotContent,
-    SlotId, VerificationError,
+    Amount, Bitmap, ChallengeId, Checkpoint, Digest, OfferSummary, OpenChallenge, ProviderId,
+    SlotContent, SlotId, VerificationError,
 };
 
 /// A slot for which a provider owes a proof in the open period.
@@ -25,7 +28,7 @@ pub fn hash_owed_slots(slots: &[OwedSlot]) -> Digest {
 pub const MAX_STATUS_OPENINGS: usize = 1 << 17;
 
 /// Leaf number `provider` of the provider tree.
-#[apply(wire_type)]
+#[apply(json_type)]
 pub struct ProviderStatus {
     pub provider: ProviderId,
     pub collateral: Amount,
@@ -36,6 +39,39 @@ pub struct ProviderStatus {
     pub proved: Bitmap,
     /// The first challenge of each opening without a counted response, in ascending order.
     pub open_challenges: Vec<OpenChallenge>,
+    /// Present while the provider has an offer.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub offers: Option<OfferSummary>,
+}
+
+impl ProviderStatus {
+    /// The encoding of a status with `offers` starts with this value and the summary. No provider
+    /// has this identifier, so any other status keeps its version 1 bytes.
+    pub const OFFERS_MARKER: ProviderId = ProviderId(u32::MAX);
+}
+
+impl BorshSerialize for ProviderStatus {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { provider, collateral, owed_count, owed_digest, proved, open_challenges, offers } =
+            self;
+        if let Some(summary) = offers {
+            (Self::OFFERS_MARKER, summary).serialize(writer)?;
+        }
+        (provider, collateral, owed_count, owed_digest, proved, open_challenges).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for ProviderStatus {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (mut provider, mut offers) = (ProviderId::deserialize_reader(reader)?, None);
+        if provider == Self::OFFERS_MARKER {
+            offers = Some(OfferSummary::deserialize_reader(reader)?);
+            provider = ProviderId::deserialize_reader(reader)?;
+        }
+        let (collateral, owed_count, owed_digest, proved, open_challenges) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self { provider, collateral, owed_count, owed_digest, proved, open_challenges, offers })
+    }
 }
 
 impl ProviderStatus {

@@ -5,7 +5,7 @@ use macro_rules_attribute::apply;
 use crate::{
     Amount, Chain, ChainIdentity, ChallengeId, CustomerId, CustomerRecord, Domain, Evidence,
     Obligation, Period, ProtocolVersion, ProviderId, ProviderRecord, Round, Signature, SigningKey,
-    SlotId, SlotRecord, encode,
+    SlotAcceptance, SlotId, SlotRecord, encode,
 };
 
 /// The most proofs under one signature.
@@ -44,6 +44,9 @@ pub enum SubmissionBody {
     Response { provider: ProviderId, challenge: ChallengeId, evidence: Evidence },
     /// An operation signed by the market key. `sequence` is the count of earlier operations.
     Market { sequence: u64, operation: MarketOperation },
+    /// Acceptances of offers, signed by `provider`. Each one is an item with its own result, and
+    /// counts only while `period` is open.
+    Acceptances { provider: ProviderId, period: Period, acceptances: Vec<SlotAcceptance> },
 }
 
 impl SubmissionBody {
@@ -51,6 +54,7 @@ impl SubmissionBody {
     pub fn count_items(&self) -> usize {
         match self {
             Self::Proofs { proofs, .. } => proofs.len().max(1),
+            Self::Acceptances { acceptances, .. } => acceptances.len().max(1),
             _ => 1,
         }
     }
@@ -62,7 +66,7 @@ impl SubmissionBody {
                 proofs.get(item_index).map(|proof| Obligation::Proof { slot: proof.slot, period })
             }
             Self::Response { challenge, .. } => Some(Obligation::Response { challenge }),
-            Self::Challenge { .. } | Self::Market { .. } => None,
+            Self::Challenge { .. } | Self::Market { .. } | Self::Acceptances { .. } => None,
         }
     }
 

@@ -127,7 +127,7 @@ impl<'a> AccountMonitor<'a> {
             warn!("collateral fell by {}, from {previous} to {collateral}", previous - collateral);
         }
         let risk = describe_collateral_risk(
-            self.client.chain().latest_epoch().parameters(),
+            self.client.chain().latest_epoch().config(),
             collateral,
             owed_count,
         );

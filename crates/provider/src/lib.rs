@@ -15,6 +15,7 @@ mod log_limit;
 mod metrics;
 mod metrics_server;
 mod observer;
+mod offers;
 mod probe;
 mod prover;
 mod receipts;
@@ -52,6 +53,8 @@ pub use crate::indexer::{IndexReport, index_directories, link_slot_trees};
 use crate::metrics::Metrics;
 use crate::metrics_server::serve_metrics;
 use crate::observer::Observer;
+use crate::offers::OfferMonitor;
+pub use crate::offers::OfferReasons;
 use crate::probe::ProbeLauncher;
 pub use crate::probe::serve_probe;
 use crate::prover::Prover;
@@ -107,6 +110,7 @@ pub async fn run_agent(
 
     let observer = Arc::new(Observer::new(prover.clone(), receipt_sender, metrics.clone()));
     let account = AccountMonitor::new(client, provider, &state_directory, &observer, &metrics);
+    let offers = OfferMonitor::new(client.chain().id(), &state_directory, &metrics);
     let public_key = key.public_key();
     let session =
         client.start_session(SessionConfig::new(provider, key, prover.clone(), observer.clone()));
@@ -121,6 +125,7 @@ pub async fn run_agent(
         never = risk::monitor_session(&session, parameters, &metrics) => match never {},
         never = risk::monitor_chain(client, &metrics) => match never {},
         never = account.monitor_account(&session) => match never {},
+        never = offers.monitor_offers(&session) => match never {},
         never = prover.run_timers() => match never {},
         result = serve_metrics(metrics.build_registry(), config.metrics_address) => result,
     };

@@ -80,7 +80,11 @@ impl Task for SampleTask {
     fn run(mut self: Box<Self>, timer: &IoTimer) {
         let (slot, statement) = (self.request.slot, self.request.statement);
         let (prover, path) = (&self.prover, &self.candidates[0]);
-        let error = match prover.files.sample_file(path, slot, &statement, self.class, timer) {
+        let sample_file = match self.request.is_acceptance {
+            true => SlotFiles::sample_intact_file,
+            false => SlotFiles::sample_file,
+        };
+        let error = match sample_file(&prover.files, path, slot, &statement, self.class, timer) {
             Ok(Some(evidence)) => {
                 prover.search.lock().record_success(statement.content);
                 return self.request.complete(Ok(evidence));
@@ -97,7 +101,7 @@ impl Task for SampleTask {
         if !self.candidates.is_empty() {
             return self.requeue_as(TaskClass::Short);
         }
-        prover.search.lock().record_failure(statement.content);
+        prover.search.lock().record_failure(statement.content, self.request.is_acceptance);
         // Another attempt may be only slow.
         if attempt_count == 0 {
             self.request.complete(Err(EvidenceError::Failed(self.failures.join("; "))));

@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
 use proofledger_client::{Client, ProviderSession, SessionProgress};
-use proofledger_types::{Amount, OpenChallenge, Parameters, Round};
+use proofledger_types::{Amount, OpenChallenge, Parameters, ProtocolConfig, Round};
 
 use crate::log_limit::LogLimit;
 use crate::metrics::Metrics;
@@ -110,15 +110,28 @@ pub fn is_challenge_at_risk(parameters: &Parameters, open: &OpenChallenge, round
     open.earliest_deadline_round.saturating_sub(round) < parameters.response_window_rounds / 2
 }
 
+/// Returns a warning if one missed period would exhaust `collateral` or release a slot.
 pub fn describe_collateral_risk(
-    parameters: &Parameters,
+    config: &ProtocolConfig,
     collateral: Amount,
     owed_count: u32,
 ) -> Option<String> {
-    let period_cost = parameters.slash_amount.saturating_mul(owed_count.into());
-    (collateral < period_cost).then(|| {
-        format!("collateral is low: {collateral}, and one missed period costs {period_cost}")
-    })
+    let (covered_count, owed_count) = (config.count_covered_slots(collateral), owed_count.into());
+    let consequence = match (covered_count.checked_sub(owed_count), config.requires_collateral) {
+        (Some(spare_count), true) if spare_count < owed_count => {
+            format!("slots are released after more than {spare_count} slashes")
+        }
+        (Some(_), _) => return None,
+        (None, is_enforced) => format!(
+            "without a deposit, {} of {owed_count} slots are released when {} starts",
+            owed_count - covered_count,
+            if is_enforced { "the next period" } else { "protocol version 2" }
+        ),
+    };
+    let period_cost = config.compute_required_collateral(owed_count);
+    Some(format!(
+        "collateral is low: {collateral}, and one missed period costs {period_cost}; {consequence}"
+    ))
 }
 
 fn is_stale(parameters: &Parameters, progress: &SessionProgress) -> bool {

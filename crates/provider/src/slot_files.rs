@@ -60,6 +60,11 @@ pub fn open_file(path: &Path, timer: &IoTimer) -> Result<(File, FileVersion), Sa
     Ok((timer.time_call(|| File::open(path))?, FileVersion::from(&metadata)))
 }
 
+fn check_size(version: FileVersion, statement: &Statement) -> Result<(), SampleError> {
+    let (expected, actual) = (statement.content.size_bytes, version.size_bytes);
+    (expected == actual).then_some(()).ok_or(SampleError::WrongSize { expected, actual })
+}
+
 /// Makes a hung file block a short task instead of one of the few long ones.
 pub fn read_first_byte(file: &File, timer: &IoTimer) -> io::Result<()> {
     timer.wrap_reader(file).read_exact(&mut [0])
@@ -81,9 +86,7 @@ pub struct SlotFiles {
     pub summaries: Arc<SummaryCache>,
     pub index: Mutex<FileIndex>,
     pub metrics: Metrics,
-    proof_scheme: ProofScheme,
-    /// Chunks are sampled under `token` too, so that no token is sent for lost data.
-    merkle_parameters: Parameters,
+    parameters: Parameters,
     /// The digest of each file that recently had the wrong one, and when to hash it again.
     wrong_digests: Mutex<HashMap<FileVersion, (Digest, Instant)>>,
     write_permits: Arc<Semaphore>,
@@ -101,17 +104,38 @@ impl SlotFiles {
             catalog: Catalog::new(state_directory),
             index: Mutex::default(),
             metrics,
-            proof_scheme: parameters.proof_scheme,
-            merkle_parameters: Parameters {
-                proof_scheme: ProofScheme::Merkle,
-                ..parameters.clone()
-            },
+            parameters: parameters.clone(),
             wrong_digests: Mutex::default(),
         }
     }
 
     pub fn list_sample_offsets(&self, statement: &Statement) -> Vec<u64> {
-        statement.iter_sample_offsets(&self.merkle_parameters).collect()
+        statement.iter_sample_offsets(&self.parameters).collect()
+    }
+
+    /// Like [`Self::sample_file`], but the whole file must have been hashed since its last change.
+    /// A stored tree also opens the intact chunks of a truncated or damaged file.
+    pub fn sample_intact_file(
+        &self,
+        path: &Arc<Path>,
+        slot: SlotId,
+        statement: &Statement,
+        class: TaskClass,
+        timer: &IoTimer,
+    ) -> Result<Option<Evidence>, SampleError> {
+        let (file, version) = open_file(path, timer)?;
+        check_size(version, statement)?;
+        let record = self.index.lock().get_record(path).cloned();
+        let Some(record) = record.filter(|record| record.version == version) else {
+            return self.hash_and_sample(path, (file, version), statement, class, timer);
+        };
+        drop(file);
+        // An offer has no deadline, so hashing an unchanged file again would never end.
+        let (expected, actual) = (statement.content.commitment, record.commitment);
+        if actual != expected {
+            return Err(SampleError::WrongDigest { expected, actual });
+        }
+        self.sample_file(path, slot, statement, class, timer)
     }
 
     /// Returns `None` if the file needs a new tree, and is too large for a task of `class`.
@@ -139,12 +163,7 @@ impl SlotFiles {
             }
             return Ok(Some(evidence));
         }
-        if version.size_bytes != size_bytes {
-            return Err(SampleError::WrongSize {
-                expected: size_bytes,
-                actual: version.size_bytes,
-            });
-        }
+        check_size(version, statement)?;
         if let Some(summary) = summary
             && let Some(evidence) =
                 self.open_summarized_chunks(&file, &summary, statement, timer)?
@@ -154,7 +173,18 @@ impl SlotFiles {
             }
             return Ok(Some(evidence));
         }
-        let start_time = Instant::now();
+        self.hash_and_sample(path, (file, version), statement, class, timer)
+    }
+
+    fn hash_and_sample(
+        &self,
+        path: &Arc<Path>,
+        (file, version): (File, FileVersion),
+        statement: &Statement,
+        class: TaskClass,
+        timer: &IoTimer,
+    ) -> Result<Option<Evidence>, SampleError> {
+        let (expected, start_time) = (statement.content.commitment, Instant::now());
         if let Some(&(actual, retry_time)) = self.wrong_digests.lock().get(&version)
             && actual != expected
             && start_time < retry_time
@@ -162,7 +192,7 @@ impl SlotFiles {
             return Err(SampleError::WrongDigest { expected, actual });
         }
         (&file).rewind()?;
-        if !may_hash_file(class, size_bytes) {
+        if !may_hash_file(class, version.size_bytes) {
             read_first_byte(&file, timer)?;
             return Ok(None);
         }
@@ -184,7 +214,7 @@ impl SlotFiles {
 
     fn delay_rehash(&self, version: FileVersion, digest: Digest, start_time: Instant) {
         // A disk can return wrong bytes once, so every period has several attempts.
-        let parameters = &self.merkle_parameters;
+        let parameters = &self.parameters;
         let max_delay = parameters.compute_min_duration(parameters.period_rounds / 8);
         let delay = (start_time.elapsed() * REHASH_DELAY_FACTOR).min(max_delay);
         let (now, mut wrong_digests) = (Instant::now(), self.wrong_digests.lock());
@@ -206,7 +236,7 @@ impl SlotFiles {
         statement: Statement,
         timeout: Duration,
     ) -> anyhow::Result<Option<(TreeName, TreeExcerpt)>> {
-        let (trees, parameters) = (self.trees.clone(), self.merkle_parameters.clone());
+        let (trees, parameters) = (self.trees.clone(), self.parameters.clone());
         let names = [TreeName::Commitment(statement.content.commitment), TreeName::Slot(slot)];
         self.state_disk.run_task(&self.trees.get_path(names[0]), timeout, move || {
             let read = |name| read_excerpt(&trees.get_path(name), &statement, &parameters).ok();
@@ -282,7 +312,7 @@ impl SlotFiles {
         statement: &Statement,
         timer: &IoTimer,
     ) -> io::Result<Option<Evidence>> {
-        let (parameters, mut file) = (&self.merkle_parameters, timer.wrap_reader(file));
+        let (parameters, mut file) = (&self.parameters, timer.wrap_reader(file));
         match statement.open_chunks(parameters, &mut file, timer.wrap_reader(tree)) {
             Err(error) if file.has_read_error => Err(error),
             result => Ok(result.ok().and_then(|chunks| self.build_evidence(statement, chunks))),
@@ -300,18 +330,18 @@ impl SlotFiles {
         if summary.size_bytes != statement.content.size_bytes {
             return Ok(None);
         }
-        let offsets = statement.iter_sample_offsets(&self.merkle_parameters);
+        let offsets = statement.iter_sample_offsets(&self.parameters);
         let openings = offsets.map(|offset| summary.open_chunk(timer.wrap_reader(file), offset));
         Ok(self.build_evidence(statement, Evidence::Merkle(openings.collect::<io::Result<_>>()?)))
     }
 
-    /// Returns `None` if `chunks` are invalid.
+    /// Returns `None` if `chunks` are invalid. They are checked under `token` too, so that no token
+    /// is sent for lost data.
     fn build_evidence(&self, statement: &Statement, chunks: Evidence) -> Option<Evidence> {
-        statement.verify_evidence(&self.merkle_parameters, &chunks).then(|| {
-            match self.proof_scheme {
-                ProofScheme::Merkle => chunks,
-                ProofScheme::Token => Evidence::Token(statement.compute_token()),
-            }
+        let sampled = Statement { scheme: ProofScheme::Merkle, ..*statement };
+        sampled.verify_evidence(&self.parameters, &chunks).then(|| match statement.scheme {
+            ProofScheme::Merkle => chunks,
+            ProofScheme::Token => Evidence::Token(statement.compute_token()),
         })
     }
 }

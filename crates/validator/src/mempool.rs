@@ -23,7 +23,10 @@ impl Priority {
         match body {
             SubmissionBody::Proofs { .. } | SubmissionBody::Response { .. } => Self::Obligation,
             SubmissionBody::Market { .. } => Self::Market,
-            SubmissionBody::Challenge { .. } => Self::Challenge,
+            // Both create obligations, and neither can cause a slash by being late.
+            SubmissionBody::Challenge { .. } | SubmissionBody::Acceptances { .. } => {
+                Self::Challenge
+            }
         }
     }
 }

@@ -6,9 +6,9 @@ use proofledger_consensus::{Block, CommitState};
 use proofledger_ledger::PayloadHeader;
 use proofledger_types::api::ChallengeInfo;
 use proofledger_types::{
-    Certificate, Chain, CustomerId, Evidence, Obligation, ProviderId, Registry, Round, SigningKey,
-    SlotId, SlotProof, SlotRecord, Statement, SubmissionBody, ValidatorIndex, ValidatorKeys, Vote,
-    encode,
+    Certificate, Chain, CustomerId, Evidence, Obligation, ProofScheme, ProviderId, Registry, Round,
+    SigningKey, SlotId, SlotProof, SlotRecord, Statement, SubmissionBody, ValidatorIndex,
+    ValidatorKeys, Vote, encode,
 };
 use rayon::prelude::*;
 
@@ -133,7 +133,9 @@ impl Authors {
                 SubmissionBody::Challenge { customer, .. } => {
                     &self.customer_keys[customer.to_usize()]
                 }
-                SubmissionBody::Market { .. } => unreachable!("the registry does not change"),
+                SubmissionBody::Market { .. } | SubmissionBody::Acceptances { .. } => {
+                    unreachable!("the registry does not change")
+                }
             };
             payload.extend(encode(&body.clone().sign(&self.chain, key)));
         }
@@ -169,7 +171,8 @@ impl Authors {
             let slot = SlotId((position * STRIDE % self.registry.slots.len() as u64) as u32);
             let SlotRecord { provider, content } = self.registry.slots[slot.to_usize()];
             let obligation = Obligation::Proof { slot, period: 0 };
-            let token = Statement::new(obligation, self.chain.id(), content).compute_token();
+            let token = Statement::new(obligation, self.chain.id(), content, ProofScheme::Token)
+                .compute_token();
             let proofs = vec![SlotProof { slot, evidence: Evidence::Token(token) }];
             (!is_offline(provider)).then_some(SubmissionBody::Proofs {
                 provider,
@@ -183,7 +186,7 @@ impl Authors {
 fn build_response(info: &ChallengeInfo) -> Option<SubmissionBody> {
     let ChallengeInfo { terms, content, provider, .. } = *info;
     let challenge = terms.challenge;
-    let statement = terms.to_statement(content);
+    let statement = terms.to_statement(content, ProofScheme::Token);
     let evidence = Evidence::Token(statement.compute_token());
     (!is_offline(provider)).then_some(SubmissionBody::Response { provider, challenge, evidence })
 }

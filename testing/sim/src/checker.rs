@@ -160,11 +160,7 @@ impl<'a> Checker<'a> {
             self.ledger.announcements.bound_announced_index(Round::MAX),
             self.chain.genesis_epoch().limits().slashes_per_checkpoint,
         )?;
-        self.penalties.add_misses(
-            &record,
-            uncounted,
-            self.chain.genesis_epoch().parameters().slash_amount,
-        )?;
+        self.penalties.add_misses(&record, uncounted)?;
         self.report.counters.add(Counter::VoidPeriods, is_void.into());
         let previous =
             self.report.records.last().map(|last| last.checkpoint.get_postponed_rounds());

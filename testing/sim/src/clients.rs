@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use proofledger_types::api::{ChallengeInfo, SubmitRequest};
-use proofledger_types::testnet::{INITIAL_COLLATERAL, TestnetSeed};
+use proofledger_types::testnet::TestnetSeed;
 use proofledger_types::*;
 use proofledger_validator::CertifiedView;
 use rand::RngExt;
@@ -171,7 +171,9 @@ impl Clients {
         status_bits: Vec<usize>,
     ) {
         let key = match body {
-            SubmissionBody::Proofs { provider, .. } | SubmissionBody::Response { provider, .. } => {
+            SubmissionBody::Proofs { provider, .. }
+            | SubmissionBody::Response { provider, .. }
+            | SubmissionBody::Acceptances { provider, .. } => {
                 &self.provider_keys[provider.to_usize()]
             }
             SubmissionBody::Challenge { .. } => &self.customer_key,
@@ -205,6 +207,7 @@ impl Clients {
         if self.load.has_market_operations && self.random.random_bool(0.3) {
             self.plan_market_operation(ledger);
         }
+        self.plan_acceptances(ledger);
         let later_tasks = self.tasks.split_off(&(round + 1));
         let mut requests = Vec::new();
         for mut task in std::mem::replace(&mut self.tasks, later_tasks).into_values().flatten() {
@@ -269,19 +272,41 @@ impl Clients {
         }
     }
 
+    /// Each offer is accepted after a random delay, or gets a wrong token. A retry can arrive after
+    /// the offer was replaced or its period has closed.
+    fn plan_acceptances(&mut self, ledger: &ReferenceLedger) {
+        for offer in ledger.iter_offers().filter(|offer| !offer.is_accepted) {
+            if self.random.random_bool(0.1) {
+                let mut acceptance = ledger.build_acceptance(offer);
+                if self.random.random_bool(0.2) {
+                    acceptance.evidence = Evidence::Token(Digest::default());
+                }
+                let (provider, period, acceptances) =
+                    (offer.provider, ledger.period, vec![acceptance]);
+                let body = SubmissionBody::Acceptances { provider, period, acceptances };
+                self.add_task(self.round, body, 2, Vec::new());
+            }
+        }
+    }
+
     /// Plans an operation that is valid if no other takes its sequence number first.
     fn plan_market_operation(&mut self, ledger: &ReferenceLedger) {
         let (sequence, new_provider) =
             (ledger.market_sequence, ProviderId(self.load.provider_count));
-        let provider = ProviderId(self.random.random_range(0..=new_provider.0));
+        let provider =
+            ProviderId(self.random.random_range(0..=2 * new_provider.0)).min(new_provider);
         let slot = SlotId(self.random.random_range(0..ledger.count_slots()));
+        // The new provider's collateral covers few slots, so its misses release some.
+        let amount = self.chain.latest_epoch().parameters().slash_amount
+            * self.random.random_range(0..8)
+            / 4;
         let operation = match self.random.random_range(0..4) {
             _ if sequence == 0 => {
                 let public_key = self.provider_keys[new_provider.to_usize()].public_key();
-                let record = ProviderRecord { public_key, collateral: INITIAL_COLLATERAL };
+                let record = ProviderRecord { public_key, collateral: amount * 2 };
                 MarketOperation::RegisterProvider { provider: new_provider, record }
             }
-            0 => MarketOperation::AddCollateral { provider, amount: Amount(7) },
+            0 => MarketOperation::AddCollateral { provider, amount },
             1 => MarketOperation::MoveSlot { slot, provider },
             2 => MarketOperation::ReleaseSlot { slot },
             _ => {
@@ -317,7 +342,9 @@ impl Task {
                         .iter()
                         .all(|open| open.challenge != challenge)
             }
-            SubmissionBody::Challenge { .. } | SubmissionBody::Market { .. } => false,
+            SubmissionBody::Challenge { .. }
+            | SubmissionBody::Market { .. }
+            | SubmissionBody::Acceptances { .. } => false,
         }
     }
 }

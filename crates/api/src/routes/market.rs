@@ -1,10 +1,13 @@
 //! Providers, slots and challenges in the evaluated state.
 
+use std::sync::Arc;
+
 use axum::extract::State;
 use axum::middleware::from_fn;
 use proofledger_ledger::Ledger;
 use proofledger_types::api::{CertifiedStatus, ChallengeInfo, Page, ProviderAccount, SlotInfo};
 use proofledger_types::{ChallengeId, ProviderId, SlotId};
+use proofledger_validator::CertifiedView;
 use serde::Deserialize;
 use utoipa::IntoParams;
 use utoipa_axum::router::OpenApiRouter;
@@ -52,9 +55,7 @@ async fn get_certified_status(
     Query(query): Query<StatusQuery>,
     format: Format,
 ) -> ApiResult {
-    let view = state.context.feeds.get_certified_view().ok_or_else(|| {
-        ErrorCode::NotReady.with_message("this validator has no certified provider statuses yet")
-    })?;
+    let view = get_certified_view(&state)?;
     let mut statuses = Vec::with_capacity(query.providers.0.len());
     for (step_index, providers) in query.providers.0.chunks(STATUS_STEP_PROVIDERS).enumerate() {
         if step_index > 0 {
@@ -195,7 +196,13 @@ async fn get_challenge(
     Ok(format.encode_response(&info))
 }
 
-fn find_provider(state: &ApiState, provider: ProviderId) -> ApiResult<ProviderAccount> {
+pub(super) fn get_certified_view(state: &ApiState) -> ApiResult<Arc<CertifiedView>> {
+    state.context.feeds.get_certified_view().ok_or_else(|| {
+        ErrorCode::NotReady.with_message("this validator has no certified provider statuses yet")
+    })
+}
+
+pub(super) fn find_provider(state: &ApiState, provider: ProviderId) -> ApiResult<ProviderAccount> {
     state.check_caught_up()?;
     let account = state.context.ledger.read().get_provider(provider);
     account.ok_or_else(|| {
@@ -208,7 +215,7 @@ type Entries<'a, T> = Box<dyn Iterator<Item = (u64, Option<T>)> + 'a>;
 
 /// Builds a page in short steps, because a filter can skip millions of entries. The scan restarts
 /// if a period closes between two steps, so that a page describes one period.
-async fn scan_page<T>(
+pub(super) async fn scan_page<T>(
     state: &ApiState,
     query: PageQuery,
     iter_entries: impl Fn(&Ledger, u64) -> Entries<'_, T>,

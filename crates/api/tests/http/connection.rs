@@ -17,9 +17,15 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 const TEST_TIMEOUT: Duration = Duration::from_secs(50);
 
-pub trait WireType: BorshDeserialize + DeserializeOwned + PartialEq + Debug {}
+pub trait WireType:
+    borsh::BorshSerialize + BorshDeserialize + DeserializeOwned + PartialEq + Debug
+{
+}
 
-impl<T: BorshDeserialize + DeserializeOwned + PartialEq + Debug> WireType for T {}
+impl<T: borsh::BorshSerialize + BorshDeserialize + DeserializeOwned + PartialEq + Debug> WireType
+    for T
+{
+}
 
 /// An HTTP/2 connection with a small receive window, so that an unread response stalls the server.
 pub struct Connection(http2::SendRequest<Body>);
@@ -43,12 +49,13 @@ impl Connection {
         self.send_request(build_request("GET", path), ()).await
     }
 
-    /// Gets `path` in both encodings, which must agree.
+    /// Gets `path` in both encodings, which must agree in every field that the binary one has.
     pub async fn get_value<T: WireType>(&self, path: &str) -> T {
         let request = build_request("GET", path).header("accept", BINARY_CONTENT_TYPE);
-        let value = decode(&self.send_request(request, ()).await.read_body(200).await).unwrap();
-        assert_eq!(self.send_get(path).await.read_json::<T>().await, value);
-        value
+        let binary: T = decode(&self.send_request(request, ()).await.read_body(200).await).unwrap();
+        let json: T = self.send_get(path).await.read_json().await;
+        assert_eq!(decode::<T>(&proofledger_types::encode(&json)).unwrap(), binary);
+        json
     }
 
     /// Gets every page. `path` has a query string.

@@ -272,7 +272,9 @@ impl TestNode {
     pub fn sign_response(&self, challenge: u64) -> Submission {
         let challenge = ChallengeId(challenge);
         let info = self.ledger.read().get_challenge(challenge).unwrap();
-        let evidence = Evidence::Token(info.terms.to_statement(info.content).compute_token());
+        let evidence = Evidence::Token(
+            info.terms.to_statement(info.content, ProofScheme::Token).compute_token(),
+        );
         let provider = info.provider;
         self.sign_as_provider(provider, SubmissionBody::Response { provider, challenge, evidence })
     }
@@ -288,6 +290,7 @@ fn derive_keys() -> ValidatorKeys {
 
 fn build_evidence(obligation: Obligation, seed: Digest, slot: SlotId) -> Evidence {
     Evidence::Token(
-        Statement::new(obligation, seed, SEED.derive_slot_content(slot)).compute_token(),
+        Statement::new(obligation, seed, SEED.derive_slot_content(slot), ProofScheme::Token)
+            .compute_token(),
     )
 }

@@ -278,8 +278,10 @@ fn check_balances(
     }
     let mut expected_collateral = vec![INITIAL_COLLATERAL; balances.len()];
     for (slash, sequence) in ledger.slashes.iter().zip(0..) {
-        let owner = scenario.market.slot_providers().get(slash.slot.to_usize());
-        if (Some(&slash.provider), slash.amount) != (owner, amount) {
+        let section = &scenario.workload.market;
+        let is_known = slash.slot.0 < section.slots + section.offers;
+        let owner = is_known.then(|| scenario.market.get_provider(slash.slot));
+        if (Some(slash.provider), slash.amount) != (owner, amount) {
             record_violation!(findings, balance_mismatch, "wrong provider or amount in {slash:?}");
         } else if sequence < balances[slash.provider.to_usize()].slash_count {
             expected_collateral[slash.provider.to_usize()] -= amount;

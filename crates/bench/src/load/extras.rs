@@ -9,8 +9,8 @@ use parking_lot::Mutex;
 use proofledger_client::{Client, ClientConfig, ClientError, ItemOutcome};
 use proofledger_types::api::{ItemResult, SubmitRequest};
 use proofledger_types::{
-    Chain, ChallengeId, Evidence, Obligation, Period, ProviderId, SlotId, SlotProof, Statement,
-    Submission, SubmissionBody, ValidatorIndex, encode,
+    Chain, ChallengeId, Evidence, Obligation, Period, ProofScheme, ProviderId, SlotId, SlotProof,
+    Statement, Submission, SubmissionBody, ValidatorIndex, encode,
 };
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -68,7 +68,12 @@ impl Worker {
                 );
                 SlotProof {
                     slot,
-                    evidence: self.build_token(&Statement::new(obligation, seed, content)),
+                    evidence: self.build_token(&Statement::new(
+                        obligation,
+                        seed,
+                        content,
+                        ProofScheme::Token,
+                    )),
                 }
             });
             Some(SubmissionBody::Proofs { provider, period, proofs: proofs.collect() })

@@ -122,6 +122,9 @@ impl Worker {
         for fault_index in 0..self.scenario().workload.faults.len() {
             self.tasks.spawn(self.clone().offer_burst(fault_index));
         }
+        if self.scenario().workload.market.offers > 0 {
+            self.tasks.spawn(self.clone().offer_slots());
+        }
         drop(startup_token);
         self.context.shutdown.cancelled().await;
     }
@@ -158,6 +161,15 @@ impl EvidenceSource for SessionHandler {
         Ok(evidence)
     }
 
+    fn build_acceptance(
+        &self,
+        _: ProviderId,
+        _: SlotId,
+        statement: &Statement,
+    ) -> Result<Evidence, EvidenceError> {
+        Ok(Evidence::Token(statement.compute_token()))
+    }
+
     fn is_blocking(&self) -> bool {
         false
     }
@@ -168,7 +180,13 @@ impl SessionObserver for SessionHandler {
         let now = Instant::now();
         let mut recorder = self.0.recorder.lock();
         match event {
-            SessionEvent::PeriodOpened { period, .. } => {
+            SessionEvent::PeriodOpened { period, owed_slots, .. } => {
+                let workload = &self.0.scenario().workload;
+                if period == workload.load.periods {
+                    let new_slots =
+                        owed_slots.iter().filter(|owed| owed.slot.0 >= workload.market.slots);
+                    recorder.measurements.counts.offers_accepted += new_slots.count() as u64;
+                }
                 self.0.session_periods.lock()[self.0.shard.get_local_index(provider)] =
                     Some(period);
             }

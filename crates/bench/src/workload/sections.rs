@@ -44,6 +44,7 @@ pub(crate) struct MarketSection {
     pub slots: u32,
     pub slots_per_provider: Distribution,
     pub customers: u32,
+    pub offers: u32,
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -102,7 +103,7 @@ impl Default for ProtocolSection {
 impl Default for MarketSection {
     fn default() -> Self {
         let slots_per_provider = Distribution::UNIFORM;
-        Self { providers: 400, slots: 20_000, slots_per_provider, customers: 100 }
+        Self { providers: 400, slots: 20_000, slots_per_provider, customers: 100, offers: 0 }
     }
 }
 

@@ -6,10 +6,11 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use proofledger_client::{Client, MarketStatus};
-use proofledger_types::api::ItemResult;
-use proofledger_types::{MarketOperation, SigningKey, SubmissionBody, files};
+use proofledger_types::api::{ItemResult, Rejection};
+use proofledger_types::{MarketOperation, ProviderId, SigningKey, SlotId, SubmissionBody, files};
 use serde_json::json;
 
+use super::preconditions::{check_new_keys, check_offers};
 use super::{AssignedContents, Input, MarketArguments, OperationOptions};
 use crate::output::print_json;
 use crate::table::read_table;
@@ -23,11 +24,11 @@ struct ParsedRow {
     has_slot: bool,
 }
 
-struct PlannedOperation {
-    operation: MarketOperation,
+pub(super) struct PlannedOperation {
+    pub operation: MarketOperation,
     sequence: u64,
     /// The CSV row, if any.
-    row_number: Option<u64>,
+    pub row_number: Option<u64>,
 }
 
 impl MarketArguments {
@@ -43,6 +44,16 @@ impl MarketArguments {
         );
 
         let plan = plan_operations(&client, input, client.get_market_status().await?).await?;
+        // Verifying a certificate follows the handovers up to the active protocol version.
+        let makes_offers = plan.first().is_some_and(|first| get_assigned_slot(first).is_some())
+            && {
+                drop(client.get_latest_certificate().await);
+                client.chain().latest_epoch().config().requires_acceptance
+            };
+        check_new_keys(&client, &plan).await.context("nothing was applied")?;
+        if makes_offers {
+            check_offers(&client, &plan).await.context("nothing was applied")?;
+        }
         for batch in plan.chunks(OPERATIONS_PER_BATCH) {
             apply_batch(&client, &key, batch).await?;
         }
@@ -50,6 +61,7 @@ impl MarketArguments {
             let (first, last) = (plan.first(), plan.last());
             return print_json(&json!({
                 "applied_count": plan.len(),
+                "needs_acceptance": makes_offers,
                 "first_sequence": first.map(|planned| planned.sequence),
                 "last_operation": last.map(|planned| &planned.operation),
             }));
@@ -58,8 +70,39 @@ impl MarketArguments {
             [planned] => describe_operation(&planned.operation),
             _ => format!("Applied {} operations", plan.len()),
         };
-        Ok(print_line!("{summary}, with effect from the next period.")?)
+        let effect = match makes_offers {
+            true => describe_pending_offers(&client, &plan).await,
+            false => "with effect from the next period".into(),
+        };
+        Ok(print_line!("{summary}, {effect}.")?)
     }
+}
+
+/// Returns the slot and the provider of an `assign_slot` or `move_slot`.
+pub(super) fn get_assigned_slot(planned: &PlannedOperation) -> Option<(SlotId, ProviderId)> {
+    match planned.operation {
+        MarketOperation::AssignSlot { slot, record } => Some((slot, record.provider)),
+        MarketOperation::MoveSlot { slot, provider } => Some((slot, provider)),
+        _ => None,
+    }
+}
+
+async fn describe_pending_offers(client: &Client, plan: &[PlannedOperation]) -> String {
+    let mut interim = "its present provider, if any, owes it".to_owned();
+    if let [planned] = plan
+        && let Some((slot, provider)) = get_assigned_slot(planned)
+        && let Ok(info) = client.get_slot(slot).await
+    {
+        if [info.provider, info.next_provider] == [Some(provider); 2] {
+            return "which owes it already; any offer of it is withdrawn".into();
+        }
+        interim =
+            info.provider.map_or("nobody owes it".into(), |id| format!("provider {id} owes it"));
+    }
+    format!(
+        "pending acceptance. A provider owes a slot from the period after it accepts it; until then \
+         {interim}. `proofledger market offers` lists the pending offers"
+    )
 }
 
 async fn plan_operations<T: OperationOptions>(
@@ -184,6 +227,11 @@ async fn apply_batch(client: &Client, key: &SigningKey, batch: &[PlannedOperatio
     })?;
     for (planned, outcome) in batch.iter().zip(outcomes) {
         if let ItemResult::Rejected { reason } = outcome.result {
+            if reason == Rejection::DuplicateKey {
+                // The first lookup asked a validator that was behind.
+                let client = client.with_first_choice(outcome.validator);
+                check_new_keys(&client, std::slice::from_ref(planned)).await?;
+            }
             bail!("the operation at {} was rejected: {reason}", format_position(planned));
         }
     }

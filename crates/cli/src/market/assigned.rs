@@ -5,13 +5,15 @@ use std::future::ready;
 
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
-use proofledger_client::Client;
+use proofledger_client::{Client, Pager};
 use proofledger_types::api::SlotInfo;
 use proofledger_types::{Digest, ProviderId, SlotId, SlotRecord};
 
+use crate::listing::ListItem;
+
 const CONCURRENT_SLOT_QUERIES: usize = 32;
 
-/// The number of a provider's slots in the next period, by commitment and size.
+/// The number of a provider's offers and slots in the next period, by commitment and size.
 type SlotCounts = HashMap<(Digest, u64), usize>;
 
 pub struct AssignedContents<'a> {
@@ -45,26 +47,36 @@ impl<'a> AssignedContents<'a> {
         if self.new_slots.is_none() {
             self.new_slots = Some(self.fetch_new_slots().await?);
         }
-        let mut slots = match self.client.list_owed_slots(provider, false).fetch_all().await {
-            // The provider's registration has not taken effect.
-            Err(error) if error.is_not_found() => Vec::new(),
-            result => result?,
-        };
+        let offers = fetch_provider_list(self.client.list_offers(Some(provider))).await?;
+        let mut slots = fetch_provider_list(self.client.list_owed_slots(provider, false)).await?;
         slots.extend(self.new_slots.iter().flatten());
         slots.retain(|info| info.next_provider == Some(provider));
-        slots.sort_unstable_by_key(|info| info.slot);
-        slots.dedup_by_key(|info| info.slot);
+        let mut contents: HashMap<_, _> =
+            slots.iter().map(|info| (info.slot, info.content)).collect();
+        contents.extend(offers.iter().map(|offer| (offer.slot, offer.content)));
         let mut counts = SlotCounts::new();
-        for SlotInfo { content, .. } in slots {
+        for content in contents.into_values() {
             *counts.entry((content.commitment, content.size_bytes)).or_default() += 1;
         }
         Ok(counts)
     }
 
-    /// Returns at least the slots that were created in the open period. No list endpoint has them.
+    /// Returns at least the slots that protocol version 1 created in the open period. No list
+    /// endpoint has them.
     async fn fetch_new_slots(&self) -> Result<Vec<SlotInfo>> {
         let queries = (0..self.slot_count).rev().map(|slot| self.client.get_slot(SlotId(slot)));
         let answers = stream::iter(queries).buffered(CONCURRENT_SLOT_QUERIES);
-        Ok(answers.try_take_while(|info| ready(Ok(info.provider.is_none()))).try_collect().await?)
+        Ok(answers
+            .try_take_while(|info| ready(Ok(info.provider.is_none() && info.offer.is_none())))
+            .try_collect()
+            .await?)
+    }
+}
+
+/// The list of a provider whose registration has not taken effect is empty.
+async fn fetch_provider_list<T: ListItem>(pager: Pager<T>) -> Result<Vec<T>> {
+    match pager.fetch_all().await {
+        Err(error) if error.is_not_found() => Ok(Vec::new()),
+        result => Ok(result?),
     }
 }

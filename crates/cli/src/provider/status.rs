@@ -1,5 +1,6 @@
 //! `proofledger provider status`.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -12,13 +13,14 @@ use proofledger_types::{OpenChallenge, Parameters, ProviderId, Round, Slash};
 use serde_json::{Value, json};
 
 use super::account::{Account, fetch_owed_slots};
+use super::offers::{ExplainedOffer, fetch_offers, list_offer_fields};
 use crate::connection::{Connection, find_latest_certificate};
 use crate::output::{format_duration, print_fields, print_json};
 use crate::query::QueryOptions;
 
 const MAX_LISTED_CHALLENGES: usize = 20;
 
-/// Show a provider's proofs, open challenges, collateral, slashes and evicted slots
+/// Show a provider's proofs, open challenges, offers, collateral, slashes and evicted slots
 ///
 /// The status is verified against a certificate, and marked as stale if no validator is current.
 /// The slashes are one validator's list; `proofledger slashes` verifies them.
@@ -28,6 +30,9 @@ pub struct StatusArguments {
     /// The provider's identifier
     #[arg(long)]
     provider: ProviderId,
+    /// The daemon's state directory, which has its reason for each pending offer
+    #[arg(long, value_name = "DIRECTORY")]
+    state_directory: Option<PathBuf>,
     #[command(flatten)]
     options: QueryOptions,
 }
@@ -36,6 +41,8 @@ struct StatusReport<'a> {
     parameters: &'a Parameters,
     account: Account,
     history: SlashHistory,
+    offers: Vec<ExplainedOffer>,
+    collateral_risk: Option<String>,
     /// Rounds advance ahead of certificates, so the certified round would overstate the time left.
     round: Round,
     stale_reason: Option<String>,
@@ -51,7 +58,14 @@ impl StatusArguments {
         let lag_reason = (index + 1 < latest_index).then(|| {
             format!("the status is of checkpoint {index}, but {latest_index} is certified")
         });
+        let (config, provider_status) = (client.chain().latest_epoch().config(), &account.status);
         let report = StatusReport {
+            offers: fetch_offers(client, provider_status, self.state_directory.as_deref()).await?,
+            collateral_risk: describe_collateral_risk(
+                config,
+                provider_status.collateral,
+                provider_status.owed_count,
+            ),
             parameters: client.chain().latest_epoch().parameters(),
             history: fetch_history(client, &account).await?,
             round: status.consensus.round.max(account.checkpoint.commit_round),
@@ -108,11 +122,6 @@ impl StatusReport<'_> {
         (confirmed_count, self.account.status.owed_count as usize - confirmed_count)
     }
 
-    fn describe_collateral_risk(&self) -> Option<String> {
-        let status = &self.account.status;
-        describe_collateral_risk(self.parameters, status.collateral, status.owed_count)
-    }
-
     fn to_json(&self) -> Value {
         let Self { account: Account { checkpoint, status }, history, .. } = self;
         let deadline_round = checkpoint.get_deadline_round(&self.parameters);
@@ -122,7 +131,8 @@ impl StatusReport<'_> {
             "provider": status.provider,
             "stale_reason": self.stale_reason,
             "collateral": status.collateral,
-            "is_collateral_low": self.describe_collateral_risk().is_some(),
+            "is_collateral_low": self.collateral_risk.is_some(),
+            "offers": self.offers,
             "slash_count": history.slash_count,
             "slashed_amount": history.slashed_amount,
             "last_slash": history.last_slash,
@@ -162,11 +172,12 @@ impl StatusReport<'_> {
             ("certified at", format!("round {} ({currency})", checkpoint.round)),
             ("collateral", status.collateral.to_string()),
         ];
-        fields.extend(self.describe_collateral_risk().map(|risk| ("", risk)));
+        fields.extend(self.collateral_risk.clone().map(|risk| ("", risk)));
         fields.push(("slashes", self.describe_slashes()));
         if !history.evicted_slots.is_empty() {
             fields.push(("evicted slots", format_slots(history.evicted_slots.iter())));
         }
+        fields.extend(list_offer_fields(&self.offers));
         let (open_count, at_risk_count) =
             (status.open_challenges.len(), self.count_challenges_at_risk());
         fields.extend([

@@ -76,6 +76,22 @@ fn genesis_errors_name_the_file_row_and_cause() {
 }
 
 #[test]
+fn genesis_refuses_a_repeated_key_and_warns_about_uncovered_slots() {
+    let (directory, command) = prepare_examples();
+    for (role, identifier) in [("provider", 3), ("customer", 2)] {
+        let name = &format!("{role}s.csv");
+        let original = String::from_utf8(directory.read_file(name)).unwrap();
+        let row = &original.lines().nth(2).unwrap()[1..];
+        directory.write_file(name, format!("{original}{identifier}{row}"));
+        let expected = format!("of {role} {identifier} is already registered as {role} 1");
+        directory.assert_error(&command, &expected);
+        directory.write_file(name, original);
+    }
+    let mut process = directory.spawn_command(&format!("{command} --set slash_amount=600000"));
+    process.wait_for_output("collateral 1000000 covers 1 of the 2 slots of provider 0");
+}
+
+#[test]
 fn genesis_reads_concatenated_files_and_numbers_their_slots() {
     let (directory, command) = prepare_examples();
     directory.run_command(

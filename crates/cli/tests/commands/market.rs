@@ -17,7 +17,7 @@ fn apply_operation(network: &Network, command: &str, expected: &str) -> (Period,
     (first_period as Period, get_periods().max().flatten().unwrap() as Period)
 }
 
-/// No agent runs, so the slashes show who owed each slot in each period.
+/// No agent runs, so the slashes show who owed each slot in each period, and no offer is accepted.
 #[test]
 fn operations_take_effect_at_the_next_period() {
     let network = Network::start(ProofScheme::Merkle);
@@ -30,8 +30,8 @@ fn operations_take_effect_at_the_next_period() {
     directory.write_file("new.csv", directory.run_command(index_command));
     directory.write_file("slots-2/0", generate_contents(0));
     let changes = [
-        (6, None, Some(2), apply_operation(&network, "assign --from-csv new.csv", "slot 6")),
-        (0, Some(0), Some(2), apply_operation(&network, "move --slot 0 --provider 2", "Moved")),
+        (6, None, None, apply_operation(&network, "assign --from-csv new.csv", "slot 6")),
+        (0, Some(0), Some(0), apply_operation(&network, "move --slot 0 --provider 2", "Moved")),
         (3, Some(1), None, apply_operation(&network, "release --slot 3", "Released slot 3")),
     ];
     let (_, last_period) =
@@ -49,6 +49,26 @@ fn operations_take_effect_at_the_next_period() {
     let collateral = directory.query_json("provider status --provider 1")["collateral"].as_u64();
     assert_eq!((INITIAL_COLLATERAL.0 + 7 - collateral.unwrap()) % 100, 0);
     network.start_agent(2, "").wait_for_output("proved_count=2");
+}
+
+#[test]
+fn registered_key_is_refused_with_its_identifier() {
+    let network = Network::start(ProofScheme::Token);
+    let directory = &network.directory;
+    let [first_key, second_key] =
+        ["first", "second"].map(|name| directory.run_command(&format!("keygen {name}.key")));
+    for (options, expected) in
+        [("provider --collateral 5", "provider 2"), ("customer --challenge-quota 5", "customer 1")]
+    {
+        let command = format!("market register-{options} --public-key {first_key}");
+        directory.assert_output(&command, expected);
+        directory.assert_error(&command, &format!("is already registered as {expected}"));
+    }
+    let rows = format!("provider,collateral,public_key\n3,5,{second_key}4,5,{second_key}");
+    directory.write_file("providers.csv", rows);
+    let command = "market register-provider --from-csv providers.csv";
+    directory.assert_error(command, "is already in the row of provider 3");
+    assert_eq!(directory.query_json("status")["ledger"]["provider_count"], 3);
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 mod disks;
 mod files;
+mod offers;
 mod reports;
 
 use std::io::{Read, Write};

@@ -291,7 +291,7 @@ impl Session {
                 continue;
             }
             if context.now >= pending.get_due_time(context) && pending.try_reserve_fanout(context) {
-                pending.start_build(obligation, &mut self.jobs, &mut self.actions);
+                pending.start_build(context, obligation, &mut self.jobs, &mut self.actions);
             }
             self.next_scan_at = self.next_scan_at.min(pending.get_due_time(context));
         }
@@ -347,7 +347,7 @@ impl Session {
         pending.content = self.find_owed_index(slot).map(|index| self.owed_slots[index].content);
         let obligation = Obligation::Response { challenge };
         if pending.content.is_some() {
-            pending.start_build(obligation, &mut self.jobs, &mut self.actions);
+            pending.start_build(context, obligation, &mut self.jobs, &mut self.actions);
         } else {
             // A list of owed slots that is on its way is cheaper than one query per challenge.
             pending.delivery.due_at = context.now + context.view.timing.query_interval;

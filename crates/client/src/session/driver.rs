@@ -1,7 +1,7 @@
 //! Runs the state machine of one session on whichever thread has an input for it.
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use proofledger_types::api::ItemResult;
@@ -11,6 +11,7 @@ use proofledger_types::{
 };
 use smallvec::{SmallVec, smallvec};
 
+use super::offers::AcceptorHandle;
 use super::scheduled::SendWindow;
 use super::status_queue::StatusQuery;
 use super::timers::{Tick, get_next_tick};
@@ -20,15 +21,17 @@ use crate::submit_queue::{Group, MAX_SUBMISSION_BYTES, Outgoing, Recipient, Repl
 use crate::{Client, ClientError, SessionEvent};
 
 /// Leaves room for the other fields of a submission.
-const MAX_PROOF_LIST_BYTES: usize = MAX_SUBMISSION_BYTES - 128;
+pub(super) const MAX_PROOF_LIST_BYTES: usize = MAX_SUBMISSION_BYTES - 128;
 
 pub(crate) struct Driver {
     pub(super) client: Client,
-    config: SessionConfig,
+    pub(super) config: SessionConfig,
     /// The state machine, and the tick of its earliest timer entry.
     state: Mutex<(Session, Tick)>,
     /// Present if the evidence source is a scheduler.
     pub(super) send_window: Option<Box<SendWindow>>,
+    /// Present once a status has shown an offer.
+    pub(super) acceptor: OnceLock<AcceptorHandle>,
 }
 
 impl Drop for Driver {
@@ -45,7 +48,13 @@ impl Driver {
         if send_window.is_some() {
             session.admit_all_proofs();
         }
-        Arc::new(Self { client, config, state: Mutex::new((session, Tick::MAX)), send_window })
+        Arc::new(Self {
+            client,
+            config,
+            state: Mutex::new((session, Tick::MAX)),
+            send_window,
+            acceptor: OnceLock::new(),
+        })
     }
 
     /// Returns `None` if the evidence for `job` is no longer needed.

@@ -8,6 +8,7 @@ use parking_lot::{Condvar, Mutex};
 use proofledger_types::api::ItemResult;
 use proofledger_types::{Evidence, Obligation, ProofScheme, ProviderId, Round, SlotId, Statement};
 
+use super::offers::AcceptanceJob;
 use super::{Driver, EvidenceError, EvidenceSource};
 use crate::policy::Job;
 
@@ -42,15 +43,34 @@ impl<T: EvidenceScheduler> EvidenceSource for T {
     }
 }
 
-/// One proof or response to build. Dropping it counts as a failure, unless it is cancelled.
+/// One proof, response or acceptance to build. Dropping it counts as a failure, unless it is cancelled.
 pub struct EvidenceRequest {
     /// Empty once the request is complete.
     driver: Weak<Driver>,
     job: Job,
     deadline_round: Round,
+    /// If present, it receives the result in place of `driver`.
+    acceptance: Option<Box<AcceptanceJob>>,
 }
 
 impl EvidenceRequest {
+    pub(super) fn for_acceptance(acceptance: AcceptanceJob) -> Self {
+        let AcceptanceJob { offer, statement, .. } = acceptance;
+        let job = Job { slot: offer.slot, statement, version: 0, is_resend: false };
+        Self {
+            driver: Weak::new(),
+            job,
+            deadline_round: Round::MAX,
+            acceptance: Some(acceptance.into()),
+        }
+    }
+
+    /// Returns whether the evidence accepts an offer, so that the provider owes the slot afterwards.
+    /// Such a request has no deadline, and its `complete` never blocks.
+    pub fn is_acceptance(&self) -> bool {
+        self.acceptance.is_some()
+    }
+
     pub fn slot(&self) -> SlotId {
         self.job.slot
     }
@@ -68,12 +88,18 @@ impl EvidenceRequest {
     /// Returns whether the evidence is of no use: the obligation has counted, a certificate shows
     /// that its deadline has passed, or the session has stopped.
     pub fn is_cancelled(&self) -> bool {
+        if let Some(acceptance) = &self.acceptance {
+            return acceptance.is_cancelled();
+        }
         self.driver.upgrade().is_none_or(|driver| driver.get_deadline_round(&self.job).is_none())
     }
 
     /// Sends the evidence, or reports the error. For evidence, it blocks while too much earlier
     /// evidence has no receipt, so do not pass evidence on a runtime thread.
     pub fn complete(mut self, result: Result<Evidence, EvidenceError>) {
+        if let Some(acceptance) = &mut self.acceptance {
+            return acceptance.complete(result);
+        }
         let weak_driver = std::mem::take(&mut self.driver);
         // The strong reference is released between attempts, so that the session can stop.
         while let Some(driver) = weak_driver.upgrade() {
@@ -129,7 +155,12 @@ impl Driver {
         self.get_window().remove_jobs(jobs.iter().filter(|job| job.is_resend));
         let requests = jobs.iter().filter_map(|&job| {
             let deadline_round = self.get_deadline_round(&job)?;
-            Some(EvidenceRequest { driver: Arc::downgrade(self), job, deadline_round })
+            Some(EvidenceRequest {
+                driver: Arc::downgrade(self),
+                job,
+                deadline_round,
+                acceptance: None,
+            })
         });
         scheduler.schedule_requests(requests.collect());
     }
@@ -138,7 +169,7 @@ impl Driver {
     fn try_enter_window(&self, job: Job) -> bool {
         let (window, parameters) =
             (self.get_window(), self.client.chain().latest_epoch().parameters());
-        let capacity = match parameters.proof_scheme {
+        let capacity = match self.client.chain().latest_epoch().get_largest_scheme() {
             ProofScheme::Token => MAX_UNRECEIPTED_TOKENS,
             ProofScheme::Merkle => {
                 MAX_UNRECEIPTED_OPENINGS / parameters.merkle_sample_count as usize

@@ -58,6 +58,9 @@ impl Shared {
             driver.update_session(|session, context| {
                 session.handle_status(context, validator, status)
             });
+            if let Some((checkpoint, Some(status))) = status {
+                driver.review_offers(checkpoint, status);
+            }
         }
     }
 

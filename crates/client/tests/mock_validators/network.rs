@@ -49,7 +49,16 @@ pub fn encode_response(value: &(impl borsh::BorshSerialize + serde::Serialize)) 
 
 pub fn build_slot_info(slot: SlotId) -> SlotInfo {
     let content = SEED.derive_slot_content(slot);
-    SlotInfo { slot, content, period: 0, provider: None, next_provider: None, is_proved: false }
+    SlotInfo {
+        slot,
+        content,
+        period: 0,
+        provider: None,
+        next_provider: None,
+        is_proved: false,
+        offer: None,
+        proof_scheme: None,
+    }
 }
 
 pub fn format_slash_event(sequence: u64) -> String {

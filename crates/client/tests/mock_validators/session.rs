@@ -33,6 +33,7 @@ fn build_status(index: u32, counted: &BTreeSet<Obligation>) -> ProviderStatus {
         opening: None,
     };
     ProviderStatus {
+        offers: None,
         provider: ProviderId(index),
         collateral: Amount(0),
         owed_count: 1,

@@ -32,6 +32,7 @@ fn answer_query(
         proved.insert(slot.to_usize());
     }
     let status = ProviderStatus {
+        offers: None,
         provider: ProviderId(0),
         collateral: Amount(0),
         owed_count: owed_slots.len() as u32,

@@ -68,8 +68,9 @@ pub fn build_customer_registration(customer: u32) -> MarketOperation {
 
 /// Returns a proof or a response that names `signer` as its provider.
 pub fn replace_provider(mut body: SubmissionBody, signer: u32) -> SubmissionBody {
-    if let SubmissionBody::Proofs { provider, .. } | SubmissionBody::Response { provider, .. } =
-        &mut body
+    if let SubmissionBody::Proofs { provider, .. }
+    | SubmissionBody::Response { provider, .. }
+    | SubmissionBody::Acceptances { provider, .. } = &mut body
     {
         *provider = ProviderId(signer);
     }
@@ -82,6 +83,7 @@ pub fn forge_evidence(mut body: SubmissionBody) -> SubmissionBody {
     match &mut body {
         SubmissionBody::Proofs { proofs, .. } => proofs[0].evidence = forged,
         SubmissionBody::Response { evidence, .. } => *evidence = forged,
+        SubmissionBody::Acceptances { acceptances, .. } => acceptances[0].evidence = forged,
         _ => {}
     }
     body
@@ -191,7 +193,8 @@ impl Harness {
         let proofs = slots.iter().copied().map(SlotId).map(|slot| {
             let (obligation, content) =
                 (Obligation::Proof { slot, period }, SEED.derive_slot_content(slot));
-            let token = Statement::new(obligation, seed, content).compute_token();
+            let token =
+                Statement::new(obligation, seed, content, ProofScheme::Token).compute_token();
             SlotProof { slot, evidence: Evidence::Token(token) }
         });
         let owner = ledger.get_slot(SlotId(slots[0])).and_then(|info| info.provider);
@@ -205,7 +208,7 @@ impl Harness {
     pub fn build_response(&self, challenge: u64) -> SubmissionBody {
         let challenge = ChallengeId(challenge);
         let info = self.read_ledger().get_challenge(challenge).unwrap();
-        let statement = info.terms.to_statement(info.content);
+        let statement = info.terms.to_statement(info.content, ProofScheme::Token);
         let evidence = Evidence::Token(statement.compute_token());
         SubmissionBody::Response { provider: info.provider, challenge, evidence }
     }
@@ -238,6 +241,7 @@ impl Harness {
         for body in bodies {
             let seed = match *body {
                 SubmissionBody::Proofs { provider, .. }
+                | SubmissionBody::Acceptances { provider, .. }
                 | SubmissionBody::Response { provider, .. } => SEED.derive_provider_seed(provider),
                 SubmissionBody::Challenge { customer, .. } => SEED.derive_customer_seed(customer),
                 SubmissionBody::Market { .. } => SEED.derive_market_seed(),

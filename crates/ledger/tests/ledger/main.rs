@@ -2,10 +2,12 @@
 
 mod certifier;
 mod challenges;
+mod collateral;
 mod harness;
 mod invalid_blocks;
 mod market;
 mod model;
+mod offers;
 mod openings;
 mod periods;
 mod postponement;

@@ -8,23 +8,28 @@ use proofledger_types::*;
 use crate::harness::*;
 use crate::version_1::start_in_version;
 
-fn build_move(slot: u32, provider: u32) -> MarketOperation {
+pub fn build_move(slot: u32, provider: u32) -> MarketOperation {
     MoveSlot { slot: SlotId(slot), provider: ProviderId(provider) }
 }
 
-fn build_assignment(slot: u32, provider: u32) -> MarketOperation {
+pub fn build_assignment(slot: u32, provider: u32) -> MarketOperation {
     let (slot, provider) = (SlotId(slot), ProviderId(provider));
     AssignSlot { slot, record: SlotRecord { provider, content: SEED.derive_slot_content(slot) } }
 }
 
-fn list_owners(harness: &Harness) -> Vec<Option<u32>> {
+pub fn list_owners(harness: &Harness) -> Vec<Option<u32>> {
     let ledger = harness.read_ledger();
     let slots = (0..).map_while(|slot| ledger.get_slot(SlotId(slot)));
     slots.map(|info| info.provider.map(|provider| provider.0)).collect()
 }
 
+/// A move takes effect without acceptance.
 fn start_evicting_harness() -> Harness {
-    Harness::new(Parameters { eviction_miss_count: 2, ..build_parameters() }, build_registry())
+    Harness::from_version(
+        1,
+        Parameters { eviction_miss_count: 2, ..build_parameters() },
+        build_registry(),
+    )
 }
 
 #[test]
@@ -38,6 +43,7 @@ fn nobody_pays_for_a_period_in_which_they_did_not_hold_the_slot() {
         AddCollateral { provider: ProviderId(2), amount: Amount(50) },
     ];
     harness.commit_bodies(Round(1), &harness.build_operations(&operations));
+    harness.accept_offers(&[0, 3]);
     assert_eq!(list_owners(&harness), [Some(0), Some(1), Some(0), None]);
     assert_eq!(
         harness.read_ledger().get_slot(SlotId(3)).unwrap().next_provider,
@@ -61,6 +67,7 @@ fn nobody_pays_for_a_period_in_which_they_did_not_hold_the_slot() {
 fn obligations_stay_with_the_previous_owner_of_a_moved_slot() {
     let mut harness = Harness::default();
     harness.commit_bodies(Round(1), &harness.build_operations(&[build_move(0, 1)]));
+    harness.accept_offers(&[0]);
     let proof = harness.build_proofs(&[0]);
     harness.settle_period(&[proof.clone(), build_challenge(0, 0, Round(100))]);
     harness.commit_each_round(Round(120));

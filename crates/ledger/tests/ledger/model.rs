@@ -1,6 +1,7 @@
 //! A naive implementation of docs/protocol.md. It keeps all history and has no index.
 
 mod challenges;
+mod offers;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -52,10 +53,17 @@ pub struct Model {
     slashes: Vec<Slash>,
     pub records: Vec<ModelRecord>,
     pub eviction_count: usize,
+    chain_id: Digest,
+    /// Every offer, by sequence.
+    offers: Vec<offers::ModelOffer>,
+    provider_keys: Vec<PublicKey>,
+    pub acceptance_count: usize,
+    pub release_count: usize,
 }
 
 fn is_valid_token(obligation: Obligation, seed: Digest, slot: SlotId, evidence: &Evidence) -> bool {
-    let statement = Statement::new(obligation, seed, SEED.derive_slot_content(slot));
+    let statement =
+        Statement::new(obligation, seed, SEED.derive_slot_content(slot), ProofScheme::Token);
     *evidence == Evidence::Token(statement.compute_token())
 }
 
@@ -66,6 +74,8 @@ impl Model {
             collateral: registry.providers.iter().map(|record| record.collateral).collect(),
             quotas: registry.customers.iter().map(|record| record.challenge_quota).collect(),
             slot_count: registry.slots.len(),
+            chain_id: chain.id(),
+            provider_keys: registry.providers.iter().map(|record| record.public_key).collect(),
             pending_owners: registry
                 .slots
                 .iter()
@@ -141,6 +151,9 @@ impl Model {
                 *quota = quota.checked_sub(1)?;
                 self.add_challenge(body, slot, open_period, provider);
             }
+            SubmissionBody::Acceptances { provider, period, ref acceptances } => {
+                acceptances.iter().for_each(|entry| self.apply_acceptance(provider, period, entry));
+            }
             SubmissionBody::Market { sequence, ref operation } => {
                 self.sequence +=
                     u64::from(sequence == self.sequence && self.apply_operation(operation));
@@ -154,7 +167,11 @@ impl Model {
         let next_provider = ProviderId(self.collateral.len() as u32);
         let next_slot = SlotId(self.slot_count as u32);
         match *operation {
+            RegisterProvider { record, .. } if self.provider_keys.contains(&record.public_key) => {
+                return false;
+            }
             RegisterProvider { provider, record } if provider == next_provider => {
+                self.provider_keys.push(record.public_key);
                 self.collateral.push(record.collateral);
             }
             RegisterCustomer { customer, record } if customer.to_usize() == self.quotas.len() => {
@@ -165,12 +182,13 @@ impl Model {
             }
             AssignSlot { slot, record } if slot == next_slot && record.provider < next_provider => {
                 self.slot_count += 1;
-                self.pending_owners.insert(slot.to_usize(), Some(record.provider));
+                self.assign_slot(slot, record.provider);
             }
             MoveSlot { slot, provider } if slot < next_slot && provider < next_provider => {
-                self.pending_owners.insert(slot.to_usize(), Some(provider));
+                self.assign_slot(slot, provider);
             }
             ReleaseSlot { slot } if slot < next_slot => {
+                self.remove_offer(slot);
                 self.pending_owners.insert(slot.to_usize(), None);
             }
             _ => return false,
@@ -262,6 +280,7 @@ impl Model {
     }
 
     fn open_period(&mut self, seed: Digest, opening_index: CheckpointIndex) {
+        self.schedule_accepted_offers();
         for (provider, amount) in self.pending_deposits.drain(..) {
             self.collateral[provider.to_usize()] += amount;
         }
@@ -277,13 +296,14 @@ impl Model {
         });
         self.deadline_round += self.parameters.period_rounds;
         self.postpone_deadline();
+        self.release_uncovered_slots();
     }
 
     fn take_next_owner(&mut self, slot: usize) -> Option<ProviderId> {
         if let Some(owner) = self.pending_owners.remove(&slot) {
             return owner;
         }
-        let owner = self.periods.last()?.owners[slot]?;
+        let owner = (*self.periods.last()?.owners.get(slot)?)?;
         let misses = self
             .periods
             .iter()
@@ -318,6 +338,7 @@ impl Model {
                 owed_digest,
                 proved,
                 open_challenges,
+                offers: self.summarize_offers(provider),
             }
         };
         (0..).map(ProviderId).zip(&self.collateral).map(build_status).collect()

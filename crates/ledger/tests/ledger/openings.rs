@@ -98,7 +98,10 @@ fn evidence_depends_on_no_identifier_customer_nonce_or_round_within_the_interval
         commit_rounds(&mut harness, 12);
         let content = SEED.derive_slot_content(SlotId(0));
         let terms = get_terms(&harness, challenge);
-        terms.is_seeded().then(|| terms.to_statement(content).compute_token()).unwrap()
+        terms
+            .is_seeded()
+            .then(|| terms.to_statement(content, ProofScheme::Token).compute_token())
+            .unwrap()
     });
     assert_eq!(first, second);
 }

@@ -126,7 +126,8 @@ fn merkle_scheme_counts_only_openings_of_the_committed_file() {
     };
     let proofs = [0, 1, 2].map(SlotId).map(|slot| {
         let obligation = Obligation::Proof { slot, period: 0 };
-        let statement = Statement::new(obligation, harness.chain.id(), content);
+        let statement =
+            Statement::new(obligation, harness.chain.id(), content, ProofScheme::Merkle);
         let evidence = match slot.0 {
             0 => open_file(statement, &file),
             1 => open_file(statement, &overwritten_file),
@@ -138,7 +139,7 @@ fn merkle_scheme_counts_only_openings_of_the_committed_file() {
     harness.commit_each_round(Round(12));
     let challenge = ChallengeId(0);
     let terms = harness.read_ledger().get_challenge(challenge).unwrap().terms;
-    let evidence = open_file(terms.to_statement(content), &file);
+    let evidence = open_file(terms.to_statement(content, ProofScheme::Merkle), &file);
     let response = SubmissionBody::Response { provider, challenge, evidence };
     let proofs = SubmissionBody::Proofs { provider, period: 0, proofs: proofs.into() };
     harness.settle_period(&[proofs, response.clone()]);

@@ -52,6 +52,10 @@ impl History {
         let new_slot = SlotId(status.slot_count + self.rng.random_range(0..2));
         let record = SlotRecord { provider, content: SEED.derive_slot_content(new_slot) };
         match self.rng.random_range(0..10) {
+            0 if self.rng.random_ratio(1, 4) => MarketOperation::RegisterProvider {
+                provider,
+                record: self.harness.registry.providers[1],
+            },
             0 => build_provider_registration(provider.0),
             1 => build_customer_registration(self.rng.random_range(0..=status.customer_count)),
             2 => MarketOperation::AddCollateral {
@@ -68,7 +72,11 @@ impl History {
         let (rng, status) = (&mut self.rng, self.harness.get_status());
         let slots = [(); 4].map(|()| rng.random_range(0..=status.slot_count));
         let (slot, provider) = (SlotId(slots[0]), rng.random_range(0..=status.provider_count));
-        let body = match rng.random_range(0..10) {
+        let body = match rng.random_range(0..12) {
+            10.. => {
+                let offer = self.harness.read_ledger().iter_offers(None, SlotId(0)).choose(rng)?;
+                self.harness.build_acceptance(offer.slot.0)
+            }
             0..4 => self.harness.build_proofs(&slots),
             4..6 => SubmissionBody::Challenge {
                 customer: CustomerId(rng.random_range(0..status.customer_count)),
@@ -191,6 +199,7 @@ fn assert_queries_match(harness: &Harness, statuses: &[ProviderStatus]) {
 #[test]
 fn ledger_agrees_with_the_naive_model() {
     let (mut eviction_count, mut challenge_slash_count) = (0, 0);
+    let (mut acceptance_count, mut release_count) = (0, 0);
     for seed in 0..SEED_COUNT {
         let mut history = History::new(seed);
         let mut model = Model::new(&history.harness.chain, &history.harness.registry);
@@ -198,6 +207,9 @@ fn ledger_agrees_with_the_naive_model() {
             let (commit, record_count) = (history.commit_next_round(), model.records.len());
             model.reveals.extend(commit.reveal);
             model.apply_commit(commit.round, &commit.bodies, commit.certified_index);
+            if let Some(view) = &commit.output.status_view {
+                assert_eq!(view.get_offers(ProviderId(0)), model.list_offers(ProviderId(0)));
+            }
             let parameters = history.harness.chain.genesis_epoch().parameters();
             let records = commit.output.records.into_iter();
             let records: Vec<_> =
@@ -208,7 +220,10 @@ fn ledger_agrees_with_the_naive_model() {
         let slashes = model.records.iter().flat_map(|record| &record.slashes);
         challenge_slash_count += slashes.filter(|slash| slash.challenge.is_some()).count();
         eviction_count += model.eviction_count;
+        acceptance_count += model.acceptance_count;
+        release_count += model.release_count;
     }
+    assert!(acceptance_count > 100 && release_count > 100, "the histories must have offers");
     assert!(eviction_count > 100 && challenge_slash_count > 100, "the histories must be eventful");
 }
 

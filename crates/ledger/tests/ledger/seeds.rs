@@ -63,7 +63,7 @@ fn variants_of_a_leaders_block_give_the_same_samples() {
         assert!(!is_ignored);
         let obligation = Obligation::Proof { slot: SlotId(0), period: 1 };
         let [file, outboard] = [&file, &outboard].map(std::io::Cursor::new);
-        Statement::new(obligation, seed, content)
+        Statement::new(obligation, seed, content, ProofScheme::Merkle)
             .open_chunks(&build_parameters(), file, outboard)
             .unwrap()
     };

@@ -65,10 +65,10 @@ fn slot_is_slashed_once_even_if_its_challenges_close_periods_later() {
 }
 
 #[test]
-fn slash_takes_at_most_the_collateral_and_never_blocks_the_next_proof() {
+fn version_1_slash_takes_at_most_the_collateral_and_never_blocks_the_next_proof() {
     let mut registry = build_registry();
     registry.providers[1].collateral = Amount(130);
-    let mut harness = Harness::new(build_parameters(), registry);
+    let mut harness = Harness::from_version(1, build_parameters(), registry);
     for _ in 0..3 {
         harness.settle_period(&[harness.build_proofs(&[0, 2])]);
     }

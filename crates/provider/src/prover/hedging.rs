@@ -20,6 +20,7 @@ pub(super) struct SharedRequest {
     pub slot: SlotId,
     pub statement: Statement,
     pub deadline_round: Round,
+    pub is_acceptance: bool,
     /// `None` once it is complete.
     request: Mutex<Option<EvidenceRequest>>,
     /// The current file of each attempt.
@@ -62,6 +63,7 @@ impl OpenRequests {
             slot: request.slot(),
             statement: *request.statement(),
             deadline_round: request.deadline_round(),
+            is_acceptance: request.is_acceptance(),
             request: Mutex::new(Some(request)),
             paths: Mutex::new(Vec::with_capacity(1)),
         });
@@ -97,7 +99,7 @@ impl Prover {
                 continue;
             }
             let content = request.statement.content;
-            self.search.lock().record_failure(content);
+            self.search.lock().record_failure(content, request.is_acceptance);
             let mut candidates =
                 self.files.index.lock().list_candidates(request.slot, content.commitment);
             candidates.retain(|path| !hung_paths.contains(path));

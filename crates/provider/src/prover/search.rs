@@ -4,7 +4,7 @@
 //! scan reads the catalog, lists the directories, and hashes unknown files of a missing size. Each
 //! directory and file is a task of its own, so one that hangs hides no other.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -30,13 +30,13 @@ const SCAN_INTERVAL_PER_ENTRY: Duration = Duration::from_micros(50);
 const IDLE_WAIT_TIMEOUT: Duration = Duration::from_secs(1);
 const SCAN_WAIT_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// Every set is bounded by the owed slots, the open challenges or the slot directories.
+/// Every set is bounded by the owed slots, the offers, the open challenges or the slot directories.
 #[derive(Default)]
 pub(super) struct SearchState {
     owed_slots: Arc<[OwedSlot]>,
     owed_commitments: HashSet<Digest>,
-    /// The size and commitment of missing content.
-    missing: BTreeSet<(u64, Digest)>,
+    /// The size and commitment of missing content, and whether an obligation needs it.
+    missing: BTreeMap<(u64, Digest), bool>,
     /// Slots whose identifier is the name of something else.
     wrong_names: HashSet<SlotId>,
     /// Without such trees, each file has to be hashed anyway, so its name is no reason to skip it.
@@ -68,7 +68,7 @@ impl SearchState {
     pub fn open_period(&mut self, owed_slots: Arc<[OwedSlot]>) {
         self.owed_commitments = owed_slots.iter().map(|owed| owed.content.commitment).collect();
         self.owed_slots = owed_slots;
-        self.missing.retain(|(_, commitment)| self.waiting.contains_key(commitment));
+        self.missing.retain(|(_, commitment), _| self.waiting.contains_key(commitment));
         self.waiting_slots.retain(|_, commitment| self.waiting.contains_key(commitment));
         self.wrong_names.clear();
     }
@@ -77,8 +77,9 @@ impl SearchState {
         self.missing.remove(&(content.size_bytes, content.commitment));
     }
 
-    pub fn record_failure(&mut self, content: SlotContent) {
-        self.missing.insert((content.size_bytes, content.commitment));
+    pub fn record_failure(&mut self, content: SlotContent, is_acceptance: bool) {
+        *self.missing.entry((content.size_bytes, content.commitment)).or_default() |=
+            !is_acceptance;
     }
 
     pub fn record_wrong_name(&mut self, slot: SlotId) {
@@ -87,7 +88,7 @@ impl SearchState {
 
     pub fn add_waiting_request(&mut self, request: EvidenceRequest) {
         let content = request.statement().content;
-        self.record_failure(content);
+        self.record_failure(content, request.is_acceptance());
         self.waiting_slots.insert(request.slot(), content.commitment);
         let entry = self.waiting.entry(content.commitment);
         entry.or_insert_with(|| (Instant::now(), Vec::with_capacity(1))).1.push(request);
@@ -95,7 +96,7 @@ impl SearchState {
 
     fn is_size_missing(&self, size_bytes: u64) -> bool {
         let first = self.missing.range((size_bytes, Digest::default())..).next();
-        first.is_some_and(|entry| entry.0 == size_bytes)
+        first.is_some_and(|(key, _)| key.0 == size_bytes)
     }
 
     /// Returns false for a file that is presumed to serve an owed slot.
@@ -107,7 +108,7 @@ impl SearchState {
     ) -> bool {
         if let Some(&FileRecord { commitment, version, .. }) = index.get_record(path) {
             return !self.owed_commitments.contains(&commitment)
-                || self.missing.contains(&(version.size_bytes, commitment))
+                || self.missing.contains_key(&(version.size_bytes, commitment))
                 || index.get_paths(commitment).first().is_none_or(|first| **first != *path);
         }
         let owed_index = name
@@ -131,12 +132,13 @@ impl Prover {
             let timeout = if is_scanning { SCAN_WAIT_TIMEOUT } else { IDLE_WAIT_TIMEOUT };
             let entries = search.waiting.extract_if(|_, (since, _)| now > *since + timeout);
             expired.extend(entries.flat_map(|(_, (_, requests))| requests));
+            let owed_count = search.missing.values().filter(|&&is_owed| is_owed).count();
+            self.files.metrics.unavailable_files.set(owed_count as u64);
         }
         let is_scan_due = !search.missing.is_empty() && Some(now) >= search.next_scan_at;
         if is_scan_due {
             search.next_scan_at = Some(now + MIN_SCAN_INTERVAL);
         }
-        self.files.metrics.unavailable_files.set(search.missing.len() as u64);
         drop(search);
         if is_scan_due {
             let step = (Path::new("").into(), ScanStep::ReadCatalog);
@@ -283,7 +285,7 @@ impl Prover {
         let is_trusted = |commitment: &Digest| {
             let search = self.search.lock();
             search.owed_commitments.contains(commitment)
-                || search.missing.contains(&(version.size_bytes, *commitment))
+                || search.missing.contains_key(&(version.size_bytes, *commitment))
                 || search.rechecked_paths.contains(path)
         };
         let commitment = if let Some(commitment) = known_commitment.filter(is_trusted) {

@@ -44,7 +44,12 @@ impl Fixture {
     /// Returns whether there is evidence, or the failure message. Panics if it would not count.
     fn sample_file(&self, period: Period, class: TaskClass) -> Result<bool, String> {
         let obligation = Obligation::Proof { slot: SLOT, period };
-        let statement = Statement::new(obligation, Digest([1; 32]), self.get_content());
+        let statement = Statement::new(
+            obligation,
+            Digest([1; 32]),
+            self.get_content(),
+            self.parameters.proof_scheme,
+        );
         let path = self.get_path("7").into();
         let result = self.files.sample_file(&path, SLOT, &statement, class, &IoTimer::default());
         let evidence = result.map_err(|error| error.to_string())?;

@@ -4,8 +4,8 @@ use macro_rules_attribute::apply;
 use proofledger_protocol::wire_type;
 
 use crate::{
-    Amount, CertifiedCheckpoint, OpenChallenge, Period, ProviderId, PublicKey, Round, SlotContent,
-    SlotId, StatusProof,
+    Amount, CertifiedCheckpoint, CustomerId, Offer, OpenChallenge, Period, ProofScheme, ProviderId,
+    PublicKey, Round, SlotContent, SlotId, StatusProof, VerificationError, hash_offers,
 };
 
 /// The most providers in one certified-status request or one challenge stream.
@@ -23,6 +23,14 @@ pub struct ProviderAccount {
     pub proved_count: u32,
     /// The responses due. Challenges that share an opening count once.
     pub open_challenge_count: u32,
+    /// The offers to the provider, including the accepted ones. Only in JSON.
+    #[borsh(skip)]
+    #[serde(default)]
+    pub offer_count: u32,
+    /// The collateral that is added when the next period opens. Only in JSON.
+    #[borsh(skip)]
+    #[serde(default)]
+    pub pending_deposit: Amount,
 }
 
 /// `GET /v1/slots/{slot}`; `GET /v1/providers/{provider}/slots` gives a page of the slots that
@@ -39,6 +47,13 @@ pub struct SlotInfo {
     /// Who will owe it in the next period.
     pub next_provider: Option<ProviderId>,
     pub is_proved: bool,
+    /// Only in JSON.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub offer: Option<Offer>,
+    /// Only in JSON.
+    #[borsh(skip)]
+    pub proof_scheme: Option<ProofScheme>,
 }
 
 /// `GET /v1/challenges/{challenge}`, until shortly after its deadline.
@@ -65,4 +80,33 @@ pub struct CertifiedStatus {
     pub certified: CertifiedCheckpoint,
     /// In request order, without the providers at or above the checkpoint's `provider_count`.
     pub statuses: Vec<StatusProof>,
+}
+
+/// `GET /v1/providers/{provider}/certified-offers`: the offers at the newest certified checkpoint.
+#[apply(wire_type)]
+pub struct CertifiedOffers {
+    pub certified: CertifiedCheckpoint,
+    pub proof: StatusProof,
+    /// In ascending order of slot.
+    pub offers: Vec<Offer>,
+}
+
+impl CertifiedOffers {
+    /// Checks the status and the offers against `certified`, which the caller must authenticate.
+    pub fn verify_contents(&self) -> Result<(), VerificationError> {
+        let checkpoint = &self.certified.checkpoint;
+        self.proof.verify(checkpoint)?;
+        let digest = (!self.offers.is_empty()).then(|| hash_offers(&self.offers));
+        (digest == self.proof.status.offers.map(|summary| summary.digest))
+            .then_some(())
+            .ok_or(VerificationError::InvalidMerklePath(checkpoint.index))
+    }
+}
+
+/// `GET /v1/keys/{public_key}`: the lowest identifiers that have the key.
+#[apply(wire_type)]
+#[derive(Copy, Default)]
+pub struct KeyRegistration {
+    pub provider: Option<ProviderId>,
+    pub customer: Option<CustomerId>,
 }

@@ -70,6 +70,14 @@ pub enum Rejection {
     UnexpectedVersion,
     #[error("no upgrade is scheduled")]
     NoScheduledUpgrade,
+    #[error("public_key is already registered for this role")]
+    DuplicateKey,
+    #[error("the slot has no offer to this provider with this sequence")]
+    UnknownOffer,
+    #[error("the provider's collateral covers no further slot")]
+    InsufficientCollateral,
+    #[error("the provider or the ledger has reached its limit of pending offers")]
+    TooManyOffers,
 
     /// Never sent. It must be the last variant.
     #[error("the validator gave a reason that this release does not know")]
@@ -95,7 +103,7 @@ impl Rejection {
     }
 }
 
-/// The result of one proof, response, challenge or market operation.
+/// The result of one proof, response, challenge, market operation or acceptance.
 #[apply(wire_type)]
 #[derive(Copy, Hash)]
 #[serde(tag = "status", rename_all = "snake_case")]
@@ -106,7 +114,7 @@ pub enum ItemResult {
     Filed {
         challenge: ChallengeId,
     },
-    /// The market operation was committed.
+    /// The market operation or the acceptance was committed.
     Applied,
     Rejected {
         reason: Rejection,

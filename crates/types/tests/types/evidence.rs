@@ -18,14 +18,15 @@ fn list_other_statements(statement: Statement) -> [Statement; 4] {
 
 #[test]
 fn evidence_is_bound_to_its_statement_and_scheme() {
-    let (token_parameters, merkle_parameters) = (Parameters::default(), build_merkle_parameters(8));
+    let parameters = build_merkle_parameters(8);
     let file = build_file(100_000);
     let statement = build_statement(&file);
     let token = Evidence::Token(statement.compute_token());
-    let openings = open_file(&statement, &merkle_parameters, &file);
-    assert!(!statement.verify_evidence(&merkle_parameters, &token));
-    assert!(!statement.verify_evidence(&token_parameters, &openings));
-    for (parameters, evidence) in [(token_parameters, token), (merkle_parameters, openings)] {
+    let openings = open_file(&statement, &parameters, &file);
+    let token_statement = Statement { scheme: ProofScheme::Token, ..statement };
+    assert!(!statement.verify_evidence(&parameters, &token));
+    assert!(!token_statement.verify_evidence(&parameters, &openings));
+    for (statement, evidence) in [(token_statement, token), (statement, openings)] {
         assert!(statement.verify_evidence(&parameters, &evidence));
         for other in list_other_statements(statement) {
             assert!(!other.verify_evidence(&parameters, &evidence), "{other:?}");

@@ -140,6 +140,7 @@ pub fn list_owed_slots(provider: ProviderId) -> Vec<OwedSlot> {
 fn build_status(provider: ProviderId) -> ProviderStatus {
     let owed_slots = list_owed_slots(provider);
     ProviderStatus {
+        offers: None,
         provider,
         collateral: Amount(5000),
         owed_count: owed_slots.len() as u32,
@@ -188,6 +189,7 @@ pub fn build_statement(file: &[u8]) -> Statement {
         Obligation::Proof { slot: SlotId(3), period: 2 },
         Digest([2; 32]),
         SlotContent { commitment: Digest::hash_bytes(file), size_bytes: file.len() as u64 },
+        ProofScheme::Merkle,
     )
 }
 

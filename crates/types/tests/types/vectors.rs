@@ -33,7 +33,27 @@ fn describe_shared_opening() -> Value {
         "open_challenge": describe_value(&terms),
         "missed_challenge": describe_value(&miss),
         "content": content,
-        "token": terms.to_statement(content).compute_token(),
+        "token": terms.to_statement(content, ProofScheme::Token).compute_token(),
+    })
+}
+
+fn describe_offer(chain: &Chain) -> Value {
+    let (slot, provider, period, sequence) = (SlotId(3), ProviderId(2), 2, 5);
+    let (content, origin) = (build_statement(&build_file(2500)).content, OfferOrigin::Market);
+    let offer = Offer { slot, content, provider, sequence, origin, is_accepted: false };
+    let statement = offer.to_statement(chain.genesis_epoch(), period);
+    let evidence = Evidence::Token(statement.compute_token());
+    let acceptances = vec![SlotAcceptance { slot, sequence, evidence }];
+    let key = SEED.derive_provider_seed(provider).to_signing_key();
+    let submission =
+        SubmissionBody::Acceptances { provider, period, acceptances }.sign(chain, &key);
+    let (digest, pending_deposit) = (hash_offers(&[offer]), Amount(500));
+    let offers = Some(OfferSummary { count: 1, accepted_count: 0, digest, pending_deposit });
+    json!({
+        "offer": describe_value(&offer),
+        "seed": statement.seed,
+        "submission": describe_value(&submission),
+        "status": describe_value(&ProviderStatus { offers, ..prove_status(provider).status }),
     })
 }
 
@@ -81,6 +101,7 @@ fn build_vectors() -> Value {
         "slashes": describe_value(&record.slashes),
         "verdicts": verdicts,
         "shared_opening": describe_shared_opening(),
+        "offer": describe_offer(&chain),
         "owed_slots": describe_value(&list_owed_slots(ProviderId(2))),
         "status_leaf": merkle::hash_leaf(&status_proof.status),
         "status_proof": describe_value(&status_proof),

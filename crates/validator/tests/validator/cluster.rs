@@ -254,7 +254,12 @@ impl<'a> Cluster<'a> {
             self.validators[0].evaluator.ledger().read().get_status();
         let proofs = slots.into_iter().map(SlotId).map(|slot| {
             let obligation = Obligation::Proof { slot, period };
-            let statement = Statement::new(obligation, seed, SEED.derive_slot_content(slot));
+            let statement = Statement::new(
+                obligation,
+                seed,
+                SEED.derive_slot_content(slot),
+                ProofScheme::Token,
+            );
             SlotProof { slot, evidence: Evidence::Token(statement.compute_token()) }
         });
         SubmissionBody::Proofs { provider: ProviderId(0), period, proofs: proofs.collect() }
@@ -262,9 +267,9 @@ impl<'a> Cluster<'a> {
 
     pub fn sign_body(&self, body: SubmissionBody) -> Submission {
         let seed = match body {
-            SubmissionBody::Proofs { provider, .. } | SubmissionBody::Response { provider, .. } => {
-                SEED.derive_provider_seed(provider)
-            }
+            SubmissionBody::Proofs { provider, .. }
+            | SubmissionBody::Acceptances { provider, .. }
+            | SubmissionBody::Response { provider, .. } => SEED.derive_provider_seed(provider),
             SubmissionBody::Challenge { customer, .. } => SEED.derive_customer_seed(customer),
             SubmissionBody::Market { .. } => SEED.derive_market_seed(),
         };

@@ -340,6 +340,7 @@ impl Cluster {
             Obligation::Proof { slot, period },
             seed,
             SEED.derive_slot_content(slot),
+            ProofScheme::Token,
         );
         let proofs = vec![SlotProof { slot, evidence: Evidence::Token(statement.compute_token()) }];
         let key = SEED.derive_provider_seed(provider).to_signing_key();

@@ -117,7 +117,8 @@ fn response_whose_deadline_is_after_the_close_gets_no_receipt_from_an_unordered_
     cluster.approach_close(0);
     let terms =
         cluster.get_validator(0).evaluator.ledger().read().get_challenge(challenge).unwrap().terms;
-    let token = terms.to_statement(SEED.derive_slot_content(SlotId(0))).compute_token();
+    let token =
+        terms.to_statement(SEED.derive_slot_content(SlotId(0)), ProofScheme::Token).compute_token();
     let body = SubmissionBody::Response { provider, challenge, evidence: Evidence::Token(token) };
     let submission =
         body.sign(&cluster.chain, &SEED.derive_provider_seed(provider).to_signing_key());

@@ -3,6 +3,7 @@
 
 mod challenges;
 mod market;
+mod offers;
 mod periods;
 mod seeds;
 
@@ -34,6 +35,7 @@ pub struct ReferenceLedger {
     provider_keys: Vec<PublicKey>,
     customer_keys: Vec<PublicKey>,
     slots: Vec<Slot>,
+    market: offers::Market,
     challenges: Vec<Challenge>,
     filed_nonces: BTreeSet<(CustomerId, u64)>,
     closed_challenge_count: usize,
@@ -57,7 +59,8 @@ pub struct ReferenceLedger {
 impl ReferenceLedger {
     pub fn new(chain: Arc<Chain>, registry: &Registry, is_honest: Vec<bool>) -> Self {
         let slots = registry.slots.iter().map(|slot| Slot::new(slot.content, Some(slot.provider)));
-        Self {
+        let mut ledger = Self {
+            market: offers::Market::new(registry),
             provider_keys: registry.providers.iter().map(|record| record.public_key).collect(),
             customer_keys: registry.customers.iter().map(|record| record.public_key).collect(),
             slots: slots.collect(),
@@ -77,7 +80,9 @@ impl ReferenceLedger {
             market_sequence: 0,
             epoch: chain.genesis_epoch().clone(),
             chain,
-        }
+        };
+        ledger.enforce_collateral(&[]);
+        ledger
     }
 
     pub fn count_slots(&self) -> u32 {
@@ -90,7 +95,9 @@ impl ReferenceLedger {
 
     pub fn build_evidence(&self, obligation: Obligation, slot: SlotId, seed: Digest) -> Evidence {
         let content = self.slots[slot.to_usize()].content;
-        Evidence::Token(Statement::new(obligation, seed, content).compute_token())
+        Evidence::Token(
+            Statement::new(obligation, seed, content, ProofScheme::Token).compute_token(),
+        )
     }
 
     /// Applies the commits up to the next checkpoint, which `record` must describe.
@@ -116,10 +123,12 @@ impl ReferenceLedger {
             "checkpoint {index} is at {actual:?}, expected {expected:?}"
         );
 
-        let uncounted = Uncounted {
-            challenges: self.close_challenges(checkpoint)?,
-            proofs: self.close_period(checkpoint)?,
-        };
+        self.apply_slashes(&record.slashes)?;
+        let challenges = self.close_challenges(checkpoint)?;
+        challenges
+            .iter()
+            .for_each(|miss| self.market.add_miss((miss.slot, miss.period, miss.provider)));
+        let uncounted = Uncounted { challenges, proofs: self.close_period(checkpoint)? };
         let is_owed = checkpoint.closed_period.is_some_and(|closed| !closed.is_void);
         let slots = uncounted.proofs.iter().filter(|_| is_owed).map(|&(slot, ..)| slot).collect();
         let expected = MissingSet { slots, challenges: uncounted.challenges.clone() };
@@ -171,6 +180,7 @@ impl ReferenceLedger {
             let Submission { body, signature } = Submission::deserialize(&mut bytes).ok()?;
             let public_key = *match body {
                 SubmissionBody::Proofs { provider, .. }
+                | SubmissionBody::Acceptances { provider, .. }
                 | SubmissionBody::Response { provider, .. } => {
                     self.provider_keys.get(provider.to_usize())?
                 }
@@ -204,8 +214,10 @@ impl ReferenceLedger {
                 self.file_challenge(customer, slot, nonce, expiry_round)
             }
             SubmissionBody::Market { sequence, operation } if sequence == self.market_sequence => {
-                self.market_sequence += 1;
-                self.apply_operation(operation);
+                self.market_sequence += u64::from(self.apply_operation(operation));
+            }
+            SubmissionBody::Acceptances { acceptances, .. } => {
+                acceptances.iter().for_each(|acceptance| self.apply_acceptance(acceptance));
             }
             SubmissionBody::Proofs { .. } | SubmissionBody::Market { .. } => {}
         }

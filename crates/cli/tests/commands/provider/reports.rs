@@ -47,7 +47,7 @@ fn slashes_and_evictions_during_an_outage_are_reported() {
 fn challenge_at_risk_low_collateral_and_a_stale_status_are_reported() {
     let mut network = Network::start_with(ProofScheme::Token, |config| {
         config.parameters.response_window_rounds = 200;
-        config.parameters.slash_amount = INITIAL_COLLATERAL / 2;
+        config.parameters.slash_amount = INITIAL_COLLATERAL / 4;
     });
     let directory = &network.directory;
     std::fs::remove_file(directory.get_path("slots-0/1")).unwrap();

@@ -259,7 +259,7 @@ impl Session {
         };
         pending.content = pending.content.or(content);
         if pending.content.is_some() {
-            pending.start_build(obligation, &mut self.jobs, &mut self.actions);
+            pending.start_build(context, obligation, &mut self.jobs, &mut self.actions);
         } else {
             pending.record_failure(context);
             self.next_scan_at = self.next_scan_at.min(pending.get_due_time(context));

@@ -182,6 +182,7 @@ impl Pending {
 
     pub fn start_build(
         &mut self,
+        context: Context,
         obligation: Obligation,
         jobs: &mut Vec<Job>,
         actions: &mut Vec<Action>,
@@ -191,7 +192,8 @@ impl Pending {
         match self.content {
             Some(content) => {
                 let shared_slot = self.is_shared.then_some(slot);
-                let statement = Statement { obligation, seed, content, shared_slot };
+                let scheme = context.view.chain.latest_epoch().get_slot_scheme(slot);
+                let statement = Statement { obligation, seed, content, scheme, shared_slot };
                 jobs.push(Job { slot, statement, version, is_resend: self.delivery.is_started() });
             }
             None => actions.push(Action::FetchContent(obligation, slot)),

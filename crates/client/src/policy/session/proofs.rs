@@ -52,7 +52,7 @@ impl Session {
 
     fn has_capacity(&self, context: Context) -> bool {
         let parameters = context.view.chain.latest_epoch().parameters();
-        let capacity = match parameters.proof_scheme {
+        let capacity = match context.view.chain.latest_epoch().get_largest_scheme() {
             ProofScheme::Token => MAX_PENDING_TOKENS,
             ProofScheme::Merkle if self.admits_all_proofs => MAX_PENDING_TOKENS,
             ProofScheme::Merkle => MAX_PENDING_OPENINGS / parameters.merkle_sample_count as usize,
@@ -97,7 +97,7 @@ impl Session {
             Some(index) => {
                 pending.content = Some(self.owed_slots[index].content);
                 pending.owed_index = index;
-                pending.start_build(obligation, &mut self.jobs, &mut self.actions);
+                pending.start_build(context, obligation, &mut self.jobs, &mut self.actions);
             }
         }
         self.pending.insert(obligation, pending);

@@ -88,7 +88,7 @@ impl ChainModel {
 
     /// Returns the result that an honest validator gives for an item that arrives in `round`.
     pub fn submit_item(&mut self, job: &Job, round: Round) -> ItemResult {
-        let Statement { obligation, seed, content, shared_slot } = job.statement;
+        let Statement { obligation, seed, content, shared_slot, .. } = job.statement;
         let (created_round, expected) = match obligation {
             Obligation::Proof { slot, period } => (
                 Round(u64::from(period) * self.parameters.period_rounds),
@@ -167,6 +167,7 @@ impl ChainModel {
                 Some(terms)
             });
         ProviderStatus {
+            offers: None,
             provider: ProviderId(0),
             collateral: Amount(0),
             owed_count: OWED_SLOT_COUNT,

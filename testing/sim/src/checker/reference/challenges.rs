@@ -97,7 +97,9 @@ impl ReferenceLedger {
 
     pub fn build_response_evidence(&self, terms: &OpenChallenge) -> Evidence {
         Evidence::Token(
-            terms.to_statement(self.slots[terms.slot.to_usize()].content).compute_token(),
+            terms
+                .to_statement(self.slots[terms.slot.to_usize()].content, ProofScheme::Token)
+                .compute_token(),
         )
     }
 
@@ -109,7 +111,8 @@ impl ReferenceLedger {
             return;
         };
         let (first, content) = (named.get_first(), self.slots[miss.slot.to_usize()].content);
-        let mut statement = Statement::new(Obligation::Response { challenge }, seed, content);
+        let mut statement =
+            Statement::new(Obligation::Response { challenge }, seed, content, ProofScheme::Token);
         statement.shared_slot = interval_end.map(|_| miss.slot);
         if evidence == Evidence::Token(statement.compute_token()) {
             for other in &mut self.challenges[self.closed_challenge_count..] {

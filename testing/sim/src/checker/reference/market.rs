@@ -20,23 +20,32 @@ impl Slot {
 }
 
 impl ReferenceLedger {
-    pub(super) fn apply_operation(&mut self, operation: MarketOperation) {
-        let (slot, next_owner) = match operation {
+    /// Returns false if `operation` is rejected.
+    pub(super) fn apply_operation(&mut self, operation: MarketOperation) -> bool {
+        match operation {
             MarketOperation::RegisterProvider { record, .. } => {
-                return self.provider_keys.push(record.public_key);
+                self.provider_keys.push(record.public_key);
+                self.market.add_account(record.collateral);
             }
             MarketOperation::RegisterCustomer { record, .. } => {
-                return self.customer_keys.push(record.public_key);
+                self.customer_keys.push(record.public_key)
             }
-            MarketOperation::AddCollateral { .. } => return,
+            MarketOperation::AddCollateral { provider, amount } => {
+                self.market.add_deposit(provider, amount)
+            }
             MarketOperation::AssignSlot { slot, record } => {
                 self.slots.push(Slot::new(record.content, None));
-                (slot, Some(record.provider))
+                if !self.assign_slot(slot, Some(record.provider)) {
+                    self.slots.pop();
+                    return false;
+                }
             }
-            MarketOperation::MoveSlot { slot, provider } => (slot, Some(provider)),
-            MarketOperation::ReleaseSlot { slot } => (slot, None),
-            MarketOperation::ScheduleUpgrade { .. } | MarketOperation::CancelUpgrade => return,
-        };
-        self.slots[slot.to_usize()].next_owner = Some(next_owner);
+            MarketOperation::ScheduleUpgrade { .. } | MarketOperation::CancelUpgrade => {}
+            MarketOperation::MoveSlot { slot, provider } => {
+                return self.assign_slot(slot, Some(provider));
+            }
+            MarketOperation::ReleaseSlot { slot } => return self.assign_slot(slot, None),
+        }
+        true
     }
 }

@@ -67,19 +67,27 @@ impl ReferenceLedger {
 
         let unproved =
             self.iter_owed_slots().filter(|(slot, _)| !self.slots[slot.to_usize()].is_proved);
-        let unproved = unproved.map(|(slot, provider)| (slot, period, provider)).collect();
+        let unproved: Vec<_> = unproved.map(|(slot, provider)| (slot, period, provider)).collect();
+        if is_void == Some(false) {
+            unproved.iter().for_each(|&miss| self.market.add_miss(miss));
+        }
+        let eviction_miss_count = parameters.eviction_miss_count;
+        self.schedule_accepted_offers();
         for slot in &mut self.slots {
             let is_proved = std::mem::take(&mut slot.is_proved);
             if is_void == Some(false) {
                 slot.consecutive_miss_count =
                     if is_proved { 0 } else { slot.consecutive_miss_count + 1 };
             }
-            let is_evicted =
-                (1..=slot.consecutive_miss_count).contains(&parameters.eviction_miss_count);
+            let is_evicted = (1..=slot.consecutive_miss_count).contains(&eviction_miss_count);
             let owner = slot.next_owner.take().unwrap_or(slot.owner.filter(|_| !is_evicted));
             if owner != slot.owner {
                 *slot = Slot::new(slot.content, owner);
             }
+        }
+        self.enforce_collateral(&unproved);
+        if checkpoint.get_next_epoch_digest().is_some() {
+            self.close_market_epoch(&unproved);
         }
         let uses_seed_chain = self.epoch.config().uses_seed_chain;
         let seed = if uses_seed_chain { self.seeds.seed } else { self.last_commit.1 };

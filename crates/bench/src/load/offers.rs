@@ -1,0 +1,52 @@
+//! The market's offers of new slots, which the sessions accept beside the load.
+
+use std::sync::Arc;
+
+use proofledger_types::api::ItemResult;
+use proofledger_types::{MarketOperation, SlotId, SlotRecord, SubmissionBody};
+
+use super::worker::Worker;
+use crate::monitor::wait_until;
+
+/// This many operations fit one request, which a validator orders as a whole.
+const OPERATIONS_PER_REQUEST: usize = 2048;
+
+impl Worker {
+    /// The offers are made in the last period, so that no verdict of the run depends on them.
+    pub(super) async fn offer_slots(self: Arc<Self>) {
+        let period_count = self.scenario().workload.load.periods;
+        self.context.load_start.wait().await;
+        wait_until(|| self.have_sessions_opened(period_count - 1)).await;
+        if self.shard.index == 0 {
+            tokio::select! {
+                () = wait_until(|| self.context.has_last_deadline_passed()) => {}
+                () = self.assign_new_slots() => {}
+            }
+        }
+        // The sessions count the new slots among those that they owe in the next period.
+        wait_until(|| self.have_sessions_opened(period_count)).await;
+    }
+
+    async fn assign_new_slots(&self) {
+        let (scenario, chain) = (self.scenario(), self.client.chain());
+        let (section, key) =
+            (&scenario.workload.market, scenario.seed.derive_market_seed().to_signing_key());
+        let sign_assignment = |&index: &u32| {
+            let slot = SlotId(section.slots + index);
+            let provider = scenario.market.get_provider(slot);
+            let record = SlotRecord { provider, content: scenario.seed.derive_slot_content(slot) };
+            let operation = MarketOperation::AssignSlot { slot, record };
+            SubmissionBody::Market { sequence: index.into(), operation }.sign(chain, &key)
+        };
+        for indexes in Vec::from_iter(0..section.offers).chunks(OPERATIONS_PER_REQUEST) {
+            let submissions: Vec<_> = indexes.iter().map(sign_assignment).collect();
+            loop {
+                let outcomes = self.client.submit(submissions.clone()).await.unwrap_or_default();
+                if outcomes.last().is_some_and(|last| last.result == ItemResult::Applied) {
+                    break;
+                }
+                tokio::time::sleep(chain.latest_epoch().parameters().min_round_interval()).await;
+            }
+        }
+    }
+}

@@ -1,0 +1,69 @@
+//! The offers in `proofledger provider status`.
+
+use std::path::Path;
+
+use anyhow::Result;
+use proofledger_client::{Client, OfferState};
+use proofledger_provider::{OfferReasons, format_slots};
+use proofledger_types::api::CertifiedOffers;
+use proofledger_types::{Offer, OfferOrigin, ProviderStatus, SlotContent};
+use serde::Serialize;
+
+const MAX_LISTED_OFFERS: usize = 20;
+
+#[derive(Serialize)]
+pub struct ExplainedOffer {
+    #[serde(flatten)]
+    offer: Offer,
+    /// Why the slot is not owed yet.
+    reason: String,
+}
+
+/// Returns the certified offers, with the reasons that the daemon has stored in `state_directory`.
+pub async fn fetch_offers(
+    client: &Client,
+    status: &ProviderStatus,
+    state_directory: Option<&Path>,
+) -> Result<Vec<ExplainedOffer>> {
+    if status.offers.is_none() {
+        return Ok(Vec::new());
+    }
+    let CertifiedOffers { proof, offers, .. } =
+        client.get_certified_offers(status.provider).await?;
+    let is_covered = proof.status.can_accept_offer(client.chain().latest_epoch().config());
+    let stored = state_directory.map(|path| OfferReasons::read_file(path, client.chain().id()));
+    let mut reasons = stored.unwrap_or_default().reasons;
+    let explain_offer = |offer: Offer| {
+        let SlotContent { commitment, size_bytes } = offer.content;
+        let reason = match reasons.remove(&offer.sequence) {
+            _ if offer.is_accepted => OfferState::Accepted.to_string(),
+            _ if !is_covered => OfferState::InsufficientCollateral.to_string(),
+            Some(reason) => reason,
+            None => format!(
+                "a running daemon accepts it once it holds a file of {size_bytes} bytes with digest \
+                 {commitment}"
+            ),
+        };
+        ExplainedOffer { offer, reason }
+    };
+    Ok(offers.into_iter().map(explain_offer).collect())
+}
+
+pub fn list_offer_fields(offers: &[ExplainedOffer]) -> Vec<(&'static str, String)> {
+    let pending: Vec<_> = offers.iter().filter(|entry| !entry.offer.is_accepted).collect();
+    let accepted_count = offers.len() - pending.len();
+    let mut fields =
+        vec![("offers", format!("{} pending, {accepted_count} accepted", pending.len()))];
+    let listed = pending.iter().take(MAX_LISTED_OFFERS);
+    fields.extend(listed.map(|entry| ("", format!("slot {}: {}", entry.offer.slot, entry.reason))));
+    let released: Vec<_> = offers
+        .iter()
+        .filter(|entry| entry.offer.origin == OfferOrigin::InsufficientCollateral)
+        .map(|entry| entry.offer.slot)
+        .collect();
+    if !released.is_empty() {
+        let slots = format_slots(released.iter());
+        fields.push(("released slots", format!("{slots}, for lack of collateral")));
+    }
+    fields
+}

@@ -1,0 +1,123 @@
+//! Offers and collateral, with real daemons.
+
+use std::sync::Arc;
+
+use proofledger_client::{Client, ClientConfig, SessionConfig, TokenEvidence};
+use proofledger_types::{Digest, ProofScheme, ProviderId, files};
+use rustix::process::Signal;
+use serde_json::Value;
+
+use super::fetch_metric;
+use crate::harness::wait_until;
+use crate::network::{Network, generate_contents};
+
+const METRICS_OPTION: &str = "--metrics-address 127.0.0.1:0";
+
+fn get_provider(network: &Network, slot: u32) -> Value {
+    network.directory.query_json(&format!("slot {slot}"))["provider"].take()
+}
+
+/// Returns the command that offers the contents of `slot` with a size that is off by `size_error`.
+fn format_assignment(slot: u32, provider: u32, size_error: usize) -> String {
+    let contents = generate_contents(slot);
+    let (commitment, size_bytes) = (Digest::hash_bytes(&contents), contents.len() + size_error);
+    format!(
+        "market assign --provider {provider} --commitment {commitment} --size-bytes {size_bytes}"
+    )
+}
+
+fn check_offers_without_the_right_file(proof_scheme: ProofScheme) {
+    let network = Network::start(proof_scheme);
+    let directory = &network.directory;
+    // The stored tree of slot 7 still opens every chunk except the last.
+    directory.write_file("slots-1/damaged", generate_contents(7));
+    directory.write_file("slots-1/new", generate_contents(6));
+    directory.run_command("provider index slots-1 --provider 1 --state-directory state-1");
+    let mut damaged = generate_contents(7);
+    *damaged.last_mut().unwrap() ^= 1;
+    directory.write_file("slots-1/damaged", damaged);
+    let mut agents = [0, 1].map(|provider| network.start_agent(provider, METRICS_OPTION));
+
+    directory.assert_output(&format_assignment(6, 1, 1), "pending acceptance");
+    directory.run_command(&format_assignment(7, 1, 0));
+    directory.assert_output("market move --slot 0 --provider 1", "until then provider 0 owes it");
+    for reason in [
+        "has 26000 bytes, expected 26001",
+        "damaged: the file has digest",
+        "no file of 20000 bytes",
+    ] {
+        agents[1].wait_for_output(reason);
+        let command = "provider status --provider 1 --state-directory state-1";
+        wait_until(|| directory.run_command(command).contains(reason));
+    }
+    let names = ["pending_offers", "offers_without_file", "unavailable_files"];
+    assert_eq!(names.map(|name| fetch_metric(&agents[1], name)), [3, 3, 0]);
+    directory.assert_output("market offers --provider 1 --csv", "\n6,1,false,26001,");
+    let get_period = || directory.query_json("status")["ledger"]["period"].as_u64().unwrap() as u32;
+    network.wait_for_deadline(get_period());
+    assert_eq!(get_provider(&network, 0), 0);
+
+    directory.write_file("slots-1/moved", generate_contents(0));
+    agents[1].wait_for_output("accepted, and owed from the next period: slots 0");
+    agents[1].wait_for_output("proved_count=4");
+    assert_eq!(
+        [0, 6, 7].map(|slot| get_provider(&network, slot)),
+        [1.into(), Value::Null, Value::Null]
+    );
+    assert_eq!(directory.run_command("market offers --json").lines().count(), 2);
+    assert_eq!(network.collect_slashes(get_period() - 1), []);
+}
+
+#[test]
+fn merkle_offer_is_accepted_only_with_the_right_file() {
+    check_offers_without_the_right_file(ProofScheme::Merkle);
+}
+
+#[test]
+fn token_offer_is_accepted_only_with_the_right_file() {
+    check_offers_without_the_right_file(ProofScheme::Token);
+}
+
+#[test]
+fn slot_needs_collateral_and_returns_after_a_deposit() {
+    let network =
+        Network::start_with(ProofScheme::Merkle, |config| config.parameters.period_rounds = 80);
+    let directory = &network.directory;
+    let public_key = directory.run_command("keygen provider-2.key");
+    directory
+        .run_command(&format!("market register-provider --public-key {public_key} --collateral 0"));
+    directory.write_file("slots-2/new", generate_contents(6));
+    directory.run_command(&format_assignment(6, 2, 0));
+    let mut agent = network.start_agent(2, METRICS_OPTION);
+    agent.wait_for_output("slot 6 is pending: the collateral covers no further slot");
+    assert_eq!(fetch_metric(&agent, "offers_without_collateral"), 1);
+    directory.run_command("market add-collateral --provider 2 --amount 150");
+    agent.wait_for_output("collateral is low: 150");
+    agent.stop_with_signal(Signal::TERM);
+
+    let command = "provider status --provider 2";
+    wait_until(|| directory.run_command(command).contains("6, for lack of collateral"));
+    directory.assert_output("slot 6", "released for lack of collateral");
+    let mut agent = network.start_agent(2, METRICS_OPTION);
+    agent.wait_for_output("released for lack of collateral: slots 6");
+    assert_eq!(fetch_metric(&agent, "released_slots"), 1);
+    directory.run_command("market add-collateral --provider 2 --amount 50");
+    agent.wait_for_output("proved_count=1");
+    let status = directory.query_json(command);
+    assert_eq!([&status["slash_count"], &status["collateral"]], [1, 100]);
+}
+
+#[test]
+fn sdk_session_accepts_through_its_evidence_source() {
+    let network = Network::start(ProofScheme::Token);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _guard = runtime.enter();
+    let chain = files::read_chain(&network.directory.get_path("genesis.json")).unwrap();
+    let client = Client::new(chain.into(), ClientConfig::default()).unwrap();
+    let key = network.seed.derive_provider_seed(ProviderId(1)).to_signing_key();
+    let config =
+        SessionConfig::new(ProviderId(1), key, Arc::new(TokenEvidence), Arc::new(|_, _| {}));
+    let session = client.start_session(config);
+    network.directory.run_command("market move --slot 0 --provider 1");
+    wait_until(|| session.get_progress().is_some_and(|progress| progress.proved_count == 4));
+}

@@ -1,0 +1,62 @@
+//! Queries for offers and registered keys.
+
+use proofledger_types::api::{CertifiedOffers, KeyRegistration, MAX_PAGE_ITEMS};
+use proofledger_types::{CheckpointIndex, Committee, Offer, ProviderId, PublicKey};
+
+use crate::{Client, ClientError, Pager};
+
+impl Client {
+    /// Lists the offers to `provider`, or all offers, as one validator reports them.
+    pub fn list_offers(&self, provider: Option<ProviderId>) -> Pager<Offer> {
+        let filter = provider.map(|provider| format!("provider={provider}&")).unwrap_or_default();
+        Pager::new(self, format!("/v1/offers?{filter}"))
+    }
+
+    /// Returns all offers to `provider`, verified. They may be stale.
+    pub async fn get_certified_offers(
+        &self,
+        provider: ProviderId,
+    ) -> Result<CertifiedOffers, ClientError> {
+        self.fetch_certified_offers(provider, CheckpointIndex::default(), 0).await
+    }
+
+    /// Refuses a checkpoint below `min_index`. `expected_count` scales the hedge delay.
+    pub(crate) async fn fetch_certified_offers(
+        &self,
+        provider: ProviderId,
+        min_index: CheckpointIndex,
+        expected_count: u32,
+    ) -> Result<CertifiedOffers, ClientError> {
+        let path = &format!("/v1/providers/{provider}/certified-offers");
+        self.fetch_series_from_any(
+            1 + expected_count / MAX_PAGE_ITEMS as u32,
+            |endpoint| async move {
+                let answer: CertifiedOffers = endpoint.fetch_binary(path, None).await?;
+                if answer.proof.status.provider != provider {
+                    return Err(endpoint.to_invalid_response("the status is of another provider"));
+                }
+                let index = answer.certified.checkpoint.index;
+                if index < min_index {
+                    let cause =
+                        format!("it is of checkpoint {index}, but {min_index} is certified");
+                    return Err(ClientError::InvalidList(cause));
+                }
+                self.shared.verify_certificate(endpoint, &answer.certified).await?;
+                let verified = answer.verify_contents();
+                verified.map(|()| answer).map_err(|error| endpoint.to_invalid_response(error))
+            },
+        )
+        .await
+    }
+
+    /// Returns the provider and the customer that have `public_key`. More than 1/3 of stake confirms
+    /// a registration; that there is none is one validator's claim.
+    pub async fn find_key(&self, public_key: PublicKey) -> Result<KeyRegistration, ClientError> {
+        let path = &format!("/v1/keys/{public_key}");
+        let claimed: KeyRegistration = self.fetch_path(path).await?;
+        if claimed == KeyRegistration::default() {
+            return Ok(claimed);
+        }
+        self.fetch_agreed(Committee::exceeds_one_third, |endpoint| endpoint.fetch_json(path)).await
+    }
+}

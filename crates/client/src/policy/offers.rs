@@ -1,0 +1,224 @@
+//! Decides when a session builds and sends the acceptance of each offer.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use proofledger_types::api::{ItemResult, Rejection};
+use proofledger_types::{Evidence, Offer, Period, SlotAcceptance, SlotId};
+
+use super::Timing;
+
+/// The built acceptances that wait to be sent. As many can be in flight, so that acceptances delay
+/// the proofs and responses on a slow uplink by a bounded time.
+const MAX_UNSENT_BYTES: usize = 1 << 20;
+
+/// Why a session does not owe an offered slot yet.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+pub enum OfferState {
+    #[error("its content is being checked")]
+    Checking,
+    #[error("the provider declines it")]
+    Declined,
+    #[error("{0}")]
+    EvidenceFailed(String),
+    #[error("the collateral covers no further slot")]
+    InsufficientCollateral,
+    #[error("its acceptance waits for a certificate")]
+    Sent,
+    #[error("its acceptance was rejected: {0}")]
+    Rejected(Rejection),
+    #[error("it is accepted, and owed from the next period")]
+    Accepted,
+}
+
+/// A certified offer to the provider of a session.
+#[derive(Clone, Debug)]
+pub struct PendingOffer {
+    pub offer: Offer,
+    pub state: OfferState,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Stage {
+    /// Evidence is requested at this time, unless a certificate shows the acceptance.
+    Idle {
+        due_at: Duration,
+    },
+    Building,
+    /// The evidence did not fit in [`MAX_UNSENT_BYTES`], so it is built again. Waiting for room
+    /// would block a thread that proofs need.
+    Deferred {
+        byte_count: usize,
+    },
+    Sending,
+}
+
+const DUE: Stage = Stage::Idle { due_at: Duration::ZERO };
+
+#[derive(Debug)]
+struct Entry {
+    offer: Offer,
+    /// The outcome of the last attempt.
+    state: OfferState,
+    stage: Stage,
+    failure_count: u32,
+}
+
+/// One entry per offer in the last certified list, whose length the ledger limits.
+#[derive(Debug, Default)]
+pub struct OfferTracker {
+    entries: BTreeMap<SlotId, Entry>,
+    period: Period,
+    covers_another_slot: bool,
+    unsent: Vec<SlotAcceptance>,
+    unsent_bytes: usize,
+    is_overdue: bool,
+}
+
+impl OfferTracker {
+    pub fn period(&self) -> Period {
+        self.period
+    }
+
+    pub fn list_offers(&self) -> Vec<PendingOffer> {
+        let get_state = |entry: &Entry| match (entry.offer.is_accepted, self.covers_another_slot) {
+            (true, _) => OfferState::Accepted,
+            // The list can be older than the status that shows this acceptance.
+            (false, false) if entry.state != OfferState::Sent => OfferState::InsufficientCollateral,
+            (false, _) => entry.state.clone(),
+        };
+        let entries = self.entries.values();
+        entries.map(|entry| PendingOffer { offer: entry.offer, state: get_state(entry) }).collect()
+    }
+
+    /// Handles a certified status.
+    pub fn handle_status(&mut self, period: Period, covers_another_slot: bool) {
+        self.covers_another_slot = covers_another_slot;
+        if std::mem::replace(&mut self.period, period) != period {
+            self.take_unsent();
+            for entry in self.entries.values_mut() {
+                entry.stage = DUE;
+                if entry.state == OfferState::Sent {
+                    entry.state = OfferState::Checking;
+                }
+            }
+        }
+    }
+
+    /// Handles a certified list.
+    pub fn handle_offers(&mut self, offers: &[Offer]) {
+        let mut previous = std::mem::take(&mut self.entries);
+        let merge_offer = |&offer: &Offer| {
+            let known = previous.remove(&offer.slot);
+            let entry = match known.filter(|known| known.offer.sequence == offer.sequence) {
+                Some(known) => Entry { offer, ..known },
+                None => Entry { offer, state: OfferState::Checking, stage: DUE, failure_count: 0 },
+            };
+            (offer.slot, entry)
+        };
+        self.entries = offers.iter().map(merge_offer).collect();
+    }
+
+    /// Returns the offers whose evidence to build. Call [`Self::handle_evidence`] for each.
+    pub fn start_builds(&mut self, now: Duration) -> Vec<Offer> {
+        let (mut offers, mut expected_bytes) = (Vec::new(), self.unsent_bytes);
+        for entry in self.entries.values_mut().filter(|entry| !entry.offer.is_accepted) {
+            match entry.stage {
+                Stage::Idle { due_at } if due_at <= now => {}
+                Stage::Deferred { byte_count } if expected_bytes < MAX_UNSENT_BYTES => {
+                    expected_bytes += byte_count;
+                }
+                _ => continue,
+            }
+            if entry.state == OfferState::Sent {
+                (entry.state, self.is_overdue) = (OfferState::Checking, true);
+            }
+            if self.covers_another_slot {
+                entry.stage = Stage::Building;
+                offers.push(entry.offer);
+            }
+        }
+        offers
+    }
+
+    pub fn is_building(&self, offer: &Offer, period: Period) -> bool {
+        let entry = self.entries.get(&offer.slot).filter(|_| period == self.period);
+        entry.is_some_and(|entry| {
+            entry.offer.sequence == offer.sequence && entry.stage == Stage::Building
+        })
+    }
+
+    pub fn handle_evidence(
+        &mut self,
+        (now, timing): (Duration, &Timing),
+        offer: &Offer,
+        period: Period,
+        result: Result<Evidence, OfferState>,
+    ) {
+        let is_building = self.is_building(offer, period);
+        let Some(entry) = self.entries.get_mut(&offer.slot).filter(|_| is_building) else { return };
+        let evidence = match result {
+            Ok(evidence) => evidence,
+            Err(state) => return entry.record_failure(now, timing, state),
+        };
+        let acceptance = SlotAcceptance { slot: offer.slot, sequence: offer.sequence, evidence };
+        let byte_count = borsh::object_length(&acceptance).expect("lengths fit in 32 bits");
+        if !matches!(entry.state, OfferState::Rejected(_)) {
+            entry.state = OfferState::Checking;
+        }
+        if self.unsent_bytes < MAX_UNSENT_BYTES {
+            entry.stage = Stage::Sending;
+            self.unsent.push(acceptance);
+            self.unsent_bytes += byte_count;
+        } else {
+            entry.stage = Stage::Deferred { byte_count };
+        }
+    }
+
+    /// Returns the acceptances to send. Call [`Self::handle_result`] for each.
+    pub fn take_unsent(&mut self) -> Vec<SlotAcceptance> {
+        self.unsent_bytes = 0;
+        std::mem::take(&mut self.unsent)
+    }
+
+    /// One validator's `Applied` is believed until `confirmation_timeout` has passed.
+    pub fn handle_result(
+        &mut self,
+        (now, timing): (Duration, &Timing),
+        slot: SlotId,
+        result: ItemResult,
+        confirmation_timeout: Duration,
+    ) {
+        let Some(entry) = self.entries.get_mut(&slot).filter(|entry| entry.stage == Stage::Sending)
+        else {
+            return;
+        };
+        if let ItemResult::Rejected { reason } = result {
+            // An acceptance that crosses a period's close is built again for the next period.
+            let is_routine = reason == Rejection::TooLate;
+            let state =
+                if is_routine { OfferState::Checking } else { OfferState::Rejected(reason) };
+            return entry.record_failure(now, timing, state);
+        }
+        entry.state = OfferState::Sent;
+        entry.stage = Stage::Idle { due_at: now + confirmation_timeout };
+    }
+
+    /// Returns whether, since the last call, an acceptance that a validator called `Applied` has
+    /// failed to appear in a certificate.
+    pub fn take_overdue_flag(&mut self) -> bool {
+        std::mem::take(&mut self.is_overdue)
+    }
+}
+
+impl Entry {
+    fn record_failure(&mut self, now: Duration, timing: &Timing, state: OfferState) {
+        self.failure_count = self.failure_count.saturating_add(1);
+        self.stage = Stage::Idle { due_at: now + timing.get_backoff(self.failure_count) };
+        self.state = state;
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,88 @@
+//! Each owed slot is covered by one `slash_amount` of its provider's collateral.
+
+use std::cmp::Reverse;
+
+use proofledger_types::{Amount, OfferOrigin, ProviderId, SlotId};
+
+use crate::Ledger;
+use crate::market::SlotOwners;
+
+impl Ledger {
+    /// Returns the collateral of `provider` with its pending deposit, and the slots that it owes.
+    fn get_coverage(&self, provider: ProviderId) -> (Amount, &[SlotId]) {
+        let account = self.accounts.get_account(provider).expect("the provider is registered");
+        let collateral = account.collateral + self.state.market.get_pending_deposit(provider);
+        (collateral, &account.owed_slots)
+    }
+
+    /// Returns whether `provider` covers one slot more than those that it owes or has accepted. Like
+    /// its status, the result reflects a slash from the next checkpoint on.
+    pub(crate) fn covers_another_slot(&self, provider: ProviderId) -> bool {
+        let (collateral, owed_slots) = self.get_coverage(provider);
+        let collateral =
+            collateral.saturating_add(self.state.slasher.get_unreported_amount(provider));
+        let covered_count = self.epoch.config().count_covered_slots(collateral);
+        let own = self.state.market.offers.get_provider_offers(provider);
+        covered_count > owed_slots.len() as u64 + own.map_or(0, |own| u64::from(own.accepted_count))
+    }
+
+    /// Schedules the accepted offers for the period that is about to open. An acceptance lapses if
+    /// misses have claimed the collateral that covered it.
+    pub(crate) fn schedule_accepted_offers(&mut self) {
+        let provider_count = self.state.market.count_providers();
+        let providers = self.state.market.offers.iter_providers(0..provider_count);
+        let (mut miss_counts, mut outcomes) = (None, Vec::new());
+        for (&provider, own) in providers.filter(|(_, own)| own.accepted_count > 0) {
+            let miss_counts = miss_counts
+                .get_or_insert_with(|| self.state.slasher.count_unslashed_misses(provider_count));
+            let (collateral, owed_slots) = self.get_coverage(provider);
+            let covered_count = self.epoch.config().count_covered_slots(collateral);
+            let used_count = owed_slots.len() as u64 + miss_counts[provider.to_usize()];
+            let accepted = own.offers.values().filter(|offer| offer.is_accepted).zip(used_count..);
+            outcomes.extend(
+                accepted.map(|(offer, index)| (offer.slot, provider, index < covered_count)),
+            );
+        }
+        let (market, accounts) = (&mut self.state.market, &mut self.accounts);
+        for (slot, provider, is_covered) in outcomes {
+            if is_covered {
+                market.schedule_owner(accounts, slot, Some(provider));
+            } else {
+                market.offers.set_accepted(accounts, slot, false);
+            }
+        }
+    }
+
+    pub(crate) fn enforce_collateral(&mut self) {
+        if self.epoch.config().requires_collateral {
+            self.release_uncovered_slots();
+        }
+    }
+
+    /// Releases the slots that are not covered in the period that has just opened,
+    /// and offers each to the same provider.
+    ///
+    /// Misses that wait for their slash claim collateral first. Open challenges claim none: a
+    /// customer could otherwise release the slots of a provider that answers every challenge.
+    pub(crate) fn release_uncovered_slots(&mut self) {
+        let state = &self.state;
+        let miss_counts = state.slasher.count_unslashed_misses(state.market.count_providers());
+        let was_proved = |slot: SlotId| {
+            let previous = state.previous_period.as_ref();
+            previous.is_some_and(|previous| previous.proved.contains(slot.to_usize()))
+        };
+        let mut released = SlotOwners::new();
+        for (provider, miss_count) in (0..).map(ProviderId).zip(miss_counts) {
+            let (collateral, owed_slots) = self.get_coverage(provider);
+            let covered_count = self.epoch.config().count_covered_slots(collateral);
+            let kept_count = covered_count.saturating_sub(miss_count);
+            if kept_count < owed_slots.len() as u64 {
+                let mut slots = owed_slots.to_vec();
+                slots.sort_by_key(|&slot| Reverse(was_proved(slot)));
+                released.extend(slots[kept_count as usize..].iter().map(|&slot| (slot, None)));
+            }
+        }
+        let origin = OfferOrigin::InsufficientCollateral;
+        self.state.market.revoke_slots(&mut self.accounts, self.epoch.limits(), released, origin);
+    }
+}

@@ -1,0 +1,101 @@
+//! Each owed slot is covered by collateral.
+
+use proofledger_types::api::Rejection;
+use proofledger_types::*;
+
+use crate::harness::*;
+use crate::market::{build_assignment, build_move, list_owners};
+
+/// Provider 0 has `collateral` for slots 0 and 2. A slash takes 100.
+fn start_harness(collateral: u64) -> Harness {
+    let mut registry = build_registry();
+    registry.providers[0].collateral = collateral.into();
+    Harness::new(build_parameters(), registry)
+}
+
+fn build_deposit(amount: u64) -> MarketOperation {
+    MarketOperation::AddCollateral { provider: ProviderId(0), amount: amount.into() }
+}
+
+fn list_slash_amounts(harness: &Harness) -> Vec<Amount> {
+    harness.records.iter().flat_map(|record| &record.slashes).map(|slash| slash.amount).collect()
+}
+
+#[test]
+fn every_missing_proof_costs_a_whole_slash() {
+    let mut harness = start_harness(350);
+    harness.prove_and_settle(&[1]);
+    assert_eq!(list_owners(&harness), [Some(0), Some(1), None]);
+    for _ in 0..3 {
+        harness.prove_and_settle(&[1]);
+        assert_eq!(list_owners(&harness), [None, Some(1), None]);
+    }
+    assert_eq!(list_slash_amounts(&harness), [100; 3]);
+}
+
+#[test]
+fn unproved_slot_is_released_first_and_returns_after_a_deposit_and_an_acceptance() {
+    let mut harness = start_harness(200);
+    harness.prove_and_settle(&[1, 2]);
+    assert_eq!(list_owners(&harness), [None, Some(1), Some(0)]);
+    assert_eq!(harness.get_offer(0).unwrap().origin, OfferOrigin::InsufficientCollateral);
+    harness.assert_rejected(&harness.build_acceptance(0), Rejection::InsufficientCollateral);
+    harness.apply_operations(&[build_deposit(100)]);
+    harness.prove_and_settle(&[1, 2]);
+    assert_eq!(list_owners(&harness)[0], None);
+    harness.accept_offers(&[0]);
+    harness.prove_and_settle(&[1, 2]);
+    assert_eq!(list_owners(&harness)[0], Some(0));
+}
+
+#[test]
+fn deposit_before_the_close_prevents_a_release() {
+    let mut harness = start_harness(200);
+    harness.apply_operations(&[build_deposit(100)]);
+    harness.prove_and_settle(&[1, 2]);
+    assert_eq!(list_owners(&harness), [Some(0), Some(1), Some(0)]);
+}
+
+#[test]
+fn uncovered_genesis_slots_start_as_offers() {
+    for (collateral, owner) in [(0, None), (199, Some(0))] {
+        let harness = start_harness(collateral);
+        assert_eq!(list_owners(&harness), [owner, Some(1), None]);
+        assert_eq!(harness.get_offer(2).unwrap().provider, ProviderId(0));
+    }
+}
+
+#[test]
+fn release_keeps_the_offer_of_a_move() {
+    let mut harness = start_harness(200);
+    harness.apply_operations(&[build_move(0, 1)]);
+    harness.prove_and_settle(&[1]);
+    assert_eq!(list_owners(&harness), [None, Some(1), None]);
+    assert_eq!(harness.get_offer(0).unwrap().provider, ProviderId(1));
+}
+
+#[test]
+fn acceptances_share_no_collateral_with_each_other_or_with_a_miss() {
+    let mut harness = start_harness(300);
+    harness.apply_operations(&[build_move(1, 0), build_assignment(3, 0)]);
+    harness.accept_offers(&[1, 3]);
+    assert_eq!([1, 3].map(|slot| harness.get_offer(slot).unwrap().is_accepted), [true, false]);
+    harness.prove_and_settle(&[1, 2]);
+    assert_eq!(list_owners(&harness), [Some(0), Some(1), Some(0), None]);
+    assert!(!harness.get_offer(1).unwrap().is_accepted);
+}
+
+#[test]
+fn challenge_claims_collateral_only_once_it_is_missed() {
+    let mut harness = start_harness(200);
+    let challenge = build_challenge(0, 0, harness.get_status().deadline_round);
+    harness.settle_period(&[harness.build_proofs(&[0, 2]), harness.build_proofs(&[1]), challenge]);
+    assert_eq!(list_owners(&harness), [Some(0), Some(1), Some(0)]);
+    while harness.list_slashes().is_empty() {
+        let status = harness.get_status();
+        harness.commit_certificate(status.commit_round + 1, status.checkpoint_index);
+    }
+    harness.prove_and_settle(&[0, 1, 2]);
+    assert_eq!(list_owners(&harness), [Some(0), Some(1), None]);
+    assert_eq!(list_slash_amounts(&harness), [100]);
+}

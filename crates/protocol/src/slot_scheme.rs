@@ -1,0 +1,47 @@
+//! The proof scheme of each slot.
+//!
+//! A slot keeps the scheme that was the default when it was created, because its commitment is only
+//! valid under that one. Identifiers ascend, so each default covers one range of slots.
+
+use macro_rules_attribute::apply;
+
+use crate::{Epoch, EpochDescriptor, ProofScheme, SlotId};
+
+/// The scheme of the slots below `slot_end` that no earlier range covers.
+#[apply(wire_type)]
+#[derive(Copy)]
+pub struct SchemeRange {
+    pub slot_end: SlotId,
+    pub scheme: ProofScheme,
+}
+
+impl EpochDescriptor {
+    /// Makes `scheme` that of new slots. The existing `slot_count` slots keep theirs.
+    pub fn set_default_scheme(&mut self, scheme: ProofScheme, slot_count: u32) {
+        let previous = std::mem::replace(&mut self.parameters.proof_scheme, scheme);
+        if previous != scheme {
+            self.earlier_schemes
+                .push(SchemeRange { slot_end: SlotId(slot_count), scheme: previous });
+        }
+    }
+}
+
+impl Epoch {
+    /// Returns the scheme of `slot`, which was created in this epoch or an earlier one.
+    pub fn get_slot_scheme(&self, slot: SlotId) -> ProofScheme {
+        let range = self.descriptor().earlier_schemes.iter().find(|range| slot < range.slot_end);
+        range.map_or(self.parameters().proof_scheme, |range| range.scheme)
+    }
+
+    /// Returns the scheme with the largest evidence that any slot can have.
+    pub fn get_largest_scheme(&self) -> ProofScheme {
+        let earlier = self.descriptor().earlier_schemes.iter().map(|range| range.scheme);
+        let get_size_rank = |scheme: &ProofScheme| match scheme {
+            ProofScheme::Token => 0,
+            ProofScheme::Merkle => 1,
+        };
+        earlier.fold(self.parameters().proof_scheme, |largest, scheme| {
+            std::cmp::max_by_key(largest, scheme, get_size_rank)
+        })
+    }
+}

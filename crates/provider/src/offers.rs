@@ -1,0 +1,150 @@
+//! Reports the offers to the provider, and why each one is not owed yet. The session accepts them.
+
+use std::collections::{BTreeMap, HashMap};
+use std::convert::Infallible;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::Context;
+use proofledger_client::{OfferState, PendingOffer, ProviderSession};
+use proofledger_types::{Digest, OfferOrigin, SlotId, files};
+use serde::{Deserialize, Serialize};
+use tokio::task::{JoinHandle, spawn_blocking};
+use tracing::{error, info, warn};
+
+use crate::log_limit::LogLimit;
+use crate::metrics::Metrics;
+use crate::slashes::format_slots;
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// Bounds the share of CPU that the checks take while many offers are pending.
+const CHECK_INTERVAL_PER_OFFER: Duration = Duration::from_micros(20);
+/// Further reasons are only counted in the metrics.
+const MAX_REPORTED_REASONS: usize = 1000;
+
+/// Why the daemon has not accepted some offers. `provider status` reads it.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct OfferReasons {
+    chain_id: Digest,
+    /// By the `sequence` of the offer.
+    pub reasons: BTreeMap<u64, String>,
+}
+
+impl OfferReasons {
+    /// Returns no reasons unless a daemon of chain `chain_id` has used `state_directory`.
+    pub fn read_file(state_directory: &Path, chain_id: Digest) -> Self {
+        let stored = files::read_json::<Self>(&get_reasons_path(state_directory)).ok();
+        stored.filter(|stored| stored.chain_id == chain_id).unwrap_or_default()
+    }
+}
+
+fn get_reasons_path(state_directory: &Path) -> PathBuf {
+    state_directory.join("offers-v1.json")
+}
+
+pub struct OfferMonitor<'a> {
+    metrics: &'a Metrics,
+    chain_id: Digest,
+    /// Whether each offer of the last check, by `sequence`, was accepted.
+    known_offers: HashMap<u64, bool>,
+    reasons_path: PathBuf,
+    last_write: Option<(OfferReasons, JoinHandle<()>)>,
+    log_limit: LogLimit,
+}
+
+impl<'a> OfferMonitor<'a> {
+    pub fn new(chain_id: Digest, state_directory: &Path, metrics: &'a Metrics) -> Self {
+        let (known_offers, last_write, log_limit) = Default::default();
+        let reasons_path = get_reasons_path(state_directory);
+        Self { metrics, chain_id, known_offers, reasons_path, last_write, log_limit }
+    }
+
+    pub async fn monitor_offers(mut self, session: &ProviderSession) -> Infallible {
+        loop {
+            let offers = session.list_offers();
+            self.update_gauges(&offers);
+            self.report_changes(&offers);
+            self.report_reasons(&offers);
+            tokio::time::sleep(CHECK_INTERVAL + CHECK_INTERVAL_PER_OFFER * offers.len() as u32)
+                .await;
+        }
+    }
+
+    fn update_gauges(&self, offers: &[PendingOffer]) {
+        let count = |is_counted: fn(&PendingOffer) -> bool| {
+            offers.iter().filter(|pending| is_counted(pending)).count() as u64
+        };
+        let metrics = self.metrics;
+        metrics.pending_offers.set(count(|pending| !pending.offer.is_accepted));
+        metrics.accepted_offers.set(count(|pending| pending.offer.is_accepted));
+        metrics
+            .offers_without_file
+            .set(count(|pending| matches!(pending.state, OfferState::EvidenceFailed(_))));
+        metrics
+            .offers_without_collateral
+            .set(count(|pending| pending.state == OfferState::InsufficientCollateral));
+        metrics
+            .released_slots
+            .set(count(|pending| pending.offer.origin == OfferOrigin::InsufficientCollateral));
+    }
+
+    fn report_changes(&mut self, offers: &[PendingOffer]) {
+        let [mut offered, mut released, mut accepted] = <[Vec<SlotId>; 3]>::default();
+        for PendingOffer { offer, .. } in offers {
+            let was_accepted = self.known_offers.get(&offer.sequence);
+            match (was_accepted, offer.origin) {
+                (None, OfferOrigin::Market) => offered.push(offer.slot),
+                (None, OfferOrigin::InsufficientCollateral) => released.push(offer.slot),
+                (Some(_), _) => {}
+            }
+            if offer.is_accepted && was_accepted != Some(&true) {
+                accepted.push(offer.slot);
+            }
+        }
+        if !offered.is_empty() {
+            info!("offered: slots {}", format_slots(offered.iter()));
+        }
+        if !released.is_empty() {
+            error!(
+                "released for lack of collateral: slots {}; keep their files, because the daemon \
+                 accepts them again after `market add-collateral`",
+                format_slots(released.iter())
+            );
+        }
+        if !accepted.is_empty() {
+            info!(
+                "accepted, and owed from the next period: slots {}",
+                format_slots(accepted.iter())
+            );
+        }
+        let offers = offers.iter().map(|pending| &pending.offer);
+        self.known_offers = offers.map(|offer| (offer.sequence, offer.is_accepted)).collect();
+    }
+
+    fn report_reasons(&mut self, offers: &[PendingOffer]) {
+        let is_blocked = |pending: &&PendingOffer| {
+            !matches!(pending.state, OfferState::Checking | OfferState::Sent | OfferState::Accepted)
+        };
+        let mut current = OfferReasons { chain_id: self.chain_id, ..OfferReasons::default() };
+        for PendingOffer { offer, state } in
+            offers.iter().filter(is_blocked).take(MAX_REPORTED_REASONS)
+        {
+            let line = format!("the offer of slot {} is pending: {state}", offer.slot);
+            if self.log_limit.admit_line(&line) {
+                warn!("{line}");
+            }
+            current.reasons.insert(offer.sequence, state.to_string());
+        }
+        let is_write_due = (self.last_write.as_ref())
+            .is_none_or(|(written, task)| *written != current && task.is_finished());
+        if is_write_due {
+            let (path, reasons) = (self.reasons_path.clone(), current.clone());
+            let metrics = self.metrics.clone();
+            let write = move || {
+                let result = files::write_json(&path, &reasons);
+                metrics.report_state_result(result.context("cannot write"));
+            };
+            self.last_write = Some((current, spawn_blocking(write)));
+        }
+    }
+}

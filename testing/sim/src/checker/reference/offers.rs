@@ -1,0 +1,205 @@
+//! The offers and the collateral of the reference ledger.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use proofledger_types::*;
+
+use super::{ReferenceLedger, Slot};
+use crate::violation::Checked;
+
+#[derive(Default)]
+struct Account {
+    collateral: Amount,
+    deposit: Amount,
+    misses: BTreeSet<(SlotId, Period)>,
+    slash_count: usize,
+}
+
+#[derive(Default)]
+pub struct Market {
+    accounts: Vec<Account>,
+    offers: BTreeMap<SlotId, Offer>,
+    offer_count: u64,
+    /// The owner of each slot in the last closed period.
+    previous_owners: Vec<Option<ProviderId>>,
+}
+
+impl Market {
+    pub fn new(registry: &Registry) -> Self {
+        let mut market = Self::default();
+        registry.providers.iter().for_each(|record| market.add_account(record.collateral));
+        market
+    }
+
+    pub fn add_account(&mut self, collateral: Amount) {
+        self.accounts.push(Account { collateral, ..Account::default() });
+    }
+
+    pub fn add_deposit(&mut self, provider: ProviderId, amount: Amount) {
+        self.accounts[provider.to_usize()].deposit += amount;
+    }
+
+    pub fn add_miss(&mut self, (slot, period, provider): (SlotId, Period, ProviderId)) {
+        self.accounts[provider.to_usize()].misses.insert((slot, period));
+    }
+}
+
+impl ReferenceLedger {
+    pub fn iter_offers(&self) -> impl Iterator<Item = &Offer> + Clone {
+        self.market.offers.values()
+    }
+
+    pub fn build_acceptance(
+        &self,
+        &Offer { slot, provider, sequence, .. }: &Offer,
+    ) -> SlotAcceptance {
+        let terms = (self.chain.id(), provider, sequence);
+        let seed = Digest::hash_value("proofledger/v2/offer-seed", &terms);
+        let obligation = Obligation::Proof { slot, period: self.period };
+        SlotAcceptance { slot, sequence, evidence: self.build_evidence(obligation, slot, seed) }
+    }
+
+    fn get_config(&self) -> &ProtocolConfig {
+        self.epoch.config()
+    }
+
+    fn list_owed_slots(&self, provider: ProviderId) -> Vec<SlotId> {
+        self.iter_owed_slots().filter(|owed| owed.1 == provider).map(|owed| owed.0).collect()
+    }
+
+    fn can_pay_slashes(&self, provider: ProviderId, slash_count: usize) -> bool {
+        let account = &self.market.accounts[provider.to_usize()];
+        account.collateral + account.deposit
+            >= self.get_config().parameters.slash_amount * slash_count as u64
+    }
+
+    /// Returns the slots that `provider` owes, plus the slashes that it has yet to pay.
+    fn count_liabilities(&self, provider: ProviderId) -> usize {
+        let account = &self.market.accounts[provider.to_usize()];
+        self.list_owed_slots(provider).len()
+            + account.misses.len().saturating_sub(account.slash_count)
+    }
+
+    /// Checks the amounts of `slashes`, and takes them. `PenaltyChecker` checks the other fields.
+    pub(super) fn apply_slashes(&mut self, slashes: &[Slash]) -> Checked {
+        let slash_amount = self.get_config().parameters.slash_amount;
+        for slash in slashes {
+            let account = &mut self.market.accounts[slash.provider.to_usize()];
+            let expected = slash_amount.min(account.collateral);
+            ensure!(Slash, slash.amount == expected, "{slash:?} must have amount {expected:?}");
+            account.collateral -= slash.amount;
+            account.slash_count += 1;
+        }
+        Ok(())
+    }
+
+    /// Returns false if the offer would exceed a limit.
+    fn add_offer(&mut self, slot: SlotId, provider: ProviderId, origin: OfferOrigin) -> bool {
+        let others = self.iter_offers().filter(|offer| offer.slot != slot);
+        let limits = self.get_config().limits;
+        if others.clone().count() >= limits.offers
+            || others.filter(|offer| offer.provider == provider).count()
+                >= limits.offers_per_provider
+        {
+            return false;
+        }
+        let (content, sequence) = (self.slots[slot.to_usize()].content, self.market.offer_count);
+        self.market.offer_count += 1;
+        let offer = Offer { slot, content, provider, sequence, origin, is_accepted: false };
+        self.market.offers.insert(slot, offer);
+        true
+    }
+
+    /// Applies a market operation that names `next_owner`. Returns false if it is rejected.
+    pub(super) fn assign_slot(&mut self, slot: SlotId, next_owner: Option<ProviderId>) -> bool {
+        let offeree = next_owner.filter(|_| self.get_config().requires_acceptance);
+        let state = &mut self.slots[slot.to_usize()];
+        match offeree {
+            None => state.next_owner = Some(next_owner),
+            Some(_) if (state.owner, state.next_owner) == (offeree, None) => {}
+            Some(provider) => {
+                return self
+                    .market
+                    .offers
+                    .get(&slot)
+                    .is_some_and(|offer| offer.provider == provider)
+                    || self.add_offer(slot, provider, OfferOrigin::Market);
+            }
+        }
+        self.market.offers.remove(&slot);
+        true
+    }
+
+    pub(super) fn apply_acceptance(&mut self, acceptance: &SlotAcceptance) {
+        let Some(&offer) = self.market.offers.get(&acceptance.slot) else { return };
+        let is_accepted = |other: &&Offer| other.provider == offer.provider && other.is_accepted;
+        let slot_count = self.list_owed_slots(offer.provider).len()
+            + self.iter_offers().filter(is_accepted).count();
+        if *acceptance == self.build_acceptance(&offer)
+            && self.can_pay_slashes(offer.provider, slot_count + 1)
+        {
+            self.market.offers.insert(offer.slot, Offer { is_accepted: true, ..offer });
+        }
+    }
+
+    /// Runs at a period's close, before the owners change.
+    pub(super) fn schedule_accepted_offers(&mut self) {
+        self.market.previous_owners = self.slots.iter().map(|slot| slot.owner).collect();
+        let mut gained_counts = BTreeMap::<_, usize>::new();
+        for (slot, offer @ Offer { provider, .. }) in std::mem::take(&mut self.market.offers) {
+            let gained_count = gained_counts.entry(provider).or_default();
+            let slash_count = self.count_liabilities(provider) + *gained_count + 1;
+            if offer.is_accepted && self.can_pay_slashes(provider, slash_count) {
+                *gained_count += 1;
+                self.slots[slot.to_usize()].next_owner = Some(Some(provider));
+            } else {
+                self.market.offers.insert(slot, Offer { is_accepted: false, ..offer });
+            }
+        }
+        for account in &mut self.market.accounts {
+            account.collateral += std::mem::take(&mut account.deposit);
+        }
+    }
+
+    /// Runs at a period's close, after the owners have changed.
+    pub(super) fn enforce_collateral(&mut self, unproved: &[(SlotId, Period, ProviderId)]) {
+        if self.get_config().requires_collateral {
+            self.release_uncovered_slots(unproved);
+        }
+    }
+
+    /// The period that follows protocol version 1 has only accepted or earlier slots, all covered.
+    pub(super) fn close_market_epoch(&mut self, unproved: &[(SlotId, Period, ProviderId)]) {
+        if self.get_config().requires_acceptance {
+            return;
+        }
+        for (slot, previous_owner) in (0..).map(SlotId).zip(self.market.previous_owners.clone()) {
+            let state = &mut self.slots[slot.to_usize()];
+            if let Some(provider) = state.owner.filter(|_| state.owner != previous_owner) {
+                state.owner = previous_owner;
+                self.add_offer(slot, provider, OfferOrigin::Market);
+            }
+        }
+        self.release_uncovered_slots(unproved);
+    }
+
+    fn release_uncovered_slots(&mut self, unproved: &[(SlotId, Period, ProviderId)]) {
+        let mut released = BTreeMap::new();
+        for provider in (0..self.market.accounts.len() as u32).map(ProviderId) {
+            let mut slots = self.list_owed_slots(provider);
+            slots.sort_by_key(|&slot| unproved.iter().any(|miss| miss.0 == slot));
+            while !self.can_pay_slashes(provider, self.count_liabilities(provider))
+                && let Some(slot) = slots.pop()
+            {
+                let state = &mut self.slots[slot.to_usize()];
+                *state = Slot::new(state.content, None);
+                released.insert(slot, provider);
+            }
+        }
+        for (slot, provider) in released {
+            if !self.market.offers.contains_key(&slot) {
+                self.add_offer(slot, provider, OfferOrigin::InsufficientCollateral);
+            }
+        }
+    }
+}
