@@ -33,6 +33,9 @@ Four validators and three daemons on four cores, default parameters, a 20 Mbit/s
 | 5,000 at once | 1 MB | 0 |
 | 100,000 at once, filed in 1.9 s | 2 MB | 0 |
 | 1,000 a second for 100 s | 93 MB, 7.4 Mbit/s | 0 |
+| The same, with the daemon paused for 30 s | 188 MB | 0 |
+
+After the pause, hedged copies double the upload and fill the link for 70 s. The SDK has no congestion window yet.
 
 `measure_execution` with its defaults, one run each on a busy machine:
 

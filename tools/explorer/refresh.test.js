@@ -47,6 +47,7 @@ describe("in a period that stays open", () => {
     await openView(`challenge/${ledger.challenge_count}`);
     await page.getByText("has not been committed").waitFor();
     await devnet.fileChallenge(4);
+    await getPanel("State").getByText("only this challenge").waitFor();
     await getPanel("Verdict").getByText("burned 100 of the collateral of provider 0").waitFor();
     await getPanel("Verdict").getByRole("link", { name: "Slot 4" }).waitFor();
   });

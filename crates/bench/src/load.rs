@@ -110,12 +110,17 @@ impl Generator {
         thread_count: Option<usize>,
     ) -> Result<Self> {
         let rate = scenario.workload.get_peak_rate() / shard.count as f64;
-        let divide_rate = |divisor: f64, limit| ((rate / divisor).ceil() as usize).clamp(1, limit);
+        let divide_rate =
+            |rate: f64, divisor: f64, limit| ((rate / divisor).ceil() as usize).clamp(1, limit);
         let thread_limit = std::thread::available_parallelism()?.get();
-        let thread_count =
-            thread_count.unwrap_or(divide_rate(ITEMS_PER_THREAD_SECOND, thread_limit)).max(1);
+        // A burst of challenges should be signed within about a second.
+        let bursts = scenario.workload.faults.iter().filter_map(|fault| fault.challenges);
+        let burst_rate = rate + f64::from(bursts.max().unwrap_or(0));
+        let thread_count = thread_count
+            .unwrap_or(divide_rate(burst_rate, ITEMS_PER_THREAD_SECOND, thread_limit))
+            .max(1);
         // The worker with the largest provider can have twice the mean rate, so each gets two threads.
-        let worker_count = divide_rate(ITEMS_PER_WORKER_SECOND, thread_count.div_ceil(2));
+        let worker_count = divide_rate(rate, ITEMS_PER_WORKER_SECOND, thread_count.div_ceil(2));
         let context = Arc::new(LoadContext::new(scenario, monitor));
         let started = shard
             .split(worker_count)
