@@ -2,7 +2,7 @@
 //!
 //! The intervals of slot `s` end at the rounds that equal `s` modulo 10.
 
-use proofledger_ledger::ItemCheck;
+use proofledger_ledger::{ItemCheck, PayloadHeader};
 use proofledger_types::api::Rejection;
 use proofledger_types::*;
 
@@ -150,6 +150,31 @@ fn period_close_splits_an_interval() {
     harness.commit_certificate(Round(111), CheckpointIndex(11));
     harness.commit_bodies(Round(140), &[harness.build_response(1)]);
     assert_eq!(harness.list_missed_challenges(), [(0, Round(140))]);
+}
+
+#[test]
+fn challenges_of_version_1_keep_their_evidence_and_remaining_window_after_the_upgrade() {
+    let mut harness = Harness::with_version(1);
+    let votes = vec![Vote::announce_version(2)];
+    let support = [encode(&PayloadHeader { votes, certificate: None })];
+    harness.commit_payloads(Round(1), &support);
+    let schedule = MarketOperation::ScheduleUpgrade { protocol_version: 2, first_period: 2 };
+    harness.commit_bodies(Round(2), &harness.build_operations(&[schedule]));
+    harness.settle_period(&[]);
+    commit_challenges(&mut harness, 180, 0, [0, 0]);
+    harness.commit_certificate(Round(185), CheckpointIndex(18));
+    commit_challenges(&mut harness, 195, 0, [0]);
+    let response = harness.build_response(0);
+    let descriptor = harness.commit_payloads(Round(200), &support).next_epoch.unwrap();
+    let epoch = harness.read_ledger().epoch().build_successor(descriptor).unwrap();
+    harness.executor.start_epoch(epoch.into());
+
+    // Challenges 0 and 1 had 10 rounds left, and challenge 2 was unannounced.
+    commit_challenges(&mut harness, 235, 0, [0, 0]);
+    assert_eq!(get_terms(&harness, 4).get_opening().first_challenge, ChallengeId(3));
+    harness.commit_bodies(Round(250), &[response]);
+    harness.commit_bodies(Round(260), &[]);
+    assert_eq!(harness.list_missed_challenges(), [(1, Round(250)), (2, Round(260))]);
 }
 
 #[test]
