@@ -210,6 +210,9 @@ fn laggard_crosses_two_boundaries_by_commits_or_by_a_snapshot() {
         cluster.snapshot_threshold_commits = snapshot_threshold_commits;
         // The second start is a rollback: the first one has signed blocks of epoch 2.
         cluster.restart_with_disk(3, backup);
+        cluster.run_until(|cluster| cluster.get_epoch(3).index() > EpochIndex(0));
+        assert_eq!(cluster.get_validator(3).storage.get_log_epoch(), EpochIndex(0));
+        cluster.restart_validator(3);
         cluster.run_until_epoch(2, &EVERYONE);
         cluster.restart_validator(3);
         cluster.run_until_epoch(2, &EVERYONE);
