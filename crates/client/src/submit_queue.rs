@@ -237,9 +237,10 @@ impl Shared {
         response: &SubmitResponse,
     ) -> Result<(), String> {
         let receipted = list_receipted(submissions, &response.results)?;
+        let signer = self.chain.latest_epoch().get_member(validator).id;
         match &response.receipt {
             None if receipted.is_empty() => Ok(()),
-            Some(receipt) if receipt.validator == validator && receipt.obligations == receipted => {
+            Some(receipt) if receipt.validator == signer && receipt.obligations == receipted => {
                 receipt.verify(&self.chain).map_err(|error| error.to_string())
             }
             _ => Err(format!("no receipt of its own for the {} receipted items", receipted.len())),

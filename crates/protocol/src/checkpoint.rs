@@ -5,7 +5,7 @@ use macro_rules_attribute::apply;
 use crate::{
     Bitmap, BlsSecretKey, BlsSignature, Chain, ChallengeId, CheckpointIndex, CommitIndex, Digest,
     Epoch, EpochIndex, Obligation, Parameters, Period, ProtocolVersion, Round, ScheduledUpgrade,
-    Stake, ValidatorIndex,
+    Stake, ValidatorId, ValidatorIndex,
 };
 
 /// A period whose deadline passed at a checkpoint.
@@ -164,7 +164,9 @@ pub enum VerificationError {
     #[error("validator {0} is not in the committee")]
     UnknownValidator(ValidatorIndex),
     #[error("the receipt signature is not valid for validator {0} on this chain")]
-    InvalidReceiptSignature(ValidatorIndex),
+    InvalidReceiptSignature(ValidatorId),
+    #[error("validator {0} is not in the committee of any known epoch")]
+    UnknownReceiptSigner(ValidatorId),
     #[error("the signer bitmap has {actual} bytes, expected {expected}")]
     SignerBitmapLength { expected: usize, actual: usize },
     #[error("the signers hold stake {signed} of {total}, which is not more than 2/3")]

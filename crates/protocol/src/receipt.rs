@@ -4,7 +4,7 @@ use macro_rules_attribute::apply;
 
 use crate::{
     Chain, ChallengeId, Domain, Epoch, Period, Signature, SignedMessage, SigningKey, SlotId,
-    ValidatorIndex, VerificationError, encode,
+    ValidatorId, ValidatorIndex, VerificationError, encode,
 };
 
 /// One proof for a (slot, period), or one response to a challenge.
@@ -33,7 +33,7 @@ impl std::fmt::Display for Obligation {
 /// deadline. A certificate that lists one of them as missing is proof against the validator.
 #[apply(wire_type)]
 pub struct Receipt {
-    pub validator: ValidatorIndex,
+    pub validator: ValidatorId,
     pub obligations: Vec<Obligation>,
     /// Covers the encoding of `(validator, obligations)`.
     pub signature: Signature,
@@ -46,6 +46,7 @@ impl Receipt {
         key: &SigningKey,
         obligations: Vec<Obligation>,
     ) -> Self {
+        let validator = epoch.get_member(validator).id;
         let signature = epoch.identity().sign_message(
             Domain::Receipt,
             key,
@@ -54,17 +55,28 @@ impl Receipt {
         Self { validator, obligations, signature }
     }
 
+    /// Accepts every key that the validator has had in a known epoch.
     pub fn verify(&self, chain: &Chain) -> Result<(), VerificationError> {
-        let entry = chain
-            .latest_epoch()
-            .get_validator(self.validator)
-            .ok_or(VerificationError::UnknownValidator(self.validator))?;
-        let message = &encode(&(self.validator, &self.obligations));
-        let signed =
-            SignedMessage { public_key: entry.public_key, message, signature: self.signature };
-        if !chain.identity().verify_signature(Domain::Receipt, &signed) {
-            return Err(VerificationError::InvalidReceiptSignature(self.validator));
+        let (message, signature) = (&encode(&(self.validator, &self.obligations)), self.signature);
+        let find_key = |epoch: &Epoch| {
+            let index = epoch.find_member(|member| member.id == self.validator)?;
+            Some(epoch.get_member(index).entry.public_key)
+        };
+        let mut keys: Vec<_> =
+            chain.iter_epochs().rev().filter_map(|epoch| find_key(epoch)).collect();
+        keys.dedup();
+        if keys.is_empty() {
+            return Err(VerificationError::UnknownReceiptSigner(self.validator));
         }
-        Ok(())
+        let is_signer = |public_key| {
+            chain.identity().verify_signature(
+                Domain::Receipt,
+                &SignedMessage { public_key, message, signature },
+            )
+        };
+        match keys.into_iter().any(is_signer) {
+            true => Ok(()),
+            false => Err(VerificationError::InvalidReceiptSignature(self.validator)),
+        }
     }
 }

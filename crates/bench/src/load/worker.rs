@@ -194,7 +194,8 @@ impl SessionObserver for SessionHandler {
                 recorder.record_notification(opening, slot, self.0.get_region(provider), now);
             }
             SessionEvent::Receipted { obligation, receipt } => {
-                recorder.record_receipt(obligation, receipt.validator, now);
+                // A workload keeps the committee of genesis, in which identifiers are indexes.
+                recorder.record_receipt(obligation, ValidatorIndex(receipt.validator.0), now);
             }
             SessionEvent::Confirmed { obligation } => {
                 recorder.record_outcome(obligation, ObligationFlags::CONFIRMED, now);

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 
 use proofledger_types::{
     Chain, ChallengeId, Checkpoint, CheckpointIndex, Obligation, ProviderId, Slash, Stake,
-    ValidatorIndex, Verdict,
+    ValidatorId, ValidatorIndex, Verdict,
 };
 use serde::Serialize;
 
@@ -18,8 +18,8 @@ pub enum Finding {
     SharedOpening { challenge: ChallengeId, first_challenge: ChallengeId },
     Slash(Slash),
     Status { provider: ProviderId, checkpoint: CheckpointIndex },
-    Receipt { validator: ValidatorIndex, obligations: Vec<Obligation> },
-    BrokenReceipt { validator: ValidatorIndex, obligation: Obligation },
+    Receipt { validator: ValidatorId, obligations: Vec<Obligation> },
+    BrokenReceipt { validator: ValidatorId, obligation: Obligation },
     Fork { files: [String; 2], cause: String, common_signers: Vec<ValidatorIndex> },
     Unverified { file: String, field: String },
 }
@@ -44,7 +44,7 @@ pub fn find_broken_receipts(findings: &[Finding]) -> Vec<Finding> {
 
 impl Finding {
     pub fn describe(&self, chain: &Chain) -> String {
-        let format_validator = |validator: &ValidatorIndex| {
+        let format_validator = |validator: &ValidatorId| {
             let name = &chain.genesis().validators[validator.to_usize()].name;
             format!("validator {validator} ({name:?})")
         };
@@ -76,7 +76,11 @@ impl Finding {
             Self::Fork { files: [first, second], cause, common_signers } => format!(
                 "FORK: {first} and {second} certify conflicting histories: {cause}. Signers of both \
                  certificates: {}.",
-                common_signers.iter().map(format_validator).collect::<Vec<_>>().join(", ")
+                common_signers
+                    .iter()
+                    .map(|&signer| format_validator(&chain.latest_epoch().get_member(signer).id))
+                    .collect::<Vec<_>>()
+                    .join(", ")
             ),
             Self::Unverified { file, field } => {
                 format!("NOT VERIFIED: no signature covers the field {field:?} of {file}.")

@@ -1,4 +1,4 @@
-use proofledger_types::{ChallengeId, Signature, ValidatorIndex};
+use proofledger_types::{ChallengeId, Signature, ValidatorId};
 use proptest::prelude::*;
 use tempfile::TempDir;
 
@@ -6,8 +6,7 @@ use super::*;
 
 fn append_receipt(log: &mut ReceiptLog, challenge: u64) {
     let obligations = vec![Obligation::Response { challenge: ChallengeId(challenge) }];
-    let receipt =
-        Receipt { validator: ValidatorIndex(0), obligations, signature: Signature([0; 64]) };
+    let receipt = Receipt { validator: ValidatorId(0), obligations, signature: Signature([0; 64]) };
     log.append_receipts(&[Arc::new(receipt)]).unwrap();
 }
 

@@ -114,20 +114,20 @@ fn signature_is_bound_to_its_domain_chain_key_and_message() {
 
 #[test]
 fn receipt_is_bound_to_its_validator_and_obligations() {
-    use VerificationError::{InvalidReceiptSignature, UnknownValidator};
+    use VerificationError::{InvalidReceiptSignature, UnknownReceiptSigner};
     let chain = build_chain(Real, &[Stake(1); 2]);
-    let [signer, other, unknown] = [0, 1, 2].map(ValidatorIndex);
+    let [signer, other, unknown] = [0, 1, 2].map(ValidatorId);
     let list_obligations = |period| vec![Obligation::Proof { slot: SlotId(1), period }];
     let receipt = Receipt::sign(
         chain.genesis_epoch(),
-        signer,
+        ValidatorIndex(0),
         &derive_keys(0).signing_key,
         list_obligations(0),
     );
     let verify_as = |validator| Receipt { validator, ..receipt.clone() }.verify(&chain);
     assert_eq!(verify_as(signer), Ok(()));
     assert_eq!(verify_as(other), Err(InvalidReceiptSignature(other)));
-    assert_eq!(verify_as(unknown), Err(UnknownValidator(unknown)));
+    assert_eq!(verify_as(unknown), Err(UnknownReceiptSigner(unknown)));
     let forged = Receipt { obligations: list_obligations(1), ..receipt };
     assert_eq!(forged.verify(&chain), Err(InvalidReceiptSignature(signer)));
 }

@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet, VecDeque};
 
 use proofledger_types::{
     Amount, CheckpointIndex, CheckpointRecord, CommitIndex, Obligation, Period, Receipt, Slash,
-    SlotId, ValidatorIndex,
+    SlotId, ValidatorId,
 };
 
 use super::reference::Uncounted;
@@ -12,7 +12,7 @@ use crate::violation::Checked;
 
 #[derive(Default)]
 pub struct PenaltyChecker {
-    receipt_signers: HashMap<Obligation, ValidatorIndex>,
+    receipt_signers: HashMap<Obligation, ValidatorId>,
     uncounted_obligations: HashSet<Obligation>,
     penalized: HashSet<(SlotId, Period)>,
     /// The slashes that later records must list, in order.
