@@ -81,6 +81,9 @@ impl Ledger {
     /// Prepares the state that `record` hands over, under the rules of the closing epoch.
     fn close_epoch(&mut self, record: &mut CheckpointRecord) {
         self.state.challenges.suspend_deadlines(record.checkpoint.round, record.checkpoint.index);
+        self.state
+            .slasher
+            .close_epoch(record.checkpoint.index, self.epoch.parameters().slash_amount);
         self.close_market_epoch();
     }
 

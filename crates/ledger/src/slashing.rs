@@ -43,6 +43,9 @@ pub struct Slasher {
     unreported_amounts: Vec<Amount>,
     slash_count: u64,
     settled_index: CheckpointIndex,
+    /// The `slash_amount` of each earlier epoch that may have a pending miss, by its last checkpoint.
+    #[borsh(skip)]
+    pub earlier_amounts: BTreeMap<CheckpointIndex, Amount>,
 }
 
 impl Slasher {
@@ -59,6 +62,12 @@ impl Slasher {
         if !misses.proofs.is_empty() || !misses.challenges.is_empty() {
             self.pending.push_back(misses);
         }
+    }
+
+    /// Fixes `amount` for the misses of the epoch that ends at `closing_index`.
+    pub fn close_epoch(&mut self, closing_index: CheckpointIndex, amount: Amount) {
+        self.earlier_amounts.retain(|&index, _| index > self.settled_index);
+        self.earlier_amounts.insert(closing_index, amount);
     }
 
     pub fn take_slashes(&mut self) -> Vec<Slash> {
@@ -93,7 +102,9 @@ impl Slasher {
             };
             if self.mark_slashed(slot, period) {
                 let account = accounts.edit_account(provider);
-                let amount = epoch.parameters().slash_amount.min(account.collateral);
+                let earlier = self.earlier_amounts.range(checkpoint..).next();
+                let full_amount = earlier.map_or(epoch.parameters().slash_amount, |entry| *entry.1);
+                let amount = full_amount.min(account.collateral);
                 account.collateral -= amount;
                 let amounts = &mut self.unreported_amounts;
                 amounts.resize(amounts.len().max(provider.to_usize() + 1), Amount(0));

@@ -29,6 +29,7 @@ macro_rules! extension_fields {
 extension_fields! {
     upgrades,
     postponed_rounds,
+    slasher.earlier_amounts,
     seeds,
     market.offers,
 }
