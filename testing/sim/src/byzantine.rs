@@ -2,6 +2,7 @@
 
 mod answers;
 mod blocks;
+mod replay;
 mod replication;
 
 use std::sync::Arc;
@@ -9,13 +10,14 @@ use std::time::Duration;
 
 use proofledger_adversary::{Adversary, Behaviors};
 use proofledger_consensus::Message;
-use proofledger_types::{Chain, Submission, ValidatorIndex, ValidatorKeys};
+use proofledger_types::{Chain, Epoch, EpochIndex, Submission, ValidatorIndex, ValidatorKeys};
 use proofledger_validator::{PeerMessage, ReplicationMessage};
 
 use crate::disk::Disk;
 use crate::{Attack, Random};
 use answers::falsify_answer;
 use blocks::BlockForger;
+use replay::Replayer;
 pub use replication::FalseWitness;
 use replication::build_hostile_messages;
 
@@ -23,6 +25,7 @@ pub struct Attacker {
     attacks: Vec<Attack>,
     forger: BlockForger,
     witness: FalseWitness,
+    replayer: Replayer,
     /// Applies the attacks that treat each peer differently.
     pub adversary: Adversary,
 }
@@ -32,8 +35,20 @@ impl Attacker {
         Self {
             attacks: Vec::new(),
             witness: FalseWitness::default(),
-            forger: BlockForger::new(chain.clone(), keys.clone()),
+            replayer: Replayer::default(),
+            forger: BlockForger::new(chain.genesis_epoch().clone(), keys.clone()),
             adversary: Adversary::new(chain.genesis_epoch().clone(), validator, keys),
+        }
+    }
+
+    pub fn start_epoch(&mut self, epoch: &Arc<Epoch>) {
+        self.forger.start_epoch(epoch.clone());
+        self.adversary.start_epoch(epoch.clone());
+    }
+
+    fn record_message(&mut self, epoch: EpochIndex, message: &PeerMessage) {
+        if self.attacks.contains(&Attack::ReplayOldEpoch) {
+            self.replayer.record_message(epoch, message);
         }
     }
 
@@ -55,8 +70,10 @@ impl Attacker {
     pub fn intercept_message(
         &mut self,
         from: ValidatorIndex,
+        epoch: EpochIndex,
         message: &PeerMessage,
     ) -> Option<PeerMessage> {
+        self.record_message(epoch, message);
         let PeerMessage::Replication(ReplicationMessage::Fragment { fragment, .. }) = message
         else {
             return None;
@@ -70,11 +87,13 @@ impl Attacker {
     /// Returns the messages that replace `message`, and their additional delay.
     pub fn rewrite_message(
         &mut self,
+        epoch: EpochIndex,
         mut message: PeerMessage,
         disk: &Disk,
         unauthorized_proof: Option<&Submission>,
         random: &mut Random,
     ) -> (Vec<PeerMessage>, Duration) {
+        self.record_message(epoch, &message);
         let (mut messages, mut delay) = (Vec::new(), Duration::ZERO);
         for attack in &self.attacks {
             if let Attack::FalseAnswers(defect) = *attack {
@@ -89,6 +108,9 @@ impl Attacker {
                     let blocks = self.forger.sign_flood_blocks(envelope, payload_bytes, random);
                     messages
                         .extend(blocks.into_iter().map(Message::Block).map(PeerMessage::Consensus));
+                }
+                Attack::ReplayOldEpoch => {
+                    messages.extend(self.replayer.draw_messages(epoch, random))
                 }
                 Attack::HostileFragments => {
                     let hostile =

@@ -2,6 +2,7 @@
 
 mod announcements;
 mod blocks;
+mod epochs;
 mod lag;
 mod penalties;
 mod reference;
@@ -30,6 +31,7 @@ pub struct Checker<'a> {
     /// The author of each block of each commit.
     commit_authors: BTreeMap<CommitIndex, Vec<ValidatorIndex>>,
     summaries: BTreeMap<CommitIndex, CommitSummary>,
+    last_commit_indexes: BTreeMap<EpochIndex, CommitIndex>,
     ordered_positions: BTreeSet<(Round, ValidatorIndex)>,
     /// The encodings of the certificates that have passed verification.
     valid_certificates: BTreeSet<Vec<u8>>,
@@ -54,6 +56,7 @@ impl<'a> Checker<'a> {
             commit_digests: BTreeMap::new(),
             commit_authors: BTreeMap::new(),
             summaries: BTreeMap::new(),
+            last_commit_indexes: BTreeMap::new(),
             ordered_positions: BTreeSet::new(),
             valid_certificates: BTreeSet::new(),
             penalties: PenaltyChecker::default(),
@@ -67,7 +70,13 @@ impl<'a> Checker<'a> {
     }
 
     /// Byzantine validators falsify only what they send, so their commits are checked too.
-    pub fn check_commit(&mut self, validator: ValidatorIndex, commit: &Arc<Commit>) -> Checked {
+    pub fn check_commit(
+        &mut self,
+        validator: ValidatorIndex,
+        commit: &Arc<Commit>,
+        epoch: EpochIndex,
+    ) -> Checked {
+        self.check_commit_epoch(commit, epoch)?;
         let (index, digest) = (commit.index, commit.compute_digest());
         let expected = *self.commit_digests.entry(index).or_insert_with(|| {
             self.leader_round = commit.leader().round();
@@ -90,7 +99,7 @@ impl<'a> Checker<'a> {
                 self.chain.genesis_epoch().committee(),
                 validator,
                 index,
-                self.blocks.get_round(),
+                self.blocks.get_epoch_round(epoch),
             );
         }
         Ok(())
@@ -188,7 +197,8 @@ impl<'a> Checker<'a> {
 
     fn check_certificate(&mut self, certificate: &Certificate) -> Checked {
         if self.valid_certificates.insert(encode(certificate)) {
-            let result = certificate.verify(&self.chain);
+            let result =
+                self.chain.find_certifying_epoch(certificate.index).verify_certificate(certificate);
             ensure!(
                 Certificate,
                 result.is_ok(),
@@ -198,13 +208,13 @@ impl<'a> Checker<'a> {
         Ok(())
     }
 
-    /// `has_only_proofs` says that the request has one deadline. Otherwise a batch can expire, and
+    /// `must_decide` requires a request with one deadline. Otherwise a batch can expire, and
     /// leave an item undecided, before that item's own deadline.
     pub fn check_response(
         &mut self,
         validator: ValidatorIndex,
         response: &SubmitResponse,
-        has_only_proofs: bool,
+        must_decide: bool,
     ) -> Checked {
         if !self.schedule.is_honest(validator) {
             return Ok(());
@@ -213,7 +223,7 @@ impl<'a> Checker<'a> {
             response.results.contains(&ItemResult::Rejected { reason: Rejection::Undecided });
         ensure!(
             Resubmission,
-            !(is_undecided && has_only_proofs) || self.schedule.loses_disk(validator),
+            !(is_undecided && must_decide) || self.schedule.loses_disk(validator),
             "validator {validator} dropped an admitted proof before its deadline"
         );
         let Some(receipt) = &response.receipt else { return Ok(()) };

@@ -1,5 +1,7 @@
 //! Providers, customers and the market operator.
 
+mod upgrades;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -30,7 +32,7 @@ struct Task {
 pub struct Clients {
     chain: Arc<Chain>,
     seed: TestnetSeed,
-    load: Load,
+    pub load: Load,
     random: Random,
     /// The last key belongs to a provider that the first market operation registers.
     provider_keys: Vec<SigningKey>,
@@ -66,6 +68,7 @@ impl Clients {
 
     /// Plans the proofs of the period that `ledger` has just opened.
     pub fn plan_proofs(&mut self, ledger: &ReferenceLedger) {
+        self.extend_load(ledger);
         if ledger.period >= self.load.period_count {
             return;
         }
@@ -202,8 +205,12 @@ impl Clients {
         ledger: &ReferenceLedger,
         get_view: impl Fn(ValidatorIndex) -> Option<&'a CertifiedView>,
     ) -> Vec<(ValidatorIndex, SubmitRequest)> {
+        // The rounds of a closed epoch pass no deadline, so they must not use up the attempts.
+        let next_epoch = ledger.upgrades.next_epoch.as_ref();
+        let round = next_epoch.map_or(round, |next| round.min(next.first_round + RETRY_ROUNDS));
         self.round = round;
         self.plan_challenges(ledger);
+        self.plan_upgrade(ledger);
         if self.load.has_market_operations && self.random.random_bool(0.3) {
             self.plan_market_operation(ledger);
         }
@@ -301,7 +308,7 @@ impl Clients {
             * self.random.random_range(0..8)
             / 4;
         let operation = match self.random.random_range(0..4) {
-            _ if sequence == 0 => {
+            _ if ledger.count_providers() == new_provider.0 => {
                 let public_key = self.provider_keys[new_provider.to_usize()].public_key();
                 let record = ProviderRecord { public_key, collateral: amount * 2 };
                 MarketOperation::RegisterProvider { provider: new_provider, record }

@@ -2,6 +2,7 @@
 //! suits it, and reach each recipient at once, even across a partition.
 
 mod blocks;
+mod boundary;
 mod moves;
 mod strategy;
 
@@ -10,8 +11,10 @@ use std::sync::Arc;
 
 use proofledger_consensus::{BlockEnvelope, BlockQuery, BlockRef, Consensus, Message};
 use proofledger_types::testnet::TestnetSeed;
-use proofledger_types::{Chain, Round, Stake, StakeTally, ValidatorIndex, ValidatorKeys};
-use proofledger_validator::{PeerMessage, ReplicationMessage};
+use proofledger_types::{
+    Chain, Epoch, EpochIndex, Round, Stake, StakeTally, ValidatorIndex, ValidatorKeys, Vote,
+};
+use proofledger_validator::{PeerEnvelope, PeerMessage, ReplicationMessage};
 use rand::RngExt;
 use rand::seq::SliceRandom;
 
@@ -23,18 +26,19 @@ pub use strategy::*;
 /// The probability per round that the audiences get new members.
 const RESHUFFLE_PROBABILITY: f64 = 0.05;
 
-/// The consensus state of each running validator.
+/// The consensus state of each running validator in the selected epoch.
 pub type States<'a> = BTreeMap<ValidatorIndex, &'a Consensus>;
 
 /// What a member does to its connection with another validator.
 pub enum LinkAction {
     Connect,
-    Send { message: PeerMessage, copy_count: usize },
+    Send { envelope: PeerEnvelope, copy_count: usize },
     Disconnect,
 }
 
 pub struct Coalition {
     chain: Arc<Chain>,
+    seed: TestnetSeed,
     strategy: Strategy,
     random: Random,
     pub members: Vec<ValidatorIndex>,
@@ -42,6 +46,16 @@ pub struct Coalition {
     recipients: Vec<ValidatorIndex>,
     /// Pairs of a member and a recipient.
     connections: BTreeSet<(ValidatorIndex, ValidatorIndex)>,
+    /// The state of the selected epoch.
+    pub dag: EpochState,
+    other_dags: BTreeMap<EpochIndex, EpochState>,
+    /// Each with its member and its recipient.
+    actions: Vec<(ValidatorIndex, ValidatorIndex, LinkAction)>,
+}
+
+/// What the coalition has seen and signed in the DAG of one epoch.
+pub struct EpochState {
+    epoch: Arc<Epoch>,
     pub factory: BlockFactory,
     witness: FalseWitness,
     /// The last round whose regular blocks were signed or left out.
@@ -49,8 +63,22 @@ pub struct Coalition {
     /// The last round to sign, until every running validator has committed the second round.
     pause: Option<(Round, Round)>,
     fragment_label: Round,
-    /// Each with its member and its recipient.
-    actions: Vec<(ValidatorIndex, ValidatorIndex, LinkAction)>,
+    /// An honest vote for the closing checkpoint.
+    pub closing_vote: Option<Vote>,
+}
+
+impl EpochState {
+    fn new(epoch: &Arc<Epoch>, factory: BlockFactory) -> Self {
+        Self {
+            epoch: epoch.clone(),
+            factory,
+            witness: FalseWitness::default(),
+            round: epoch.descriptor().first_round - 1,
+            pause: None,
+            fragment_label: Round(0),
+            closing_vote: None,
+        }
+    }
 }
 
 impl Coalition {
@@ -67,17 +95,16 @@ impl Coalition {
             true => moves::build_filler(&chain, seed, &mut random),
             false => Vec::new(),
         };
-        let validators = chain.genesis_epoch().committee().iter_validators();
+        let epoch = chain.genesis_epoch();
+        let validators = epoch.committee().iter_validators();
         Self {
             recipients: validators.filter(|validator| !members.contains(validator)).collect(),
             connections: BTreeSet::new(),
-            factory: BlockFactory::new(chain.clone(), keys.collect(), filler),
-            witness: FalseWitness::default(),
-            round: Round(0),
-            pause: None,
-            fragment_label: Round(0),
+            dag: EpochState::new(epoch, BlockFactory::new(epoch.clone(), keys.collect(), filler)),
+            other_dags: BTreeMap::new(),
             actions: Vec::new(),
             chain,
+            seed,
             strategy,
             random,
             members,
@@ -111,7 +138,7 @@ impl Coalition {
         let Some(&state) = states.get(&victim) else { return 0 };
         let get_leader_round = |state: &&Consensus| state.commit_state().leader_round();
         let min_leader_round = states.values().map(get_leader_round).min();
-        self.pause.take_if(|&mut (_, leader_round)| min_leader_round >= Some(leader_round));
+        self.dag.pause.take_if(|&mut (_, leader_round)| min_leader_round >= Some(leader_round));
         match occasion {
             Occasion::Start => {
                 self.connections.retain(|&(_, recipient)| recipient != victim);
@@ -123,7 +150,7 @@ impl Coalition {
             _ => {}
         }
         let mut moves = Vec::new();
-        if self.strategy.occasions.contains(&occasion) && self.pause.is_none() {
+        if self.strategy.occasions.contains(&occasion) && self.dag.pause.is_none() {
             moves.clone_from(&self.strategy.moves);
             moves.retain(|_| self.random.random_ratio(self.strategy.move_percent, 100));
             moves.shuffle(&mut self.random);
@@ -132,8 +159,8 @@ impl Coalition {
             tracing::debug!(%victim, ?occasion, ?next_move, "the coalition moves");
             self.make_move(next_move, victim, state);
         }
-        if state.own_round() > self.round {
-            self.round = state.own_round();
+        if state.own_round() > self.dag.round {
+            self.dag.round = state.own_round();
             self.send_regular_blocks(state);
         }
         moves.len()
@@ -144,21 +171,21 @@ impl Coalition {
             self.recipients.shuffle(&mut self.random);
         }
         let is_led_by_member = |age: &usize| {
-            let round = self.round.saturating_sub(*age as u64);
-            self.members
-                .contains(&state.commit_state().get_first_leader(self.chain.genesis_epoch(), round))
+            let round = self.dag.round.saturating_sub(*age as u64);
+            self.members.contains(&state.commit_state().get_first_leader(&self.dag.epoch, round))
         };
         let audiences = &self.strategy.audiences[(0..3).find(is_led_by_member).unwrap_or(3)];
         let audience = choose_item(audiences, &mut self.random);
         let recipients = self.list_audience(audience);
-        if recipients.is_empty() || self.pause.is_some_and(|(round, _)| self.round > round) {
+        if recipients.is_empty() || self.dag.pause.is_some_and(|(round, _)| self.dag.round > round)
+        {
             return;
         }
         for author in self.members.clone() {
-            if !self.factory.is_position_used(self.round, author)
-                && let Some(envelope) = self.sign_block(self.round, author, &[])
+            if !self.dag.factory.is_position_used(self.dag.round, author)
+                && let Some(envelope) = self.sign_block(self.dag.round, author, &[])
             {
-                self.factory.add_citable(envelope.block.reference());
+                self.dag.factory.add_citable(envelope.block.reference());
                 recipients.iter().for_each(|&to| self.send_block(to, envelope.clone()));
             }
         }
@@ -178,14 +205,14 @@ impl Coalition {
             PeerMessage::Replication(ReplicationMessage::Ping) => ReplicationMessage::Pong,
             PeerMessage::Replication(ReplicationMessage::Fragment { fragment, .. }) => {
                 ReplicationMessage::Acknowledgement(
-                    self.witness.acknowledge_fragment(from, fragment),
+                    self.dag.witness.acknowledge_fragment(from, fragment),
                 )
             }
             PeerMessage::Replication(ReplicationMessage::Acknowledgement(_))
                 if from == self.recipients[0] =>
             {
-                let end_round = self.round.max(self.fragment_label) + 2;
-                self.factory.filler_end_rounds.insert(member, end_round);
+                let end_round = self.dag.round.max(self.dag.fragment_label) + 2;
+                self.dag.factory.filler_end_rounds.insert(member, end_round);
                 return;
             }
             PeerMessage::RecoveryQuery if self.strategy.answer_percent > 0 => {
@@ -214,9 +241,9 @@ impl Coalition {
         for &BlockQuery { round, author, digest } in queries {
             let envelope = match digest {
                 Some(digest) => {
-                    self.factory.find_signed(BlockRef { round, author, digest }).cloned()
+                    self.dag.factory.find_signed(BlockRef { round, author, digest }).cloned()
                 }
-                None if self.pause.is_none() => self.sign_block(round, author, &[]),
+                None if self.dag.pause.is_none() => self.sign_block(round, author, &[]),
                 None => None,
             };
             if let Some(envelope) = envelope {
@@ -228,7 +255,7 @@ impl Coalition {
     }
 
     fn list_audience(&mut self, audience: Audience) -> Vec<ValidatorIndex> {
-        let committee = self.chain.genesis_epoch().committee();
+        let committee = self.dag.epoch.committee();
         let member_stake = StakeTally::from_validators(committee, self.members.clone()).stake();
         let (mut recipients, mut stake) = (self.recipients.clone(), Stake(0));
         recipients.retain(|&recipient| {
@@ -250,7 +277,7 @@ impl Coalition {
     }
 
     fn may_sign(&self, round: Round, author: ValidatorIndex) -> bool {
-        self.strategy.may_equivocate || !self.factory.is_position_used(round, author)
+        self.strategy.may_equivocate || !self.dag.factory.is_position_used(round, author)
     }
 
     /// Signs a block that cites `required`, if the strategy and the known blocks allow one.
@@ -262,7 +289,7 @@ impl Coalition {
     ) -> Option<BlockEnvelope> {
         let selection = choose_item(&self.strategy.parent_selections, &mut self.random);
         let position = self.may_sign(round, author).then_some((round, author))?;
-        self.factory.sign_block(position, required, selection, &mut self.random)
+        self.dag.factory.sign_block(position, required, selection, &mut self.random)
     }
 
     fn send_block(&mut self, to: ValidatorIndex, envelope: BlockEnvelope) {
@@ -277,9 +304,19 @@ impl Coalition {
         message: PeerMessage,
         copy_count: usize,
     ) {
+        self.send_envelopes(from, to, message.into_envelope(self.dag.epoch.index()), copy_count);
+    }
+
+    fn send_envelopes(
+        &mut self,
+        from: ValidatorIndex,
+        to: ValidatorIndex,
+        envelope: PeerEnvelope,
+        copy_count: usize,
+    ) {
         if self.connections.insert((from, to)) {
             self.actions.push((from, to, LinkAction::Connect));
         }
-        self.actions.push((from, to, LinkAction::Send { message, copy_count }));
+        self.actions.push((from, to, LinkAction::Send { envelope, copy_count }));
     }
 }

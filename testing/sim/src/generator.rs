@@ -2,11 +2,13 @@
 
 mod coalition;
 mod limits;
+mod upgrades;
 
 use std::time::Duration;
 
 use proofledger_types::{
-    Committee, Limits, Parameters, Round, SignatureMode, Stake, StakeTally, ValidatorIndex,
+    Committee, EpochIndex, Limits, Parameters, Round, SignatureMode, Stake, StakeTally,
+    ValidatorIndex,
 };
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
@@ -66,6 +68,9 @@ pub fn generate_schedule(seed: u64) -> Schedule {
     }
     if profile == Profile::WithheldHistory {
         schedule.parameters.period_rounds += schedule.parameters.gc_depth / 3;
+    }
+    if generator.0.random_bool(0.4) {
+        generator.add_upgrades(&mut schedule);
     }
     schedule.faults = generator.draw_faults(&schedule, profile);
     for fault in &schedule.faults {
@@ -169,6 +174,8 @@ impl Generator {
             late_probability: 0.85,
             late_rounds: self.choose_value([8, 8, 20]),
             sdk: None,
+            last_epoch: EpochIndex(0),
+            cancellation_lead_rounds: None,
         }
     }
 
@@ -228,6 +235,13 @@ impl Generator {
                 }
             };
             faults.push(self.draw_timing(schedule, kind, validators));
+        }
+        if schedule.load.last_epoch.0 > 0 && self.0.random_bool(0.3) {
+            faults.extend(self.draw_old_binaries(schedule, &everyone));
+        }
+        if schedule.load.last_epoch.0 > 0 && !byzantine.is_empty() && self.0.random_bool(0.3) {
+            let kind = FaultKind::Byzantine(Attack::ReplayOldEpoch);
+            faults.push(Fault { validators: byzantine.to_vec(), ..Fault::new(kind, [], Round(1)) });
         }
         // Faulty validators that cooperate would hide what a bare quorum cannot do alone.
         if self.0.random_bool(0.25) {
@@ -330,7 +344,7 @@ impl Generator {
         }
     }
 
-    /// Most faults start just before a deadline.
+    /// Most faults start just before a deadline, or at the end of an epoch if there is one.
     fn draw_timing(
         &mut self,
         schedule: &Schedule,
@@ -359,9 +373,10 @@ impl Generator {
             _ => false,
         };
         use Trigger::*;
-        Fault {
+        let fault = Fault {
             kind,
             validators,
+            anchor: None,
             round: parameters.get_deadline_round(period) + 1 - lead_rounds,
             trigger: self.choose_value([
                 RoundStart,
@@ -375,6 +390,10 @@ impl Generator {
             ]),
             delay: draw_delay(&mut self.0, max_delay),
             duration: (!is_permanent).then_some(duration),
+        };
+        match schedule.load.last_epoch.0 > 0 && self.0.random_bool(0.8) {
+            true => self.aim_at_boundary(schedule, fault),
+            false => fault,
         }
     }
 }

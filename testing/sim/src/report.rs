@@ -10,6 +10,8 @@ use proofledger_types::{CheckpointRecord, Obligation, Round};
 pub enum Counter {
     Rounds,
     Faults,
+    /// Faults that started although their trigger had not occurred.
+    TriggerTimeouts,
     CoalitionMoves,
     ReceiptedObligations,
     /// Batches that were receipted before their commit.
@@ -31,6 +33,11 @@ pub enum Counter {
     ExcusedEquivocations,
     FetchedCommits,
     InstalledSnapshots,
+    /// Those among them that a later epoch than the validator's had certified.
+    LaterEpochSnapshots,
+    Handovers,
+    /// Exits and failed starts of validators that lacked the active version.
+    OutdatedStops,
     /// Checkpoints that had to be certified within 10 rounds of their own round.
     LagChecksFromDeadline,
     /// Checkpoints that had to be certified within 10 rounds of their close.

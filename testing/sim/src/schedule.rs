@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use proofledger_types::testnet::TestnetSeed;
 use proofledger_types::{
-    Chain, LATEST_PROTOCOL_VERSION, Limits, Parameters, Period, ProtocolVersion, ProviderId,
-    Registry, Round, SignatureMode, Stake, ValidatorIndex,
+    Chain, EpochIndex, LATEST_PROTOCOL_VERSION, Limits, Parameters, Period, ProtocolVersion,
+    ProviderId, Registry, Round, SignatureMode, Stake, ValidatorIndex,
 };
 
 use crate::Strategy;
@@ -55,7 +55,8 @@ impl Delays {
 /// What the clients submit.
 #[derive(Clone, Copy, Debug)]
 pub struct Load {
-    /// Proofs are sent for this many periods, and the run lasts at least that long.
+    /// Proofs are sent for this many periods, or up to the first period of `last_epoch`. The run
+    /// lasts at least that long.
     pub period_count: Period,
     pub provider_count: u32,
     pub slot_count: u32,
@@ -71,6 +72,10 @@ pub struct Load {
     pub late_probability: f64,
     pub late_rounds: u64,
     pub sdk: Option<SdkLoad>,
+    /// The market schedules one protocol version after another until this epoch starts.
+    pub last_epoch: EpochIndex,
+    /// The market cancels an upgrade once, this many rounds before it is due, and schedules it again.
+    pub cancellation_lead_rounds: Option<u64>,
 }
 
 /// Providers that run the SDK's policy and must miss nothing. They need periods of at least 100
@@ -97,11 +102,30 @@ pub struct Fault {
     pub kind: FaultKind,
     pub validators: Vec<ValidatorIndex>,
     pub round: Round,
+    /// Replaces `round`.
+    pub anchor: Option<Anchor>,
     pub trigger: Trigger,
     pub delay: Duration,
     /// `None` lasts until the end of the run.
     pub duration: Option<Duration>,
 }
+
+/// The round that is `lead_rounds` before the last deadline of `epoch`, within its last period.
+#[derive(Clone, Copy, Debug)]
+pub struct Anchor {
+    pub epoch: EpochIndex,
+    pub lead_rounds: u64,
+}
+
+/// The triggers that a validator passes between two epochs, in order.
+pub const HANDOVER_STEPS: [Trigger; 6] = [
+    Trigger::ClosingCommit,
+    Trigger::ClosingCheckpoint,
+    Trigger::ClosingVote,
+    Trigger::Handover,
+    Trigger::EpochStart,
+    Trigger::FirstBlock,
+];
 
 /// An action of one of the fault's validators. A fault whose trigger does not occur starts a few
 /// rounds late.
@@ -122,12 +146,26 @@ pub enum Trigger {
     Commit,
     /// The coalition has made a move against the validator.
     CoalitionMove,
+    /// The commit that is expected to close an epoch is written but not synced.
+    ClosingCommit,
+    /// The closing commit has been evaluated.
+    ClosingCheckpoint,
+    /// The vote for the closing checkpoint has been sent directly.
+    ClosingVote,
+    /// A handover is written but not synced.
+    Handover,
+    /// The validator has entered an epoch, and has not synced that.
+    EpochStart,
+    /// An own block of the first round of a later epoch has been sent.
+    FirstBlock,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum FaultKind {
     /// A power cut. The validators restart when the fault ends.
     Crash(DiskFault),
+    /// The validators restart with a binary whose latest version is this one, and again at the end.
+    OldBinary(ProtocolVersion),
     Pause,
     /// Cuts the links to the other validators. Unless `is_detected`, connections stay open.
     Partition {
@@ -195,6 +233,9 @@ pub enum Attack {
     FalseWitness,
     /// Sends fragments with invalid submissions, and fragments and acknowledgements out of range.
     HostileFragments,
+    /// Repeats the last messages of an epoch in the next one, and presents an author's blocks of
+    /// one round in the two epochs as an equivocation.
+    ReplayOldEpoch,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -269,6 +310,8 @@ impl Schedule {
                 late_probability: 0.0,
                 late_rounds: 8,
                 sdk: None,
+                last_epoch: EpochIndex(0),
+                cancellation_lead_rounds: None,
             },
             faults: Vec::new(),
         }
@@ -287,6 +330,11 @@ impl Schedule {
     /// Returns the deadline of the last period with proofs.
     pub fn get_last_deadline(&self) -> Round {
         self.parameters.get_deadline_round(self.load.period_count - 1)
+    }
+
+    /// Returns the latest version of the validators' binary.
+    pub fn get_last_version(&self) -> ProtocolVersion {
+        LATEST_PROTOCOL_VERSION.max(self.genesis_version + self.load.last_epoch.0)
     }
 
     /// Returns whether no Byzantine fault names `validator` at any time.
@@ -320,7 +368,11 @@ impl Fault {
     pub fn new(kind: FaultKind, validators: impl IntoIterator<Item = u16>, round: Round) -> Self {
         let validators = validators.into_iter().map(ValidatorIndex).collect();
         let (trigger, delay, duration) = (Trigger::RoundStart, Duration::ZERO, None);
-        Self { kind, validators, round, trigger, delay, duration }
+        Self { kind, validators, round, anchor: None, trigger, delay, duration }
+    }
+
+    pub fn before_close(self, epoch: u32, lead_rounds: u64) -> Self {
+        Self { anchor: Some(Anchor { epoch: EpochIndex(epoch), lead_rounds }), ..self }
     }
 
     pub fn with_duration_ms(self, duration_ms: u64) -> Self {

@@ -1,6 +1,7 @@
 //! The event loop of one run.
 
 mod api;
+mod boundary;
 mod coalition;
 mod faults;
 mod host;
@@ -66,6 +67,7 @@ enum Event {
 
 struct Simulation<'a> {
     schedule: &'a Schedule,
+    /// Has each handover as soon as any validator stores it. Every process has a chain of its own.
     chain: Arc<Chain>,
     registry: Arc<Registry>,
     random: Random,
@@ -80,6 +82,8 @@ struct Simulation<'a> {
     coalition: Option<Coalition>,
     /// One entry per fault of the schedule.
     fault_states: Vec<FaultState>,
+    /// The round of each fault, or `Round::MAX` while its anchor is unresolved.
+    fault_rounds: Vec<Round>,
     /// The disk that each rollback, by fault index, restores at each validator.
     backups: BTreeMap<(usize, ValidatorIndex), Disk>,
     progress: Progress,
@@ -106,6 +110,9 @@ impl<'a> Simulation<'a> {
             api: None,
             coalition: None,
             fault_states: vec![FaultState::Waiting; schedule.faults.len()],
+            fault_rounds: (schedule.faults.iter())
+                .map(|fault| fault.anchor.map_or(fault.round, |_| Round::MAX))
+                .collect(),
             backups: BTreeMap::new(),
             progress: Progress::default(),
             checker: Checker::new(schedule, chain.clone(), &registry),
@@ -165,8 +172,10 @@ impl<'a> Simulation<'a> {
     fn start_round(&mut self, round: Round) {
         self.increment_counter(Counter::Rounds);
         let Checker { report, leader_round, .. } = &mut self.checker;
-        report.max_uncommitted_rounds = report.max_uncommitted_rounds.max(round - *leader_round);
+        report.max_uncommitted_rounds =
+            report.max_uncommitted_rounds.max(round.saturating_sub(*leader_round));
         self.record_health();
+        self.resolve_anchors(round);
         self.trigger_round_faults(round);
         self.update_sdk(|client, _| client.start_due_proofs(round));
         let get_view = |validator| self.hosts[HostId::from(validator).to_usize()].get_view();

@@ -17,13 +17,15 @@ pub enum Property {
     Verdict,
     /// Each certified miss, and nothing else, is slashed once per (slot, period).
     Slash,
+    /// An epoch ends exactly when an upgrade is due, and nobody enters a version that it lacks.
+    Epoch,
     /// Every stored certificate is valid.
     Certificate,
     /// With a connected honest quorum, a checkpoint is certified within 10 rounds.
     CertificateLag,
     /// Commits continue, and every honest validator catches up after the faults end.
     Liveness,
-    /// An honest validator sends at most one block per round.
+    /// An honest validator sends at most one block per round of an epoch, and is never accused.
     Equivocation,
     /// Rounds are at least `min_round_interval_ms` apart.
     Pacing,

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use proofledger_consensus::{Block, BlockEnvelope, BlockHeader, BlockRef};
 use proofledger_ledger::split_payload;
 use proofledger_types::{
-    Certificate, Chain, Digest, Round, StakeTally, Submission, ValidatorIndex, ValidatorKeys, Vote,
+    Certificate, Digest, Epoch, Round, StakeTally, Submission, ValidatorIndex, ValidatorKeys, Vote,
     encode, hash_reveal, sign_reveal,
 };
 use rand::RngExt;
@@ -14,15 +14,19 @@ use rand::RngExt;
 use crate::{PayloadDefect, Random};
 
 pub struct BlockForger {
-    chain: Arc<Chain>,
+    epoch: Arc<Epoch>,
     keys: ValidatorKeys,
     /// The digest of the block that was sent in place of each own block.
     replacements: BTreeMap<Digest, Digest>,
 }
 
 impl BlockForger {
-    pub fn new(chain: Arc<Chain>, keys: ValidatorKeys) -> Self {
-        Self { chain, keys, replacements: BTreeMap::new() }
+    pub fn start_epoch(&mut self, epoch: Arc<Epoch>) {
+        self.epoch = epoch;
+    }
+
+    pub fn new(epoch: Arc<Epoch>, keys: ValidatorKeys) -> Self {
+        Self { epoch, keys, replacements: BTreeMap::new() }
     }
 
     /// Replaces an own block. It cites the earlier replacements, so that peers see no conflicting
@@ -43,17 +47,17 @@ impl BlockForger {
                 payload.resize(payload.len() + byte_count, 0xff)
             }
             PayloadDefect::ForgedCertificate => {
-                let (mut header, _) = split_payload(&payload, self.chain.genesis_epoch().limits())
+                let (mut header, _) = split_payload(&payload, self.epoch.limits())
                     .expect("an own payload has a header");
                 // The reference ledger does not know whether this block is ignored.
-                let reveal_message = hash_reveal(self.chain.latest_epoch(), block.round());
+                let reveal_message = hash_reveal(&self.epoch, block.round());
                 header.votes.retain(|vote| vote.digest != reveal_message);
                 header.certificate =
                     header.votes.last().map(|vote| self.forge_certificate(vote, block.round()));
                 payload = encode(&header);
             }
             PayloadDefect::InvalidReveal => {
-                let epoch = self.chain.latest_epoch();
+                let epoch = &self.epoch;
                 let (mut header, submissions) =
                     split_payload(&payload, epoch.limits()).expect("an own payload has a header");
                 let next_reveal = sign_reveal(epoch, &self.keys.bls_key, block.round() + 1);
@@ -71,7 +75,7 @@ impl BlockForger {
 
     /// Passes one share off as everyone's aggregate, for the true or for a future checkpoint.
     fn forge_certificate(&self, vote: &Vote, round: Round) -> Certificate {
-        let committee = self.chain.genesis_epoch().committee();
+        let committee = self.epoch.committee();
         let signers =
             StakeTally::from_validators(committee, committee.iter_validators()).into_bitmap();
         Certificate {
@@ -102,7 +106,7 @@ impl BlockForger {
         let header =
             BlockHeader { author: ValidatorIndex(block.author().0 + 1), ..block.header().clone() };
         let forged = Block::sign_header(
-            self.chain.genesis_epoch(),
+            &self.epoch,
             &self.keys.signing_key,
             header,
             block.payload().clone(),
@@ -128,15 +132,8 @@ impl BlockForger {
             .collect();
         let (key, author, timestamp_ms) =
             (&self.keys.signing_key, template.author(), template.timestamp_ms());
-        let block = Block::sign(
-            self.chain.genesis_epoch(),
-            key,
-            author,
-            round,
-            timestamp_ms,
-            &parents,
-            payload.into(),
-        );
+        let block =
+            Block::sign(&self.epoch, key, author, round, timestamp_ms, &parents, payload.into());
         BlockEnvelope { block: Arc::new(block), parent_digests: Some(digests) }
     }
 }

@@ -5,17 +5,60 @@
 
 use std::collections::BTreeMap;
 
-use proofledger_types::{Certificate, Chain, CheckpointIndex, Round, ValidatorIndex};
+use proofledger_types::{Certificate, Chain, CheckpointIndex, Parameters, Round, ValidatorIndex};
 
 pub struct Announcements {
     is_honest: Vec<bool>,
     /// The value of [`Self::bound_announced_index`] from each leader round on.
     bounds: BTreeMap<Round, [CheckpointIndex; 2]>,
+    /// Each value of `bounds`, with the deadline of the challenges that it announces.
+    deadlines: Vec<(Round, [CheckpointIndex; 2])>,
 }
 
 impl Announcements {
     pub fn new(is_honest: Vec<bool>) -> Self {
-        Self { is_honest, bounds: BTreeMap::new() }
+        Self { is_honest, bounds: BTreeMap::new(), deadlines: Vec::new() }
+    }
+
+    pub fn is_honest(&self, validator: ValidatorIndex) -> bool {
+        self.is_honest[validator.to_usize()]
+    }
+
+    /// The first commit of an epoch, at `leader_round`, announces the closing checkpoint. It gives
+    /// each open challenge the rounds that it had left at `closing_round`.
+    pub fn start_epoch(
+        &mut self,
+        parameters: &Parameters,
+        (closing_index, closing_round): (CheckpointIndex, Round),
+        leader_round: Round,
+    ) {
+        for (deadline, _) in self.deadlines.iter_mut().filter(|(round, _)| *round > closing_round) {
+            *deadline =
+                parameters.round_up_to_checkpoint(leader_round + (*deadline - closing_round));
+        }
+        self.set_bounds(parameters, leader_round, [closing_index; 2]);
+    }
+
+    fn set_bounds(
+        &mut self,
+        parameters: &Parameters,
+        leader_round: Round,
+        bounds: [CheckpointIndex; 2],
+    ) {
+        let deadline =
+            parameters.round_up_to_checkpoint(leader_round + parameters.response_window_rounds);
+        self.bounds.insert(leader_round, bounds);
+        self.deadlines.push((deadline, bounds));
+    }
+
+    /// Returns a lower and an upper bound on the last checkpoint whose challenges are due by `round`.
+    pub fn bound_due_index(&self, round: Round) -> [CheckpointIndex; 2] {
+        let is_due = |&&(deadline, _): &&(Round, _)| deadline <= round;
+        let prefix = self.deadlines.iter().take_while(is_due).last();
+        let latest = self.deadlines.iter().rfind(is_due);
+        // Challenges close in order, so a resumed window can hold back a later one.
+        [prefix.map(|(_, bounds)| bounds[0]), latest.map(|(_, bounds)| bounds[1])]
+            .map(Option::unwrap_or_default)
     }
 
     pub fn add_certificate(
@@ -28,7 +71,8 @@ impl Announcements {
         let [lower, upper] = self.bound_announced_index(leader_round);
         if certificate.index > lower && certificate.verify(chain).is_ok() {
             let lower = if self.is_honest[author.to_usize()] { certificate.index } else { lower };
-            self.bounds.insert(leader_round, [lower, upper.max(certificate.index)]);
+            let bounds = [lower, upper.max(certificate.index)];
+            self.set_bounds(chain.latest_epoch().parameters(), leader_round, bounds);
         }
     }
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use proofledger_consensus::{Block, BlockRef};
-use proofledger_types::{Committee, Digest, Round, StakeTally, ValidatorIndex};
+use proofledger_types::{Committee, Digest, Epoch, EpochIndex, Round, StakeTally, ValidatorIndex};
 
 use crate::violation::Checked;
 use crate::{Counter, Counters, Schedule};
@@ -21,32 +21,39 @@ struct SentBlock {
 #[derive(Default)]
 pub struct BlockChecker {
     /// The time of the first honest proposal of each round.
-    round_starts: BTreeMap<Round, Duration>,
-    sent_blocks: BTreeMap<(ValidatorIndex, Round), SentBlock>,
-    /// The blocks that only their recipients can cite, by recipient, round and author.
-    uncited_blocks: BTreeMap<(ValidatorIndex, Round, ValidatorIndex), BTreeSet<Digest>>,
+    round_starts: BTreeMap<(EpochIndex, Round), Duration>,
+    sent_blocks: BTreeMap<(ValidatorIndex, EpochIndex, Round), SentBlock>,
+    /// The blocks that only their recipients can cite, by recipient, epoch, round and author.
+    uncited_blocks: BTreeMap<(ValidatorIndex, EpochIndex, Round, ValidatorIndex), BTreeSet<Digest>>,
 }
 
 impl BlockChecker {
-    /// Returns the highest round that an honest validator has proposed.
+    /// Returns the highest round that an honest validator has proposed in the latest epoch with a
+    /// proposal. It steps back at a boundary.
     pub fn get_round(&self) -> Round {
-        self.round_starts.last_key_value().map_or(Round(0), |(&round, _)| round)
+        self.round_starts.last_key_value().map_or(Round(0), |(&(_, round), _)| round)
+    }
+
+    pub fn get_epoch(&self) -> EpochIndex {
+        self.round_starts.last_key_value().map_or(EpochIndex(0), |(&(epoch, _), _)| epoch)
+    }
+
+    /// Returns the highest round that an honest validator has proposed in `epoch`.
+    pub fn get_epoch_round(&self, epoch: EpochIndex) -> Round {
+        let mut starts = self.round_starts.range((epoch, Round(0))..=(epoch, Round::MAX));
+        starts.next_back().map_or(Round(0), |(&(_, round), _)| round)
     }
 
     /// Checks the first honest proposal of `round`.
-    pub fn check_round_start(
-        &mut self,
-        now: Duration,
-        round: Round,
-        interval: Duration,
-    ) -> Checked {
-        let elapsed = self.round_starts.get(&(round - 1)).map(|&start| now - start);
+    pub fn check_round_start(&mut self, now: Duration, epoch: &Epoch, round: Round) -> Checked {
+        let interval = epoch.parameters().min_round_interval();
+        let elapsed = self.round_starts.get(&(epoch.index(), round - 1)).map(|&start| now - start);
         ensure!(
             Pacing,
-            round == 1 || elapsed >= Some(interval),
+            round == epoch.descriptor().first_round || elapsed >= Some(interval),
             "round {round} started {elapsed:?} after the previous one, expected at least {interval:?}"
         );
-        self.round_starts.insert(round, now);
+        self.round_starts.insert((epoch.index(), round), now);
         Ok(())
     }
 
@@ -55,11 +62,12 @@ impl BlockChecker {
         &mut self,
         schedule: &Schedule,
         committee: &Committee,
+        epoch: EpochIndex,
         block: &Block,
         counters: &mut Counters,
     ) -> Checked {
         let BlockRef { round, author, digest } = block.reference();
-        match self.sent_blocks.get(&(author, round)) {
+        match self.sent_blocks.get(&(author, epoch, round)) {
             Some(earlier) if earlier.digest == digest || !schedule.is_honest(author) => {
                 return Ok(());
             }
@@ -67,20 +75,20 @@ impl BlockChecker {
                 ensure!(
                     Equivocation,
                     earlier.is_unrecoverable,
-                    "validator {author} sent two blocks for round {round}"
+                    "validator {author} sent two blocks for round {round} of epoch {epoch}"
                 );
                 counters.add(Counter::ExcusedEquivocations, 1);
             }
             None => {}
         }
         let citing_authors = StakeTally::from_validators(committee, [author]);
-        self.sent_blocks.entry((author, round)).or_insert(SentBlock {
+        self.sent_blocks.entry((author, epoch, round)).or_insert(SentBlock {
             digest,
             citing_authors,
             is_unrecoverable: false,
         });
         for (parent_round, parent_author) in block.iter_parent_positions() {
-            if let Some(parent) = self.sent_blocks.get_mut(&(parent_author, parent_round)) {
+            if let Some(parent) = self.sent_blocks.get_mut(&(parent_author, epoch, parent_round)) {
                 parent.citing_authors.insert(committee, author);
             }
         }
@@ -93,9 +101,10 @@ impl BlockChecker {
         &mut self,
         committee: &Committee,
         validator: ValidatorIndex,
+        epoch: EpochIndex,
         BlockRef { round, author, digest }: BlockRef,
     ) -> Checked {
-        let digests = self.uncited_blocks.entry((validator, round, author)).or_default();
+        let digests = self.uncited_blocks.entry((validator, epoch, round, author)).or_default();
         digests.insert(digest);
         ensure!(
             Memory,
@@ -108,7 +117,7 @@ impl BlockChecker {
 
     pub fn record_rollback(&mut self, committee: &Committee, validator: ValidatorIndex) {
         let newest_first =
-            self.sent_blocks.range_mut((validator, Round(0))..=(validator, Round::MAX)).rev();
+            self.sent_blocks.iter_mut().filter(|((author, ..), _)| *author == validator).rev();
         newest_first
             .take_while(|(_, block)| !committee.is_quorum(block.citing_authors.stake()))
             .for_each(|(_, block)| block.is_unrecoverable = true);

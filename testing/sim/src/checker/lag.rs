@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use proofledger_types::{
-    CheckpointIndex, CommitIndex, Committee, Round, StakeTally, ValidatorIndex,
+    CheckpointIndex, CommitIndex, Committee, EpochIndex, Round, StakeTally, ValidatorIndex,
 };
 
 use crate::violation::Checked;
@@ -25,15 +25,15 @@ pub enum Health {
 #[derive(Default)]
 pub struct LagChecker {
     /// The worst health during each round.
-    health: BTreeMap<Round, Health>,
+    health: BTreeMap<(EpochIndex, Round), Health>,
     /// The honest validators that have each commit, and the round when they became a quorum.
     closes: BTreeMap<CommitIndex, (StakeTally, Option<Round>)>,
     certified_rounds: BTreeMap<CheckpointIndex, Round>,
 }
 
 impl LagChecker {
-    pub fn record_health(&mut self, round: Round, health: Health) {
-        let worst = self.health.entry(round).or_insert(health);
+    pub fn record_health(&mut self, epoch: EpochIndex, round: Round, health: Health) {
+        let worst = self.health.entry((epoch, round)).or_insert(health);
         *worst = health.max(*worst);
     }
 
@@ -68,7 +68,11 @@ impl LagChecker {
             // A fault that begins when the certificate is already late exempts nothing.
             let find_worst_health = |start_round: Round| {
                 let last_round = end_round.min(start_round + MAX_LAG_ROUNDS).max(checkpoint.round);
-                self.health.range(checkpoint.round..=last_round).map(|(_, &health)| health).max()
+                let epoch = checkpoint.get_epoch();
+                self.health
+                    .range((epoch, checkpoint.round)..=(epoch, last_round))
+                    .map(|(_, &health)| health)
+                    .max()
             };
             let closed_round = self.closes.get(&checkpoint.commit_index).and_then(|close| close.1);
             let health = match find_worst_health(checkpoint.round) {

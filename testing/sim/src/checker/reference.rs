@@ -6,6 +6,7 @@ mod market;
 mod offers;
 mod periods;
 mod seeds;
+mod upgrades;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -17,6 +18,7 @@ use proofledger_types::*;
 
 use self::challenges::Challenge;
 use self::market::Slot;
+use self::upgrades::Upgrades;
 use super::announcements::Announcements;
 use crate::violation::Checked;
 use seeds::Seeds;
@@ -54,6 +56,7 @@ pub struct ReferenceLedger {
     pub period: Period,
     pub period_seed: Digest,
     pub market_sequence: u64,
+    pub upgrades: Upgrades,
 }
 
 impl ReferenceLedger {
@@ -78,11 +81,16 @@ impl ReferenceLedger {
             period: 0,
             period_seed: chain.id(),
             market_sequence: 0,
+            upgrades: Upgrades::default(),
             epoch: chain.genesis_epoch().clone(),
             chain,
         };
         ledger.enforce_collateral(&[]);
         ledger
+    }
+
+    pub fn count_providers(&self) -> u32 {
+        self.provider_keys.len() as u32
     }
 
     pub fn count_slots(&self) -> u32 {
@@ -129,6 +137,7 @@ impl ReferenceLedger {
             .iter()
             .for_each(|miss| self.market.add_miss((miss.slot, miss.period, miss.provider)));
         let uncounted = Uncounted { challenges, proofs: self.close_period(checkpoint)? };
+        self.close_epoch(checkpoint)?;
         let is_owed = checkpoint.closed_period.is_some_and(|closed| !closed.is_void);
         let slots = uncounted.proofs.iter().filter(|_| is_owed).map(|&(slot, ..)| slot).collect();
         let expected = MissingSet { slots, challenges: uncounted.challenges.clone() };
@@ -144,7 +153,13 @@ impl ReferenceLedger {
     fn apply_commit(&mut self, commit: &Commit, covering_index: CheckpointIndex) {
         self.prune_challenges(self.last_commit.2);
         let leader_round = commit.leader().round();
+        let &EpochDescriptor { first_round, first_checkpoint, .. } = self.epoch.descriptor();
+        if self.last_commit.2 < first_round {
+            let closing = (first_checkpoint - 1, self.upgrades.previous_closing_round);
+            self.announcements.start_epoch(self.epoch.parameters(), closing, leader_round);
+        }
         self.postpone_deadline(leader_round);
+        self.seeds.is_upgrade_scheduled = self.upgrades.schedule.is_some();
         self.last_commit = (commit.index, commit.compute_digest(), leader_round);
         for block in &commit.blocks {
             let Some((header, bytes)) = split_payload(block.payload(), self.epoch.limits()) else {
@@ -156,6 +171,7 @@ impl ReferenceLedger {
             {
                 continue;
             }
+            self.record_support(block.author(), &header.votes);
             if let Some(certificate) = header.certificate {
                 self.announcements.add_certificate(
                     &self.chain,

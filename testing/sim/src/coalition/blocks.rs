@@ -5,14 +5,16 @@ use std::sync::Arc;
 
 use proofledger_consensus::{Block, BlockEnvelope, BlockRef};
 use proofledger_ledger::PayloadHeader;
-use proofledger_types::{Chain, Digest, Round, SigningKey, Stake, ValidatorIndex, encode};
+use proofledger_types::{Digest, Epoch, Round, SigningKey, Stake, ValidatorIndex, Vote, encode};
 use rand::RngExt;
 use rand::seq::SliceRandom;
 
 use crate::{ParentSelection, Random};
 
+const SUPPORT_INTERVAL_ROUNDS: u64 = 7;
+
 pub struct BlockFactory {
-    chain: Arc<Chain>,
+    epoch: Arc<Epoch>,
     keys: BTreeMap<ValidatorIndex, SigningKey>,
     /// The encoded submissions of every fragment, and of the blocks that commit them.
     pub filler: Vec<u8>,
@@ -29,12 +31,12 @@ pub struct BlockFactory {
 
 impl BlockFactory {
     pub fn new(
-        chain: Arc<Chain>,
+        epoch: Arc<Epoch>,
         keys: BTreeMap<ValidatorIndex, SigningKey>,
         filler: Vec<u8>,
     ) -> Self {
         Self {
-            chain,
+            epoch,
             keys,
             filler,
             filler_end_rounds: BTreeMap::new(),
@@ -43,6 +45,11 @@ impl BlockFactory {
             signed: BTreeMap::new(),
             uncited: BTreeSet::new(),
         }
+    }
+
+    /// Returns a factory with the same keys and no blocks.
+    pub fn clone_for_epoch(&self, epoch: Arc<Epoch>) -> Self {
+        Self::new(epoch, self.keys.clone(), self.filler.clone())
     }
 
     pub fn add_citable(&mut self, reference: BlockRef) {
@@ -73,7 +80,7 @@ impl BlockFactory {
         selection: ParentSelection,
         random: &mut Random,
     ) -> Option<BlockEnvelope> {
-        let committee = self.chain.genesis_epoch().committee();
+        let committee = self.epoch.committee();
         let mut candidates = Vec::from_iter(self.citable.get(&round.checked_sub(1)?)?.values());
         candidates.retain(|block| required.iter().all(|parent| parent.author != block.author));
         candidates.shuffle(random);
@@ -88,20 +95,16 @@ impl BlockFactory {
         }
         let key = self.keys.get(&author).filter(|_| committee.is_quorum(stake))?;
         parents.sort_by_key(|parent| parent.author);
-        let mut payload = encode(&PayloadHeader::default());
+        // Support for the next version comes and goes, so that the end of the epoch is uncertain.
+        let support = Vote::announce_version(self.epoch.config().version + 1);
+        let votes = Vec::from_iter((round / SUPPORT_INTERVAL_ROUNDS % 2 == 0).then_some(support));
+        let mut payload = encode(&PayloadHeader { votes, certificate: None });
         if self.filler_end_rounds.get(&author).is_none_or(|&end_round| round < end_round) {
             payload.extend(&self.filler);
         }
         let payload = self.payload_override.clone().unwrap_or(payload).into();
-        let block = Block::sign(
-            self.chain.genesis_epoch(),
-            key,
-            author,
-            round,
-            random.random(),
-            &parents,
-            payload,
-        );
+        let block =
+            Block::sign(&self.epoch, key, author, round, random.random(), &parents, payload);
         let parent_digests = Some(parents.iter().map(|parent| parent.digest).collect());
         let envelope = BlockEnvelope { block: Arc::new(block), parent_digests };
         parents.iter().for_each(|parent| _ = self.uncited.remove(parent));

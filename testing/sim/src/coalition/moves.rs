@@ -45,7 +45,7 @@ impl Coalition {
             }
             Move::AnnounceFloor => {
                 let floor = choose_item(
-                    &[state.commit_state().get_floor(self.chain.genesis_epoch()) + 1, Round::MAX],
+                    &[state.commit_state().get_floor(&self.dag.epoch) + 1, Round::MAX],
                     &mut self.random,
                 );
                 for from in self.members.clone() {
@@ -59,8 +59,11 @@ impl Coalition {
             }
             Move::FillWitness => self.fill_witness(victim, state),
             Move::Flood => self.flood_victim(victim, state),
+            Move::CompleteCertificate => self.complete_certificate(victim),
+            Move::RelayHandover => self.relay_handover(victim),
+            Move::ForgeHandover => self.forge_handover(victim),
             Move::Pause => {
-                self.pause = Some((round + self.random.random_range(0..=1), leader_round + 1));
+                self.dag.pause = Some((round + self.random.random_range(0..=1), leader_round + 1));
             }
         }
     }
@@ -75,16 +78,16 @@ impl Coalition {
 
     /// Each block cites a random subset of the previous ones, so that some lack an own parent.
     fn reveal_history(&mut self, victim: ValidatorIndex, state: &Consensus) {
-        let is_unused = |&round: &Round| !self.factory.is_position_used(round, self.members[0]);
+        let is_unused = |&round: &Round| !self.dag.factory.is_position_used(round, self.members[0]);
         let rounds = Vec::from_iter(
             Round::iter(state.get_shared_floor() + 1..=state.own_round()).filter(is_unused),
         );
-        let gc_depth = self.chain.genesis_epoch().parameters().gc_depth;
+        let gc_depth = self.dag.epoch.parameters().gc_depth;
         if (rounds.len() as u64) < MIN_REVEALED_ROUNDS.min(gc_depth) {
             return;
         }
         let citation_probability = choose_item(&[0.3, 1.0], &mut self.random);
-        self.factory.payload_override = Some(vec![u8::MAX; REVEALED_PAYLOAD_BYTES]);
+        self.dag.factory.payload_override = Some(vec![u8::MAX; REVEALED_PAYLOAD_BYTES]);
         let mut previous: Vec<BlockRef> = Vec::new();
         for round in rounds {
             let candidates = std::mem::take(&mut previous);
@@ -100,17 +103,16 @@ impl Coalition {
                 }
             }
         }
-        self.factory.payload_override = None;
+        self.dag.factory.payload_override = None;
     }
 
     /// A block cannot cite the floor from the head, so an older block links the two.
     fn invent_parent(&mut self, victim: ValidatorIndex, state: &Consensus) -> Option<()> {
-        let (head_round, gc_depth) =
-            (state.own_round(), self.chain.genesis_epoch().parameters().gc_depth);
-        let floors =
-            [state.commit_state().get_floor(self.chain.genesis_epoch()), state.get_shared_floor()];
+        let (head_round, gc_depth) = (state.own_round(), self.dag.epoch.parameters().gc_depth);
+        let floors = [state.commit_state().get_floor(&self.dag.epoch), state.get_shared_floor()];
         let floor = choose_item(&floors, &mut self.random);
-        let round = (floor + choose_item(&[0, 1, 1, 2], &mut self.random)).max(Round(1));
+        let round = (floor + choose_item(&[0, 1, 1, 2], &mut self.random))
+            .max(self.dag.epoch.descriptor().first_round);
         let [author, link_author, head_author] = [(); 3].map(|()| self.choose_member());
         let invented = BlockRef { round, author, digest: Digest(self.random.random()) };
         let link_rounds =
@@ -141,8 +143,12 @@ impl Coalition {
                 for _ in 0..reachable_count.min(MAX_BLOCKS_PER_POSITION) {
                     let parents = self.choose_parents(&previous_layer);
                     let (selection, random) = (ParentSelection::All, &mut self.random);
-                    let signed =
-                        self.factory.sign_block((round, author), &parents, selection, random)?;
+                    let signed = self.dag.factory.sign_block(
+                        (round, author),
+                        &parents,
+                        selection,
+                        random,
+                    )?;
                     blocks.push(signed.block.reference());
                 }
             }
@@ -174,27 +180,26 @@ impl Coalition {
     /// A label is used for as long as witnesses accept it. Each member repeats its fragment until
     /// the first recipient acknowledges it.
     fn fill_witness(&mut self, victim: ValidatorIndex, state: &Consensus) {
-        let forward_rounds =
-            MAX_FORWARD_ROUNDS.min(self.chain.genesis_epoch().parameters().gc_depth - 1);
-        if self.fragment_label + forward_rounds <= state.highest_round() {
-            self.fragment_label =
+        let forward_rounds = MAX_FORWARD_ROUNDS.min(self.dag.epoch.parameters().gc_depth - 1);
+        if self.dag.fragment_label + forward_rounds <= state.highest_round() {
+            self.dag.fragment_label =
                 state.highest_round() + self.random.random_range(0..=MAX_LABEL_LEAD_ROUNDS);
-            self.factory.filler_end_rounds.clear();
+            self.dag.factory.filler_end_rounds.clear();
         }
-        let start = PayloadPosition { round: self.fragment_label, offset: 0 };
+        let start = PayloadPosition { round: self.dag.fragment_label, offset: 0 };
         let fragment =
-            Fragment { start, provider_count: 1, bytes: self.factory.filler.clone().into() };
+            Fragment { start, provider_count: 1, bytes: self.dag.factory.filler.clone().into() };
         let message = ReplicationMessage::Fragment { fragment, sync_delay_ms: 0 };
         self.members.shuffle(&mut self.random);
         for from in self.members.clone() {
-            if !self.factory.filler_end_rounds.contains_key(&from) {
+            if !self.dag.factory.filler_end_rounds.contains_key(&from) {
                 self.send_copies(from, victim, PeerMessage::Replication(message.clone()), 1);
             }
         }
     }
 
     fn flood_victim(&mut self, victim: ValidatorIndex, state: &Consensus) {
-        let (from, committee) = (self.choose_member(), self.chain.genesis_epoch().committee());
+        let (from, committee) = (self.choose_member(), self.dag.epoch.committee());
         let (round, start) = (state.commit_state().leader_round(), state.commit_state().index());
         let authors = committee.iter_validators();
         let blob = BlobId::Commits { start, count: 1 };

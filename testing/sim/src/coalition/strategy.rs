@@ -65,6 +65,8 @@ pub enum Occasion {
     UndecidedLeader,
     Commit,
     Start,
+    /// It has broadcast its vote for the closing checkpoint of its epoch.
+    ClosingVote,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -87,6 +89,12 @@ pub enum Move {
     FillWitness,
     /// Sends the victim many copies of a request, a block or an unsolicited response.
     Flood,
+    /// Sends the members' closing votes to one validator only.
+    CompleteCertificate,
+    /// Sends the victim the handover of its epoch as soon as any validator has it.
+    RelayHandover,
+    /// Sends the victim a handover to a false epoch, or claims to be in an epoch that does not exist.
+    ForgeHandover,
     /// Stops signing until every running validator has made another commit without the coalition.
     Pause,
 }

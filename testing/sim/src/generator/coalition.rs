@@ -45,6 +45,7 @@ impl Generator {
                 (UndecidedLeader, 0.9),
                 (Commit, 0.3),
                 (Start, 0.5),
+                (ClosingVote, 0.9),
             ]),
             moves: self.draw_each([
                 (DecideLeader, 0.8),
@@ -55,6 +56,9 @@ impl Generator {
                 (BypassVictim, 0.6),
                 (FillWitness, 0.5),
                 (Flood, 0.15),
+                (CompleteCertificate, 0.7),
+                (RelayHandover, 0.3),
+                (ForgeHandover, 0.2),
                 (Pause, 0.6),
             ]),
             move_percent: self.choose_value([10, 50, 80]),

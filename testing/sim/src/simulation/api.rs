@@ -1,6 +1,7 @@
 //! Carries the SDK's requests to the validators, and their responses and challenges back.
 
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use proofledger_types::api::ChallengeInfo;
@@ -40,7 +41,7 @@ impl Simulation<'_> {
     pub(super) fn start_sdk(&mut self) {
         let Some(load) = self.schedule.load.sdk else { return };
         let (seed, random) = (TestnetSeed(self.schedule.seed), Random::from_rng(&mut self.random));
-        let client = SdkClient::new(self.chain.clone(), seed, load, random);
+        let client = SdkClient::new(Arc::new(self.chain.clone_at_genesis()), seed, load, random);
         let censor = Censor::draw_behavior(&mut self.random);
         info!(?censor, "the SDK starts");
         self.api = Some(Api { client, censor, history: Vec::new() });
@@ -80,11 +81,24 @@ impl Simulation<'_> {
                 }
             }
             ApiEvent::Response(call_id, response) => {
+                self.download_handovers(&response);
                 self.update_sdk(|client, _| client.handle_response(call_id, response));
             }
             ApiEvent::Challenge(validator, info) => {
                 self.update_sdk(|client, _| client.handle_streamed_challenge(validator, &info));
             }
+        }
+    }
+
+    /// Gives the SDK the handovers that precede the checkpoint in `response`.
+    fn download_handovers(&self, response: &ApiResponse) {
+        let (Some(api), ApiResponse::CertifiedStatus(answer)) = (&self.api, response) else {
+            return;
+        };
+        let chain = &api.client.view.chain;
+        let preceding = self.chain.iter_handovers().take(answer.checkpoint.get_epoch().to_usize());
+        for handover in preceding.skip(chain.latest_epoch().index().to_usize()) {
+            chain.add_handover(handover).expect("the checker has verified the handover");
         }
     }
 

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use proofledger_consensus::Message;
-use proofledger_types::ValidatorIndex;
 use proofledger_types::testnet::TestnetSeed;
+use proofledger_types::{EpochIndex, ValidatorIndex};
 use proofledger_validator::PeerMessage;
 use rand::SeedableRng;
 
@@ -45,13 +45,19 @@ impl Simulation<'_> {
         &mut self,
         from: HostId,
         recipient: Option<ValidatorIndex>,
+        epoch: EpochIndex,
         message: &PeerMessage,
     ) {
         let Some(coalition) = &mut self.coalition else { return };
+        coalition.select_epoch(epoch);
         match (recipient, message) {
             (None, PeerMessage::Consensus(Message::Block(envelope))) => {
-                coalition.factory.add_citable(envelope.block.reference());
+                coalition.dag.factory.add_citable(envelope.block.reference());
                 self.report_occasion(from, Occasion::Broadcast);
+            }
+            (None, PeerMessage::ClosingVote(vote)) => {
+                coalition.dag.closing_vote = Some(*vote);
+                self.report_occasion(from, Occasion::ClosingVote);
             }
             (Some(member), _) if coalition.is_connected(member, from.validator) => {
                 coalition.handle_message(from.validator, member, message);
@@ -74,8 +80,14 @@ impl Simulation<'_> {
         occasion: Occasion,
     ) -> Checked {
         let Some(coalition) = &mut self.coalition else { return Ok(()) };
+        let Some(process) = &self.hosts[HostId::from(victim).to_usize()].process else {
+            return Ok(());
+        };
+        let epoch = process.sequencer.epoch().index();
+        coalition.select_epoch(epoch);
         let processes = self.hosts.iter().filter_map(|host| host.process.as_deref());
         let states = (processes.filter(|process| !process.id.is_fork))
+            .filter(|process| process.sequencer.epoch().index() == epoch)
             .map(|process| (process.id.validator, process.sequencer.consensus()));
         let move_count = coalition.handle_occasion(&states.collect(), victim, occasion);
         if move_count > 0 {
@@ -91,15 +103,9 @@ impl Simulation<'_> {
             let (input, copy_count) = match action {
                 LinkAction::Connect => (Input::Connected(member), 1),
                 LinkAction::Disconnect => (Input::Disconnected(member), 1),
-                LinkAction::Send { message, copy_count } => (
-                    Input::Message(
-                        member,
-                        self.encode_message(
-                            &message.into_envelope(self.chain.latest_epoch().index()),
-                        )?,
-                    ),
-                    copy_count,
-                ),
+                LinkAction::Send { envelope, copy_count } => {
+                    (Input::Message(member, self.encode_message(&envelope)?), copy_count)
+                }
             };
             for input in std::iter::repeat_n(input, copy_count) {
                 self.push_input(recipient.into(), input);

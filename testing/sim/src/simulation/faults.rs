@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use proofledger_types::{Round, StakeTally, ValidatorIndex, encode};
+use proofledger_types::{ProtocolVersion, Round, StakeTally, ValidatorIndex, encode};
 use proofledger_validator::{PeerMessage, RecoveryAnswer, Store};
 use tracing::info;
 
@@ -45,36 +45,40 @@ impl<'a> Simulation<'a> {
     pub(super) fn trigger_round_faults(&mut self, round: Round) {
         for (index, fault) in self.schedule.faults.iter().enumerate() {
             if let FaultKind::Crash(DiskFault::Rollback { age_rounds }) = fault.kind
-                && round == fault.round.saturating_sub(age_rounds).max(Round(1))
+                && round + age_rounds >= self.fault_rounds[index]
+                && self.fault_states[index] == FaultState::Waiting
             {
                 for &validator in &fault.validators {
-                    let backup = self.get_host(validator).disk.take_backup();
-                    self.backups.insert((index, validator), backup);
+                    let disk = &self.hosts[HostId::from(validator).to_usize()].disk;
+                    self.backups.entry((index, validator)).or_insert_with(|| disk.take_backup());
                 }
             }
         }
-        self.trigger_matching(|fault| {
-            fault.trigger == Trigger::RoundStart || round >= fault.round + TRIGGER_TIMEOUT_ROUNDS
-        });
+        self.trigger_matching(|fault, _| fault.trigger == Trigger::RoundStart);
+        let count = self.trigger_matching(|_, start| round >= start + TRIGGER_TIMEOUT_ROUNDS);
+        self.checker.report.counters.add(Counter::TriggerTimeouts, count);
     }
 
     pub(super) fn trigger_faults(&mut self, validator: ValidatorIndex, trigger: Trigger) {
-        self.trigger_matching(|fault| {
+        self.trigger_matching(|fault, _| {
             fault.trigger == trigger && fault.validators.contains(&validator)
         });
     }
 
-    fn trigger_matching(&mut self, is_match: impl Fn(&Fault) -> bool) {
-        let round = self.checker.blocks.get_round();
+    /// Returns the number of triggered faults.
+    fn trigger_matching(&mut self, is_match: impl Fn(&Fault, Round) -> bool) -> u64 {
+        let (round, mut count) = (self.checker.blocks.get_round(), 0);
         for (index, fault) in self.schedule.faults.iter().enumerate() {
             if self.fault_states[index] == FaultState::Waiting
-                && round >= fault.round
-                && is_match(fault)
+                && round >= self.fault_rounds[index]
+                && is_match(fault, self.fault_rounds[index])
             {
                 self.fault_states[index] = FaultState::Triggered;
                 self.events.push(self.now + fault.delay, Event::StartFault(index));
+                count += 1;
             }
         }
+        count
     }
 
     pub(super) fn start_fault(&mut self, index: usize) -> Checked {
@@ -85,7 +89,7 @@ impl<'a> Simulation<'a> {
             let round = self.checker.blocks.get_round();
             ensure!(
                 Liveness,
-                round < fault.round + MAX_DEFERRAL_ROUNDS,
+                round < self.fault_rounds[index] + MAX_DEFERRAL_ROUNDS,
                 "a recovery has not ended by round {round}"
             );
             self.events.push(
@@ -165,10 +169,7 @@ impl<'a> Simulation<'a> {
         disk_fault: DiskFault,
     ) -> Checked {
         self.stop_process(validator.into())?;
-        self.reset_connections(&[validator]);
-        for peer in self.chain.genesis_epoch().committee().iter_validators() {
-            self.schedule_disconnection(peer, validator);
-        }
+        self.close_connections(validator.into());
         let disk = &mut self.hosts[HostId::from(validator).to_usize()].disk;
         if disk_fault != DiskFault::PowerCut {
             *disk = self.backups.remove(&(fault_index, validator)).unwrap_or_default();
@@ -177,6 +178,16 @@ impl<'a> Simulation<'a> {
             self.checker.blocks.record_rollback(self.chain.genesis_epoch().committee(), validator);
         }
         disk.cut_power(&mut self.random)
+    }
+
+    /// A second instance shares the connections of the first.
+    pub(super) fn close_connections(&mut self, HostId { validator, is_fork }: HostId) {
+        if !is_fork {
+            self.reset_connections(&[validator]);
+            for peer in self.chain.genesis_epoch().committee().iter_validators() {
+                self.schedule_disconnection(peer, validator);
+            }
+        }
     }
 
     fn reset_connections(&mut self, validators: &[ValidatorIndex]) {
@@ -216,6 +227,7 @@ impl<'a> Simulation<'a> {
 
     fn configure_host(&mut self, id: HostId) -> Checked {
         let (mut impairments, mut attacks) = (Impairments::default(), Vec::new());
+        let mut max_version = self.schedule.get_last_version();
         for fault in
             self.iter_active_faults().filter(|fault| fault.validators.contains(&id.validator))
         {
@@ -223,6 +235,7 @@ impl<'a> Simulation<'a> {
                 FaultKind::Crash(_) | FaultKind::Byzantine(Attack::Coalition(_)) => {
                     impairments.is_down = true
                 }
+                FaultKind::OldBinary(version) => max_version = version.min(max_version),
                 FaultKind::Pause => impairments.is_paused = true,
                 FaultKind::LostBlocks => impairments.loses_blocks = true,
                 FaultKind::SlowLinks(delay) => impairments.send_delay += delay,
@@ -235,11 +248,14 @@ impl<'a> Simulation<'a> {
         impairments.is_down |=
             id.is_fork && !attacks.iter().any(|attack| matches!(attack, Attack::Fork { .. }));
         let clock_rate = if attacks.contains(&Attack::FastClock) { FAST_CLOCK_RATE } else { 1 };
+        if self.get_host(id).config.max_protocol_version != max_version {
+            self.replace_binary(id, max_version)?;
+        }
         let host = self.get_host(id);
         host.impairments = impairments;
         host.attacker.set_attacks(attacks);
         match host.process {
-            _ if impairments.is_down => self.stop_process(id)?,
+            _ if impairments.is_down || host.has_stopped => self.stop_process(id)?,
             None if id.is_fork => self.start_fork(id)?,
             None => self.start_process(id)?,
             Some(_) => {}
@@ -251,6 +267,16 @@ impl<'a> Simulation<'a> {
             self.schedule_wake(id, self.now);
         }
         Ok(())
+    }
+
+    fn replace_binary(&mut self, id: HostId, max_version: ProtocolVersion) -> Checked {
+        if self.get_host(id).process.is_some() {
+            self.stop_process(id)?;
+            self.close_connections(id);
+        }
+        let host = &mut self.hosts[id.to_usize()];
+        (host.config.max_protocol_version, host.has_stopped) = (max_version, false);
+        host.disk.cut_power(&mut self.random)
     }
 
     /// Starts a second instance from a copy of the disk. Forged answers let it skip recovery.

@@ -17,13 +17,15 @@ use crate::disk::Disk;
 use crate::network::HostId;
 use crate::time::draw_delay;
 use crate::violation::Checked;
-use crate::{Attack, Counter, Occasion, Schedule, Violation};
+use crate::{Attack, Counter, Occasion, Schedule};
 
 pub struct Host {
     pub config: Config,
     pub disk: Disk,
     /// `None` while the validator is down, and while its process is taking a step.
     pub process: Option<Box<Process>>,
+    /// The process has exited because its binary lacks the active version.
+    pub has_stopped: bool,
     pub impairments: Impairments,
     pub attacker: Attacker,
     /// The time of the only `Event::Wake` that is not obsolete.
@@ -44,10 +46,11 @@ impl Host {
                 leader_timeout,
                 receipt_target,
                 snapshot_threshold_commits,
-                max_protocol_version: proofledger_types::LATEST_PROTOCOL_VERSION,
+                max_protocol_version: schedule.get_last_version(),
             },
             disk: Disk::new_initialized(),
             process: None,
+            has_stopped: false,
             impairments: Impairments::default(),
             wake_at: None,
         }
@@ -74,10 +77,13 @@ impl Simulation<'_> {
         };
         let config = Config { chain: Arc::new(config.chain.clone_at_genesis()), ..config.clone() };
         let (sequencer, evaluator) =
-            restore(config, self.registry.clone(), disk, Duration::ZERO, collect_effect)
-                .map_err(Violation::from_error)?;
+            match restore(config, self.registry.clone(), disk, Duration::ZERO, collect_effect) {
+                Ok(restored) => restored,
+                Err(error) => return self.handle_fatal_error(id, error),
+            };
         info!(status = ?sequencer.get_status(), own_round = sequencer.consensus().own_round().0, "restored");
         let mut process = Box::new(Process::new(id, sequencer, evaluator, self.now));
+        self.observe_epoch(&process)?;
         for effect in effects {
             self.execute_evaluator_effect(&mut process, effect)?;
         }
@@ -92,6 +98,7 @@ impl Simulation<'_> {
     /// Ends the process of `id`, if it has one. What that frees is the size of its heap.
     pub(super) fn stop_process(&mut self, id: HostId) -> Checked {
         let Some(mut process) = self.get_host(id).process.take() else { return Ok(()) };
+        self.check_accusations(&process)?;
         // Unread input is in the kernel's socket buffers.
         process.inbox = Default::default();
         let allocations = allocation_counter::measure(|| drop(process));
@@ -133,7 +140,8 @@ impl Simulation<'_> {
             let _span = info_span!("step", validator = id.validator.0, id.is_fork).entered();
             self.step_process(&mut process)?;
             self.schedule_wake(id, process.get_wake_time(self.now));
-            self.get_host(id).process = Some(process);
+            let host = self.get_host(id);
+            host.process = Some(process).filter(|_| !host.has_stopped);
         }
         Ok(())
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use proofledger_types::api::{ItemResult, NodePhase, Rejection, SubmitRequest};
-use proofledger_types::{Round, SubmissionBody, ValidatorIndex, decode};
+use proofledger_types::{Epoch, EpochIndex, Round, SubmissionBody, ValidatorIndex, decode};
 use proofledger_validator::*;
 use tracing::{debug, trace};
 
@@ -50,6 +50,8 @@ pub struct Process {
     pub clock: Clock,
     pub inbox: VecDeque<Input>,
     pub sequencer: Sequencer<Ticket>,
+    /// The epoch of the effect that is being executed, which the sequencer may have left.
+    epoch: Arc<Epoch>,
     pub view: Option<Arc<CertifiedView>>,
     /// Until when it may lack a block that it dropped over `Limits::backlog_bytes`.
     pub lossy_until: Duration,
@@ -66,7 +68,6 @@ pub struct Process {
 impl Process {
     pub fn new(
         id: HostId,
-
         sequencer: Sequencer<Ticket>,
         evaluator: Evaluator,
         now: Duration,
@@ -76,6 +77,7 @@ impl Process {
             id,
             clock: Clock::new(now),
             inbox: VecDeque::new(),
+            epoch: sequencer.epoch().clone(),
             sequencer,
             view: None,
             lossy_until: Duration::ZERO,
@@ -178,7 +180,7 @@ impl Simulation<'_> {
                 let PeerEnvelope { epoch, message } =
                     decode(&bytes).map_err(Violation::from_error)?;
                 if let Some(reply) =
-                    self.get_host(process.id).attacker.intercept_message(from, &message)
+                    self.get_host(process.id).attacker.intercept_message(from, epoch, &message)
                 {
                     self.send_message(process, Some(from), reply.into_envelope(epoch))?;
                 } else if let Some(message) = self.filter_leader_blocks(process, message) {
@@ -238,7 +240,9 @@ impl Simulation<'_> {
                 ApiResponse::Results(response.results.clone()),
             ));
         }
-        self.checker.check_response(process.id.validator, &response, request.has_only_proofs)
+        // A validator that lacks the active version releases its clients before it stops.
+        let must_decide = request.has_only_proofs && !self.is_outdated(process.id);
+        self.checker.check_response(process.id.validator, &response, must_decide)
     }
 
     fn execute_effect(&mut self, process: &mut Process, effect: Effect<Ticket>) -> Checked {
@@ -246,8 +250,12 @@ impl Simulation<'_> {
         match effect {
             Effect::Send { to, envelope } => self.send_message(process, Some(to), envelope)?,
             Effect::Broadcast(envelope) => self.send_message(process, None, envelope)?,
-            Effect::StartEpoch(epoch) => self.get_host(id).attacker.adversary.start_epoch(epoch),
-            Effect::Stop(error) => return Err(Violation::from_error(error)),
+            Effect::StartEpoch(epoch) => {
+                process.epoch = epoch;
+                self.observe_epoch(process)?;
+                self.trigger_faults(id.validator, Trigger::EpochStart);
+            }
+            Effect::Stop(error) => self.handle_fatal_error(id, error)?,
             Effect::Log(command) => self.write_log(process, command)?,
             Effect::Archive(command) => self.write_archive(process, command)?,
             Effect::Evaluate(input) => self.queue_evaluation(process, input),
@@ -311,7 +319,12 @@ impl Simulation<'_> {
             EvaluatorInput::Commit(_, CommitSource::Replayed { .. }) => {
                 Some(Counter::FetchedCommits)
             }
-            EvaluatorInput::Snapshot(_) => Some(Counter::InstalledSnapshots),
+            EvaluatorInput::Snapshot(ref snapshot) => {
+                if snapshot.certified.checkpoint.get_epoch() > process.evaluator.epoch().index() {
+                    self.increment_counter(Counter::LaterEpochSnapshots);
+                }
+                Some(Counter::InstalledSnapshots)
+            }
         };
         let mut service_time = draw_delay(&mut self.random, self.schedule.delays.evaluation);
         if let Some(counter) = catch_up_counter {
@@ -325,18 +338,16 @@ impl Simulation<'_> {
     }
 
     fn write_log(&mut self, process: &mut Process, mut command: LogCommand) -> Checked {
-        let validator = process.id.validator;
+        let (validator, epoch) = (process.id.validator, process.epoch.index());
         self.block_pool.intern_blocks(&mut command);
         if let LogCommand::AppendBlock(envelope) = &command
             && let reference = envelope.block.reference()
-            && self
-                .coalition
-                .as_ref()
-                .is_some_and(|coalition| coalition.factory.is_uncited(reference))
+            && self.coalition.as_ref().is_some_and(|coalition| coalition.is_uncited(reference))
         {
             self.checker.blocks.check_uncited_block(
                 self.chain.genesis_epoch().committee(),
                 validator,
+                epoch,
                 reference,
             )?;
         }
@@ -344,20 +355,36 @@ impl Simulation<'_> {
             LogCommand::AppendBlock(envelope) if envelope.block.author() == validator => {
                 let (round, header) = (envelope.block.round(), envelope.block.header());
                 debug!(round = round.0, ?header.parent_ages, "logged an own block");
-                if round > self.checker.blocks.get_round() && self.schedule.is_honest(validator) {
-                    let interval = self.chain.genesis_epoch().parameters().min_round_interval();
-                    self.checker.blocks.check_round_start(self.now, round, interval)?;
-                    self.events.push(self.now, Event::StartRound(round));
+                if round > self.checker.blocks.get_epoch_round(epoch)
+                    && self.schedule.is_honest(validator)
+                {
+                    self.checker.blocks.check_round_start(self.now, &process.epoch, round)?;
+                    if epoch == self.checker.blocks.get_epoch() {
+                        self.events.push(self.now, Event::StartRound(round));
+                    }
                 }
                 self.trigger_faults(validator, Trigger::Proposal);
             }
             LogCommand::AppendCommit(commit) => {
                 debug!(commit.index = commit.index.0, leader = ?commit.leader().reference(), "committed");
-                self.checker.check_commit(validator, commit)?;
+                self.checker.check_commit(validator, commit, epoch)?;
+                let ledger = &self.checker.ledger;
+                let end_round = self
+                    .chain
+                    .get_epoch(EpochIndex(epoch.0 + 1))
+                    .map(|next| next.descriptor().first_round - 1)
+                    .or(ledger.predict_epoch_end());
+                if end_round.is_some_and(|round| commit.leader().round() >= round) {
+                    self.trigger_faults(validator, Trigger::ClosingCommit);
+                }
                 self.trigger_faults(validator, Trigger::Commit);
                 self.report_occasion(process.id, Occasion::Commit);
             }
             LogCommand::AppendSummary(summary) => self.checker.check_summary(summary)?,
+            LogCommand::SaveHandover(handover) => {
+                self.checker.check_handover(handover)?;
+                self.trigger_faults(validator, Trigger::Handover);
+            }
             LogCommand::Sync => {
                 let service_time = draw_delay(&mut self.random, self.schedule.delays.disk_sync);
                 process.log_syncs.push(self.now, service_time, ());
@@ -369,6 +396,11 @@ impl Simulation<'_> {
     }
 
     fn write_archive(&mut self, process: &mut Process, command: ArchiveCommand) -> Checked {
+        if let ArchiveCommand::AddRecord(record) = &command
+            && record.checkpoint.get_next_epoch_digest().is_some()
+        {
+            self.trigger_faults(process.id.validator, Trigger::ClosingCheckpoint);
+        }
         let period = self.checker.ledger.period;
         let write = self.checker.check_archive_command(command)?;
         if self.checker.ledger.period > period {

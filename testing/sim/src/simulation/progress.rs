@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use proofledger_consensus::get_securing_distance;
-use proofledger_types::{CheckpointIndex, Limits, Round, StakeTally, ValidatorIndex};
+use proofledger_types::{CheckpointIndex, EpochIndex, Limits, Round, StakeTally, ValidatorIndex};
 
 use super::faults::FaultState;
 use super::process::Process;
@@ -26,6 +26,9 @@ const SYNCHRONOUS_TIMEOUT_DELAYS: u32 = 3;
 /// The uncommitted rounds from which the leader timeout grows.
 const TIMEOUT_GROWTH_ROUNDS: u64 = 8;
 
+/// The rounds allowed for ordering the market's request for an upgrade.
+const SCHEDULING_ROUNDS: u64 = 100;
+
 #[derive(Default)]
 pub struct Progress {
     /// The last committed leader round, and when it was reached or a temporary fault was active.
@@ -34,6 +37,8 @@ pub struct Progress {
     target: Option<(Round, Duration)>,
     /// The number of checkpoints at that time.
     target_record_count: usize,
+    /// The latest epoch, and the leader round at which it started or a temporary fault was active.
+    upgrade_start: (EpochIndex, Round),
     pub is_finished: bool,
 }
 
@@ -70,6 +75,7 @@ impl Simulation<'_> {
             self.now < self.progress.last_advance.1 + timeout,
             "no commit followed leader round {leader_round} for {timeout:?}; the round is {round}"
         );
+        self.check_upgrade_progress(has_temporary_fault)?;
         let has_started =
             |state: &FaultState| matches!(state, FaultState::Active | FaultState::Ended);
         if !has_temporary_fault
@@ -104,6 +110,26 @@ impl Simulation<'_> {
         Ok(())
     }
 
+    /// Checks that the next upgrade happens once no temporary fault is active.
+    fn check_upgrade_progress(&mut self, has_temporary_fault: bool) -> Checked {
+        let (epoch, leader_round) = (self.chain.latest_epoch(), self.checker.leader_round);
+        if has_temporary_fault || self.progress.upgrade_start.0 != epoch.index() {
+            self.progress.upgrade_start = (epoch.index(), leader_round);
+        }
+        let attempt_count = 1 + u64::from(self.schedule.load.cancellation_lead_rounds.is_some());
+        let attempt_rounds = SCHEDULING_ROUNDS
+            + epoch.config().upgrade_notice_rounds
+            + 2 * epoch.parameters().period_rounds;
+        ensure!(
+            Liveness,
+            epoch.index() == self.schedule.load.last_epoch
+                || leader_round <= self.progress.upgrade_start.1 + attempt_count * attempt_rounds,
+            "epoch {} has not ended by leader round {leader_round}",
+            epoch.index()
+        );
+        Ok(())
+    }
+
     /// Adds the requests that a lowered limit causes.
     fn compute_catch_up_timeout(&self) -> Duration {
         let [batch_count, default_count] = [self.schedule.limits, Limits::default()]
@@ -116,10 +142,12 @@ impl Simulation<'_> {
     /// Returns whether the last deadline is old enough for the next record to hold its slashes.
     fn is_load_settled(&self) -> bool {
         let (records, period_count) =
-            (&self.checker.report.records, self.schedule.load.period_count);
+            (&self.checker.report.records, self.clients.load.period_count);
         let closing =
             records.get(records.partition_point(|record| record.checkpoint.period < period_count));
-        closing.is_some_and(|record| self.checker.leader_round >= record.checkpoint.round + 4)
+        self.checker.blocks.get_epoch() == self.schedule.load.last_epoch
+            && closing
+                .is_some_and(|record| self.checker.leader_round >= record.checkpoint.round + 4)
     }
 
     /// Returns why `process` has not caught up with `target_round`.
@@ -129,6 +157,10 @@ impl Simulation<'_> {
             records.partition_point(|record| record.checkpoint.round < target_round) + 1;
         let disk = &self.hosts[process.id.to_usize()].disk;
         let conditions = [
+            (
+                process.sequencer.epoch().index() == self.schedule.load.last_epoch,
+                "an earlier epoch",
+            ),
             (process.is_ready(), "not ready"),
             (process.sequencer.consensus().own_round() > target_round, "no new own block"),
             (process.has_answered_requests(target_round), "an unanswered request"),
@@ -155,6 +187,7 @@ impl Simulation<'_> {
     fn has_unaffected_quorum(&self, is_counted: impl Fn(&&Process) -> bool) -> bool {
         let committee = self.chain.genesis_epoch().committee();
         let unaffected = (self.iter_honest_processes().filter(is_counted))
+            .filter(|process| !self.is_outdated(process.id))
             .map(|process| process.id.validator)
             .filter(|&validator| {
                 !self.iter_active_faults().any(|fault| is_affected(fault, validator))
@@ -180,8 +213,8 @@ impl Simulation<'_> {
         } else {
             Health::Synchronous
         };
-        let round = self.checker.blocks.get_round();
-        self.checker.lag.record_health(round, health);
+        let (epoch, round) = (self.checker.blocks.get_epoch(), self.checker.blocks.get_round());
+        self.checker.lag.record_health(epoch, round, health);
         // Conflicting blocks that were signed ahead split the votes of their rounds, even after the
         // attack ends.
         if self
@@ -189,7 +222,7 @@ impl Simulation<'_> {
             .any(|fault| matches!(fault.kind, FaultKind::Byzantine(Attack::Flood { .. })))
         {
             for conflict_round in Round::iter(round..round + FLOOD_LEAD_ROUNDS) {
-                self.checker.lag.record_health(conflict_round, Health::Adversarial);
+                self.checker.lag.record_health(epoch, conflict_round, Health::Adversarial);
             }
         }
     }
@@ -197,7 +230,7 @@ impl Simulation<'_> {
 
 fn is_affected(fault: &Fault, validator: ValidatorIndex) -> bool {
     match &fault.kind {
-        FaultKind::SplitVotes | FaultKind::Reconnect => false,
+        FaultKind::SplitVotes | FaultKind::Reconnect | FaultKind::OldBinary(_) => false,
         FaultKind::Byzantine(Attack::Fork { audience, is_isolated }) => {
             *is_isolated && audience.contains(&validator)
         }

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use proofledger_consensus::{BlockEnvelope, Message};
-use proofledger_types::{ValidatorIndex, encode};
+use proofledger_types::{EpochIndex, ValidatorIndex, encode};
 use proofledger_validator::{
     MAX_PEER_MESSAGE_BYTES, PeerEnvelope, PeerMessage, ReplicationMessage,
 };
@@ -31,13 +31,13 @@ impl Simulation<'_> {
         PeerEnvelope { epoch, mut message }: PeerEnvelope,
     ) -> Checked {
         let from = process.id;
-        self.observe_message(from.validator, &message)?;
+        self.observe_message(from.validator, epoch, &message)?;
         if self.get_host(from).impairments.loses_blocks
             && matches!(message, PeerMessage::Consensus(_))
         {
             return Ok(());
         }
-        self.show_message_to_coalition(from, recipient, &message);
+        self.show_message_to_coalition(from, recipient, epoch, &message);
         let is_proposal = matches!(message, PeerMessage::Consensus(Message::Block(_)));
         let peers = self.chain.genesis_epoch().committee().iter_validators();
         let peers =
@@ -60,7 +60,7 @@ impl Simulation<'_> {
         }
         let proof = self.clients.unauthorized_proof.as_ref();
         let (messages, delay) =
-            host.attacker.rewrite_message(message, &host.disk, proof, &mut self.random);
+            host.attacker.rewrite_message(epoch, message, &host.disk, proof, &mut self.random);
         for (to, message) in peers.flat_map(|to| messages.iter().map(move |message| (to, message)))
         {
             if let Some((message, peer_delay)) =
@@ -74,7 +74,12 @@ impl Simulation<'_> {
     }
 
     /// Checks the own blocks in `message`, and triggers the faults that wait for it.
-    fn observe_message(&mut self, sender: ValidatorIndex, message: &PeerMessage) -> Checked {
+    fn observe_message(
+        &mut self,
+        sender: ValidatorIndex,
+        epoch: EpochIndex,
+        message: &PeerMessage,
+    ) -> Checked {
         let envelopes = match message {
             PeerMessage::Consensus(Message::Block(envelope)) => std::slice::from_ref(envelope),
             PeerMessage::Consensus(Message::FetchResponse(envelopes)) => envelopes,
@@ -82,6 +87,10 @@ impl Simulation<'_> {
                 ReplicationMessage::Fragment { .. } | ReplicationMessage::Acknowledgement(_),
             ) => {
                 self.trigger_faults(sender, Trigger::Replication);
+                return Ok(());
+            }
+            PeerMessage::ClosingVote(_) => {
+                self.trigger_faults(sender, Trigger::ClosingVote);
                 return Ok(());
             }
             _ => return Ok(()),
@@ -92,10 +101,14 @@ impl Simulation<'_> {
             self.checker.blocks.check_sent_block(
                 self.schedule,
                 committee,
+                epoch,
                 &envelope.block,
                 counters,
             )?;
             self.trigger_faults(sender, Trigger::Broadcast);
+            if epoch.0 > 0 && envelope.block.iter_parent_positions().next().is_none() {
+                self.trigger_faults(sender, Trigger::FirstBlock);
+            }
         }
         Ok(())
     }
@@ -194,7 +207,7 @@ impl Simulation<'_> {
             consensus.own_round() <= block.round()
                 && consensus
                     .commit_state()
-                    .get_first_leader(self.chain.genesis_epoch(), block.round())
+                    .get_first_leader(process.sequencer.epoch(), block.round())
                     == block.author()
                 && !committee.exceeds_one_third(
                     earlier_non_voters.map(|validator| committee.get_stake(validator)).sum(),

@@ -1,10 +1,10 @@
 //! Mass outages and the delay of their certificates.
 
 use proofledger_consensus::CommitState;
-use proofledger_sim::{Attack, Counter, Fault, FaultKind, Load, Report, Schedule};
+use proofledger_sim::{Attack, Fault, FaultKind, Load, Report, Schedule};
 use proofledger_types::{Round, SlotId};
 
-use crate::{DEADLINE, POWER_CUT, run_checked, run_variants, sum_counter};
+use crate::{DEADLINE, POWER_CUT, run_checked, run_variants};
 
 const DARK_SLOT_COUNT: u32 = 60_000;
 

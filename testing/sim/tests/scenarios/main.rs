@@ -4,6 +4,7 @@
 mod byzantine;
 mod catch_up;
 mod certificates;
+mod epochs;
 mod postponement;
 mod random;
 mod receipts;
@@ -13,7 +14,7 @@ mod witnesses;
 use std::collections::BTreeSet;
 
 use proofledger_sim::{Counter, DiskFault, FaultKind, Report, Schedule, run_schedule};
-use proofledger_types::{CheckpointRecord, Obligation, Round};
+use proofledger_types::{CheckpointRecord, Obligation, Period, Round};
 
 /// The first deadline of `Schedule::new`.
 const DEADLINE: Round = Round(40);
@@ -40,7 +41,11 @@ fn sum_counter(reports: &[Report], counter: Counter) -> u64 {
 
 /// Asserts that in the first two periods the cheaters, and nobody else, were certified as missing.
 fn assert_only_cheaters_missed(report: &Report) {
-    let open_count = report.records.partition_point(|record| record.checkpoint.period < 2);
+    assert_only_cheaters_missed_until(report, 2);
+}
+
+fn assert_only_cheaters_missed_until(report: &Report, end_period: Period) {
+    let open_count = report.records.partition_point(|record| record.checkpoint.period < end_period);
     let records = report.records.iter().take(open_count + 1);
     for CheckpointRecord { checkpoint, missing, .. } in records.map(|record| &**record) {
         let proofs = missing

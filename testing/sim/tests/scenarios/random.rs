@@ -19,6 +19,9 @@ fn random_schedules_keep_every_promise() {
         OrderedEquivocations,
         FetchedCommits,
         InstalledSnapshots,
+        LaterEpochSnapshots,
+        Handovers,
+        OutdatedStops,
         LagChecksFromDeadline,
         LagChecksFromClose,
     ] {

@@ -159,15 +159,10 @@ impl ReferenceLedger {
         let &Checkpoint { index, round, .. } = checkpoint;
         let (start, end) =
             (self.closed_challenge_count, checkpoint.closed_challenge_end.to_usize());
-        // No challenge is due at a postponed period deadline that is no regular checkpoint round.
-        let parameters = self.epoch.parameters();
-        let regular_round = (round.previous_multiple_of(parameters.checkpoint_interval_rounds))
-            .max(round.previous_multiple_of(parameters.period_rounds));
-        let announcement_round = regular_round.saturating_sub(parameters.response_window_rounds);
-        let [min_end, max_end] =
-            self.announcements.bound_announced_index(announcement_round).map(|announced| {
-                self.challenges.partition_point(|challenge| challenge.covering_index <= announced)
-            });
+
+        let [min_end, max_end] = self.announcements.bound_due_index(round).map(|announced| {
+            self.challenges.partition_point(|challenge| challenge.covering_index <= announced)
+        });
         ensure!(
             Verdict,
             checkpoint.closed_challenge_start.to_usize() == start

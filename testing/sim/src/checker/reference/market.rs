@@ -40,7 +40,11 @@ impl ReferenceLedger {
                     return false;
                 }
             }
-            MarketOperation::ScheduleUpgrade { .. } | MarketOperation::CancelUpgrade => {}
+            MarketOperation::ScheduleUpgrade { protocol_version, first_period } => {
+                let request = ScheduledUpgrade { protocol_version, first_period };
+                return self.apply_schedule(Some(request));
+            }
+            MarketOperation::CancelUpgrade => return self.apply_schedule(None),
             MarketOperation::MoveSlot { slot, provider } => {
                 return self.assign_slot(slot, Some(provider));
             }

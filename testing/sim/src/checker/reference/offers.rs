@@ -82,10 +82,10 @@ impl ReferenceLedger {
 
     /// Checks the amounts of `slashes`, and takes them. `PenaltyChecker` checks the other fields.
     pub(super) fn apply_slashes(&mut self, slashes: &[Slash]) -> Checked {
-        let slash_amount = self.get_config().parameters.slash_amount;
         for slash in slashes {
+            let epoch = self.chain.find_certifying_epoch(slash.checkpoint);
             let account = &mut self.market.accounts[slash.provider.to_usize()];
-            let expected = slash_amount.min(account.collateral);
+            let expected = epoch.parameters().slash_amount.min(account.collateral);
             ensure!(Slash, slash.amount == expected, "{slash:?} must have amount {expected:?}");
             account.collateral -= slash.amount;
             account.slash_count += 1;

@@ -89,7 +89,8 @@ impl ReferenceLedger {
         if checkpoint.get_next_epoch_digest().is_some() {
             self.close_market_epoch(&unproved);
         }
-        let uses_seed_chain = self.epoch.config().uses_seed_chain;
+        let uses_seed_chain =
+            self.epoch.config().uses_seed_chain || checkpoint.get_next_epoch_digest().is_some();
         let seed = if uses_seed_chain { self.seeds.seed } else { self.last_commit.1 };
         let (index, actual) = (checkpoint.index, checkpoint.period_seed);
         ensure!(Verdict, actual == seed, "checkpoint {index} has seed {actual}, expected {seed}");

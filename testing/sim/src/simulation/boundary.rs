@@ -1,0 +1,67 @@
+//! Follows each validator through the steps of a handover.
+
+use proofledger_types::Round;
+use proofledger_validator::FatalError;
+use tracing::info;
+
+use super::Simulation;
+use super::process::Process;
+use crate::network::HostId;
+use crate::violation::Checked;
+use crate::{Anchor, Counter};
+
+impl Simulation<'_> {
+    /// Sets the round of each anchored fault as soon as the end of its epoch can be predicted.
+    pub(super) fn resolve_anchors(&mut self, round: Round) {
+        let ledger = &self.checker.ledger;
+        for (fault, fault_round) in self.schedule.faults.iter().zip(&mut self.fault_rounds) {
+            let Some(Anchor { epoch, lead_rounds }) = fault.anchor else { continue };
+            let end_round = match epoch < ledger.get_period_epoch() {
+                true => Some(round),
+                false => ledger.predict_epoch_end().filter(|_| epoch == ledger.epoch.index()),
+            };
+            if let Some(end_round) = end_round.filter(|_| *fault_round == Round::MAX) {
+                *fault_round = end_round.saturating_sub(lead_rounds).max(round);
+            }
+        }
+    }
+
+    /// Returns whether the binary of `id` lacks the version of the network's latest epoch.
+    pub(super) fn is_outdated(&self, id: HostId) -> bool {
+        self.hosts[id.to_usize()].config.max_protocol_version
+            < self.chain.latest_epoch().config().version
+    }
+
+    /// Checks the epoch in which `process` has started or that it has just entered.
+    pub(super) fn observe_epoch(&mut self, process: &Process) -> Checked {
+        let (id, epoch) = (process.id, process.sequencer.epoch());
+        let host = self.get_host(id);
+        host.attacker.start_epoch(epoch);
+        ensure!(
+            Epoch,
+            epoch.config().version <= host.config.max_protocol_version,
+            "{id:?} entered version {}, which its binary lacks",
+            epoch.config().version
+        );
+        Ok(())
+    }
+
+    /// Keeps `id` down until its binary changes. Only an outdated validator may stop.
+    pub(super) fn handle_fatal_error(&mut self, id: HostId, error: FatalError) -> Checked {
+        let is_expected = matches!(error, FatalError::UnsupportedVersion { .. });
+        ensure!(Crash, is_expected && self.is_outdated(id), "{id:?} stopped: {error}");
+        info!(%error, "stopped");
+        self.increment_counter(Counter::OutdatedStops);
+        self.get_host(id).has_stopped = true;
+        self.close_connections(id);
+        Ok(())
+    }
+
+    /// Checks the equivocators that `process` reports.
+    pub(super) fn check_accusations(&self, process: &Process) -> Checked {
+        let validators = process.sequencer.epoch().committee().iter_validators();
+        validators
+            .filter(|&author| process.sequencer.consensus().has_equivocated(author))
+            .try_for_each(|author| self.checker.check_accusation(author))
+    }
+}
