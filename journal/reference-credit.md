@@ -36,6 +36,11 @@ A test showed otherwise. Their own windows stop them from citing each other.
 
 **The simulator** has a `RevealHistory` move. With the credit disabled, 2 of 2,000 schedules fail, against 2 of 100,000 before.
 
+A schedule with epochs then stalled for 13 s on about 70 blocks. I blamed the size term of the authors' credit, which was the size that more than 1/3
+of stake reaches, so one honest validator's large block raised it for a whole coalition. The median closes that hole, but changed nothing in that trace.
+The cause was the fetcher: the queries that a full response omits waited for their timeout. Repeating them at once cut the stall to 3 s.
+That had failed earlier because of duplicates, which the tracking of answers now prevents. The table above predates both changes.
+
 **What remains.** A coalition can send new full blocks to one needed validator in every round, and that validator relays a window to every peer.
 In the test, 100 rounds take 22 s (39 s before, 6 s without the attack). By calculation, one window to 66 peers takes 9 s of a gigabit link.
 Cutting an author's credit after a relay would not help at that size, because the coalition can change its victim and its authors.

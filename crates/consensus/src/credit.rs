@@ -24,7 +24,7 @@ use graph::{CostGraph, compute_transfer_bytes};
 
 /// The shared credit in fetch responses. The authors' credits add up to as much.
 const SHARED_CREDIT_RESPONSES: usize = 3;
-/// Each author's credit also covers this many blocks of a size that honest validators propose.
+/// Each author's credit also covers this many blocks of the stake-weighted median size.
 /// That is more than a distant author has uncommitted, so load alone defers no block.
 const AUTHOR_CREDIT_BLOCKS: usize = 6;
 
@@ -147,13 +147,13 @@ fn compute_exceeded_limits(view: &View) -> Option<CreditLimits> {
         total_bytes[index] += byte_count;
         largest_bytes[index].0 = largest_bytes[index].0.min(Reverse(byte_count));
     }
-    let Reverse(honest_bytes) =
-        committee.find_threshold(&mut largest_bytes, Committee::exceeds_one_third)?;
+    let is_majority = |committee: &Committee, stake| stake > committee.total_stake() / 2;
+    let Reverse(median_bytes) = committee.find_threshold(&mut largest_bytes, is_majority)?;
     // `largest_bytes` is sorted now. A response holds at least one block.
     let (Reverse(max_block_bytes), _) = largest_bytes[0];
     let response_bytes = view.epoch.limits().fetch_response_bytes.max(max_block_bytes);
     let shared_bytes = SHARED_CREDIT_RESPONSES * response_bytes;
-    let author_bytes = shared_bytes / committee.size() + AUTHOR_CREDIT_BLOCKS * honest_bytes;
+    let author_bytes = shared_bytes / committee.size() + AUTHOR_CREDIT_BLOCKS * median_bytes;
     let limits = CreditLimits { author_bytes, shared_bytes };
     (limits.compute_excess(&total_bytes) > shared_bytes).then_some(limits)
 }

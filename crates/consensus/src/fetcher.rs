@@ -78,6 +78,8 @@ pub(crate) struct Fetcher {
     history: HistoryFetcher,
     /// When each peer last failed to deliver.
     failure_times: Vec<Option<Duration>>,
+    /// Whether each peer has delivered a requested block since the last sweep.
+    has_delivered: Vec<bool>,
     last_sweep_at: Duration,
     next_sweep_at: Option<Duration>,
 }
@@ -89,6 +91,7 @@ impl Fetcher {
             tracker: RequestTracker::new(validator_count),
             history: HistoryFetcher::new(validator_count),
             failure_times: vec![None; validator_count],
+            has_delivered: vec![false; validator_count],
             last_sweep_at: Duration::ZERO,
             next_sweep_at: None,
         }
@@ -105,6 +108,14 @@ impl Fetcher {
         self.requests.remove(&BlockQuery::for_position(reference));
         if received.parent_digests.is_some() {
             self.requests.remove(&reference.into());
+        }
+    }
+
+    /// Call it before [`Self::complete_requests`], for a block that was neither accepted nor waiting.
+    pub fn record_delivery(&mut self, peer: ValidatorIndex, block: BlockRef) {
+        let queries = [BlockQuery::for_position(block), block.into()];
+        if queries.iter().any(|query| self.requests.contains_key(query)) {
+            self.has_delivered[peer.to_usize()] = true;
         }
     }
 
@@ -142,6 +153,7 @@ impl Fetcher {
                 self.tracker.send_request(now, view, source.peer, Message::FetchRequest(queries));
             }
         }
+        self.has_delivered.fill(false);
         let near_limit = get_near_limit(view);
         let follows_gap = |block: &WaitingBlock| {
             block.received.envelope.block.round() > near_limit || is_stalled(now, block)
@@ -277,7 +289,10 @@ impl Fetcher {
         if asked_peers.clone().any(|asked| asked == peer) {
             return false;
         }
-        if request.is_expired(now) {
+        if peer == request.peer && self.has_delivered[peer.to_usize()] {
+            // The response was cut short by its size limit.
+            request.sent_at = now;
+        } else if request.is_expired(now) {
             (request.peer, request.sent_at) = (peer, now);
             request.timeout = MAX_REQUEST_TIMEOUT.min(request.timeout + REQUEST_TIMEOUT);
         } else {

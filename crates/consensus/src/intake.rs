@@ -64,6 +64,9 @@ impl Intake {
                 if is_conflicting && !received.is_fetched {
                     return;
                 }
+                if !is_conflicting {
+                    self.fetcher.record_delivery(received.source, reference);
+                }
                 WaitingBlock {
                     received,
                     blocker: None,

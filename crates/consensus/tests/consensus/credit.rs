@@ -156,3 +156,18 @@ fn backlog_of_an_honest_validator_is_committed() {
         assert!(committed_count >= 74, "only the last {committed_count} blocks are committed");
     }
 }
+
+/// With the coalition, validator 4 makes more than 1/3 of stake.
+#[test]
+fn full_block_of_one_honest_validator_does_not_raise_the_credit() {
+    let mut dag = DagBuilder::with_rounds(7, 0);
+    dag.add_rounds_by(&[0, 1, 2, 3, 4], 30);
+    let empty = dag.blocks.remove(&dag.get_reference(Round(30), 4)).unwrap();
+    dag.insert_block(fill_payload(&dag, empty));
+    let coalition = [5, 6].map(|author| add_full_chain(&mut dag, author).author);
+    let index = dag.get_ranking(Round(31)).into_iter().rfind(|&index| index < 4).unwrap();
+    let mut observer = observe_without(&dag, index, None);
+    observer.advance_ms(1000);
+    let proposal = observer.propose_block(&mut dag);
+    assert!(dag.list_parents(proposal).iter().all(|parent| !coalition.contains(&parent.author)));
+}

@@ -247,10 +247,7 @@ fn history_answer_omits_blocks_that_commits_have_passed_over() {
     assert_eq!(count_round_trips(&mut client, &mut server, dag.get_reference(Round(30), 1)), 1);
 }
 
-/// A response with blocks takes 3 s, as it does if the source serves a whole committee. Each
-/// repeated request would delay the next one by a duplicate.
-#[test]
-fn slow_source_is_not_asked_again_before_it_answers() {
+fn withhold_ten_full_parents() -> (Observer, Observer, BlockRef) {
     let mut dag = DagBuilder::with_rounds(31, 0);
     dag.add_rounds_by(&Vec::from_iter(0..21), 1);
     let (mut client, mut server) = (Observer::observe(&dag), Observer::new(&dag, 1));
@@ -260,6 +257,20 @@ fn slow_source_is_not_asked_again_before_it_answers() {
     let root = dag.add_blocks(Round(2), &[1], |_, _| true)[0];
     server.deliver_all(&dag);
     client.receive_blocks(&dag, &[root]);
+    (client, server, root)
+}
+
+#[test]
+fn rest_of_a_full_response_is_requested_without_a_timeout() {
+    let (mut client, mut server, root) = withhold_ten_full_parents();
+    assert_eq!(count_round_trips(&mut client, &mut server, root), 5);
+}
+
+/// A response with blocks takes 3 s, as it does if the source serves a whole committee. Each
+/// repeated request would delay the next one by a duplicate.
+#[test]
+fn slow_source_is_not_asked_again_before_it_answers() {
+    let (mut client, mut server, root) = withhold_ten_full_parents();
     let mut transfer_count = 0;
     while !client.accepted.contains(&root) {
         while client.sent.is_empty() {
