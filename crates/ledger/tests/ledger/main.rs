@@ -16,4 +16,5 @@ mod scale;
 mod seeds;
 mod slashing;
 mod snapshots;
+mod upgrades;
 mod version_1;

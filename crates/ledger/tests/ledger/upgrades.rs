@@ -1,0 +1,232 @@
+//! Announcements, schedules and the end of an epoch.
+
+use proofledger_ledger::{CommitOutput, PayloadHeader};
+use proofledger_types::api::Rejection;
+use proofledger_types::*;
+
+use crate::harness::*;
+use crate::version_1::start_in_version;
+
+/// The validators that announce the next version. Validator 0 has 70% of stake.
+const QUORUM: &[usize] = &[0];
+const MINORITY: &[usize] = &[1, 2, 3];
+
+impl Harness {
+    fn start_upgrade_test(version: ProtocolVersion, period_rounds: u64) -> Self {
+        let parameters = Parameters { period_rounds, ..build_parameters() };
+        let mut harness = start_in_version(version, parameters, [7, 1, 1, 1], build_registry());
+        harness.is_revealing = false;
+        harness
+    }
+
+    fn build_schedule(&self, first_period: Period) -> Vec<SubmissionBody> {
+        let protocol_version = self.read_ledger().get_protocol_status().version + 1;
+        self.build_operations(&[MarketOperation::ScheduleUpgrade {
+            protocol_version,
+            first_period,
+        }])
+    }
+
+    /// Returns one payload per validator. That of validator 2 holds `bodies`.
+    fn build_announcements(&self, supporters: &[usize], bodies: &[SubmissionBody]) -> Vec<Vec<u8>> {
+        let header_length = encode(&PayloadHeader::default()).len();
+        let build_payload = |author| {
+            let vote =
+                supporters.contains(&author).then(|| Vote::announce_version(TEST_PROTOCOL_VERSION));
+            let header = PayloadHeader { votes: vote.into_iter().collect(), certificate: None };
+            let payload = self.build_payload(None, if author == 2 { bodies } else { &[] });
+            [&encode(&header), &payload[header_length..]].concat()
+        };
+        (0..4).map(build_payload).collect()
+    }
+
+    fn commit_support(
+        &mut self,
+        round: u64,
+        supporters: &[usize],
+        bodies: &[SubmissionBody],
+    ) -> CommitOutput {
+        self.commit_payloads(Round(round), &self.build_announcements(supporters, bodies))
+    }
+
+    /// Schedules the next version for period 2, which opens at round 200.
+    fn start_scheduled(version: ProtocolVersion) -> Self {
+        let mut harness = Self::start_upgrade_test(version, 100);
+        harness.commit_support(1, QUORUM, &[]);
+        harness.commit_support(2, QUORUM, &harness.build_schedule(2));
+        harness
+    }
+
+    /// Closes the open period, and announces the next unless the epoch ends.
+    fn close_period(&mut self, supporters: &[usize]) -> CommitOutput {
+        let round = self.get_status().deadline_round;
+        let output = self.commit_support(round.0, supporters, &[]);
+        if output.next_epoch.is_none() {
+            self.commit_certificate(round + 1, self.get_status().checkpoint_index);
+        }
+        output
+    }
+
+    fn start_next_epoch(&mut self) {
+        let descriptor = self.executor.get_next_epoch().unwrap();
+        let epoch = self.read_ledger().epoch().build_successor(descriptor).unwrap();
+        self.executor.start_epoch(epoch.into());
+    }
+
+    fn get_first_period(&self) -> Option<Period> {
+        Some(self.read_ledger().get_scheduled_upgrade()?.first_period)
+    }
+}
+
+#[test]
+fn epoch_ends_when_the_scheduled_period_opens() {
+    for version in [1, 2] {
+        let mut harness = Harness::start_scheduled(version);
+        assert_eq!(harness.close_period(QUORUM).next_epoch, None);
+        let output = harness.close_period(QUORUM);
+        let (next, closing) =
+            (output.next_epoch.unwrap(), &output.records.last().unwrap().checkpoint);
+        assert_eq!((next.protocol_version, next.first_round), (version + 1, Round(201)));
+        assert_eq!(next.first_checkpoint, closing.index + 1);
+        assert_eq!(closing.get_next_epoch_digest(), Some(next.compute_digest()));
+        assert!(closing.snapshot.is_some());
+    }
+}
+
+#[test]
+fn announcements_of_a_third_of_stake_leave_version_1_unchanged() {
+    let [mut attacked, mut expected] = [(); 2].map(|()| Harness::start_upgrade_test(1, 100));
+    let repeated = vec![attacked.build_announcements(MINORITY, &[]); 3].concat();
+    attacked.commit_payloads(Round(1), &repeated);
+    expected.commit_support(1, &[], &[]);
+
+    let schedule = attacked.build_schedule(2);
+    assert_eq!(attacked.read_ledger().check_kind(&schedule[0]), Err(Rejection::NotReady));
+    let output = attacked.commit_support(10_000, MINORITY, &schedule);
+    let mut malformed = expected.build_announcements(&[], &[]);
+    malformed[2].push(u8::MAX);
+    expected.commit_payloads(Round(10_000), &malformed);
+    assert!(output.snapshot.is_some() && attacked.records == expected.records);
+}
+
+#[test]
+fn schedule_names_the_successor_of_the_active_version() {
+    let mut harness = Harness::start_upgrade_test(2, 100);
+    for protocol_version in [0, 2, 4] {
+        let operation = MarketOperation::ScheduleUpgrade { protocol_version, first_period: 2 };
+        let bodies = harness.build_operations(&[operation]);
+        harness.assert_rejected(&bodies[0], Rejection::UnexpectedVersion);
+        harness.commit_support(1 + u64::from(protocol_version), QUORUM, &bodies);
+    }
+    assert_eq!((harness.get_first_period(), harness.get_status().market_sequence), (None, 0));
+    let bodies = harness.build_operations(&[MarketOperation::CancelUpgrade]);
+    harness.assert_rejected(&bodies[0], Rejection::NoScheduledUpgrade);
+}
+
+#[test]
+fn first_period_lies_beyond_the_next_deadline_and_the_promises_of_the_first_release() {
+    for (period_rounds, requested, expected) in [(100, 0, 2), (100, 7, 7), (8, 2, 9)] {
+        let mut harness = Harness::start_upgrade_test(1, period_rounds);
+        harness.commit_support(1, QUORUM, &[]);
+        harness.commit_support(2, QUORUM, &harness.build_schedule(requested));
+        assert_eq!(harness.get_first_period(), Some(expected));
+    }
+}
+
+#[test]
+fn closing_commit_can_still_postpone_or_cancel() {
+    let mut harness = Harness::start_scheduled(2);
+    harness.close_period(QUORUM);
+    assert_eq!(harness.read_ledger().get_earliest_epoch_end(), 200);
+    assert_eq!(harness.commit_support(200, QUORUM, &harness.build_schedule(2)).next_epoch, None);
+    assert_eq!(harness.get_first_period(), Some(3));
+    harness.commit_certificate(Round(201), harness.get_status().checkpoint_index);
+    let cancellation = harness.build_operations(&[MarketOperation::CancelUpgrade]);
+    assert_eq!(harness.commit_support(300, QUORUM, &cancellation).next_epoch, None);
+    assert_eq!(harness.read_ledger().get_earliest_epoch_end(), 500);
+}
+
+#[test]
+fn withdrawn_or_expired_support_postpones_the_upgrade() {
+    let mut harness = Harness::start_scheduled(2);
+    harness.close_period(QUORUM);
+    harness.commit_support(199, QUORUM, &[]);
+    assert_eq!(harness.close_period(MINORITY).next_epoch, None);
+    harness.commit_support(300 - 64, QUORUM, &[]);
+    assert_eq!(harness.commit_payloads(Round(300), &[]).next_epoch, None);
+    harness.commit_certificate(Round(301), harness.get_status().checkpoint_index);
+    harness.commit_support(400 - 63, QUORUM, &[]);
+    assert!(harness.commit_payloads(Round(400), &[]).next_epoch.is_some());
+}
+
+#[test]
+fn commit_that_crosses_several_deadlines_ends_at_the_first_eligible_one() {
+    let mut harness = Harness::start_scheduled(1);
+    let next_epoch = harness.commit_support(555, QUORUM, &[]).next_epoch.unwrap();
+    assert_eq!(harness.records.last().unwrap().checkpoint.round, 200);
+    assert_eq!(next_epoch.first_round, 556);
+
+    let proofs = harness.build_proofs(&[0, 2]);
+    harness.assert_rejected(&proofs, Rejection::NotReady);
+    harness.start_next_epoch();
+    assert!(harness.check_item(&proofs).is_admissible());
+    harness.commit_support(560, &[], &[]);
+    harness.commit_support(570, &[], &[proofs]);
+    harness.close_period(&[]);
+    assert_eq!(harness.list_missing_slots(2), [1]);
+}
+
+#[test]
+fn first_commit_of_an_epoch_slashes_earlier_misses_by_their_own_amount() {
+    let mut harness = Harness::start_scheduled(2);
+    harness.close_period(QUORUM);
+    harness.close_period(QUORUM);
+    harness.start_next_epoch();
+    harness.commit_support(201, &[], &[]);
+    assert_eq!(harness.get_status().slash_count, 6);
+    harness.close_period(&[]);
+    harness.commit_support(310, &[], &[]);
+    let slashes = harness.records.iter().flat_map(|record| &record.slashes);
+    let amounts = slashes.filter(|slash| slash.slot.0 == 0).map(|slash| slash.amount.0);
+    assert_eq!(amounts.collect::<Vec<_>>(), [100, 100, 200]);
+}
+
+#[test]
+fn closing_snapshot_continues_like_the_uninterrupted_run() {
+    for version in [1, 2] {
+        let mut harness = Harness::start_scheduled(version);
+        harness.close_period(QUORUM);
+        harness.commit_support(185, QUORUM, &[build_challenge(0, 0, Round(200))]);
+        harness.commit_support(190, QUORUM, &[]);
+        harness.commit_certificate(Round(195), harness.get_status().checkpoint_index);
+        let output = harness.close_period(QUORUM);
+        let mut replica = harness.start_replica();
+        let closing = &output.records.last().unwrap().checkpoint;
+        replica.install_snapshot(closing, &output.snapshot.unwrap()).unwrap();
+        assert_eq!(replica.executor.get_next_epoch(), output.next_epoch);
+        let [expected, actual] = [harness, replica].map(|mut validator| {
+            validator.start_next_epoch();
+            validator.is_revealing = true;
+            let outputs = (201..310).map(|round| validator.commit_support(round, &[], &[]));
+            outputs.flat_map(|output| output.records).collect::<Vec<_>>()
+        });
+        assert!(expected.iter().any(|record| record.checkpoint.missed_challenge_count == 1));
+        assert_eq!(actual, expected);
+    }
+}
+
+#[test]
+fn checkpoints_certify_a_version_that_this_build_lacks() {
+    let mut harness = Harness::start_scheduled(LATEST_PROTOCOL_VERSION);
+    let find_version =
+        |output: CommitOutput| output.records[0].checkpoint.find_unsupported_version();
+    let upgrade = ScheduledUpgrade { protocol_version: TEST_PROTOCOL_VERSION, first_period: 2 };
+    assert_eq!(
+        find_version(harness.close_period(QUORUM)),
+        Some(UnsupportedVersion::Scheduled(upgrade))
+    );
+    harness.close_period(QUORUM);
+    harness.start_next_epoch();
+    let output = harness.commit_support(210, &[], &[]);
+    assert_eq!(find_version(output), Some(UnsupportedVersion::Active(TEST_PROTOCOL_VERSION)));
+}
