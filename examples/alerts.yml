@@ -44,3 +44,8 @@ groups:
         for: 10m
         annotations:
           summary: "Validator {{ $labels.peer }} keeps exceeding its budget at {{ $labels.instance }}"
+      - alert: UpgradeLacksSupport
+        expr: proofledger_upgrade_period > 0 and proofledger_upgrade_stake < proofledger_committee_stake
+        for: 10m
+        annotations:
+          summary: "Some validators lack the protocol version that is scheduled for period {{ $value }}"

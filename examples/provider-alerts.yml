@@ -63,3 +63,7 @@ groups:
           or increase(proofledger_provider_lost_receipts_total[1h]) > 0
         annotations:
           summary: "{{ $labels.instance }} cannot store trees or receipts"
+      - alert: ProviderNeedsUpgrade
+        expr: proofledger_provider_unsupported_version > 0
+        annotations:
+          summary: "{{ $labels.instance }} needs a release with protocol version {{ $value }}"

@@ -71,13 +71,13 @@ function classifyPeer(peer, { status: { validator, consensus } }, isStalled) {
 }
 
 /** @param {Network} network */
-export function renderIdentity({ genesis, status: { validator, consensus } }) {
+export function renderIdentity({ genesis, status: { validator, consensus, protocol } }) {
   const backfillCount = consensus.backfill_checkpoint_count;
   /** @type {Partial<Record<NodePhase, Tone>>} */
   const phaseTones = { ready: "good", isolated: "bad" };
   return createBlock(
     "identity",
-    `${genesis.name} · ${genesis.validators[validator].name}`,
+    `${genesis.name} · ${genesis.validators[validator].name} · protocol ${protocol?.version}`,
     createBadge(phaseTones[consensus.phase] ?? "warning", formatName(consensus.phase)),
     backfillCount > 0
       ? createBadge("warning", `backfilling ${formatNumber(backfillCount)} checkpoints`)

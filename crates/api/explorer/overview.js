@@ -26,6 +26,7 @@ import {
   sumStake,
 } from "./format.js";
 import { rankValidators, renderUnknownDeadline } from "./health.js";
+import { renderUpgrade } from "./upgrade.js";
 
 const RECENT_ROW_COUNT = 8;
 const RECENT_PERIOD_COUNT = 5;
@@ -50,6 +51,7 @@ export async function renderOverview(network) {
   );
   return [
     renderStatistics(network),
+    ...renderUpgrade(network),
     createPanel("Proofs received", legend, chart),
     createBlock(
       "columns",

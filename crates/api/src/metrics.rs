@@ -113,8 +113,11 @@ pub fn render_metrics(state: &ApiState) -> String {
 }
 
 fn register_status(registry: &mut Registry, state: &ApiState) {
-    let NodeStatus { validator, consensus, ledger, certified_checkpoint_index, .. } =
+    let NodeStatus { validator, consensus, ledger, certified_checkpoint_index, protocol, .. } =
         state.get_node_status();
+    let upgrade_stake = protocol.as_ref().map_or(0, |status| status.supporting_stake.0);
+    let upgrade = protocol.and_then(|status| status.scheduled_upgrade);
+    let upgrade_period = upgrade.map_or(0, |upgrade| upgrade.first_period.into());
     let epoch = state.context.ledger.read().epoch().clone();
     let committee = epoch.committee();
     let peers = state.context.sequencing.get_peer_statuses();
@@ -146,6 +149,8 @@ fn register_status(registry: &mut Registry, state: &ApiState) {
         ("counted_proofs", "Proofs counted in the open period", ledger.proved_count.into()),
         ("connected_stake", "Stake of this validator and its connected peers", connected_stake.0),
         ("committee_stake", "Stake of all validators", committee.total_stake().0),
+        ("upgrade_stake", "Stake that supports the next protocol version", upgrade_stake),
+        ("upgrade_period", "First period of the scheduled version, or 0", upgrade_period),
         ("equivocating_validators", "Validators with two blocks in one round", equivocator_count),
     ] {
         registry.register(name, help, ConstGauge::new(value));

@@ -62,7 +62,10 @@ impl ApiState {
 
     pub fn get_node_status(&self) -> NodeStatus {
         let ApiContext { chain, validator, ledger, sequencing, feeds, .. } = &self.context;
-        let ledger = ledger.read().get_status();
+        let (ledger, protocol) = {
+            let ledger = ledger.read();
+            (ledger.get_status(), Some(ledger.get_protocol_status()))
+        };
         let mut consensus = sequencing.get_consensus_status();
         if feeds.get_stall().is_some() {
             // A phase of its own would break the binary decoder of deployed clients.
@@ -83,6 +86,7 @@ impl ApiState {
                 .progress
                 .estimate_duration_ms(remaining_rounds)
                 .max(paced_ms),
+            protocol,
         }
     }
 

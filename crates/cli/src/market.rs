@@ -3,6 +3,7 @@
 mod apply;
 mod assigned;
 mod preconditions;
+mod upgrade;
 
 use std::path::PathBuf;
 
@@ -15,6 +16,8 @@ use proofledger_types::{
 };
 
 pub use self::assigned::AssignedContents;
+use self::upgrade::ScheduleUpgrade;
+pub use self::upgrade::describe_protocol;
 use crate::listing::ListOptions;
 use crate::network::NetworkOptions;
 use crate::rows::{CsvRecord, parse_public_key};
@@ -30,6 +33,7 @@ use crate::table::Row;
   proofledger market register-provider --public-key \"$(proofledger keygen new.key)\" --collateral 5000
   proofledger market add-collateral --provider 2 --amount 1000
   proofledger market assign --from-csv new-slots.csv
+  proofledger market schedule-upgrade --protocol-version 2 --first-period 900
   proofledger market move --slot 7 --provider 2 --key secrets/market.key")]
 pub struct MarketArguments {
     #[command(subcommand)]
@@ -67,6 +71,10 @@ enum MarketCommand {
         #[command(flatten)]
         list: ListOptions,
     },
+    /// Schedule or reschedule the next protocol version
+    ScheduleUpgrade(ScheduleUpgrade),
+    /// Cancel the scheduled protocol version, at any time before it starts
+    CancelUpgrade,
 }
 
 impl MarketArguments {
@@ -81,6 +89,12 @@ impl MarketArguments {
             MarketCommand::Offers { provider, list } => {
                 let client = self.network.connect().await?.current_client;
                 list.print_list(client.list_offers(*provider)).await
+            }
+            MarketCommand::ScheduleUpgrade(options) => {
+                self.change_schedule(options.to_operation()).await
+            }
+            MarketCommand::CancelUpgrade => {
+                self.change_schedule(MarketOperation::CancelUpgrade).await
             }
         }
     }

@@ -12,6 +12,7 @@ use serde_json::json;
 
 use crate::connection::Connection;
 use crate::listing::ListOptions;
+use crate::market::describe_protocol;
 use crate::network::NetworkOptions;
 use crate::output::{format_duration, print_fields, print_json};
 use crate::verify::verify_checkpoint;
@@ -140,6 +141,7 @@ async fn print_status(options: QueryOptions) -> Result<()> {
         &[
             ("chain id", status.chain_id.to_string()),
             ("validator", format!("{} ({:?})", status.validator, consensus.phase)),
+            ("protocol", status.protocol.as_ref().map_or("version 1".into(), describe_protocol)),
             ("round", consensus.round.to_string()),
             ("evaluated commit", ledger.commit_index.to_string()),
             ("certified checkpoint", status.certified_checkpoint_index.to_string()),

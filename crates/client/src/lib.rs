@@ -31,6 +31,7 @@ mod submit_outcomes;
 mod submit_queue;
 mod tls;
 mod trial;
+mod upgrades;
 
 pub use client::{Client, ClientConfig, ClientStatistics};
 pub use customer::MarketStatus;

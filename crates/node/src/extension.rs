@@ -5,11 +5,13 @@ use std::time::Duration;
 
 use axum::Router;
 use proofledger_api::Sequencing;
-use proofledger_types::{Epoch, ValidatorIndex};
+use proofledger_types::{Epoch, LATEST_PROTOCOL_VERSION, ProtocolVersion, ValidatorIndex};
 use proofledger_validator::{Config, EvaluatorEffect, PeerMessage};
 
 /// Every default leaves the node unchanged.
 pub trait Extension: Send + Sync + 'static {
+    const MAX_PROTOCOL_VERSION: ProtocolVersion = LATEST_PROTOCOL_VERSION;
+
     fn new(config: &Config) -> Self;
 
     fn set_behaviors(&self, behaviors: &[String]) -> anyhow::Result<()> {

@@ -44,7 +44,8 @@ pub(crate) fn run<E: Extension>(config: &NodeConfig, control_stdin: bool) -> any
         .start_handler(|_| lower_thread_priority())
         .build_global()?;
 
-    let identity = load_identity(config)?;
+    let identity =
+        Config { max_protocol_version: E::MAX_PROTOCOL_VERSION, ..load_identity(config)? };
     let Config { chain, own_id, .. } = identity.clone();
     let extension = Arc::new(E::new(&identity));
     let (storage, log_writer) =

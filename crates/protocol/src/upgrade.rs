@@ -3,8 +3,8 @@
 use macro_rules_attribute::apply;
 
 use crate::{
-    BlsSignature, CheckpointIndex, Digest, LATEST_PROTOCOL_VERSION, Period, ProtocolVersion, Vote,
-    decode,
+    BlsSignature, Checkpoint, CheckpointIndex, Digest, LATEST_PROTOCOL_VERSION, Period,
+    ProtocolVersion, Vote, decode,
 };
 
 /// A version for tests of upgrades, which doubles `slash_amount`. No release announces it.
@@ -33,5 +33,30 @@ impl Vote {
 
     pub fn get_announced_version(&self) -> Option<ProtocolVersion> {
         decode(self.digest.0.strip_prefix(ANNOUNCEMENT_PREFIX).filter(|_| self.index == 0)?).ok()
+    }
+}
+
+/// A certified protocol version whose rules this build lacks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum UnsupportedVersion {
+    Scheduled(ScheduledUpgrade),
+    Active(ProtocolVersion),
+}
+
+impl UnsupportedVersion {
+    pub fn get_version(self) -> ProtocolVersion {
+        match self {
+            Self::Scheduled(upgrade) => upgrade.protocol_version,
+            Self::Active(version) => version,
+        }
+    }
+}
+
+impl Checkpoint {
+    pub fn find_unsupported_version(&self) -> Option<UnsupportedVersion> {
+        let extension = self.extension.as_ref()?;
+        std::iter::once(UnsupportedVersion::Active(extension.protocol_version))
+            .chain(extension.scheduled_upgrade.map(UnsupportedVersion::Scheduled))
+            .find(|candidate| candidate.get_version() > LATEST_PROTOCOL_VERSION)
     }
 }

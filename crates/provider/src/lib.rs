@@ -30,6 +30,7 @@ mod summary_cache;
 mod tree_excerpt;
 mod tree_summary;
 mod trees;
+mod upgrade_warning;
 
 use std::fs;
 use std::net::SocketAddr;
@@ -65,6 +66,7 @@ pub use crate::scrub::{FaultKind, ScrubReport, SlotFault, scrub_slots};
 pub use crate::slashes::{SlashHistory, format_slots};
 use crate::slot_files::SlotFiles;
 use crate::state_lock::lock_state_directory;
+pub use crate::upgrade_warning::describe_unsupported_version;
 
 /// A hung disk delays the start or the exit by at most this long.
 const START_TIMEOUT: Duration = Duration::from_millis(500);
@@ -126,6 +128,7 @@ pub async fn run_agent(
         never = risk::monitor_chain(client, &metrics) => match never {},
         never = account.monitor_account(&session) => match never {},
         never = offers.monitor_offers(&session) => match never {},
+        never = upgrade_warning::monitor_versions(client, &metrics) => match never {},
         never = prover.run_timers() => match never {},
         result = serve_metrics(metrics.build_registry(), config.metrics_address) => result,
     };

@@ -40,6 +40,8 @@ define_metrics! {
     status_stale: Gauge = "1 while the gauges of the certified status are old or unset",
     chain_halted: Gauge = "1 while validators answer but certify no new checkpoint",
     wrong_chain: Gauge = "1 while the validators run another chain than the genesis file's",
+    unsupported_version: Gauge = "The scheduled or active protocol version that this release lacks, or 0",
+    unsupported_version_period: Gauge = "The period that needs that version, or 0",
     challenges_at_risk: Gauge = "Open challenges with less than half of the response window left",
     collateral_low: Gauge = "1 while one missed period would exhaust the collateral or release a slot",
     slashes: Gauge = "The provider's slashes since genesis",

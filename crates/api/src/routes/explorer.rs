@@ -35,6 +35,7 @@ const ASSETS: &[(&str, &str, &str)] = &[
     embed_asset!("health.js", JAVASCRIPT),
     embed_asset!("main.js", JAVASCRIPT),
     embed_asset!("overview.js", JAVASCRIPT),
+    embed_asset!("upgrade.js", JAVASCRIPT),
     embed_asset!("paging.js", JAVASCRIPT),
     embed_asset!("route.js", JAVASCRIPT),
     embed_asset!("update.js", JAVASCRIPT),

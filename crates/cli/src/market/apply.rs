@@ -32,8 +32,7 @@ pub(super) struct PlannedOperation {
 }
 
 impl MarketArguments {
-    pub(super) async fn apply_input(&self, input: &Input<impl OperationOptions>) -> Result<()> {
-        let client = self.network.create_checked_client().await?;
+    pub(super) fn read_key(&self, client: &Client) -> Result<SigningKey> {
         let seed = files::read_key_file(&self.key).context("cannot read the market key (--key)")?;
         let key = seed.to_signing_key();
         let (expected, actual) = (client.chain().genesis().market_public_key, key.public_key());
@@ -42,6 +41,12 @@ impl MarketArguments {
             actual == expected,
             "{path} has public key {actual}, but the market's is {expected}"
         );
+        Ok(key)
+    }
+
+    pub(super) async fn apply_input(&self, input: &Input<impl OperationOptions>) -> Result<()> {
+        let client = self.network.create_checked_client().await?;
+        let key = self.read_key(&client)?;
 
         let plan = plan_operations(&client, input, client.get_market_status().await?).await?;
         // Verifying a certificate follows the handovers up to the active protocol version.

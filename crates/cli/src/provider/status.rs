@@ -7,7 +7,8 @@ use anyhow::Result;
 use clap::Args;
 use proofledger_client::Client;
 use proofledger_provider::{
-    SlashHistory, describe_collateral_risk, format_slots, is_challenge_at_risk,
+    SlashHistory, describe_collateral_risk, describe_unsupported_version, format_slots,
+    is_challenge_at_risk,
 };
 use proofledger_types::{OpenChallenge, Parameters, ProviderId, Round, Slash};
 use serde_json::{Value, json};
@@ -133,6 +134,7 @@ impl StatusReport<'_> {
             "collateral": status.collateral,
             "is_collateral_low": self.collateral_risk.is_some(),
             "offers": self.offers,
+            "unsupported_version": checkpoint.find_unsupported_version().map(|found| found.get_version()),
             "slash_count": history.slash_count,
             "slashed_amount": history.slashed_amount,
             "last_slash": history.last_slash,
@@ -173,6 +175,8 @@ impl StatusReport<'_> {
             ("collateral", status.collateral.to_string()),
         ];
         fields.extend(self.collateral_risk.clone().map(|risk| ("", risk)));
+        let unsupported = checkpoint.find_unsupported_version();
+        fields.extend(unsupported.map(|found| ("UPGRADE", describe_unsupported_version(found))));
         fields.push(("slashes", self.describe_slashes()));
         if !history.evicted_slots.is_empty() {
             fields.push(("evicted slots", format_slots(history.evicted_slots.iter())));

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use proofledger_types::{Chain, Checkpoint, Committee, MAX_VALIDATORS, Stake, ValidatorIndex};
+use proofledger_types::{
+    Chain, Checkpoint, Committee, MAX_VALIDATORS, Stake, UnsupportedVersion, ValidatorIndex,
+};
 use rand::{Rng, RngExt};
 use smallvec::SmallVec;
 
@@ -32,6 +34,8 @@ pub struct NetworkView {
     pub session_count: u32,
     /// The seeded openings at the newest certified checkpoint.
     pub opening_count: u64,
+    /// According to the newest certified checkpoint.
+    pub unsupported_version: Option<UnsupportedVersion>,
     /// When any validator last reported its newest checkpoint.
     pub last_status_at: Duration,
     is_failing: [bool; MAX_VALIDATORS],
@@ -54,6 +58,7 @@ impl NetworkView {
             is_bulk_sender: false,
             session_count: 0,
             opening_count: 0,
+            unsupported_version: None,
             last_status_at: Duration::ZERO,
             is_failing: [false; MAX_VALIDATORS],
         };
@@ -65,6 +70,9 @@ impl NetworkView {
     pub fn observe_checkpoint(&mut self, now: Duration, checkpoint: &Checkpoint) {
         self.last_status_at = now;
         self.opening_count = self.opening_count.max(checkpoint.get_opening_count());
+        if checkpoint.index > self.clock.head.index {
+            self.unsupported_version = checkpoint.find_unsupported_version();
+        }
         self.clock.observe_checkpoint(now, checkpoint.into());
     }
 

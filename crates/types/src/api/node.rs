@@ -147,6 +147,9 @@ pub struct NodeStatus {
     pub deadline_earliest_in_ms: u64,
     /// The time to that deadline at the recent round rate.
     pub deadline_estimated_in_ms: u64,
+    /// Only in JSON, and absent from release 0.1.0.
+    #[borsh(skip)]
+    pub protocol: Option<ProtocolStatus>,
 }
 
 /// `GET /v1/progress` gives a page of these, by `commit_time_ms`: one a second, for the last two

@@ -1,0 +1,34 @@
+//! Scheduled changes of the protocol version.
+
+use proofledger_types::api::NodeStatus;
+use proofledger_types::{Committee, ScheduledUpgrade, UnsupportedVersion};
+use tokio::time::{Instant, sleep};
+
+use crate::{Client, ClientError};
+
+impl Client {
+    /// Returns the version that this SDK lacks, if the newest certified checkpoint that a session
+    /// has seen schedules or runs one.
+    pub fn get_unsupported_version(&self) -> Option<UnsupportedVersion> {
+        self.shared.view.load().unsupported_version
+    }
+
+    /// Returns the schedule that more than 1/3 of stake reports after the last operation of
+    /// [`Self::apply_market_operation`].
+    pub async fn get_scheduled_upgrade(&self) -> Result<Option<ScheduledUpgrade>, ClientError> {
+        let min_sequence = *self.shared.next_market_sequence.lock().await;
+        let timeout = self.shared.config.retry_timeout;
+        let deadline = Instant::now() + timeout;
+        while Instant::now() < deadline {
+            let agreed = self.fetch_agreed(Committee::exceeds_one_third, |endpoint| async move {
+                let NodeStatus { ledger, protocol, .. } = endpoint.fetch_json("/v1/status").await?;
+                Ok((ledger.market_sequence, protocol.and_then(|status| status.scheduled_upgrade)))
+            });
+            match agreed.await {
+                Ok((sequence, schedule)) if sequence >= min_sequence => return Ok(schedule),
+                _ => sleep(self.shared.timing.query_interval).await,
+            }
+        }
+        Err(ClientError::Timeout { subject: "schedule from more than 1/3 of stake", timeout })
+    }
+}
