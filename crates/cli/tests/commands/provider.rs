@@ -56,7 +56,7 @@ fn get_metrics_address(agent: &Process) -> String {
     output.split("metrics at http://").nth(1).unwrap().split('/').next().unwrap().into()
 }
 
-fn fetch_metric(agent: &Process, name: &str) -> u64 {
+pub fn fetch_metric(agent: &Process, name: &str) -> u64 {
     let mut stream = TcpStream::connect(get_metrics_address(agent)).unwrap();
     stream.set_read_timeout(Some(WAIT_TIMEOUT)).unwrap();
     stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();

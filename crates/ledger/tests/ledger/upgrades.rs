@@ -200,15 +200,17 @@ fn closing_snapshot_continues_like_the_uninterrupted_run() {
         harness.commit_support(190, QUORUM, &[]);
         harness.commit_certificate(Round(195), harness.get_status().checkpoint_index);
         let output = harness.close_period(QUORUM);
-        let mut replica = harness.start_replica();
+        let mut replica = Harness { records: harness.records.clone(), ..harness.start_replica() };
         let closing = &output.records.last().unwrap().checkpoint;
         replica.install_snapshot(closing, &output.snapshot.unwrap()).unwrap();
         assert_eq!(replica.executor.get_next_epoch(), output.next_epoch);
         let [expected, actual] = [harness, replica].map(|mut validator| {
             validator.start_next_epoch();
             validator.is_revealing = true;
-            let outputs = (201..310).map(|round| validator.commit_support(round, &[], &[]));
-            outputs.flat_map(|output| output.records).collect::<Vec<_>>()
+            for round in Round::iter(201..310) {
+                validator.commit_certificate(round, validator.get_status().checkpoint_index);
+            }
+            validator.records
         });
         assert!(expected.iter().any(|record| record.checkpoint.missed_challenge_count == 1));
         assert_eq!(actual, expected);
