@@ -222,6 +222,8 @@ pub fn build_bodies() -> Vec<(SubmissionBody, SecretSeed)> {
         MarketOperation::AssignSlot { slot, record: registry.slots[3] },
         MarketOperation::MoveSlot { slot, provider },
         MarketOperation::ReleaseSlot { slot },
+        MarketOperation::ScheduleUpgrade { protocol_version: 2, first_period: 900 },
+        MarketOperation::CancelUpgrade,
     ];
     let mut bodies =
         provider_bodies.map(|body| (body, SEED.derive_provider_seed(provider))).to_vec();
