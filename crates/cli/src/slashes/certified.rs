@@ -10,7 +10,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use proofledger_client::{Client, ClientError};
 use proofledger_types::api::MAX_PAGE_ITEMS;
 use proofledger_types::{
-    CertifiedCheckpoint, Checkpoint, CheckpointIndex, Slash, StakeTally, hash_slashes,
+    Checkpoint, CheckpointIndex, Slash, StakeTally, VerificationError, hash_slashes,
 };
 use rand::seq::SliceRandom;
 
@@ -128,13 +128,17 @@ impl CertifiedSlashReader {
         let last = last
             .with_context(|| format!("the validator omitted a checkpoint from {first_index} on"))?;
         // The page may end with invented checkpoints, so this error is no `ClientError`.
-        let CertifiedCheckpoint { checkpoint, successors, certificate } =
+        let certified =
             client.get_certificate(last.index).await.map_err(|error| anyhow::anyhow!("{error}"))?;
-        checkpoints.push(checkpoint);
-        let successors = [&checkpoints[1..], &successors].concat();
-        CertifiedCheckpoint { checkpoint: checkpoints[0].clone(), successors, certificate }
-            .verify(client.chain())
-            .context("the validator served false checkpoints")?;
+        checkpoints.push(certified.checkpoint);
+        // The hash chain, unlike a `CertifiedCheckpoint`, continues across epochs.
+        for [checkpoint, successor] in checkpoints.array_windows() {
+            ensure!(
+                successor.previous_digest == checkpoint.compute_digest(),
+                "the validator served false checkpoints: {}",
+                VerificationError::BrokenHashChain(checkpoint.index)
+            );
+        }
         ensure!(
             first_index == 1
                 || checkpoints[0].previous_digest == self.last_checkpoint.compute_digest(),

@@ -68,9 +68,11 @@ impl Harness {
     }
 
     fn start_next_epoch(&mut self) {
-        let descriptor = self.executor.get_next_epoch().unwrap();
-        let epoch = self.read_ledger().epoch().build_successor(descriptor).unwrap();
-        self.executor.start_epoch(epoch.into());
+        let checkpoint = self.records.last().unwrap().checkpoint.clone();
+        let certificate = self.certify_checkpoint(checkpoint.index);
+        let certified = CertifiedCheckpoint { checkpoint, successors: Vec::new(), certificate };
+        let handover = Handover { certified, next_epoch: self.executor.get_next_epoch().unwrap() };
+        self.executor.start_epoch(self.chain.add_handover(&handover).unwrap().clone());
     }
 
     fn get_first_period(&self) -> Option<Period> {

@@ -357,7 +357,10 @@ impl Cluster {
         let request = api::SubmitRequest { submissions, wait_for_commit: false };
         let validator = self.get_validator(index);
         let (pending, mut batches) = validator.admission.admit_request(request, true, false);
-        validator.sequencer.handle_batch(now, batches.remove(0), ());
+        let Some(batch) = batches.pop() else {
+            return validator.admission.finish_request(pending, &[]);
+        };
+        validator.sequencer.handle_batch(now, batch, ());
         self.run_until(|cluster| cluster.get_validator(index).outcome.is_some());
         let validator = self.get_validator(index);
         let outcome = validator.outcome.take().unwrap();

@@ -7,6 +7,7 @@ mod corruption;
 mod durable_cluster;
 mod epochs;
 mod floor_deadlock;
+mod inactive_kinds;
 mod late_announcement;
 mod overload;
 mod peer_budget;

@@ -1,5 +1,7 @@
 //! From release 0.1.0 to this binary, and on to protocol version 2.
 
+use std::collections::BTreeSet;
+
 use rustix::process::Signal;
 
 use super::stored_network::StoredNetwork;
@@ -29,10 +31,14 @@ impl StoredNetwork {
             let period = wait_for_version(directory, 0, 2);
             (period, wait_for_slash(directory, 4, period))
         });
+        // From some cursor, a page of checkpoints spans both epochs.
+        for cursor in 0..slashes.len() {
+            directory.run_command(&format!("slashes --cursor {cursor}"));
+        }
         let slashes = slashes.iter().filter(|slash| slash.period <= last_period);
-        let actual: Vec<_> = slashes.map(|slash| (slash.period, slash.slot.0)).collect();
+        let actual: BTreeSet<_> = slashes.map(|slash| (slash.period, slash.slot.0)).collect();
         let expected = (0..=last_period).flat_map(|period| [(period, 3), (period, 4)]);
-        assert_eq!(actual, expected.collect::<Vec<_>>());
+        assert_eq!(actual, expected.chain([(0, 5)]).collect());
         self.assert_old_receipts_hold();
         self.assert_old_history_is_intact();
     }

@@ -1,0 +1,23 @@
+//! Submissions that the ledger would take for an offense of the validator that orders them.
+
+use proofledger_types::api::{ItemResult, Rejection};
+use proofledger_types::*;
+
+use crate::durable_cluster::*;
+
+#[test]
+fn schedule_is_refused_until_announcements_unlock_it() {
+    let parameters = Parameters { signatures: SignatureMode::Simulated, ..Parameters::default() };
+    let registry = Registry::default();
+    let genesis = SEED.build_genesis(parameters, &[Stake(1); 4], &registry);
+    let mut cluster = Cluster::new(Genesis { version: 1, ..genesis }, registry);
+    cluster.max_protocol_version = 1;
+    cluster.initialize_validators(4);
+    cluster.run_until(|cluster| cluster.get_consensus(0).commit_state().index() > 5);
+
+    let operation = MarketOperation::ScheduleUpgrade { protocol_version: 2, first_period: 2 };
+    let body = SubmissionBody::Market { sequence: 0, operation };
+    let submission = body.sign(&cluster.chain, &SEED.derive_market_seed().to_signing_key());
+    let expected = ItemResult::Rejected { reason: Rejection::NotReady };
+    assert_eq!(cluster.submit_and_wait(0, submission).results, [expected]);
+}
