@@ -143,7 +143,7 @@ describe("the explorer", () => {
     const { items: misses } = await waitForJson("missed-challenges");
     const answered = misses.findIndex((miss, index) => miss.challenge !== index);
     await submitSearch("Challenge", answered);
-    await page.getByText(`The response to challenge ${answered} is not missing`).waitFor();
+    await page.getByText(new RegExp(`Challenge ${answered} for slot \\d+ was answered`)).waitFor();
     await submitSearch("Challenge", misses[0].challenge);
     await page.getByText(`The response to challenge ${misses[0].challenge} is missing`).waitFor();
   });

@@ -19,14 +19,20 @@ describe("after every slot is evicted", () => {
   test("an evicted slot shows nothing in green", async () => {
     await openView("slot/0/1");
     await page.getByText("It was evicted after a missing proof").waitFor();
-    await getPanel("Verdict for period 1").getByText("not missing", { exact: true }).waitFor();
+    await getPanel("Verdict for period 1").getByText("not owed, not proved").waitFor();
+    await getPanel("History").getByRole("row", { name: /^0 missing / }).waitFor();
     assert.equal(await page.locator("main .good").count(), 0);
+  });
+
+  test("a customer sees its quota", async () => {
+    await openView("customer/0");
+    await getPanel("Challenges filed").getByText("0", { exact: true }).waitFor();
   });
 
   test("the verdict of a closed period shows a slash for a challenge", async () => {
     const path = "v1/periods/0/slots/0/explanation";
     const json = await (await devnet.waitForResponse(path)).json();
-    [json.verdict, json.slash.challenge] = ["not_missing", 0];
+    [json.verdict, json.slash.challenge] = ["proved", 0];
     await page.route(`**/${path}`, (route) => route.fulfill({ json }));
     await openView("slot/0/0");
     await page.locator(".bad").getByText("slashed for a missed challenge").waitFor();

@@ -10,7 +10,7 @@
  */
 
 import { ApiError } from "./api.js";
-import { formatNumber } from "./format.js";
+import { formatDateTime, formatNumber } from "./format.js";
 
 /** @type {Partial<Record<ErrorBody["code"], Tone>>} the errors that end without intervention */
 const ERROR_TONES = {
@@ -181,4 +181,5 @@ export const SLASH_COLUMNS = {
       ? createVerdictLink(slot, period, "missing proof")
       : createLink("challenge", challenge, "missed challenge"),
   Amount: (slash) => formatNumber(slash.amount),
+  Time: ({ time_ms }) => (time_ms == null ? "–" : formatDateTime(time_ms)),
 };

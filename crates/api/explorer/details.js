@@ -1,6 +1,6 @@
 // The views that a search leads to.
 
-/** @import { CertifiedCheckpoint, ChallengeInfo, Explanation, Offer, ProviderAccount, Slash, SlotInfo } from "openapi-schema" */
+/** @import { CertifiedCheckpoint, ChallengeInfo, CustomerAccount, Explanation, Offer, ProviderAccount, Slash, SlotHistoryEntry, SlotInfo } from "openapi-schema" */
 /** @import { Columns } from "./components.js" */
 /** @import { Network } from "./main.js" */
 /** @typedef {SlotInfo & { slash: Slash | null }} SlotState a slot with its slash in the open period */
@@ -38,6 +38,14 @@ const SLOT_COLUMNS = {
   Slot: (info) => createLink("slot", info.slot),
   Bytes: (info) => formatNumber(info.content.size_bytes),
   Proof: renderProofState,
+};
+
+/** @type {Columns<SlotHistoryEntry & { slot: number }>} */
+const HISTORY_COLUMNS = {
+  Period: ({ slot, period }) => createVerdictLink(slot, period, String(period)),
+  Verdict: (entry) => renderVerdictBadge(entry),
+  Closed: (entry) => formatDateTime(entry.time_ms),
+  Slashed: ({ slash }) => (slash ? formatNumber(slash.amount) : "–"),
 };
 
 /** @type {Columns<ChallengeInfo>} */
@@ -125,6 +133,25 @@ export async function renderProvider(network, provider) {
 }
 
 /**
+ * @param {Network} _network
+ * @param {number} customer
+ */
+export async function renderCustomer(_network, customer) {
+  /** @type {CustomerAccount} */
+  const account = await fetchJson(`customers/${customer}`);
+  const quota = createStatistic(
+    `Challenges left in period ${account.period}`,
+    `${formatNumber(account.remaining_count)} of ${formatNumber(account.challenge_quota)}`,
+    createProgressBar(account.remaining_count, account.challenge_quota),
+  );
+  const filed = createStatistic("Challenges filed", formatNumber(account.filed_count));
+  return [
+    createBlock("note", "Public key ", createCode(account.public_key)),
+    createBlock("statistics", quota, filed),
+  ];
+}
+
+/**
  * @param {Network} network
  * @param {number} slot
  * @param {number} [lastPeriod] the newest period whose verdict is shown
@@ -144,6 +171,13 @@ export async function renderSlot(network, slot, lastPeriod) {
     "Proof scheme": info.proof_scheme ?? "–",
     Commitment: createCode(info.content.commitment),
   });
+  const history = renderPagedPanel({
+    name: "history",
+    title: "History",
+    path: `slots/${slot}/history?order=descending&`,
+    columns: HISTORY_COLUMNS,
+    fetchRow: async (/** @type {SlotHistoryEntry} */ entry) => ({ ...entry, slot }),
+  });
   const olderPeriod = newestPeriod - VERDICTS_PER_PAGE;
   return [
     renderSlashMessage(info),
@@ -151,6 +185,7 @@ export async function renderSlot(network, slot, lastPeriod) {
     createPanel("State", fields),
     ...(await Promise.all(verdicts)),
     olderPeriod < 0 ? "" : createVerdictLink(slot, olderPeriod, "Earlier periods"),
+    await history,
   ];
 }
 
@@ -304,13 +339,15 @@ function createSlashLinks({ slash, proof }) {
     : [providerLink];
 }
 
-/** @param {Explanation} explanation */
+/** @param {Pick<Explanation, "verdict"> & Partial<Explanation>} explanation */
 function renderVerdictBadge({ verdict, slash, proof }) {
   if (verdict === "missing") return createBadge("bad", "missing");
   if (slash) return createBadge("bad", "slashed for a missed challenge");
-  if ("response" in proof.obligation) return createBadge("good", "not missing");
-  // A certificate does not distinguish a proved slot from one without a provider.
-  const isVoid = proof.certified.checkpoint.closed_period?.is_void;
+  if (verdict === "not_owed") return createBadge("warning", "not owed, not proved");
+  if (verdict !== "not_missing") return createBadge("good", verdict);
+  if (proof && "response" in proof.obligation) return createBadge("good", "not missing");
+  // Protocol version 1 does not distinguish a proved slot from one without a provider.
+  const isVoid = proof?.certified.checkpoint.closed_period?.is_void;
   return createBadge("neutral", isVoid ? "void" : "not missing");
 }
 

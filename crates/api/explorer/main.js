@@ -19,6 +19,7 @@ const SITE_TITLE = document.title;
 /** @type {Record<string, (network: Network, ...identifiers: number[]) => Promise<Content[]>>} */
 const VIEWS = {
   provider: details.renderProvider,
+  customer: details.renderCustomer,
   slot: details.renderSlot,
   challenge: details.renderChallenge,
   period: details.renderPeriod,

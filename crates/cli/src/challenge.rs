@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use proofledger_types::{CustomerId, Obligation, SlotId, files};
 
@@ -59,6 +59,8 @@ impl ChallengeArguments {
             format_duration(parameters.compute_min_duration(parameters.response_window_rounds))
         );
         let info = client.wait_for_verdict(Obligation::Response { challenge }).await?;
+        let actual = info.proof.find_challenged_slot().unwrap_or(slot);
+        ensure!(actual == slot, "challenge {challenge} is for slot {actual}, expected slot {slot}");
         report_verdict(&client, info, Vec::new(), self.output, self.options.json).await
     }
 }

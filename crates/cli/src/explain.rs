@@ -211,7 +211,7 @@ async fn wait_for_slash(client: &Client, info: &mut VerdictInfo) -> Result<()> {
 }
 
 /// Leaves in `info` only a slash that a certificate proves.
-async fn verify_slash(client: &Client, info: &mut VerdictInfo) -> Result<()> {
+pub async fn verify_slash(client: &Client, info: &mut VerdictInfo) -> Result<()> {
     let (mut first_claim, proof) = (info.slash.take(), &info.proof);
     if first_claim.is_none() {
         return Ok(());

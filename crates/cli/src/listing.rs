@@ -5,7 +5,9 @@ use std::io::{BufWriter, Write};
 use anyhow::Result;
 use clap::Args;
 use proofledger_client::Pager;
-use proofledger_types::api::{MAX_PAGE_ITEMS, ProviderAccount, SlotInfo};
+use proofledger_types::api::{
+    MAX_PAGE_ITEMS, ProviderAccount, SlotHistoryEntry, SlotInfo, format_time,
+};
 use proofledger_types::{MissedChallenge, Offer, Slash, SlotId};
 use serde::Serialize;
 
@@ -30,7 +32,7 @@ pub struct ListOptions {
     limit: Option<std::num::NonZeroUsize>,
 }
 
-/// An item of a list. Cells are numbers or fixed words, so they need no CSV quoting.
+/// An item of a list. Cells are numbers, times or fixed words, so they need no CSV quoting.
 pub trait ListItem: Serialize + borsh::BorshDeserialize + serde::de::DeserializeOwned {
     const COLUMNS: &[&str];
 
@@ -110,23 +112,29 @@ impl ListWriter<'_> {
 
 /// `None` gives the empty cell.
 fn format_cell(value: impl Serialize) -> String {
-    let text = serde_json::to_string(&value).expect("numbers and Booleans serialize");
-    if text == "null" { String::new() } else { text }
+    let text = serde_json::to_string(&value).expect("numbers, Booleans and names serialize");
+    if text == "null" { String::new() } else { text.replace('"', "") }
 }
 
 macro_rules! list_fields {
-    ($item:ty: $($field:ident),*) => {
+    ($item:ty: $($field:ident),* $(; $column:ident = $get_value:expr)*) => {
         impl ListItem for $item {
-            const COLUMNS: &[&str] = &[$(stringify!($field)),*];
+            const COLUMNS: &[&str] = &[$(stringify!($field)),* $(, stringify!($column))*];
 
             fn format_cells(&self) -> Vec<String> {
-                vec![$(format_cell(self.$field)),*]
+                vec![$(format_cell(self.$field)),* $(, format_cell($get_value(self)))*]
             }
         }
     };
 }
 
-list_fields!(Slash: sequence, period, slot, provider, amount, checkpoint, challenge);
+list_fields!(Slash: sequence, period, slot, provider, amount, checkpoint, challenge;
+    time = |slash: &Self| slash.time_ms.map(format_time));
+list_fields!(SlotHistoryEntry: period, verdict;
+    slash = |entry: &Self| entry.slash.map(|slash| slash.sequence);
+    amount = |entry: &Self| entry.slash.map(|slash| slash.amount);
+    challenge = |entry: &Self| entry.slash.map(|slash| slash.challenge);
+    time = |entry: &Self| format_time(entry.time_ms));
 list_fields!(MissedChallenge: challenge, period, slot, provider);
 list_fields!(SlotInfo: slot, period, is_proved, provider, next_provider);
 list_fields!(ProviderAccount: provider, owed_count, proved_count, open_challenge_count, collateral);

@@ -5,6 +5,7 @@ mod output;
 
 mod challenge;
 mod connection;
+mod customer;
 mod demo;
 mod devnet;
 mod explain;
@@ -68,6 +69,8 @@ enum Command {
     Slashes(slashes::SlashesArguments),
     #[command(flatten)]
     Query(query::QueryCommand),
+    #[command(flatten)]
+    Customer(customer::CustomerCommand),
     Bench(proofledger_bench::BenchArguments),
 }
 
@@ -88,6 +91,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Verify(arguments) => arguments.run(),
         Command::Slashes(arguments) => run_async(arguments.run()),
         Command::Query(command) => run_async(command.run()),
+        Command::Customer(command) => run_async(command.run()),
         Command::Bench(arguments) => return Ok(arguments.run()),
     }?;
     Ok(ExitCode::SUCCESS)

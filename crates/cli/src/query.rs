@@ -99,14 +99,14 @@ impl QueryCommand {
 }
 
 #[derive(serde::Serialize)]
-struct StateDocument<T> {
+pub struct StateDocument<T> {
     #[serde(flatten)]
-    state: T,
+    pub state: T,
     #[serde(skip_serializing_if = "Option::is_none")]
-    stale_reason: Option<String>,
+    pub stale_reason: Option<String>,
 }
 
-fn print_state(stale_reason: Option<String>, fields: &[(&str, String)]) -> Result<()> {
+pub fn print_state(stale_reason: Option<String>, fields: &[(&str, String)]) -> Result<()> {
     print_fields(&[stale_reason.map(|reason| ("STALE", reason)).as_slice(), fields].concat())
 }
 

@@ -1,12 +1,12 @@
 //! One call per endpoint. A result is one validator's claim unless the call says that it verifies.
 
 use proofledger_types::api::{
-    CertifiedStatus, ChallengeInfo, CheckpointInfo, NodeStatus, PeerStatus, ProviderAccount,
-    SlotInfo, VerdictInfo,
+    CertifiedStatus, ChallengeInfo, CheckpointInfo, CustomerAccount, NodeStatus, PeerStatus,
+    ProviderAccount, SlotHistoryEntry, SlotInfo, VerdictInfo,
 };
 use proofledger_types::{
-    CertifiedCheckpoint, ChallengeId, Checkpoint, CheckpointIndex, MissedChallenge, Obligation,
-    Period, ProviderId, Slash, SlotId, ValidatorIndex,
+    CertifiedCheckpoint, ChallengeId, Checkpoint, CheckpointIndex, CustomerId, MissedChallenge,
+    Obligation, Period, ProviderId, Slash, SlotId, StakeTally, ValidatorIndex, Verdict,
 };
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
@@ -67,6 +67,10 @@ impl Client {
 
     pub async fn get_provider(&self, provider: ProviderId) -> Result<ProviderAccount, ClientError> {
         self.fetch_path(&format!("/v1/providers/{provider}")).await
+    }
+
+    pub async fn get_customer(&self, customer: CustomerId) -> Result<CustomerAccount, ClientError> {
+        self.fetch_path(&format!("/v1/customers/{customer}")).await
     }
 
     pub async fn get_slot(&self, slot: SlotId) -> Result<SlotInfo, ClientError> {
@@ -134,7 +138,28 @@ impl Client {
     }
 
     /// Returns the verdict on `obligation`. All but its `slash` field is verified.
+    ///
+    /// If the proof of an answered challenge omits its slot, further validators are asked until
+    /// more than 1/3 of stake has omitted it.
     pub async fn get_verdict(&self, obligation: Obligation) -> Result<VerdictInfo, ClientError> {
+        let mut info = self.fetch_verdict(obligation).await?;
+        let committee = self.chain().latest_epoch().committee();
+        let mut asked = StakeTally::new(committee);
+        for validator in committee.iter_validators() {
+            let lacks_slot =
+                info.verdict == Verdict::Answered && info.proof.find_challenged_slot().is_none();
+            if !lacks_slot || committee.exceeds_one_third(asked.stake()) {
+                break;
+            }
+            if let Ok(other) = self.with_validator(validator).fetch_verdict(obligation).await {
+                info = other;
+                asked.insert(committee, validator);
+            }
+        }
+        Ok(info)
+    }
+
+    async fn fetch_verdict(&self, obligation: Obligation) -> Result<VerdictInfo, ClientError> {
         let path = &match obligation {
             Obligation::Proof { slot, period } => {
                 format!("/v1/periods/{period}/slots/{slot}/verdict")
@@ -183,6 +208,11 @@ impl Client {
 
     pub fn list_open_challenges(&self, provider: ProviderId) -> Pager<ChallengeInfo> {
         Pager::new(self, format!("/v1/providers/{provider}/challenges?"))
+    }
+
+    /// Lists the verdict and slash of `slot` in each certified period. A cursor is a period.
+    pub fn list_slot_history(&self, slot: SlotId) -> Pager<SlotHistoryEntry> {
+        Pager::new(self, format!("/v1/slots/{slot}/history?"))
     }
 
     pub fn list_checkpoints(&self) -> Pager<CheckpointInfo> {

@@ -71,6 +71,7 @@ impl Ledger {
         (!config.predates_upgrades || self.is_closed()).then(|| CheckpointExtension {
             epoch: self.epoch.index(),
             protocol_version: config.version,
+            details_root: None,
             next_epoch: self.get_next_epoch().map(|descriptor| descriptor.compute_digest()),
             opening_count: self.state.challenges.count_seeded_openings(),
             postponed_rounds: self.state.postponed_rounds,

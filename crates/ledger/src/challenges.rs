@@ -146,6 +146,11 @@ impl ChallengeQueue {
         })
     }
 
+    /// `id` must be retained.
+    pub fn get_slot(&self, id: ChallengeId) -> SlotId {
+        self.get_opening(id).target.slot
+    }
+
     pub fn find_request(&self, request: ChallengeRequest) -> Option<ChallengeId> {
         self.requests.get(&request.expiry_round)?.get(&request.to_key()).copied()
     }

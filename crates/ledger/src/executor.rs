@@ -6,7 +6,7 @@ use parking_lot::{RwLock, RwLockWriteGuard};
 use proofledger_types::api::ChallengeInfo;
 use proofledger_types::{
     Certificate, Checkpoint, CheckpointIndex, CheckpointRecord, CommitIndex, Digest, Epoch,
-    EpochDescriptor, Registry, Round, ValidatorIndex, hash_slashes,
+    EpochDescriptor, Registry, Round, ValidatorIndex,
 };
 
 use crate::checkpoint_log::CheckpointLog;
@@ -260,10 +260,11 @@ impl Executor {
         let changed_providers = ledger.accounts.take_changed();
         let ledger = RwLockWriteGuard::downgrade(ledger);
         self.status_view = Arc::new(self.status_view.build_successor(&ledger, &changed_providers));
+        ledger.add_verdict_details(&mut record);
         let checkpoint = &mut record.checkpoint;
         checkpoint.previous_digest = self.log.get_last_digest();
         checkpoint.missing_root = record.missing.build_tree(checkpoint).root();
-        checkpoint.slashes_digest = hash_slashes(&record.slashes);
+        checkpoint.slashes_digest = checkpoint.hash_slashes(&record.slashes);
         checkpoint.provider_root = self.status_view.root();
         record
     }

@@ -123,7 +123,7 @@ impl Ledger {
         );
         state.challenges.announce_batches(&config.parameters, leader_round, certified_index);
         state.open_period.record_announcement(certified_index, leader_round);
-        state.slasher.slash_misses(&mut self.accounts, certified_index, &self.epoch);
+        state.slasher.slash_misses(&mut self.accounts, certified_index, &self.epoch, time_ms);
         seeded
     }
 
@@ -214,7 +214,12 @@ impl Ledger {
             provider_count: state.market.count_providers(),
             ..Checkpoint::default()
         };
-        CheckpointRecord { checkpoint, missing, slashes: state.slasher.take_slashes() }
+        CheckpointRecord {
+            checkpoint,
+            missing,
+            details: Default::default(),
+            slashes: state.slasher.take_slashes(),
+        }
     }
 
     fn find_missing_proofs(&self, closed: ClosedPeriod) -> Vec<(SlotId, ProviderId)> {

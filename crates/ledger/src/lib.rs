@@ -30,6 +30,7 @@ mod snapshot;
 mod snapshot_extension;
 mod status_view;
 mod upgrades;
+mod verdict_details;
 
 pub use certifier::Certifier;
 pub use checkpoint_log::Divergence;

@@ -1,7 +1,9 @@
 //! Read-only views of the ledger.
 
-use proofledger_types::api::{ChallengeInfo, LedgerStatus, ProviderAccount, SlotInfo};
-use proofledger_types::{ChallengeId, ProviderId, SlotId};
+use proofledger_types::api::{
+    ChallengeInfo, CustomerAccount, LedgerStatus, ProviderAccount, SlotInfo,
+};
+use proofledger_types::{ChallengeId, CustomerId, ProviderId, SlotId};
 
 use crate::Ledger;
 
@@ -44,6 +46,21 @@ impl Ledger {
             open_challenge_count: account.open_challenge_count,
             offer_count: offers.map_or(0, |own| own.offers.len() as u32),
             pending_deposit: self.state.market.get_pending_deposit(provider),
+        })
+    }
+
+    pub fn get_customer(&self, customer: CustomerId) -> Option<CustomerAccount> {
+        let (record, open_period) =
+            (self.state.market.get_customer(customer)?, &self.state.open_period);
+        let filed_count = open_period.challenge_counts.get(customer.to_usize()).copied();
+        Some(CustomerAccount {
+            customer,
+            public_key: record.public_key,
+            challenge_quota: record.challenge_quota,
+            period: open_period.period,
+            filed_count: filed_count.unwrap_or(0),
+            remaining_count: filed_count
+                .map_or(0, |count| record.challenge_quota.saturating_sub(count)),
         })
     }
 

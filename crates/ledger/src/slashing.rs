@@ -86,7 +86,9 @@ impl Slasher {
         accounts: &mut Accounts,
         certified_index: CheckpointIndex,
         epoch: &Epoch,
+        commit_time_ms: u64,
     ) {
+        let time_ms = epoch.config().has_verdict_details.then_some(commit_time_ms);
         self.settled_index = certified_index;
         while let Some(misses) = self.pending.front_mut()
             && misses.index <= certified_index
@@ -110,8 +112,16 @@ impl Slasher {
                 amounts.resize(amounts.len().max(provider.to_usize() + 1), Amount(0));
                 amounts[provider.to_usize()] += amount;
                 let sequence = self.slash_count;
-                let slash =
-                    Slash { sequence, slot, period, provider, amount, challenge, checkpoint };
+                let slash = Slash {
+                    sequence,
+                    slot,
+                    period,
+                    provider,
+                    amount,
+                    challenge,
+                    checkpoint,
+                    time_ms,
+                };
                 self.unreported.push(slash);
                 self.slash_count += 1;
             }

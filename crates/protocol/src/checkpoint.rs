@@ -89,6 +89,8 @@ pub struct CheckpointExtension {
     pub protocol_version: ProtocolVersion,
     /// The digest of the next `EpochDescriptor`, if this is the last checkpoint of `epoch`.
     pub next_epoch: Option<Digest>,
+    /// The Merkle root over the detail chunks. Absent in protocol version 1.
+    pub details_root: Option<Digest>,
     /// The number of openings seeded since genesis, which is the next `Opening::sequence`.
     pub opening_count: u64,
     pub scheduled_upgrade: Option<ScheduledUpgrade>,

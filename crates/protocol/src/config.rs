@@ -64,6 +64,9 @@ pub struct ProtocolConfig {
     /// The most entries of `ProviderStatus::open_challenges`.
     pub max_status_openings: usize,
 
+    /// Checkpoints have a detail tree and a slash tree, and slashes have a time.
+    pub has_verdict_details: bool,
+
     pub max_providers: u32,
     pub max_customers: u32,
     pub max_slots: u32,
@@ -112,6 +115,8 @@ impl ProtocolConfig {
                 .div_ceil(parameters.min_round_interval_ms)
                 .min(parameters.response_window_rounds),
             max_status_openings: if version >= 2 { MAX_STATUS_OPENINGS } else { usize::MAX },
+
+            has_verdict_details: version >= 2,
 
             max_providers: 1 << 24,
             max_customers: 1 << 24,

@@ -1,37 +1,18 @@
-//! Missing sets, slashes, and the proof of a single verdict.
+//! Missing sets, and the proof of a single verdict.
 
+use std::io::{self, Read, Write};
+
+use borsh::{BorshDeserialize, BorshSerialize};
 use macro_rules_attribute::apply;
 
 use crate::merkle::{MerkleTree, compute_root, hash_leaf};
 use crate::{
-    Amount, CertifiedCheckpoint, Chain, ChallengeId, Checkpoint, CheckpointIndex, Digest,
-    MissedChallenge, Obligation, Period, ProviderId, SlotId, VerificationError,
+    CertifiedCheckpoint, Chain, Checkpoint, DetailProof, Digest, MissedChallenge, Obligation,
+    Slash, SlotId, VerdictDetails, VerificationError,
 };
 
 /// The number of consecutive slot or challenge identifiers that one verdict chunk decides.
 pub const VERDICT_CHUNK_SPAN: u64 = 1024;
-
-/// The only penalty for one (slot, period).
-#[apply(wire_type)]
-#[derive(Copy)]
-pub struct Slash {
-    /// The number of earlier slashes.
-    pub sequence: u64,
-    pub slot: SlotId,
-    pub period: Period,
-    pub provider: ProviderId,
-    /// `slash_amount`, or the remaining collateral if that is less.
-    pub amount: Amount,
-    /// The missed challenge, or `None` for a missing proof.
-    pub challenge: Option<ChallengeId>,
-    /// The checkpoint that lists the miss.
-    pub checkpoint: CheckpointIndex,
-}
-
-/// Returns the value of `Checkpoint::slashes_digest`.
-pub fn hash_slashes(slashes: &[Slash]) -> Digest {
-    Digest::hash_value("proofledger/v1/slashes", slashes)
-}
 
 /// The obligations that closed unfulfilled at one checkpoint, in ascending order.
 #[apply(wire_type)]
@@ -51,11 +32,6 @@ pub enum VerdictChunk {
 }
 
 impl VerdictChunk {
-    /// Returns the verdict on `obligation`, which the chunk must decide.
-    pub fn get_verdict(&self, obligation: Obligation) -> Verdict {
-        if self.contains(obligation) { Verdict::Missing } else { Verdict::NotMissing }
-    }
-
     /// Returns whether the chunk lists `obligation`, which it must decide, as missing.
     pub fn contains(&self, obligation: Obligation) -> bool {
         match (self, obligation) {
@@ -69,7 +45,7 @@ impl VerdictChunk {
 }
 
 impl Checkpoint {
-    fn count_slot_chunks(&self) -> u64 {
+    pub(crate) fn count_slot_chunks(&self) -> u64 {
         let slot_count = self.closed_period.map_or(0, |closed| closed.slot_count);
         u64::from(slot_count).div_ceil(VERDICT_CHUNK_SPAN)
     }
@@ -119,25 +95,34 @@ fn copy_chunk<T: Clone>(sorted: &[T], index: u64, get_offset: impl Fn(&T) -> u64
     sorted[start..].iter().take_while(|item| get_index(item) == index).cloned().collect()
 }
 
-/// The permanent history of one checkpoint. It is identical at every honest validator.
+/// The permanent history of one checkpoint. It is identical at every honest validator, except that
+/// `details.challenged_slots` expires.
 #[apply(wire_type)]
 pub struct CheckpointRecord {
     pub checkpoint: Checkpoint,
     pub missing: MissingSet,
+    pub details: VerdictDetails,
     /// The slashes since the previous checkpoint. They punish misses of earlier checkpoints.
     pub slashes: Vec<Slash>,
 }
 
 impl CheckpointRecord {
-    /// Checks `missing` and `slashes` against `checkpoint`, which the caller has authenticated.
+    /// Checks the other fields against `checkpoint`, which the caller has authenticated.
     pub fn verify_contents(&self) -> Result<(), VerificationError> {
-        let Self { checkpoint, missing, slashes } = self;
+        self.verify_misses_and_slashes()?;
+        let is_consistent = self.details.matches_checkpoint(&self.checkpoint);
+        is_consistent.then_some(()).ok_or(VerificationError::RecordMismatch(self.checkpoint.index))
+    }
+
+    /// Like [`Self::verify_contents`], but ignores `details`.
+    pub fn verify_misses_and_slashes(&self) -> Result<(), VerificationError> {
+        let Self { checkpoint, missing, slashes, .. } = self;
         let is_consistent = missing.slots.len() == checkpoint.missing_proof_count as usize
             && missing.challenges.len() == checkpoint.missed_challenge_count as usize
             && missing.slots.is_sorted()
             && missing.challenges.is_sorted_by_key(|miss| miss.challenge)
             && missing.build_tree(checkpoint).root() == checkpoint.missing_root
-            && hash_slashes(slashes) == checkpoint.slashes_digest;
+            && checkpoint.hash_slashes(slashes) == checkpoint.slashes_digest;
         is_consistent.then_some(()).ok_or(VerificationError::RecordMismatch(checkpoint.index))
     }
 }
@@ -148,17 +133,45 @@ impl CheckpointRecord {
 #[serde(rename_all = "snake_case")]
 pub enum Verdict {
     Missing,
-    /// The obligation was fulfilled, or was not owed.
+    /// The obligation was fulfilled, or was not owed. Protocol version 1 certifies no more.
     NotMissing,
+    /// A valid proof was counted.
+    Proved,
+    /// A valid response was counted.
+    Answered,
+    /// Nobody owed the proof, and none was counted.
+    NotOwed,
 }
 
-/// Shows offline whether one obligation was certified as missing.
-#[apply(wire_type)]
+/// Shows the verdict on one obligation offline.
+#[apply(json_type)]
 pub struct VerdictProof {
     pub obligation: Obligation,
     pub certified: CertifiedCheckpoint,
     pub chunk: VerdictChunk,
     pub path: Vec<Digest>,
+    /// Present exactly if the checkpoint has a `details_root`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub details: Option<DetailProof>,
+}
+
+impl BorshSerialize for VerdictProof {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { obligation, certified, chunk, path, details } = self;
+        (obligation, certified, chunk, path).serialize(writer)?;
+        details.iter().try_for_each(|details| details.serialize(writer))
+    }
+}
+
+impl BorshDeserialize for VerdictProof {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (obligation, certified, chunk, path) = BorshDeserialize::deserialize_reader(reader)?;
+        let mut proof = Self { obligation, certified, chunk, path, details: None };
+        if proof.certified.checkpoint.get_details_root().is_some() {
+            proof.details = Some(DetailProof::deserialize_reader(reader)?);
+        }
+        Ok(proof)
+    }
 }
 
 impl VerdictProof {
@@ -167,7 +180,32 @@ impl VerdictProof {
         self.verify_path()
     }
 
-    /// Returns the entry for `obligation`, if that is a missed response.
+    /// Checks the chunks against `certified`, which the caller has authenticated.
+    pub fn verify_path(&self) -> Result<Verdict, VerificationError> {
+        let (checkpoint, obligation) = (&self.certified.checkpoint, self.obligation);
+        let chunk_index = checkpoint
+            .find_chunk_index(obligation)
+            .ok_or(VerificationError::NotDecided { index: checkpoint.index, obligation })?;
+        let root = compute_root(hash_leaf(&self.chunk), chunk_index, &self.path);
+        let has_valid_details = match (checkpoint.get_details_root(), &self.details) {
+            (Some(root), Some(details)) => details.matches_root(root, chunk_index),
+            (root, details) => root.is_none() && details.is_none(),
+        };
+        if root != Some(checkpoint.missing_root) || !has_valid_details {
+            return Err(VerificationError::InvalidMerklePath(checkpoint.index));
+        }
+        Ok(self.get_verdict(obligation))
+    }
+
+    /// Returns the verdict on any `obligation` that the chunks cover. It verifies nothing.
+    pub fn get_verdict(&self, obligation: Obligation) -> Verdict {
+        match &self.details {
+            _ if self.chunk.contains(obligation) => Verdict::Missing,
+            Some(details) => details.chunk.get_verdict(obligation),
+            None => Verdict::NotMissing,
+        }
+    }
+
     pub fn find_missed_challenge(&self) -> Option<&MissedChallenge> {
         match (&self.chunk, self.obligation) {
             (VerdictChunk::Challenges(misses), Obligation::Response { challenge }) => {
@@ -177,16 +215,17 @@ impl VerdictProof {
         }
     }
 
-    /// Checks the chunk against `certified`, which the caller has authenticated.
-    pub fn verify_path(&self) -> Result<Verdict, VerificationError> {
-        let (checkpoint, obligation) = (&self.certified.checkpoint, self.obligation);
-        let chunk_index = checkpoint
-            .find_chunk_index(obligation)
-            .ok_or(VerificationError::NotDecided { index: checkpoint.index, obligation })?;
-        let root = compute_root(hash_leaf(&self.chunk), chunk_index, &self.path);
-        if root != Some(checkpoint.missing_root) {
-            return Err(VerificationError::InvalidMerklePath(checkpoint.index));
-        }
-        Ok(self.chunk.get_verdict(obligation))
+    /// Returns the slot of the challenge, if the proof shows it. It verifies nothing.
+    pub fn find_challenged_slot(&self) -> Option<SlotId> {
+        let Obligation::Response { challenge } = self.obligation else { return None };
+        self.find_missed_challenge().map(|miss| miss.slot).or_else(|| {
+            let offset =
+                challenge.0.checked_sub(self.certified.checkpoint.closed_challenge_start.0)?;
+            self.details
+                .as_ref()?
+                .challenged_slots
+                .get((offset % VERDICT_CHUNK_SPAN) as usize)
+                .copied()
+        })
     }
 }

@@ -1,10 +1,12 @@
 //! The permanent history: checkpoints, certificates, verdicts and slashes.
 
 mod checksummed_file;
+mod details;
 mod records;
 mod repair;
 mod schema;
 mod slash_proof;
+mod slot_history;
 mod view;
 mod writer;
 
@@ -14,7 +16,7 @@ use parking_lot::Mutex;
 use proofledger_types::api::{CheckpointInfo, Page, VerdictInfo};
 use proofledger_types::{
     CertifiedCheckpoint, Checkpoint, CheckpointIndex, MissedChallenge, Obligation, Period,
-    ProviderId, Slash, SlotId, VERDICT_CHUNK_SPAN, Verdict,
+    ProviderId, Slash, SlotId, VERDICT_CHUNK_SPAN,
 };
 use redb::{Database, ReadableDatabase};
 
@@ -82,16 +84,12 @@ impl History {
         let Some(proof) = view.prove_verdict(obligation)? else { return Ok(None) };
         let slash = match obligation {
             Obligation::Proof { slot, period } => view.find_slash(slot, period)?,
-            Obligation::Response { challenge } => {
-                let misses = join_chunks([proof.chunk.clone()]).challenges;
-                match misses.iter().find(|miss| miss.challenge == challenge) {
-                    Some(miss) => view.find_slash(miss.slot, miss.period)?,
-                    None => None,
-                }
-            }
+            Obligation::Response { .. } => match proof.find_missed_challenge() {
+                Some(miss) => view.find_slash(miss.slot, miss.period)?,
+                None => None,
+            },
         };
-        let is_missing = proof.chunk.contains(obligation);
-        let verdict = if is_missing { Verdict::Missing } else { Verdict::NotMissing };
+        let verdict = proof.get_verdict(obligation);
         Ok(Some(VerdictInfo { verdict, proof, slash }))
     }
 

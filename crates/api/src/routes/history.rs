@@ -4,7 +4,9 @@ use axum::extract::State;
 use axum::middleware::from_fn;
 use borsh::BorshSerialize;
 use proofledger_storage::{History, HistoryError};
-use proofledger_types::api::{CheckpointInfo, Explanation, Page, SlashProof, VerdictInfo};
+use proofledger_types::api::{
+    CheckpointInfo, Explanation, Page, SlashProof, SlotHistoryEntry, VerdictInfo,
+};
 use proofledger_types::{
     CertifiedCheckpoint, ChallengeId, CheckpointIndex, MissedChallenge, Obligation, Period,
     ProviderId, Slash, SlotId,
@@ -27,6 +29,7 @@ pub fn build_routes() -> OpenApiRouter<SharedState> {
         .routes(routes!(list_missing_slots))
         .routes(routes!(list_missed_challenges))
         .routes(routes!(list_slashes))
+        .routes(routes!(list_slot_history))
         .route_layer(from_fn(queue_page))
         .routes(routes!(get_latest_certificate))
         .routes(routes!(get_certificate))
@@ -139,7 +142,7 @@ async fn list_missed_challenges(
     .await
 }
 
-/// The order of `sequence`; `descending` lists the newest slash first.
+/// `descending` lists the newest item first.
 #[derive(Default, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 enum SortOrder {
@@ -183,6 +186,55 @@ async fn list_slashes(
         }
     })
     .await
+}
+
+#[derive(Default, Deserialize, IntoParams)]
+#[serde(default, deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+struct SlotHistoryQuery {
+    /// The period at which the page starts; by default, the first in `order`.
+    cursor: Option<u64>,
+    #[param(inline)]
+    order: SortOrder,
+    #[param(inline)]
+    limit: PageLimit,
+}
+
+/// List a slot's verdict and slash in each certified period. A page has at most 256 items.
+#[utoipa::path(
+    get, path = "/v1/slots/{slot}/history", tag = "history",
+    params(("slot" = SlotId, Path), SlotHistoryQuery),
+    responses((status = OK, body = Page<SlotHistoryEntry>))
+)]
+async fn list_slot_history(
+    State(state): State<SharedState>,
+    Path(slot): Path<SlotId>,
+    Query(query): Query<SlotHistoryQuery>,
+    format: Format,
+) -> ApiResult {
+    let SlotHistoryQuery { cursor, order, limit: PageLimit(limit) } = query;
+    let is_known = state.context.ledger.read().get_slot(slot).is_some();
+    if !is_known || matches!(order, SortOrder::Descending) {
+        state.check_caught_up()?;
+    }
+    if !is_known {
+        return Err(ErrorCode::NotFound.with_message(format_args!("slot {slot} does not exist")));
+    }
+    let caught_up = state.check_caught_up();
+    // No page is final, because a slash can follow its period's verdict.
+    let response = query_history(&state, &state.list_queries, move |history| {
+        let page = match order {
+            SortOrder::Ascending => history.list_slot_history(slot, cursor.unwrap_or(0), limit)?,
+            SortOrder::Descending => {
+                history.list_slot_history_descending(slot, cursor.unwrap_or(u64::MAX), limit)?
+            }
+        };
+        if page.next_cursor.is_none() {
+            caught_up?;
+        }
+        Ok(format.encode_response(&page))
+    });
+    response.await
 }
 
 /// Get the slash of a slot in a period. A missed challenge is slashed while its period is open.
@@ -264,7 +316,8 @@ async fn explain_challenge_verdict(
 struct VerdictDocument {
     #[serde(flatten)]
     info: VerdictInfo,
-    /// Authenticates `slash`. It is null if that slash's checkpoint lists more than 128.
+    /// Authenticates `slash`. In protocol version 1, it is null if that slash's checkpoint lists
+    /// more than 128.
     #[borsh(skip)]
     slash_proof: Option<SlashProof>,
 }
@@ -279,26 +332,30 @@ struct ExplanationDocument {
 }
 
 async fn answer_verdict(state: &ApiState, obligation: Obligation, format: Format) -> ApiResult {
-    let info = find_verdict(state, obligation).await?;
-    let slash_proof = prove_slash(state, &info, format).await?;
+    let mut info = find_verdict(state, obligation).await?;
+    let slash_proof = prove_slash(state, &mut info, format).await?;
     Ok(format.encode_response(&VerdictDocument { info, slash_proof }))
 }
 
 async fn explain_verdict(state: &ApiState, obligation: Obligation, format: Format) -> ApiResult {
-    let info = find_verdict(state, obligation).await?;
-    let slash_proof = prove_slash(state, &info, format).await?;
+    let mut info = find_verdict(state, obligation).await?;
+    let slash_proof = prove_slash(state, &mut info, format).await?;
     let explanation = Explanation { sentences: info.explain_verdict(&state.context.chain), info };
     Ok(format.encode_response(&ExplanationDocument { explanation, slash_proof }))
 }
 
+/// Beside a verdict with details, it leaves no slash without a proof, which `verify` would refuse.
 async fn prove_slash(
     state: &ApiState,
-    info: &VerdictInfo,
+    info: &mut VerdictInfo,
     format: Format,
 ) -> ApiResult<Option<SlashProof>> {
     let Some(slash) = info.slash.filter(|_| format == Format::Json) else { return Ok(None) };
-    query_history(state, &state.point_queries, move |history| Ok(history.prove_slash(&slash)?))
-        .await
+    let proof =
+        query_history(state, &state.point_queries, move |history| Ok(history.prove_slash(&slash)?))
+            .await?;
+    info.slash.take_if(|_| proof.is_none() && info.proof.details.is_some());
+    Ok(proof)
 }
 
 async fn find_verdict(state: &ApiState, obligation: Obligation) -> ApiResult<VerdictInfo> {

@@ -5,8 +5,10 @@ use std::sync::Arc;
 use axum::extract::State;
 use axum::middleware::from_fn;
 use proofledger_ledger::Ledger;
-use proofledger_types::api::{CertifiedStatus, ChallengeInfo, Page, ProviderAccount, SlotInfo};
-use proofledger_types::{ChallengeId, ProviderId, SlotId};
+use proofledger_types::api::{
+    CertifiedStatus, ChallengeInfo, CustomerAccount, Page, ProviderAccount, SlotInfo,
+};
+use proofledger_types::{ChallengeId, CustomerId, ProviderId, SlotId};
 use proofledger_validator::CertifiedView;
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -33,6 +35,7 @@ pub fn build_routes() -> OpenApiRouter<SharedState> {
         .route_layer(from_fn(queue_page))
         .routes(routes!(get_certified_status))
         .routes(routes!(get_provider))
+        .routes(routes!(get_customer))
         .routes(routes!(get_slot))
         .routes(routes!(get_challenge))
 }
@@ -154,6 +157,23 @@ async fn list_open_challenges(
         Box::new(challenges.map(|info| (info.terms.challenge.0, Some(info))))
     });
     state.encode_large_response(format, page.await?).await
+}
+
+/// Get a customer's challenge quota, and what is left of it in the open period.
+#[utoipa::path(
+    get, path = "/v1/customers/{customer}", tag = "market",
+    params(("customer" = CustomerId, Path)), responses((status = OK, body = CustomerAccount))
+)]
+async fn get_customer(
+    State(state): State<SharedState>,
+    Path(customer): Path<CustomerId>,
+    format: Format,
+) -> ApiResult {
+    state.check_caught_up()?;
+    let account = state.context.ledger.read().get_customer(customer).ok_or_else(|| {
+        ErrorCode::NotFound.with_message(format_args!("customer {customer} is not registered"))
+    })?;
+    Ok(format.encode_response(&account))
 }
 
 /// Get a slot's commitment, its provider and whether it is proved in the open period.

@@ -100,15 +100,10 @@ async fn each_verdict_verifies_and_is_explained() {
             "slot 5 in period 0 is missing",
             "No more collateral",
         ),
-        (
-            "periods/0/slots/4",
-            Verdict::NotMissing,
-            "is not missing",
-            "missing the response to challenge 0",
-        ),
-        ("periods/0/slots/0", Verdict::NotMissing, "is not missing", "for this obligation."),
+        ("periods/0/slots/4", Verdict::Proved, "was proved", "missing the response to challenge 0"),
+        ("periods/0/slots/0", Verdict::Proved, "was proved", "for this obligation."),
         ("challenges/0", Verdict::Missing, "from provider 1 for slot 4", "Slash 0 burned 100"),
-        ("challenges/2", Verdict::NotMissing, "is not missing", "for this obligation."),
+        ("challenges/2", Verdict::Answered, "was answered", "for this obligation."),
     ] {
         let Explanation { sentences, info } =
             connection.get_value(&format!("/v1/{path}/explanation")).await;
@@ -118,6 +113,14 @@ async fn each_verdict_verifies_and_is_explained() {
         for (sentence, phrase) in sentences.iter().zip(expected_phrases) {
             assert!(sentence.contains(phrase), "{sentence:?} lacks {phrase:?}");
         }
+    }
+    for order in ["ascending", "descending"] {
+        let path = format!("/v1/slots/4/history?order={order}");
+        let entry = connection.get_value::<Page<SlotHistoryEntry>>(&path).await.items[0];
+        assert_eq!(
+            (entry.period, entry.verdict, entry.slash.unwrap().sequence),
+            (0, Verdict::Proved, 0)
+        );
     }
 }
 

@@ -80,9 +80,10 @@ fn find_record_errors(ledger: &LedgerHistory) -> Vec<String> {
                 slots: checkpoint.closed_period.and_then(|_| periods.next()).unwrap_or_default(),
                 challenges: challenges.by_ref().take(missed_count).collect(),
             },
+            details: Default::default(),
             slashes: slashes.by_ref().take(slash_count).collect(),
         };
-        errors.extend(record.verify_contents().err().map(|error| error.to_string()));
+        errors.extend(record.verify_misses_and_slashes().err().map(|error| error.to_string()));
     }
     let surplus_count = periods.count() + challenges.count() + slashes.count();
     if surplus_count > 0 {

@@ -110,6 +110,7 @@ impl Fixture {
                 self.chain.genesis_epoch().parameters().slash_amount,
             );
             Slash {
+                time_ms: None,
                 sequence,
                 slot,
                 period: 0,

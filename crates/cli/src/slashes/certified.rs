@@ -87,7 +87,8 @@ impl CertifiedSlashReader {
             slashes.extend(page.items);
         }
         ensure!(
-            slashes.get(..count).map(hash_slashes) == Some(checkpoint.slashes_digest),
+            slashes.get(..count).map(|slashes| checkpoint.hash_slashes(slashes))
+                == Some(checkpoint.slashes_digest),
             "the slashes from sequence {first_sequence} do not match certified checkpoint {}",
             checkpoint.index
         );

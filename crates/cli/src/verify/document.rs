@@ -142,7 +142,12 @@ impl<'a> Verifier<'a> {
         match (file.slash, &file.slash_proof) {
             (None, None) => {}
             (None, Some(_)) => bail!("slash_proof is set, but slash is null"),
-            (Some(_), None) => {
+            (Some(slash), None) => {
+                // Only validators of protocol version 1 serve a slash without its proof.
+                ensure!(
+                    file.proof.details.is_none() && slash.time_ms.is_none(),
+                    "slash is set, but slash_proof is null"
+                );
                 self.report_unverified("slash");
                 if file.sentences.is_some() {
                     self.report_unverified("sentences");
@@ -161,7 +166,11 @@ impl<'a> Verifier<'a> {
     fn verify_proof(&mut self, proof: &VerdictProof) -> Result<Verdict> {
         let verdict = proof.verify(self.chain)?;
         self.record_checkpoints(&proof.certified);
-        self.findings.push(Finding::Verdict { obligation: proof.obligation, verdict });
+        self.findings.push(Finding::Verdict {
+            obligation: proof.obligation,
+            verdict,
+            slot: proof.find_challenged_slot(),
+        });
         self.findings.extend(proof.find_missed_challenge().and_then(|miss| {
             let (challenge, first_challenge) = (miss.challenge, miss.first_challenge?);
             Some(Finding::SharedOpening { challenge, first_challenge })

@@ -2,8 +2,9 @@
 
 use std::collections::HashSet;
 
+use proofledger_types::api::format_time;
 use proofledger_types::{
-    Chain, ChallengeId, Checkpoint, CheckpointIndex, Obligation, ProviderId, Slash, Stake,
+    Chain, ChallengeId, Checkpoint, CheckpointIndex, Obligation, ProviderId, Slash, SlotId, Stake,
     ValidatorId, ValidatorIndex, Verdict,
 };
 use serde::Serialize;
@@ -12,22 +13,51 @@ use serde::Serialize;
 #[derive(Serialize)]
 #[serde(tag = "kind", rename_all = "snake_case")]
 pub enum Finding {
-    Certificate { checkpoint: CheckpointIndex, signer_count: usize, signed_stake: Stake },
+    Certificate {
+        checkpoint: CheckpointIndex,
+        signer_count: usize,
+        signed_stake: Stake,
+    },
     Checkpoint(Box<Checkpoint>),
-    Verdict { obligation: Obligation, verdict: Verdict },
-    SharedOpening { challenge: ChallengeId, first_challenge: ChallengeId },
+    Verdict {
+        obligation: Obligation,
+        verdict: Verdict,
+        /// The slot of a challenge, if the evidence shows it.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        slot: Option<SlotId>,
+    },
+    SharedOpening {
+        challenge: ChallengeId,
+        first_challenge: ChallengeId,
+    },
     Slash(Slash),
-    Status { provider: ProviderId, checkpoint: CheckpointIndex },
-    Receipt { validator: ValidatorId, obligations: Vec<Obligation> },
-    BrokenReceipt { validator: ValidatorId, obligation: Obligation },
-    Fork { files: [String; 2], cause: String, common_signers: Vec<ValidatorIndex> },
-    Unverified { file: String, field: String },
+    Status {
+        provider: ProviderId,
+        checkpoint: CheckpointIndex,
+    },
+    Receipt {
+        validator: ValidatorId,
+        obligations: Vec<Obligation>,
+    },
+    BrokenReceipt {
+        validator: ValidatorId,
+        obligation: Obligation,
+    },
+    Fork {
+        files: [String; 2],
+        cause: String,
+        common_signers: Vec<ValidatorIndex>,
+    },
+    Unverified {
+        file: String,
+        field: String,
+    },
 }
 
 /// Returns a finding for each receipt that lists an obligation with the verdict `Missing`.
 pub fn find_broken_receipts(findings: &[Finding]) -> Vec<Finding> {
     let missing = findings.iter().filter_map(|finding| match finding {
-        Finding::Verdict { obligation, verdict: Verdict::Missing } => Some(*obligation),
+        Finding::Verdict { obligation, verdict: Verdict::Missing, .. } => Some(*obligation),
         Finding::SharedOpening { first_challenge, .. } => {
             Some(Obligation::Response { challenge: *first_challenge })
         }
@@ -56,19 +86,20 @@ impl Finding {
                 chain.latest_epoch().committee().total_stake()
             ),
             Self::Checkpoint(checkpoint) => describe_checkpoint(checkpoint),
-            Self::Verdict { obligation, verdict: Verdict::Missing } => {
-                format!("Valid verdict: {obligation} is MISSING.")
+            Self::Verdict { obligation, verdict, slot } => {
+                format!("Valid verdict: {}.", describe_verdict(*obligation, *verdict, *slot))
             }
-            Self::Verdict { obligation, verdict: Verdict::NotMissing } => {
-                format!("Valid verdict: {obligation} is not missing.")
+            Self::Slash(Slash { sequence, slot, period, provider, amount, time_ms, .. }) => {
+                let time =
+                    time_ms.map_or_else(String::new, |time| format!(", at {}", format_time(time)));
+                format!(
+                    "Valid slash: slash {sequence} burned {amount} of the collateral of provider \
+                     {provider} for slot {slot} in period {period}{time}."
+                )
             }
             Self::SharedOpening { challenge, first_challenge } => format!(
                 "Challenge {challenge} shares the opening of challenge {first_challenge}, whose \
                  response is therefore missing too."
-            ),
-            Self::Slash(Slash { sequence, slot, period, provider, amount, .. }) => format!(
-                "Valid slash: slash {sequence} burned {amount} of the collateral of provider \
-                 {provider} for slot {slot} in period {period}."
             ),
             Self::Status { provider, checkpoint } => {
                 format!("Valid status: provider {provider} as of checkpoint {checkpoint}.")
@@ -98,6 +129,27 @@ impl Finding {
                 format_validator(validator)
             ),
         }
+    }
+}
+
+fn describe_verdict(
+    obligation: Obligation,
+    verdict: Verdict,
+    challenged_slot: Option<SlotId>,
+) -> String {
+    match (obligation, verdict) {
+        (_, Verdict::Missing) => format!("{obligation} is MISSING"),
+        (_, Verdict::NotMissing) => format!("{obligation} is not missing"),
+        (Obligation::Proof { slot, period }, Verdict::Proved) => {
+            format!("slot {slot} was PROVED in period {period}")
+        }
+        (Obligation::Proof { slot, period }, _) => format!(
+            "slot {slot} was NOT OWED by any provider in period {period}, so nobody proved it"
+        ),
+        (Obligation::Response { challenge }, _) => match challenged_slot {
+            Some(slot) => format!("challenge {challenge} for slot {slot} was ANSWERED"),
+            None => format!("challenge {challenge} was ANSWERED; the file does not show its slot"),
+        },
     }
 }
 

@@ -246,7 +246,7 @@ fn independent_operators_found_a_network_without_sharing_a_secret() {
     let _agent = provider.spawn_command(
         "provider run --provider 0 --key provider.key --slot-directory slots --state-directory state",
     );
-    for (slot, expected) in [(0, "not_missing"), (1, "missing")] {
+    for (slot, expected) in [(0, "proved"), (1, "missing")] {
         let explanation = provider.query_json(&format!("explain --slot {slot} --period 0 --wait"));
         assert_eq!(explanation["verdict"], expected);
     }

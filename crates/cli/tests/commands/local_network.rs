@@ -42,8 +42,8 @@ fn every_command_that_devnet_prints_succeeds() {
     let mut commands = output.lines().filter_map(|line| line.strip_prefix("  proofledger "));
     let _agent = directory.spawn_command(commands.next().unwrap());
     let outputs: String = commands.map(|command| directory.run_command(command)).collect();
-    assert_contains(&outputs, "The response to challenge 0 is not missing");
-    assert_contains(&outputs, "Valid verdict: the proof for slot 0 in period 0 is not missing");
+    assert_contains(&outputs, "Challenge 0 for slot 0 was answered");
+    assert_contains(&outputs, "Valid verdict: slot 0 was PROVED in period 0");
     directory.assert_error("devnet --directory .", "the directory is not empty");
     assert!(devnet.stop_with_signal(Signal::TERM).success());
 }

@@ -33,7 +33,7 @@ fn exactly_the_deleted_and_the_overwritten_file_are_slashed_and_explained() {
     agents[1].wait_for_output("slots-1/4: the file has digest");
     directory.assert_output(&format!("{CHALLENGE_COMMAND} --slot 4 --no-wait"), "0\n");
     let answered = directory.query_json(&format!("{CHALLENGE_COMMAND} --slot 3"));
-    assert_eq!(answered["verdict"], "not_missing");
+    assert_eq!(answered["verdict"], "answered");
     agents[0].wait_for_output("deadline at risk: 1 of 3 proofs for period 1");
     assert_eq!(fetch_metric(&agents[0], "owed_slots"), 3);
 
@@ -73,10 +73,10 @@ fn check_explanations(network: &Network) {
         let explanation = directory.query_json(&format!(
             "explain --slot {slot} --period 1 --state-directory state-{provider}"
         ));
-        assert_eq!(explanation["verdict"], if is_lost { "missing" } else { "not_missing" });
+        assert_eq!(explanation["verdict"], if is_lost { "missing" } else { "proved" });
         assert_eq!(explanation["slash"]["provider"].as_i64(), is_lost.then_some(provider));
         assert_eq!(explanation["receipt_count"] == 0, is_lost);
-        let verdict = if is_lost { "is MISSING" } else { "is not missing" };
+        let verdict = if is_lost { "is MISSING" } else { "was PROVED" };
         directory.assert_output(&format!("verify evidence-slot-{slot}-period-1.json"), verdict);
     }
     directory.assert_output("explain --challenge 0 --wait", "response to challenge 0 is missing");

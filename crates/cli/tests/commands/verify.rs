@@ -73,6 +73,7 @@ fn build_evidence(directory: &WorkingDirectory, slot: u32) -> Value {
         obligation,
         certified: certify_checkpoints(&[checkpoint], 0b111),
         chunk: VerdictChunk::Slots(missing.slots),
+        details: None,
         path: Vec::new(),
     };
     let receipt = Receipt::sign(

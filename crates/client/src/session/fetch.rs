@@ -7,18 +7,18 @@ use parking_lot::Mutex;
 use proofledger_types::api::{MAX_PAGE_ITEMS, SlotInfo};
 use proofledger_types::{
     Committee, Digest, Obligation, OwedSlot, Period, ProviderId, SlotContent, SlotId,
-    VERDICT_CHUNK_SPAN, Verdict, VerdictChunk, hash_owed_slots,
+    VERDICT_CHUNK_SPAN, Verdict, VerdictProof, hash_owed_slots,
 };
 use tokio::sync::OnceCell;
 
 use crate::{Client, ClientError};
 
-/// Covers 33 million slots in at most 128 MiB.
+/// Covers 33 million slots in at most about 200 MiB.
 const MAX_CACHED_CHUNKS: usize = 1 << 15;
 
-/// Verified chunks of missing slots, by period and chunk index. After a missed deadline, all
-/// sessions together make one request per chunk instead of one per slot.
-pub(crate) type ChunkCache = Mutex<BTreeMap<(Period, u64), Arc<OnceCell<VerdictChunk>>>>;
+/// Verified proofs without their hash chains, by period and chunk index.
+/// After a missed deadline, all sessions together make one request per chunk, not one per slot.
+pub(crate) type ChunkCache = Mutex<BTreeMap<(Period, u64), Arc<OnceCell<VerdictProof>>>>;
 
 impl Client {
     pub(super) async fn fetch_owed_slots(
@@ -77,7 +77,11 @@ impl Client {
             }
             chunks.entry((period, u64::from(slot.0) / VERDICT_CHUNK_SPAN)).or_default().clone()
         };
-        let fetch = async || self.get_verdict(obligation).await.map(|info| info.proof.chunk);
+        let fetch = async || {
+            let mut proof = self.get_verdict(obligation).await?.proof;
+            proof.certified.successors = Vec::new();
+            Ok::<_, ClientError>(proof)
+        };
         Ok(cell.get_or_try_init(fetch).await?.get_verdict(obligation))
     }
 }

@@ -64,6 +64,7 @@ pub fn build_slot_info(slot: SlotId) -> SlotInfo {
 pub fn format_slash_event(sequence: u64) -> String {
     let (slot, provider, challenge) = Default::default();
     let slash = Slash {
+        time_ms: None,
         sequence,
         slot,
         period: 0,

@@ -13,7 +13,7 @@ fn build_verdict(request: &Request, slot: u32) -> VerdictInfo {
         ..Checkpoint::default()
     });
     let obligation = Obligation::Proof { slot: SlotId(slot), period: 0 };
-    let proof = VerdictProof { obligation, certified, chunk, path: Vec::new() };
+    let proof = VerdictProof { obligation, certified, chunk, path: Vec::new(), details: None };
     VerdictInfo { verdict: proof.verify(&request.chain).unwrap(), proof, slash: None }
 }
 
@@ -42,6 +42,33 @@ async fn forged_verdict_is_refused() {
         let result = client.with_validator(FIRST).get_verdict(obligation).await;
         assert!(matches!(result, Err(ClientError::InvalidResponse { .. })), "{result:?}");
     }
+}
+
+#[tokio::test]
+async fn one_validator_cannot_withhold_the_slot_of_an_answered_challenge() {
+    let obligation = Obligation::Response { challenge: ChallengeId(0) };
+    let (_, client) = Network::start(move |request| {
+        let mut details = VerdictDetails::new(&Bitmap::default(), vec![SlotId(7)]);
+        let (chunk, details_root) =
+            (VerdictChunk::Challenges(Vec::new()), Some(details.build_tree().root()));
+        let certified = request.certify_checkpoint(Checkpoint {
+            closed_challenge_end: ChallengeId(1),
+            missing_root: merkle::hash_leaf(&chunk),
+            extension: Some(CheckpointExtension { details_root, ..Default::default() }),
+            ..Checkpoint::default()
+        });
+        details.challenged_slots.retain(|_| request.validator != FIRST);
+        let details = Some(DetailProof {
+            chunk: details.chunks.remove(0),
+            path: Vec::new(),
+            challenged_slots: details.challenged_slots,
+        });
+        let proof = VerdictProof { obligation, certified, chunk, path: Vec::new(), details };
+        encode_response(&VerdictInfo { verdict: Verdict::Answered, proof, slash: None })
+    })
+    .await;
+    let info = client.get_verdict(obligation).await.unwrap();
+    assert_eq!(info.proof.find_challenged_slot(), Some(SlotId(7)));
 }
 
 #[tokio::test]

@@ -28,6 +28,7 @@ pub struct ModelRecord {
     pub challenge_count: u64,
     pub closed_challenges: Vec<u64>,
     pub missing: MissingSet,
+    pub details: VerdictDetails,
     pub slashes: Vec<Slash>,
     pub provider_root: Digest,
 }
@@ -210,7 +211,12 @@ impl Model {
                 let collateral = &mut self.collateral[miss.provider.to_usize()];
                 let amount = self.parameters.slash_amount.min(*collateral);
                 *collateral -= amount;
-                self.slashes.push(Slash { sequence: self.slashes.len() as u64, amount, ..miss });
+                self.slashes.push(Slash {
+                    sequence: self.slashes.len() as u64,
+                    amount,
+                    time_ms: Some(self.round.0 * 100),
+                    ..miss
+                });
             }
         }
     }
@@ -234,6 +240,15 @@ impl Model {
             slot_count: owners.len() as u32,
         });
         let (mut missing, mut closed_challenges) = (MissingSet::default(), Vec::new());
+        let mut unowed_slots = Bitmap::default();
+        if let Some(closed) = closed_period {
+            unowed_slots = Bitmap::new(owners.len());
+            for slot in (0..owners.len()).filter(|slot| !proved.contains(slot)) {
+                if owners[slot].is_none() || closed.is_void {
+                    unowed_slots.insert(slot);
+                }
+            }
+        }
         let mut add_miss = |slot, period, provider, challenge| {
             self.misses.push(Slash {
                 sequence: 0,
@@ -243,6 +258,7 @@ impl Model {
                 amount: Amount(0),
                 challenge,
                 checkpoint: CheckpointIndex(checkpoint),
+                time_ms: None,
             });
         };
         if let Some(ClosedPeriod { period, .. }) = closed_period {
@@ -267,7 +283,10 @@ impl Model {
         }
         let reported_count: usize = self.records.iter().map(|record| record.slashes.len()).sum();
         let leaves = self.list_statuses().iter().map(merkle::hash_leaf).collect();
+        let challenged_slots =
+            closed_challenges.iter().map(|&id| self.challenges[id as usize].miss.slot);
         self.records.push(ModelRecord {
+            details: VerdictDetails::new(&unowed_slots, challenged_slots.collect()),
             round,
             closed_period,
             deadline_round: self.deadline_round,

@@ -156,7 +156,7 @@ impl History {
 
 fn summarize_record(
     parameters: &Parameters,
-    CheckpointRecord { checkpoint, missing, slashes }: CheckpointRecord,
+    CheckpointRecord { checkpoint, missing, details, slashes }: CheckpointRecord,
 ) -> ModelRecord {
     ModelRecord {
         round: checkpoint.round,
@@ -166,6 +166,7 @@ fn summarize_record(
         closed_challenges: (checkpoint.closed_challenge_start.0..checkpoint.closed_challenge_end.0)
             .collect(),
         missing,
+        details,
         slashes,
         provider_root: checkpoint.provider_root,
     }

@@ -24,16 +24,19 @@ impl History {
     }
 
     pub(crate) fn read_record(&self, index: CheckpointIndex) -> Result<Option<CheckpointRecord>> {
-        let transaction = self.begin_read()?.transaction;
-        let Some(header) = HEADERS.open(&transaction)?.find_value(index)? else { return Ok(None) };
+        let view = self.begin_read()?;
+        let Some(header) = HEADERS.open(&view.transaction)?.find_value(index)? else {
+            return Ok(None);
+        };
         let mut chunks = Vec::new();
-        for row in VERDICTS.open(&transaction)?.iter_rows((index, 0)..=(index, u64::MAX))? {
+        for row in VERDICTS.open(&view.transaction)?.iter_rows((index, 0)..=(index, u64::MAX))? {
             chunks.extend(row?.1.chunks);
         }
-        let table = SLASHES.open(&transaction)?;
+        let table = SLASHES.open(&view.transaction)?;
         let slashes =
             flatten_rows(table.iter_rows(header.slashes)?, |_| true).collect::<Result<_>>()?;
         Ok(Some(CheckpointRecord {
+            details: view.read_details(&header.checkpoint)?,
             checkpoint: header.checkpoint,
             missing: join_chunks(chunks),
             slashes,

@@ -6,20 +6,21 @@ use std::ops::{Range, RangeBounds};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_types::api::CertificateTiming;
+use proofledger_types::merkle::{MerkleTree, hash_leaf};
 use proofledger_types::{
-    Certificate, Checkpoint, CheckpointIndex, Digest, Period, Slash, SlotId, VerdictChunk, decode,
-    encode,
+    Certificate, Checkpoint, CheckpointIndex, DetailChunk, Digest, Period, Slash, SlotId,
+    VerdictChunk, decode, encode,
 };
-use redb::{ReadTransaction, ReadableTable, TableDefinition, WriteTransaction};
+use redb::{ReadTransaction, ReadableTable, TableDefinition, TableHandle, WriteTransaction};
 
 use super::Result;
 use crate::HistoryError;
 
-/// The height of the subtree of the missing tree that one [`VerdictGroup`] holds.
+/// The height of the subtree that one [`ChunkGroup`] holds.
 pub const GROUP_HEIGHT: usize = 4;
 pub const CHUNKS_PER_GROUP: usize = 1 << GROUP_HEIGHT;
 /// A row of this many slashes fits in 8 KiB. redb rounds a row up to a power of two.
-pub const SLASHES_PER_ROW: usize = 180;
+pub const SLASHES_PER_ROW: usize = 152;
 
 /// Bounds the rows that one lookup in [`SLASHED_SLOTS`] scans.
 pub const SLOTS_PER_BUCKET: u32 = 2048;
@@ -30,7 +31,8 @@ pub const HEADERS: Schema<CheckpointIndex, Header> = Schema::new("headers");
 pub const CERTIFICATES: Schema<CheckpointIndex, Certificate> = Schema::new("certificates");
 pub const TIMINGS: Schema<CheckpointIndex, CertificateTiming> = Schema::new("timings");
 /// Keyed by checkpoint and group index.
-pub const VERDICTS: Schema<(CheckpointIndex, u64), VerdictGroup> = Schema::new("verdicts");
+pub const VERDICTS: Schema<(CheckpointIndex, u64), ChunkGroup<VerdictChunk>> =
+    Schema::new("verdicts");
 /// The checkpoint that closes a period.
 pub const CLOSED_PERIODS: Schema<Period, CheckpointIndex> = Schema::new("closed_periods");
 /// A checkpoint, keyed by the last challenge that it closes.
@@ -44,6 +46,14 @@ pub const SLASHED_SLOTS: Schema<(Period, u32, u64), Vec<SlotId>> = Schema::new("
 /// Copies of slashes, keyed by their provider and the last sequence number. A provider's slashes
 /// are scattered over [`SLASHES`], so an index of sequence numbers would cost a row for each.
 pub const PROVIDER_SLASHES: Schema<(u32, u64), Vec<Slash>> = Schema::new("provider_slashes");
+/// The detail tree, keyed like [`VERDICTS`].
+pub const DETAILS: Schema<(CheckpointIndex, u64), ChunkGroup<DetailChunk>> = Schema::new("details");
+/// The slots of consecutive recent challenges, keyed by the first of them.
+pub const CHALLENGED_SLOTS: Schema<u64, Vec<SlotId>> = Schema::new("challenged_slots");
+/// The checkpoint and the path of one group of a slash tree, keyed by the group's last slash.
+pub const SLASH_PATHS: Schema<u64, (CheckpointIndex, Vec<Digest>)> = Schema::new("slash_paths");
+/// A database of release 0.1 lacks these, without being damaged.
+const LATER_TABLE_NAMES: [&str; 3] = [DETAILS.0, CHALLENGED_SLOTS.0, SLASH_PATHS.0];
 
 macro_rules! for_each_table {
     ($method:ident($transaction:expr)) => {
@@ -58,6 +68,9 @@ macro_rules! for_each_table {
         SLASHES.$method($transaction)?;
         SLASHED_SLOTS.$method($transaction)?;
         PROVIDER_SLASHES.$method($transaction)?;
+        DETAILS.$method($transaction)?;
+        CHALLENGED_SLOTS.$method($transaction)?;
+        SLASH_PATHS.$method($transaction)?;
     };
 }
 
@@ -82,11 +95,37 @@ pub struct Header {
     pub slashes: Range<u64>,
 }
 
-/// The leaves of one subtree of the missing tree, and the path from its root to the missing root.
+/// The leaves of one subtree, and the path from its root to that of the whole tree.
 #[derive(BorshSerialize, BorshDeserialize)]
-pub struct VerdictGroup {
-    pub chunks: Vec<VerdictChunk>,
+pub struct ChunkGroup<T> {
+    pub chunks: Vec<T>,
     pub path: Vec<Digest>,
+}
+
+impl<T: BorshSerialize> ChunkGroup<T> {
+    /// Returns leaf `chunk_index` of the whole tree, and its path.
+    pub fn open_chunk(mut self, chunk_index: usize) -> (T, Vec<Digest>) {
+        let subtree = MerkleTree::new(self.chunks.iter().map(hash_leaf).collect());
+        (
+            self.chunks.swap_remove(chunk_index % CHUNKS_PER_GROUP),
+            join_paths(&subtree, chunk_index, self.path),
+        )
+    }
+}
+
+pub fn get_group_path(tree: &MerkleTree, group_index: usize) -> Vec<Digest> {
+    tree.iter_path(group_index * CHUNKS_PER_GROUP).skip(GROUP_HEIGHT).collect()
+}
+
+/// Returns the path of leaf `leaf_index` of a tree, from the `subtree` and path of its group.
+pub fn join_paths(subtree: &MerkleTree, leaf_index: usize, group_path: Vec<Digest>) -> Vec<Digest> {
+    let mut path = subtree.get_path(leaf_index % CHUNKS_PER_GROUP);
+    if !group_path.is_empty() {
+        // The last group can be short, and the whole tree pads it with zero digests.
+        path.resize(GROUP_HEIGHT, Digest::default());
+        path.extend(group_path);
+    }
+    path
 }
 
 /// A table key. redb records the name of the `Stored` type in the file, so it must not change.
@@ -167,6 +206,11 @@ impl<K: Key, V> Schema<K, V> {
     where
         V: BorshDeserialize,
     {
+        if LATER_TABLE_NAMES.contains(&self.0)
+            && !transaction.list_tables()?.any(|table| table.name() == self.0)
+        {
+            return Ok(());
+        }
         self.open(transaction)?.iter_rows(..)?.try_for_each(|row| row.map(drop))
     }
 

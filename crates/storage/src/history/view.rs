@@ -3,10 +3,9 @@
 use std::ops::Range;
 
 use proofledger_types::api::{MAX_PAGE_ITEMS, Page};
-use proofledger_types::merkle::{MerkleTree, hash_leaf};
 use proofledger_types::{
-    CertifiedCheckpoint, Checkpoint, CheckpointIndex, Digest, MissingSet, Obligation, Period,
-    ProviderId, Slash, SlotId, VerdictChunk, VerdictProof,
+    CertifiedCheckpoint, Checkpoint, CheckpointIndex, MissingSet, Obligation, Period, ProviderId,
+    Slash, SlotId, VerdictChunk, VerdictProof,
 };
 use redb::ReadTransaction;
 
@@ -134,6 +133,17 @@ impl View {
         }
     }
 
+    /// Returns the certified identifiers up to `last` that follow the last gap before it.
+    pub fn get_coverage_until(&self, sequence: Sequence, last: u64) -> Result<Range<u64>> {
+        let (gaps, end) = self.find_gaps(sequence)?;
+        let start = match gaps.into_iter().rfind(|(range, _)| range.start <= last) {
+            Some((range, gap)) if last < range.end || end <= range.end => return Err(gap),
+            Some((range, _)) => range.end,
+            None => 0,
+        };
+        Ok(start..end.min(last.saturating_add(1)))
+    }
+
     pub fn is_certified(&self, sequence: Sequence, identifier: u64) -> Result<bool> {
         Ok(identifier < self.get_coverage(sequence, identifier)?.end)
     }
@@ -170,17 +180,11 @@ impl View {
             return Ok(None);
         };
         let key = (index, (chunk_index / CHUNKS_PER_GROUP) as u64);
-        let mut group = VERDICTS.open(&self.transaction)?.get_value(key)?;
-        let leaf_index = chunk_index % CHUNKS_PER_GROUP;
-        let subtree = MerkleTree::new(group.chunks.iter().map(hash_leaf).collect());
-        let mut path = subtree.get_path(leaf_index);
-        if !group.path.is_empty() {
-            // The last group can be short, and the whole tree pads it with zero digests.
-            path.resize(GROUP_HEIGHT, Digest::default());
-            path.extend(group.path);
-        }
-        let chunk = group.chunks.swap_remove(leaf_index);
-        Ok(Some(VerdictProof { obligation, certified, chunk, path }))
+        let (chunk, path) =
+            VERDICTS.open(&self.transaction)?.get_value(key)?.open_chunk(chunk_index);
+        let prove_details = |_| self.prove_details(&certified.checkpoint, obligation, chunk_index);
+        let details = certified.checkpoint.get_details_root().map(prove_details).transpose()?;
+        Ok(Some(VerdictProof { obligation, certified, chunk, path, details }))
     }
 
     pub fn find_slash(&self, slot: SlotId, period: Period) -> Result<Option<Slash>> {
@@ -234,13 +238,7 @@ impl View {
         cursor: u64,
         limit: usize,
     ) -> Result<Page<Slash>> {
-        let (gaps, end) = self.find_gaps(Sequence::Slashes)?;
-        let start = match gaps.into_iter().rfind(|(range, _)| range.start <= cursor) {
-            Some((range, gap)) if cursor < range.end || end <= range.end => return Err(gap),
-            Some((range, _)) => range.end,
-            None => 0,
-        };
-        let sequences = start..end.min(cursor.saturating_add(1));
+        let sequences = self.get_coverage_until(Sequence::Slashes, cursor)?;
         let last = sequences.end.saturating_sub(1);
         // The key of a row is its highest sequence, so the first row from `last` on can hold `last`.
         let Some(ProviderId(provider)) = provider else {

@@ -29,6 +29,8 @@ impl HistoryWriter {
             CLOSED_CHALLENGES.open_mut(&self.0)?.insert_row(last_challenge, &index)?;
         }
         self.insert_verdicts(record)?;
+        self.insert_details(record)?;
+        self.insert_slash_paths(record)?;
         self.insert_slashes(&record.slashes)?;
         self.index_providers(&record.slashes)
     }
@@ -93,8 +95,10 @@ impl HistoryWriter {
             if let Some(miss) = last_miss {
                 missed_challenges.insert_row(miss.challenge.0, &key)?;
             }
-            let path = tree.get_path(group_index * CHUNKS_PER_GROUP).into_iter().skip(GROUP_HEIGHT);
-            verdicts.insert_row(key, &VerdictGroup { chunks, path: path.collect() })?;
+            verdicts.insert_row(
+                key,
+                &ChunkGroup { chunks, path: get_group_path(&tree, group_index) },
+            )?;
         }
         Ok(())
     }

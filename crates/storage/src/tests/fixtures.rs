@@ -154,8 +154,10 @@ pub fn build_certificate_command(record: &CheckpointRecord) -> ArchiveCommand {
     }
 }
 
-/// The shape of a generated history. Every third checkpoint closes a period.
+/// The shape of a generated history. Every third checkpoint closes a period, and those after the
+/// first period are of protocol version 2.
 pub struct Market {
+    /// Each later period has one more.
     pub slot_count: u32,
     pub provider_count: u32,
     /// Every checkpoint but each fourth closes this many challenges.
@@ -179,7 +181,7 @@ impl Market {
             let closed_period = ClosedPeriod {
                 period: previous.period,
                 is_void: false,
-                slot_count: self.slot_count,
+                slot_count: self.slot_count + previous.period,
             };
             let challenge_count = self.challenges_per_checkpoint * u64::from(index % 4 != 0);
             let mut checkpoint = Checkpoint {
@@ -197,9 +199,37 @@ impl Market {
             };
             let missing = self.choose_misses(&checkpoint, previous.period);
             checkpoint.missing_root = missing.build_tree(&checkpoint).root();
-            records.push(CheckpointRecord { checkpoint, missing, slashes });
+            let mut record =
+                CheckpointRecord { checkpoint, missing, details: Default::default(), slashes };
+            if index > 3 {
+                self.add_details(&mut record);
+            }
+            record.checkpoint.slashes_digest = record.checkpoint.hash_slashes(&record.slashes);
+            records.push(record);
         }
         records
+    }
+
+    /// Nobody owes the slot after every second missing one.
+    fn add_details(&self, record: &mut CheckpointRecord) {
+        let CheckpointRecord { checkpoint, missing, details, slashes } = record;
+        let slot_count = checkpoint.closed_period.map_or(0, |closed| closed.slot_count as usize);
+        let mut unowed_slots = Bitmap::new(slot_count);
+        for slot in missing.slots.iter().rev().skip(1).step_by(2) {
+            unowed_slots.insert(slot.to_usize() + 1);
+        }
+        let challenges = checkpoint.closed_challenge_start.0..checkpoint.closed_challenge_end.0;
+        *details = VerdictDetails::new(
+            &unowed_slots,
+            challenges.map(|challenge| self.get_slot(challenge)).collect(),
+        );
+        let details_root = Some(details.build_tree().root());
+        checkpoint.extension = Some(CheckpointExtension { details_root, ..Default::default() });
+        slashes.iter_mut().for_each(|slash| slash.time_ms = Some(checkpoint.index.0));
+    }
+
+    fn get_slot(&self, challenge: u64) -> SlotId {
+        SlotId((challenge * 7919 % u64::from(self.slot_count)) as u32)
     }
 
     fn get_provider(&self, slot: SlotId) -> ProviderId {
@@ -210,7 +240,7 @@ impl Market {
         let slots = period..checkpoint.closed_period.map_or(0, |closed| closed.slot_count);
         let challenges = checkpoint.closed_challenge_start.0..checkpoint.closed_challenge_end.0;
         let build_miss = |challenge: u64| {
-            let slot = SlotId((challenge * 7919 % u64::from(self.slot_count)) as u32);
+            let slot = self.get_slot(challenge);
             MissedChallenge {
                 challenge: ChallengeId(challenge),
                 slot,
@@ -242,6 +272,7 @@ impl Market {
                 amount: Amount(100),
                 challenge,
                 checkpoint,
+                time_ms: None,
             }
         };
         proofs.chain(responses).map(build_slash).collect()

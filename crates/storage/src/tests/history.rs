@@ -110,7 +110,17 @@ fn collect_descending_slashes(
 fn assert_verdicts(history: &History, record: &CheckpointRecord, slashes: &[Slash]) {
     let assert_verdict = |obligation, is_missing, slash_key| {
         let info = history.get_verdict(obligation).unwrap().unwrap();
-        let verdict = if is_missing { Verdict::Missing } else { Verdict::NotMissing };
+        let chunk_index = record.checkpoint.find_chunk_index(obligation).unwrap();
+        let verdict = match record.details.chunks.get(chunk_index) {
+            _ if is_missing => Verdict::Missing,
+            Some(chunk) => chunk.get_verdict(obligation),
+            None => Verdict::NotMissing,
+        };
+        assert!(verdict != Verdict::Answered || info.proof.find_challenged_slot().is_some());
+        if let Some(slash) = info.slash.filter(|slash| slash.time_ms.is_some()) {
+            let proof = history.prove_slash(&slash).unwrap().unwrap();
+            assert!(proof.verify(&CHAIN).is_ok() && proof.slashes.contains(&slash));
+        }
         let slash = slashes.iter().find(|slash| Some((slash.slot, slash.period)) == slash_key);
         assert_eq!(
             (info.proof.verify(&CHAIN), info.verdict),
@@ -257,6 +267,13 @@ fn gaps_are_errors_until_they_are_backfilled() {
     let newest_slashes = RECORDS[6..10].iter().flat_map(|record| record.slashes.clone()).collect();
     assert_eq!(collect_descending_slashes(history, None), (newest_slashes, Some((3, 6))));
 
+    let (entries, gap) =
+        collect_pages(|cursor| history.list_slot_history(SlotId(2), cursor + 2, 5));
+    assert_eq!((entries.len(), gap), (1, None));
+    let (entries, gap) =
+        collect_pages_from(9, |cursor| history.list_slot_history_descending(SlotId(2), cursor, 5));
+    assert_eq!((entries.len(), gap), (1, Some((3, 6))));
+
     let second_gap = install_snapshot(CheckpointIndex(11), &RECORDS[11]);
     assert_eq!(collect_descending_slashes(history, None), (Vec::new(), Some((11, 12))));
     assert_eq!(expect_gap(history.get_period_checkpoint(3)), (11, 12));
@@ -268,6 +285,59 @@ fn gaps_are_errors_until_they_are_backfilled() {
     archive_records(&storage, RECORDS[2..6].iter().chain(&RECORDS[10..]).rev());
     assert_eq!(storage.read_history_gaps().unwrap(), []);
     assert_history(&storage, &RECORDS);
+}
+
+#[test]
+fn slot_history_has_each_period_in_which_the_slot_existed() {
+    let (_directory, storage) = create_storage(&RECORDS);
+    let history = storage.history();
+    for (slot, periods) in [(14, 0..4), (31_001, 2..4), (40_000, 4..4)] {
+        let slot = SlotId(slot);
+        let (mut entries, _) = collect_pages(|cursor| history.list_slot_history(slot, cursor, 1));
+        assert!(entries.iter().map(|entry| entry.period).eq(periods));
+        for entry in &entries {
+            let info = history
+                .get_verdict(Obligation::Proof { slot, period: entry.period })
+                .unwrap()
+                .unwrap();
+            assert_eq!((entry.verdict, entry.slash), (info.verdict, info.slash));
+        }
+        entries.reverse();
+        let get_page = |cursor| history.list_slot_history_descending(slot, cursor, 1);
+        assert_eq!(collect_pages_from(u64::MAX, get_page), (entries, None));
+    }
+}
+
+#[test]
+fn old_challenges_lose_their_slots_but_keep_their_verdicts() {
+    let (_directory, storage) = create_storage(&RECORDS[..6]);
+    let mut later = RECORDS[6].clone();
+    later.checkpoint.closed_challenge_start.0 += (1 << 26) - 3000;
+    later.checkpoint.closed_challenge_end.0 += (1 << 26) - 3000;
+    archive_records(&storage, [&later]);
+    let checkpoint = &RECORDS[5].checkpoint;
+    for (offset, has_slot) in [(1, false), (1025, true)] {
+        let challenge = ChallengeId(checkpoint.closed_challenge_start.0 + offset);
+        let info =
+            storage.history().get_verdict(Obligation::Response { challenge }).unwrap().unwrap();
+        assert_eq!(info.proof.verify(&CHAIN), Ok(Verdict::Answered));
+        assert_eq!(info.proof.find_challenged_slot().is_some(), has_slot);
+    }
+    assert_eq!(storage.read_record(checkpoint.index).unwrap().unwrap().verify_contents(), Ok(()));
+}
+
+#[test]
+fn database_without_the_later_tables_is_not_damaged() {
+    let (directory, _) = create_storage(&RECORDS[..2]);
+    fs::remove_file(directory.path().join("history.checksums")).unwrap();
+    let database = redb::Database::open(directory.path().join("history.redb")).unwrap();
+    let transaction = database.begin_write().unwrap();
+    for name in ["details", "challenged_slots", "slash_paths"] {
+        assert!(transaction.delete_table(redb::TableDefinition::<u64, &[u8]>::new(name)).unwrap());
+    }
+    transaction.commit().unwrap();
+    drop(database);
+    assert_lists(directory.open_storage().unwrap().0.history(), &RECORDS[..2], None);
 }
 
 #[test]

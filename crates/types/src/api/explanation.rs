@@ -1,5 +1,7 @@
 //! The sentences that explain a verdict, shared by the explorer and the command line.
 
+use std::time::{Duration, UNIX_EPOCH};
+
 use macro_rules_attribute::apply;
 use proofledger_protocol::wire_type;
 
@@ -39,11 +41,19 @@ impl VerdictInfo {
                 "The proof for slot {slot} in period {period} is missing: the agreed order \
                  contained no valid proof when {deadline}."
             ),
-            (Obligation::Proof { slot, period }, Verdict::NotMissing) if is_void => format!(
+            (Obligation::Proof { slot, period }, Verdict::Proved) => format!(
+                "Slot {slot} was proved in period {period}: a valid proof had been counted when \
+                 {deadline}."
+            ),
+            (Obligation::Proof { slot, period }, _) if is_void => format!(
                 "Slot {slot} owed no proof in period {period}: the period is void, because it was \
                  announced with less than a quarter of its rounds left."
             ),
-            (Obligation::Proof { slot, period }, Verdict::NotMissing) => format!(
+            (Obligation::Proof { slot, period }, Verdict::NotOwed) => format!(
+                "Slot {slot} was NOT proved in period {period}: it had no provider, so nobody owed \
+                 a proof, and nothing shows that its data was stored."
+            ),
+            (Obligation::Proof { slot, period }, _) => format!(
                 "The proof for slot {slot} in period {period} is not missing: when {deadline}, a \
                  valid proof had been counted, or the slot had no provider and owed none."
             ),
@@ -61,7 +71,15 @@ impl VerdictInfo {
                      no valid response{origin} when {deadline}.{opening}"
                 )
             }
-            (Obligation::Response { challenge }, Verdict::NotMissing) => format!(
+            (Obligation::Response { challenge }, Verdict::Answered) => {
+                let slot = self.proof.find_challenged_slot();
+                let target = slot.map_or_else(String::new, |slot| format!(" for slot {slot}"));
+                format!(
+                    "Challenge {challenge}{target} was answered: a valid response had been counted \
+                     when {deadline}."
+                )
+            }
+            (Obligation::Response { challenge }, _) => format!(
                 "The response to challenge {challenge} is not missing: a valid response had been \
                  counted when {deadline}."
             ),
@@ -69,21 +87,25 @@ impl VerdictInfo {
     }
 
     fn describe_penalty(&self) -> String {
-        let Some(Slash { sequence, slot, period, provider, amount, challenge, .. }) = self.slash
+        let Some(Slash { sequence, slot, period, provider, amount, challenge, time_ms, .. }) =
+            self.slash
         else {
             return match self.verdict {
                 Verdict::Missing => {
                     "The slash is not part of this record: it is listed a few checkpoints \
                      after the verdict."
                 }
-                Verdict::NotMissing => "No collateral was slashed for this obligation.",
+                _ => "No collateral was slashed for this obligation.",
             }
             .to_owned();
         };
         let cause = challenge.map_or(Obligation::Proof { slot, period }, |challenge| {
             Obligation::Response { challenge }
         });
-        let effect = format!("{sequence} burned {amount} of the collateral of provider {provider}");
+        let time =
+            time_ms.map_or_else(String::new, |time_ms| format!(" at {}", format_time(time_ms)));
+        let effect =
+            format!("{sequence} burned {amount} of the collateral of provider {provider}{time}");
         match self.verdict {
             Verdict::Missing if cause == self.proof.obligation => {
                 format!("Slash {effect}. It is the only slash for slot {slot} in period {period}.")
@@ -92,12 +114,19 @@ impl VerdictInfo {
                 "No more collateral was slashed, because slot {slot} is slashed at most once in \
                  period {period}: slash {effect} for missing {cause}."
             ),
-            Verdict::NotMissing => format!(
+            _ => format!(
                 "No collateral was slashed for this obligation, but slash {effect} for missing \
                  {cause}, which has the same slot and period."
             ),
         }
     }
+}
+
+/// Formats a Unix time as in RFC 3339, in UTC and rounded down to seconds.
+pub fn format_time(time_ms: u64) -> String {
+    const LAST_SECOND_OF_YEAR_9999: u64 = 253_402_300_799;
+    let time = UNIX_EPOCH + Duration::from_secs((time_ms / 1000).min(LAST_SECOND_OF_YEAR_9999));
+    humantime::format_rfc3339_seconds(time).to_string()
 }
 
 fn describe_certificate(proof: &VerdictProof, chain: &Chain) -> String {

@@ -12,9 +12,10 @@
 use macro_rules_attribute::apply;
 use proofledger_protocol::wire_type;
 
+use crate::merkle::{compute_root, hash_leaf};
 use crate::{
-    Certificate, CertifiedCheckpoint, Chain, Checkpoint, Round, Slash, Verdict, VerdictProof,
-    VerificationError, hash_slashes,
+    Certificate, CertifiedCheckpoint, Chain, Checkpoint, Digest, Period, Round, Slash, Verdict,
+    VerdictProof, VerificationError,
 };
 
 /// When one validator saw a checkpoint close and become certified.
@@ -47,18 +48,46 @@ pub struct VerdictInfo {
     pub slash: Option<Slash>,
 }
 
-/// All slashes of one checkpoint. It holds their digest, and no Merkle root, so one needs the rest.
+/// `GET /v1/slots/{slot}/history` gives a page of these, by period.
+#[apply(wire_type)]
+#[derive(Copy)]
+pub struct SlotHistoryEntry {
+    pub period: Period,
+    /// The verdict on the slot's proof.
+    pub verdict: Verdict,
+    /// Unix time of the commit that closed the period.
+    pub time_ms: u64,
+    /// For a missing proof or a missed challenge.
+    pub slash: Option<Slash>,
+}
+
+/// Shows offline that a checkpoint lists `slashes`.
 #[apply(wire_type)]
 pub struct SlashProof {
     pub certified: CertifiedCheckpoint,
+    /// One leaf of the slash tree, or in protocol version 1 all slashes of the checkpoint.
     pub slashes: Vec<Slash>,
+    /// Absent in protocol version 1.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub leaf: Option<SlashLeaf>,
+}
+
+/// The position of a leaf in a slash tree.
+#[apply(wire_type)]
+pub struct SlashLeaf {
+    pub index: u32,
+    pub path: Vec<Digest>,
 }
 
 impl SlashProof {
     pub fn verify(&self, chain: &Chain) -> Result<(), VerificationError> {
         self.certified.verify(chain)?;
         let checkpoint = &self.certified.checkpoint;
-        let is_listed = hash_slashes(&self.slashes) == checkpoint.slashes_digest;
+        let digest = match &self.leaf {
+            Some(leaf) => compute_root(hash_leaf(&self.slashes), leaf.index as usize, &leaf.path),
+            None => Some(checkpoint.hash_slashes(&self.slashes)),
+        };
+        let is_listed = digest == Some(checkpoint.slashes_digest);
         is_listed.then_some(()).ok_or(VerificationError::RecordMismatch(checkpoint.index))
     }
 }

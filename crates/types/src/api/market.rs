@@ -33,6 +33,22 @@ pub struct ProviderAccount {
     pub pending_deposit: Amount,
 }
 
+/// `GET /v1/customers/{customer}`.
+#[apply(wire_type)]
+#[derive(Copy)]
+pub struct CustomerAccount {
+    pub customer: CustomerId,
+    pub public_key: PublicKey,
+    /// The challenges that it may file per period.
+    pub challenge_quota: u32,
+    /// The open period.
+    pub period: Period,
+    /// The challenges that it has filed in `period`.
+    pub filed_count: u32,
+    /// Those that it can still file in `period`: none if it was registered in that period.
+    pub remaining_count: u32,
+}
+
 /// `GET /v1/slots/{slot}`; `GET /v1/providers/{provider}/slots` gives a page of the slots that
 /// the provider owes, in ascending order (with `unproved=true`, only those still due).
 #[apply(wire_type)]

@@ -89,6 +89,7 @@ pub fn build_record(chain: &Chain) -> CheckpointRecord {
         amount: Amount(1000),
         challenge,
         checkpoint: CheckpointIndex(119),
+        time_ms: None,
     }];
     let mut checkpoint = Checkpoint {
         extension: None,
@@ -116,7 +117,22 @@ pub fn build_record(chain: &Chain) -> CheckpointRecord {
         snapshot: Some(SnapshotSummary { state_digest: Digest([3; 32]), byte_count: 4096 }),
     };
     checkpoint.missing_root = missing.build_tree(&checkpoint).root();
-    CheckpointRecord { checkpoint, missing, slashes }
+    CheckpointRecord { checkpoint, missing, details: Default::default(), slashes }
+}
+
+/// Returns [`build_record`] in protocol version 2. Nobody owed slots 9 and 1030.
+pub fn build_detailed_record(chain: &Chain) -> CheckpointRecord {
+    let CheckpointRecord { mut checkpoint, missing, mut slashes, .. } = build_record(chain);
+    let mut unowed_slots = Bitmap::new(2500);
+    assert!([9, 1030].into_iter().all(|slot| unowed_slots.insert(slot)));
+    let get_slot = |challenge| SlotId(if challenge == 1125 { 7 } else { 3 });
+    let details = VerdictDetails::new(&unowed_slots, (100..1200).map(get_slot).collect());
+    let details_root = Some(details.build_tree().root());
+    checkpoint.extension =
+        Some(CheckpointExtension { protocol_version: 2, details_root, ..Default::default() });
+    slashes[0].time_ms = Some(checkpoint.commit_time_ms - 500);
+    checkpoint.slashes_digest = checkpoint.hash_slashes(&slashes);
+    CheckpointRecord { checkpoint, missing, details, slashes }
 }
 
 pub fn prove_verdict(
@@ -128,7 +144,16 @@ pub fn prove_verdict(
     let index = checkpoint.find_chunk_index(obligation).unwrap();
     let chunk = missing.iter_chunks(checkpoint).nth(index).unwrap();
     let path = missing.build_tree(checkpoint).get_path(index);
-    VerdictProof { obligation, certified: certified.clone(), chunk, path }
+    let details = checkpoint.get_details_root().map(|_| {
+        let mut lists = record.details.challenged_slots.chunks(VERDICT_CHUNK_SPAN as usize);
+        let slots = index.checked_sub(3).and_then(|index| lists.nth(index));
+        DetailProof {
+            chunk: record.details.chunks[index].clone(),
+            path: record.details.build_tree().get_path(index),
+            challenged_slots: slots.unwrap_or_default().to_vec(),
+        }
+    });
+    VerdictProof { obligation, certified: certified.clone(), chunk, path, details }
 }
 
 pub fn list_owed_slots(provider: ProviderId) -> Vec<OwedSlot> {

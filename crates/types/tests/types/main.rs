@@ -10,3 +10,4 @@ mod limits;
 mod signatures;
 mod trees;
 mod vectors;
+mod verdict_details;

@@ -57,6 +57,20 @@ fn describe_offer(chain: &Chain) -> Value {
     })
 }
 
+fn describe_details(chain: &Chain) -> Value {
+    let record = build_detailed_record(chain);
+    let certified = certify_checkpoint(chain, &record.checkpoint, &[0, 1, 3]);
+    let obligations = [
+        Obligation::Proof { slot: SlotId(1030), period: 1 },
+        Obligation::Response { challenge: ChallengeId(1125) },
+    ];
+    let verdicts = obligations.map(|obligation| {
+        let proof = prove_verdict(&record, &certified, obligation);
+        json!({ "proof": describe_value(&proof), "verdict": proof.verify(chain).unwrap() })
+    });
+    json!({ "slashes": describe_value(&record.slashes), "verdicts": verdicts })
+}
+
 fn build_vectors() -> Value {
     let chain = build_chain(SignatureMode::Real, &[Stake(4), Stake(3), Stake(2), Stake(1)]);
     let record = build_record(&chain);
@@ -102,6 +116,7 @@ fn build_vectors() -> Value {
         "verdicts": verdicts,
         "shared_opening": describe_shared_opening(),
         "offer": describe_offer(&chain),
+        "verdict_details": describe_details(&chain),
         "owed_slots": describe_value(&list_owed_slots(ProviderId(2))),
         "status_leaf": merkle::hash_leaf(&status_proof.status),
         "status_proof": describe_value(&status_proof),

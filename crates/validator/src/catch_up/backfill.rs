@@ -5,7 +5,7 @@
 
 use proofledger_types::{
     Certificate, Chain, Checkpoint, CheckpointIndex, CheckpointRecord, Limits,
-    MAX_CHECKPOINT_BYTES, MissedChallenge, Slash, SlotId,
+    MAX_CHECKPOINT_BYTES, MissedChallenge, Slash, SlotId, VerdictDetails,
 };
 use tracing::info;
 
@@ -116,6 +116,7 @@ impl Backfill {
                 + u64::from(checkpoint.missing_proof_count) * size_of::<SlotId>() as u64
                 + u64::from(checkpoint.missed_challenge_count)
                     * size_of::<MissedChallenge>() as u64
+                + VerdictDetails::compute_max_bytes(&checkpoint)
                 + (checkpoint.slash_count - earlier_slashes) * size_of::<Slash>() as u64;
             headers.push(Header { checkpoint, certificate, max_record_bytes });
         }

@@ -58,8 +58,16 @@ impl PenaltyChecker {
             self.check_obligation(obligation)?;
             let sequence = self.penalized.len() as u64;
             if (challenge.is_some() || !is_void) && self.penalized.insert((slot, period)) {
-                let slash =
-                    Slash { sequence, slot, period, provider, amount, challenge, checkpoint };
+                let slash = Slash {
+                    sequence,
+                    slot,
+                    period,
+                    provider,
+                    amount,
+                    challenge,
+                    checkpoint,
+                    time_ms: None,
+                };
                 self.expected_slashes.push_back(slash);
             }
         }
@@ -78,6 +86,11 @@ impl PenaltyChecker {
         for &slash in &record.slashes {
             let expected =
                 self.expected_slashes.pop_front_if(|slash| slash.checkpoint <= max_settled);
+            let time_ms = record
+                .checkpoint
+                .get_details_root()
+                .map(|_| slash.time_ms.unwrap_or_default().min(record.checkpoint.commit_time_ms));
+            let expected = expected.map(|expected| Slash { time_ms, ..expected });
             ensure!(
                 Slash,
                 expected

@@ -2,6 +2,7 @@
 //! the agreed order, and compares each checkpoint record with them.
 
 mod challenges;
+mod details;
 mod market;
 mod offers;
 mod periods;
@@ -131,6 +132,7 @@ impl ReferenceLedger {
             "checkpoint {index} is at {actual:?}, expected {expected:?}"
         );
 
+        self.check_details(record)?;
         self.apply_slashes(&record.slashes)?;
         let challenges = self.close_challenges(checkpoint)?;
         challenges

@@ -170,7 +170,7 @@ fn thousands_of_hung_files_cost_no_slot_in_their_directory() {
 
 fn assert_challenge_is_answered(network: &Network, slot: u32) {
     let command = format!("{} --slot {slot}", super::CHALLENGE_COMMAND);
-    assert_eq!(network.directory.query_json(&command)["verdict"], "not_missing");
+    assert_eq!(network.directory.query_json(&command)["verdict"], "answered");
 }
 
 #[test]
@@ -188,13 +188,8 @@ fn unindexed_copy_replaces_a_hung_file_in_the_same_period() {
 
 #[test]
 fn files_that_share_the_name_of_a_slot_are_all_found() {
-    let files = (0..144u32).map(|slot| {
-        (
-            ProviderId(0),
-            format!("slots-0/part-{}/{}", slot % 12, slot / 12),
-            slot.to_le_bytes().to_vec(),
-        )
-    });
+    let files = (0..300u32)
+        .map(|slot| (ProviderId(0), format!("slots-0/part-{slot}/0"), slot.to_le_bytes().to_vec()));
     let network = start_network_of_files(files, ProofScheme::Merkle, |parameters| {
         parameters.period_rounds = 36_000;
     });
@@ -215,7 +210,8 @@ fn wrong_catalog_record_hides_no_file() {
 /// No request makes the restarted daemon read the file that is named by the proved slot 1.
 #[test]
 fn file_that_is_named_by_a_proved_slot_is_found_without_a_catalog() {
-    let files = [0, 1].map(|slot| (ProviderId(0), format!("slots-0/{}", 1 - slot), vec![slot]));
+    let files =
+        [0, 1].map(|slot| (ProviderId(0), format!("slots-0/{}", slot + 1), vec![0; slot + 1]));
     let network = start_network_of_files(files.into_iter(), ProofScheme::Merkle, |parameters| {
         (parameters.period_rounds, parameters.response_window_rounds) = (36_000, 160);
     });

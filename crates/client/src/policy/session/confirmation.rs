@@ -273,7 +273,7 @@ impl Session {
         for (obligation, verdict) in verdicts {
             self.inactive_count = self.inactive_count.saturating_sub(1);
             if let Some(pending) = self.pending.get_mut(&obligation)
-                && verdict == Verdict::NotMissing
+                && verdict != Verdict::Missing
                 && pending.lacks_receipt()
             {
                 pending.request_receipt();
@@ -283,7 +283,7 @@ impl Session {
             self.pending.swap_remove(&obligation);
             self.report_event(match verdict {
                 Verdict::Missing => SessionEvent::TooLate { obligation },
-                Verdict::NotMissing => SessionEvent::Confirmed { obligation },
+                _ => SessionEvent::Confirmed { obligation },
             });
         }
     }

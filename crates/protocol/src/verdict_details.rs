@@ -1,0 +1,105 @@
+//! What a checkpoint certifies about the obligations that are not missing.
+
+use macro_rules_attribute::apply;
+
+use crate::merkle::{MerkleTree, compute_root, hash_leaf};
+use crate::{Bitmap, Checkpoint, Digest, Obligation, SlotId, VERDICT_CHUNK_SPAN, Verdict};
+
+/// A leaf of the detail tree. It covers the identifiers of the `VerdictChunk` with the same index.
+#[apply(wire_type)]
+#[serde(rename_all = "snake_case")]
+pub enum DetailChunk {
+    /// One bit per slot, set if nobody owed its proof. Trailing zero bytes are omitted.
+    UnowedSlots(Bitmap),
+    /// The digest of the list that has the slot of each challenge.
+    ChallengedSlots(Digest),
+}
+
+impl DetailChunk {
+    fn from_challenged_slots(slots: &[SlotId]) -> Self {
+        Self::ChallengedSlots(Digest::hash_value("proofledger/v2/challenged-slots", slots))
+    }
+
+    /// Returns the verdict on `obligation`, which the chunk covers and which is not missing.
+    pub fn get_verdict(&self, obligation: Obligation) -> Verdict {
+        let Obligation::Proof { slot, .. } = obligation else { return Verdict::Answered };
+        let offset = slot.to_usize() % VERDICT_CHUNK_SPAN as usize;
+        match self {
+            Self::UnowedSlots(slots) if !slots.contains(offset) => Verdict::Proved,
+            _ => Verdict::NotOwed,
+        }
+    }
+}
+
+/// The details of one checkpoint. They are empty in protocol version 1.
+#[apply(wire_type)]
+#[derive(Default)]
+pub struct VerdictDetails {
+    pub chunks: Vec<DetailChunk>,
+    /// The slot of each closed challenge, or nothing once the validator has discarded them.
+    pub challenged_slots: Vec<SlotId>,
+}
+
+impl VerdictDetails {
+    /// `unowed_slots` has one bit for each slot of the closed period, if any.
+    pub fn new(unowed_slots: &Bitmap, challenged_slots: Vec<SlotId>) -> Self {
+        let span = VERDICT_CHUNK_SPAN as usize;
+        let slot_chunks = unowed_slots.0.chunks(span / 8).map(|bytes| {
+            let length = bytes.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1);
+            DetailChunk::UnowedSlots(Bitmap(bytes[..length].to_vec()))
+        });
+        let challenge_chunks =
+            challenged_slots.chunks(span).map(DetailChunk::from_challenged_slots);
+        Self { chunks: slot_chunks.chain(challenge_chunks).collect(), challenged_slots }
+    }
+
+    /// Returns an upper bound on the encoded length of the details of `checkpoint`.
+    pub fn compute_max_bytes(checkpoint: &Checkpoint) -> u64 {
+        const LIST_LENGTH_BYTES: u64 = 4;
+        const MAX_CHUNK_BYTES: u64 = 1 + LIST_LENGTH_BYTES + VERDICT_CHUNK_SPAN / 8;
+        let challenge_count =
+            checkpoint.closed_challenge_end.0 - checkpoint.closed_challenge_start.0;
+        let chunk_count =
+            checkpoint.count_slot_chunks() + challenge_count.div_ceil(VERDICT_CHUNK_SPAN);
+        2 * LIST_LENGTH_BYTES
+            + chunk_count * MAX_CHUNK_BYTES
+            + challenge_count * size_of::<SlotId>() as u64
+    }
+
+    /// Builds the tree whose root is `CheckpointExtension::details_root`.
+    pub fn build_tree(&self) -> MerkleTree {
+        MerkleTree::new(self.chunks.iter().map(hash_leaf).collect())
+    }
+
+    pub(crate) fn matches_checkpoint(&self, checkpoint: &Checkpoint) -> bool {
+        let Some(root) = checkpoint.get_details_root() else { return *self == Self::default() };
+        let challenge_chunks = self.chunks.iter().skip(checkpoint.count_slot_chunks() as usize);
+        let lists = self.challenged_slots.chunks(VERDICT_CHUNK_SPAN as usize);
+        self.build_tree().root() == root
+            && (self.challenged_slots.is_empty()
+                || lists.map(DetailChunk::from_challenged_slots).eq(challenge_chunks.cloned()))
+    }
+}
+
+/// The part of a `VerdictProof` that tells why its obligation is not missing.
+#[apply(wire_type)]
+pub struct DetailProof {
+    pub chunk: DetailChunk,
+    pub path: Vec<Digest>,
+    /// The list behind a `challenged_slots` chunk, or nothing once the validator has discarded it.
+    pub challenged_slots: Vec<SlotId>,
+}
+
+impl DetailProof {
+    pub(crate) fn matches_root(&self, root: Digest, chunk_index: usize) -> bool {
+        compute_root(hash_leaf(&self.chunk), chunk_index, &self.path) == Some(root)
+            && (self.challenged_slots.is_empty()
+                || DetailChunk::from_challenged_slots(&self.challenged_slots) == self.chunk)
+    }
+}
+
+impl Checkpoint {
+    pub fn get_details_root(&self) -> Option<Digest> {
+        self.extension.as_ref()?.details_root
+    }
+}

@@ -1,0 +1,70 @@
+//! The verdicts of one slot, period by period. They need no table of their own.
+
+use proofledger_types::api::{Page, SlotHistoryEntry};
+use proofledger_types::{Obligation, Period, SlotId};
+
+use super::view::{Sequence, View};
+use super::{History, Result};
+
+/// An entry takes several lookups, so a page is shorter than that of other lists.
+const MAX_PAGE_ENTRIES: usize = 256;
+
+impl History {
+    /// Lists the certified periods in which `slot` existed, from period `cursor` on.
+    pub fn list_slot_history(
+        &self,
+        slot: SlotId,
+        cursor: u64,
+        limit: usize,
+    ) -> Result<Page<SlotHistoryEntry>> {
+        let view = self.begin_read()?;
+        let coverage = view.get_coverage(Sequence::Periods, cursor)?;
+        // A binary search for its first period: a slot never ceases to exist.
+        let (mut start, mut end) = (cursor, coverage.end);
+        while start < end {
+            let middle = start.midpoint(end);
+            match view.find_entry(slot, middle)? {
+                Some(_) => end = middle,
+                None => start = middle + 1,
+            }
+        }
+        let coverage = view.get_coverage(Sequence::Periods, start)?;
+        let entries =
+            (start..coverage.end).map_while(|period| view.find_entry(slot, period).transpose());
+        coverage.collect_page(entries, limit.min(MAX_PAGE_ENTRIES), |entry| entry.period.into())
+    }
+
+    /// Like [`Self::list_slot_history`], but from period `cursor` downward.
+    pub fn list_slot_history_descending(
+        &self,
+        slot: SlotId,
+        cursor: u64,
+        limit: usize,
+    ) -> Result<Page<SlotHistoryEntry>> {
+        let view = self.begin_read()?;
+        let periods = view.get_coverage_until(Sequence::Periods, cursor)?;
+        let mut items = Vec::new();
+        for period in periods.clone().rev() {
+            match view.find_entry(slot, period)? {
+                Some(entry) if items.len() < limit.min(MAX_PAGE_ENTRIES) => items.push(entry),
+                entry => return Ok(Page { items, next_cursor: entry.map(|_| period) }),
+            }
+        }
+        Ok(Page { items, next_cursor: periods.start.checked_sub(1) })
+    }
+}
+
+impl View {
+    /// Returns `None` if `slot` did not exist in the certified `period`.
+    fn find_entry(&self, slot: SlotId, period: u64) -> Result<Option<SlotHistoryEntry>> {
+        let period = period as Period;
+        let obligation = Obligation::Proof { slot, period };
+        let Some(proof) = self.prove_verdict(obligation)? else { return Ok(None) };
+        Ok(Some(SlotHistoryEntry {
+            period,
+            verdict: proof.get_verdict(obligation),
+            time_ms: proof.certified.checkpoint.commit_time_ms,
+            slash: self.find_slash(slot, period)?,
+        }))
+    }
+}

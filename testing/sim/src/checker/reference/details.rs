@@ -1,0 +1,41 @@
+//! The reference ledger's rules for verdict details.
+
+use proofledger_types::*;
+
+use super::ReferenceLedger;
+use crate::violation::Checked;
+
+impl ReferenceLedger {
+    /// Call it before the period of `record` closes.
+    pub(super) fn check_details(&self, record: &CheckpointRecord) -> Checked {
+        let CheckpointRecord { checkpoint, details, .. } = record;
+        let mut expected = VerdictDetails::default();
+        if self.epoch.config().has_verdict_details {
+            let slot_count =
+                checkpoint.closed_period.map_or(0, |closed| closed.slot_count as usize);
+            let is_void = checkpoint.closed_period.is_some_and(|closed| closed.is_void);
+            let mut unowed_slots = Bitmap::new(slot_count);
+            for (index, slot) in self.slots.iter().enumerate().take(slot_count) {
+                if slot.owner.is_none() || (is_void && !slot.is_proved) {
+                    unowed_slots.insert(index);
+                }
+            }
+            let challenges = self
+                .challenges
+                .iter()
+                .take(checkpoint.closed_challenge_end.to_usize())
+                .skip(self.closed_challenge_count);
+            expected = VerdictDetails::new(
+                &unowed_slots,
+                challenges.map(|challenge| challenge.miss.slot).collect(),
+            );
+        }
+        let index = checkpoint.index;
+        ensure!(
+            Verdict,
+            *details == expected,
+            "checkpoint {index} has {details:?}, expected {expected:?}"
+        );
+        Ok(())
+    }
+}
