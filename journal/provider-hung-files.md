@@ -35,6 +35,9 @@ The Bao encoder seeks in its output, so above 2 GiB it wrote to the state disk i
 after each proof. Caching whole trees takes 94 MB per slot of 1.5 GB. One level of the tree takes 23 KB, and a proof then reads 16 MiB.
 The price is a second read of a large unindexed file, in the background, to store its tree.
 
+With one file of 2.5 GB and periods of 8 s, no proof was missing in the two periods after the state disk hung (no bytes hashed), or after the first proof
+of a start on a hung or a full one (the file was hashed once). The daemon peaked at 50 MB.
+
 ## Found by reading the search
 
 - A file named by an owed slot was presumed to hold it. With `part-N/0` in more than four directories the fifth was never hashed, and
