@@ -1,7 +1,7 @@
 //! Periods that are announced late.
 
-use proofledger_sim::{Attack, Counter, Fault, FaultKind, Report};
-use proofledger_types::{Obligation, Round, Stake};
+use proofledger_sim::{Attack, Counter, Fault, FaultKind, Report, SdkLoad};
+use proofledger_types::{Obligation, Round, Stake, ValidatorIndex};
 
 use crate::{POWER_CUT, run_variants, sum_counter};
 
@@ -28,6 +28,27 @@ fn withheld_votes_during_one_crash_only_delay_the_verdicts() {
     for report in &reports {
         assert!(report.counters.get(Counter::PostponedRounds) > 0);
         crate::assert_only_cheaters_missed(report);
+    }
+}
+
+/// No certificate shows period 1 until after its original deadline. The checker allows the SDK no miss.
+#[test]
+fn sessions_prove_a_postponed_period_through_a_censor() {
+    let reports = run_variants(3, |schedule| {
+        (schedule.parameters.period_rounds, schedule.parameters.response_window_rounds) = (110, 80);
+        schedule.max_heap_bytes = 16 << 20;
+        let first_choice = Some(ValidatorIndex(0));
+        schedule.load.sdk =
+            Some(SdkLoad { provider_count: 2, first_choice, is_budget_exhausted: true });
+        schedule.faults = vec![
+            Fault::new(FaultKind::Byzantine(Attack::BadVotes), [0], Round(1)),
+            Fault::new(FaultKind::Byzantine(Attack::Censor), [0], Round(1)),
+            Fault::new(POWER_CUT, [1], Round(108)).with_duration_ms(40_000),
+        ];
+    });
+    for report in &reports {
+        assert!(report.counters.get(Counter::PostponedRounds) > 78);
+        assert_no_cheater_escaped(report);
     }
 }
 
