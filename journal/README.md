@@ -12,6 +12,7 @@ The tag `baseline` is commit **9582913**. It signs receipts at commit, sends exp
 | CPU | [100 validators on 32 cores](cpu-budget.md), [per block](consensus-cpu.md), [per commit](ledger-execution.md), [per request](api-request-cost.md), [highest load and overload](throughput.md), [half-aggregation](half-aggregation.md) |
 | Consensus | [compact parents](compact-parents.md), [leader reputation](leader-reputation.md), [invalid payloads](invalid-payloads.md), [the shared floor](shared-floor.md), [the equivocation budget](equivocation-budget.md), [credit for referenced bytes](reference-credit.md) |
 | Challenges | [shared openings](shared-openings.md) |
+| Periods | [postponed deadlines](postponed-deadlines.md), [the seed chain](seed-chain.md) |
 | Peers | [budgets](peer-budget.md), [slow links](slow-links.md), [starved catch-up](catch-up-starvation.md), [a review of fetches](fetch-review.md), [recovery without a timeout](recovery-without-timeout.md), [the handover between epochs](epoch-handover.md) |
 | Market | [offers](offers.md), [collateral](collateral.md) |
 | Disk | [block log](block-log.md), [verdict history](verdict-history.md), [verdict details](verdict-details.md), [what authenticates a catch-up](catch-up-design.md), [catching up on an hour](catch-up.md), [a damaged history](history-damage.md) |
