@@ -1,6 +1,8 @@
 //! Turns a client's request into batches, and their outcomes into results and a receipt.
 
-use std::sync::Arc;
+mod challenge_reserve;
+
+use std::sync::{Arc, Mutex};
 
 use proofledger_ledger::{ItemCheck, Ledger, SharedLedger};
 use proofledger_types::api::{ItemResult, Rejection, SubmitRequest, SubmitResponse};
@@ -9,6 +11,7 @@ use proofledger_types::{
     ValidatorIndex, encode,
 };
 
+use self::challenge_reserve::ChallengeReserve;
 use crate::mempool::{Batch, BatchOutcome, Priority};
 
 /// The encoding of a submission with one proof, without its evidence.
@@ -21,6 +24,7 @@ pub struct Admission {
     own_index: ValidatorIndex,
     signing_key: Arc<SigningKey>,
     ledger: SharedLedger,
+    challenge_reserve: Arc<Mutex<ChallengeReserve>>,
 }
 
 /// A request that awaits the outcomes of its batches.
@@ -46,10 +50,16 @@ impl Admission {
         signing_key: SigningKey,
         ledger: SharedLedger,
     ) -> Self {
-        Self { epoch, own_index, signing_key: Arc::new(signing_key), ledger }
+        Self {
+            epoch,
+            own_index,
+            signing_key: Arc::new(signing_key),
+            ledger,
+            challenge_reserve: Arc::default(),
+        }
     }
 
-    /// Checks each item against the evaluated state. The host passes each of the (at most three)
+    /// Checks each item against the evaluated state. The host passes each of the (at most four)
     /// batches to `Sequencer::handle_batch`, and their outcomes to [`Self::finish_request`].
     ///
     /// The host has enforced `MAX_SUBMIT_BYTES` and `MAX_SUBMIT_ITEMS`. `is_ready` says whether
@@ -62,19 +72,26 @@ impl Admission {
     ) -> (PendingRequest, Vec<Batch>) {
         let SubmitRequest { submissions, wait_for_commit } = request;
         let encodings: Vec<_> = submissions.iter().map(encode).collect();
-        let rejections = match is_ready {
+        let mut rejections = match is_ready {
             true => self.authenticate_submissions(&submissions, &encodings, is_shedding),
             false => vec![Some(Rejection::NotReady); submissions.len()],
         };
+        let reserved_index = (is_ready && is_shedding)
+            .then(|| self.reserve_challenge(&submissions, &encodings, &mut rejections))
+            .flatten();
         let mut items = Vec::with_capacity(submissions.len());
         let mut batches: Vec<Batch> = Vec::new();
         let mut next_market_sequence = None;
         let ledger = self.ledger.read();
         submissions.iter().for_each(|submission| ledger.prefetch_slots(&submission.body));
-        for ((Submission { body, .. }, encoding), rejection) in
-            submissions.iter().zip(&encodings).zip(rejections)
+        for (index, ((Submission { body, .. }, encoding), rejection)) in
+            submissions.iter().zip(&encodings).zip(rejections).enumerate()
         {
-            let priority = Priority::from_body(body);
+            let priority = if reserved_index == Some(index) {
+                Priority::ReservedChallenge
+            } else {
+                Priority::from_body(body)
+            };
             let batch_index = batches
                 .iter()
                 .position(|batch| batch.priority == priority)
@@ -142,6 +159,35 @@ impl Admission {
         let receipt = (!obligations.is_empty())
             .then(|| Receipt::sign(&self.epoch, self.own_index, &self.signing_key, obligations));
         SubmitResponse { results, receipt }
+    }
+
+    /// Verifies the first shed challenge whose customer can use the reserve, and returns its index
+    /// if that clears its rejection.
+    fn reserve_challenge(
+        &self,
+        submissions: &[Submission],
+        encodings: &[Vec<u8>],
+        rejections: &mut [Option<Rejection>],
+    ) -> Option<usize> {
+        let round = self.ledger.read().get_status().commit_round;
+        let mut reserve = self.challenge_reserve.lock().ok()?;
+        let (index, customer) =
+            submissions.iter().enumerate().find_map(|(index, submission)| {
+                let SubmissionBody::Challenge { customer, .. } = submission.body else {
+                    return None;
+                };
+                (rejections[index] == Some(Rejection::Overloaded)
+                    && reserve.is_available(round, customer))
+                .then_some((index, customer))
+            })?;
+        let rejection = self.authenticate_submissions(
+            &submissions[index..=index],
+            &encodings[index..=index],
+            false,
+        )[0];
+        rejections[index] = rejection
+            .or_else(|| (!reserve.try_use(round, customer)).then_some(Rejection::Overloaded));
+        rejections[index].is_none().then_some(index)
     }
 
     pub(crate) fn count_providers(&self) -> u32 {

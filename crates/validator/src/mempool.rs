@@ -15,6 +15,7 @@ use crate::{DeadlineClock, PayloadPosition};
 pub(crate) enum Priority {
     Obligation,
     Market,
+    ReservedChallenge,
     Challenge,
 }
 

@@ -91,11 +91,17 @@ async fn a_refusal_a_timeout_and_a_catch_up_give_no_receipt() {
 }
 
 #[tokio::test]
-async fn shedding_refuses_only_new_challenges_and_does_not_verify_them() {
+async fn shedding_refuses_only_new_challenges_beyond_the_reserve_and_does_not_verify_them() {
     let mut node = TestNode::start("").await;
     let filed = node.sign_challenge(0);
     node.commit_submissions(std::slice::from_ref(&filed));
     node.start_shedding();
+    // A refusal by the sequencer shows that admission let the challenge pass.
+    let refusal = BatchOutcome::Refused(Rejection::NotReady);
+    let reserved = node
+        .submit_with_outcome(vec![node.sign_challenge(2), node.sign_challenge(3)], refusal)
+        .await;
+    assert_eq!(reserved.results, [Rejection::NotReady, Rejection::Overloaded].map(build_rejection));
     let forge_signature = |submission| Submission { signature: Signature([1; 64]), ..submission };
     let submissions = vec![
         forge_signature(node.sign_challenge(1)),
