@@ -1,5 +1,6 @@
 //! Each owed slot is covered by collateral.
 
+use proofledger_ledger::PayloadHeader;
 use proofledger_types::api::Rejection;
 use proofledger_types::*;
 
@@ -98,4 +99,42 @@ fn challenge_claims_collateral_only_once_it_is_missed() {
     harness.prove_and_settle(&[0, 1, 2]);
     assert_eq!(list_owners(&harness), [Some(0), Some(1), None]);
     assert_eq!(list_slash_amounts(&harness), [100]);
+}
+
+#[test]
+fn version_2_starts_without_unaccepted_or_uncovered_slots() {
+    let mut registry = build_registry();
+    registry.providers[0].collateral = Amount(100);
+    let mut harness = Harness::from_version(1, build_parameters(), registry);
+    harness.is_revealing = false;
+    let header = PayloadHeader { votes: vec![Vote::announce_version(2)], certificate: None };
+    let support = [encode(&header)];
+    harness.commit_payloads(Round(1), &support);
+    harness.apply_operations(&[MarketOperation::ScheduleUpgrade {
+        protocol_version: 2,
+        first_period: 2,
+    }]);
+    harness.prove_and_settle(&[0, 1, 2]);
+    harness.apply_operations(&[build_move(0, 1), build_assignment(3, 1)]);
+    harness.commit_in_next_round(&[harness.build_proofs(&[0, 2]), harness.build_proofs(&[1])]);
+    assert_eq!(list_owners(&harness), [Some(0), Some(1), Some(0), None]);
+    let acceptances =
+        SubmissionBody::Acceptances { provider: ProviderId(1), period: 1, acceptances: vec![] };
+    let output =
+        harness.commit_payloads(Round(199), &[harness.build_payload(None, &[acceptances])]);
+    assert_eq!(output.ignored_blocks, [0], "release 0.1.0 cannot decode an acceptance");
+
+    let output = harness.commit_payloads(Round(200), &support);
+    let (mut replica, epoch) = (harness.start_replica(), harness.chain.genesis_epoch());
+    let closing = &output.records.last().unwrap().checkpoint;
+    replica.executor.install_snapshot(epoch.clone(), closing, &output.snapshot.unwrap()).unwrap();
+    replica.executor.start_epoch(epoch.build_successor(output.next_epoch.unwrap()).unwrap().into());
+    replica.is_revealing = false;
+    assert_eq!(list_owners(&replica), [Some(0), Some(1), None, None]);
+    replica.accept_offers(&[0, 2, 3]);
+    let offers = [0, 2, 3].map(|slot| replica.get_offer(slot).unwrap());
+    assert_eq!(
+        offers.map(|offer| (offer.provider.0, offer.is_accepted)),
+        [(1, true), (0, false), (1, true)]
+    );
 }
