@@ -37,6 +37,6 @@ quorum still answers from the old epoch.
 ## Cost
 
 The handover itself takes one sync, one message delay and the handover's sync: 7 to 55 ms locally, and 104 to 154 ms with 200 ms
-round trips. The slowest receipts, 0.8 to 1.3 s, belong to responses that arrive just before the close: they wait for the
+round trips. The slowest receipts, 0.8 to 1.3 s, are probably (they were not traced) responses that arrive just before the close: they wait for the
 closing commit, the handover and a commit of the new epoch. Checking them again in the new epoch would allow a receipt from
 the DAG, about 0.2 to 0.3 s sooner. It was not built, because it would put the ledger's checks on the sequencer's thread.
