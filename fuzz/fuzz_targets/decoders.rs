@@ -41,11 +41,16 @@ fn execute_payload(payload: &[u8]) {
         index: CommitIndex(1),
         digest: chain.id(),
         leader_round: Round(10),
-        time_ms: 0, is_first_rank: true,
+        time_ms: 0,
+        is_first_rank: true,
         blocks,
     };
     // A simulated certificate is forgeable, so a divergence is a valid result.
-    _ = Executor::new(chain, registry).execute_commit(&commit, Some(&[]), Vec::new);
+    _ = Executor::new(chain.genesis_epoch().clone(), registry).execute_commit(
+        &commit,
+        Some(&[]),
+        Vec::new,
+    );
 }
 
 libfuzzer_sys::fuzz_target!(|input: (u8, &[u8])| {
