@@ -125,7 +125,7 @@ impl StatusReport<'_> {
 
     fn to_json(&self) -> Value {
         let Self { account: Account { checkpoint, status }, history, .. } = self;
-        let deadline_round = checkpoint.get_deadline_round(&self.parameters);
+        let deadline_round = checkpoint.get_deadline_round(self.parameters);
         let time_left = self.compute_time_left(deadline_round).unwrap_or_default();
         let (confirmed_count, due_count) = self.count_proofs();
         json!({
@@ -186,7 +186,7 @@ impl StatusReport<'_> {
             (status.open_challenges.len(), self.count_challenges_at_risk());
         fields.extend([
             ("period", checkpoint.period.to_string()),
-            ("deadline", self.describe_deadline(checkpoint.get_deadline_round(&self.parameters))),
+            ("deadline", self.describe_deadline(checkpoint.get_deadline_round(self.parameters))),
             ("proofs", format!("{confirmed_count} confirmed, {due_count} due")),
             ("open challenges", format!("{open_count}, {at_risk_count} at risk")),
         ]);

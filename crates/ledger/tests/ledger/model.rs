@@ -234,7 +234,7 @@ impl Model {
     fn emit_checkpoint(&mut self, round: Round) {
         let (checkpoint, period) = (self.records.len() as u64 + 1, self.periods.len() - 1);
         let ModelPeriod { owners, proved, .. } = &self.periods[period];
-        let closed_period = (round == self.deadline_round).then(|| ClosedPeriod {
+        let closed_period = (round == self.deadline_round).then_some(ClosedPeriod {
             period: period as Period,
             is_void: false,
             slot_count: owners.len() as u32,
