@@ -124,7 +124,10 @@ describe("the explorer", () => {
 
   test("finds the last slot", async () => {
     await submitSearch("Slot", " 1,999,999");
-    await page.getByText("The proof for slot 1999999 in period").first().waitFor();
+    await page
+      .getByText(/slot 1999999 (was proved )?in period/i)
+      .first()
+      .waitFor();
   });
 
   test("lists the slots and slashes of a provider", async () => {

@@ -20,7 +20,9 @@ describe("after every slot is evicted", () => {
     await openView("slot/0/1");
     await page.getByText("It was evicted after a missing proof").waitFor();
     await getPanel("Verdict for period 1").getByText("not owed, not proved").waitFor();
-    await getPanel("History").getByRole("row", { name: /^0 missing / }).waitFor();
+    await getPanel("History")
+      .getByRole("row", { name: /^0 missing / })
+      .waitFor();
     assert.equal(await page.locator("main .good").count(), 0);
   });
 

@@ -63,7 +63,9 @@ describe("in a period that stays open", () => {
     await devnet.runCommand("market move --slot 6 --provider 1");
     await page.getByText("offered to provider 1, which has not accepted it").waitFor();
     await openView("provider/1");
-    await getPanel("Offers").getByRole("row", { name: /^6 .* pending$/ }).waitFor();
+    await getPanel("Offers")
+      .getByRole("row", { name: /^6 .* pending$/ })
+      .waitFor();
     await devnet.runCommand("market move --slot 6 --provider 0");
     await getPanel("Offers").waitFor({ state: "detached" });
   });

@@ -401,7 +401,10 @@ function renderOfferMessage({ period, next_provider }, { provider, origin, is_ac
       ? `This slot is offered to provider ${provider}, which has not accepted it.`
       : `This slot was released because provider ${provider} lacks collateral, and is offered to it again.`;
   return next_provider == null
-    ? createBlock("message bad", `${cause} Without an acceptance, nobody proves its data in period ${period + 1}.`)
+    ? createBlock(
+        "message bad",
+        `${cause} Without an acceptance, nobody proves its data in period ${period + 1}.`,
+      )
     : createBlock("message warning", `${cause} Until then, provider ${next_provider} owes it.`);
 }
 

@@ -9,9 +9,7 @@ use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use proofledger_client::{Client, ClientError};
 use proofledger_types::api::MAX_PAGE_ITEMS;
-use proofledger_types::{
-    Checkpoint, CheckpointIndex, Slash, StakeTally, VerificationError, hash_slashes,
-};
+use proofledger_types::{Checkpoint, CheckpointIndex, Slash, StakeTally, VerificationError};
 use rand::seq::SliceRandom;
 
 const CONCURRENT_PAGE_COUNT: usize = 8;

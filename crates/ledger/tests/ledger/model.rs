@@ -241,10 +241,10 @@ impl Model {
         });
         let (mut missing, mut closed_challenges) = (MissingSet::default(), Vec::new());
         let mut unowed_slots = Bitmap::default();
-        if let Some(closed) = closed_period {
+        if closed_period.is_some() {
             unowed_slots = Bitmap::new(owners.len());
             for slot in (0..owners.len()).filter(|slot| !proved.contains(slot)) {
-                if owners[slot].is_none() || closed.is_void {
+                if owners[slot].is_none() {
                     unowed_slots.insert(slot);
                 }
             }

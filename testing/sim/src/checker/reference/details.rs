@@ -13,10 +13,9 @@ impl ReferenceLedger {
         if self.epoch.config().has_verdict_details {
             let slot_count =
                 checkpoint.closed_period.map_or(0, |closed| closed.slot_count as usize);
-            let is_void = checkpoint.closed_period.is_some_and(|closed| closed.is_void);
             let mut unowed_slots = Bitmap::new(slot_count);
             for (index, slot) in self.slots.iter().enumerate().take(slot_count) {
-                if slot.owner.is_none() || (is_void && !slot.is_proved) {
+                if slot.owner.is_none() {
                     unowed_slots.insert(index);
                 }
             }
