@@ -38,6 +38,10 @@ impl BlockForger {
         unauthorized_proof: Option<&Submission>,
     ) {
         let BlockEnvelope { block, parent_digests: Some(digests) } = envelope else { return };
+        // The author's latest block can be one that a coalition signed, with any payload.
+        if split_payload(block.payload(), self.epoch.limits()).is_none() {
+            return;
+        }
         let mut payload = block.payload().to_vec();
         match defect {
             PayloadDefect::BadClientSignature => {

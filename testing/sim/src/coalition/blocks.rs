@@ -97,7 +97,8 @@ impl BlockFactory {
         parents.sort_by_key(|parent| parent.author);
         // Support for the next version comes and goes, so that the end of the epoch is uncertain.
         let support = Vote::announce_version(self.epoch.config().version + 1);
-        let votes = Vec::from_iter((round / SUPPORT_INTERVAL_ROUNDS % 2 == 0).then_some(support));
+        let votes =
+            Vec::from_iter((round / SUPPORT_INTERVAL_ROUNDS).is_multiple_of(2).then_some(support));
         let mut payload = encode(&PayloadHeader { votes, certificate: None });
         if self.filler_end_rounds.get(&author).is_none_or(|&end_round| round < end_round) {
             payload.extend(&self.filler);

@@ -99,29 +99,26 @@ fn validator_that_has_not_evaluated_the_last_opening_stays_within_the_epoch() {
         use_single_attempt_responses(schedule);
         let slow = FaultKind::SlowEvaluator(Duration::from_secs(4));
         schedule.faults = vec![
-            Fault::new(slow, [0], CLOSE - 17).with_duration_ms(200),
+            Fault::new(slow, [0], CLOSE - 17).with_duration_ms(4000),
             Fault::new(FaultKind::Byzantine(Attack::BadVotes), [3], CLOSE),
         ];
     });
     assert!(reports.iter().all(|report| get_last_close(report).round == CLOSE));
 }
 
-/// If the coalition leads the closing round, it leaves that leader undecided, sends one validator a
-/// conflicting precommit and pauses. The others need that validator's later blocks to decide.
+/// If the coalition leads the closing round, it sends the deciding precommit to one validator and
+/// then nothing. The others need that validator's later blocks to decide the leader.
 #[test]
 fn minority_that_alone_commits_the_closing_leader_keeps_the_old_dag_running() {
-    let reports = run_upgrades(48, |schedule| {
+    let reports = run_upgrades(16, |schedule| {
         use Audience::*;
         (schedule.load.slot_count, schedule.load.challenges_per_round) = (4, 0);
-        let audiences = [BareQuorum, BareQuorum, Everyone, Nobody].map(|audience| vec![audience]);
-        let strategy = Strategy {
-            audiences,
-            parent_selections: vec![ParentSelection::All, ParentSelection::BareQuorum],
-            may_equivocate: true,
-            is_disconnecting: true,
-            ..build_strategy(&[Occasion::UndecidedLeader], &[Move::DecideLeader, Move::Pause])
-        };
-        schedule.faults = vec![build_coalition(strategy, 3, CLOSE - 1)];
+        let audiences = [BareQuorum, BareQuorum, Minority, Nobody].map(|audience| vec![audience]);
+        let strategy = Strategy { audiences, is_disconnecting: true, ..build_strategy(&[], &[]) };
+        // A validator that waited for the leader would fetch it and vote.
+        schedule.leader_timeout = Duration::from_millis(1);
+        let member = select_variant(schedule, &[0, 1, 2, 3]);
+        schedule.faults = vec![build_coalition(strategy, member, CLOSE - 1)];
     });
     reports.iter().for_each(assert_only_cheaters_missed);
 }
@@ -184,16 +181,20 @@ fn blocks_fragments_and_equivocation_proofs_of_the_old_epoch_have_no_effect_in_t
     reports.iter().for_each(assert_only_cheaters_missed);
 }
 
-/// Slow evaluators delay the closing votes until the old DAG has passed every open deadline.
+/// A slow evaluator delays the closing certificate while the old DAG passes open deadlines.
 #[test]
 fn open_challenge_keeps_its_window_across_a_slow_handover() {
     let reports = run_upgrades(4, |schedule| {
         let slow = FaultKind::SlowEvaluator(Duration::from_secs(8));
-        let fault = Fault::new(slow, [0, 1], CLOSE).with_trigger(Trigger::Commit);
-        schedule.faults = vec![fault.with_duration_ms(200)];
+        let fault = Fault::new(slow, [0], CLOSE);
+        schedule.faults = vec![
+            fault.with_duration_ms(8000),
+            Fault::new(FaultKind::Byzantine(Attack::BadVotes), [3], CLOSE),
+        ];
     });
     for report in &reports {
         let close = get_last_close(report);
+        assert!(report.max_uncommitted_rounds > 10);
         assert!(close.closed_challenge_end.0 < close.challenge_count);
         assert_only_cheaters_missed(report);
     }
