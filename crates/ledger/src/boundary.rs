@@ -86,9 +86,6 @@ impl Ledger {
             .slasher
             .close_epoch(record.checkpoint.index, self.epoch.parameters().slash_amount);
         self.close_market_epoch();
-        self.state
-            .slasher
-            .close_epoch(record.checkpoint.index, self.epoch.parameters().slash_amount);
     }
 
     /// Continues a closed ledger in `epoch`, whose version may encode every status differently.
