@@ -10,9 +10,10 @@ from msgspec import json
 
 from .client.chain import read_chain
 from .driver import record_shard
+from .local_run import run_scenario
 from .network import found_network
 from .record import read_record, write_record
-from .report import FaultInterval, Summary, check_record, merge_summaries
+from .report import FaultInterval, Report, Summary, check_record, merge_summaries
 from .scenario import read_scenario
 
 
@@ -21,9 +22,14 @@ def parse_arguments() -> argparse.Namespace:
     commands = parser.add_subparsers(dest="command", required=True)
 
     found = commands.add_parser("found", help="write genesis, keys and node settings")
-    found.add_argument("scenario", type=Path)
-    found.add_argument("--binary", type=Path, default="target/release/proofledger")
-    found.add_argument("--directory", type=Path, required=True)
+    run = commands.add_parser("run", help="run a scenario and its faults on loopback")
+    run.add_argument("--old-binary", type=Path, help="runs until `replace_binary`")
+    for command in found, run:
+        command.add_argument("scenario", type=Path)
+        command.add_argument(
+            "--binary", type=Path, default="target/release/proofledger"
+        )
+        command.add_argument("--directory", type=Path, required=True)
     found.add_argument("--hosts", nargs="+", default=["127.0.0.1"])
     found.add_argument("--base-port", type=int, default=7100)
     found.add_argument("--listen-ip", default="127.0.0.1")
@@ -45,6 +51,12 @@ def parse_arguments() -> argparse.Namespace:
     merge.add_argument("summaries", type=Path, nargs="+")
     merge.add_argument("--faults", type=Path, help="JSON list of fault intervals")
     return parser.parse_args()
+
+
+def print_report(report: Report) -> int:
+    """Returns the exit code."""
+    print(json.format(json.encode(report)).decode())
+    return 0 if report.passed else 1
 
 
 def main() -> int:
@@ -79,8 +91,17 @@ def main() -> int:
             report = merge_summaries(
                 summaries, json.decode(faults, type=list[FaultInterval])
             )
-            print(json.format(json.encode(report)).decode())
-            return 0 if report.passed else 1
+            return print_report(report)
+        case "run":
+            scenario = read_scenario(arguments.scenario)
+            return print_report(
+                run_scenario(
+                    scenario,
+                    arguments.directory,
+                    arguments.binary,
+                    arguments.old_binary,
+                )
+            )
     return 0
 
 

@@ -8,6 +8,8 @@ from .monitor import SUBMIT_TIMEOUT_SECONDS, Monitor
 from .record import Filing
 
 DUPLICATE_PROBABILITY = 0.02
+# A repeated slot shares an opening, however rarely that slot is drawn.
+REPEAT_PROBABILITY = 0.1
 
 
 async def file_batch(
@@ -19,7 +21,10 @@ async def file_batch(
         async with monitor.guard_request(client, SUBMIT_TIMEOUT_SECONDS):
             results, _ = await client.submit_batch([signed for _, signed in batch])
             for (filing, _), result in zip(batch, results, strict=True):
-                if result.challenge is None:
+                if result.reason == "unknown_slot":
+                    if client.index in monitor.honest:
+                        filing.unowned_period = monitor.certified_period
+                elif result.challenge is None:
                     verify_condition(
                         result.is_retryable() or result.reason == "too_late",
                         f"{result} for a valid challenge",
@@ -28,7 +33,11 @@ async def file_batch(
                     if not filing.identifiers:
                         monitor.count_acceptance()
                     filing.identifiers += (result.challenge,)
-        batch = [(filing, signed) for filing, signed in batch if not filing.identifiers]
+        batch = [
+            (filing, signed)
+            for filing, signed in batch
+            if not filing.identifiers and filing.unowned_period is None
+        ]
         await asyncio.sleep(1)
 
 
@@ -41,7 +50,7 @@ async def file_challenges(monitor: Monitor, slots: list[int]) -> None:
     due_count, last_round = 0.0, 0
     last_time = stall_time = time.monotonic()
     async with asyncio.TaskGroup() as requests:
-        while monitor.round < scenario.period_count * parameters.period_rounds:
+        while monitor.round < monitor.get_deadline(scenario.period_count - 1):
             await asyncio.sleep(0.1)
             now = time.monotonic()
             if monitor.round > last_round:
@@ -54,6 +63,8 @@ async def file_challenges(monitor: Monitor, slots: list[int]) -> None:
             for _ in range(min(int(due_count), 1024)):
                 # The first 1% of the slots get 32% of the challenges.
                 filing = Filing(slots[int(monitor.random.random() ** 4 * len(slots))])
+                if record.filings and monitor.random.random() < REPEAT_PROBABILITY:
+                    filing.slot = record.filings[-1].slot
                 signed = monitor.chain.sign_challenge(
                     key, record.shard, filing.slot, len(record.filings), expiry_round
                 )

@@ -3,21 +3,44 @@
 import asyncio
 import logging
 import math
+from collections.abc import Sequence
+from typing import TypeVar
 
 import aiohttp
 
-from .client.api import TRANSPORT_ERRORS, CheckpointInfo, Page, ValidatorClient
-from .client.chain import Chain, verify_condition
-from .client.formats import MissedChallenge, Obligation, ProofId, ResponseId, Slash
+from .client.api import (
+    MAX_PROVIDERS_PER_REQUEST,
+    TRANSPORT_ERRORS,
+    CheckpointInfo,
+    Page,
+    SlotHistoryEntry,
+    ValidatorClient,
+)
+from .client.chain import Chain
+from .client.formats import (
+    CHUNK_SIZE,
+    CertifiedCheckpoint,
+    Handover,
+    MissedChallenge,
+    Obligation,
+    ProofId,
+    ResponseId,
+    Slash,
+    TaggedObligation,
+)
 from .customer import file_challenges
-from .monitor import Monitor
+from .market_operator import operate_market
+from .monitor import QUERY_TIMEOUT_SECONDS, Monitor
 from .providers import Providers
-from .record import Balance, History, Record
+from .record import Balance, History, Record, VerdictSample
 from .scenario import Market, Scenario
 
+# The last challenges need this long to be committed, seeded and announced.
+ANNOUNCEMENT_ROUNDS = 40
 HISTORY_TIMEOUT_SECONDS = 90
 STALL_TIMEOUT_SECONDS = 300
 VERDICT_SAMPLE_COUNT = 10
+T = TypeVar("T")
 logger = logging.getLogger(__name__)
 
 
@@ -43,7 +66,12 @@ async def fetch_history(
         checkpoint, statuses = await client.get_certified_statuses(group)
         last_index = max(last_index, checkpoint.index)
         balances += (
-            Balance(entry.provider, entry.collateral, checkpoint.slash_count)
+            Balance(
+                entry.provider,
+                entry.collateral,
+                checkpoint.slash_count,
+                checkpoint.period,
+            )
             for entry in statuses
         )
     while (
@@ -64,28 +92,58 @@ async def fetch_history(
     slashes = await client.list_items(
         "slashes", Page[Slash], lambda slash: slash.sequence < last.slash_count
     )
+    handovers = await client.list_items("handovers", Page[Handover])
     return History(
-        client.index, checkpoints, missing_slots, missed_challenges, slashes, balances
+        client.index,
+        checkpoints,
+        missing_slots,
+        missed_challenges,
+        slashes,
+        balances,
+        handovers,
+    )
+
+
+async def fetch_verdict(
+    client: ValidatorClient, obligation: Obligation
+) -> VerdictSample:
+    info = await client.get_verdict(obligation)
+    if isinstance(obligation, ProofId):
+        return VerdictSample(
+            TaggedObligation(proof=obligation), info.verdict, info.slash, None
+        )
+    slot = None
+    if info.proof.details and (slots := info.proof.details.challenged_slots):
+        start = info.proof.certified.checkpoint.closed_challenge_start
+        slot = slots[(obligation.challenge - start) % CHUNK_SIZE]
+    return VerdictSample(
+        TaggedObligation(response=obligation), info.verdict, info.slash, slot
     )
 
 
 async def sample_verdicts(monitor: Monitor, history: History) -> None:
-    """Compares random verdicts, verified by their Merkle paths, with the lists."""
-    random, last = monitor.random, history.checkpoints[-1].checkpoint
-    misses = history.get_misses()
-    samples: list[Obligation] = random.sample(
-        list(misses), min(len(misses), VERDICT_SAMPLE_COUNT)
-    )
-    for _ in range(VERDICT_SAMPLE_COUNT):
-        slot = random.randrange(monitor.record.scenario.slot_count)
-        samples.append(ProofId(slot, random.randrange(last.period)))
-        samples.append(ResponseId(random.randrange(last.closed_challenge_end)))
-    for obligation in samples:
-        is_missing = await monitor.clients[history.validator].is_missing(obligation)
-        verify_condition(
-            is_missing == (obligation in misses),
-            f"the verdict for {obligation} contradicts the list of misses",
+    """Adds random verdicts of each kind, verified by their Merkle paths, to `history`."""
+    record, client = monitor.record, monitor.clients[history.validator]
+    last = history.checkpoints[-1].checkpoint
+
+    def draw_samples(items: Sequence[T]) -> list[T]:
+        return monitor.random.sample(items, min(len(items), VERDICT_SAMPLE_COUNT))
+
+    existing_slots = set(Market(record.scenario).get_shard_owners(record.shard))
+    samples = draw_samples(list(history.get_misses()))
+    for period in range(record.scenario.period_count):
+        existing_slots.update(record.owners.get(period, {}))
+        slots = list(existing_slots)
+        unowed = [slot for slot in slots if slot not in record.owners.get(period, {})]
+        samples += (
+            ProofId(slot, period) for slot in draw_samples(slots) + draw_samples(unowed)
         )
+        samples += map(ResponseId, draw_samples(range(last.closed_challenge_end)))
+    for obligation in samples:
+        history.verdict_samples.append(await fetch_verdict(client, obligation))
+    for slot in draw_samples(slots) + draw_samples(unowed):
+        page = await client.get_json(f"slots/{slot}/history", Page[SlotHistoryEntry])
+        history.slot_histories[slot] = page.items
 
 
 async def collect_history(
@@ -106,12 +164,14 @@ async def collect_history(
                 return
 
 
-async def wait_for_final_checkpoint(monitor: Monitor) -> None:
+async def wait_for_checkpoint(monitor: Monitor, expected_index: int) -> None:
     record = monitor.record
-    while (index := monitor.certified_index) < record.final_index:
+    while (index := monitor.certified_index) < expected_index:
         async with asyncio.timeout(STALL_TIMEOUT_SECONDS):
-            while monitor.certified_index < min(index + 10, record.final_index):
+            while monitor.certified_index == index:
                 await asyncio.sleep(0.2)
+        if index % 10:
+            continue
         logger.info(
             "shard %d: round %d, %d validators ready, %d items accepted",
             record.shard,
@@ -121,43 +181,73 @@ async def wait_for_final_checkpoint(monitor: Monitor) -> None:
         )
 
 
+async def wait_for_last_deadline(monitor: Monitor) -> int:
+    """Returns the index of the checkpoint that closes the scenario's last period."""
+    period = monitor.record.scenario.period_count - 1
+    while monitor.certified_period <= period:
+        await wait_for_checkpoint(monitor, monitor.certified_index + 1)
+    async with asyncio.timeout(STALL_TIMEOUT_SECONDS):
+        while True:
+            client = monitor.choose_client()
+            async with monitor.guard_request(client, QUERY_TIMEOUT_SECONDS):
+                path = f"periods/{period}/certificate"
+                certified = await client.get_json(path, CertifiedCheckpoint)
+                return monitor.chain.verify_checkpoint(certified).index
+            await asyncio.sleep(0.2)
+
+
+async def run_providers(monitor: Monitor, market: Market) -> None:
+    """Runs the monitor and the providers until it is cancelled."""
+    async with asyncio.TaskGroup() as tasks:
+        providers = Providers(monitor, market, tasks)
+        groups = list_provider_groups(monitor.record)
+        for coroutine in (
+            *map(monitor.poll_phase, monitor.clients),
+            monitor.poll_certificates(),
+            providers.schedule_proofs(),
+            providers.send_evidence(),
+            *map(providers.follow_challenges, groups),
+            *map(providers.confirm_evidence, groups),
+        ):
+            tasks.create_task(coroutine)
+
+
+def list_provider_groups(record: Record) -> list[list[int]]:
+    """Splits the shard's providers into groups that fit in one request."""
+    providers = record.scenario.list_providers(record.shard)
+    group_count = math.ceil(len(providers) / MAX_PROVIDERS_PER_REQUEST)
+    return [providers[index::group_count] for index in range(group_count)]
+
+
 async def record_shard(scenario: Scenario, chain: Chain, shard: int) -> Record:
-    parameters = chain.parameters
-    # The last challenges need up to 40 rounds to be committed and announced.
-    final_round = (
-        scenario.period_count * parameters.period_rounds
-        + parameters.response_window_rounds
-        + 40
-    )
-    record = Record(
-        scenario, shard, math.ceil(final_round / parameters.checkpoint_interval_rounds)
-    )
+    record, market = Record(scenario, shard), Market(scenario)
+    genesis_owners = market.get_shard_owners(shard)
+    interval = chain.parameters.checkpoint_interval_rounds
     async with (
         aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(limit=0),
             timeout=aiohttp.ClientTimeout(total=20),
         ) as session,
-        asyncio.TaskGroup() as task_group,
+        asyncio.TaskGroup() as tasks,
     ):
         monitor = Monitor(session, chain, record)
-        providers = Providers(monitor, Market(scenario))
-        coroutines = [
-            *map(monitor.poll_phase, monitor.clients),
-            monitor.poll_certificates(),
-            file_challenges(monitor, list(providers.owners)),
-            providers.schedule_proofs(),
-            providers.send_evidence(),
-            *map(providers.follow_challenges, providers.groups),
-            *map(providers.confirm_evidence, providers.groups),
-        ]
-        tasks = [task_group.create_task(coroutine) for coroutine in coroutines]
-        await wait_for_final_checkpoint(monitor)
+        providers = tasks.create_task(run_providers(monitor, market))
+        load = [tasks.create_task(file_challenges(monitor, list(genesis_owners)))]
+        if shard == 0:
+            load.append(tasks.create_task(operate_market(monitor, genesis_owners)))
+        index = await wait_for_last_deadline(monitor)
+        index += math.ceil(chain.parameters.response_window_rounds / interval)
+        await wait_for_checkpoint(monitor, index)
+        for task in load:
+            task.cancel()
+        record.final_index = index + math.ceil(ANNOUNCEMENT_ROUNDS / interval)
+        await wait_for_checkpoint(monitor, record.final_index)
+        groups = list_provider_groups(record)
         await asyncio.gather(
             *(
-                collect_history(monitor, monitor.clients[index], providers.groups)
+                collect_history(monitor, monitor.clients[index], groups)
                 for index in scenario.list_compared_validators(shard)
             )
         )
-        for task in tasks:
-            task.cancel()
+        providers.cancel()
     return record

@@ -40,6 +40,18 @@ def compute_missing_root(history: History, checkpoint: formats.Checkpoint) -> st
     return compute_root(leaves)
 
 
+def compute_slashes_digest(
+    slashes: list[formats.Slash], checkpoint: formats.Checkpoint
+) -> str:
+    if checkpoint.get_extension().details_root is None:
+        return formats.hash_tagged("slashes", formats.encode_slashes(slashes))
+    size = formats.SLASHES_PER_LEAF
+    starts = range(0, len(slashes), size)
+    return compute_root(
+        [formats.encode_slashes(slashes[start : start + size]) for start in starts]
+    )
+
+
 def check_certificates(record: Record, chain: Chain) -> Iterator[str]:
     """Checkpoints form a hash chain whose every certificate has a quorum's signature."""
     certificates = set()
@@ -79,8 +91,7 @@ def check_batching(record: Record, chain: Chain) -> Iterator[str]:
             if compute_missing_root(history, checkpoint) != checkpoint.missing_root:
                 yield f"{name}: the listed misses do not match missing_root"
             slashes = history.slashes[slash_count : checkpoint.slash_count]
-            encoded = formats.encode_list(slash.encode() for slash in slashes)
-            if formats.hash_tagged("slashes", encoded) != checkpoint.slashes_digest:
+            if compute_slashes_digest(slashes, checkpoint) != checkpoint.slashes_digest:
                 yield f"{name}: the listed slashes do not match slashes_digest"
             slash_count = checkpoint.slash_count
 
@@ -117,19 +128,6 @@ def check_finality(record: Record, chain: Chain) -> Iterator[str]:
         for index, digest in record.certified_digests:
             if digests.setdefault(index, digest) != digest:
                 yield f"checkpoint {index} has digests {digest} and {digests[index]}"
-
-
-def check_deadlines(record: Record, chain: Chain) -> Iterator[str]:
-    """A period closes at its deadline round and at no other."""
-    for history in record.histories:
-        for info in history.checkpoints:
-            checkpoint, closed = info.checkpoint, info.checkpoint.closed_period
-            period, offset = divmod(checkpoint.round, chain.parameters.period_rounds)
-            expected = None if offset else period - 1
-            if (
-                closed.period if closed else None
-            ) != expected or checkpoint.commit_round < checkpoint.round:
-                yield f"round {checkpoint.round} closed {closed} at commit round {checkpoint.commit_round}"
 
 
 def measure_certificate_lags(record: Record) -> dict[int, int]:
@@ -181,7 +179,6 @@ HISTORY_CHECKS = {
     "batching": check_batching,
     "agreement": check_agreement,
     "finality": check_finality,
-    "deadlines": check_deadlines,
     "certificate_lag": check_certificate_lag,
     "recovery": check_recovery,
 }

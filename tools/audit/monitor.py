@@ -39,6 +39,9 @@ class Monitor:
         self.phases = ["unknown"] * len(self.clients)
         self.round = 0
         self.certified_index = 0
+        self.certified_period = 0
+        self.postponed_rounds = {0: 0}
+        self.is_upgrade_supported = False
         self.period_seeds = {0: chain.chain_id}
         self.random = random.Random(record.scenario.derive_bytes("shard", record.shard))
 
@@ -76,13 +79,21 @@ class Monitor:
         )
         self.certified_index = max(self.certified_index, checkpoint.index)
         self.period_seeds[checkpoint.period] = checkpoint.period_seed
+        self.certified_period = max(self.certified_period, checkpoint.period)
+        self.postponed_rounds[checkpoint.period] = max(
+            self.postponed_rounds.get(checkpoint.period, 0),
+            checkpoint.get_extension().postponed_rounds,
+        )
+
+    def get_deadline(self, period: int) -> int:
+        """Returns a lower bound, which is exact once the announcement is certified."""
+        return (period + 1) * self.chain.parameters.period_rounds + max(
+            rounds for index, rounds in self.postponed_rounds.items() if index <= period
+        )
 
     def _advance_round(self, reported_round: int) -> None:
         self.round = max(self.round, reported_round)
-        while (
-            len(self.record.deadlines)
-            < self.round // self.chain.parameters.period_rounds
-        ):
+        while self.get_deadline(len(self.record.deadlines)) <= self.round:
             phases = {
                 index: phase
                 for index, phase in enumerate(self.phases)
@@ -107,6 +118,10 @@ class Monitor:
                 phase = status.consensus.phase
                 if client.index in self.honest:
                     self._advance_round(status.consensus.round)
+                    if protocol := status.protocol:
+                        self.is_upgrade_supported |= (
+                            3 * protocol.supporting_stake > 2 * protocol.total_stake
+                        )
                 if phase == "ready" and last_refusal:
                     seconds = round(time.monotonic() - last_refusal[1], 1)
                     self.record.restarts.append(

@@ -6,7 +6,9 @@ from collections.abc import Iterable
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
-from .scenario import Market, Scenario, get_initial_collateral
+from msgspec.structs import astuple
+
+from .scenario import Market, Scenario
 
 
 def run_command(*arguments: str | Path) -> None:
@@ -29,8 +31,9 @@ def write_tables(scenario: Scenario, directory: Path) -> list[str]:
     def get_public_key(role: str, index: int) -> str:
         return scenario.derive_key(role, index).verify_key.encode().hex()
 
+    market = Market(scenario)
     providers = (
-        f"{get_public_key('provider', index)},{get_initial_collateral(index)}"
+        f"{get_public_key('provider', index)},{market.collaterals[index]}"
         for index in range(scenario.provider_count)
     )
     customers = (
@@ -38,8 +41,8 @@ def write_tables(scenario: Scenario, directory: Path) -> list[str]:
         for index in range(scenario.shard_count)
     )
     slots = (
-        f"{owner},{scenario.derive_bytes('commitment', slot).hex()},{2**30}"
-        for slot, owner in enumerate(Market(scenario).owners.tolist())
+        ",".join(map(str, (owner, *astuple(scenario.derive_content(slot)))))
+        for slot, owner in enumerate(market.owners.tolist())
     )
     return [
         f"--market-public-key={get_public_key('market', 0)}",
@@ -98,3 +101,7 @@ def found_network(
             "--validators",
             *public_files,
         )
+    if scenario.upgrade_period is not None:
+        genesis_file = directory / "genesis.json"
+        genesis = json.loads(genesis_file.read_text())
+        genesis_file.write_text(json.dumps(genesis | {"version": 1}))

@@ -3,12 +3,18 @@
 import asyncio
 from collections import defaultdict
 from dataclasses import dataclass
+from heapq import heappop, heappush
 
-from .client.api import MAX_PROVIDERS_PER_REQUEST, ValidatorClient
-from .client.chain import Submission, compute_token, verify_condition
+from .client.api import ValidatorClient
+from .client.chain import (
+    Submission,
+    VerificationError,
+    compute_response_token,
+    compute_token,
+    verify_condition,
+)
 from .client.formats import (
     Checkpoint,
-    Digest,
     Obligation,
     OpenChallenge,
     ProofId,
@@ -18,8 +24,11 @@ from .client.formats import (
 )
 from .customer import DUPLICATE_PROBABILITY
 from .monitor import QUERY_TIMEOUT_SECONDS, SUBMIT_TIMEOUT_SECONDS, Monitor
-from .record import Attempt, EvidenceKind
-from .scenario import Behavior, Market
+from .offers import Offers
+from .owed_slots import OwedSlots
+from .record import Attempt
+from .scenario import Market
+from .signers import Signers
 
 MAX_BATCH_SIZE = 1024
 # Evidence that is uncounted this many rounds after its receipt is sent again.
@@ -38,97 +47,93 @@ class Pending:
 
 
 class Providers:
-    def __init__(self, monitor: Monitor, market: Market) -> None:
+    def __init__(
+        self, monitor: Monitor, market: Market, tasks: asyncio.TaskGroup
+    ) -> None:
         self._monitor = monitor
         self._record = monitor.record
         self._scenario = monitor.record.scenario
-        self._behaviors = market.behaviors
-        self.owners = market.get_shard_owners(self._record.shard)
-        self._slots: dict[int, list[int]] = defaultdict(list)
-        for slot, provider in self.owners.items():
-            self._slots[provider].append(slot)
-        providers = sorted(self._slots)
-        group_count = len(range(0, len(providers), MAX_PROVIDERS_PER_REQUEST))
-        self.groups = [providers[index::group_count] for index in range(group_count)]
-        self._keys = {
-            provider: self._scenario.derive_key("provider", provider)
-            for provider in providers
-        }
-        self._unregistered_key = self._scenario.derive_key("unregistered", 0)
+        shard = self._record.shard
+        self._signers = Signers(self._scenario, market, shard)
+        self._owed_slots = OwedSlots(monitor, market.get_shard_owners(shard), tasks)
+        self._offers = Offers(monitor, self._signers, tasks)
         self._unconfirmed: dict[int, list[Pending]] = defaultdict(list)
         self._send_queue: list[Pending] = []
 
-    def _choose_evidence(
-        self, behavior: Behavior, obligation: Obligation
-    ) -> EvidenceKind:
-        match behavior, obligation:
-            case (Behavior.SILENT, _) | (Behavior.NO_RESPONSES, ResponseId()):
-                return "none"
-            case Behavior.OUTAGE, ProofId(period=period) if (
-                period == self._scenario.period_count - 1
-            ):
-                return "none"
-            case Behavior.INVALID_EVIDENCE | Behavior.INVALID_SIGNATURE, _:
-                return "invalid"
-        return "valid"
-
-    def _start_attempt(
-        self, obligation: Obligation, slot: int, seed: Digest, due_round: int
-    ) -> Attempt:
-        provider = self.owners[slot]
-        behavior = self._behaviors[provider]
-        attempt = Attempt(slot, self._choose_evidence(behavior, obligation), due_round)
-        if attempt.evidence == "none":
-            return attempt
-        content_slot = slot + 1 if behavior == Behavior.INVALID_EVIDENCE else slot
-        token = compute_token(
-            obligation, seed, self._scenario.derive_bytes("commitment", content_slot)
-        )
-        key = (
-            self._unregistered_key
-            if behavior == Behavior.INVALID_SIGNATURE
-            else self._keys[provider]
-        )
-        chain = self._monitor.chain
-        if isinstance(obligation, ProofId):
-            submission = chain.sign_proof(key, provider, obligation, token)
-        else:
-            submission = chain.sign_response(key, provider, obligation.challenge, token)
-        pending = Pending(obligation, attempt, submission)
+    def _enqueue_evidence(self, provider: int, pending: Pending) -> None:
         self._unconfirmed[provider].append(pending)
         self._send_queue.append(pending)
-        return attempt
 
-    def _draw_due_round(self, period: int) -> int:
-        """95% of proofs form the stampede, and the others are uniform over the period."""
-        random, length = (
-            self._monitor.random,
-            self._monitor.chain.parameters.period_rounds,
+    def _prove_slot(self, provider: int, proof: ProofId, due_round: int) -> None:
+        monitor, signers = self._monitor, self._signers
+        attempt = Attempt(
+            proof.slot, signers.choose_evidence(provider, proof), due_round
         )
-        deadline, draw = (period + 1) * length, random.random()
-        if draw < 0.05:
-            return deadline - random.randint(1, length)
+        self._record.proofs.setdefault(proof.period, {})[proof.slot] = attempt
+        if attempt.evidence != "none":
+            commitment = signers.derive_commitment(provider, proof.slot)
+            token = compute_token(proof, monitor.period_seeds[proof.period], commitment)
+            submission = monitor.chain.sign_proof(
+                signers.keys[provider], provider, proof, token
+            )
+            self._enqueue_evidence(provider, Pending(proof, attempt, submission))
+
+    def _draw_deadline_offset(self) -> int:
+        """95% of proofs form the stampede, and the others are uniform over the period."""
+        random = self._monitor.random
+        if random.random() < 0.05:
+            return -random.randint(1, self._monitor.chain.parameters.period_rounds)
         # The stampede overruns the deadline, so receipts are requested in every round near it.
-        return deadline - random.randint(-5, self._scenario.stampede_rounds)
+        return -random.randint(-5, self._scenario.stampede_rounds)
 
     async def schedule_proofs(self) -> None:
-        monitor = self._monitor
-        for period in range(self._scenario.period_count):
-            attempts = self._record.proofs[period] = {}
-            for due_round, slot in sorted(
-                (self._draw_due_round(period), slot) for slot in self.owners
-            ):
-                while monitor.round < due_round or period not in monitor.period_seeds:
-                    await asyncio.sleep(0.02)
-                attempts[slot] = self._start_attempt(
-                    ProofId(slot, period), slot, monitor.period_seeds[period], due_round
-                )
+        monitor, updates = self._monitor, self._owed_slots.updates
+        # For each period, a heap of (offset from the deadline, slot, provider).
+        heaps: dict[int, list[tuple[int, int, int]]] = defaultdict(list)
+        while True:
+            await asyncio.sleep(0.02)
+            while not updates.empty():
+                period, provider, slots = updates.get_nowait()
+                if period < self._scenario.period_count:
+                    for slot in slots:
+                        heappush(
+                            heaps[period],
+                            (self._draw_deadline_offset(), slot, provider),
+                        )
+            for period, heap in heaps.items():
+                deadline = monitor.get_deadline(period)
+                while heap and deadline + heap[0][0] <= monitor.round:
+                    offset, slot, provider = heappop(heap)
+                    self._prove_slot(provider, ProofId(slot, period), deadline + offset)
 
-    def _answer_challenge(self, terms: OpenChallenge) -> None:
-        if terms.challenge not in self._record.responses:
-            self._record.responses[terms.challenge] = self._start_attempt(
-                ResponseId(terms.challenge), terms.slot, terms.seed, self._monitor.round
+    def _answer_challenge(self, provider: int, terms: OpenChallenge) -> None:
+        if terms.get_sequence() is None:
+            return
+        if known := self._record.responses.get(terms.challenge):
+            verify_condition(
+                (known.slot, known.opening) == (terms.slot, terms.opening),
+                f"{terms} contradicts {known}",
             )
+            known.earliest_deadline_round = max(
+                known.earliest_deadline_round, terms.earliest_deadline_round
+            )
+            return
+        monitor, signers = self._monitor, self._signers
+        response = ResponseId(terms.challenge)
+        attempt = self._record.responses[terms.challenge] = Attempt(
+            terms.slot,
+            signers.choose_evidence(provider, response),
+            monitor.round,
+            opening=terms.opening,
+            earliest_deadline_round=terms.earliest_deadline_round,
+        )
+        if attempt.evidence != "none":
+            commitment = signers.derive_commitment(provider, terms.slot)
+            token = compute_response_token(terms, commitment)
+            submission = monitor.chain.sign_response(
+                signers.keys[provider], provider, terms.challenge, token
+            )
+            self._enqueue_evidence(provider, Pending(response, attempt, submission))
 
     async def follow_challenges(self, group: list[int]) -> None:
         """Resumes the stream at another validator every 5 s."""
@@ -137,12 +142,17 @@ class Providers:
             client = self._monitor.choose_client()
             async with self._monitor.guard_request(client, 5):
                 async for terms in client.stream_challenges(group, cursor):
-                    verify_condition(
-                        terms.challenge >= cursor and terms.slot in self.owners,
-                        f"unexpected challenge {terms.challenge} at cursor {cursor}",
-                    )
-                    cursor = terms.challenge + 1
-                    self._answer_challenge(terms)
+                    sequence = terms.get_sequence()
+                    if (
+                        sequence is None
+                        or sequence < cursor
+                        or terms.provider not in self._signers.keys
+                    ):
+                        raise VerificationError(
+                            f"unexpected {terms} at cursor {cursor}"
+                        )
+                    cursor = sequence + 1
+                    self._answer_challenge(terms.provider, terms)
             await asyncio.sleep(0.1)
 
     async def _send_batch(self, client: ValidatorClient, batch: list[Pending]) -> None:
@@ -200,11 +210,13 @@ class Providers:
                         )
 
     def _apply_status(self, checkpoint: Checkpoint, status: ProviderStatus) -> None:
+        self._owed_slots.apply_status(checkpoint, status)
+        self._offers.apply_status(checkpoint, status)
         for terms in status.open_challenges:
-            self._answer_challenge(terms)
+            self._answer_challenge(status.provider, terms)
         unanswered = {terms.challenge for terms in status.open_challenges}
-        slots = self._slots[status.provider]
-        proved = {slots[index] for index in decode_bitmap(status.proved)}
+        slots = self._owed_slots.by_digest.get(status.owed_digest)
+        proved = {slots[index] for index in decode_bitmap(status.proved) if slots}
         for pending in self._unconfirmed.pop(status.provider, []):
             obligation, attempt = pending.obligation, pending.attempt
             if isinstance(obligation, ProofId):

@@ -7,15 +7,20 @@ from typing import Literal
 
 from msgspec import Struct, msgpack
 
-from .client.api import CheckpointInfo
+from .client.api import CheckpointInfo, SlotHistoryEntry
 from .client.formats import (
     Digest,
+    Handover,
     MissedChallenge,
     Obligation,
+    Offer,
+    Opening,
     ProofId,
     ResponseId,
     Slash,
+    TaggedObligation,
 )
+from .client.operations import Operation
 from .scenario import Scenario
 
 EvidenceKind = Literal["valid", "invalid", "none"]
@@ -32,6 +37,28 @@ class Attempt(Struct, array_like=True, gc=False):
     # Final rejections by honest validators.
     rejections: tuple[str, ...] = ()
     is_confirmed: bool = False
+    # Only for a response.
+    opening: Opening | None = None
+    earliest_deadline_round: int = 0
+
+
+class Acceptance(Struct):
+    """A provider's acceptance of one offer in one period."""
+
+    offer: Offer
+    period: int
+    evidence: EvidenceKind
+    # "applied" or a final rejection, from an honest validator.
+    result: str | None = None
+
+
+class SentOperation(Struct):
+    """A market operation, with bounds on the period of its commit."""
+
+    operation: Operation
+    earliest_period: int
+    # None until an honest validator has acknowledged it.
+    latest_period: int | None = None
 
 
 class Filing(Struct, array_like=True, gc=False):
@@ -39,6 +66,8 @@ class Filing(Struct, array_like=True, gc=False):
 
     slot: int
     identifiers: tuple[int, ...] = ()
+    # The newest certified period when an honest validator answered `unknown_slot`.
+    unowned_period: int | None = None
 
 
 class Restart(Struct):
@@ -59,8 +88,17 @@ class Deadline(Struct):
 class Balance(Struct, array_like=True):
     provider: int
     collateral: int
-    # The `slash_count` of the checkpoint that certifies `collateral`.
+    # These are from the checkpoint that certifies `collateral`.
     slash_count: int
+    period: int
+
+
+class VerdictSample(Struct):
+    obligation: TaggedObligation
+    verdict: str
+    slash: Slash | None
+    # The slot of a challenge, if the proof shows it.
+    challenged_slot: int | None
 
 
 class History(Struct):
@@ -72,6 +110,9 @@ class History(Struct):
     missed_challenges: list[MissedChallenge]
     slashes: list[Slash]
     balances: list[Balance]
+    handovers: list[Handover]
+    verdict_samples: list[VerdictSample] = []
+    slot_histories: dict[int, list[SlotHistoryEntry]] = {}
 
     def get_misses(self) -> set[Obligation]:
         misses: set[Obligation] = {
@@ -86,11 +127,20 @@ class Record(Struct):
     scenario: Scenario
     shard: int
     # The checkpoint at which the load has ended and its verdicts are final.
-    final_index: int
-    version: Literal[1] = 1
+    final_index: int = 0
+    version: Literal[2] = 2
+    # The certified provider of each owed slot, by period.
+    owners: dict[int, dict[int, int]] = {}
+    # One for each provider and period.
+    balances: list[Balance] = []
+    # The certified offers that were seen, by period, then by sequence.
+    offers: dict[int, dict[int, Offer]] = {}
+    acceptances: list[Acceptance] = []
+    # By sequence; only shard 0 sends any.
+    operations: list[SentOperation] = []
     # By period, then by slot.
     proofs: dict[int, dict[int, Attempt]] = {}
-    # By challenge identifier.
+    # By the first challenge of each opening.
     responses: dict[int, Attempt] = {}
     # By nonce.
     filings: list[Filing] = []

@@ -6,9 +6,16 @@ from msgspec import Struct
 
 from .client.chain import Chain
 from .history_checks import HISTORY_CHECKS, measure_certificate_lags
+from .market_checks import MARKET_CHECKS
+from .market_model import OwnershipModel
+from .opening_checks import OPENING_CHECKS
 from .record import Deadline, Record, Restart
-from .verdict_checks import VERDICT_CHECKS, Verdicts
+from .schedule_checks import SCHEDULE_CHECKS
+from .verdict_checks import VERDICT_CHECKS
+from .verdicts import Verdicts
 
+RECORD_CHECKS = HISTORY_CHECKS | SCHEDULE_CHECKS
+INDEXED_CHECKS = VERDICT_CHECKS | OPENING_CHECKS | MARKET_CHECKS
 MAX_EXAMPLE_COUNT = 5
 RATE_WINDOW_SECONDS = 10
 
@@ -59,9 +66,7 @@ def count_coverage(verdicts: Verdicts) -> dict[str, int]:
             not filing.identifiers for filing in record.filings
         ),
         responses=len(record.responses),
-        slashes=sum(
-            slash.slot in verdicts.owners for slash in verdicts.history.slashes
-        ),
+        slashes=sum(slash.slot in verdicts.slots for slash in verdicts.history.slashes),
     )
     for _, attempt in record.iterate_attempts():
         counts["evidence_sends"] += attempt.send_count
@@ -72,7 +77,29 @@ def count_coverage(verdicts: Verdicts) -> dict[str, int]:
             attempt.receipt_signers
         )
         counts["confirmations"] += attempt.is_confirmed
+        if attempt.opening and attempt.opening.challenge_count > 1:
+            counts["shared_openings"] += 1
+    counts["market_operations"] = len(record.operations)
+    counts["uncovered_slots"] = sum(map(len, OwnershipModel(verdicts).uncovered))
+    counts.update(
+        f"acceptances_{entry.result}" for entry in record.acceptances if entry.result
+    )
+    counts.update(
+        f"verdicts_{sample.verdict}"
+        for history in record.histories
+        for sample in history.verdict_samples
+    )
     if record.shard == 0:
+        counts["handovers"] = len(verdicts.history.handovers)
+        counts["postponed_rounds"] = verdicts.final.get_extension().postponed_rounds
+        counts["shared_misses"] = sum(
+            miss.first_challenge is not None
+            for miss in verdicts.history.missed_challenges
+        )
+        counts["partial_slashes"] = sum(
+            slash.amount < verdicts.parameters.slash_amount
+            for slash in verdicts.history.slashes
+        )
         indexes = range(1, record.final_index + 1)
         counts["checkpoints"] = len(indexes)
         counts["timed_checkpoints"] = len(
@@ -91,13 +118,13 @@ def count_coverage(verdicts: Verdicts) -> dict[str, int]:
 
 def check_record(record: Record, chain: Chain) -> Summary:
     violations = {
-        name: list(check(record, chain)) for name, check in HISTORY_CHECKS.items()
+        name: list(check(record, chain)) for name, check in RECORD_CHECKS.items()
     }
     # A record without a history already violates `recovery`.
     verdicts = Verdicts(record, chain) if record.histories else None
     if verdicts:
         violations |= {
-            name: list(check(verdicts)) for name, check in VERDICT_CHECKS.items()
+            name: list(check(verdicts)) for name, check in INDEXED_CHECKS.items()
         }
     return Summary(
         shard=record.shard,

@@ -3,11 +3,37 @@
 import math
 from enum import IntEnum
 from pathlib import Path
+from typing import Literal
 
 import msgspec
 import numpy as np
 from blake3 import blake3
 from nacl.signing import SigningKey
+
+from .client.formats import SlotContent
+
+SLASH_AMOUNT = 100
+AMPLE_COLLATERAL = 10**12
+
+
+class Fault(msgspec.Struct, forbid_unknown_fields=True):
+    """One step of `run`. Its `round` excludes the postponed rounds."""
+
+    action: Literal[
+        "kill",
+        "wipe",
+        "start",
+        "restart",
+        "pause",
+        "resume",
+        "partition",
+        "replace_binary",
+    ]
+    validators: list[int] | None = None
+    round: int | None = None
+    # The validator that must be ready in `round`.
+    observer: int = 0
+    delay_seconds: float = 0
 
 
 class Scenario(msgspec.Struct, forbid_unknown_fields=True):
@@ -25,6 +51,10 @@ class Scenario(msgspec.Struct, forbid_unknown_fields=True):
     shard_count: int
     cheater_fraction: float
     byzantine_validators: list[int] = []
+    operations_per_period: int = 0
+    upgrade_period: int | None = None
+    byzantine_behaviors: list[list[str]] = []
+    faults: list[Fault] = []
     genesis: dict[str, int] = {}
     node: dict[str, int] = {}
 
@@ -39,8 +69,14 @@ class Scenario(msgspec.Struct, forbid_unknown_fields=True):
             {honest[(shard * count + offset) % len(honest)] for offset in range(count)}
         )
 
+    def list_providers(self, shard: int) -> list[int]:
+        return list(range(shard, self.provider_count, self.shard_count))
+
     def derive_bytes(self, purpose: str, index: int) -> bytes:
         return blake3(f"{self.seed}/{purpose}/{index}".encode()).digest()
+
+    def derive_content(self, slot: int) -> SlotContent:
+        return SlotContent(self.derive_bytes("commitment", slot).hex(), 2**30)
 
     def derive_key(self, role: str, index: int) -> SigningKey:
         return SigningKey(self.derive_bytes(role, index))
@@ -50,9 +86,12 @@ def read_scenario(path: Path) -> Scenario:
     return msgspec.toml.decode(path.read_bytes(), type=Scenario)
 
 
-def get_initial_collateral(provider: int) -> int:
-    """Every second provider exhausts its collateral with its third slash."""
-    return 250 if provider % 2 else 10**12
+def compute_initial_collateral(index: int, slot_count: int) -> int:
+    """`index` counts within a shard. Half the providers cannot cover a further slot."""
+    if index % 2 == 0:
+        return AMPLE_COLLATERAL
+    uncovered_count = min(2, slot_count) if index % 8 == 7 else 0
+    return (slot_count - uncovered_count) * SLASH_AMOUNT + SLASH_AMOUNT // 2
 
 
 class Behavior(IntEnum):
@@ -80,6 +119,10 @@ class Market:
         for index in range(round(count * scenario.cheater_fraction)):
             self.behaviors[next(shuffled)] = Behavior(1 + index % 4)
         slot_counts = np.bincount(self.owners, minlength=count)
+        self.collaterals = [
+            compute_initial_collateral(provider // scenario.shard_count, slot_count)
+            for provider, slot_count in enumerate(slot_counts.tolist())
+        ]
         remaining_count = scenario.outage_slot_count
         for provider in shuffled:
             if slot_counts[provider] <= remaining_count:
@@ -88,6 +131,6 @@ class Market:
         self._shard_count = scenario.shard_count
 
     def get_shard_owners(self, shard: int) -> dict[int, int]:
-        """Maps each slot of `shard` to its provider, in ascending order of slot."""
+        """Maps each slot of `shard` to its provider in genesis, in ascending order of slot."""
         slots = np.flatnonzero(self.owners % self._shard_count == shard)
         return dict(zip(slots.tolist(), self.owners[slots].tolist(), strict=True))

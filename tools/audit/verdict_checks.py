@@ -1,43 +1,11 @@
 """Promises that relate what clients did to the verdicts. Each check yields its violations."""
 
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
+from itertools import pairwise
 
-from .client.chain import Chain
-from .client.formats import Obligation, ProofId
-from .record import Record
-from .scenario import Market, get_initial_collateral
-
-
-class Verdicts:
-    """A record with an index of its first history; `check_agreement` covers the others."""
-
-    def __init__(self, record: Record, chain: Chain) -> None:
-        self.record = record
-        self.parameters = chain.parameters
-        self.history = record.histories[0]
-        self.checkpoints = [info.checkpoint for info in self.history.checkpoints]
-        self.final = self.checkpoints[record.final_index - 1]
-        self.misses = self.history.get_misses()
-        self.honest = set(record.scenario.list_honest_validators())
-        self.owners = Market(record.scenario).get_shard_owners(record.shard)
-        self.void_periods = {
-            closed.period
-            for checkpoint in self.checkpoints
-            if (closed := checkpoint.closed_period) and closed.is_void
-        }
-        self.missed_attempts = {
-            obligation: attempt
-            for obligation, attempt in record.iterate_attempts()
-            if obligation in self.misses
-        }
-
-    def is_counted(self, obligation: Obligation) -> bool:
-        if obligation in self.misses:
-            return False
-        if isinstance(obligation, ProofId):
-            return obligation.period not in self.void_periods
-        return obligation.challenge < self.checkpoints[-1].closed_challenge_end
+from .client.formats import Obligation, ProofId, Slash
+from .verdicts import Verdicts
 
 
 def check_receipts(verdicts: Verdicts) -> Iterator[str]:
@@ -57,26 +25,30 @@ def check_honest_providers(verdicts: Verdicts) -> Iterator[str]:
     record = verdicts.record
     for obligation, attempt in verdicts.missed_attempts.items():
         if isinstance(obligation, ProofId):
-            deadline = (obligation.period + 1) * verdicts.parameters.period_rounds
+            deadline = verdicts.closing_checkpoints[obligation.period].round
             if deadline - attempt.due_round < record.scenario.late_start_rounds:
                 continue
         if attempt.evidence == "valid":
             yield f"{obligation} of an honest provider is missing: {attempt}"
     for miss in verdicts.history.missed_challenges:
-        if miss.slot in verdicts.owners and miss.challenge not in record.responses:
+        if (
+            miss.slot in verdicts.slots
+            and miss.challenge not in verdicts.first_challenges
+        ):
             yield f"the provider never learned of {miss}"
 
 
 def check_cheaters(verdicts: Verdicts) -> Iterator[str]:
     """Every obligation for which no valid evidence was sent is certified as missing."""
     record = verdicts.record
-    for obligation, attempt in record.iterate_attempts():
+    for obligation, attempt in verdicts.attempts.items():
         if (
             attempt.evidence != "valid" or not attempt.send_count
         ) and verdicts.is_counted(obligation):
             yield f"{obligation} counted without valid evidence: {attempt}"
     for period in range(record.scenario.period_count):
-        if unrecorded := verdicts.owners.keys() - record.proofs.get(period, {}).keys():
+        owners = record.owners.get(period, verdicts.genesis_owners)
+        if unrecorded := owners.keys() - record.proofs.get(period, {}).keys():
             yield f"slot {min(unrecorded)} has no recorded attempt in period {period}"
     for period in verdicts.void_periods:
         yield f"period {period} is void, so its cheaters escaped"
@@ -104,10 +76,8 @@ def check_challenges(verdicts: Verdicts) -> Iterator[str]:
         if len(identifiers) > 1 or identifiers & acknowledged:
             yield f"nonce {nonce} has no unique identifier: {filing}"
         acknowledged |= identifiers
-        for identifier in identifiers:
-            attempt = record.responses.get(identifier)
-            if attempt is None or attempt.slot != filing.slot:
-                yield f"{filing} reached its provider as {attempt}"
+        if not verdicts.first_challenges.keys() >= identifiers:
+            yield f"{filing} never reached its provider"
     unexplained = Counter(
         attempt.slot
         for identifier, attempt in record.responses.items()
@@ -160,28 +130,83 @@ def check_slashes(verdicts: Verdicts) -> Iterator[str]:
             )
         if not has_miss or sequence < cause.slash_count:
             yield f"{slash} does not follow a certified miss"
-        if (
-            slash.sequence != sequence
-            or verdicts.owners.get(slash.slot, slash.provider) != slash.provider
+        is_in_shard = (
+            slash.slot in verdicts.slots or slash.provider in verdicts.providers
+        )
+        if slash.sequence != sequence or (
+            is_in_shard and verdicts.get_owner(*pair) != slash.provider
         ):
             yield f"{slash} has a wrong sequence or provider"
     for slot, period in expected:
         yield f"the miss of slot {slot} in period {period} was not slashed"
 
 
-def check_collateral(verdicts: Verdicts) -> Iterator[str]:
-    balances = {balance.provider: balance for balance in verdicts.history.balances}
-    expected = {provider: get_initial_collateral(provider) for provider in balances}
-    for slash in verdicts.history.slashes:
-        balance = balances.get(slash.provider)
-        if balance and slash.sequence < balance.slash_count:
-            amount = min(verdicts.parameters.slash_amount, expected[slash.provider])
-            expected[slash.provider] -= amount
-            if slash.amount != amount:
-                yield f"{slash}: expected amount {amount}"
-    for provider, balance in balances.items():
-        if balance.collateral != expected[provider]:
-            yield f"{balance}: expected collateral {expected[provider]}"
+def check_slash_times(verdicts: Verdicts) -> Iterator[str]:
+    """From version 2, a slash has a time between its checkpoint's and the previous one's."""
+    for previous, checkpoint in pairwise(verdicts.checkpoints):
+        expected: Container[int | None] = [None]
+        if checkpoint.get_extension().protocol_version > 1:
+            expected = range(previous.commit_time_ms, checkpoint.commit_time_ms + 1)
+        for slash in verdicts.history.slashes[
+            previous.slash_count : checkpoint.slash_count
+        ]:
+            if slash.time_ms not in expected:
+                yield f"{slash}: expected time_ms in {expected}"
+
+
+def compute_verdict(verdicts: Verdicts, obligation: Obligation) -> str:
+    if obligation in verdicts.misses:
+        return "missing"
+    if isinstance(obligation, ProofId):
+        checkpoint = verdicts.closing_checkpoints[obligation.period]
+        owner = verdicts.get_owner(obligation.slot, obligation.period)
+        verdict = "not_owed" if owner is None else "proved"
+    else:
+        checkpoint, verdict = (
+            verdicts.find_deciding_checkpoint(obligation.challenge),
+            "answered",
+        )
+    return verdict if checkpoint.get_extension().protocol_version > 1 else "not_missing"
+
+
+def check_verdicts(verdicts: Verdicts) -> Iterator[str]:
+    """Sampled verdicts and slot histories match the lists, the owners and the filings."""
+    last = verdicts.checkpoints[-1]
+    slashes = {(slash.slot, slash.period): slash for slash in verdicts.history.slashes}
+
+    def compare_slash(proof: ProofId, slash: Slash | None) -> Iterator[str]:
+        """Skips slashes after the final checkpoint, which only some histories have."""
+        expected = slashes.get((proof.slot, proof.period))
+        known = expected or slash
+        if known and known.sequence < verdicts.final.slash_count and slash != expected:
+            yield f"{proof} was served with {slash}: expected {expected}"
+
+    for history in verdicts.record.histories:
+        for sample in history.verdict_samples:
+            obligation = sample.obligation.get_variant()
+            if isinstance(obligation, ProofId):
+                yield from compare_slash(obligation, sample.slash)
+            elif obligation.challenge >= last.closed_challenge_end:
+                continue
+            elif sample.verdict == "answered":
+                slot = verdicts.challenged_slots.get(obligation.challenge)
+                if slot not in (None, sample.challenged_slot):
+                    yield f"{sample}: expected slot {slot}"
+            if sample.verdict != (verdict := compute_verdict(verdicts, obligation)):
+                yield f"{sample}: expected {verdict}"
+        for slot, entries in history.slot_histories.items():
+            served = {entry.period: entry for entry in entries}
+            for period in range(verdicts.record.scenario.period_count):
+                proof, entry = ProofId(slot, period), served.get(period)
+                if entry is None:
+                    if verdicts.get_owner(slot, period) is not None:
+                        yield f"the history of slot {slot} lacks period {period}"
+                    continue
+                yield from compare_slash(proof, entry.slash)
+                verdict = compute_verdict(verdicts, proof)
+                time_ms = verdicts.closing_checkpoints[period].commit_time_ms
+                if (entry.verdict, entry.time_ms) != (verdict, time_ms):
+                    yield f"slot {slot} has {entry}: expected {verdict} at {time_ms}"
 
 
 VERDICT_CHECKS = {
@@ -193,5 +218,6 @@ VERDICT_CHECKS = {
     "challenges": check_challenges,
     "single_slash": check_single_slash,
     "slashes": check_slashes,
-    "collateral": check_collateral,
+    "slash_times": check_slash_times,
+    "verdicts": check_verdicts,
 }

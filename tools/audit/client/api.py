@@ -47,12 +47,21 @@ class ConsensusStatus(Struct):
 class LedgerStatus(Struct):
     checkpoint_index: int
     settled_checkpoint_index: int
+    period: int
+    postponed_rounds: int = 0
+
+
+class ProtocolStatus(Struct):
+    supporting_stake: int
+    total_stake: int
 
 
 class NodeStatus(Struct):
     certified_checkpoint_index: int
     consensus: ConsensusStatus
     ledger: LedgerStatus
+    # Release 0.1.0 lacks this field.
+    protocol: ProtocolStatus | None = None
 
 
 class PeerStatus(Struct):
@@ -74,6 +83,19 @@ class CheckpointInfo(Struct):
 class VerdictInfo(Struct):
     verdict: str
     proof: formats.VerdictProof
+    slash: formats.Slash | None = None
+    slash_proof: formats.SlashProof | None = None
+
+
+class SlotHistoryEntry(Struct):
+    period: int
+    verdict: str
+    time_ms: int
+    slash: formats.Slash | None = None
+
+
+class ChallengeInfo(formats.OpenChallenge, kw_only=True):
+    provider: int
 
 
 class Page(Struct, Generic[T]):
@@ -152,22 +174,33 @@ class ValidatorClient:
         verify_condition(not difference, f"omitted or added providers {difference}")
         return answer.certified.checkpoint, statuses
 
-    async def is_missing(self, obligation: Obligation) -> bool:
+    async def get_certified_offers(self, provider: int) -> formats.CertifiedOffers:
+        path = f"providers/{provider}/certified-offers"
+        answer = await self.get_json(path, formats.CertifiedOffers)
+        self._chain.verify_offers(answer)
+        served = answer.proof.status.provider
+        verify_condition(served == provider, f"got the offers of provider {served}")
+        return answer
+
+    async def get_verdict(self, obligation: Obligation) -> VerdictInfo:
         if isinstance(obligation, ProofId):
             path = f"periods/{obligation.period}/slots/{obligation.slot}/verdict"
         else:
             path = f"challenges/{obligation.challenge}/verdict"
         info = await self.get_json(path, VerdictInfo)
-        is_missing = self._chain.verify_verdict(obligation, info.proof)
         verify_condition(
-            is_missing == (info.verdict == "missing"),
+            self._chain.verify_verdict(obligation, info.proof) == info.verdict,
             f"verdict {info.verdict} for {obligation} contradicts its proof",
         )
-        return is_missing
+        if info.slash and info.slash_proof:
+            self._chain.verify_slash(info.slash, info.slash_proof)
+        elif info.slash:
+            verify_condition(not info.proof.details, f"{info.slash} has no slash_proof")
+        return info
 
     async def stream_challenges(
         self, providers: list[int], cursor: int
-    ) -> AsyncIterator[formats.OpenChallenge]:
+    ) -> AsyncIterator[ChallengeInfo]:
         """Yields this validator's unverified claims until its stream ends."""
         async with self._session.get(
             self._url + "challenges/stream",
@@ -179,4 +212,4 @@ class ValidatorClient:
                 if line.startswith(b"event: error") or not line.endswith(b"\n"):
                     return
                 if line.startswith(b"data:"):
-                    yield json.decode(line[5:], type=formats.OpenChallenge)
+                    yield json.decode(line[5:], type=ChallengeInfo)

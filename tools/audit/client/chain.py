@@ -3,6 +3,7 @@
 from collections.abc import Iterable
 from pathlib import Path
 from struct import pack
+from typing import Literal
 
 import msgspec
 from blake3 import blake3
@@ -10,9 +11,11 @@ from nacl.exceptions import BadSignatureError
 from nacl.signing import SigningKey, VerifyKey
 from py_arkworks_bls12381 import GT, G1Point, G2Point
 
-from . import formats
+from . import formats, operations
 from .formats import Checkpoint, Digest, Hex, Obligation, ProofId, hash_tagged
 from .merkle import is_valid_path
+
+Verdict = Literal["missing", "not_missing", "proved", "answered", "not_owed"]
 
 
 class VerificationError(Exception):
@@ -33,6 +36,47 @@ def compute_token(obligation: Obligation, seed: Digest, commitment: bytes) -> by
     return blake3(obligation.encode() + commitment, key=bytes.fromhex(seed)).digest()
 
 
+def compute_response_token(terms: formats.OpenChallenge, commitment: bytes) -> bytes:
+    if terms.opening is None:
+        return compute_token(
+            formats.ResponseId(terms.challenge), terms.seed, commitment
+        )
+    message = pack("<BI", 2, terms.slot) + commitment
+    return blake3(message, key=bytes.fromhex(terms.seed)).digest()
+
+
+def verify_details(
+    obligation: Obligation, proof: formats.VerdictProof, leaf_index: int
+) -> Verdict:
+    """Returns the verdict that applies unless `obligation` is missing."""
+    checkpoint, details = proof.certified.checkpoint, proof.details
+    root = checkpoint.get_extension().details_root
+    message = (
+        f"checkpoint {checkpoint.index} does not prove the details of {obligation}"
+    )
+    if root is None or details is None:
+        verify_condition(root is None and details is None, message)
+        return "not_missing"
+    verdict: Verdict
+    if isinstance(obligation, ProofId):
+        bitmap = details.chunk.unowed_slots
+        leaf = b"\0" + formats.encode_bytes(bytes.fromhex(bitmap))
+        is_owed = obligation.slot % formats.CHUNK_SIZE not in formats.decode_bitmap(
+            bitmap
+        )
+        verdict = "proved" if is_owed else "not_owed"
+    else:
+        digest = details.chunk.challenged_slots or ""
+        leaf, verdict = b"\1" + bytes.fromhex(digest), "answered"
+        if slots := details.challenged_slots:
+            encoded = formats.encode_slots(slots)
+            verify_condition(
+                hash_tagged("challenged-slots", encoded, version=2) == digest, message
+            )
+    verify_condition(is_valid_path(leaf, leaf_index, details.path, root), message)
+    return verdict
+
+
 def verify_bls(purpose: str, key: G2Point, message: Hex, signature: Hex) -> None:
     """`purpose` is "SIG" for a vote and "POP" for a proof of possession."""
     tag = f"BLS_{purpose}_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_".encode()
@@ -50,7 +94,7 @@ def verify_bls(purpose: str, key: G2Point, message: Hex, signature: Hex) -> None
 
 
 class Chain:
-    """A network with real signatures and `token` evidence."""
+    """A network with real signatures, `token` evidence and the committee of genesis."""
 
     def __init__(self, genesis: formats.Genesis) -> None:
         self.parameters = genesis.parameters
@@ -117,6 +161,36 @@ class Chain:
             evidence={"token": token.hex()},
         )
 
+    def sign_operation(
+        self, key: SigningKey, sequence: int, operation: operations.Operation
+    ) -> Submission:
+        message = pack("<BQ", 3, sequence) + operation.encode()
+        body = operations.build_json(operation)
+        return self._sign_body(
+            key, message, "market", sequence=sequence, operation=body
+        )
+
+    def compute_offer_seed(self, offer: formats.Offer) -> Digest:
+        value = bytes.fromhex(self.chain_id) + pack(
+            "<IQ", offer.provider, offer.sequence
+        )
+        return hash_tagged("offer-seed", value, version=2)
+
+    def sign_acceptance(
+        self, key: SigningKey, offer: formats.Offer, period: int, token: bytes
+    ) -> Submission:
+        slot, sequence = offer.slot, offer.sequence
+        message = pack("<BIIIIQB", 4, offer.provider, period, 1, slot, sequence, 0)
+        item = {"slot": slot, "sequence": sequence, "evidence": {"token": token.hex()}}
+        return self._sign_body(
+            key,
+            message + token,
+            "acceptances",
+            provider=offer.provider,
+            period=period,
+            acceptances=[item],
+        )
+
     def verify_receipt(self, receipt: formats.Receipt) -> set[Obligation]:
         """Returns the obligations that `receipt` protects."""
         obligations = [tagged.get_variant() for tagged in receipt.obligations]
@@ -158,7 +232,8 @@ class Chain:
         )
         for successor in certified.successors:
             verify_condition(
-                successor.previous_digest == last.compute_digest(),
+                successor.previous_digest == last.compute_digest()
+                and last.get_extension().next_epoch is None,
                 f"checkpoint {successor.index} does not follow {last.index}",
             )
             last = successor
@@ -180,10 +255,49 @@ class Chain:
                 f"invalid Merkle path for the status of provider {provider}",
             )
 
+    def verify_offers(self, answer: formats.CertifiedOffers) -> None:
+        self.verify_statuses(formats.CertifiedStatus(answer.certified, [answer.proof]))
+        status, offers = answer.proof.status, answer.offers
+        encoded = formats.encode_list(offer.encode() for offer in offers)
+        summary = formats.OfferSummary(
+            len(offers),
+            sum(offer.is_accepted for offer in offers),
+            hash_tagged("offers", encoded, version=2),
+            status.offers.pending_deposit if status.offers else 0,
+        )
+        verify_condition(
+            status.offers == (summary if offers else None),
+            f"the offers of provider {status.provider} do not match {status.offers}",
+        )
+
+    def verify_handover(self, handover: formats.Handover) -> None:
+        closing = self.verify_checkpoint(handover.certified)
+        verify_condition(
+            not handover.certified.successors
+            and closing.get_extension().next_epoch
+            == handover.next_epoch.compute_digest(),
+            f"checkpoint {closing.index} does not name epoch {handover.next_epoch.index}",
+        )
+
+    def verify_slash(self, slash: formats.Slash, proof: formats.SlashProof) -> None:
+        checkpoint = self.verify_checkpoint(proof.certified)
+        encoded, digest = (
+            formats.encode_slashes(proof.slashes),
+            checkpoint.slashes_digest,
+        )
+        is_listed = (
+            is_valid_path(encoded, proof.leaf.index, proof.leaf.path, digest)
+            if proof.leaf
+            else hash_tagged("slashes", encoded) == digest
+        )
+        verify_condition(
+            is_listed and slash in proof.slashes,
+            f"checkpoint {checkpoint.index} does not list {slash}",
+        )
+
     def verify_verdict(
         self, obligation: Obligation, proof: formats.VerdictProof
-    ) -> bool:
-        """Returns whether `obligation` is certified as missing."""
+    ) -> Verdict:
         checkpoint = self.verify_checkpoint(proof.certified)
         closed = checkpoint.closed_period
         slot_count = closed.slot_count if closed else 0
@@ -210,7 +324,8 @@ class Chain:
             and is_valid_path(leaf, index, proof.path, checkpoint.missing_root),
             f"checkpoint {checkpoint.index} does not prove a verdict for {obligation}",
         )
-        return is_missing
+        verdict = verify_details(obligation, proof, index)
+        return "missing" if is_missing else verdict
 
 
 def read_chain(genesis_file: Path) -> Chain:

@@ -12,6 +12,8 @@ Hex = str
 # Without the length check, bytes could move between adjacent fields of an encoding.
 Digest = Annotated[str, Meta(pattern="^[0-9a-f]{64}$")]
 CHUNK_SIZE = 1024
+SLASHES_PER_LEAF = 32
+PROOF_SCHEMES = ["token", "merkle"]
 
 
 def encode_bytes(value: bytes) -> bytes:
@@ -27,8 +29,18 @@ def encode_option(value: bytes | None) -> bytes:
     return b"\0" if value is None else b"\1" + value
 
 
-def hash_tagged(tag: str, value: bytes) -> Hex:
-    return blake3(encode_bytes(f"proofledger/v1/{tag}".encode()) + value).hexdigest()
+def encode_challenge(challenge: int, extension: bytes | None) -> bytes:
+    encoded = pack("<Q", challenge)
+    return encoded if extension is None else b"\xff" * 8 + encoded + b"\1" + extension
+
+
+def encode_slots(slots: list[int]) -> bytes:
+    return encode_list(pack("<I", slot) for slot in slots)
+
+
+def hash_tagged(tag: str, value: bytes, version: int = 1) -> Hex:
+    prefix = encode_bytes(f"proofledger/v{version}/{tag}".encode())
+    return blake3(prefix + value).hexdigest()
 
 
 class Parameters(Struct):
@@ -50,7 +62,7 @@ class Parameters(Struct):
         return pack(
             "<BBI9QI",
             ["real", "simulated"].index(self.signatures),
-            ["token", "merkle"].index(self.proof_scheme),
+            PROOF_SCHEMES.index(self.proof_scheme),
             *astuple(self)[2:],
         )
 
@@ -137,6 +149,37 @@ class SnapshotSummary(Struct):
     byte_count: int
 
 
+class ScheduledUpgrade(Struct):
+    protocol_version: int
+    first_period: int
+
+
+class CheckpointExtension(Struct):
+    epoch: int
+    protocol_version: int
+    opening_count: int
+    postponed_rounds: int = 0
+    next_epoch: Digest | None = None
+    details_root: Digest | None = None
+    scheduled_upgrade: ScheduledUpgrade | None = None
+
+    def encode(self) -> bytes:
+        upgrade = self.scheduled_upgrade
+        return (
+            pack("<II", self.epoch, self.protocol_version)
+            + encode_option(bytes.fromhex(self.next_epoch) if self.next_epoch else None)
+            + encode_option(
+                bytes.fromhex(self.details_root) if self.details_root else None
+            )
+            + pack("<Q", self.opening_count)
+            + encode_option(pack("<II", *astuple(upgrade)) if upgrade else None)
+            + pack("<Q", self.postponed_rounds)
+        )
+
+
+VERSION_1_EXTENSION = CheckpointExtension(0, 1, 0, 0)
+
+
 class Checkpoint(Struct):
     chain_id: Digest
     index: int
@@ -160,6 +203,11 @@ class Checkpoint(Struct):
     provider_count: int
     provider_root: Digest
     snapshot: SnapshotSummary | None
+    extension: CheckpointExtension | None = None
+
+    def get_extension(self) -> CheckpointExtension:
+        """Returns `extension`, or the values that its absence implies."""
+        return self.extension or VERSION_1_EXTENSION
 
     def compute_digest(self) -> Hex:
         closed, snapshot = self.closed_period, self.snapshot
@@ -180,11 +228,11 @@ class Checkpoint(Struct):
             bytes.fromhex(self.slashes_digest),
             pack("<I", self.provider_count),
             bytes.fromhex(self.provider_root),
-            encode_option(
-                bytes.fromhex(snapshot.state_digest) + pack("<Q", snapshot.byte_count)
-                if snapshot
-                else None
-            ),
+            bytes([bool(snapshot) + 2 * bool(self.extension)]),
+            bytes.fromhex(snapshot.state_digest) + pack("<Q", snapshot.byte_count)
+            if snapshot
+            else b"",
+            self.extension.encode() if self.extension else b"",
         ]
         return hash_tagged("checkpoint", b"".join(fields))
 
@@ -202,16 +250,120 @@ class CertifiedCheckpoint(Struct):
     certificate: Certificate
 
 
+class Member(Struct):
+    id: int
+    entry: ValidatorEntry
+
+
+class SchemeRange(Struct):
+    slot_end: int
+    scheme: str
+
+
+class EpochDescriptor(Struct):
+    index: int
+    protocol_version: int
+    first_round: int
+    first_checkpoint: int
+    parameters: Parameters
+    validators: list[Member]
+    earlier_schemes: list[SchemeRange]
+
+    def compute_digest(self) -> Hex:
+        encoded = (
+            pack("<IIQQ", *astuple(self)[:4])
+            + self.parameters.encode()
+            + encode_list(
+                pack("<H", member.id) + member.entry.encode()
+                for member in self.validators
+            )
+            + encode_list(
+                pack("<IB", entry.slot_end, PROOF_SCHEMES.index(entry.scheme))
+                for entry in self.earlier_schemes
+            )
+        )
+        return hash_tagged("epoch", encoded, version=2)
+
+
+class Handover(Struct):
+    certified: CertifiedCheckpoint
+    next_epoch: EpochDescriptor
+
+
+class Opening(Struct, frozen=True, gc=False):
+    first_challenge: int
+    last_challenge: int
+    challenge_count: int
+    sequence: int | None
+
+    def encode(self) -> bytes:
+        sequence = None if self.sequence is None else pack("<Q", self.sequence)
+        return pack("<QQI", *astuple(self)[:3]) + encode_option(sequence)
+
+
 class OpenChallenge(Struct):
     challenge: int
     slot: int
     seed: Digest
     earliest_deadline_round: int
+    opening: Opening | None = None
+
+    def get_sequence(self) -> int | None:
+        """Returns the identifier in the challenge stream, or None without a seed."""
+        return self.opening.sequence if self.opening else self.challenge
 
     def encode(self) -> bytes:
-        seed = bytes.fromhex(self.seed)
+        opening = self.opening.encode() if self.opening else None
+        return encode_challenge(self.challenge, opening) + pack(
+            "<I32sQ", self.slot, bytes.fromhex(self.seed), self.earliest_deadline_round
+        )
+
+
+class SlotContent(Struct, frozen=True, gc=False):
+    commitment: Digest
+    size_bytes: int
+
+    def encode(self) -> bytes:
+        return bytes.fromhex(self.commitment) + pack("<Q", self.size_bytes)
+
+
+class OwedSlot(Struct, gc=False):
+    slot: int
+    content: SlotContent
+
+
+def compute_owed_digest(slots: Iterable[OwedSlot]) -> Hex:
+    encoded = (pack("<I", owed.slot) + owed.content.encode() for owed in slots)
+    return hash_tagged("owed-slots", encode_list(encoded))
+
+
+class Offer(Struct, frozen=True, gc=False):
+    slot: int
+    content: SlotContent
+    provider: int
+    sequence: int
+    origin: str
+    is_accepted: bool
+
+    def encode(self) -> bytes:
+        origin = ["market", "insufficient_collateral"].index(self.origin)
+        return (
+            pack("<I", self.slot)
+            + self.content.encode()
+            + pack("<IQB?", self.provider, self.sequence, origin, self.is_accepted)
+        )
+
+
+class OfferSummary(Struct):
+    count: int
+    accepted_count: int
+    digest: Digest
+    pending_deposit: int
+
+    def encode(self) -> bytes:
+        digest = bytes.fromhex(self.digest)
         return pack(
-            "<QI32sQ", self.challenge, self.slot, seed, self.earliest_deadline_round
+            "<II32sQ", self.count, self.accepted_count, digest, self.pending_deposit
         )
 
 
@@ -222,10 +374,12 @@ class ProviderStatus(Struct):
     owed_digest: Digest
     proved: Hex
     open_challenges: list[OpenChallenge]
+    offers: OfferSummary | None = None
 
     def encode(self) -> bytes:
         return (
-            pack("<IQI", self.provider, self.collateral, self.owed_count)
+            (b"\xff" * 4 + self.offers.encode() if self.offers else b"")
+            + pack("<IQI", self.provider, self.collateral, self.owed_count)
             + bytes.fromhex(self.owed_digest)
             + encode_bytes(bytes.fromhex(self.proved))
             + encode_list(challenge.encode() for challenge in self.open_challenges)
@@ -242,11 +396,26 @@ class CertifiedStatus(Struct):
     statuses: list[StatusProof]
 
 
+class CertifiedOffers(Struct):
+    certified: CertifiedCheckpoint
+    proof: StatusProof
+    offers: list[Offer]
+
+
 class MissedChallenge(Struct, frozen=True, gc=False):
     challenge: int
     slot: int
     period: int
     provider: int
+    first_challenge: int | None = None
+
+    def encode(self) -> bytes:
+        first = (
+            None if self.first_challenge is None else pack("<Q", self.first_challenge)
+        )
+        return encode_challenge(self.challenge, first) + pack(
+            "<III", self.slot, self.period, self.provider
+        )
 
 
 class VerdictChunk(Struct):
@@ -255,17 +424,29 @@ class VerdictChunk(Struct):
 
 
 def encode_slot_chunk(slots: list[int]) -> bytes:
-    return b"\0" + encode_list(pack("<I", slot) for slot in slots)
+    return b"\0" + encode_slots(slots)
 
 
 def encode_challenge_chunk(misses: list[MissedChallenge]) -> bytes:
-    return b"\1" + encode_list(pack("<QIII", *astuple(miss)) for miss in misses)
+    return b"\1" + encode_list(miss.encode() for miss in misses)
+
+
+class DetailChunk(Struct):
+    unowed_slots: Hex = ""
+    challenged_slots: Digest | None = None
+
+
+class DetailProof(Struct):
+    chunk: DetailChunk
+    path: list[Digest]
+    challenged_slots: list[int]
 
 
 class VerdictProof(Struct):
     certified: CertifiedCheckpoint
     chunk: VerdictChunk
     path: list[Digest]
+    details: DetailProof | None = None
 
 
 class Slash(Struct, frozen=True, gc=False):
@@ -276,14 +457,31 @@ class Slash(Struct, frozen=True, gc=False):
     amount: int
     challenge: int | None
     checkpoint: int
+    time_ms: int | None = None
 
     def encode(self) -> bytes:
-        challenge = None if self.challenge is None else pack("<Q", self.challenge)
+        has_challenge, has_time = self.challenge is not None, self.time_ms is not None
         return (
-            pack("<QIIIQ", *astuple(self)[:5])
-            + encode_option(challenge)
+            pack("<QIIIQB", *astuple(self)[:5], has_challenge + 2 * has_time)
+            + (pack("<Q", self.challenge) if has_challenge else b"")
             + pack("<Q", self.checkpoint)
+            + (pack("<Q", self.time_ms) if has_time else b"")
         )
+
+
+def encode_slashes(slashes: list[Slash]) -> bytes:
+    return encode_list(slash.encode() for slash in slashes)
+
+
+class SlashLeaf(Struct):
+    index: int
+    path: list[Digest]
+
+
+class SlashProof(Struct):
+    certified: CertifiedCheckpoint
+    slashes: list[Slash]
+    leaf: SlashLeaf | None = None
 
 
 def decode_bitmap(bitmap: Hex) -> list[int]:

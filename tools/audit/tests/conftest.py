@@ -1,56 +1,56 @@
-"""Runs the short audit once; the tests check its records and doctored copies of them."""
+"""Runs the short audits once; the tests check their records and doctored copies of them."""
 
-import asyncio
 import os
+from concurrent.futures import ProcessPoolExecutor
 from functools import cache
 from pathlib import Path
+from typing import NamedTuple
 
 import pytest
 
-from ..client.chain import read_chain
-from ..driver import record_shard
-from ..network import found_network, run_command
+from ..client.chain import Chain, read_chain
+from ..local_run import run_scenario
+from ..record import Record, read_record
+from ..report import Report
 from ..scenario import read_scenario
-from .local_network import LocalNetwork, inject_faults
 
 BINARY = Path(os.environ.get("PROOFLEDGER", "target/release/proofledger")).absolute()
-SCENARIO = read_scenario(Path(__file__).parents[1] / "scenarios/local.toml")
+SCENARIO_NAMES = "local", "local-upgrade"
 
 
-@pytest.fixture(scope="session")
-def network_directory(tmp_path_factory):
-    directory = tmp_path_factory.mktemp("network")
-    # A loopback address per process lets concurrent runs use the same ports.
-    host = "127." + ".".join(map(str, (2**23 + os.getpid()).to_bytes(3)))
-    found_network(SCENARIO, BINARY, directory, [host], 14100, host)
-    for config_file in directory.glob("*.toml"):
-        run_command(BINARY, "init", "--config", config_file)
-    return directory
+class Run(NamedTuple):
+    report: Report
+    records: list[Record]
+    chain: Chain
 
 
-@pytest.fixture(scope="session")
-def chain(network_directory):
-    chain = read_chain(network_directory / "genesis.json")
+def run_named_scenario(name, directory):
+    scenario = read_scenario(Path(__file__).parents[1] / f"scenarios/{name}.toml")
+    return run_scenario(scenario, directory, BINARY, None)
+
+
+def read_run(report, directory):
+    chain = read_chain(directory / "genesis.json")
     # The doctored records share most of their certificates.
     chain.verify_certificate = cache(chain.verify_certificate)
-    return chain
+    return Run(
+        report, list(map(read_record, sorted(directory.glob("*.record")))), chain
+    )
 
 
 @pytest.fixture(scope="session")
-def records(network_directory, chain):
-    network = LocalNetwork(
-        BINARY, network_directory, chain, SCENARIO.byzantine_validators
-    )
+def runs(tmp_path_factory):
+    directories = [tmp_path_factory.mktemp(name) for name in SCENARIO_NAMES]
+    with ProcessPoolExecutor(len(SCENARIO_NAMES)) as executor:
+        reports = executor.map(run_named_scenario, SCENARIO_NAMES, directories)
+        return dict(zip(SCENARIO_NAMES, map(read_run, reports, directories)))
 
-    async def run_audit():
-        shards = (
-            record_shard(SCENARIO, chain, shard)
-            for shard in range(SCENARIO.shard_count)
-        )
-        return (await asyncio.gather(inject_faults(network), *shards))[1:]
 
-    try:
-        network.start_validators(*network.indexes)
-        return asyncio.run(asyncio.wait_for(run_audit(), 600))
-    finally:
-        network.kill_validators(*network.indexes)
+@pytest.fixture(scope="session")
+def records(runs):
+    return runs["local"].records
+
+
+@pytest.fixture(scope="session")
+def chain(runs):
+    return runs["local"].chain

@@ -12,6 +12,13 @@ from ..client.chain import Chain, VerificationError
 
 VECTORS = json.loads((Path(__file__).parents[3] / "docs/test-vectors.json").read_text())
 CHAIN = Chain(msgspec.convert(VECTORS["genesis"]["json"], formats.Genesis))
+DETAILED_VERDICTS = VECTORS["verdict_details"]["verdicts"]
+
+
+def decode_verdict(vector):
+    body = vector["proof"]["json"]
+    obligation = msgspec.convert(body["obligation"], formats.TaggedObligation)
+    return obligation.get_variant(), msgspec.convert(body, formats.VerdictProof)
 
 
 def decode_vector(name, vector_type):
@@ -55,14 +62,33 @@ def test_status_cannot_hide_a_challenge():
         CHAIN.verify_statuses(answer)
 
 
-@pytest.mark.parametrize("vector", VECTORS["verdicts"])
+@pytest.mark.parametrize("vector", VECTORS["verdicts"] + DETAILED_VERDICTS)
 def test_verdict_needs_its_merkle_path(vector):
-    body = vector["proof"]["json"]
-    obligation = msgspec.convert(
-        body["obligation"], formats.TaggedObligation
-    ).get_variant()
-    proof = msgspec.convert(body, formats.VerdictProof)
-    assert CHAIN.verify_verdict(obligation, proof) == (vector["verdict"] == "missing")
+    obligation, proof = decode_verdict(vector)
+    assert CHAIN.verify_verdict(obligation, proof) == vector["verdict"]
     proof.path[0] = "11" * 32
     with pytest.raises(VerificationError, match="does not prove"):
         CHAIN.verify_verdict(obligation, proof)
+
+
+@pytest.mark.parametrize("vector", DETAILED_VERDICTS)
+def test_verdict_details_cannot_be_changed_or_omitted(vector):
+    obligation, proof = decode_verdict(vector)
+    for details in None, replace(proof.details, chunk=formats.DetailChunk("ff")):
+        with pytest.raises(VerificationError, match="does not prove the details"):
+            CHAIN.verify_verdict(obligation, replace(proof, details=details))
+
+
+@pytest.mark.parametrize(
+    ("vector", "vector_type"),
+    [
+        (VECTORS["offer"]["offer"], formats.Offer),
+        (VECTORS["offer"]["status"], formats.ProviderStatus),
+        (VECTORS["shared_opening"]["open_challenge"], formats.OpenChallenge),
+        (VECTORS["shared_opening"]["missed_challenge"], formats.MissedChallenge),
+    ],
+)
+def test_version_2_encoding(vector, vector_type):
+    assert (
+        msgspec.convert(vector["json"], vector_type).encode().hex() == vector["binary"]
+    )

@@ -1,0 +1,124 @@
+"""Validator processes on loopback, and the injection of a scenario's faults."""
+
+import asyncio
+import json
+import logging
+import shutil
+import signal
+import subprocess
+from pathlib import Path
+
+import aiohttp
+
+from .client.api import TRANSPORT_ERRORS, ValidatorClient
+from .client.chain import read_chain
+from .scenario import Fault, Scenario
+
+logger = logging.getLogger(__name__)
+
+
+class LocalNetwork:
+    def __init__(
+        self, scenario: Scenario, directory: Path, binary: Path, old_binary: Path | None
+    ) -> None:
+        self.chain = read_chain(directory / "genesis.json")
+        self.indexes = range(len(scenario.stakes))
+        self._binary = binary
+        self._old_binary = old_binary
+        self._directory = directory
+        self._behaviors = dict(
+            zip(scenario.byzantine_validators, scenario.byzantine_behaviors)
+        )
+        self._processes: dict[int, subprocess.Popen[str]] = {}
+
+    def _send_control(self, index: int, **control: object) -> None:
+        if index in self._behaviors and not self._old_binary:
+            control["behaviors"] = self._behaviors[index]
+        print(json.dumps(control), file=self._processes[index].stdin, flush=True)
+
+    def start_validators(self, *indexes: int) -> None:
+        for index in indexes:
+            suffix = "-byzantine" if index in self._behaviors else ""
+            binary = self._old_binary or f"{self._binary}{suffix}"
+            with (self._directory / f"{index}.log").open("a") as log:
+                self._processes[index] = subprocess.Popen(
+                    [
+                        binary,
+                        "node",
+                        "--control-stdin",
+                        f"--config={self._directory}/{index}.toml",
+                    ],
+                    stdin=subprocess.PIPE,
+                    stdout=log,
+                    stderr=log,
+                    text=True,
+                )
+            # The node waits for its first control line.
+            self._send_control(index)
+
+    def kill_validators(self, *indexes: int) -> None:
+        processes = [
+            self._processes.pop(index) for index in self._processes.keys() & indexes
+        ]
+        for process in processes:
+            process.kill()
+        for process in processes:
+            process.communicate()
+        for process in processes:
+            if process.returncode != -signal.SIGKILL:
+                raise RuntimeError(f"{process.args!r} exited with {process.returncode}")
+
+    def set_partition(self, *side: int) -> None:
+        for index in self._processes:
+            links = [
+                {"is_cut": (index in side) != (peer in side)} for peer in self.indexes
+            ]
+            self._send_control(index, links=links)
+
+    async def wait_for_round(self, expected_round: int, validator: int) -> None:
+        """Returns once `validator` is ready in `expected_round` or later."""
+        async with aiohttp.ClientSession() as session:
+            client = ValidatorClient(session, self.chain, validator)
+            while True:
+                await asyncio.sleep(0.05)
+                try:
+                    status = await client.get_status()
+                except TRANSPORT_ERRORS:
+                    continue
+                current_round = status.consensus.round - status.ledger.postponed_rounds
+                if (
+                    status.consensus.phase == "ready"
+                    and current_round >= expected_round
+                ):
+                    return
+
+    def _apply_fault(self, fault: Fault) -> None:
+        indexes = self.indexes if fault.validators is None else fault.validators
+        match fault.action:
+            case "kill":
+                self.kill_validators(*indexes)
+            case "wipe":
+                self.kill_validators(*indexes)
+                for index in indexes:
+                    shutil.rmtree(self._directory / f"{index}.data")
+            case "start":
+                self.start_validators(*indexes)
+            case "restart" | "replace_binary":
+                self.kill_validators(*indexes)
+                if fault.action == "replace_binary":
+                    self._old_binary = None
+                self.start_validators(*indexes)
+            case "pause" | "resume":
+                number = signal.SIGSTOP if fault.action == "pause" else signal.SIGCONT
+                for index in indexes:
+                    self._processes[index].send_signal(number)
+            case "partition":
+                self.set_partition(*indexes)
+
+    async def inject_faults(self, faults: list[Fault]) -> None:
+        for fault in faults:
+            if fault.round is not None:
+                await self.wait_for_round(fault.round, fault.observer)
+            await asyncio.sleep(fault.delay_seconds)
+            logger.info("%s", fault)
+            self._apply_fault(fault)
