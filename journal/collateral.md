@@ -15,8 +15,18 @@ The first two fixes fail because a slash follows its certificate, a few rounds a
 the ledger counts them there. Releasing at the slash instead would change owners within a period, and receipts rest on frozen owners.
 
 **Open challenges claim nothing.** Counting them would make every slash whole. But a customer could then challenge each slot just before the close, and release the slots of a
-provider that answers them all. Requiring two slashes per slot would prevent that, but doubles every deposit, and still fails if the response window exceeds a period. What remains:
-a provider that misses such a challenge can reach zero within the next period. It has then lost everything, and loses its slots at that close.
+provider that answers them all. Requiring two slashes per slot would prevent that, but doubles every deposit, and still fails if the response window exceeds a period.
+
+**A short slash leaves a debt.** A provider that misses such a challenge can reach zero within the next period. That was first thought to cost it its slots. But a friendly customer's
+challenges then use up the period's slashes at 0, and a deposit before the close keeps every slot, so every second period was free.
+
+| Option | Result |
+| --- | --- |
+| Slash pending deposits too | The provider deposits after the slashes |
+| Burn the rest when a deposit arrives | Collateral changes without a slash record, which billing cannot reconcile |
+| **Subtract the rest from the cover for ever** | Collateral cannot be withdrawn, so this costs as much as burning. No signed format changes |
+
+The certified status does not show the debt. A session learns of it from an `insufficient_collateral` rejection.
 
 **A released slot becomes an offer.** A plain release would tell nobody, and the market would have to find and move each slot after a deposit. As an offer it is in the certified status, also
 for a daemon that was down, and in `market offers`. It returns only with a new acceptance, so a slot whose file is lost stays released.

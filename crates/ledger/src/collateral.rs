@@ -8,20 +8,21 @@ use crate::Ledger;
 use crate::market::SlotOwners;
 
 impl Ledger {
-    /// Returns the collateral of `provider` with its pending deposit, and the slots that it owes.
-    fn get_coverage(&self, provider: ProviderId) -> (Amount, &[SlotId]) {
+    /// Returns how many slots `provider` covers with its collateral, its pending deposit and
+    /// `extra_amount`, less its debt, and the slots that it owes.
+    fn get_coverage(&self, provider: ProviderId, extra_amount: Amount) -> (u64, &[SlotId]) {
         let account = self.accounts.get_account(provider).expect("the provider is registered");
         let collateral = account.collateral + self.state.market.get_pending_deposit(provider);
-        (collateral, &account.owed_slots)
+        let debt = self.state.slasher.get_debt(provider);
+        let net_amount = collateral.saturating_add(extra_amount).saturating_sub(debt);
+        (self.epoch.config().count_covered_slots(net_amount), &account.owed_slots)
     }
 
     /// Returns whether `provider` covers one slot more than those that it owes or has accepted. Like
     /// its status, the result reflects a slash from the next checkpoint on.
     pub(crate) fn covers_another_slot(&self, provider: ProviderId) -> bool {
-        let (collateral, owed_slots) = self.get_coverage(provider);
-        let collateral =
-            collateral.saturating_add(self.state.slasher.get_unreported_amount(provider));
-        let covered_count = self.epoch.config().count_covered_slots(collateral);
+        let unreported_amount = self.state.slasher.get_unreported_amount(provider);
+        let (covered_count, owed_slots) = self.get_coverage(provider, unreported_amount);
         let own = self.state.market.offers.get_provider_offers(provider);
         covered_count > owed_slots.len() as u64 + own.map_or(0, |own| u64::from(own.accepted_count))
     }
@@ -35,8 +36,7 @@ impl Ledger {
         for (&provider, own) in providers.filter(|(_, own)| own.accepted_count > 0) {
             let miss_counts = miss_counts
                 .get_or_insert_with(|| self.state.slasher.count_unslashed_misses(provider_count));
-            let (collateral, owed_slots) = self.get_coverage(provider);
-            let covered_count = self.epoch.config().count_covered_slots(collateral);
+            let (covered_count, owed_slots) = self.get_coverage(provider, Amount(0));
             let used_count = owed_slots.len() as u64 + miss_counts[provider.to_usize()];
             let accepted = own.offers.values().filter(|offer| offer.is_accepted).zip(used_count..);
             outcomes.extend(
@@ -73,8 +73,7 @@ impl Ledger {
         };
         let mut released = SlotOwners::new();
         for (provider, miss_count) in (0..).map(ProviderId).zip(miss_counts) {
-            let (collateral, owed_slots) = self.get_coverage(provider);
-            let covered_count = self.epoch.config().count_covered_slots(collateral);
+            let (covered_count, owed_slots) = self.get_coverage(provider, Amount(0));
             let kept_count = covered_count.saturating_sub(miss_count);
             if kept_count < owed_slots.len() as u64 {
                 let mut slots = owed_slots.to_vec();

@@ -46,6 +46,7 @@ impl Ledger {
             open_challenge_count: account.open_challenge_count,
             offer_count: offers.map_or(0, |own| own.offers.len() as u32),
             pending_deposit: self.state.market.get_pending_deposit(provider),
+            debt: self.state.slasher.get_debt(provider),
         })
     }
 

@@ -38,7 +38,8 @@ pub struct Slasher {
     slashed_slots: BTreeMap<Period, Bitmap>,
     /// The slashes since the last checkpoint.
     unreported: Vec<Slash>,
-    /// Their sum per provider. A snapshot is taken at a checkpoint, where this is empty.
+    /// Their sum per provider, with the unpaid parts. A snapshot is taken at a checkpoint, where this
+    /// is empty.
     #[borsh(skip)]
     unreported_amounts: Vec<Amount>,
     slash_count: u64,
@@ -46,6 +47,9 @@ pub struct Slasher {
     /// The `slash_amount` of each earlier epoch that may have a pending miss, by its last checkpoint.
     #[borsh(skip)]
     pub earlier_amounts: BTreeMap<CheckpointIndex, Amount>,
+    /// The sum of what each provider's slashes could not take, if that is not 0.
+    #[borsh(skip)]
+    pub debts: BTreeMap<ProviderId, Amount>,
 }
 
 impl Slasher {
@@ -75,7 +79,11 @@ impl Slasher {
         std::mem::take(&mut self.unreported)
     }
 
-    /// Returns the collateral that `provider` has lost since the last checkpoint.
+    pub fn get_debt(&self, provider: ProviderId) -> Amount {
+        self.debts.get(&provider).copied().unwrap_or_default()
+    }
+
+    /// Returns the cover that `provider` has lost since the last checkpoint.
     pub fn get_unreported_amount(&self, provider: ProviderId) -> Amount {
         self.unreported_amounts.get(provider.to_usize()).copied().unwrap_or_default()
     }
@@ -108,9 +116,14 @@ impl Slasher {
                 let full_amount = earlier.map_or(epoch.parameters().slash_amount, |entry| *entry.1);
                 let amount = full_amount.min(account.collateral);
                 account.collateral -= amount;
+                if amount < full_amount && epoch.config().requires_collateral {
+                    let debt = self.debts.entry(provider).or_default();
+                    *debt = debt.saturating_add(full_amount - amount);
+                }
                 let amounts = &mut self.unreported_amounts;
                 amounts.resize(amounts.len().max(provider.to_usize() + 1), Amount(0));
-                amounts[provider.to_usize()] += amount;
+                let unreported = &mut amounts[provider.to_usize()];
+                *unreported = unreported.saturating_add(full_amount);
                 let sequence = self.slash_count;
                 let slash = Slash {
                     sequence,

@@ -32,6 +32,7 @@ extension_fields! {
     slasher.earlier_amounts,
     seeds,
     market.offers,
+    slasher.debts,
 }
 
 fn is_default<T: BorshSerialize + Default>(value: &T) -> bool {

@@ -72,8 +72,9 @@ pub(super) async fn check_offers(client: &Client, plan: &[PlannedOperation]) -> 
             "provider {provider} would have {offer_count} offers, but the limit is {limit}; an \
              offer counts until the period after its acceptance"
         );
-        let required =
-            config.compute_required_collateral(u64::from(account.owed_count) + offer_count);
+        let required = config
+            .compute_required_collateral(u64::from(account.owed_count) + offer_count)
+            .saturating_add(account.debt);
         let collateral = account.collateral.saturating_add(account.pending_deposit);
         if collateral < required {
             print_diagnostic!(

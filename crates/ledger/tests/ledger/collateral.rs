@@ -102,6 +102,46 @@ fn challenge_claims_collateral_only_once_it_is_missed() {
 }
 
 #[test]
+fn slash_that_finds_no_collateral_claims_a_later_deposit() {
+    let mut registry = build_registry();
+    registry.providers[0].collateral = Amount(250);
+    let parameters =
+        Parameters { period_rounds: 200, snapshot_interval_checkpoints: 1, ..build_parameters() };
+    let mut harness = Harness::new(parameters, registry);
+    let build_challenges = |expiry_round| [0, 2].map(|slot| build_challenge(slot, 0, expiry_round));
+    let wait_for_slashes = |harness: &mut Harness, slash_count| {
+        while harness.list_slashes().len() < slash_count {
+            let status = harness.get_status();
+            harness.commit_certificate(status.commit_round + 1, status.checkpoint_index);
+        }
+    };
+    harness.commit_in_next_round(&[harness.build_proofs(&[0, 2]), harness.build_proofs(&[1])]);
+    harness.settle_period(&build_challenges(Round(200)));
+    wait_for_slashes(&mut harness, 2);
+    // These misses use up the only slashes of period 1, so its missing proofs cause none.
+    harness.commit_in_next_round(&build_challenges(Round(290)));
+    wait_for_slashes(&mut harness, 4);
+    assert_eq!(list_slash_amounts(&harness), [100, 100, 50, 0]);
+    let account = harness.read_ledger().get_provider(ProviderId(0)).unwrap();
+    assert_eq!((account.period, account.debt), (1, Amount(150)));
+
+    let output = harness.commit_bodies(Round(390), &[]);
+    let (mut replica, checkpoint) =
+        (harness.start_replica(), &output.records.last().unwrap().checkpoint);
+    replica.install_snapshot(checkpoint, &output.snapshot.unwrap()).unwrap();
+    assert_eq!(replica.read_ledger().get_provider(ProviderId(0)), Some(account));
+
+    harness.apply_operations(&[build_deposit(250)]);
+    harness.prove_and_settle(&[1]);
+    assert_eq!(list_owners(&harness), [Some(0), Some(1), None]);
+    harness.assert_rejected(&harness.build_acceptance(2), Rejection::InsufficientCollateral);
+    harness.apply_operations(&[build_deposit(100)]);
+    harness.accept_offers(&[2]);
+    harness.prove_and_settle(&[0, 1]);
+    assert_eq!(list_owners(&harness), [Some(0), Some(1), Some(0)]);
+}
+
+#[test]
 fn version_2_starts_without_unaccepted_or_uncovered_slots() {
     let mut registry = build_registry();
     registry.providers[0].collateral = Amount(100);

@@ -31,6 +31,10 @@ pub struct ProviderAccount {
     #[borsh(skip)]
     #[serde(default)]
     pub pending_deposit: Amount,
+    /// What slashes could not take. That much collateral covers no slot. Only in JSON.
+    #[borsh(skip)]
+    #[serde(default)]
+    pub debt: Amount,
 }
 
 /// `GET /v1/customers/{customer}`.

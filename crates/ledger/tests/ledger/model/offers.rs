@@ -38,10 +38,16 @@ impl Model {
         self.pending_deposits.iter().filter(|entry| entry.0 == provider).map(|entry| entry.1).sum()
     }
 
+    fn sum_debts(&self, provider: ProviderId, slashes: &[Slash]) -> Amount {
+        let own = slashes.iter().filter(|slash| slash.provider == provider);
+        own.map(|slash| self.parameters.slash_amount - slash.amount).sum()
+    }
+
     /// Returns whether `provider` can pay `slash_count` slashes.
     fn can_pay_slashes(&self, provider: ProviderId, slash_count: usize) -> bool {
         self.collateral[provider.to_usize()] + self.sum_deposits(provider)
             >= self.parameters.slash_amount * slash_count as u64
+                + self.sum_debts(provider, &self.slashes)
     }
 
     fn count_due_slashes(&self, provider: ProviderId) -> usize {
@@ -104,6 +110,7 @@ impl Model {
             && super::is_valid_token(Obligation::Proof { slot, period }, seed, slot, evidence)
             && collateral + self.sum_deposits(provider)
                 >= self.parameters.slash_amount * (slot_count as u64 + 1)
+                    + self.sum_debts(provider, &self.slashes[..reported_count])
             && let Some(entry) = self.find_offer(slot)
             && (entry.offer.provider, entry.offer.sequence) == (provider, sequence)
             && entry.round < round

@@ -11,6 +11,7 @@ use crate::violation::Checked;
 struct Account {
     collateral: Amount,
     deposit: Amount,
+    debt: Amount,
     misses: BTreeSet<(SlotId, Period)>,
     slash_count: usize,
 }
@@ -70,7 +71,7 @@ impl ReferenceLedger {
     fn can_pay_slashes(&self, provider: ProviderId, slash_count: usize) -> bool {
         let account = &self.market.accounts[provider.to_usize()];
         account.collateral + account.deposit
-            >= self.get_config().parameters.slash_amount * slash_count as u64
+            >= self.get_config().parameters.slash_amount * slash_count as u64 + account.debt
     }
 
     /// Returns the slots that `provider` owes, plus the slashes that it has yet to pay.
@@ -88,6 +89,9 @@ impl ReferenceLedger {
             let expected = epoch.parameters().slash_amount.min(account.collateral);
             ensure!(Slash, slash.amount == expected, "{slash:?} must have amount {expected:?}");
             account.collateral -= slash.amount;
+            if self.epoch.config().requires_collateral {
+                account.debt += epoch.parameters().slash_amount - slash.amount;
+            }
             account.slash_count += 1;
         }
         Ok(())
