@@ -159,7 +159,9 @@ fn equivocator_is_cited_only_when_the_quorum_needs_it() {
         let equivocator = dag.add_block(ranking[0], Round(1), &[]).author;
         let senders = if is_needed { &ranking[..2] } else { &ranking[..3] };
         observer.receive_blocks(&dag, &dag.list_blocks(Round(1), senders));
-        observer.advance_ms(1000);
+        observer.advance_ms(999);
+        assert_eq!(observer.get_proposal_round().is_none(), is_needed);
+        observer.advance_ms(1);
         let proposal = observer.propose_block(&mut dag);
         let is_cited = dag.list_parents(proposal).iter().any(|parent| parent.author == equivocator);
         assert_eq!(is_cited, is_needed);

@@ -1,6 +1,8 @@
 //! Each attack, sustained by a coalition with just under 1/3 of stake.
 
-use proofledger_sim::{Attack, Counter, Fault, FaultKind, PayloadDefect, Report};
+use std::time::Duration;
+
+use proofledger_sim::{Attack, Counter, Fault, FaultKind, PayloadDefect, Report, Schedule};
 use proofledger_types::{Round, SignatureMode, Stake, ValidatorIndex};
 
 use crate::{assert_only_cheaters_missed, run_variants, sum_counter};
@@ -29,6 +31,29 @@ fn equivocators_change_no_verdict() {
 fn conflicting_blocks_that_cite_each_other_change_no_verdict() {
     let fork = Attack::Fork { audience: [2, 3].map(ValidatorIndex).into(), is_isolated: false };
     assert!(sum_counter(&run_attack(fork), Counter::OrderedEquivocations) > 0);
+}
+
+/// The honest validators are exactly a quorum. They drop many messages, so a block that cites an
+/// equivocator takes them longer than the leader timeout to accept.
+#[test]
+fn forks_with_slow_fetches_delay_commits_only_briefly() {
+    let reports = run_variants(2, |schedule| {
+        *schedule = Schedule::new(schedule.seed, 13);
+        schedule.parameters.gc_depth = 3;
+        schedule.delays.latency = Duration::from_micros(500);
+        schedule.delays.jitter = Duration::from_millis(60);
+        schedule.delays.disk_sync = Duration::from_millis(20);
+        schedule.delays.wake_up = Duration::from_millis(10);
+        schedule.leader_timeout = 3 * schedule.delays.compute_block_delay();
+        let limits = &mut schedule.limits;
+        (limits.fetch_queries, limits.fetch_response_bytes, limits.unverified_bytes) = (4, 4096, 1);
+        (limits.dirty_log_bytes, limits.catch_up_backlog_bytes, limits.backlog_bytes) = (2, 2, 2);
+        let audience = [2, 3, 4, 5, 6].map(ValidatorIndex).into();
+        let fork = FaultKind::Byzantine(Attack::Fork { audience, is_isolated: false });
+        schedule.faults = vec![Fault::new(fork, 0..4, Round(5))];
+    });
+    let round_count = reports.iter().map(|report| report.max_uncommitted_rounds).max().unwrap();
+    assert!(round_count <= 10, "{round_count} rounds were uncommitted");
 }
 
 #[test]
