@@ -22,8 +22,11 @@ pub fn check_slash(chain: &Chain, proof: &VerdictProof, slash: &Slash) -> Result
         "slash has slot {slot}, period {period} and provider {provider}, which do not match \
          {obligation}"
     );
-    let max_amount = chain.latest_epoch().parameters().slash_amount;
-    ensure!(amount <= max_amount, "slash.amount is {amount}, but slash_amount is {max_amount}");
+    // A later epoch may have another `slash_amount`. Its slashes need their proof anyway.
+    if chain.get_epoch(checkpoint.get_epoch()).is_some() {
+        let max_amount = chain.find_certifying_epoch(miss_index).parameters().slash_amount;
+        ensure!(amount <= max_amount, "slash.amount is {amount}, but slash_amount is {max_amount}");
+    }
     let cause = challenge
         .map_or(Obligation::Proof { slot, period }, |challenge| Obligation::Response { challenge });
     if cause == obligation {

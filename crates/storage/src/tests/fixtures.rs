@@ -198,6 +198,8 @@ impl Market {
                 ..Checkpoint::default()
             };
             let missing = self.choose_misses(&checkpoint, previous.period);
+            checkpoint.missing_proof_count = missing.slots.len() as u32;
+            checkpoint.missed_challenge_count = missing.challenges.len() as u32;
             checkpoint.missing_root = missing.build_tree(&checkpoint).root();
             let mut record =
                 CheckpointRecord { checkpoint, missing, details: Default::default(), slashes };
