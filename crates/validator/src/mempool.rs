@@ -2,13 +2,17 @@
 
 mod redundancy;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, btree_map};
 
 use proofledger_types::api::{LedgerStatus, Rejection};
 use proofledger_types::{Committee, Epoch, Limits, Obligation, Round, SubmissionBody};
 
 use self::redundancy::RedundancyFilter;
 use crate::{DeadlineClock, PayloadPosition};
+
+/// The oldest market batch precedes the queued obligations of a block if it has at most this size.
+/// Otherwise a saturated network could neither release a slot nor schedule an upgrade.
+const RESERVED_MARKET_BYTES: usize = 512;
 
 /// The order in which batches enter blocks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -113,9 +117,11 @@ impl<Ticket> Entry<Ticket> {
     }
 }
 
+/// Priority, deadline and arrival number.
+type QueueKey = (Priority, Round, u64);
+
 pub(crate) struct Mempool<Ticket> {
-    /// Keyed by priority, deadline and arrival number.
-    queue: BTreeMap<(Priority, Round, u64), Entry<Ticket>>,
+    queue: BTreeMap<QueueKey, Entry<Ticket>>,
     arrival_count: u64,
     /// The batches that witnesses receive. The next block starts with them, in this order.
     replicated: Vec<Entry<Ticket>>,
@@ -189,14 +195,22 @@ impl<Ticket> Mempool<Ticket> {
             .insert((entry.batch.priority, entry.batch.deadline_round, self.arrival_count), entry);
     }
 
+    fn find_reserved_market_key(&self) -> Option<QueueKey> {
+        let keys = (Priority::Market, Round(0), 0)..=(Priority::Market, Round::MAX, u64::MAX);
+        let (&key, entry) = self.queue.range(keys).next()?;
+        (entry.batch.bytes.len() <= RESERVED_MARKET_BYTES).then_some(key)
+    }
+
     /// Appends the most urgent batches to the `payload` of the own block at `round`, which also
     /// gets `item_count` other items.
     pub fn fill_payload(&mut self, round: Round, payload: &mut Vec<u8>, mut item_count: usize) {
         let mut entries = std::mem::take(&mut self.replicated);
         item_count += entries.iter().map(|entry| entry.batch.item_count).sum::<usize>();
         let mut byte_count = count_bytes(&entries);
+        let mut reserved_key = self.find_reserved_market_key();
         while byte_count < self.block_target_bytes
-            && let Some(first) = self.queue.first_entry()
+            && let Some(key) = reserved_key.take().or_else(|| self.queue.keys().next().copied())
+            && let btree_map::Entry::Occupied(first) = self.queue.entry(key)
             && item_count + first.get().batch.item_count <= self.limits.block_items
         {
             let entry = first.remove();

@@ -83,3 +83,18 @@ fn batch_of_a_collected_block_is_queued_again_until_its_postponed_deadline() {
     });
     assert_eq!(expired_counts, [0, 1]);
 }
+
+#[test]
+fn full_block_has_room_for_one_small_market_batch() {
+    let mut mempool = Mempool::new(&Committee::new(vec![Stake(1); 4]), Limits::default());
+    for (ticket, byte_count) in [("first", 100), ("second", 100), ("large", 1000)] {
+        let batch = Batch { priority: Priority::Market, ..build_batch(byte_count, 1, Round::MAX) };
+        mempool.add_batch(batch, ticket, None);
+        mempool.add_batch(build_batch(mempool.block_target_bytes, 1, Round(9)), "proofs", None);
+    }
+    let blocks = [1, 2, 3].map(Round).map(|round| {
+        mempool.fill_payload(round, &mut Vec::new(), 0);
+        mempool.take_committed(round)
+    });
+    assert_eq!(blocks, [vec!["first", "proofs"], vec!["second", "proofs"], vec!["proofs"]]);
+}
