@@ -20,6 +20,7 @@ validator signs a round twice and the highest round steps back. The round of the
 | --- | --- | --- |
 | A miss of the old epoch was slashed by the new epoch's `slash_amount`. | 11 of the first 85 schedules | The amount is that of the checkpoint that lists the miss. |
 | A batch's deadline was lowered to the end of its epoch, so the next epoch dropped it at its first collected block. | 3 of 1,000 | `Batch` keeps the two rounds apart. |
+| Proofs always preceded market operations, so a saturated network never ordered the request for an upgrade. | 7 of about 22,000 | Each block has room for one small market batch. |
 | Commits stalled while the coalition revealed withheld histories. | 2 of 6,500 | In the one that was diagnosed, the rest of a full fetch response waited for a timeout. |
 
 At 39acb49, seeds 200 to 4,199 made 2,163 handovers, 387 snapshot installs from a later epoch and 226 stops of an outdated

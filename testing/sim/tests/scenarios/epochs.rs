@@ -258,6 +258,16 @@ fn rolling_upgrade_takes_effect_once_a_quorum_has_the_new_binary() {
     reports.iter().for_each(assert_only_cheaters_missed);
 }
 
+/// A block holds one submission, and a period has four times as many proofs as blocks.
+#[test]
+fn network_that_proofs_saturate_still_upgrades() {
+    run_upgrades(2, |schedule| {
+        (schedule.limits.block_target_bytes, schedule.limits.submit_items) = (1, 1);
+        (schedule.parameters.period_rounds, schedule.load.slot_count) = (12, 192);
+        schedule.receipt_target = Duration::MAX;
+    });
+}
+
 #[test]
 fn upgrade_that_is_cancelled_just_before_the_close_does_not_end_the_epoch() {
     let reports = run_upgrades(2, |schedule| schedule.load.cancellation_lead_rounds = Some(5));

@@ -79,7 +79,8 @@ impl ReferenceLedger {
                 slot.consecutive_miss_count =
                     if is_proved { 0 } else { slot.consecutive_miss_count + 1 };
             }
-            let is_evicted = (1..=slot.consecutive_miss_count).contains(&eviction_miss_count);
+            let is_evicted = is_void == Some(false)
+                && (1..=slot.consecutive_miss_count).contains(&eviction_miss_count);
             let owner = slot.next_owner.take().unwrap_or(slot.owner.filter(|_| !is_evicted));
             if owner != slot.owner {
                 *slot = Slot::new(slot.content, owner);
