@@ -4,8 +4,8 @@ from collections import Counter
 from collections.abc import Iterator
 from itertools import pairwise
 
-from .client.operations import AssignSlot, MoveSlot
-from .market_model import Accounts, OwnershipModel
+from .client.operations import AssignSlot, MoveSlot, ReleaseSlot
+from .market_model import Accounts, OwnershipModel, is_committed
 from .scenario import AMPLE_COLLATERAL
 from .verdicts import Verdicts
 
@@ -76,6 +76,13 @@ def check_offers(verdicts: Verdicts) -> Iterator[str]:
                 cause not in causes or offer.content != content
             ):
                 yield f"{offer} in period {period} has no cause"
+            sent = model.slot_operations.get(offer.slot)
+            if (
+                sent
+                and isinstance(sent.operation, ReleaseSlot)
+                and is_committed(sent, period - 1, is_observed=False)
+            ):
+                yield f"{offer} in period {period} was not withdrawn by {sent}"
     for cause, periods in causes.items():
         for period in periods:
             if (cause, period) not in seen:

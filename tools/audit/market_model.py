@@ -140,6 +140,8 @@ class OwnershipModel:
         return selected
 
     def _apply_operations(self, closing: Checkpoint, owners: dict[int, int]) -> None:
+        offers = self._verdicts.record.offers.get(closing.period, {})
+        offered_slots = {offer.slot for offer in offers.values()}
         for slot, sent in list(self._pending_operations.items()):
             operation = sent.operation
             provider = (
@@ -148,6 +150,9 @@ class OwnershipModel:
                 else None
             )
             is_observed = self._verdicts.get_owner(slot, closing.period) == provider
+            # A slot also loses its owner for lack of cover, but then it has an offer.
+            if provider is None and slot in offered_slots:
+                is_observed = False
             if is_committed(sent, closing.period - 1, is_observed):
                 del self._pending_operations[slot]
                 if provider is None:

@@ -199,7 +199,7 @@ def find_effective_acceptance(record):
     return next(
         entry
         for entry in record.acceptances
-        if entry.result == "applied"
+        if (entry.result, entry.offer.origin) == ("applied", "market")
         and record.owners[entry.period + 1].get(entry.offer.slot)
         == entry.offer.provider
     )
@@ -213,11 +213,14 @@ def find_unchanged_slot(record):
 
 
 def find_uncovered_offer(record, period):
+    operated_slots = {
+        getattr(sent.operation, "slot", None) for sent in record.operations
+    }
     return next(
         offer
         for offer in record.offers[period].values()
         if offer.origin == "insufficient_collateral"
-        and offer.slot in record.owners[period - 1]
+        and offer.slot in record.owners[period - 1].keys() - operated_slots
     )
 
 
@@ -383,6 +386,12 @@ def keep_uncovered_slot(record):
 @register_mutation("offers")
 def release_without_offer(record):
     del record.offers[1][find_uncovered_offer(record, 1).sequence]
+
+
+@register_mutation("offers")
+def keep_offer_after_release(record):
+    operation = ReleaseSlot(find_uncovered_offer(record, 1).slot)
+    record.operations.append(SentOperation(operation, 0, 0))
 
 
 @register_mutation("offers")

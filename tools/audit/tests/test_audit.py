@@ -16,7 +16,6 @@ COMMON_CASES = [
     "forged_misses",
     "timed_checkpoints",
     "shared_openings",
-    "shared_misses",
     "uncovered_slots",
     "acceptances_applied",
     "acceptances_insufficient_collateral",
@@ -30,7 +29,11 @@ COMMON_CASES = [
 @pytest.mark.parametrize(
     ("scenario_name", "cases", "restarted_validators"),
     [
-        ("local", ["byzantine_receipts", "acceptances_invalid_evidence"], {1, 2}),
+        (
+            "local",
+            ["byzantine_receipts", "shared_misses", "acceptances_invalid_evidence"],
+            {1, 2},
+        ),
         (
             "local-upgrade",
             ["handovers", "partial_slashes", "verdicts_not_missing"],
