@@ -33,6 +33,8 @@ from .signers import Signers
 MAX_BATCH_SIZE = 1024
 # Evidence that is uncounted this many rounds after its receipt is sent again.
 CENSORSHIP_ROUNDS = 7
+# Challenge deadlines pass even while no certificate forms, so resend without one after this.
+STALE_STATUS_ROUNDS = 30
 
 
 @dataclass(slots=True)
@@ -236,7 +238,10 @@ class Providers:
             self._unconfirmed[status.provider].append(pending)
             if (
                 pending.answer_round is not None
-                and checkpoint.round >= pending.answer_round + CENSORSHIP_ROUNDS
+                and (
+                    checkpoint.round >= pending.answer_round + CENSORSHIP_ROUNDS
+                    or self._monitor.round >= pending.answer_round + STALE_STATUS_ROUNDS
+                )
                 and not attempt.rejections
             ):
                 pending.answer_round = None
