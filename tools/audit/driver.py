@@ -13,6 +13,7 @@ from .client.api import (
     TRANSPORT_ERRORS,
     CheckpointInfo,
     Page,
+    ProviderInfo,
     SlotHistoryEntry,
     ValidatorClient,
 )
@@ -56,6 +57,8 @@ async def fetch_history(
     ):
         await asyncio.sleep(0.5)
         status = await client.get_status()
+    providers = await client.list_items("providers", Page[ProviderInfo])
+    status = await client.get_status()
     while (
         await client.get_latest_checkpoint()
     ).index <= status.ledger.checkpoint_index:
@@ -101,6 +104,7 @@ async def fetch_history(
         slashes,
         balances,
         handovers,
+        {info.provider: info.debt for info in providers if info.debt},
     )
 
 

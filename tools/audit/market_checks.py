@@ -33,6 +33,29 @@ def check_collateral(verdicts: Verdicts) -> Iterator[str]:
             yield f"{balance}: expected collateral {expected}"
 
 
+def check_debt(verdicts: Verdicts) -> Iterator[str]:
+    """A slash of version 2 falls short only after a late miss, and the rest becomes debt."""
+    history, accounts = verdicts.history, Accounts(verdicts)
+    for provider in verdicts.providers:
+        debt = history.debts.get(provider, 0)
+        minimum = accounts.compute_debt(provider, verdicts.final.slash_count)
+        maximum = accounts.compute_debt(provider, len(history.slashes))
+        if not minimum <= debt <= maximum:
+            yield f"provider {provider} has debt {debt}: expected {minimum} to {maximum}"
+    providers_with_late_miss = set()
+    for slash in history.slashes:
+        cause = verdicts.checkpoints[slash.checkpoint - 1]
+        closing = verdicts.closing_checkpoints.get(slash.period)
+        if closing and cause.index > closing.index:
+            providers_with_late_miss.add(slash.provider)
+        if (
+            slash.amount < verdicts.parameters.slash_amount
+            and cause.get_extension().protocol_version > 1
+            and slash.provider not in providers_with_late_miss
+        ):
+            yield f"{slash} was not covered by collateral"
+
+
 def check_ownership(verdicts: Verdicts) -> Iterator[str]:
     """A slot changes its provider exactly as operations, acceptances and cover require."""
     for period, expected in enumerate(OwnershipModel(verdicts).owners):
@@ -76,13 +99,13 @@ def check_offers(verdicts: Verdicts) -> Iterator[str]:
                 cause not in causes or offer.content != content
             ):
                 yield f"{offer} in period {period} has no cause"
-            sent = model.slot_operations.get(offer.slot)
+            release = model.slot_operations.get(offer.slot)
             if (
-                sent
-                and isinstance(sent.operation, ReleaseSlot)
-                and is_committed(sent, period - 1, is_observed=False)
+                release
+                and isinstance(release.operation, ReleaseSlot)
+                and is_committed(release, period - 1, is_observed=False)
             ):
-                yield f"{offer} in period {period} was not withdrawn by {sent}"
+                yield f"{offer} in period {period} was not withdrawn by {release}"
     for cause, periods in causes.items():
         for period in periods:
             if (cause, period) not in seen:
@@ -111,6 +134,7 @@ def check_acceptances(verdicts: Verdicts) -> Iterator[str]:
 
 MARKET_CHECKS = {
     "collateral": check_collateral,
+    "debt": check_debt,
     "ownership": check_ownership,
     "offers": check_offers,
     "acceptances": check_acceptances,

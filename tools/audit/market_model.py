@@ -63,6 +63,14 @@ class Accounts:
             if slash.sequence < slash_count
         )
 
+    def compute_debt(self, provider: int, slash_count: int) -> int:
+        """Sums what the slashes of version 2, which have a time, could not take."""
+        return sum(
+            self._slash_amount - slash.amount
+            for slash in self._slashes[provider]
+            if slash.sequence < slash_count and slash.time_ms is not None
+        )
+
     def compute_capacity(self, provider: int, closing: Checkpoint | None) -> int:
         """`closing` opens the period, and is None for genesis."""
         if closing is None:
@@ -70,6 +78,7 @@ class Accounts:
         collateral = self.compute_collateral(
             provider, closing.period, closing.slash_count
         )
+        collateral -= self.compute_debt(provider, closing.slash_count)
         pending_count = sum(
             slash.sequence >= closing.slash_count and slash.checkpoint <= closing.index
             for slash in self._slashes[provider]

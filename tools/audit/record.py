@@ -111,6 +111,8 @@ class History(Struct):
     slashes: list[Slash]
     balances: list[Balance]
     handovers: list[Handover]
+    # By provider, at a commit between the final checkpoint and the last one.
+    debts: dict[int, int]
     verdict_samples: list[VerdictSample] = []
     slot_histories: dict[int, list[SlotHistoryEntry]] = {}
 

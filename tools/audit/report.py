@@ -90,6 +90,7 @@ def count_coverage(verdicts: Verdicts) -> dict[str, int]:
         for sample in history.verdict_samples
     )
     if record.shard == 0:
+        counts["debtors"] = len(verdicts.history.debts)
         counts["handovers"] = len(verdicts.history.handovers)
         counts["postponed_rounds"] = verdicts.final.get_extension().postponed_rounds
         counts["shared_misses"] = sum(

@@ -87,6 +87,11 @@ class VerdictInfo(Struct):
     slash_proof: formats.SlashProof | None = None
 
 
+class ProviderInfo(Struct):
+    provider: int
+    debt: int = 0
+
+
 class SlotHistoryEntry(Struct):
     period: int
     verdict: str

@@ -353,6 +353,20 @@ def credit_deposit_early(record):
         sent.earliest_period, sent.latest_period = sent.earliest_period + 1, None
 
 
+@register_mutation("debt")
+def invent_debt(record):
+    record.histories[0].debts[0] = 100
+
+
+@register_mutation("debt")
+def leave_missing_proof_uncovered(record):
+    slashes = record.histories[0].slashes
+    slash = next(slash for slash in slashes if slash.challenge is None)
+    slashes[slash.sequence] = replace(slash, amount=0)
+    debts = record.histories[0].debts
+    debts[slash.provider] = debts.get(slash.provider, 0) + slash.amount
+
+
 @register_mutation("ownership")
 def bind_provider_without_acceptance(record):
     record.acceptances.remove(find_effective_acceptance(record))
