@@ -23,7 +23,7 @@ check has no such case.
 | One certificate covers a mass outage | brief | `batching`: `missing_root` and `slashes_digest` are recomputed from the full lists |
 | A certificate has more than 2/3 of stake; checkpoints form a hash chain | brief, formats | `certificates`, on every certificate of every compared history |
 | The ledger slashes each miss, and only after its certificate | brief, protocol | `slashes` |
-| A slash burns `slash_amount` or what is left | protocol | `collateral`, against certified balances; half the providers can afford 2.5 slashes |
+| A slash burns `slash_amount` or what is left | protocol | `collateral`, against certified balances; half the providers can exhaust their collateral |
 | A certified status cannot be forged, and a confirmation is final | protocol, SDK | Merkle paths on arrival; `confirmations` |
 | A resubmission counts once; a filed challenge is committed | API, protocol | `challenges`; 2% of batches are sent twice |
 | Verifiable answers verify; rejections are final; a bad item voids no other; stream identifiers ascend and resume anywhere | API | `answers`; each stream moves to a random validator every 5 s |
@@ -37,7 +37,7 @@ parameter and an oversized page.
 Bounded catch-up memory (brief, guarantees 6) is not in the record: it is read from the returning
 validator's peak resident size in the hour-long run.
 
-Promised, but not audited: `merkle` evidence and its detection rates, the other market operations and their
+Promised, but not audited: `merkle` evidence and its detection rates, registrations, market operations'
 replay protection, quotas and size limits, how long results are kept, void periods (the audit counts one as
 a violation), stale and corrupt disks, invalid blocks, TLS, the binary API, the slash stream, metrics, the
 explorer, the Rust SDK's failover, and the latency and sizing figures.
@@ -134,3 +134,42 @@ Not fixed:
 - A full log pipe still blocks a validator, which then reports that it is not ready.
 
 Not checked: catch-up memory (guarantee 6), loss of unsynced writes, `recover --exclude`, and the capacity figures.
+
+## Protocol version 2 and the upgrade, 4f06bfd
+
+A model that had written none of the product extended the audit from the docs alone. formats.md lacked the checkpoint
+extension and handovers. Once it had them, every version 2 format verified at the first attempt.
+
+| Promise | Source | Check |
+| --- | --- | --- |
+| A late announcement postpones the deadline, by no more than needed; no period is void | protocol | `deadlines`, `postponement`, `cheaters`. The API exposes no announcement, so the slashes of the same commit date it to one checkpoint interval |
+| One response answers a whole opening, and each challenge keeps its verdict | protocol | `openings`; `receipts` and `cheaters` apply an opening's response to each of its challenges |
+| A slot costs one response per interval; a deadline is never before its published bound | protocol | `response_load`, `response_deadlines` |
+| Nobody owes a slot without accepting it; the last moves of version 1 become offers | protocol, market | `ownership`, `offers`, `acceptances` |
+| Uncovered slots are released in a fixed order and offered back; a shortfall becomes debt | protocol | `ownership`, `offers`, `debt`, `collateral` |
+| Verdicts tell proved from not owed, and slashes have times and proofs | protocol, formats | `verdicts`, `slash_times`, `batching` |
+| Version 2 starts in the scheduled period, and history stays valid | upgrading, epochs | `epochs`; every other check spans the boundary and the change of binary |
+
+Not audited: overload by other clients, seed derivation, `duplicate_key`, `cancel_upgrade`, lack of support for a version, and clients of 0.1.0.
+
+The collateral of the workload changed. Half the providers held 250, which version 2 would cut to two slots each. They
+now hold half a slash more than their slots need, and a quarter of them lack cover for two slots.
+
+Runs used the optimized `dev` build on loopback, two or three at a time on 4 cores.
+
+| Scenario | Proofs | Challenges | Slashes | Largest lag | Violations |
+| --- | --- | --- | --- | --- | --- |
+| `release` | 18,919 | 10,722 | 2,867 | 1 from the close | 0 |
+| `upgrade` | 14,822 | 8,339 | 2,433 | 1 from the close | 0 |
+| `postponement`, by 18 rounds | 11,201 | 6,930 | 1,971 | 1 from the close | 0 |
+| `local` | 8,303 | 3,794 | 1,852 | 1 from the close | 0 |
+| `local-upgrade` | 1,166 | 752 | 218 | 3 | 1, the first below |
+
+Variants of `upgrade` passed on 1d0c499 with these faults at the boundary: nine restarts in 7 s, a partition without a quorum,
+three wipes in turn, a wipe with a pause, and a validator that was down for 470 rounds at up to 1,765 items/s.
+
+| Failure | Cause |
+| --- | --- |
+| A validator that restarted across the boundary was `ready` at the closing checkpoint, with a later one certified | The product. It was ready 7 ms after it began to catch up on 22 commits of the new epoch |
+| An offer had no cause | The model. It dated a release near a deadline by the slot's lack of an owner, which lack of cover causes too. It now also looks for the offer, and reports an offer that outlives its release |
+| 8 honest responses were missed while rounds advanced for 25 s without certificates | The driver. It distrusted a censor's receipt only after a newer certified status, although guarantee 5 requires that for a stale status too. With that, the run passed, and postponed 75 rounds |
