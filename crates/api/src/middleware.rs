@@ -11,10 +11,12 @@ use axum::http::HeaderValue;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use proofledger_types::api::STALE_HEADER;
+use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::timeout;
 
 use crate::error::ApiResult;
 use crate::isolation::Resource;
-use crate::server::ConnectionContext;
+use crate::server::{ConnectionContext, REFUSAL_TIMEOUT};
 use crate::state::{ApiState, SharedState};
 
 /// The memory of a request and its response, beside their bodies.
@@ -85,13 +87,27 @@ pub async fn limit_and_measure_request(
     let response = match result {
         Ok(response) => response,
         Err(refusal) => {
-            let permit = connection.refusal_permits.clone().try_acquire_owned();
-            attach_guard(refusal.into_response(), permit.map_err(|_| resources.closed.cancel()))
-                .await
+            let permit = acquire_refusal_permit(connection).await;
+            if permit.is_none() {
+                resources.closed.cancel();
+            }
+            attach_guard(refusal.into_response(), permit).await
         }
     };
     state.metrics.record_request(route, response.status(), start.elapsed());
     response
+}
+
+/// Returns `None` if the client does not read its refusals. It waits, because all requests of a
+/// burst run before the task that writes to the connection.
+async fn acquire_refusal_permit(connection: &ConnectionContext) -> Option<OwnedSemaphorePermit> {
+    let permits = connection.refusal_permits.clone();
+    if let Ok(permit) = permits.clone().try_acquire_owned() {
+        return Some(permit);
+    }
+    let _queue_permit = connection.refusal_queue_permits.try_acquire().ok()?;
+    // Boxed, so that the future of an admitted request does not carry the timer.
+    Box::pin(timeout(REFUSAL_TIMEOUT, permits.acquire_owned())).await.ok()?.ok()
 }
 
 /// Produces pages no faster than the client reads them. A gateway asks for thousands at once,

@@ -34,7 +34,7 @@ use crate::{Api, ApiConfig};
 
 /// Connections over a limit that may wait for their JSON refusal. Further ones are closed at once.
 const MAX_REFUSED_CONNECTIONS: usize = 64;
-const REFUSAL_TIMEOUT: Duration = Duration::from_secs(5);
+pub const REFUSAL_TIMEOUT: Duration = Duration::from_secs(5);
 /// File descriptors that clients can never take, because storage and peers need them.
 const RESERVED_FILE_COUNT: u64 = 640;
 /// The time that requests in progress get after the shutdown signal.
@@ -46,8 +46,11 @@ const HTTP2_STREAM_WINDOW_BYTES: u32 = 1 << 20;
 const HTTP2_CONNECTION_WINDOW_BYTES: u32 = 8 << 20;
 /// The pages that one connection may have in production or unsent. Its further requests wait.
 const MAX_ACTIVE_PAGES: usize = 32;
-/// A connection is closed if it has not read more refusals for lack of memory than this.
+/// One connection's unsent refusals for lack of memory. A further one waits for at most
+/// `REFUSAL_TIMEOUT`, and then closes the connection.
 const MAX_UNSENT_REFUSALS: usize = 256;
+/// The waiting refusals of all connections. A further one closes its connection at once.
+const MAX_QUEUED_REFUSALS: usize = 2 * MAX_HTTP2_STREAMS as usize;
 
 /// The request extension that tells a handler about its connection.
 pub struct ConnectionContext {
@@ -55,6 +58,8 @@ pub struct ConnectionContext {
     /// The last valid credential.
     pub credential: Mutex<Vec<u8>>,
     pub refusal_permits: Arc<Semaphore>,
+    /// Shared by all connections.
+    pub refusal_queue_permits: Arc<Semaphore>,
     /// Not shared within a client, so that a stalled connection delays only itself.
     pub page_permits: Arc<Semaphore>,
     pub shutdown: CancellationToken,
@@ -136,6 +141,7 @@ impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for Request
 struct Server {
     api: Arc<Api>,
     scheduler: Arc<CpuScheduler>,
+    refusal_queue_permits: Arc<Semaphore>,
     tls: Option<TlsAcceptor>,
     config: ApiConfig,
     shutdown: CancellationToken,
@@ -149,7 +155,9 @@ impl Server {
         tokio::spawn(shutdown.clone().run_until_cancelled_owned(reloads));
         let tls = certificate.map(ServerCertificate::build_acceptor);
         let scheduler = Arc::new(CpuScheduler::new());
-        Ok(Self { api: Arc::new(api), scheduler, tls, config: config.clone(), shutdown })
+        let refusal_queue_permits = Arc::new(Semaphore::new(MAX_QUEUED_REFUSALS));
+        let (api, config) = (Arc::new(api), config.clone());
+        Ok(Self { api, scheduler, refusal_queue_permits, tls, config, shutdown })
     }
 
     fn build_http(&self, resources: &Arc<Connection>) -> Builder<RequestExecutor> {
@@ -198,6 +206,7 @@ impl Server {
                 resources: resources.clone(),
                 credential: Mutex::default(),
                 refusal_permits: Semaphore::new(MAX_UNSENT_REFUSALS).into(),
+                refusal_queue_permits: self.refusal_queue_permits.clone(),
                 page_permits: Semaphore::new(MAX_ACTIVE_PAGES).into(),
                 shutdown: self.shutdown.clone(),
             })

@@ -1,10 +1,12 @@
 use futures::future::join_all;
+use hyper::client::conn::http2;
+use hyper_util::rt::{TokioExecutor, TokioIo};
 use proofledger_api::ApiConfig;
 use proofledger_types::api::BINARY_CONTENT_TYPE;
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 
-use crate::connection::{exchange_text, wait_until};
+use crate::connection::{build_request, exchange_text, wait_until};
 use crate::node::TestNode;
 
 const LIMIT_SCOPES: [(&str, u16, &str); 2] =
@@ -73,6 +75,31 @@ async fn a_request_body_counts_as_buffered_bytes() {
     let node = TestNode::start(setting).await;
     let reply = node.connect().await.post_body(BINARY_CONTENT_TYPE, vec![0; 101]).await;
     reply.assert_error(429, "client_limit", setting).await;
+}
+
+#[tokio::test]
+async fn a_client_that_reads_a_burst_of_refusals_keeps_its_connection() {
+    let setting = "max_buffered_bytes_per_client = 100";
+    let node = TestNode::start(setting).await;
+    let connection = node.connect().await;
+    let read_refusal = async |_| {
+        connection.send_get("/v1/status").await.assert_error(429, "client_limit", setting).await;
+    };
+    join_all((0..4000).map(read_refusal)).await;
+}
+
+#[tokio::test]
+async fn a_client_that_reads_no_refusal_is_disconnected() {
+    let node = TestNode::start("max_buffered_bytes_per_client = 100").await;
+    let stream = TokioIo::new(TcpStream::connect(node.address).await.unwrap());
+    let mut builder = http2::Builder::new(TokioExecutor::new());
+    let (mut sender, connection) =
+        builder.initial_stream_window_size(0).handshake(stream).await.unwrap();
+    let send_request =
+        |_| sender.send_request(build_request("GET", "/v1/status").body(String::new()).unwrap());
+    let _replies: Vec<_> = (0..300).map(send_request).collect();
+    let task = tokio::spawn(connection);
+    wait_until(async || task.is_finished()).await;
 }
 
 #[tokio::test]
