@@ -51,7 +51,7 @@ Tests are in `crates/consensus/tests` unless another crate is named.
 | Nothing sent after a restart (sui 16751, 26720) | `restart_of_everyone_between_write_and_send_resumes` |
 | Amnesia recovery bypassed (sui 19774, 24698) | sim `validator_with_a_stale_or_empty_disk_signs_no_round_twice` |
 | Sync outran execution (sui 18438) | sim `catch_up_with_a_slow_evaluator_stays_within_a_memory_limit` |
-| Future blocks and twins piled up (iota 11920, 12539) | `far_future_blocks_and_invented_parents_take_bounded_memory`, `twins_that_cite_twins_are_fetched_at_a_bounded_rate` |
+| Future blocks and twins piled up (iota 11920, 12539) | `far_future_blocks_and_invented_parents_take_bounded_memory`, `conflicting_blocks_that_cite_each_other_are_retained_only_within_the_budget` |
 | Eviction followed a frozen author (iota 11148, 13871) | `blocks_of_an_author_that_is_never_committed_are_evicted` |
 | Slices kept receive buffers alive (iota 13455) | decoding copies each payload; sim `heap_does_not_grow_with_the_length_of_a_run` |
 | Block lost around a subscription; silent stream (sui 27057, 27387) | `committee_recovers_from_random_losses_pauses_and_power_cuts`, `paused_validators_cost_one_timeout_in_total` |
