@@ -66,17 +66,18 @@ impl ExplainArguments {
         let client = self.options.network.create_checked_client().await?;
         let obligation = self.resolve_obligation(&client).await?;
         let receipts = self.read_receipt_files(client.chain())?;
+        let absence_message =
+            format!("{obligation} has no verdict: the slot did not exist in that period");
         let result = match self.wait {
             true => tokio::select! {
                 result = client.wait_for_verdict(obligation) => result,
-                () = wait_for_absent_slot(&client, obligation) => {
-                    bail!("{obligation} has no verdict: the slot did not exist in that period")
-                }
+                () = wait_for_absent_slot(&client, obligation) => bail!(absence_message),
             },
             false => client.get_verdict(obligation).await,
         };
         let info = match result {
             Err(error) if error.is_not_found() => {
+                ensure!(!is_slot_absent(&client, obligation).await, absence_message);
                 bail!("{obligation} has no verdict ({error}); if it is still open, add --wait")
             }
             result => result?,
@@ -147,14 +148,16 @@ impl ExplainArguments {
     }
 }
 
-/// Completes if a certificate closes the period of `obligation` without deciding it.
+/// Returns whether a certificate closes the period of `obligation` without deciding it.
+async fn is_slot_absent(client: &Client, obligation: Obligation) -> bool {
+    let Obligation::Proof { period, .. } = obligation else { return false };
+    let certified = client.get_period_certificate(period).await;
+    certified.is_ok_and(|certified| certified.checkpoint.find_chunk_index(obligation).is_none())
+}
+
 async fn wait_for_absent_slot(client: &Client, obligation: Obligation) {
-    let Obligation::Proof { period, .. } = obligation else { return std::future::pending().await };
-    loop {
-        match client.get_period_certificate(period).await {
-            Ok(certified) if certified.checkpoint.find_chunk_index(obligation).is_none() => return,
-            _ => tokio::time::sleep(POLL_INTERVAL).await,
-        }
+    while !is_slot_absent(client, obligation).await {
+        tokio::time::sleep(POLL_INTERVAL).await;
     }
 }
 

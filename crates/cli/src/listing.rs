@@ -104,7 +104,8 @@ impl ListWriter<'_> {
             return Ok(writeln!(self.output, "{}", cells.join(","))?);
         }
         for (cell, column) in cells.iter_mut().zip(columns) {
-            *cell = format!("{cell:width$}", width = column.len().max(MIN_COLUMN_WIDTH));
+            let longest_text = if *column == "verdict" { "not_missing" } else { column };
+            *cell = format!("{cell:width$}", width = longest_text.len().max(MIN_COLUMN_WIDTH));
         }
         Ok(writeln!(self.output, "{}", cells.join("  ").trim_end())?)
     }

@@ -118,6 +118,7 @@ pub fn describe_collateral_risk(
 ) -> Option<String> {
     let (covered_count, owed_count) = (config.count_covered_slots(collateral), owed_count.into());
     let consequence = match (covered_count.checked_sub(owed_count), config.requires_collateral) {
+        (Some(0), true) if owed_count > 0 => "the next slash releases a slot".to_owned(),
         (Some(spare_count), true) if spare_count < owed_count => {
             format!("slots are released after more than {spare_count} slashes")
         }

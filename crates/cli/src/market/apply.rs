@@ -49,15 +49,22 @@ impl MarketArguments {
         let key = self.read_key(&client)?;
 
         let plan = plan_operations(&client, input, client.get_market_status().await?).await?;
+        let assigns_slots = plan.first().is_some_and(|first| get_assigned_slot(first).is_some());
         // Verifying a certificate follows the handovers up to the active protocol version.
-        let makes_offers = plan.first().is_some_and(|first| get_assigned_slot(first).is_some())
-            && {
-                drop(client.get_latest_certificate().await);
-                client.chain().latest_epoch().config().requires_acceptance
-            };
+        let makes_offers = assigns_slots && {
+            drop(client.get_latest_certificate().await);
+            client.chain().latest_epoch().config().requires_acceptance
+        };
         check_new_keys(&client, &plan).await.context("nothing was applied")?;
         if makes_offers {
             check_offers(&client, &plan).await.context("nothing was applied")?;
+        } else if assigns_slots && let Ok(Some(upgrade)) = client.get_scheduled_upgrade().await {
+            print_diagnostic!(
+                "warning: protocol version {} is scheduled for period {}; an assignment or move in \
+                 the period before it starts becomes an offer, which the provider must accept",
+                upgrade.protocol_version,
+                upgrade.first_period
+            );
         }
         for batch in plan.chunks(OPERATIONS_PER_BATCH) {
             apply_batch(&client, &key, batch).await?;

@@ -81,6 +81,7 @@ fn check_explanations(network: &Network) {
     }
     directory.assert_output("explain --challenge 0 --wait", "response to challenge 0 is missing");
     directory.assert_error("explain --slot 0 --period 900", "add --wait");
+    directory.assert_error("explain --slot 6 --period 1", "the slot did not exist");
     directory.assert_error("explain --slot 6 --period 1 --wait", "the slot did not exist");
 
     let key = network.seed.derive_validator_seed(ValidatorIndex(2)).to_signing_key();

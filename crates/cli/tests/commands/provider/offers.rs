@@ -93,6 +93,7 @@ fn slot_needs_collateral_and_returns_after_a_deposit() {
     assert_eq!(fetch_metric(&agent, "offers_without_collateral"), 1);
     directory.run_command("market add-collateral --provider 2 --amount 150");
     agent.wait_for_output("collateral is low: 150");
+    agent.wait_for_output("the next slash releases a slot");
     agent.stop_with_signal(Signal::TERM);
 
     let command = "provider status --provider 2";

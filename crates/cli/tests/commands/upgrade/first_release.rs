@@ -6,7 +6,7 @@ use rustix::process::Signal;
 
 use super::stored_network::StoredNetwork;
 use super::{run_under_load, wait_for_slash, wait_for_version};
-use crate::harness::{BINARY, Process, wait_until};
+use crate::harness::{BINARY, Process, assert_contains, wait_until};
 
 const CHALLENGED_SLOTS: [u32; 3] = [0, 6, 9];
 
@@ -26,11 +26,18 @@ impl StoredNetwork {
         let directory = &self.directory;
         let support = "version 2 is not scheduled, and stake 400 of 400 supports it";
         wait_until(|| directory.run_command("status").contains(support));
+        directory.run_command("market schedule-upgrade --protocol-version 2 --first-period 9000");
+        let output = directory.build_command("market move --slot 0 --provider 0").output().unwrap();
+        assert_contains(&String::from_utf8_lossy(&output.stderr), "becomes an offer");
         let (last_period, slashes) = run_under_load(directory, &CHALLENGED_SLOTS, || {
             directory.run_command("market schedule-upgrade --protocol-version 2 --first-period 0");
             let period = wait_for_version(directory, 0, 2);
             (period, wait_for_slash(directory, 4, period))
         });
+        let history = directory.run_command("history --slot 0");
+        assert_contains(&history, "not_missing");
+        let time_offsets: BTreeSet<_> = history.lines().map(|line| line.rfind(' ')).collect();
+        assert_eq!(time_offsets.len(), 1, "the columns are misaligned:\n{history}");
         // From some cursor, a page of checkpoints spans both epochs.
         for cursor in 0..slashes.len() {
             directory.run_command(&format!("slashes --cursor {cursor}"));
