@@ -40,7 +40,8 @@ Four validators on 2 cores, 4 honest daemons with 200 slots, one run each.
 One valid proof admitted its whole submission, so 523 KB of junk per proof got 47 of 200 honest providers slashed.
 Refusing every submission with an invalid item would break the documented rule that one bad item voids no other, and would
 leave valid copies as padding. The mempool instead measures the bytes of the obligations that are new to it, and rations
-a batch in which they are less than half.
+a batch in which they are less than half. With 25 GB sent in 60 s, 279 requests were receipted, 44,997 were refused as
+overloaded, and no honest provider was slashed (one run).
 
 ## Not covered
 
