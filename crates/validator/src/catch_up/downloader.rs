@@ -94,6 +94,11 @@ impl Downloader {
         peer.retry_at = now + RETRY_DELAY;
     }
 
+    /// Call it after a verified snapshot, which replaces the commits that honest peers refused.
+    pub fn reset_latencies(&mut self) {
+        self.peers.iter_mut().for_each(|peer| peer.latency = None);
+    }
+
     /// Returns whether a snapshot download has failed since the last call.
     pub fn take_snapshot_failure(&mut self) -> bool {
         std::mem::take(&mut self.has_snapshot_failed)
@@ -160,10 +165,6 @@ impl Downloader {
         match offset {
             0 => download.bytes = chunk,
             _ => download.bytes.extend(chunk),
-        }
-        // The commits that honest peers refused meanwhile are no longer needed.
-        if is_last && matches!(blob, BlobId::Snapshot(_)) {
-            self.peers.iter_mut().for_each(|peer| peer.latency = None);
         }
         is_last.then(|| self.downloads.remove(&blob))?.map(|download| download.bytes)
     }

@@ -84,11 +84,19 @@ fn download_snapshot(
             continue;
         };
         let is_honest = peer.0 >= FAULTY_COUNT;
-        now += match attack {
-            _ if is_honest => honest_latency,
-            Attack::SlowChunks => Duration::from_secs((offset / CHUNK_BYTES as u64).min(9)),
-            _ => HONEST_LATENCY * 9 / 10,
-        };
+        let answered_at = now
+            + match attack {
+                _ if is_honest => honest_latency,
+                Attack::SlowChunks => Duration::from_secs((offset / CHUNK_BYTES as u64).min(9)),
+                _ => HONEST_LATENCY * 9 / 10,
+            };
+        // The request may time out before its answer arrives.
+        while now < answered_at && !downloader.is_overdue(now, link, &downloader.downloads[&blob]) {
+            now = answered_at.min(now + HONEST_LATENCY);
+        }
+        if now < answered_at {
+            continue;
+        }
         let chunk = match blob {
             BlobId::SnapshotCheckpoint => Some(vec![1 + u8::from(is_honest)]),
             _ if is_honest && blob != CURRENT_SNAPSHOT => None,
@@ -143,6 +151,13 @@ fn snapshot_is_downloaded_if_every_honest_peer_is_slow() {
     );
 }
 
+/// Each honest peer must time out several times until its timeout covers its latency.
+#[test]
+fn false_snapshots_do_not_reset_the_timeouts_of_slow_peers() {
+    let mut downloader = connect_committee();
+    download_snapshot(&mut downloader, Duration::ZERO, Attack::FalseSnapshot, 70 * HONEST_LATENCY);
+}
+
 /// The faulty peers claim no commits until the honest ones have refused the pruned ones many times.
 #[test]
 fn refusals_of_pruned_commits_do_not_count_after_a_snapshot() {
@@ -158,6 +173,7 @@ fn refusals_of_pruned_commits_do_not_count_after_a_snapshot() {
         }
     }
     now = download_snapshot(&mut downloader, now, Attack::None, HONEST_LATENCY);
+    downloader.reset_latencies();
     let is_served_by_honest_peer = |_| {
         let (peer, _) = downloader.plan_requests(now, link, &[(blob, 1)], |_, _| true)[0];
         now += Duration::from_secs(1);
