@@ -289,20 +289,20 @@ impl Fetcher {
         if asked_peers.clone().any(|asked| asked == peer) {
             return false;
         }
-        if peer == request.peer && self.has_delivered[peer.to_usize()] {
-            // The response was cut short by its size limit.
-            request.sent_at = now;
-        } else if request.is_expired(now) {
+        if request.is_expired(now) {
             (request.peer, request.sent_at) = (peer, now);
             request.timeout = MAX_REQUEST_TIMEOUT.min(request.timeout + REQUEST_TIMEOUT);
+        } else if peer == request.peer {
+            // A delivery suggests that the response was cut short by its size limit. The timeout
+            // keeps running, or a faulty peer could keep the query by delivering other blocks.
+            if !self.has_delivered[peer.to_usize()] {
+                return false;
+            }
         } else {
             let committee = view.epoch.committee();
             let hedged_peers = asked_peers.filter(|&asked| asked != request.peer);
             let stake = hedged_peers.clone().map(|hedged| committee.get_stake(hedged)).sum();
-            if peer == request.peer
-                || hedged_peers.count() + 1 >= fanout
-                || committee.exceeds_one_third(stake)
-            {
+            if hedged_peers.count() + 1 >= fanout || committee.exceeds_one_third(stake) {
                 return false;
             }
         }

@@ -25,7 +25,8 @@ pub(crate) struct RequestId {
 struct PeerRequests {
     sent_count: u64,
     answered_count: u64,
-    last_sent_at: Duration,
+    /// Later requests do not postpone it, because their answers would count for the lost ones.
+    next_probe_at: Duration,
 }
 
 pub(crate) struct RequestTracker {
@@ -54,16 +55,19 @@ impl RequestTracker {
         message: Message,
     ) {
         let requests = &mut self.peers[peer.to_usize()];
-        (requests.sent_count, requests.last_sent_at) = (requests.sent_count + 1, now);
+        if requests.answered_count == requests.sent_count {
+            requests.next_probe_at = now + PROBE_INTERVAL;
+        }
+        requests.sent_count += 1;
         view.events.push_back(Event::Send { to: peer, message });
     }
 
-    /// Sends a probe if `peer` owes an answer and got no request recently.
+    /// Sends a probe if `peer` has owed an answer for `PROBE_INTERVAL`.
     pub fn probe_peer(&mut self, now: Duration, view: &mut View, peer: ValidatorIndex) {
-        let PeerRequests { sent_count, answered_count, last_sent_at } =
+        let PeerRequests { sent_count, answered_count, next_probe_at } =
             &mut self.peers[peer.to_usize()];
-        if answered_count < sent_count && now >= *last_sent_at + PROBE_INTERVAL {
-            *last_sent_at = now;
+        if answered_count < sent_count && now >= *next_probe_at {
+            *next_probe_at = now + PROBE_INTERVAL;
             view.events
                 .push_back(Event::Send { to: peer, message: Message::ProbeRequest(*sent_count) });
         }

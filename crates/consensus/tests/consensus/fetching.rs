@@ -288,3 +288,52 @@ fn slow_source_is_not_asked_again_before_it_answers() {
         );
     }
 }
+
+/// Validator 3 answers every request at once, but only with the next block of its own chain.
+#[test]
+fn source_that_delivers_other_blocks_does_not_keep_a_query() {
+    let mut dag = DagBuilder::with_rounds(7, 0);
+    let others = [0, 1, 2, 4, 5];
+    dag.add_rounds_by(&others, 50);
+    let mut client = Observer::observe(&dag);
+    add_chain(&mut dag, 3, &others, Round(50));
+    let withheld = dag.add_blocks(Round(50), &[6], |_, parent| parent != 3)[0];
+    for source in [3, 1] {
+        let child = dag.add_blocks(Round(51), &[source], |_, parent| parent != 3 || source == 3)[0];
+        client.receive_message(source, Message::Block(dag.blocks[&child].clone()));
+        client.advance_ms(1);
+    }
+    let start_time = client.now;
+    loop {
+        client.advance_ms(10);
+        assert!(
+            (client.now - start_time).as_millis() < 400,
+            "the query outlasts its timeout of 300 ms"
+        );
+        let queries = client.take_queries();
+        if queries.contains(&(1, withheld.into())) {
+            return;
+        }
+        for (peer, query) in queries.into_iter().filter(|(_, query)| query.author.0 == 3) {
+            let envelopes = Vec::from_iter(dag.find_block(query));
+            client.receive_message(peer, Message::FetchResponse(envelopes));
+        }
+    }
+}
+
+/// Each round brings a new query for validator 1, and every request is lost.
+#[test]
+fn lost_requests_are_detected_while_new_ones_are_sent() {
+    let mut dag = DagBuilder::with_rounds(4, 0);
+    let mut client = Observer::new(&dag, 0);
+    let is_probe = |(_, message): &(usize, Message)| matches!(message, Message::ProbeRequest(_));
+    dag.add_rounds_by(&[0, 2, 3], 10);
+    client.deliver_all(&dag);
+    for round in Round::iter(2..=10) {
+        let mut parents = dag.list_round(round - 1);
+        parents[2].digest = Digest::default();
+        client.receive_message(1, Message::Block(dag.fixture.sign_block(1, round, 0, &parents)));
+        client.advance_ms(100);
+    }
+    assert!(client.sent.iter().any(is_probe));
+}
