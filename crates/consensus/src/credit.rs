@@ -27,6 +27,9 @@ const SHARED_CREDIT_RESPONSES: usize = 3;
 /// Each author's credit also covers this many blocks of the stake-weighted median size.
 /// That is more than a distant author has uncommitted, so load alone defers no block.
 const AUTHOR_CREDIT_BLOCKS: usize = 6;
+/// Below the average stake that number is proportional to stake, down to this minimum. Otherwise a
+/// coalition of many small authors would hold most of the credit.
+const MIN_AUTHOR_CREDIT_BLOCKS: usize = 2;
 
 /// Which blocks one proposal may cite.
 #[derive(Default)]
@@ -97,7 +100,7 @@ impl Credit {
             return CreditPlan::default();
         };
         let graph = CostGraph::build(view, &self.payers);
-        let mut planner = Planner { view, round: key.round, limits, graph };
+        let mut planner = Planner { view, round: key.round, limits: &limits, graph };
         planner.spend_author_credits();
         // An honest leader or voter may have spent its own shared credit on other blocks.
         let max_excess = limits.shared_bytes * (1 + key.timeout_factor as usize);
@@ -123,16 +126,16 @@ impl Credit {
     }
 }
 
-#[derive(Clone, Copy)]
 struct CreditLimits {
-    author_bytes: usize,
+    /// The credit of each author.
+    author_bytes: Vec<usize>,
     shared_bytes: usize,
 }
 
 impl CreditLimits {
     /// Returns the shared credit that `debts`, one per author, take.
     fn compute_excess(&self, debts: &[usize]) -> usize {
-        debts.iter().map(|debt| debt.saturating_sub(self.author_bytes)).sum()
+        debts.iter().zip(&self.author_bytes).map(|(debt, &limit)| debt.saturating_sub(limit)).sum()
     }
 }
 
@@ -153,16 +156,25 @@ fn compute_exceeded_limits(view: &View) -> Option<CreditLimits> {
     let (Reverse(max_block_bytes), _) = largest_bytes[0];
     let response_bytes = view.epoch.limits().fetch_response_bytes.max(max_block_bytes);
     let shared_bytes = SHARED_CREDIT_RESPONSES * response_bytes;
-    let author_bytes = shared_bytes / committee.size() + AUTHOR_CREDIT_BLOCKS * median_bytes;
-    let limits = CreditLimits { author_bytes, shared_bytes };
+    let author_bytes = committee.iter_validators().map(|author| {
+        shared_bytes / committee.size() + count_credit_blocks(committee, author) * median_bytes
+    });
+    let limits = CreditLimits { author_bytes: author_bytes.collect(), shared_bytes };
     (limits.compute_excess(&total_bytes) > shared_bytes).then_some(limits)
+}
+
+fn count_credit_blocks(committee: &Committee, author: ValidatorIndex) -> usize {
+    let total_count = (AUTHOR_CREDIT_BLOCKS * committee.size()) as u128;
+    let count = total_count * u128::from(committee.get_stake(author).0)
+        / u128::from(committee.total_stake().0);
+    (count as usize).clamp(MIN_AUTHOR_CREDIT_BLOCKS, AUTHOR_CREDIT_BLOCKS)
 }
 
 /// Pays for the parents of the own block of `round`.
 struct Planner<'a> {
     view: &'a View,
     round: Round,
-    limits: CreditLimits,
+    limits: &'a CreditLimits,
     graph: CostGraph,
 }
 
@@ -173,8 +185,8 @@ impl Planner<'_> {
 
     /// Pays for the history of `id`, unless that raises the excess above `max_excess`.
     fn pay_within(&mut self, id: NodeId, max_excess: usize) -> bool {
-        let debt = self.graph.debts[self.view.dag.get_node(id).reference.author.to_usize()];
-        let max_bytes = self.limits.author_bytes.saturating_sub(debt)
+        let author = self.view.dag.get_node(id).reference.author.to_usize();
+        let max_bytes = self.limits.author_bytes[author].saturating_sub(self.graph.debts[author])
             + max_excess.saturating_sub(self.compute_excess());
         self.graph.pay_for_history(id, max_bytes)
     }

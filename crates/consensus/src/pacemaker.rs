@@ -18,6 +18,8 @@ const MAX_DOUBLINGS: u64 = 6;
 /// The leader timeouts for which a quorum without equivocators is awaited. A block that cites one
 /// is accepted only after fetches, so with a single timeout it would make its peers cite one too.
 const CITABLE_QUORUM_TIMEOUTS: u32 = 4;
+/// The same holds for a block with an overdraft, so the first shared credit takes as long.
+const EXTRA_OVERDRAFT_TIMEOUTS: f64 = (CITABLE_QUORUM_TIMEOUTS - 1) as f64;
 /// From this many uncommitted rounds, the round interval doubles every
 /// `ROUNDS_PER_INTERVAL_DOUBLING` rounds, so the DAG grows with the logarithm of a stall's duration.
 const MAX_FULL_SPEED_ROUNDS: u64 = 32;
@@ -54,9 +56,11 @@ impl Pacemaker {
         }
         let timeout_factor = compute_timeout_factor(view);
         let plan = &self.credit.get_plan(view, round, timeout_factor);
-        // Each leader timeout of waiting for cheaper parents adds one shared credit.
-        let credit_time = view.dag.get_quorum_time(round - 1)?
-            + self.leader_timeout.mul_f64(plan.overdraft_ratio);
+        // Each further leader timeout of waiting for cheaper parents adds one shared credit.
+        let timeout_count =
+            plan.overdraft_ratio + EXTRA_OVERDRAFT_TIMEOUTS * plan.overdraft_ratio.min(1.0);
+        let credit_time =
+            view.dag.get_quorum_time(round - 1)? + self.leader_timeout.mul_f64(timeout_count);
         if view.epoch.committee().is_quorum(view.dag.get_author_stake(round)) {
             return Some((round, credit_time));
         }

@@ -68,7 +68,7 @@ fn leader_and_votes_may_exceed_the_shared_credit() {
             });
         }
         let mut observer = observe_without(&dag, followers[3], None);
-        observer.advance_ms(1000);
+        observer.advance_ms(1750);
         let proposal = observer.propose_block(&mut dag);
         assert!(dag.list_parents(proposal).contains(&head));
     }
@@ -82,7 +82,7 @@ fn parent_over_the_credit_completes_a_quorum_only_after_a_proportional_wait() {
         let (head, late) = (add_full_chain(&mut dag, 3), dag.get_reference(Round(round.into()), 2));
         for is_late_block_delivered in [false, true] {
             let mut observer = observe_without(&dag, 0, Some(late));
-            let rounds = [credit_count - 1, credit_count]
+            let rounds = [credit_count + 2, credit_count + 3]
                 .map(|count| observer.consensus.get_proposal_round(count * DEFAULT_LEADER_TIMEOUT));
             assert_eq!(rounds, [None, Some(head.round + 1)]);
             observer.advance_ms(10_000);
@@ -170,4 +170,27 @@ fn full_block_of_one_honest_validator_does_not_raise_the_credit() {
     observer.advance_ms(1000);
     let proposal = observer.propose_block(&mut dag);
     assert!(dag.list_parents(proposal).iter().all(|parent| !coalition.contains(&parent.author)));
+}
+
+/// Every block is full. Each of the 13 members reveals four, which an average stake would cover.
+#[test]
+fn coalition_of_many_small_authors_gets_credit_by_stake() {
+    let stakes = Vec::from_iter((0..16).map(|index| Stake(if index < 3 { 9 } else { 1 })));
+    let mut dag = DagBuilder::new(Fixture::new(&stakes));
+    for round in Round::iter(1..=4) {
+        for author in 0..16 {
+            let parents = dag.list_blocks(round - 1, &[0, 1, 2, author]);
+            dag.insert_block(fill_payload(
+                &dag,
+                dag.fixture.sign_block(author, round, 0, &parents),
+            ));
+        }
+    }
+    let index = dag.get_ranking(Round(5)).into_iter().rfind(|&index| index < 3).unwrap();
+    let mut observer = observe_without(&dag, index, None);
+    observer.advance_ms(1000);
+    let proposal = observer.propose_block(&mut dag);
+    let history = dag.collect_history(proposal, |_| true);
+    let block_count = history.iter().filter(|block| block.author.0 >= 3).count();
+    assert!((26..=28).contains(&block_count), "{block_count} revealed blocks are referenced");
 }
