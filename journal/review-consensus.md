@@ -43,3 +43,41 @@ These are by reading, not by test.
 | `Observer` | Its peers announce the highest floor, so the model test never had a shared floor below the own one. One more view per DAG has |
 | Retained far blocks (128 to 2,048) and twins (87 to 1,024) | Higher counts, but exactly the new limits in bytes. The twin count must now also stay constant, where it could grow by 4 a second |
 | Fetch rate limit | Removed with its mechanism. The tests of the peer budget flood the same request |
+
+## Review of the credit and fetch changes
+
+A model that wrote none of 786a3f2, 365b5e7 and a2cfa6d read them, and traced three simulator failures.
+
+| Execution | Effect | Fix |
+| --- | --- | --- |
+| 6 of 21 validators fork, and fetches take longer than the leader timeout (seed 30650 at aec76ff) | A block that cites an equivocator arrives late, so its peers time out and cite one too. An occasional decided round keeps the timeout from growing | A quorum without equivocators is awaited for four timeouts |
+| A faulty source answers each request with another block | Each delivery renewed the timeout, so it kept the query and its rank | The timeout keeps running |
+| Requests are lost while new ones follow within 300 ms | No probe is sent, and later answers count for the lost requests | Requests do not postpone the probe |
+| Honest chunks take 7 s, and faulty peers send false snapshots | Each resets all latencies, so no timeout ever covers an honest chunk | Only a verified snapshot resets them |
+| 13 small members reveal large blocks in every round (seeds 4096 and 39714 at 53fcd6c) | They complete quorums before honest blocks do, and each relay delays the next honest block | **Partial**: credit by stake, and four timeouts for the first overdraft |
+
+**Forks.** The first guess was that excluded stake ends the wait through "a quorum has proposed". Three seeds of a reduced schedule refute it.
+The failure also needs slow fetches: without `backlog_bytes: 2`, at most 3 rounds are uncommitted.
+
+| Version | Most uncommitted rounds |
+| --- | --- |
+| Before | 21, and two failures at 37 |
+| A quorum of proposals does not end that wait | 21 to 30 |
+| Four timeouts, with or without that change | 6 |
+
+**Reveals in every round.** `RevealHistory` counts rounds that it cannot sign, such as those before the epoch, towards its minimum of 48.
+It then reveals at every occasion. That is a valid attack, so the move is unchanged. With the stakes and limits of seed 4096 and a minimum of 1,
+the longest commit gap of each of 60 runs was:
+
+| Version | 8 KiB blocks: p50 / p90 / maximum, s | 3 KB blocks |
+| --- | --- | --- |
+| Before | 6.0 / 10.4 / 15.6 | 4.4 / 6.8 / 8.6 |
+| Credit by stake | 5.2 / 8.6 / 10.2 | 4.4 / 8.2 / 9.8 |
+| **And up to three more timeouts for an overdraft** | 2.4 / 4.8 / 9.8 | 4.6 / 7.0 / 9.6 |
+| Four timeouts for every shared credit, parents ordered by cost per stake | 0.8 / 4.8 / 6.0 | 6.0 / 10.6 / 13.2 |
+
+With round trips of up to 600 ms the median is still 9 s, and 1 of 40 runs fails. Pipelined requests and a longer wait for received blocks did not help.
+A smaller credit during stalls helped little. The coalition's blocks fit their authors' credit, and nothing withdraws it after a relay.
+
+**Not confirmed.** With 1/3 of 31 or 64 validators broadcasting 2 MiB blocks, an honest author's blocks of twice the target size commit within 0.6 s, after 1.3 s for the first.
+By reading, the snapshot's minimum rate never recovers within an epoch, so after five slow sources only the 10 s timeout per chunk applies.

@@ -84,3 +84,26 @@ the same 8 MiB. Retained twins may number 1,024 instead of 87 after 5 s, but mus
 The review had first accepted the fetch estimate, because it is 0 under default limits. That is insufficient: a lowered limit can model
 a ratio that full blocks reach under the defaults. The same doubt applies, untested, to the backfill allowance, the exemption after a dropped block,
 `raise_catch_up_rate` and the generator's lower snapshot threshold for small fetch responses.
+
+## Review of the checks that changed after 534b048
+
+A model that wrote none of these changes read them, up to 7344180. For the five renaming commits it only counted the constants, comparisons
+and assertions in the diffs; none was removed. Of the new reference files (`offers`, `seeds`, `upgrades`, `details`) it read only parts.
+
+| Check | Against 534b048 | Judgment |
+| --- | --- | --- |
+| End of the load (a2e2ede) | **Was looser, restored** | It waits for the closing record, so a deadline that is postponed for ever made the run endless instead of failing it. A period must now close within 60 s of being due. |
+| Certificate lag across epochs (39acb49) | **Was looser, restored** | Rounds step back at a boundary, so the next epoch's first certificate hid a late closing one. It now counts only if the own epoch has no timing. |
+| `forwarded_blocks_and_invented_parents_do_not_stop_a_catch_up` (aec76ff) | **Was looser** than its first version, **restored** | A 10 s stall had replaced the case without one. Both run. |
+| `restarted_validator_serves_the_retained_rounds` | **Looser**, with the product | Only the own history must be served, because uncited blocks are now omitted on purpose. |
+| Stall and `Undecided` exemptions for an outdated binary | Equal without an upgrade | They apply only once the handover is known, when such a validator must stop. |
+| Equivocation, pacing and uncited blocks per epoch | Equal within an epoch | The first round of an epoch is not paced. Accusing an honest validator is a new failure. |
+| Slash amounts | Equal | The reference ledger checks them, with the collateral. A slash's time is new and has only an upper bound. |
+| Deadlines and closing of challenges | Equal in version 1 | In version 2 they are ranges, which are exact unless a Byzantine author announces. |
+| `bench`: postponement, shared openings, offered slots | Equal | The faults that excused a void period excuse a postponement, of any length. `bench` does not verify the new verdict details. |
+| `overload.rs` | Equal | Distinct proofs replace copies; the bounds are the same. |
+| Count of history requests | Equal | It ignores the new probes. |
+| `credit_is_not_restored_until_a_quorum_references_the_blocks` | New; 14 blocks from 13 | Five validators instead of seven make each author's credit hold a full block. |
+
+The reviewing model changed two checks itself, for the [longer overdraft wait](review-consensus.md#review-of-the-credit-and-fetch-changes):
+two tests of `credit.rs` wait three leader timeouts more.

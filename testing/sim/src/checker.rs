@@ -133,7 +133,8 @@ impl<'a> Checker<'a> {
             ArchiveCommand::AddCertificate { certificate, timing } => {
                 self.check_certificate(&certificate)?;
                 if let Some(timing) = timing {
-                    self.lag.record_certificate(certificate.index, timing.certified_round);
+                    let epoch = self.chain.find_certifying_epoch(certificate.index).index();
+                    self.lag.record_certificate(certificate.index, (epoch, timing.certified_round));
                 }
                 ArchiveWrite::Certificate(certificate)
             }

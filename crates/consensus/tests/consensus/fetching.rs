@@ -195,7 +195,7 @@ fn deliver_heads(client: &mut Observer, dag: &DagBuilder) {
 /// its own positions with blocks that have invented parents, which history requests then omit.
 #[test]
 fn forwarded_blocks_and_invented_parents_do_not_stop_a_catch_up() {
-    for has_digests in [false, true] {
+    for (has_digests, stall_ms) in [(false, 0), (true, 0), (false, 10_000), (true, 10_000)] {
         let (dag, mut client, mut server) = build_gap(100);
         for reference in dag.blocks.keys().filter(|block| (2..12).contains(&block.round.0)) {
             let mut envelope = dag.blocks[reference].clone();
@@ -212,7 +212,7 @@ fn forwarded_blocks_and_invented_parents_do_not_stop_a_catch_up() {
         client.consensus.handle_disconnected(client.now, to_validator(3));
         deliver_heads(&mut client, &dag);
         // In a long stall, every source is asked about every block.
-        client.advance_ms(10_000);
+        client.advance_ms(stall_ms);
         assert!(count_round_trips(&mut client, &mut server, dag.get_reference(Round(12), 1)) <= 20);
     }
 }

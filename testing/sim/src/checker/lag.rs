@@ -28,7 +28,7 @@ pub struct LagChecker {
     health: BTreeMap<(EpochIndex, Round), Health>,
     /// The honest validators that have each commit, and the round when they became a quorum.
     closes: BTreeMap<CommitIndex, (StakeTally, Option<Round>)>,
-    certified_rounds: BTreeMap<CheckpointIndex, Round>,
+    certified_rounds: BTreeMap<CheckpointIndex, (EpochIndex, Round)>,
 }
 
 impl LagChecker {
@@ -52,7 +52,11 @@ impl LagChecker {
         }
     }
 
-    pub fn record_certificate(&mut self, index: CheckpointIndex, certified_round: Round) {
+    pub fn record_certificate(
+        &mut self,
+        index: CheckpointIndex,
+        certified_round: (EpochIndex, Round),
+    ) {
         let earliest = self.certified_rounds.entry(index).or_insert(certified_round);
         *earliest = certified_round.min(*earliest);
     }
@@ -60,9 +64,10 @@ impl LagChecker {
     /// Checks every checkpoint of a run that ended in `last_round`.
     pub fn check_records(&self, report: &mut Report, last_round: Round) -> Checked {
         for checkpoint in report.records.iter().map(|record| &record.checkpoint) {
+            // Rounds step back at a boundary, so a later epoch's certificate could hide a late one.
             let covering_rounds =
-                self.certified_rounds.range(checkpoint.index..).map(|(_, &round)| round);
-            let certified_round = covering_rounds.min();
+                self.certified_rounds.range(checkpoint.index..).map(|(_, &key)| key);
+            let certified_round = covering_rounds.min().map(|(_, round)| round);
             report.certified_rounds.extend(certified_round.map(|round| (checkpoint.round, round)));
             let end_round = certified_round.unwrap_or(last_round);
             // A fault that begins when the certificate is already late exempts nothing.

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use proofledger_consensus::get_securing_distance;
-use proofledger_types::{CheckpointIndex, EpochIndex, Limits, Round, StakeTally, ValidatorIndex};
+use proofledger_types::{
+    CheckpointIndex, EpochIndex, Limits, Period, Round, StakeTally, ValidatorIndex,
+};
 
 use super::faults::FaultState;
 use super::process::Process;
@@ -39,6 +41,10 @@ pub struct Progress {
     target_record_count: usize,
     /// The latest epoch, and the leader round at which it started or a temporary fault was active.
     upgrade_start: (EpochIndex, Round),
+    /// The open period, and the leader round at which it opened or a temporary fault was active.
+    period_start: (Period, Round),
+    /// When the last leader was still within `period_rounds` of that round.
+    period_due_at: Duration,
     pub is_finished: bool,
 }
 
@@ -76,6 +82,7 @@ impl Simulation<'_> {
             "no commit followed leader round {leader_round} for {timeout:?}; the round is {round}"
         );
         self.check_upgrade_progress(has_temporary_fault)?;
+        self.check_period_progress(has_temporary_fault)?;
         let has_started =
             |state: &FaultState| matches!(state, FaultState::Active | FaultState::Ended);
         if !has_temporary_fault
@@ -106,6 +113,23 @@ impl Simulation<'_> {
             Liveness,
             self.now < target_time + timeout,
             "{lagging:?} did not catch up with round {target_round} in {timeout:?}"
+        );
+        Ok(())
+    }
+
+    /// Checks that no deadline is postponed indefinitely once no temporary fault is active.
+    fn check_period_progress(&mut self, has_temporary_fault: bool) -> Checked {
+        let (period, leader_round) = (self.checker.ledger.period, self.checker.leader_round);
+        if has_temporary_fault || self.progress.period_start.0 != period {
+            self.progress.period_start = (period, leader_round);
+        }
+        if leader_round <= self.progress.period_start.1 + self.schedule.parameters.period_rounds {
+            self.progress.period_due_at = self.now;
+        }
+        ensure!(
+            Liveness,
+            self.now < self.progress.period_due_at + LIVENESS_TIMEOUT,
+            "period {period} is open at leader round {leader_round}, {LIVENESS_TIMEOUT:?} after it was due"
         );
         Ok(())
     }
