@@ -54,6 +54,10 @@ impl<Ticket> EvaluationBacklog<Ticket> {
         entry
     }
 
+    pub fn is_evaluated(&self, index: CommitIndex) -> bool {
+        self.entries.front().is_none_or(|entry| entry.index > index)
+    }
+
     pub fn len(&self) -> usize {
         self.entries.len()
     }

@@ -17,7 +17,7 @@ use std::time::Duration;
 use proofledger_consensus::{Block, BlockEnvelope, Consensus, Event};
 use proofledger_ledger::split_payload;
 use proofledger_types::api::{NodePhase, Rejection};
-use proofledger_types::{Epoch, Limits, Round, ValidatorIndex};
+use proofledger_types::{CommitIndex, Epoch, Limits, Round, ValidatorIndex};
 use tracing::{debug, warn};
 
 use crate::backlog::{EvaluationBacklog, LogBacklog};
@@ -74,6 +74,8 @@ pub struct Sequencer<Ticket> {
     log: LogBacklog,
     is_archive_busy: bool,
     phase: NodePhase,
+    /// The commit whose evaluation ends the catch-up. It is set once the validator is not behind.
+    catch_up_target: Option<CommitIndex>,
     next_tick_at: Duration,
     effects: VecDeque<Effect<Ticket>>,
 }
@@ -128,6 +130,7 @@ impl<Ticket> Sequencer<Ticket> {
             log: LogBacklog::default(),
             is_archive_busy: false,
             phase: NodePhase::Starting,
+            catch_up_target: Some(CommitIndex(0)),
             next_tick_at: now,
             effects,
             config,

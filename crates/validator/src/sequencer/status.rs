@@ -43,11 +43,13 @@ impl<Ticket> Sequencer<Ticket> {
     }
 
     pub(super) fn update_phase(&mut self, now: Duration) {
+        let is_behind = self.is_dag_behind() || self.evaluation.len() >= BEHIND_COMMITS;
+        let commit_index = self.core.consensus.commit_state().index();
+        self.catch_up_target = (!is_behind).then(|| self.catch_up_target.unwrap_or(commit_index));
+        let is_catching_up =
+            self.catch_up_target.is_none_or(|index| !self.evaluation.is_evaluated(index));
         let phase = match self.core.recovery.disk_state() {
-            _ if self.core.boundary.is_stopping() => NodePhase::CatchingUp,
-            _ if self.is_dag_behind() || self.evaluation.len() >= BEHIND_COMMITS => {
-                NodePhase::CatchingUp
-            }
+            _ if is_catching_up || self.core.boundary.is_stopping() => NodePhase::CatchingUp,
             _ if self.core.recovery.is_disk_lost() => NodePhase::Recovering,
             DiskState::Unconfirmed | DiskState::Lost => NodePhase::Starting,
             _ if !self.core.has_connected_quorum() => NodePhase::Isolated,

@@ -118,8 +118,8 @@ impl Validator {
         (pending, first_ticket..self.outcomes.len())
     }
 
-    fn run_evaluator(&mut self, now: Duration) {
-        for input in self.unevaluated.drain(..) {
+    pub fn run_evaluator(&mut self, now: Duration, input_count: usize) {
+        for input in self.unevaluated.drain(..input_count) {
             for effect in self.evaluator.handle_input(input).unwrap() {
                 match effect {
                     EvaluatorEffect::Report(report) => self.sequencer.handle_report(now, report),
@@ -188,7 +188,7 @@ impl<'a> Cluster<'a> {
         for index in 0..self.validators.len() {
             let validator = &mut self.validators[index];
             if !validator.is_evaluator_paused {
-                validator.run_evaluator(self.now);
+                validator.run_evaluator(self.now, validator.unevaluated.len());
             }
             validator.sequencer.advance(self.now, self.now.as_millis() as u64);
             self.apply_effects(ValidatorIndex(index as u16));

@@ -13,6 +13,7 @@ mod overload;
 mod peer_budget;
 mod peer_messages;
 mod promises;
+mod readiness;
 mod recovery;
 mod slow_link;
 mod submissions;
