@@ -68,13 +68,15 @@ fn block_is_filled_by_priority_and_then_by_deadline() {
     let network = Network::new(&[Stake(1)]);
     let mut cluster = Cluster::start(&network, 1);
     let expected = [
-        cluster.build_proofs(0..1000),
+        // A block reserves room for the oldest market operation.
         build_deposit(0),
+        cluster.build_proofs(0..1000),
+        build_deposit(1),
         build_challenge(Round(30)),
         build_challenge(Round(60)),
         build_challenge(Round(90)),
     ];
-    for index in [3, 4, 2, 1, 0] {
+    for index in [4, 5, 3, 0, 2, 1] {
         cluster.queue_body(expected[index].clone()).unwrap();
     }
     cluster.run_until_round(cluster.get_round() + 1);
