@@ -71,7 +71,7 @@ fn block_is_filled_by_priority_and_then_by_deadline() {
         // A block reserves room for the oldest market operation.
         build_deposit(0),
         cluster.build_proofs(0..1000),
-        build_deposit(1),
+        build_deposit(0),
         build_challenge(Round(30)),
         build_challenge(Round(60)),
         build_challenge(Round(90)),
