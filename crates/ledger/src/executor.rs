@@ -45,7 +45,7 @@ pub struct CommitOutput {
     pub records: Vec<CheckpointRecord>,
     /// The provider statuses at the last record.
     pub status_view: Option<Arc<StatusView>>,
-    /// The provider statuses at the last record that opens a period, if there is one.
+    /// The provider statuses at the last record that opens a period or is the first, if any.
     pub opening_view: Option<(CheckpointIndex, Arc<StatusView>)>,
     /// The snapshot that the last record authenticates, if it has one.
     pub snapshot: Option<Vec<u8>>,
@@ -245,7 +245,7 @@ impl Executor {
                 output.snapshot = Some(bytes);
             }
             self.log.append_digest(record.checkpoint.compute_digest());
-            if record.checkpoint.closed_period.is_some() {
+            if record.checkpoint.closed_period.is_some() || record.checkpoint.index == 1 {
                 output.opening_view = Some((record.checkpoint.index, self.status_view.clone()));
             }
             output.records.push(record);

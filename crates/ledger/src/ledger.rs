@@ -61,11 +61,13 @@ pub struct CommitSummary {
 impl Ledger {
     pub(crate) fn new(epoch: Arc<Epoch>, registry: Arc<Registry>) -> Self {
         let market = Market::new(registry);
+        // A provider learns what it owes from a certified status, and genesis has none.
+        let opening_index = CheckpointIndex(epoch.config().postpones_deadlines.into());
         let state = State {
             commit: CommitSummary { digest: epoch.chain_id(), ..CommitSummary::default() },
             checkpoint_index: CheckpointIndex(0),
             next_checkpoint_round: epoch.parameters().round_up_to_checkpoint(Round(1)),
-            open_period: PeriodState::new(0, epoch.chain_id(), CheckpointIndex(0), &market),
+            open_period: PeriodState::new(0, epoch.chain_id(), opening_index, &market),
             previous_period: None,
             market,
             challenges: ChallengeQueue::default(),

@@ -34,7 +34,7 @@ impl PeriodState {
             period,
             seed,
             opening_index,
-            announcement_round: (period == 0).then_some(Round(0)),
+            announcement_round: (opening_index == 0).then_some(Round(0)),
             slot_count: market.count_slots(),
             proved: Bitmap::new(market.count_slots() as usize),
             challenge_counts: vec![0; market.count_customers() as usize],

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use procfs::process::Process;
 use proofledger_client::Client;
 use proofledger_devnet::ValidatorProcess;
-use proofledger_types::CheckpointIndex;
+use proofledger_types::{CheckpointIndex, encode};
 
 use crate::generator::GeneratedHistory;
 
@@ -52,7 +52,9 @@ impl Observer {
                 "{name}: timed out with status {status:?}; the log ends:\n{}",
                 node.read_log_tail()
             );
-            let Some(status) = status.ok().filter(|status| status.ledger == self.expected.ledger)
+            // `expected` was decoded from a file, so it lacks the fields that only JSON has.
+            let expected = encode(&self.expected.ledger);
+            let Some(status) = status.ok().filter(|status| encode(&status.ledger) == expected)
             else {
                 continue;
             };

@@ -26,7 +26,9 @@ pub(super) fn check_deadlines(
         let last = round.saturating_sub(config.min_proof_window_rounds);
         let unannounced = RoundSpan { first: opening_round, last };
         let expected_round = opening_round + parameters.period_rounds;
-        if round > expected_round
+        // Period 0 cannot be announced before the first checkpoint.
+        let first_round = parameters.round_up_to_checkpoint(Round(1));
+        if round > opening_round.max(first_round) + parameters.period_rounds
             && !unannounced.overlaps_any(&faults.no_quorum_spans)
             && !unannounced.overlaps_any(&faults.disruption_spans)
         {

@@ -117,6 +117,7 @@ fn quota_is_per_period() {
     let mut registry = build_registry();
     registry.customers[0].challenge_quota = 2;
     let mut harness = Harness::new(build_parameters(), registry);
+    harness.announce_first_period();
     let bodies = [0, 0, 1, 2].map(|nonce| build_challenge(0, nonce, Round(120)));
     assert_eq!(harness.file_challenges(Round(90), &bodies), 2);
     harness.assert_rejected(&bodies[3], Rejection::QuotaExceeded);

@@ -116,6 +116,13 @@ impl Harness {
         Self::from_genesis(chain.unwrap().into(), registry.into())
     }
 
+    /// Like [`Self::default`], after the commit of round 11 has announced period 0.
+    pub fn start_announced() -> Self {
+        let mut harness = Self::default();
+        harness.announce_first_period();
+        harness
+    }
+
     /// Like [`Self::default`], on a chain that starts in protocol `version`.
     pub fn with_version(version: ProtocolVersion) -> Self {
         let Self { chain, registry, .. } = Self::default();
@@ -323,8 +330,23 @@ impl Harness {
         self.commit_payloads(leader_round, &[payload])
     }
 
+    /// Orders the certificate of checkpoint 1, which announces period 0, in the earliest round.
+    pub fn announce_first_period(&mut self) {
+        if self.records.is_empty() {
+            let parameters = self.chain.genesis_epoch().parameters();
+            self.commit_bodies(parameters.round_up_to_checkpoint(Round(1)), &[]);
+        }
+        let status = self.get_status();
+        if status.settled_checkpoint_index == 0 {
+            self.commit_certificate(status.commit_round + 1, CheckpointIndex(1));
+        }
+    }
+
     /// Commits `bodies` at the deadline of the open period, and its certificate 10 rounds later.
     pub fn settle_period(&mut self, bodies: &[SubmissionBody]) {
+        if self.get_status().period == 0 && self.chain.genesis().version > 1 {
+            self.announce_first_period();
+        }
         let deadline_round = self.get_status().deadline_round;
         self.commit_bodies(deadline_round, bodies);
         self.commit_certificate(deadline_round + 10, self.get_status().checkpoint_index);

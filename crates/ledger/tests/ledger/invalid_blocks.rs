@@ -16,6 +16,7 @@ fn invalid_block_is_ignored_whole_and_affects_no_other_block() {
     for signatures in [SignatureMode::Real, SignatureMode::Simulated] {
         let mut harness =
             Harness::new(Parameters { signatures, ..build_parameters() }, build_registry());
+        harness.announce_first_period();
         let proof = harness.build_proofs(&[0]);
         let valid = harness.build_payload(None, &vec![proof.clone(); 6]);
         let votes = vec![
@@ -41,11 +42,9 @@ fn invalid_block_is_ignored_whole_and_affects_no_other_block() {
         assert_eq!(output.ignored_blocks, [1, 2, 3, 4, 5, 6]);
         assert_eq!(harness.list_missing_slots(0), [0]);
 
-        let replayed = harness.start_replica().execute_commit(
-            Round(100),
-            &payloads,
-            Some(&output.ignored_blocks),
-        );
+        let mut replica = harness.start_replica();
+        replica.announce_first_period();
+        let replayed = replica.execute_commit(Round(100), &payloads, Some(&output.ignored_blocks));
         assert_eq!(replayed.unwrap().records, output.records);
     }
 }
@@ -71,7 +70,7 @@ fn invalid_signature_is_found_in_a_commit_of_several_batches() {
 
 #[test]
 fn item_limit_is_exact() {
-    let mut harness = Harness::default();
+    let mut harness = Harness::start_announced();
     let fill_block = |slot| {
         let batch = harness.build_proofs(&[slot; MAX_PROOFS_PER_SUBMISSION]);
         vec![batch; Limits::default().block_items / MAX_PROOFS_PER_SUBMISSION]
@@ -124,7 +123,7 @@ fn only_a_valid_certificate_of_another_checkpoint_is_a_divergence() {
 fn corrupted_payload_never_keeps_another_block_from_counting() {
     let mut harness = Harness::default();
     let first_commit = [harness.build_payload(None, &[build_challenge(0, 0, Round(20))])];
-    harness.commit_payloads(Round(10), &first_commit);
+    harness.commit_payloads(Round(20), &first_commit);
     let (slot, provider) = (SlotId(1), ProviderId(2));
     let mut bodies = harness.build_operations(&[
         build_provider_registration(2),
@@ -137,7 +136,7 @@ fn corrupted_payload_never_keeps_another_block_from_counting() {
         build_challenge(1, 1, Round(120)),
     ]);
     let valid =
-        harness.build_payload(Some(harness.certify_checkpoint(CheckpointIndex(1))), &bodies);
+        harness.build_payload(Some(harness.certify_checkpoint(CheckpointIndex(2))), &bodies);
     let honest = harness.build_payload(None, &[harness.build_proofs(&[1])]);
     let edits =
         prop::collection::vec((0..valid.len(), 1..9_usize, prop_oneof![0..4_u8, 254_u8..]), 1..4);
@@ -147,7 +146,8 @@ fn corrupted_payload_never_keeps_another_block_from_counting() {
             corrupted[start..valid.len().min(start + length)].fill(value);
         }
         let mut replica = harness.start_replica();
-        replica.commit_payloads(Round(10), &first_commit);
+        replica.commit_payloads(Round(20), &first_commit);
+        replica.announce_first_period();
         let payloads = [corrupted, noise, honest.clone()];
         replica.execute_commit(Round(100), &payloads, is_replay.then_some(&[])).unwrap();
         assert!(!replica.list_missing_slots(0).contains(&1));

@@ -79,7 +79,7 @@ fn obligations_stay_with_the_previous_owner_of_a_moved_slot() {
 
 #[test]
 fn new_customer_has_its_quota_from_the_next_period() {
-    let mut harness = Harness::default();
+    let mut harness = Harness::start_announced();
     let (customer, slot) = (CustomerId(1), SlotId(0));
     let challenge =
         [SubmissionBody::Challenge { customer, slot, nonce: 0, expiry_round: Round(130) }];
@@ -92,13 +92,13 @@ fn new_customer_has_its_quota_from_the_next_period() {
 
 #[test]
 fn operation_applies_once_and_only_in_sequence() {
-    let mut harness = Harness::default();
+    let mut harness = Harness::start_announced();
     let deposits =
         [1, 10].map(|amount| AddCollateral { provider: ProviderId(1), amount: Amount(amount) });
     let (bodies, rival) =
         (harness.build_operations(&deposits), harness.build_operations(&deposits[1..]));
     harness.assert_rejected(&bodies[1], Rejection::FutureSequence);
-    harness.commit_bodies(Round(1), &[&bodies[1..], &bodies[..1], &bodies[..1], &rival].concat());
+    harness.commit_bodies(Round(12), &[&bodies[1..], &bodies[..1], &bodies[..1], &rival].concat());
     assert_eq!(harness.check_item(&bodies[0]), ItemCheck::Decided(ItemResult::Applied));
     harness.assert_rejected(&rival[0], Rejection::SequenceUsed);
     harness.commit_bodies(Round(100), &bodies[..1]);

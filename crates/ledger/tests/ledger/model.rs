@@ -85,8 +85,7 @@ impl Model {
                 .collect(),
             ..Self::default()
         };
-        model.open_period(chain.id(), CheckpointIndex(0));
-        model.apply_certificate(CheckpointIndex(0));
+        model.open_period(chain.id(), CheckpointIndex(1));
         model
     }
 

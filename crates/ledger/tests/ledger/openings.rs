@@ -143,7 +143,7 @@ fn response_counts_only_for_the_challenges_that_have_not_closed() {
 
 #[test]
 fn period_close_splits_an_interval() {
-    let mut harness = Harness::default();
+    let mut harness = Harness::start_announced();
     commit_challenges(&mut harness, 100, 0, [2]);
     commit_challenges(&mut harness, 101, 0, [2, 2]);
     assert_eq!(commit_rounds(&mut harness, 110), [(104, 0, 1), (104, 1, 2)]);

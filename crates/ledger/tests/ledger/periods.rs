@@ -16,7 +16,7 @@ fn is_void(harness: &Harness, period: Period) -> bool {
 #[test]
 fn closing_commit_counts_and_the_next_does_not() {
     for (closing_round, next_deadline) in [(100, 200), (101, 200), (150, 151 + 68)] {
-        let mut harness = Harness::default();
+        let mut harness = Harness::start_announced();
         let [early, last, late] = [0, 1, 2].map(|slot| [harness.build_proofs(&[slot])]);
         harness.commit_bodies(Round(99), &early);
         assert_eq!(

@@ -9,7 +9,7 @@ use crate::seeds::upgrade_from_version_1;
 #[test]
 fn announcement_leaves_a_whole_proof_window_and_later_deadlines_move_with_it() {
     for (announcement_round, deadline_round) in [(132, 200), (133, 201), (200, 268), (999, 1067)] {
-        let (mut harness, deadline_round) = (Harness::default(), Round(deadline_round));
+        let (mut harness, deadline_round) = (Harness::start_announced(), Round(deadline_round));
         harness.commit_bodies(Round(100), &[]);
         // Checkpoint 9 precedes the opening of period 1, so it announces nothing.
         harness.commit_certificate(Round(101), CheckpointIndex(9));
@@ -29,7 +29,7 @@ fn announcement_leaves_a_whole_proof_window_and_later_deadlines_move_with_it() {
 
 #[test]
 fn unannounced_period_stays_open_and_accepts_proofs() {
-    let mut harness = Harness::default();
+    let mut harness = Harness::start_announced();
     for round in [310, 311, 900].map(Round) {
         harness.commit_bodies(round, &[]);
         let checkpoint = &harness.records.last().unwrap().checkpoint;
@@ -39,6 +39,17 @@ fn unannounced_period_stays_open_and_accepts_proofs() {
         let expected = ItemCheck::Admissible { deadline_round: round + 68 };
         assert_eq!(harness.check_item(&harness.build_proofs(&[1])), expected);
     }
+}
+
+#[test]
+fn period_0_waits_for_the_first_certificate() {
+    let mut harness = Harness::default();
+    harness.commit_each_round(Round(150));
+    harness.commit_certificate(Round(151), CheckpointIndex(1));
+    let status = harness.get_status();
+    assert_eq!((status.period, status.deadline_round), (0, Round(151 + 68)));
+    harness.settle_period(&[harness.build_proofs(&[1])]);
+    assert_eq!(harness.list_missing_slots(0), [0, 2]);
 }
 
 #[test]

@@ -10,6 +10,7 @@ use crate::harness::*;
 fn outage_of_60_000_slots_in_2_million_is_one_checkpoint_and_one_certificate() {
     let owners = (0..2_000_000).map(|slot| ProviderId(slot % 500));
     let mut harness = Harness::new(build_parameters(), SEED.build_registry(500, 1, owners));
+    harness.announce_first_period();
     let payloads = (15..500).map(|provider| {
         let slots: Vec<_> = (provider..2_000_000).step_by(500).collect();
         harness.build_payload(None, &[harness.build_proofs(&slots)])

@@ -23,6 +23,7 @@ struct Variant {
 fn start_harness() -> Harness {
     let parameters = Parameters { signatures: SignatureMode::Real, ..build_parameters() };
     let mut harness = Harness::new(parameters, build_registry());
+    harness.announce_first_period();
     harness.commit_bodies(CLOSING_ROUND - 1, &[]);
     harness
 }
@@ -40,7 +41,7 @@ impl Variant {
         let header_length = encode(&PayloadHeader::default()).len();
         let payload = [&encode(&self.header), &submissions[header_length..]].concat();
         let commit = OrderedCommit {
-            index: CommitIndex(2),
+            index: harness.get_status().commit_index + 1,
             digest: Digest::hash_bytes(&payload),
             leader_round: CLOSING_ROUND,
             time_ms: payload.len() as u64,
@@ -71,7 +72,7 @@ fn variants_of_a_leaders_block_give_the_same_samples() {
     let reveal = harness.sign_reveal(CLOSING_ROUND);
     let honest = Variant::from_votes(&[reveal]);
     let mut certifying = honest.clone();
-    certifying.header.certificate = Some(harness.certify_checkpoint(CheckpointIndex(1)));
+    certifying.header.certificate = Some(harness.certify_checkpoint(CheckpointIndex(2)));
     let bodies = vec![build_challenge(0, 7, CLOSING_ROUND)];
     let variants = [
         certifying,
@@ -112,7 +113,7 @@ fn every_alternative_to_revealing_gives_the_seed_of_withholding() {
     let invalid_reveals = (shares.into_iter().chain([0x20, 0x40, 0x80].map(flip_flag)))
         .map(|share| Variant::from_votes(&[Vote { share, ..reveal }, reveal]));
     let mut forging = Variant::from_votes(&[reveal]);
-    let certificate = harness.certify_checkpoint(CheckpointIndex(1));
+    let certificate = harness.certify_checkpoint(CheckpointIndex(2));
     forging.header.certificate = Some(Certificate { signature: reveal.share, ..certificate });
     for (index, variant) in invalid_reveals.chain([forging]).enumerate() {
         assert_eq!(variant.execute_commit(None), (withheld_seed, true), "variant {index}");
@@ -134,6 +135,7 @@ fn short_rounds_add_a_reveal_only_at_multiples_of_the_interval() {
     let compute_seed = |rounds: &[u64]| {
         let parameters = Parameters { min_round_interval_ms: 50, ..build_parameters() };
         let mut harness = Harness::new(parameters, build_registry());
+        harness.announce_first_period();
         rounds.iter().for_each(|&round| _ = harness.commit_bodies(Round(round), &[]));
         harness.get_status().period_seed
     };

@@ -7,7 +7,7 @@ use crate::harness::*;
 
 #[test]
 fn slash_waits_for_the_covering_certificate_and_is_not_replayed() {
-    let mut harness = Harness::default();
+    let mut harness = Harness::start_announced();
     harness.commit_bodies(Round(100), &[harness.build_proofs(&[0, 2])]);
     harness.commit_certificate(Round(120), CheckpointIndex(9));
     assert_eq!(harness.get_collateral(1), INITIAL_COLLATERAL);

@@ -54,6 +54,7 @@ impl Harness {
         let mut harness = Self::start_upgrade_test(version, 100);
         harness.commit_support(1, QUORUM, &[]);
         harness.commit_support(2, QUORUM, &harness.build_schedule(2));
+        harness.announce_first_period();
         harness
     }
 

@@ -13,17 +13,28 @@ use proofledger_validator::{
 /// That certificate starts the proof window, and a provider's session needs a status to act.
 #[test]
 fn old_certificate_for_only_the_opening_of_a_period_publishes_statuses() {
+    assert_statuses_published(Round(100), 1);
+}
+
+#[test]
+fn old_certificate_for_only_the_first_checkpoint_publishes_statuses() {
+    assert_statuses_published(Round(10), 0);
+}
+
+fn assert_statuses_published(certified_round: Round, period: Period) {
     let (seed, author) = (TestnetSeed(1), ValidatorIndex(0));
     let keys = ValidatorKeys::from_seed(&seed.derive_validator_seed(author));
     let registry = seed.build_registry(1, 0, [ProviderId(0)]);
     let parameters = Parameters { period_rounds: 100, ..Parameters::default() };
-    let chain = Chain::new(seed.build_genesis(parameters, &[Stake(1)], &registry)).unwrap();
+    let genesis = seed.build_genesis(parameters, &[Stake(1)], &registry);
+    let chain = Chain::new(genesis).unwrap();
     let epoch = chain.genesis_epoch();
     let mut evaluator =
         Evaluator::new(chain.clone_at_genesis().into(), registry.into(), keys.bls_key);
-    let mut votes = Vec::new();
-    for round in Round::iter(110..400).step_by(10) {
-        let payload = encode(&PayloadHeader::default()).into();
+    let (mut votes, mut first_certificate) = (Vec::new(), None);
+    for round in [Round(20), Round(21)].into_iter().chain(Round::iter(110..400).step_by(10)) {
+        let certificate = first_certificate.take().filter(|_| period > 0);
+        let payload = encode(&PayloadHeader { votes: Vec::new(), certificate }).into();
         let block = Block::sign(epoch, &keys.signing_key, author, round, 0, &[], payload);
         let state = evaluator.commit_state();
         let (index, previous_digest) = (state.index() + 1, state.digest());
@@ -32,9 +43,14 @@ fn old_certificate_for_only_the_opening_of_a_period_publishes_statuses() {
         for effect in evaluator.handle_input(input).unwrap() {
             if let EvaluatorEffect::Report(EvaluatorReport::Voted { vote, checkpoint_round }) =
                 effect
-                && checkpoint_round == 100
             {
-                votes.push(BlockVote { author, block_round: Round(400), vote });
+                if checkpoint_round == certified_round {
+                    votes.push(BlockVote { author, block_round: Round(400), vote });
+                } else if vote.index == 1 {
+                    let Vote { index, digest, share: signature } = vote;
+                    first_certificate =
+                        Some(Certificate { index, digest, signers: Bitmap(vec![1]), signature });
+                }
             }
         }
     }
@@ -44,6 +60,6 @@ fn old_certificate_for_only_the_opening_of_a_period_publishes_statuses() {
         _ => None,
     });
     let view = view.expect("no statuses were published");
-    assert_eq!(view.certified.checkpoint.period, 1);
+    assert_eq!(view.certified.checkpoint.period, period);
     view.statuses.prove_status(ProviderId(0)).unwrap().verify(&view.certified.checkpoint).unwrap();
 }

@@ -77,7 +77,7 @@ impl ReferenceLedger {
             seeds: Seeds::new(chain.genesis_epoch()),
             last_commit: (CommitIndex(0), chain.id(), Round(0)),
             checkpoint_round: Round(0),
-            opening_index: CheckpointIndex(0),
+            opening_index: CheckpointIndex((chain.genesis().version >= 2).into()),
             deadline_bounds: [chain.genesis_epoch().parameters().get_deadline_round(0); 2],
             period: 0,
             period_seed: chain.id(),

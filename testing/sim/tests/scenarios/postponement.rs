@@ -31,9 +31,18 @@ fn withheld_votes_during_one_crash_only_delay_the_verdicts() {
     }
 }
 
-/// No certificate shows period 1 until after its original deadline. The checker allows the SDK no miss.
 #[test]
 fn sessions_prove_a_postponed_period_through_a_censor() {
+    run_sessions_without_certificates(Round(108));
+}
+
+#[test]
+fn sessions_prove_period_0_after_a_late_first_certificate() {
+    run_sessions_without_certificates(Round(3));
+}
+
+/// No certificate shows a period until after its original deadline. The checker allows the SDK no miss.
+fn run_sessions_without_certificates(outage_round: Round) {
     let reports = run_variants(3, |schedule| {
         (schedule.parameters.period_rounds, schedule.parameters.response_window_rounds) = (110, 80);
         schedule.max_heap_bytes = 16 << 20;
@@ -43,7 +52,7 @@ fn sessions_prove_a_postponed_period_through_a_censor() {
         schedule.faults = vec![
             Fault::new(FaultKind::Byzantine(Attack::BadVotes), [0], Round(1)),
             Fault::new(FaultKind::Byzantine(Attack::Censor), [0], Round(1)),
-            Fault::new(POWER_CUT, [1], Round(108)).with_duration_ms(40_000),
+            Fault::new(POWER_CUT, [1], outage_round).with_duration_ms(40_000),
         ];
     });
     for report in &reports {
@@ -81,11 +90,18 @@ fn commits_that_stall_across_deadlines_void_the_unannounced_periods_of_version_1
 }
 
 #[test]
-fn healthy_run_postpones_nothing_even_with_the_shortest_periods() {
+fn healthy_run_postpones_only_for_the_first_checkpoint_even_with_the_shortest_periods() {
     for period_rounds in [8, 9, 12, 45] {
         let reports = run_variants(3, |schedule| {
             (schedule.parameters.period_rounds, schedule.load.period_count) = (period_rounds, 4);
         });
-        assert_eq!(sum_counter(&reports, Counter::PostponedRounds), 0, "{period_rounds} rounds");
+        for report in &reports {
+            let closing = report.records.iter().find(|record| record.checkpoint.period > 0);
+            let first_delay = closing.unwrap().checkpoint.round.0 - period_rounds;
+            let max_delay =
+                if period_rounds < 45 { report.records[0].checkpoint.round.0 } else { 0 };
+            assert!(first_delay <= max_delay, "{period_rounds} rounds");
+            assert_eq!(report.counters.get(Counter::PostponedRounds), first_delay);
+        }
     }
 }
