@@ -8,6 +8,10 @@ use super::{Context, NetworkView};
 
 /// Suspects are cleared this many poll intervals after the last one was added.
 const SUSPICION_POLLS: u32 = 32;
+/// While certificates are stalled, a session streams from this many validators per response window.
+const SOURCES_PER_WINDOW: u32 = 32;
+/// Leaves each source the time to open its stream and send the open challenges.
+const MIN_SOURCE_INTERVAL: Duration = Duration::from_millis(750);
 
 #[derive(Debug)]
 pub struct Route {
@@ -40,6 +44,24 @@ impl Route {
 
     pub fn get_preferred(&self, view: &NetworkView) -> ValidatorIndex {
         self.iter_candidates(view).next().expect("a committee is not empty")
+    }
+
+    /// Returns the validator that streams the challenges, and when to call again. No status exposes
+    /// a hidden challenge while certificates are stalled, so the source then rotates.
+    pub fn select_stream_source(
+        &self,
+        Context { now, view, .. }: Context,
+    ) -> (ValidatorIndex, Duration) {
+        let stall_at = view.get_certificate_stall_time();
+        let Some(elapsed) = now.checked_sub(stall_at) else {
+            return (self.get_preferred(view), stall_at);
+        };
+        let interval = (view.get_response_window() / SOURCES_PER_WINDOW).max(MIN_SOURCE_INTERVAL);
+        let step_count = (elapsed.as_nanos() / interval.as_nanos()) as u32 + 1;
+        let working: Vec<_> =
+            self.iter_candidates(view).filter(|&validator| !view.is_failing(validator)).collect();
+        let source = working.get(step_count as usize % working.len().max(1)).copied();
+        (source.unwrap_or(self.first_choice), stall_at + interval * step_count)
     }
 
     pub fn add_suspect(&mut self, context: Context, validator: ValidatorIndex) {

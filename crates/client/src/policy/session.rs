@@ -308,10 +308,10 @@ impl Session {
     pub fn advance(&mut self, context: Context) -> (Vec<Action>, Duration) {
         let owed_fetch_at = self.open_period(context);
         self.admit_backlog(context);
-        let preferred = self.route.get_preferred(context.view);
-        if !self.is_subscribed(preferred) {
-            self.subscription = Some((preferred, context.now));
-            self.actions.push(Action::Subscribe(preferred));
+        let (source, rotation_at) = self.route.select_stream_source(context);
+        if !self.is_subscribed(source) {
+            self.subscription = Some((source, context.now));
+            self.actions.push(Action::Subscribe(source));
         }
         let is_period_needed = self.backlog.keys().next().copied() > self.opened_period;
         let receipt_at =
@@ -323,7 +323,10 @@ impl Session {
             self.actions.push(Action::Build(std::mem::take(&mut self.jobs)));
         }
         let scan_at = self.next_scan_at.max(self.scan_allowed_at);
-        (std::mem::take(&mut self.actions), query_at.min(scan_at).min(owed_fetch_at))
+        (
+            std::mem::take(&mut self.actions),
+            query_at.min(scan_at).min(owed_fetch_at).min(rotation_at),
+        )
     }
 
     /// Under congestion, confirmation waits for the routine refresh, unless that could come after

@@ -84,6 +84,18 @@ impl NetworkView {
         (self.hedge_delay * request_count).min(self.hedge_delay.max(period / 16))
     }
 
+    /// Returns the shortest duration of a response window.
+    pub fn get_response_window(&self) -> Duration {
+        self.timing.get_min_duration(self.chain.latest_epoch().parameters().response_window_rounds)
+    }
+
+    /// Returns when certificates count as stalled unless a newer one arrives. A response window can
+    /// run meanwhile: validators keep no statuses for an old checkpoint that is certified late.
+    pub fn get_certificate_stall_time(&self) -> Duration {
+        let timeout = (self.get_response_window() / 2).max(4 * self.timing.checkpoint_interval);
+        if self.is_congested { Duration::MAX } else { self.clock.head_created_at + timeout }
+    }
+
     pub fn is_failing(&self, validator: ValidatorIndex) -> bool {
         self.is_failing[validator.to_usize()]
     }

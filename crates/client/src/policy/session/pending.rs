@@ -77,10 +77,13 @@ impl UnconfirmedReceipts {
 
 /// Returns when it becomes too late to wait for a certified status.
 pub(super) fn get_urgent_time(context: Context, deadline_round: Option<Round>) -> Duration {
-    deadline_round.map_or(Duration::MAX, |round| {
-        let earliest_deadline = context.view.clock.get_earliest_time(round);
-        earliest_deadline.saturating_sub(context.view.timing.urgent_margin)
-    })
+    deadline_round.map_or_else(
+        || context.view.get_certificate_stall_time(),
+        |round| {
+            let earliest_deadline = context.view.clock.get_earliest_time(round);
+            earliest_deadline.saturating_sub(context.view.timing.urgent_margin)
+        },
+    )
 }
 
 impl Pending {

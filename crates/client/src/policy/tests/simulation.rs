@@ -204,6 +204,19 @@ impl Simulation {
         let fetched_at = self.now + FETCH_DELAY;
         match action {
             Action::Report(event) => self.events.push((self.now, event)),
+            // A new stream starts with the open challenges. Scenarios with faults do without that help.
+            Action::Subscribe(validator) if self.scenario.faulty_thirds == 0 => {
+                self.schedule_callback(fetched_at, move |simulation| {
+                    for challenge in simulation.model.iter_challenges() {
+                        let obligation = Obligation::Response { challenge };
+                        if simulation.start_times[&obligation] <= simulation.now
+                            && !simulation.model.counted_rounds.contains_key(&obligation)
+                        {
+                            simulation.stream_challenge(validator, challenge);
+                        }
+                    }
+                });
+            }
             Action::Subscribe(_) => {}
             Action::Build(jobs) => {
                 for job in jobs {
