@@ -1,0 +1,36 @@
+# Review of protocol version 2
+
+A model that wrote none of the code read the ledger, the validator's boundary and the SDK for executions that break a promise.
+
+## Faults
+
+| Execution | Fix | Test |
+| --- | --- | --- |
+| A provider at zero collateral is slashed 0, deposits before the close and keeps its slots | The rest of the slash is a [debt](collateral.md) | `slash_that_finds_no_collateral_claims_a_later_deposit` |
+| No certificate forms in period 0, so no session gets a status, and every provider is slashed | The first ordered certificate announces period 0 | `period_0_waits_for_the_first_certificate`, `sessions_prove_period_0_after_a_late_first_certificate` |
+| Validators whose votes are needed certify only an old checkpoint. A response window runs while no status can expose a hidden challenge or a dropped response | Without a new certificate, a session rotates its stream and sends responses to more than 1/3 of stake | `streams_and_responses_reach_an_honest_validator_without_certificates` |
+
+For the third, keeping more status views only makes the coalition wait longer. Announcing challenges only by a recent certificate would also protect
+a congested client, which does not rotate, and a slot that the session's last status lacks. It was not tried, because it changes every checker.
+
+The rotation first failed the policy's simulation with 15 misses in 19,100. Its modeled streams did not start with the open challenges, as real ones do.
+
+## Found sound, by reading
+
+| Area | Reason |
+| --- | --- |
+| Snapshots | Each skipped field is in the extension, is rebuilt, or is empty at a checkpoint. The challenge format's flag is restored from its marker |
+| Status pages | Each change to an opening, an offer or a deposit marks its provider, and a new epoch marks all |
+| The boundary | The earliest end never decreases. Suspended deadlines stay ordered and are not pruned. A closed ledger never answers `too_late` |
+| Witnesses | An unseeded challenge and a future period release no promise. Owners change under one write lock |
+| Openings | A receipt for a later member protects that member only. Seeds outlive their members |
+| Withheld reveals | First ranks are drawn by a hash of the round, so no coalition holds every reveal round |
+| Lost disks | Recovery cannot end in a closed epoch, and the signing floor restarts with the epoch |
+| Bad closing votes | The budget for offenders is never lifted at a closing checkpoint. But the last repaired validator restarts with no offenders, and its handover moves everyone |
+| Client values | Expiry rounds, sequences, deposits and periods use checked or bounded arithmetic |
+
+## For a change of committee or parameters
+
+- `Admission` keeps its first epoch and validator index.
+- The first period of an epoch is covered by the old `slash_amount`.
+- A witness in a new epoch can check evidence with the old parameters until its evaluator follows.
