@@ -91,12 +91,6 @@ impl Consensus {
             }
             Message::FetchRequest(mut queries) => {
                 queries.truncate(limits.fetch_queries);
-                for (_, node) in queries.iter().filter_map(|&query| dag.find_node(query)) {
-                    if !node.is_committed {
-                        let author = node.reference.author;
-                        self.view.withholding.record_fetch(dag.quorum_round(), author, from);
-                    }
-                }
                 let nodes = select_queried(&self.view, queries);
                 let message = build_response(dag, limits.fetch_response_bytes, nodes);
                 self.view.events.push_back(Event::Send { to: from, message });

@@ -156,16 +156,9 @@ fn compute_exceeded_limits(view: &View) -> Option<CreditLimits> {
     let (Reverse(max_block_bytes), _) = largest_bytes[0];
     let response_bytes = view.epoch.limits().fetch_response_bytes.max(max_block_bytes);
     let shared_bytes = SHARED_CREDIT_RESPONSES * response_bytes;
-    let round = view.dag.quorum_round();
-    let withholders = view.withholding.find_withholders(committee, round);
-    let author_bytes =
-        committee.iter_validators().map(|author| match withholders.contains(author) {
-            true => 0,
-            false => {
-                shared_bytes / committee.size()
-                    + count_credit_blocks(committee, author) * median_bytes
-            }
-        });
+    let author_bytes = committee.iter_validators().map(|author| {
+        shared_bytes / committee.size() + count_credit_blocks(committee, author) * median_bytes
+    });
     let limits = CreditLimits { author_bytes: author_bytes.collect(), shared_bytes };
     (limits.compute_excess(&total_bytes) > shared_bytes).then_some(limits)
 }
@@ -280,9 +273,7 @@ impl Planner<'_> {
     fn spend_shared_credit(&mut self) {
         let (committee, max_excess) = (self.view.epoch.committee(), self.limits.shared_bytes);
         let mut backlogs = vec![Vec::new(); committee.size()];
-        self.iter_candidates()
-            .filter(|(_, author)| self.limits.author_bytes[author.to_usize()] > 0)
-            .for_each(|(id, author)| backlogs[author.to_usize()].push(id));
+        self.iter_candidates().for_each(|(id, author)| backlogs[author.to_usize()].push(id));
         let mut authors = Ranking::new(committee, self.round, &[]);
         while let Some(author) = authors.draw_next(committee) {
             let backlog = &backlogs[author.to_usize()];

@@ -35,7 +35,6 @@ mod verification_queue;
 mod verified_block;
 mod view;
 mod waiting;
-mod withholding;
 
 pub use block::{Block, BlockEnvelope, BlockError, BlockHeader, BlockRef};
 pub use commit::Commit;

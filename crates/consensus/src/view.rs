@@ -12,7 +12,6 @@ use crate::equivocation::Equivocators;
 use crate::secured::SecuredTracker;
 use crate::shared_floor::{SharedFloor, compute_announced_floor};
 use crate::verified_block::VerifiedBlock;
-use crate::withholding::WithholdingTracker;
 use crate::{Commit, CommitState, EquivocationProof, Event};
 
 /// The rounds below the last committed leader that serve fetches, if `gc_depth` is smaller.
@@ -39,7 +38,6 @@ pub(crate) struct View {
     pub secured: SecuredTracker,
     pub shared_floor: SharedFloor,
     pub equivocators: Equivocators,
-    pub withholding: WithholdingTracker,
     /// No commit follows one whose leader round is at least this.
     pub commit_limit: Round,
     committer: Committer,
@@ -58,7 +56,6 @@ impl View {
             secured: SecuredTracker::default(),
             shared_floor: SharedFloor::new(epoch.committee()),
             equivocators: Equivocators::new(&epoch),
-            withholding: WithholdingTracker::new(epoch.committee()),
             epoch,
         };
         view.evict_old_rounds();
