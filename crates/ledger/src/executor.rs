@@ -45,6 +45,8 @@ pub struct CommitOutput {
     pub records: Vec<CheckpointRecord>,
     /// The provider statuses at the last record.
     pub status_view: Option<Arc<StatusView>>,
+    /// The provider statuses at the first record, whose certificate announces `new_challenges`.
+    pub first_view: Option<Arc<StatusView>>,
     /// The provider statuses at the last record that opens a period or is the first, if any.
     pub opening_view: Option<(CheckpointIndex, Arc<StatusView>)>,
     /// The snapshot that the last record authenticates, if it has one.
@@ -249,6 +251,7 @@ impl Executor {
                 output.opening_view = Some((record.checkpoint.index, self.status_view.clone()));
             }
             output.records.push(record);
+            output.first_view.get_or_insert_with(|| self.status_view.clone());
             output.status_view = Some(self.status_view.clone());
         }
     }

@@ -123,7 +123,10 @@ impl Ledger {
             &state.seeds,
             covering_index,
         );
-        state.challenges.announce_batches(&config.parameters, leader_round, certified_index);
+        let is_recent = certified_index + config.recent_checkpoint_count >= covering_index;
+        if is_recent || !config.postpones_deadlines {
+            state.challenges.announce_batches(&config.parameters, leader_round, certified_index);
+        }
         state.open_period.record_announcement(certified_index, leader_round);
         state.slasher.slash_misses(&mut self.accounts, certified_index, &self.epoch, time_ms);
         seeded

@@ -47,6 +47,9 @@ pub struct ProtocolConfig {
     pub postpones_deadlines: bool,
     /// The rounds that postponement guarantees from a period's announcement to its deadline.
     pub min_proof_window_rounds: u64,
+    /// Only a certificate for one of this many newest checkpoints announces challenges. Validators
+    /// keep their statuses, so a provider can verify the challenges that it owes.
+    pub recent_checkpoint_count: u64,
     /// Seeds come from the leaders' reveals instead of commit digests.
     pub uses_seed_chain: bool,
     /// Only the leaders of multiples of this reveal, so that short rounds do not multiply pairings.
@@ -104,6 +107,7 @@ impl ProtocolConfig {
             postpones_deadlines: version >= 2,
             min_proof_window_rounds: (parameters.period_rounds.div_ceil(4))
                 .max(parameters.period_rounds.saturating_sub(32)),
+            recent_checkpoint_count: 80_u64.div_ceil(parameters.checkpoint_interval_rounds).max(8),
             uses_seed_chain: version >= 2,
             reveal_interval_rounds: (100 / parameters.min_round_interval_ms).clamp(1, 4),
             seed_delay_reveals: 2,

@@ -16,9 +16,6 @@ use proofledger_types::{
 
 use crate::{ArchiveCommand, DeadlineClock, FatalError, Snapshot};
 
-/// Only this many of the newest uncertified checkpoints keep their status view and snapshot.
-const MAX_RETAINED_STATES: usize = 8;
-
 /// A vote with the position of the block that carried it.
 #[derive(Clone, Copy, Debug)]
 pub struct BlockVote {
@@ -214,8 +211,12 @@ impl Evaluator {
             self.unsettled.retain(|entry| entry.checkpoint.index > certificate.index);
             self.send_report(EvaluatorReport::Settled(certificate.index));
         }
+        let mut first_view = output.first_view;
         for record in output.records {
             self.vote_for_checkpoint(&record.checkpoint, closed_round);
+            if let Some(statuses) = first_view.take() {
+                self.retain_state(statuses, None);
+            }
             self.effects.push(EvaluatorEffect::Archive(ArchiveCommand::AddRecord(record.into())));
         }
         self.opening_view = output.opening_view.or(self.opening_view.take());
@@ -304,7 +305,7 @@ impl Evaluator {
         let newest = self.unsettled.back_mut().expect("a status view belongs to a checkpoint");
         (newest.statuses, newest.snapshot) = (Some(statuses), snapshot);
         let retained = self.unsettled.iter_mut().rev().filter(|entry| entry.statuses.is_some());
-        for entry in retained.skip(MAX_RETAINED_STATES) {
+        for entry in retained.skip(self.epoch.config().recent_checkpoint_count as usize) {
             (entry.statuses, entry.snapshot) = (None, None);
         }
     }

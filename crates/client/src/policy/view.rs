@@ -89,8 +89,8 @@ impl NetworkView {
         self.timing.get_min_duration(self.chain.latest_epoch().parameters().response_window_rounds)
     }
 
-    /// Returns when certificates count as stalled unless a newer one arrives. A response window can
-    /// run meanwhile: validators keep no statuses for an old checkpoint that is certified late.
+    /// Returns when certificates count as stalled unless a newer one arrives. In version 1 a response
+    /// window can run meanwhile: validators keep no statuses for a checkpoint that is certified late.
     pub fn get_certificate_stall_time(&self) -> Duration {
         let timeout = (self.get_response_window() / 2).max(4 * self.timing.checkpoint_interval);
         if self.is_congested { Duration::MAX } else { self.clock.head_created_at + timeout }

@@ -216,3 +216,18 @@ fn status_lists_the_oldest_openings_and_covers_no_later_one() {
     });
     assert_eq!(is_covered, [true, false]);
 }
+
+#[test]
+fn only_a_recent_certificate_announces_challenges() {
+    for (version, age, is_announced) in [(2, 7, true), (2, 8, false), (1, 8, true)] {
+        let mut harness = Harness::with_version(version);
+        harness.file_challenges(Round(1), &[build_challenge(0, 0, Round(20))]);
+        harness.commit_each_round(Round(20 + 10 * age));
+        harness.commit_certificate(Round(21 + 10 * age), CheckpointIndex(2));
+        harness.commit_bodies(Round(300), &[]);
+        assert_eq!(harness.list_missed_challenges().len(), usize::from(is_announced));
+        harness.commit_certificate(Round(301), harness.get_status().checkpoint_index);
+        harness.commit_bodies(Round(500), &[]);
+        assert_eq!(harness.list_missed_challenges().len(), 1);
+    }
+}

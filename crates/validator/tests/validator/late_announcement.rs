@@ -21,6 +21,13 @@ fn old_certificate_for_only_the_first_checkpoint_publishes_statuses() {
     assert_statuses_published(Round(10), 0);
 }
 
+/// The commit of round 420 has the checkpoints of rounds 400 to 420.
+#[test]
+fn certificate_that_announces_challenges_publishes_its_statuses() {
+    assert_statuses_published(Round(350), 1);
+    assert_statuses_published(Round(400), 1);
+}
+
 fn assert_statuses_published(certified_round: Round, period: Period) {
     let (seed, author) = (TestnetSeed(1), ValidatorIndex(0));
     let keys = ValidatorKeys::from_seed(&seed.derive_validator_seed(author));
@@ -32,7 +39,7 @@ fn assert_statuses_published(certified_round: Round, period: Period) {
     let mut evaluator =
         Evaluator::new(chain.clone_at_genesis().into(), registry.into(), keys.bls_key);
     let (mut votes, mut first_certificate) = (Vec::new(), None);
-    for round in [Round(20), Round(21)].into_iter().chain(Round::iter(110..400).step_by(10)) {
+    for round in [20, 21].into_iter().chain((110..400).step_by(10)).chain([420]).map(Round) {
         let certificate = first_certificate.take().filter(|_| period > 0);
         let payload = encode(&PayloadHeader { votes: Vec::new(), certificate }).into();
         let block = Block::sign(epoch, &keys.signing_key, author, round, 0, &[], payload);
@@ -61,5 +68,6 @@ fn assert_statuses_published(certified_round: Round, period: Period) {
     });
     let view = view.expect("no statuses were published");
     assert_eq!(view.certified.checkpoint.period, period);
+    assert_eq!(view.certified.checkpoint.round, certified_round);
     view.statuses.prove_status(ProviderId(0)).unwrap().verify(&view.certified.checkpoint).unwrap();
 }

@@ -11,7 +11,7 @@ pub struct Announcements {
     is_honest: Vec<bool>,
     /// The value of [`Self::bound_announced_index`] from each leader round on.
     bounds: BTreeMap<Round, [CheckpointIndex; 2]>,
-    /// Each value of `bounds`, with the deadline of the challenges that it announces.
+    /// The same bounds for the recent certificates alone, with the deadline of their challenges.
     deadlines: Vec<(Round, [CheckpointIndex; 2])>,
 }
 
@@ -36,10 +36,11 @@ impl Announcements {
             *deadline =
                 parameters.round_up_to_checkpoint(leader_round + (*deadline - closing_round));
         }
-        self.set_bounds(parameters, leader_round, [closing_index; 2]);
+        self.bounds.insert(leader_round, [closing_index; 2]);
+        self.announce_challenges(parameters, leader_round, [closing_index; 2]);
     }
 
-    fn set_bounds(
+    fn announce_challenges(
         &mut self,
         parameters: &Parameters,
         leader_round: Round,
@@ -47,7 +48,6 @@ impl Announcements {
     ) {
         let deadline =
             parameters.round_up_to_checkpoint(leader_round + parameters.response_window_rounds);
-        self.bounds.insert(leader_round, bounds);
         self.deadlines.push((deadline, bounds));
     }
 
@@ -67,12 +67,19 @@ impl Announcements {
         certificate: &Certificate,
         author: ValidatorIndex,
         leader_round: Round,
+        newest_index: CheckpointIndex,
     ) {
         let [lower, upper] = self.bound_announced_index(leader_round);
         if certificate.index > lower && certificate.verify(chain).is_ok() {
-            let lower = if self.is_honest[author.to_usize()] { certificate.index } else { lower };
-            let bounds = [lower, upper.max(certificate.index)];
-            self.set_bounds(chain.latest_epoch().parameters(), leader_round, bounds);
+            let (index, is_honest) = (certificate.index, self.is_honest(author));
+            let raise_bounds =
+                |[lower, upper]: [_; 2]| [if is_honest { index } else { lower }, index.max(upper)];
+            self.bounds.insert(leader_round, raise_bounds([lower, upper]));
+            let (epoch, age) = (chain.latest_epoch(), newest_index.saturating_sub(index));
+            if age < 8 || age * epoch.parameters().checkpoint_interval_rounds < 80 {
+                let bounds = self.deadlines.last().map(|(_, bounds)| *bounds).unwrap_or_default();
+                self.announce_challenges(epoch.parameters(), leader_round, raise_bounds(bounds));
+            }
         }
     }
 

@@ -180,6 +180,7 @@ impl ReferenceLedger {
                     &certificate,
                     block.author(),
                     leader_round,
+                    covering_index - 1,
                 );
             }
             for body in bodies {

@@ -101,6 +101,10 @@ impl Model {
     }
 
     pub(super) fn announce_challenges(&mut self, index: CheckpointIndex) {
+        let age = self.records.len() as u64 - index.0;
+        if age >= 8 && age * self.parameters.checkpoint_interval_rounds >= 80 {
+            return;
+        }
         let deadline_round = self.find_response_deadline(self.round);
         for entry in &mut self.challenges {
             if entry.covering_index.is_some_and(|covering_index| covering_index <= index) {
