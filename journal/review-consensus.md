@@ -79,5 +79,20 @@ the longest commit gap of each of 60 runs was:
 With round trips of up to 600 ms the median is still 9 s, and 1 of 40 runs fails. Pipelined requests and a longer wait for received blocks did not help.
 A smaller credit during stalls helped little. The coalition's blocks fit their authors' credit, and nothing withdraws it after a relay.
 
+**Withdrawing credit (98243b9, removed).** An author lost its own and the shared credit for 64 rounds once more than 1/3 of stake had fetched its blocks from
+this validator. These are 48 runs with the configuration of seed 39714, its Byzantine faults 100 rounds earlier, and a minimum of 1:
+
+| Who loses credit | Longest commit gap: p50 / p90, s | Runs over the 17.8 s limit |
+| --- | --- | --- |
+| Nobody | 12.2 / 17.6 | 12 |
+| Authors that 1/3 of stake fetched | 12.2 / 17.2 | 10 |
+| Authors that any peer fetched, also as leaders | 12.0 / 16.4 | 8 |
+| The coalition, by an oracle, after 4 uncommitted rounds | 12.0 / 17.4 | 11 |
+| The coalition, by an oracle, always | 2.4 / 2.4 | 0 |
+
+So withholding credit works, but only before the first relay: after it, honest blocks are late, and overdrafts cause the next relays. Learning from fetches is too late,
+and honest large blocks are fetched too. A validator must know that peers hold a payload before it cites it. That needs payloads that are
+sent and acknowledged apart from blocks.
+
 **Not confirmed.** With 1/3 of 31 or 64 validators broadcasting 2 MiB blocks, an honest author's blocks of twice the target size commit within 0.6 s, after 1.3 s for the first.
 By reading, the snapshot's minimum rate never recovers within an epoch, so after five slow sources only the 10 s timeout per chunk applies.

@@ -10,8 +10,11 @@ A model that wrote none of the code read the ledger, the validator's boundary an
 | No certificate forms in period 0, so no session gets a status, and every provider is slashed | The first ordered certificate announces period 0 | `period_0_waits_for_the_first_certificate`, `sessions_prove_period_0_after_a_late_first_certificate` |
 | Validators whose votes are needed certify only an old checkpoint. A response window runs while no status can expose a hidden challenge or a dropped response | Without a new certificate, a session rotates its stream and sends responses to more than 1/3 of stake | `streams_and_responses_reach_an_honest_validator_without_certificates` |
 
-For the third, keeping more status views only makes the coalition wait longer. Announcing challenges only by a recent certificate would also protect
-a congested client, which does not rotate, and a slot that the session's last status lacks. It was not tried, because it changes every checker.
+For the third, keeping more status views only makes the coalition wait longer. The rotation does not protect
+a congested client, or a slot that the session's last status lacks. So in version 2 only a certificate whose statuses are still kept announces challenges,
+and the rotation remains for version 1. We expected that rule to change every checker; it changed one condition in each of two models.
+A fixed 8 checkpoints would not do: with a checkpoint in every round, an honest certificate is often older, and no challenge would ever be due.
+A commit with several checkpoints also keeps the statuses of its first, because a coalition can certify that one alone.
 
 The rotation first failed the policy's simulation with 15 misses in 19,100. Its modeled streams did not start with the open challenges, as real ones do.
 
