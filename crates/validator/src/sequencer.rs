@@ -220,6 +220,9 @@ impl<Ticket> Sequencer<Ticket> {
             return self.effects.push_back(Effect::Stop(error));
         }
         let has_recovered = self.advance_recovery(now);
+        if has_recovered {
+            self.catch_up_target = None;
+        }
         if let Some(round) = self.get_due_round(now) {
             self.propose_block(now, unix_time_ms, round);
         }
