@@ -49,9 +49,12 @@ The reviewer is a model that wrote none of these changes. It read them and ran n
 | 86d3fc5, 05d7619 | A block starts with one market operation | Equal | The second operation still follows the proofs. The two are identical, so only the mempool's test checks that the oldest is first |
 | 93939ed | Ledger tests announce period 0 first; both models open it at checkpoint 1 | Equal | The assertions remain, and new tests cover a late first certificate |
 | 93939ed | A healthy simulation may postpone period 0 | Looser | Justified by the new rule: at most by the first checkpoint round, and only with `period_rounds` below 45 |
-| 93939ed | The benchmark accepts that postponement without a fault | Looser | Justified only for short periods or a late first checkpoint. It also applies to the default parameters, which need no postponement |
+| 93939ed | The benchmark accepts that postponement without a fault | Looser | Justified only for short periods or a late first checkpoint. It also applied to the default parameters, which need no postponement; that was then removed |
 | d7a988f | Modeled streams start with the open challenges if `faulty_thirds` is 0 | Looser | Justified: real streams do so. Assertions and the streams of faulty scenarios are unchanged |
 | 14e8566 | The audit dates a release by its offer | Stricter | It corrects the model, and an offer that outlives its release is a new violation with a mutation |
 | 14e8566 | `local-upgrade` no longer requires `shared_misses` | Looser | Not justified by the commit. Only `local` still requires a missed shared opening, and it has no upgrade |
 | 3f52d67 | The audit's driver resends after 30 rounds without confirmation | Equal checks, easier workload | Justified: the guarantee requires a provider to act on a stale status. A resend can mask a broken receipt while certificates stall |
 | faabc16 | Collateral follows the slot count instead of being 250 | Stricter check, fewer exhausted providers | Justified: version 2 would leave those providers two slots. Every recorded balance is now checked, and `local-upgrade` requires a partial slash |
+
+That reviewer also found two ways to report `ready` on a stale checkpoint. After a short restart, the validator now first evaluates its commits.
+One that was paused across an epoch boundary is still `ready` until the next tick that sees its peers' blocks.

@@ -5,6 +5,9 @@ use proofledger_types::{Chain, Period, ProtocolConfig, Round};
 use super::{Findings, record_violation};
 use crate::history::{FaultRecord, LedgerHistory, RoundSpan};
 
+/// Without a fault, a checkpoint's certificate is ordered within this many rounds.
+const ANNOUNCEMENT_ROUNDS: u64 = 22;
+
 pub(super) fn check_deadlines(
     chain: &Chain,
     period_count: Period,
@@ -27,8 +30,9 @@ pub(super) fn check_deadlines(
         let unannounced = RoundSpan { first: opening_round, last };
         let expected_round = opening_round + parameters.period_rounds;
         // Period 0 cannot be announced before the first checkpoint.
-        let first_round = parameters.round_up_to_checkpoint(Round(1));
-        if round > opening_round.max(first_round) + parameters.period_rounds
+        let first_deadline = parameters.round_up_to_checkpoint(Round(1))
+            + parameters.period_rounds.min(ANNOUNCEMENT_ROUNDS + config.min_proof_window_rounds);
+        if round > expected_round.max(first_deadline)
             && !unannounced.overlaps_any(&faults.no_quorum_spans)
             && !unannounced.overlaps_any(&faults.disruption_spans)
         {
