@@ -173,3 +173,4 @@ three wipes in turn, a wipe with a pause, and a validator that was down for 470 
 | A validator that restarted across the boundary was `ready` at the closing checkpoint, with a later one certified | The product. It was ready 7 ms after it began to catch up on 22 commits of the new epoch |
 | An offer had no cause | The model. It dated a release near a deadline by the slot's lack of an owner, which lack of cover causes too. It now also looks for the offer, and reports an offer that outlives its release |
 | 8 honest responses were missed while rounds advanced for 25 s without certificates | The driver. It distrusted a censor's receipt only after a newer certified status, although guarantee 5 requires that for a stale status too. With that, the run passed, and postponed 75 rounds |
+| A provider owed a slot whose acceptance was rejected with `insufficient_collateral` (`release`, ec773c6) | The model and api.md, which called that final. The block logs show that the equivocator proposed an earlier copy again after a deposit. The model now allows that only in the period of a deposit |
