@@ -107,3 +107,12 @@ and assertions in the diffs; none was removed. Of the new reference files (`offe
 
 The reviewing model changed two checks itself, for the [longer overdraft wait](review-consensus.md#review-of-the-credit-and-fetch-changes):
 two tests of `credit.rs` wait three leader timeouts more.
+
+## 100,000 schedules at ec773c6
+
+They had 53,344 handovers and no safety failure. Two failed, both in protocol version 1 with `gc_depth` 3 and away from a boundary. Neither is diagnosed.
+
+| Seed | Failure |
+| --- | --- |
+| 44850 | After a fork and a partition, a ready validator leaves a request unanswered for 60 s |
+| 74807 | Three of seven validators lose power. Round 42 is committed only in round 53, and certified in round 54 |
