@@ -5,7 +5,7 @@ use std::path::Path;
 use proofledger_devnet::DevnetConfig;
 use proofledger_types::testnet::TestnetSeed;
 use proofledger_types::{
-    ChallengeId, Digest, Genesis, LATEST_PROTOCOL_VERSION, Period, ProtocolVersion, Registry,
+    ChallengeId, DEFAULT_PROTOCOL_VERSION, Digest, Genesis, Period, ProtocolVersion, Registry,
     SlotId,
 };
 
@@ -56,7 +56,7 @@ impl Scenario {
     }
 
     pub fn get_genesis_version(&self) -> ProtocolVersion {
-        self.workload.get_upgrade_period().map_or(LATEST_PROTOCOL_VERSION, |_| 1)
+        self.workload.get_upgrade_period().map_or(DEFAULT_PROTOCOL_VERSION, |_| 1)
     }
 
     pub fn build_devnet_config(&self, directory: &Path, binary: &Path) -> DevnetConfig {

@@ -9,7 +9,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use clap::{Args, ValueEnum};
 use proofledger_types::{
-    Chain, Genesis, LATEST_PROTOCOL_VERSION, Parameters, ProofScheme, PublicKey, Registry,
+    Chain, DEFAULT_PROTOCOL_VERSION, Genesis, Parameters, ProofScheme, PublicKey, Registry,
     SignatureMode, SlotRecord, ValidatorEntry, files,
 };
 
@@ -93,7 +93,7 @@ impl GenesisArguments {
         check_unique_keys("provider", registry.providers.iter().map(|record| record.public_key))?;
         check_unique_keys("customer", registry.customers.iter().map(|record| record.public_key))?;
         let chain = Chain::new(Genesis {
-            version: LATEST_PROTOCOL_VERSION,
+            version: DEFAULT_PROTOCOL_VERSION,
             name: self.name,
             parameters,
             validators,

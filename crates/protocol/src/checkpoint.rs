@@ -191,6 +191,10 @@ pub enum VerificationError {
     WrongEpoch { expected: EpochIndex, actual: EpochIndex },
     #[error("checkpoint {0} does not hand over to the given epoch")]
     InvalidHandover(CheckpointIndex),
+    #[error("the certified receipt is from epoch {actual}, expected epoch {expected}")]
+    WrongReceiptEpoch { expected: EpochIndex, actual: EpochIndex },
+    #[error("the promises for fragment {0} are not one valid signature per signer")]
+    InvalidPromises(Digest),
 }
 
 impl Certificate {
@@ -219,15 +223,18 @@ impl CertifiedCheckpoint {
 }
 
 impl Epoch {
-    /// Checks that a quorum of this epoch signed `certificate`.
-    pub fn verify_certificate(&self, certificate: &Certificate) -> Result<(), VerificationError> {
+    /// Returns the validators in `signers` if they are a quorum of this epoch.
+    pub(crate) fn check_quorum(
+        &self,
+        signers: &Bitmap,
+    ) -> Result<Vec<ValidatorIndex>, VerificationError> {
         let committee = self.committee();
-        let (expected, actual) = (committee.size().div_ceil(8), certificate.signers.0.len());
+        let (expected, actual) = (committee.size().div_ceil(8), signers.0.len());
         if expected != actual {
             return Err(VerificationError::SignerBitmapLength { expected, actual });
         }
         let signers: Vec<_> =
-            certificate.signers.iter_ones().map(|index| ValidatorIndex(index as u16)).collect();
+            signers.iter_ones().map(|index| ValidatorIndex(index as u16)).collect();
         if let Some(&unknown) = signers.iter().find(|&&signer| !committee.contains(signer)) {
             return Err(VerificationError::UnknownValidator(unknown));
         }
@@ -235,6 +242,12 @@ impl Epoch {
         if !committee.is_quorum(signed) {
             return Err(VerificationError::NoQuorum { signed, total: committee.total_stake() });
         }
+        Ok(signers)
+    }
+
+    /// Checks that a quorum of this epoch signed `certificate`.
+    pub fn verify_certificate(&self, certificate: &Certificate) -> Result<(), VerificationError> {
+        let signers = self.check_quorum(&certificate.signers)?;
         let message = hash_vote(self, certificate.index, certificate.digest);
         if !self.verify_aggregate(&signers, &message, &certificate.signature) {
             return Err(VerificationError::InvalidAggregateSignature(certificate.index));

@@ -5,10 +5,14 @@ use crate::{Limits, MAX_PROOFS_PER_SUBMISSION, MAX_STATUS_OPENINGS, Parameters};
 /// The number of a set of rules, from 1.
 pub type ProtocolVersion = u32;
 
-/// The version in which a new network starts. Every version from 1 on is supported.
-pub const LATEST_PROTOCOL_VERSION: ProtocolVersion = 2;
+/// Every version from 1 to this one is supported.
+pub const LATEST_PROTOCOL_VERSION: ProtocolVersion = 3;
+/// The version in which a new network starts.
+pub const DEFAULT_PROTOCOL_VERSION: ProtocolVersion = 2;
 /// The largest payload of a valid block in any version.
 pub const MAX_PAYLOAD_BYTES: usize = 2 << 20;
+/// The largest payload of a block without submissions. It holds the votes of the largest committee.
+const MAX_HEADER_BYTES: usize = 5 << 10;
 
 /// Everything that can change a verdict or a commit, apart from the committee.
 #[derive(Clone, Debug)]
@@ -37,6 +41,24 @@ pub struct ProtocolConfig {
     pub leader_support_rounds: u64,
     /// A leader that is committed only indirectly fails, and the latest failures are demoted first.
     pub penalizes_indirect_leaders: bool,
+
+    /// Submissions travel in fragments, and a deadline passes only when a quorum has cleared it.
+    pub uses_streams: bool,
+    /// The rounds in which a fragment can be listed, and again those in which it can collect votes.
+    pub payload_lifetime_rounds: u64,
+    /// The most that a fragment's `due_round` exceeds its `round`.
+    pub max_promise_rounds: u64,
+    /// The least that an author lets `due_round` exceed `round`.
+    pub min_author_promise_rounds: u64,
+    /// The least distance from a witness's round to a `due_round` that it promises. It leaves the
+    /// time to forward the evidence before the deadline.
+    pub min_witness_promise_rounds: u64,
+    /// The most that `cleared_round` exceeds the round of its block.
+    pub clearing_lookahead_rounds: u64,
+    /// Evidence that a validator admits this many rounds before its deadline holds that deadline back.
+    pub admission_margin_rounds: u64,
+    /// The distance from the leader at which overload keeps a period's deadline.
+    pub postponement_rounds: u64,
 
     pub max_proofs_per_submission: usize,
     /// For this many rounds after one of its blocks is ignored, an author's certificates are skipped
@@ -85,7 +107,12 @@ pub struct ProtocolConfig {
 
 impl ProtocolConfig {
     /// Returns the rules of `version`. One that this build lacks gets those of the latest.
-    pub fn new(version: ProtocolVersion, mut parameters: Parameters, limits: Limits) -> Self {
+    pub fn new(version: ProtocolVersion, mut parameters: Parameters, mut limits: Limits) -> Self {
+        let uses_streams = version >= 3;
+        if uses_streams {
+            parameters.gc_depth = parameters.gc_depth.min(20);
+            limits.block_votes = limits.block_votes.min(16);
+        }
         if version == crate::TEST_PROTOCOL_VERSION {
             parameters.slash_amount = parameters.slash_amount.saturating_mul(2);
         }
@@ -94,12 +121,21 @@ impl ProtocolConfig {
             support_lifetime_rounds: 64,
             upgrade_notice_rounds: 64,
 
-            max_payload_bytes: MAX_PAYLOAD_BYTES,
+            max_payload_bytes: if uses_streams { MAX_HEADER_BYTES } else { MAX_PAYLOAD_BYTES },
             promise_rounds: (parameters.gc_depth - 1).min(16),
             total_citation_weight: 1 << 20,
             leader_penalty_commits: 1000,
             leader_support_rounds: 4,
             penalizes_indirect_leaders: version >= 2,
+
+            uses_streams,
+            payload_lifetime_rounds: 32,
+            max_promise_rounds: 64,
+            min_author_promise_rounds: 48,
+            min_witness_promise_rounds: 36,
+            clearing_lookahead_rounds: 4,
+            admission_margin_rounds: 20,
+            postponement_rounds: 96,
 
             max_proofs_per_submission: MAX_PROOFS_PER_SUBMISSION,
             offender_rounds: 256,
@@ -139,6 +175,6 @@ impl ProtocolConfig {
 
 impl Default for ProtocolConfig {
     fn default() -> Self {
-        Self::new(LATEST_PROTOCOL_VERSION, Parameters::default(), Limits::default())
+        Self::new(DEFAULT_PROTOCOL_VERSION, Parameters::default(), Limits::default())
     }
 }

@@ -56,15 +56,17 @@ pub enum Domain {
     Submission,
     Receipt,
     Credential,
+    Promise,
 }
 
 /// Returns the namespace of each [`Domain`], in declaration order.
-pub(crate) fn build_namespaces(chain_id: Digest) -> [Vec<u8>; 4] {
+pub(crate) fn build_namespaces(chain_id: Digest) -> [Vec<u8>; 5] {
     [
         "proofledger/v1/block",
         "proofledger/v1/submission",
         "proofledger/v1/receipt",
         "proofledger/v2/credential",
+        "proofledger/v3/promise",
     ]
     .map(|tag| [tag.as_bytes(), &chain_id.0].concat())
 }

@@ -89,6 +89,17 @@ macro_rules! byte_array_type {
     };
 }
 
+wire_type! {
+    /// The first byte of a format that protocol version 3 introduced.
+    #[derive(Copy, Default)]
+    #[borsh(use_discriminant = true)]
+    #[serde(rename_all = "snake_case")]
+    pub enum FormatVersion {
+        #[default]
+        V3 = 3,
+    }
+}
+
 /// The input is not the canonical encoding of the expected type.
 #[derive(Debug, thiserror::Error)]
 #[error("malformed binary encoding: {0}")]

@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use crate::MAX_VALIDATORS;
+use crate::{FragmentBody, MAX_VALIDATORS};
 
 /// The largest binary encoding of a [`SubmitRequest`].
 pub const MAX_SUBMIT_BYTES: usize = 512 * 1024;
@@ -135,6 +135,15 @@ define_limits! {
     peer_request_bytes: 32 << 10..=256 << 10,
     /// A peer's requests wait while this much is unsent to it.
     peer_unsent_bytes: 1..=2 << 20,
+}
+
+impl Limits {
+    /// Returns the longest encoding of a fragment, which can hold any one request. A submission is
+    /// one byte longer there, because its signature is optional.
+    pub fn get_max_fragment_bytes(&self) -> usize {
+        let added_bytes = (FragmentBody::BYTES_PER_SUBMISSION + 1) * self.submit_items;
+        FragmentBody::EMPTY_BYTES + self.submit_bytes + added_bytes
+    }
 }
 
 impl Default for Limits {

@@ -88,3 +88,17 @@ pub struct Submission {
     pub body: SubmissionBody,
     pub signature: Signature,
 }
+
+/// A submission as a fragment carries it.
+#[apply(wire_type)]
+pub struct OrderedSubmission {
+    pub body: SubmissionBody,
+    /// Absent if the body is evidence that counts whoever sent it.
+    pub signature: Option<Signature>,
+}
+
+impl From<Submission> for OrderedSubmission {
+    fn from(Submission { body, signature }: Submission) -> Self {
+        Self { body, signature: Some(signature) }
+    }
+}

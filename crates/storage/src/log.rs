@@ -10,7 +10,7 @@ use std::sync::Arc;
 use parking_lot::{Mutex, RwLock};
 use proofledger_consensus::BlockEnvelope;
 use proofledger_types::{CommitIndex, EpochIndex, Round, ValidatorIndex, encode};
-use proofledger_validator::{CommitSummary, Fragment};
+use proofledger_validator::{CommitSummary, PrefixFragment};
 
 use self::format::*;
 pub use self::writer::Appender;
@@ -87,10 +87,13 @@ impl Log {
         Ok(blocks)
     }
 
-    pub fn read_fragments(&self, min_round: Round) -> Result<Vec<(ValidatorIndex, Fragment)>> {
+    pub fn read_fragments(
+        &self,
+        min_round: Round,
+    ) -> Result<Vec<(ValidatorIndex, PrefixFragment)>> {
         let mut fragments = Vec::new();
         self.scan_records(min_round, |_, record| {
-            if let Record::Fragment(author, fragment) = record
+            if let Record::PrefixFragment(author, fragment) = record
                 && fragment.start.round >= min_round
             {
                 fragments.push((author, fragment));

@@ -10,7 +10,7 @@ use proofledger_types::{
     CommitIndex, EpochIndex, Handover, Round, ValidatorId, ValidatorIndex,
 };
 use proofledger_validator::{
-    ArchiveCommand, CommitSummary, Fragment, HistoryGap, LogCommand, RecoveryPlan, Store,
+    ArchiveCommand, CommitSummary, HistoryGap, LogCommand, PrefixFragment, RecoveryPlan, Store,
     StoreError, StoreResult,
 };
 
@@ -217,7 +217,10 @@ impl Store for Storage {
         Ok(self.log.read_blocks(min_round)?)
     }
 
-    fn read_fragments(&self, min_round: Round) -> StoreResult<Vec<(ValidatorIndex, Fragment)>> {
+    fn read_fragments(
+        &self,
+        min_round: Round,
+    ) -> StoreResult<Vec<(ValidatorIndex, PrefixFragment)>> {
         Ok(self.log.read_fragments(min_round)?)
     }
 

@@ -27,6 +27,7 @@ mod replication;
 mod sequencer;
 mod startup;
 mod store;
+mod streams;
 mod vote_outbox;
 
 pub use admission::{Admission, PendingRequest};
@@ -42,7 +43,8 @@ pub use message::*;
 pub use peer_budget::PeerUsage;
 pub use peer_budget::cost::estimate_answer_bytes;
 pub use recovery::RecoveryPlan;
-pub use replication::{Acknowledgement, Fragment, PayloadPosition, ReplicationMessage};
+pub use replication::{Acknowledgement, PayloadPosition, PrefixFragment, ReplicationMessage};
 pub use sequencer::{Effect, Sequencer, extract_votes};
 pub use startup::{Config, restore};
 pub use store::*;
+pub use streams::decode_stream_header;

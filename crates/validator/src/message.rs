@@ -5,10 +5,11 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_consensus::{Block, Message};
 use proofledger_types::{
-    CheckpointIndex, CommitIndex, EpochIndex, Handover, Round, ValidatorIndex, Vote,
+    CheckpointIndex, CommitIndex, Digest, EpochIndex, Fragment, Handover, Round, Signature,
+    ValidatorIndex, Vote,
 };
 
-use crate::{CommitSummary, Fragment, ReplicationMessage};
+use crate::{CommitSummary, PrefixFragment, ReplicationMessage};
 
 /// The version of [`PeerMessage`]. Validators agree on it when they connect.
 pub const PEER_PROTOCOL_VERSION: u32 = 3;
@@ -37,6 +38,41 @@ pub enum PeerMessage {
     /// Asks for the handover that closes this epoch.
     HandoverRequest(EpochIndex),
     Handover(Arc<Handover>),
+    Stream(StreamMessage),
+}
+
+/// The messages that move fragments, from protocol version 3 on.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum StreamMessage {
+    /// A fragment of the sender. `offset` is the number of fragment bytes that it has sent on this
+    /// connection and in this epoch, including this fragment.
+    Fragment {
+        offset: u64,
+        fragment: Arc<Fragment>,
+    },
+    Acknowledgement(StreamAcknowledgement),
+    /// Asks for fragments that `commit` orders.
+    Request {
+        commit: CommitIndex,
+        digests: Vec<Digest>,
+    },
+    Response {
+        fragments: Vec<Arc<Fragment>>,
+    },
+    Ping,
+    Pong,
+}
+
+/// A witness's answer to an author's fragments. It is also the first message of a connection, before
+/// which the author has no window.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct StreamAcknowledgement {
+    /// The witness has synced, or does not need, every fragment up to this offset.
+    pub synced_offset: u64,
+    /// The author may send a fragment whose offset is at most this.
+    pub limit_offset: u64,
+    /// The digests of promised fragments, with the witness's signatures.
+    pub promises: Vec<(Digest, Signature)>,
 }
 
 impl PeerMessage {
@@ -52,6 +88,7 @@ impl PeerMessage {
                 | Self::CatchUpResponse(_)
                 | Self::HandoverRequest(_)
                 | Self::Handover(_)
+                | Self::Stream(StreamMessage::Request { .. } | StreamMessage::Response { .. })
         )
     }
 }
@@ -79,7 +116,7 @@ pub struct RecoveryAnswer {
     /// The latest block of the asking validator that the sender holds.
     pub latest_block: Option<Arc<Block>>,
     /// The prefixes that the sender has promised to forward, with their authors, up to a limit.
-    pub fragments: Vec<(ValidatorIndex, Fragment)>,
+    pub fragments: Vec<(ValidatorIndex, PrefixFragment)>,
 }
 
 /// Names stored data. A blob of several items is their concatenated encodings, and must be

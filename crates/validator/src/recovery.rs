@@ -14,7 +14,7 @@ use proofledger_types::{Committee, Epoch, Round, Stake, ValidatorId, ValidatorIn
 use tracing::{info, warn};
 
 use crate::replication::get_promise_horizon;
-use crate::{DiskState, Fragment, RecoveryAnswer};
+use crate::{DiskState, PrefixFragment, RecoveryAnswer};
 
 /// How long a disk that a quorum has not contradicted is still checked against the other peers.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
@@ -157,7 +157,7 @@ impl Recovery {
     }
 
     /// Returns the fragments that the peers had promised to forward when they answered.
-    pub fn take_fragments(&mut self) -> Vec<(ValidatorIndex, Fragment)> {
+    pub fn take_fragments(&mut self) -> Vec<(ValidatorIndex, PrefixFragment)> {
         self.answers.values_mut().flat_map(|answer| std::mem::take(&mut answer.fragments)).collect()
     }
 

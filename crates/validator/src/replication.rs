@@ -38,14 +38,14 @@ pub struct PayloadPosition {
 
 /// Encoded proofs and responses that the sender's next block will contain.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct Fragment {
+pub struct PrefixFragment {
     pub start: PayloadPosition,
     /// Every signer is below this. A witness can forward only submissions whose key it knows.
     pub provider_count: u32,
     pub bytes: Bytes,
 }
 
-impl Fragment {
+impl PrefixFragment {
     /// Returns the log record that ends the promise for `label`: it truncates the prefix to nothing.
     pub(crate) fn new_release(label: Round) -> Self {
         let start = PayloadPosition { round: label, offset: 0 };
@@ -67,7 +67,7 @@ pub enum ReplicationMessage {
     Pong,
     /// The witness may wait `sync_delay_ms` for a sync that it needs anyway.
     Fragment {
-        fragment: Fragment,
+        fragment: PrefixFragment,
         sync_delay_ms: u8,
     },
     Acknowledgement(Acknowledgement),

@@ -10,7 +10,7 @@ use proofledger_types::{
     Digest, EpochIndex, Handover, Round, ValidatorIndex,
 };
 
-use crate::{Fragment, RecoveryPlan};
+use crate::{PrefixFragment, RecoveryPlan};
 
 /// What validators attest about an evaluated commit. It is the same at every honest validator.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -44,7 +44,7 @@ pub enum LogCommand {
     AppendSummary(CommitSummary),
     /// A fragment of this author that the validator promises to forward. An empty one at offset 0
     /// ends the promise for its label.
-    AppendFragment(ValidatorIndex, Fragment),
+    AppendFragment(ValidatorIndex, PrefixFragment),
     /// Saves a snapshot from a peer. It must be durable before any later command is.
     InstallSnapshot(Arc<Snapshot>),
     /// Replaces the value of [`Store::read_signing_floor`]. Pruning must not lose it.
@@ -107,7 +107,10 @@ pub trait Store {
     fn read_blocks(&self, min_round: Round) -> StoreResult<Vec<BlockEnvelope>>;
 
     /// Returns every fragment of the log's epoch whose label is at least `min_round`, in log order.
-    fn read_fragments(&self, min_round: Round) -> StoreResult<Vec<(ValidatorIndex, Fragment)>>;
+    fn read_fragments(
+        &self,
+        min_round: Round,
+    ) -> StoreResult<Vec<(ValidatorIndex, PrefixFragment)>>;
 
     /// Returns the encoding of the [`Commit`].
     fn read_commit(&self, index: CommitIndex) -> StoreResult<Option<Vec<u8>>>;

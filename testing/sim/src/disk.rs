@@ -9,7 +9,7 @@ use proofledger_types::{
     Digest, EpochIndex, Handover, Round, ValidatorIndex, decode, encode,
 };
 use proofledger_validator::{
-    CommitSummary, Fragment, HistoryGap, LogCommand, Snapshot, Store, StoreResult,
+    CommitSummary, HistoryGap, LogCommand, PrefixFragment, Snapshot, Store, StoreResult,
 };
 use rand::RngExt;
 
@@ -47,7 +47,7 @@ enum LogEntry {
     Block(BlockEnvelope),
     Commit(CommitIndex),
     Summary(CommitIndex),
-    Fragment(ValidatorIndex, Fragment),
+    PrefixFragment(ValidatorIndex, PrefixFragment),
     EpochStart,
 }
 
@@ -120,7 +120,7 @@ impl Disk {
                 LogCommand::AppendCommit(commit) => self.append_commit(commit)?,
                 LogCommand::AppendSummary(summary) => self.append_summary(summary)?,
                 LogCommand::AppendFragment(author, fragment) => {
-                    self.log.push_back(LogEntry::Fragment(author, fragment))
+                    self.log.push_back(LogEntry::PrefixFragment(author, fragment))
                 }
                 LogCommand::InstallSnapshot(snapshot) => self.save_snapshot(snapshot),
                 LogCommand::SetSigningFloor(floor) => self.signing_floor = floor,
@@ -213,7 +213,7 @@ impl Disk {
             LogEntry::Block(envelope) => {
                 envelope.block.round() < commit_round.saturating_sub(round_count)
             }
-            LogEntry::Fragment(_, fragment) => {
+            LogEntry::PrefixFragment(_, fragment) => {
                 fragment.start.round < commit_round.saturating_sub(round_count)
             }
             LogEntry::Commit(index) | LogEntry::Summary(index) => *index <= commit_index,
@@ -224,7 +224,7 @@ impl Disk {
                 LogEntry::Block(envelope) => {
                     _ = self.logged_digests.remove(&envelope.block.digest())
                 }
-                LogEntry::Fragment(..) | LogEntry::EpochStart => {}
+                LogEntry::PrefixFragment(..) | LogEntry::EpochStart => {}
                 LogEntry::Commit(index) => drop(self.commits.remove(&index)),
                 LogEntry::Summary(index) => drop(self.summaries.remove(&index)),
             }
@@ -264,9 +264,12 @@ impl Store for Disk {
         Ok(envelopes.cloned().collect())
     }
 
-    fn read_fragments(&self, min_round: Round) -> StoreResult<Vec<(ValidatorIndex, Fragment)>> {
+    fn read_fragments(
+        &self,
+        min_round: Round,
+    ) -> StoreResult<Vec<(ValidatorIndex, PrefixFragment)>> {
         let fragments = self.iter_epoch_entries().filter_map(|entry| match entry {
-            LogEntry::Fragment(author, fragment) if fragment.start.round >= min_round => {
+            LogEntry::PrefixFragment(author, fragment) if fragment.start.round >= min_round => {
                 Some((*author, fragment.clone()))
             }
             _ => None,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use proofledger_types::testnet::TestnetSeed;
 use proofledger_types::{
-    Chain, EpochIndex, LATEST_PROTOCOL_VERSION, Limits, Parameters, Period, ProtocolVersion,
+    Chain, DEFAULT_PROTOCOL_VERSION, EpochIndex, Limits, Parameters, Period, ProtocolVersion,
     ProviderId, Registry, Round, SignatureMode, Stake, ValidatorIndex,
 };
 
@@ -272,7 +272,7 @@ impl Schedule {
         Self {
             seed,
             stakes: vec![Stake(1); validator_count],
-            genesis_version: LATEST_PROTOCOL_VERSION,
+            genesis_version: DEFAULT_PROTOCOL_VERSION,
             parameters: Parameters {
                 signatures: SignatureMode::Simulated,
                 min_round_interval_ms: 100,
@@ -334,7 +334,7 @@ impl Schedule {
 
     /// Returns the latest version of the validators' binary.
     pub fn get_last_version(&self) -> ProtocolVersion {
-        LATEST_PROTOCOL_VERSION.max(self.genesis_version + self.load.last_epoch.0)
+        DEFAULT_PROTOCOL_VERSION.max(self.genesis_version + self.load.last_epoch.0)
     }
 
     /// Returns whether no Byzantine fault names `validator` at any time.

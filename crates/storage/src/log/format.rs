@@ -6,7 +6,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_consensus::Block;
 use proofledger_types::{CommitIndex, Digest, EpochIndex, Round, ValidatorIndex, decode};
-use proofledger_validator::{CommitSummary, Fragment};
+use proofledger_validator::{CommitSummary, PrefixFragment};
 
 use crate::error::Result;
 use crate::record_file::{HEADER_BYTES, RecordFile};
@@ -55,7 +55,7 @@ pub enum Record {
     },
     Summary(CommitSummary),
     SigningFloor(Option<Round>),
-    Fragment(ValidatorIndex, Fragment),
+    PrefixFragment(ValidatorIndex, PrefixFragment),
     /// Later blocks and fragments belong to this epoch.
     Epoch(EpochIndex),
 }
@@ -123,7 +123,7 @@ impl SegmentContents {
             Record::Block { block, .. } => {
                 state.max_block_round = state.max_block_round.max(block.round());
             }
-            Record::Fragment(_, fragment) => {
+            Record::PrefixFragment(_, fragment) => {
                 state.max_block_round = state.max_block_round.max(fragment.start.round);
             }
             Record::Commit { index, round, .. } => {

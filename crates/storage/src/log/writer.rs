@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use proofledger_consensus::{BlockEnvelope, BlockRef, Commit};
 use proofledger_types::{CommitIndex, EpochIndex, Round, ValidatorIndex};
-use proofledger_validator::{CommitSummary, Fragment};
+use proofledger_validator::{CommitSummary, PrefixFragment};
 use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
 
 use super::Log;
@@ -78,8 +78,12 @@ impl Appender {
         self.append_record(Record::Summary(summary)).map(drop)
     }
 
-    pub fn append_fragment(&mut self, author: ValidatorIndex, fragment: Fragment) -> Result<()> {
-        self.append_record(Record::Fragment(author, fragment)).map(drop)
+    pub fn append_fragment(
+        &mut self,
+        author: ValidatorIndex,
+        fragment: PrefixFragment,
+    ) -> Result<()> {
+        self.append_record(Record::PrefixFragment(author, fragment)).map(drop)
     }
 
     pub fn set_signing_floor(&mut self, floor: Option<Round>) -> Result<()> {

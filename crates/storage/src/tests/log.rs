@@ -10,7 +10,7 @@ use std::sync::Arc;
 use proofledger_consensus::BlockEnvelope;
 use proofledger_types::{CommitIndex, EpochIndex, Round, encode};
 use proofledger_validator::{
-    ArchiveCommand, CommitSummary, Fragment, LogCommand, PayloadPosition, Store,
+    ArchiveCommand, CommitSummary, LogCommand, PayloadPosition, PrefixFragment, Store,
 };
 use proptest::prelude::*;
 
@@ -118,7 +118,7 @@ fn new_epoch_hides_the_blocks_and_promises_of_the_old_one_but_keeps_its_commits(
     for signing_floor in [None, Some(Round(9))] {
         let directory = DataDirectory::new();
         let start = PayloadPosition { round: Round(8), offset: 0 };
-        let fragment = Fragment { start, provider_count: 1, bytes: vec![9].into() };
+        let fragment = PrefixFragment { start, provider_count: 1, bytes: vec![9].into() };
         let mut commands = build_log_commands(Round(1)..=Round(4), 3000);
         commands.extend([
             LogCommand::SetSigningFloor(signing_floor),
@@ -152,7 +152,7 @@ fn each_block_is_stored_once() {
 #[test]
 fn fragment_above_every_block_survives_a_restart() {
     let directory = DataDirectory::new();
-    let [old, new] = [3, 20].map(|round| Fragment {
+    let [old, new] = [3, 20].map(|round| PrefixFragment {
         start: PayloadPosition { round: Round(round), offset: 5 },
         provider_count: 1,
         bytes: vec![9; 10].into(),

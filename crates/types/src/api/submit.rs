@@ -4,7 +4,7 @@ use borsh::BorshDeserialize;
 use macro_rules_attribute::apply;
 use proofledger_protocol::wire_type;
 
-use crate::{ChallengeId, DecodeError, Receipt, Submission, encode};
+use crate::{CertifiedReceipt, ChallengeId, DecodeError, QueueDelay, Receipt, Submission, encode};
 
 pub use crate::{MAX_SUBMIT_BYTES, MAX_SUBMIT_ITEMS};
 
@@ -132,18 +132,65 @@ pub struct SubmitResponse {
 impl SubmitResponse {
     /// Decodes the answer of a possibly later release, with unknown reasons and trailing bytes.
     pub fn decode_answer(mut bytes: &[u8]) -> Result<Self, DecodeError> {
+        Self::read_answer(&mut bytes)
+    }
+
+    fn read_answer(bytes: &mut &[u8]) -> Result<Self, DecodeError> {
         let unknown = ItemResult::Rejected { reason: Rejection::Unknown };
         let [rejected_tag, unknown_tag] = encode(&unknown)[..] else { unreachable!() };
-        let results = (0..u32::deserialize(&mut bytes)?).map(|_| match *bytes {
+        let results = (0..u32::deserialize(bytes)?).map(|_| match **bytes {
             [tag, reason, ref rest @ ..] if tag == rejected_tag && reason >= unknown_tag => {
-                bytes = rest;
+                *bytes = rest;
                 Ok(unknown)
             }
-            _ => ItemResult::deserialize(&mut bytes),
+            _ => ItemResult::deserialize(bytes),
         });
         Ok(Self {
             results: results.collect::<Result<_, _>>()?,
-            receipt: Option::deserialize(&mut bytes)?,
+            receipt: Option::deserialize(bytes)?,
         })
     }
+}
+
+/// The query parameters of `POST /v1/submissions`.
+#[derive(Clone, Copy, Debug, Default, serde::Serialize, serde::Deserialize, utoipa::IntoParams)]
+#[serde(default)]
+#[into_params(parameter_in = Query)]
+pub struct SubmitOptions {
+    /// Answer with a `CertifiedResponse`.
+    pub certified: bool,
+    /// Some evidence of the request was ready at least 300 ms before this send.
+    pub is_delayed: bool,
+}
+
+/// The answer to a request with [`SubmitOptions::certified`].
+#[apply(wire_type)]
+pub struct CertifiedResponse {
+    #[serde(flatten)]
+    pub response: SubmitResponse,
+    #[serde(default)]
+    pub queue_delay: QueueDelay,
+    /// One for each promised fragment with evidence of the request.
+    #[serde(default)]
+    pub certified_receipts: Vec<CertifiedReceipt>,
+}
+
+impl CertifiedResponse {
+    /// Decodes the answer of any release. An earlier one sends only the [`SubmitResponse`].
+    pub fn decode_answer(mut bytes: &[u8]) -> Result<Self, DecodeError> {
+        let response = SubmitResponse::read_answer(&mut bytes)?;
+        let (queue_delay, certified_receipts) = match bytes {
+            [] => Default::default(),
+            _ => BorshDeserialize::deserialize(&mut bytes)?,
+        };
+        Ok(Self { response, queue_delay, certified_receipts })
+    }
+}
+
+/// `GET /v1/load`.
+#[apply(wire_type)]
+#[derive(Default)]
+pub struct LoadTable {
+    /// The `queue_delay` in the newest block of each validator, or `None` without a recent block.
+    pub queue_delays: Vec<Option<QueueDelay>>,
 }

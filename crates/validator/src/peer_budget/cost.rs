@@ -5,7 +5,7 @@
 use proofledger_consensus::Message;
 use proofledger_types::{Epoch, Limits};
 
-use crate::{CatchUpRequest, CatchUpResponse, PeerMessage, ReplicationMessage};
+use crate::{CatchUpRequest, CatchUpResponse, PeerMessage, ReplicationMessage, StreamMessage};
 
 pub(crate) type Cost = i64;
 
@@ -20,6 +20,10 @@ const REPLICATION_COST: Cost = 8_000;
 /// A signature that is verified alone.
 const SIGNATURE_COST: Cost = 60_000;
 const BATCHED_SIGNATURE_COST: Cost = 20_000;
+/// Signing the promise for a fragment.
+const PROMISE_COST: Cost = 20_000;
+/// Allocating and hashing one submission of a fragment, apart from its bytes.
+const SUBMISSION_COST: Cost = 200;
 /// A BLS signature.
 const PAIRING_COST: Cost = 1_500_000;
 /// Looking up the blocks of one request, or the summaries of one inventory.
@@ -58,7 +62,18 @@ pub(super) fn estimate_message(message: &PeerMessage, byte_count: usize) -> Cost
         PeerMessage::Consensus(Message::FetchResponse(envelopes)) => {
             SIGNATURE_COST + BATCHED_SIGNATURE_COST * envelopes.len() as Cost
         }
-        PeerMessage::Replication(ReplicationMessage::Ping | ReplicationMessage::Pong)
+        PeerMessage::Stream(StreamMessage::Fragment { fragment, .. }) => {
+            PROMISE_COST + SUBMISSION_COST * fragment.submissions.len() as Cost
+        }
+        PeerMessage::Stream(StreamMessage::Response { fragments }) => {
+            let counts = fragments.iter().map(|fragment| 1 + fragment.submissions.len());
+            SUBMISSION_COST * counts.sum::<usize>() as Cost
+        }
+        PeerMessage::Stream(StreamMessage::Acknowledgement(acknowledgement)) => {
+            BATCHED_SIGNATURE_COST * acknowledgement.promises.len() as Cost
+        }
+        PeerMessage::Stream(StreamMessage::Ping | StreamMessage::Pong)
+        | PeerMessage::Replication(ReplicationMessage::Ping | ReplicationMessage::Pong)
         | PeerMessage::Consensus(Message::ProbeResponse(_)) => 0,
         PeerMessage::Consensus(Message::Equivocation(_)) => 2 * SIGNATURE_COST,
         PeerMessage::Replication(_) | PeerMessage::Consensus(Message::Floor(_)) => REPLICATION_COST,
@@ -69,6 +84,7 @@ pub(super) fn estimate_message(message: &PeerMessage, byte_count: usize) -> Cost
         )
         | PeerMessage::RecoveryQuery
         | PeerMessage::HandoverRequest(_)
+        | PeerMessage::Stream(StreamMessage::Request { .. })
         | PeerMessage::CatchUpRequest(_) => field_cost,
     };
     MESSAGE_COST + estimate_half(byte_count) + work
@@ -82,6 +98,7 @@ pub(super) fn is_request(message: &PeerMessage) -> bool {
             Message::FetchRequest(_) | Message::HistoryRequest { .. } | Message::ProbeRequest(_)
         ) | PeerMessage::RecoveryQuery
             | PeerMessage::HandoverRequest(_)
+            | PeerMessage::Stream(StreamMessage::Request { .. })
             | PeerMessage::CatchUpRequest(_)
     )
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use proofledger_types::{Committee, Digest, Limits, Round, ValidatorIndex};
 
 use super::plan::Route;
-use super::{Acknowledgement, Fragment, PayloadPosition, ReplicationMessage};
+use super::{Acknowledgement, PayloadPosition, PrefixFragment, ReplicationMessage};
 
 /// Fragments that are due within this time are sent together, which saves wake-ups.
 const SEND_WINDOW: Duration = Duration::from_millis(4);
@@ -92,7 +92,7 @@ impl Replicator {
                 let (sent, _) = prefix.progress.entry(route.witness).or_default();
                 let offset = std::mem::replace(sent, prefix.bytes.len() as u32);
                 if offset < *sent {
-                    let fragment = Fragment {
+                    let fragment = PrefixFragment {
                         start: PayloadPosition { round, offset },
                         provider_count: prefix.provider_count,
                         bytes: prefix.bytes[offset as usize..].to_vec().into(),

@@ -10,7 +10,7 @@ use proofledger_types::{
     CommitIndex, Digest, Epoch, Limits, Round, Submission, SubmissionBody, ValidatorIndex, decode,
 };
 
-use super::{Acknowledgement, Fragment, MAX_ROUNDS_AHEAD, PayloadPosition};
+use super::{Acknowledgement, MAX_ROUNDS_AHEAD, PayloadPosition, PrefixFragment};
 use crate::{Admission, Store, StoreError, StoreResult};
 
 /// An author whose due submissions were still pending gets no promises for this many rounds.
@@ -78,7 +78,7 @@ impl Witness {
         &mut self,
         consensus: &Consensus,
         author: ValidatorIndex,
-        fragment: &Fragment,
+        fragment: &PrefixFragment,
     ) -> Option<Acknowledgement> {
         let PayloadPosition { round, offset } = fragment.start;
         let provider_count = count_required_providers(&fragment.bytes, self.epoch.limits())?

@@ -133,6 +133,7 @@ impl<Ticket> Sequencer<Ticket> {
             PeerMessage::Consensus(_) if self.is_backlog_full() => {}
             PeerMessage::Consensus(message) => self.route_consensus_message(now, from, message),
             PeerMessage::Replication(message) => self.handle_replication(now, from, message),
+            PeerMessage::Stream(_) => {}
             PeerMessage::RecoveryQuery => self.answer_recovery_query(from),
             PeerMessage::RecoveryAnswer(answer) => self.handle_recovery_answer(now, from, answer),
             PeerMessage::CatchUpRequest(request) => {

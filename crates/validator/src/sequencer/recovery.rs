@@ -6,12 +6,12 @@ use proofledger_consensus::Message;
 use proofledger_types::{Round, ValidatorIndex};
 
 use super::{Effect, Sequencer};
-use crate::{Fragment, LogCommand, PayloadPosition, PeerMessage, RecoveryAnswer};
+use crate::{LogCommand, PayloadPosition, PeerMessage, PrefixFragment, RecoveryAnswer};
 
 /// The limit on the fragments in the answers of all peers together. Each gets an equal share.
 const MAX_ANSWERED_FRAGMENT_BYTES: usize = 4 << 20;
 
-type AuthoredFragment = (ValidatorIndex, Fragment);
+type AuthoredFragment = (ValidatorIndex, PrefixFragment);
 
 impl<Ticket> Sequencer<Ticket> {
     pub(super) fn send_recovery_query(&mut self, peer: ValidatorIndex) {
@@ -27,7 +27,7 @@ impl<Ticket> Sequencer<Ticket> {
         // Forwarding omits the submissions of unknown providers, so `provider_count` is not needed.
         let fragments = prefixes.into_iter().map(|(author, round, bytes)| {
             let start = PayloadPosition { round, offset: 0 };
-            (author, Fragment { start, provider_count: 0, bytes: bytes.to_vec().into() })
+            (author, PrefixFragment { start, provider_count: 0, bytes: bytes.to_vec().into() })
         });
         let answer = RecoveryAnswer {
             disk_state: self.core.recovery.disk_state(),
@@ -125,12 +125,12 @@ impl<Ticket> Sequencer<Ticket> {
 
     /// Takes over a peer's promise to forward `prefix`. This validator may have made the same
     /// promise and lost it in a rollback that no block reveals.
-    fn adopt_promise(&mut self, author: ValidatorIndex, prefix: Fragment) {
+    fn adopt_promise(&mut self, author: ValidatorIndex, prefix: PrefixFragment) {
         let round = prefix.start.round;
         let held = self.core.witness.get_prefix(author, round);
         let Some(suffix) = prefix.bytes.strip_prefix(held) else { return };
         let start = PayloadPosition { round, offset: held.len() as u32 };
-        let fragment = Fragment { start, bytes: prefix.bytes.slice_ref(suffix), ..prefix };
+        let fragment = PrefixFragment { start, bytes: prefix.bytes.slice_ref(suffix), ..prefix };
         if self.core.witness.add_fragment(&self.core.consensus, author, &fragment).is_some() {
             self.log.add_bytes(fragment.bytes.len());
             self.effects.push_back(Effect::Log(LogCommand::AppendFragment(author, fragment)));

@@ -9,7 +9,8 @@ use tracing::error;
 
 use super::{Effect, Sequencer};
 use crate::{
-    Batch, BatchOutcome, Fragment, LogCommand, PayloadPosition, PeerMessage, ReplicationMessage,
+    Batch, BatchOutcome, LogCommand, PayloadPosition, PeerMessage, PrefixFragment,
+    ReplicationMessage,
 };
 
 /// A mean evaluation delay above this shows a lack of CPU, which more messages would only worsen.
@@ -75,7 +76,7 @@ impl<Ticket> Sequencer<Ticket> {
     /// that reuse its capacity, so a restart never finds more promises than a block can hold.
     pub(super) fn release_promises(&mut self, commit: &Commit, ignored_blocks: &[u32]) {
         for (author, label) in self.core.witness.release_evaluated(commit, ignored_blocks) {
-            let release = LogCommand::AppendFragment(author, Fragment::new_release(label));
+            let release = LogCommand::AppendFragment(author, PrefixFragment::new_release(label));
             self.effects.push_back(Effect::Log(release));
         }
     }

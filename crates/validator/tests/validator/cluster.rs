@@ -68,7 +68,7 @@ impl Network {
             leader_timeout: Duration::from_millis(100),
             receipt_target: Duration::ZERO,
             snapshot_threshold_commits,
-            max_protocol_version: LATEST_PROTOCOL_VERSION,
+            max_protocol_version: DEFAULT_PROTOCOL_VERSION,
         };
         let (sequencer, evaluator) =
             restore(config, self.registry.clone(), &*self.storage, Duration::ZERO, |_| Ok(()))

@@ -83,7 +83,7 @@ impl Cluster {
         let chain = Arc::new(Chain::new(genesis).unwrap());
         let derive_keys = |index| ValidatorKeys::from_seed(&SEED.derive_validator_seed(index));
         Self {
-            max_protocol_version: LATEST_PROTOCOL_VERSION,
+            max_protocol_version: DEFAULT_PROTOCOL_VERSION,
             snapshot_threshold_commits: 2000,
             remaining_durable_writes: None,
             keys: chain.genesis_epoch().committee().iter_validators().map(derive_keys).collect(),

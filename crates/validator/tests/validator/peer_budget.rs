@@ -65,7 +65,7 @@ fn list_messages(network: &Network) -> Vec<PeerMessage> {
         Message::HistoryRequest { known_rounds: vec![Round(0); 4] },
     ];
     let start = PayloadPosition { round: Round(5), offset: 0 };
-    let fragment = Fragment { start, provider_count: 0, bytes: vec![0].into() };
+    let fragment = PrefixFragment { start, provider_count: 0, bytes: vec![0].into() };
     let replication = [
         ReplicationMessage::Ping,
         ReplicationMessage::Pong,

@@ -72,7 +72,8 @@ fn generate_replication() -> impl Strategy<Value = ReplicationMessage> {
         .prop_map(|(round, offset)| PayloadPosition { round: Round(round), offset: offset as u32 });
     let fragment = (position.clone(), generate_integer(), any::<(Vec<u8>, u8)>()).prop_map(
         |(start, count, (bytes, sync_delay_ms))| {
-            let fragment = Fragment { start, provider_count: count as u32, bytes: bytes.into() };
+            let fragment =
+                PrefixFragment { start, provider_count: count as u32, bytes: bytes.into() };
             ReplicationMessage::Fragment { fragment, sync_delay_ms }
         },
     );
@@ -124,7 +125,10 @@ fn generate_message(network: &Network) -> impl Strategy<Value = PeerMessage> + u
     let fragment =
         (0..6_u16, generate_integer(), any::<Vec<u8>>()).prop_map(|(author, round, bytes)| {
             let start = PayloadPosition { round: Round(round), offset: 0 };
-            (ValidatorIndex(author), Fragment { start, provider_count: 0, bytes: bytes.into() })
+            (
+                ValidatorIndex(author),
+                PrefixFragment { start, provider_count: 0, bytes: bytes.into() },
+            )
         });
     let disk_state =
         prop::sample::select(vec![DiskState::Confirmed, DiskState::Unconfirmed, DiskState::Lost]);

@@ -31,9 +31,9 @@ fn start_cluster() -> Cluster {
     cluster
 }
 
-fn build_fragment(round: Round, bytes: &[u8]) -> Fragment {
+fn build_fragment(round: Round, bytes: &[u8]) -> PrefixFragment {
     let start = PayloadPosition { round, offset: 0 };
-    Fragment { start, provider_count: 2, bytes: bytes.to_vec().into() }
+    PrefixFragment { start, provider_count: 2, bytes: bytes.to_vec().into() }
 }
 
 impl Cluster {

@@ -13,7 +13,7 @@ const FORWARD_DISTANCE: u64 = 16;
 fn send_fragment(cluster: &mut Cluster, author: u16, round: Round, body: SubmissionBody) -> bool {
     let (from, bytes) = (ValidatorIndex(author), encode(&cluster.sign_body(body)).into());
     let fragment =
-        Fragment { start: PayloadPosition { round, offset: 0 }, provider_count: 1, bytes };
+        PrefixFragment { start: PayloadPosition { round, offset: 0 }, provider_count: 1, bytes };
     let message =
         PeerMessage::Replication(ReplicationMessage::Fragment { fragment, sync_delay_ms: 0 });
     cluster.packets.push(Packet { from, to: FIRST, message });

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use proofledger_types::{Digest, Round, Submission, ValidatorIndex, encode};
-use proofledger_validator::{Acknowledgement, Fragment, PayloadPosition, ReplicationMessage};
+use proofledger_validator::{Acknowledgement, PayloadPosition, PrefixFragment, ReplicationMessage};
 use rand::RngExt;
 
 use crate::Random;
@@ -18,7 +18,7 @@ impl FalseWitness {
     pub fn acknowledge_fragment(
         &mut self,
         author: ValidatorIndex,
-        fragment: &Fragment,
+        fragment: &PrefixFragment,
     ) -> Acknowledgement {
         let PayloadPosition { round, offset } = fragment.start;
         let prefix = self.prefixes.entry((author, round)).or_default();
@@ -43,7 +43,7 @@ pub fn build_hostile_messages(
     let starts = [(round + 2, 0), (round, u32::MAX), (Round::MAX, 0)];
     let messages = starts.map(|(round, offset)| {
         let start = PayloadPosition { round, offset };
-        let fragment = Fragment { start, provider_count: 0, bytes: bytes.clone().into() };
+        let fragment = PrefixFragment { start, provider_count: 0, bytes: bytes.clone().into() };
         [
             ReplicationMessage::Fragment { fragment, sync_delay_ms: random.random() },
             ReplicationMessage::Acknowledgement(Acknowledgement {

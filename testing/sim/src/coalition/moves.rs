@@ -187,8 +187,11 @@ impl Coalition {
             self.dag.factory.filler_end_rounds.clear();
         }
         let start = PayloadPosition { round: self.dag.fragment_label, offset: 0 };
-        let fragment =
-            Fragment { start, provider_count: 1, bytes: self.dag.factory.filler.clone().into() };
+        let fragment = PrefixFragment {
+            start,
+            provider_count: 1,
+            bytes: self.dag.factory.filler.clone().into(),
+        };
         let message = ReplicationMessage::Fragment { fragment, sync_delay_ms: 0 };
         self.members.shuffle(&mut self.random);
         for from in self.members.clone() {

@@ -1,0 +1,174 @@
+//! Fragments, in which submissions travel outside blocks, and what a block says about them.
+
+use std::ops::Deref;
+use std::sync::OnceLock;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use macro_rules_attribute::apply;
+
+use crate::merkle::{MerkleTree, hash_leaf_bytes};
+use crate::{Bitmap, Digest, EpochIndex, FormatVersion, Limits, QueueDelay, Round, ValidatorIndex};
+
+/// Everything in a fragment except its submissions, to which it commits. Promises sign its digest.
+#[apply(wire_type)]
+#[derive(Copy)]
+pub struct FragmentHeader {
+    pub version: FormatVersion,
+    pub epoch: EpochIndex,
+    pub author: ValidatorIndex,
+    pub round: Round,
+    pub due_round: Round,
+    pub is_delayed: bool,
+    pub submission_count: u32,
+    /// The root of the Merkle tree over the encoded submissions.
+    pub submissions_root: Digest,
+}
+
+impl FragmentHeader {
+    pub fn compute_digest(&self) -> Digest {
+        Digest::hash_value("proofledger/v3/fragment", self)
+    }
+}
+
+/// The fields of a [`Fragment`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FragmentBody {
+    pub version: FormatVersion,
+    pub epoch: EpochIndex,
+    pub author: ValidatorIndex,
+    /// The lowest round of a block that may list the fragment.
+    pub round: Round,
+    /// The round that a witness promises not to clear before the evidence has counted. With 0, the
+    /// author asks for no promise.
+    pub due_round: Round,
+    /// Some of the evidence waited at its client or in the mempool.
+    pub is_delayed: bool,
+    /// Each is the encoding of an [`OrderedSubmission`](crate::OrderedSubmission).
+    pub submissions: Vec<Bytes>,
+}
+
+impl FragmentBody {
+    /// The length of the encoding without any submission.
+    pub const EMPTY_BYTES: usize = 28;
+    /// The length that the encoding adds to each submission.
+    pub const BYTES_PER_SUBMISSION: usize = 4;
+
+    /// Returns the length of the encoding.
+    pub fn count_bytes(&self) -> usize {
+        let lengths = self.submissions.iter().map(|bytes| Self::BYTES_PER_SUBMISSION + bytes.len());
+        Self::EMPTY_BYTES + lengths.sum::<usize>()
+    }
+
+    /// Returns whether the size and the number of submissions are allowed.
+    pub fn is_within_limits(&self, limits: &Limits) -> bool {
+        self.submissions.len() <= limits.block_items
+            && self.count_bytes() <= limits.get_max_fragment_bytes()
+    }
+
+    pub fn build_tree(&self) -> MerkleTree {
+        MerkleTree::new(self.submissions.iter().map(|bytes| hash_leaf_bytes(bytes)).collect())
+    }
+
+    /// Returns the header, given the result of [`Self::build_tree`].
+    pub fn build_header(&self, tree: &MerkleTree) -> FragmentHeader {
+        let &Self { version, epoch, author, round, due_round, is_delayed, .. } = self;
+        let (submission_count, submissions_root) = (self.submissions.len() as u32, tree.root());
+        FragmentHeader {
+            version,
+            epoch,
+            author,
+            round,
+            due_round,
+            is_delayed,
+            submission_count,
+            submissions_root,
+        }
+    }
+}
+
+/// Submissions that one validator has admitted. It is unsigned: the block that lists it is signed.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Fragment {
+    body: FragmentBody,
+    /// Computed at the first use, so that a receiver can check the limits before it hashes.
+    #[borsh(skip)]
+    reference: OnceLock<FragmentRef>,
+}
+
+impl Fragment {
+    pub fn new(body: FragmentBody) -> Self {
+        Self { body, reference: OnceLock::new() }
+    }
+
+    /// Returns the fragment with its tree, and hashes the submissions only once.
+    pub fn with_tree(body: FragmentBody) -> (Self, MerkleTree) {
+        let tree = body.build_tree();
+        let reference = FragmentRef::new(&body, &tree).into();
+        (Self { body, reference }, tree)
+    }
+
+    pub fn reference(&self) -> FragmentRef {
+        *self.reference.get_or_init(|| FragmentRef::new(&self.body, &self.body.build_tree()))
+    }
+
+    pub fn digest(&self) -> Digest {
+        self.reference().digest
+    }
+}
+
+impl Deref for Fragment {
+    type Target = FragmentBody;
+
+    fn deref(&self) -> &FragmentBody {
+        &self.body
+    }
+}
+
+/// An entry of a block's list of fragments.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct FragmentRef {
+    pub digest: Digest,
+    /// The length of the fragment's encoding.
+    pub byte_count: u32,
+}
+
+impl FragmentRef {
+    fn new(body: &FragmentBody, tree: &MerkleTree) -> Self {
+        let digest = body.build_header(tree).compute_digest();
+        Self { digest, byte_count: body.count_bytes() as u32 }
+    }
+}
+
+/// The most fragments that one block lists.
+pub const MAX_LISTED_FRAGMENTS: usize = 32;
+
+/// The part of a block's payload that follows its votes and its certificate, from version 3 on.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct StreamHeader {
+    pub version: FormatVersion,
+    /// The author's own fragments that it asks to have ordered.
+    pub fragments: Vec<FragmentRef>,
+    /// The authors of the parents whose listed fragments the block's author holds.
+    pub held_parents: Bitmap,
+    /// The same vote for committed blocks, by round and author.
+    pub held_committed: Vec<(Round, Bitmap)>,
+    /// The author knows no reason why a deadline up to this round should not pass.
+    pub cleared_round: Round,
+    pub queue_delay: QueueDelay,
+}
+
+impl StreamHeader {
+    /// Decodes the rest of a payload. A malformed header counts as empty.
+    pub fn decode_or_default(bytes: &[u8]) -> Self {
+        let header = crate::decode::<Self>(bytes).ok();
+        header.filter(|header| header.fragments.len() <= MAX_LISTED_FRAGMENTS).unwrap_or_default()
+    }
+}
+
+#[test]
+fn count_bytes_is_the_length_of_the_encoding() {
+    let submissions = vec![Bytes::from_static(b"abc"), Bytes::new()];
+    let body = FragmentBody { submissions, ..FragmentBody::default() };
+    assert_eq!(body.count_bytes(), crate::encode(&Fragment::new(body.clone())).len());
+}

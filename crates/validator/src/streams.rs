@@ -1,0 +1,47 @@
+//! The data plane of protocol version 3: submissions travel in fragments, outside blocks.
+
+use std::sync::Arc;
+
+use proofledger_consensus::Block;
+use proofledger_ledger::split_payload;
+use proofledger_types::{Digest, Fragment, Limits, Round, StreamHeader};
+
+/// A validator's position in the DAG.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Progress {
+    /// The round of the last own block, or the signing floor if that is higher.
+    pub own_round: Round,
+    /// The highest round of an accepted block.
+    pub highest_round: Round,
+    /// The leader round of the last commit, which may not be evaluated yet.
+    pub leader_round: Round,
+    /// The epoch can end with the first leader at or above this round.
+    pub commit_limit: Round,
+}
+
+/// What the evaluation of a commit means for authors and witnesses. An installed snapshot has no
+/// `fragments`.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct EvaluatedPayload {
+    pub leader_round: Round,
+    pub settled_round: Round,
+    pub fragments: Vec<EvaluatedFragment>,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct EvaluatedFragment {
+    pub fragment: Arc<Fragment>,
+    pub is_ignored: bool,
+}
+
+impl EvaluatedFragment {
+    pub fn digest(&self) -> Digest {
+        self.fragment.digest()
+    }
+}
+
+/// Returns what `block` says about fragments. A malformed header counts as empty.
+pub fn decode_stream_header(block: &Block, limits: &Limits) -> StreamHeader {
+    split_payload(block.payload(), limits)
+        .map_or_else(StreamHeader::default, |(_, rest)| StreamHeader::decode_or_default(rest))
+}
