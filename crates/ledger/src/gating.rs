@@ -1,7 +1,7 @@
 //! The kinds of submission that the active protocol version has.
 
 use proofledger_types::api::Rejection;
-use proofledger_types::{MarketOperation, SubmissionBody};
+use proofledger_types::{Evidence, MarketOperation, SubmissionBody};
 
 use crate::Ledger;
 use crate::checks::require;
@@ -11,6 +11,9 @@ impl Ledger {
     /// `body`. Once it passes, it passes in every later state, so no admitted submission voids a block.
     pub fn check_kind(&self, body: &SubmissionBody) -> Result<(), Rejection> {
         use MarketOperation::*;
+        let has_compact =
+            body.iter_evidence().any(|evidence| matches!(evidence, Evidence::Compact(_)));
+        require(!has_compact || self.epoch.config().has_compact_scheme, Rejection::InactiveKind)?;
         match body {
             SubmissionBody::Proofs { .. }
             | SubmissionBody::Challenge { .. }

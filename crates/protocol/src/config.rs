@@ -61,6 +61,8 @@ pub struct ProtocolConfig {
     pub postponement_rounds: u64,
 
     pub max_proofs_per_submission: usize,
+    /// The `compact` scheme exists, and its proofs and responses are ordered without a signature.
+    pub has_compact_scheme: bool,
     /// For this many rounds after one of its blocks is ignored, an author's certificates are skipped
     /// unverified. This bounds the pairings that it can cause.
     pub offender_rounds: u64,
@@ -138,6 +140,7 @@ impl ProtocolConfig {
             postponement_rounds: 96,
 
             max_proofs_per_submission: MAX_PROOFS_PER_SUBMISSION,
+            has_compact_scheme: version >= 3,
             offender_rounds: 256,
 
             postpones_deadlines: version >= 2,

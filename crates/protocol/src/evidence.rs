@@ -4,6 +4,7 @@ use std::io::{self, Read, Seek};
 
 use macro_rules_attribute::apply;
 
+use crate::compact::{self, IndexHeader, OpeningVerifier};
 use crate::{Digest, Obligation, Parameters, ProofScheme, SlotContent, SlotId, encode};
 
 /// The size of a BLAKE3 chunk, which is the unit that `merkle` evidence samples.
@@ -16,12 +17,53 @@ const SHARED_OPENING_TAG: u8 = 2;
 #[schema(value_type = String)]
 pub struct ChunkOpening(#[serde(with = "hex::serde::no_prefix")] pub Vec<u8>);
 
+/// The `compact` openings of all samples, concatenated.
+#[apply(wire_type)]
+#[schema(value_type = String)]
+pub struct LeafOpenings(#[serde(with = "hex::serde::no_prefix")] pub Vec<u8>);
+
 /// The content of a proof or of a response.
 #[apply(wire_type)]
 #[serde(rename_all = "snake_case")]
 pub enum Evidence {
     Token(Digest),
     Merkle(Vec<ChunkOpening>),
+    Compact(LeafOpenings),
+}
+
+impl Evidence {
+    pub fn get_scheme(&self) -> ProofScheme {
+        match self {
+            Self::Token(_) => ProofScheme::Token,
+            Self::Merkle(_) => ProofScheme::Merkle,
+            Self::Compact(_) => ProofScheme::Compact,
+        }
+    }
+}
+
+/// Returns whether each evidence is valid for its statement. The `compact` openings of all `claims`
+/// are hashed together, which is several times faster than one claim at a time.
+pub fn verify_evidence_batch<'a>(
+    parameters: &Parameters,
+    claims: impl IntoIterator<Item = (Statement, &'a Evidence)>,
+) -> Vec<bool> {
+    let mut verifier = OpeningVerifier::default();
+    for (statement, evidence) in claims {
+        match (statement.scheme, evidence) {
+            (ProofScheme::Compact, Evidence::Compact(openings)) => {
+                let leaf_indexes = statement.iter_sample_leaves(parameters);
+                verifier.push_openings(statement.content, leaf_indexes, &openings.0);
+            }
+            (ProofScheme::Token, Evidence::Token(token)) => {
+                verifier.push_result(*token == statement.compute_token());
+            }
+            (ProofScheme::Merkle, Evidence::Merkle(openings)) => {
+                verifier.push_result(statement.verify_chunks(parameters, openings));
+            }
+            _ => verifier.push_result(false),
+        }
+    }
+    verifier.finish()
 }
 
 /// Everything that determines the valid evidence. It is fixed when the obligation is created.
@@ -81,19 +123,31 @@ impl Statement {
         openings.collect::<io::Result<_>>().map(Evidence::Merkle)
     }
 
+    /// Builds `compact` evidence from the slot's file and its index, whose start is `header`.
+    /// `read_file` and `read_index` fill their buffer with the bytes at an offset. The result is
+    /// invalid if either is damaged.
+    pub fn open_leaves(
+        &self,
+        parameters: &Parameters,
+        header: &IndexHeader,
+        mut read_file: impl FnMut(u64, &mut [u8]) -> io::Result<()>,
+        mut read_index: impl FnMut(u64, &mut [u8]) -> io::Result<()>,
+    ) -> io::Result<Evidence> {
+        if header.get_content() != self.content {
+            let message = "the index has another commitment or size than the slot";
+            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+        }
+        let mut openings = Vec::new();
+        for leaf_index in self.iter_sample_leaves(parameters) {
+            header.append_opening(leaf_index, &mut read_file, &mut read_index, &mut openings)?;
+        }
+        Ok(Evidence::Compact(LeafOpenings(openings)))
+    }
+
+    /// For many statements, use [`verify_evidence_batch`].
     #[must_use]
     pub fn verify_evidence(&self, parameters: &Parameters, evidence: &Evidence) -> bool {
-        match (self.scheme, evidence) {
-            (ProofScheme::Token, Evidence::Token(token)) => *token == self.compute_token(),
-            (ProofScheme::Merkle, Evidence::Merkle(openings)) => {
-                openings.len() == parameters.merkle_sample_count as usize
-                    && self
-                        .iter_sample_offsets(parameters)
-                        .zip(openings)
-                        .all(|(offset, opening)| self.verify_opening(offset, opening))
-            }
-            _ => false,
-        }
+        verify_evidence_batch(parameters, [(*self, evidence)]) == [true]
     }
 
     /// Returns the offsets of the chunks that `merkle` evidence opens.
@@ -102,12 +156,47 @@ impl Statement {
         parameters: &Parameters,
     ) -> impl Iterator<Item = u64> + use<> {
         let chunk_count = self.content.size_bytes.div_ceil(CHUNK_BYTES).max(1);
+        self.iter_samples(parameters.merkle_sample_count, chunk_count)
+            .map(|chunk_index| chunk_index * CHUNK_BYTES)
+    }
+
+    /// Returns the indexes of the leaves that `compact` evidence opens. There is none if
+    /// `parameters` lack that scheme's sample counts, and then no evidence is valid.
+    pub fn iter_sample_leaves(
+        &self,
+        parameters: &Parameters,
+    ) -> impl ExactSizeIterator<Item = u64> + use<> {
+        let sample_count = match self.obligation {
+            Obligation::Proof { .. } => parameters.proof_sample_count,
+            Obligation::Response { .. } => parameters.response_sample_count,
+        };
+        let leaf_count = compact::count_nodes(self.content.size_bytes, 0);
+        self.iter_samples(sample_count.unwrap_or(0), leaf_count)
+    }
+
+    /// Draws `sample_count` indexes below `unit_count`, with replacement.
+    fn iter_samples(
+        &self,
+        sample_count: u32,
+        unit_count: u64,
+    ) -> impl ExactSizeIterator<Item = u64> + use<> {
         let mut stream = blake3::Hasher::new_keyed(&self.compute_token().0).finalize_xof();
-        (0..parameters.merkle_sample_count).map(move |_| {
-            let mut word = [0; 8];
-            stream.fill(&mut word);
-            u64::from_le_bytes(word) % chunk_count * CHUNK_BYTES
+        let mut words = [[0; 8]; 8];
+        (0..sample_count as usize).map(move |sample_index| {
+            // One compression yields 8 words.
+            if sample_index.is_multiple_of(words.len()) {
+                stream.fill(words.as_flattened_mut());
+            }
+            u64::from_le_bytes(words[sample_index % words.len()]) % unit_count
         })
+    }
+
+    fn verify_chunks(&self, parameters: &Parameters, openings: &[ChunkOpening]) -> bool {
+        openings.len() == parameters.merkle_sample_count as usize
+            && self
+                .iter_sample_offsets(parameters)
+                .zip(openings)
+                .all(|(offset, opening)| self.verify_opening(offset, opening))
     }
 
     fn verify_opening(&self, offset: u64, opening: &ChunkOpening) -> bool {

@@ -1,9 +1,11 @@
 //! The genesis document: protocol parameters, validators and the digest of the initial registry.
 
 use std::collections::HashSet;
+use std::io;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use macro_rules_attribute::apply;
 
 use crate::{
@@ -36,15 +38,24 @@ pub enum ProofScheme {
     Token,
     /// Seed-chosen chunks of the slot's file, opened against its BLAKE3 root.
     Merkle,
+    /// Seed-chosen 32-byte leaves of the slot's file, opened against a tree with 16-byte nodes. It
+    /// needs protocol version 3.
+    Compact,
 }
 
 /// Everything that can affect a verdict. The defaults are the production values.
-#[apply(wire_type)]
+#[apply(json_type)]
 #[serde(deny_unknown_fields)]
 pub struct Parameters {
     pub signatures: SignatureMode,
     /// The scheme of new slots.
     pub proof_scheme: ProofScheme,
+    /// Leaves opened by one `compact` proof or acceptance. Only that scheme has it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub proof_sample_count: Option<u32>,
+    /// Leaves opened by one `compact` response. Only that scheme has it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub response_sample_count: Option<u32>,
     /// Chunks opened by one `merkle` proof or response.
     pub merkle_sample_count: u32,
     /// The minimum time between two rounds.
@@ -72,6 +83,8 @@ impl Default for Parameters {
         Self {
             signatures: SignatureMode::Real,
             proof_scheme: ProofScheme::Token,
+            proof_sample_count: None,
+            response_sample_count: None,
             merkle_sample_count: 8,
             min_round_interval_ms: 100,
             period_rounds: 36_000,
@@ -87,7 +100,64 @@ impl Default for Parameters {
     }
 }
 
+/// Implements the binary encoding of [`Parameters`]. `proof_scheme` is encoded like an enum whose
+/// `compact` variant holds the two sample counts, so earlier chain ids do not change.
+macro_rules! impl_parameters_encoding {
+    ($($field:ident),*) => {
+        impl BorshSerialize for Parameters {
+            fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+                (self.signatures, self.proof_scheme).serialize(writer)?;
+                if self.proof_scheme == ProofScheme::Compact {
+                    let counts = [self.proof_sample_count, self.response_sample_count];
+                    counts.map(Option::unwrap_or_default).serialize(writer)?;
+                }
+                ($(self.$field,)*).serialize(writer)
+            }
+        }
+
+        impl BorshDeserialize for Parameters {
+            fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+                let (signatures, proof_scheme) = BorshDeserialize::deserialize_reader(reader)?;
+                let [proof_sample_count, response_sample_count] = match proof_scheme {
+                    ProofScheme::Compact => <[u32; 2]>::deserialize_reader(reader)?.map(Some),
+                    ProofScheme::Token | ProofScheme::Merkle => [None; 2],
+                };
+                let ($($field,)*) = BorshDeserialize::deserialize_reader(reader)?;
+                Ok(Self {
+                    signatures, proof_scheme, proof_sample_count, response_sample_count, $($field,)*
+                })
+            }
+        }
+    };
+}
+
+impl_parameters_encoding!(
+    merkle_sample_count,
+    min_round_interval_ms,
+    period_rounds,
+    response_window_rounds,
+    checkpoint_interval_rounds,
+    snapshot_interval_checkpoints,
+    gc_depth,
+    reputation_interval_commits,
+    challenge_lifetime_rounds,
+    slash_amount,
+    eviction_miss_count
+);
+
 impl Parameters {
+    /// Sets `proof_scheme`. `compact` gets 8 samples per proof and 1 per response, unless it has counts.
+    #[must_use]
+    pub fn with_scheme(self, proof_scheme: ProofScheme) -> Self {
+        let is_compact = proof_scheme == ProofScheme::Compact;
+        Self {
+            proof_scheme,
+            proof_sample_count: is_compact.then_some(self.proof_sample_count.unwrap_or(8)),
+            response_sample_count: is_compact.then_some(self.response_sample_count.unwrap_or(1)),
+            ..self
+        }
+    }
+
     pub fn min_round_interval(&self) -> Duration {
         Duration::from_millis(self.min_round_interval_ms)
     }
@@ -111,6 +181,15 @@ impl Parameters {
 
     pub fn validate(&self) -> Result<(), GenesisError> {
         const MAX: u64 = u32::MAX as u64;
+        for (name, count) in [
+            ("proof_sample_count", self.proof_sample_count),
+            ("response_sample_count", self.response_sample_count),
+        ] {
+            if count.is_some() != (self.proof_scheme == ProofScheme::Compact) {
+                return Err(GenesisError::MisplacedSampleCount(name));
+            }
+            count.map_or(Ok(()), |count| check_range(name, count.into(), 1..=64))?;
+        }
         [
             ("merkle_sample_count", self.merkle_sample_count.into(), 1..=64),
             ("min_round_interval_ms", self.min_round_interval_ms, 1..=60_000),
@@ -171,6 +250,10 @@ pub enum GenesisError {
     UnsupportedVersion(u32),
     #[error("{name} is {value}, but must be from {} to {}", range.start(), range.end())]
     OutOfRange { name: &'static str, value: u64, range: RangeInclusive<u64> },
+    #[error("{0} must be set if proof_scheme is compact, and only then")]
+    MisplacedSampleCount(&'static str),
+    #[error("proof_scheme is compact, which needs protocol version 3, but the version is {0}")]
+    UnsupportedScheme(ProtocolVersion),
     #[error("validator {index} ({name:?}) {cause}")]
     InvalidValidator { index: usize, name: String, cause: &'static str },
     #[error("market_public_key is not a valid Ed25519 key")]

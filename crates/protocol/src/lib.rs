@@ -14,6 +14,7 @@ mod chain;
 mod challenge;
 mod checkpoint;
 mod committee;
+pub mod compact;
 mod config;
 mod digest;
 mod ed25519;

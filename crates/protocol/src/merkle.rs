@@ -51,7 +51,7 @@ impl MerkleTree {
         nodes.iter_mut().zip(&leaves).for_each(|(node, leaf)| *node = leaf.0);
         for level in lower_levels {
             let (lower_nodes, parents) = nodes.split_at_mut(level.end);
-            hash_level(&lower_nodes[level], parents);
+            hash_blocks(NODE_KEY, lower_nodes[level].as_flattened().as_chunks().0, parents);
         }
         Self { nodes, leaf_count: leaves.len() }
     }
@@ -85,12 +85,12 @@ fn iter_lower_levels(leaf_count: usize) -> impl Iterator<Item = Range<usize>> + 
     successors(pad_level(0, leaf_count), move |level| pad_level(level.end, level.len() / 2))
 }
 
-/// Writes [`hash_node`] of each pair of `level` to `parents`. A pair is exactly one BLAKE3 block,
-/// so up to 16 pairs share one SIMD compression.
-fn hash_level(level: &[[u8; 32]], parents: &mut [[u8; 32]]) {
+/// Writes the keyed BLAKE3 hash of each of `blocks` to `digests`. Up to 16 blocks share one SIMD
+/// compression.
+pub(crate) fn hash_blocks(key: &[u8; 32], blocks: &[[u8; 64]], digests: &mut [[u8; 32]]) {
     /// `CHUNK_START | CHUNK_END | ROOT | KEYED_HASH` in the BLAKE3 specification.
     const FLAGS: u8 = 1 | 2 | 8 | 16;
-    let blocks: Vec<&[u8; 64]> = level.as_flattened().as_chunks().0.iter().collect();
-    let (key, output) = (words_from_le_bytes_32(NODE_KEY), parents.as_flattened_mut());
+    let blocks: Vec<&[u8; 64]> = blocks.iter().collect();
+    let (key, output) = (words_from_le_bytes_32(key), digests.as_flattened_mut());
     Platform::detect().hash_many(&blocks, &key, 0, IncrementCounter::No, FLAGS, 0, 0, output);
 }

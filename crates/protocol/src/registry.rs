@@ -25,7 +25,7 @@ pub struct CustomerRecord {
 #[apply(wire_type)]
 #[derive(Copy)]
 pub struct SlotContent {
-    /// The BLAKE3 digest of the file.
+    /// The file's `compact` commitment, or under the other schemes its BLAKE3 digest.
     pub commitment: Digest,
     pub size_bytes: u64,
 }

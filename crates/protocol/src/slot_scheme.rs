@@ -18,7 +18,8 @@ pub struct SchemeRange {
 impl EpochDescriptor {
     /// Makes `scheme` that of new slots. The existing `slot_count` slots keep theirs.
     pub fn set_default_scheme(&mut self, scheme: ProofScheme, slot_count: u32) {
-        let previous = std::mem::replace(&mut self.parameters.proof_scheme, scheme);
+        let previous = self.parameters.proof_scheme;
+        self.parameters = self.parameters.clone().with_scheme(scheme);
         if previous != scheme {
             self.earlier_schemes
                 .push(SchemeRange { slot_end: SlotId(slot_count), scheme: previous });
@@ -38,7 +39,8 @@ impl Epoch {
         let earlier = self.descriptor().earlier_schemes.iter().map(|range| range.scheme);
         let get_size_rank = |scheme: &ProofScheme| match scheme {
             ProofScheme::Token => 0,
-            ProofScheme::Merkle => 1,
+            ProofScheme::Compact => 1,
+            ProofScheme::Merkle => 2,
         };
         earlier.fold(self.parameters().proof_scheme, |largest, scheme| {
             std::cmp::max_by_key(largest, scheme, get_size_rank)

@@ -70,6 +70,20 @@ impl SubmissionBody {
         }
     }
 
+    /// Iterates over the evidence of each item, if the items have any.
+    pub fn iter_evidence(&self) -> impl Iterator<Item = &Evidence> {
+        (0..self.count_items()).map_while(|item_index| self.get_evidence(item_index))
+    }
+
+    pub fn get_evidence(&self, item_index: usize) -> Option<&Evidence> {
+        match self {
+            Self::Proofs { proofs, .. } => Some(&proofs.get(item_index)?.evidence),
+            Self::Acceptances { acceptances, .. } => Some(&acceptances.get(item_index)?.evidence),
+            Self::Response { evidence, .. } => Some(evidence),
+            Self::Challenge { .. } | Self::Market { .. } => None,
+        }
+    }
+
     pub fn sign(self, chain: &Chain, key: &SigningKey) -> Submission {
         chain.identity().sign_submission(self, key)
     }

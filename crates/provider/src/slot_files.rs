@@ -340,7 +340,7 @@ impl SlotFiles {
     fn build_evidence(&self, statement: &Statement, chunks: Evidence) -> Option<Evidence> {
         let sampled = Statement { scheme: ProofScheme::Merkle, ..*statement };
         sampled.verify_evidence(&self.parameters, &chunks).then(|| match statement.scheme {
-            ProofScheme::Merkle => chunks,
+            ProofScheme::Merkle | ProofScheme::Compact => chunks,
             ProofScheme::Token => Evidence::Token(statement.compute_token()),
         })
     }

@@ -170,7 +170,7 @@ impl Driver {
         let (window, parameters) =
             (self.get_window(), self.client.chain().latest_epoch().parameters());
         let capacity = match self.client.chain().latest_epoch().get_largest_scheme() {
-            ProofScheme::Token => MAX_UNRECEIPTED_TOKENS,
+            ProofScheme::Token | ProofScheme::Compact => MAX_UNRECEIPTED_TOKENS,
             ProofScheme::Merkle => {
                 MAX_UNRECEIPTED_OPENINGS / parameters.merkle_sample_count as usize
             }

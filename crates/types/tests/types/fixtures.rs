@@ -16,6 +16,8 @@ pub fn build_genesis(signatures: SignatureMode, stakes: &[Stake]) -> Genesis {
     let parameters = Parameters {
         signatures,
         proof_scheme: ProofScheme::Token,
+        proof_sample_count: None,
+        response_sample_count: None,
         merkle_sample_count: 2,
         min_round_interval_ms: 100,
         period_rounds: 600,

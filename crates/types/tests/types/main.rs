@@ -1,6 +1,7 @@
 //! Tests of the signed formats and of offline verification.
 
 mod certificates;
+mod compact;
 mod decoders;
 mod evidence;
 mod files;

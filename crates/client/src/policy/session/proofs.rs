@@ -53,7 +53,7 @@ impl Session {
     fn has_capacity(&self, context: Context) -> bool {
         let parameters = context.view.chain.latest_epoch().parameters();
         let capacity = match context.view.chain.latest_epoch().get_largest_scheme() {
-            ProofScheme::Token => MAX_PENDING_TOKENS,
+            ProofScheme::Token | ProofScheme::Compact => MAX_PENDING_TOKENS,
             ProofScheme::Merkle if self.admits_all_proofs => MAX_PENDING_TOKENS,
             ProofScheme::Merkle => MAX_PENDING_OPENINGS / parameters.merkle_sample_count as usize,
         };

@@ -1,0 +1,177 @@
+//! The `compact` scheme: a binary tree with 32-byte masked leaves and 16-byte nodes.
+//!
+//! The salt, the level and the index enter every hash, so a search for a second preimage attacks
+//! one node of one file at a time. Each hash is one BLAKE3 block, and up to 16 share one SIMD
+//! compression. docs/formats.md specifies the tree.
+
+mod index;
+mod verifier;
+
+use std::io::{self, BufRead, BufReader, Read};
+
+use blake3::Hasher;
+
+pub use index::{IndexHeader, compute_content, write_index};
+pub(crate) use verifier::OpeningVerifier;
+
+use crate::Digest;
+use crate::merkle::hash_blocks;
+
+pub const LEAF_BYTES: usize = 32;
+pub const NODE_BYTES: usize = 16;
+
+const NODE_KEY: &[u8; 32] = b"proofledger/v3/compact-tree/node";
+const SALT_CONTEXT: &str = "proofledger/v3/compact-tree/salt";
+const MASK_CONTEXT: &str = "proofledger/v3/compact-tree/mask";
+/// The hashes of one call of [`hash_blocks`]. Their inputs and outputs fit in the L1 cache.
+const LANE_COUNT: usize = 64;
+
+pub type Node = [u8; NODE_BYTES];
+type Salt = [u8; 16];
+
+/// Returns the number of nodes at `level` in the tree of a file of `size_bytes`. Level 0 has one
+/// node per leaf.
+pub fn count_nodes(size_bytes: u64, level: u32) -> u64 {
+    size_bytes.div_ceil(LEAF_BYTES as u64).max(1).div_ceil(1 << level)
+}
+
+/// Returns the level of the root.
+pub fn compute_depth(size_bytes: u64) -> u32 {
+    count_nodes(size_bytes, 0).next_power_of_two().ilog2()
+}
+
+/// Returns the length of one opening: a leaf, and a sibling for each level below the root.
+pub fn compute_opening_bytes(size_bytes: u64) -> usize {
+    LEAF_BYTES + NODE_BYTES * compute_depth(size_bytes) as usize
+}
+
+/// Returns the input of the hash of node `index` at `level`. `payload` is a leaf or two children.
+fn build_block(salt: &Salt, level: u32, index: u64, payload: &[u8; 32]) -> [u8; 64] {
+    let mut block = [0; 64];
+    block[..16].copy_from_slice(salt);
+    block[16..24].copy_from_slice(&u64::from(level).to_le_bytes());
+    block[24..32].copy_from_slice(&index.to_le_bytes());
+    block[32..].copy_from_slice(payload);
+    block
+}
+
+/// Returns the nodes that `blocks` hash to. There are at most [`LANE_COUNT`].
+fn hash_nodes(blocks: &[[u8; 64]]) -> impl Iterator<Item = Node> + use<> {
+    let (mut digests, block_count) = ([[0; 32]; LANE_COUNT], blocks.len());
+    hash_blocks(NODE_KEY, blocks, &mut digests);
+    (0..block_count).map(move |lane| *digests[lane].first_chunk().expect("a digest has 32 bytes"))
+}
+
+/// What the tree of one file derives from the whole file. The mask key is as secret as the file.
+#[derive(Clone, Copy, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserialize)]
+pub struct FileKeys {
+    size_bytes: u64,
+    salt: Salt,
+    mask_key: [u8; 32],
+}
+
+impl FileKeys {
+    /// Reads `file` to its end, and returns the keys with the file's BLAKE3 digest.
+    pub fn derive(file: impl Read) -> io::Result<(Self, Digest)> {
+        let mut reader = BufReader::with_capacity(1 << 17, file);
+        let (mut file_hasher, mut mask_hasher) =
+            (Hasher::new(), Hasher::new_derive_key(MASK_CONTEXT));
+        while let bytes @ [_, ..] = reader.fill_buf()? {
+            file_hasher.update(bytes);
+            mask_hasher.update(bytes);
+            let byte_count = bytes.len();
+            reader.consume(byte_count);
+        }
+        let size_bytes = file_hasher.count();
+        let mut salt = Salt::default();
+        Hasher::new_derive_key(SALT_CONTEXT)
+            .update(file_hasher.finalize().as_bytes())
+            .update(&size_bytes.to_le_bytes())
+            .finalize_xof()
+            .fill(&mut salt);
+        let keys = Self { size_bytes, salt, mask_key: mask_hasher.finalize().into() };
+        Ok((keys, file_hasher.finalize().into()))
+    }
+
+    pub fn size_bytes(&self) -> u64 {
+        self.size_bytes
+    }
+
+    pub fn build_commitment(&self, root: Node) -> Digest {
+        Digest([self.salt, root].as_flattened().try_into().expect("both have 16 bytes"))
+    }
+
+    /// Returns the masked leaves from `first_leaf` on: `max_count`, or fewer at the file's end.
+    /// `read_file` fills its buffer with the file's bytes at an offset.
+    pub fn read_leaves(
+        &self,
+        first_leaf: u64,
+        max_count: usize,
+        read_file: impl FnOnce(u64, &mut [u8]) -> io::Result<()>,
+    ) -> io::Result<Vec<[u8; LEAF_BYTES]>> {
+        let offset = first_leaf * LEAF_BYTES as u64;
+        let leaf_count = (count_nodes(self.size_bytes, 0) - first_leaf).min(max_count as u64);
+        let mut leaves = vec![[0; LEAF_BYTES]; leaf_count as usize];
+        let bytes = leaves.as_flattened_mut();
+        let byte_count = (self.size_bytes - offset).min(bytes.len() as u64) as usize;
+        read_file(offset, &mut bytes[..byte_count])?;
+        let mut mask = vec![0; bytes.len()];
+        let mut key_stream = Hasher::new_keyed(&self.mask_key).finalize_xof();
+        key_stream.set_position(offset);
+        key_stream.fill(&mut mask);
+        bytes.iter_mut().zip(mask).for_each(|(byte, mask_byte)| *byte ^= mask_byte);
+        Ok(leaves)
+    }
+
+    /// Returns the nodes of level 0 for `leaves`, which start at `first_leaf`.
+    pub fn hash_leaves(&self, first_leaf: u64, leaves: &[[u8; LEAF_BYTES]]) -> NodeRange {
+        self.hash_payloads(0, first_leaf, leaves)
+    }
+
+    /// Returns the ancestors of `range` at `level`, and calls `visit` with each range on the way,
+    /// except the result. `range` must cover whole subtrees, apart from the file's end.
+    pub fn hash_to_level(
+        &self,
+        mut range: NodeRange,
+        level: u32,
+        mut visit: impl FnMut(&NodeRange),
+    ) -> NodeRange {
+        while range.level < level {
+            visit(&range);
+            range.nodes.resize(range.nodes.len().next_multiple_of(2), Node::default());
+            let pairs = range.nodes.as_flattened().as_chunks().0;
+            range = self.hash_payloads(range.level + 1, range.first_index / 2, pairs);
+        }
+        range
+    }
+
+    fn hash_payloads(&self, level: u32, first_index: u64, payloads: &[[u8; 32]]) -> NodeRange {
+        let mut nodes = Vec::with_capacity(payloads.len() + 1);
+        let mut blocks = [[0; 64]; LANE_COUNT];
+        for group in payloads.chunks(LANE_COUNT) {
+            let indexes = first_index + nodes.len() as u64..;
+            for ((block, payload), index) in blocks.iter_mut().zip(group).zip(indexes) {
+                *block = build_block(&self.salt, level, index, payload);
+            }
+            nodes.extend(hash_nodes(&blocks[..group.len()]));
+        }
+        NodeRange { level, first_index, nodes }
+    }
+}
+
+/// Consecutive nodes of one level.
+#[derive(Clone)]
+pub struct NodeRange {
+    pub level: u32,
+    pub first_index: u64,
+    pub nodes: Vec<Node>,
+}
+
+impl NodeRange {
+    /// Returns the sibling of the ancestor of `leaf_index`, which this range must contain. An absent
+    /// sibling is all zero.
+    pub fn get_sibling(&self, leaf_index: u64) -> Node {
+        let position = ((leaf_index >> self.level) ^ 1) - self.first_index;
+        self.nodes.get(position as usize).copied().unwrap_or_default()
+    }
+}
