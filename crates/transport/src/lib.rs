@@ -1,4 +1,4 @@
-//! Ordered messages between validators over mutually authenticated TLS 1.3.
+//! Prioritized messages between validators over mutually authenticated TLS 1.3.
 //!
 //! Each pair of validators shares one connection, which the lower index dials. All connections are
 //! driven by [`Transport::poll`] on the caller's thread, so a message reaches the protocol without
@@ -7,14 +7,17 @@
 mod config;
 mod connection;
 mod emulation;
+mod frame;
 mod instance;
+mod receive_buffer;
 mod resolver;
+mod send_queue;
 mod tls;
 mod transport;
 
 pub use config::{TransportConfig, TransportOptions};
-pub use connection::Frame;
 pub use emulation::LinkConditions;
+pub use frame::{Frame, Priority};
 pub use mio::Waker;
 pub use resolver::ResolveName;
 pub use transport::{Transport, TransportEvent};

@@ -1,5 +1,6 @@
 //! TLS 1.3 with raw Ed25519 public keys (RFC 7250) that must be in genesis.
 
+use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
 use proofledger_types::{Chain, PublicKey, SecretSeed, ValidatorIndex};
@@ -11,14 +12,56 @@ use rustls::server::AlwaysResolvesServerRawPublicKeys;
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::sign::CertifiedKey;
 use rustls::{
-    ClientConfig, ClientConnection, Connection, DigitallySignedStruct, DistinguishedName, Error,
-    ServerConfig, ServerConnection, SignatureScheme,
+    AlertDescription, ClientConfig, ClientConnection, Connection, DigitallySignedStruct,
+    DistinguishedName, Error, ServerConfig, ServerConnection, SignatureScheme,
 };
 
 /// The DER encodings of an Ed25519 key pair, up to the 32 key bytes (RFC 8410).
 const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 const PRIVATE_KEY_PREFIX: &[u8] =
     b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
+
+/// Ends the ALPN name that releases with chunks prefer.
+const CHUNKS_SUFFIX: &str = "/chunks";
+
+/// Returns whether both ends of a completed handshake can receive chunks.
+pub(crate) fn supports_chunks(session: &Connection) -> bool {
+    session.alpn_protocol().is_some_and(|name| name.ends_with(CHUNKS_SUFFIX.as_bytes()))
+}
+
+/// A handshake without a common ALPN name gets the kind [`ErrorKind::Unsupported`].
+pub(crate) fn convert_error(error: Error) -> io::Error {
+    match error {
+        Error::NoApplicationProtocol
+        | Error::AlertReceived(AlertDescription::NoApplicationProtocol) => io::Error::new(
+            ErrorKind::Unsupported,
+            "the peer runs a release with another peer protocol version, or has another chain id",
+        ),
+        error => io::Error::new(ErrorKind::InvalidData, error),
+    }
+}
+
+/// Follows the record boundaries of received ciphertext, which the session does not expose.
+#[derive(Default)]
+pub(crate) struct PartialRecord {
+    header: [u8; 5],
+    /// The received bytes of the incomplete record.
+    pub byte_count: usize,
+}
+
+impl PartialRecord {
+    pub fn add_ciphertext(&mut self, mut ciphertext: &[u8]) {
+        while let Some(&first_byte) = ciphertext.first() {
+            let header_byte = self.header.get_mut(self.byte_count).map(|byte| *byte = first_byte);
+            let [.., high, low] = self.header;
+            let record_bytes = self.header.len() + usize::from(u16::from_be_bytes([high, low]));
+            let missing_bytes = header_byte.map_or(record_bytes - self.byte_count, |()| 1);
+            let length = missing_bytes.min(ciphertext.len());
+            self.byte_count = (self.byte_count + length) % record_bytes;
+            ciphertext = &ciphertext[length..];
+        }
+    }
+}
 
 /// Creates the TLS sessions of one validator.
 pub(crate) struct TlsContext {
@@ -31,7 +74,8 @@ impl TlsContext {
     /// The handshake fails unless both sides have the same chain and `protocol_version`.
     pub fn new(chain: Arc<Chain>, seed: &SecretSeed, protocol_version: u32) -> Result<Self, Error> {
         let provider = Arc::new(aws_lc_rs::default_provider());
-        let protocol = format!("proofledger/{protocol_version}/{}", chain.id()).into_bytes();
+        let protocol = format!("proofledger/{protocol_version}/{}", chain.id());
+        let protocols = vec![format!("{protocol}{CHUNKS_SUFFIX}").into(), protocol.into()];
         let private_key = PrivatePkcs8KeyDer::from([PRIVATE_KEY_PREFIX, &seed.0].concat());
         let public_key = [PUBLIC_KEY_PREFIX, &seed.to_signing_key().public_key().0].concat();
         let signer = provider.key_provider.load_private_key(private_key.into())?;
@@ -46,14 +90,14 @@ impl TlsContext {
             .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(
                 key.clone(),
             )));
-        client.alpn_protocols = vec![protocol.clone()];
+        client.alpn_protocols = protocols.clone();
         client.resumption = Resumption::disabled();
 
         let mut server = ServerConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_client_cert_verifier(verifier.clone())
             .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(key)));
-        server.alpn_protocols = vec![protocol];
+        server.alpn_protocols = protocols;
         server.send_tls13_tickets = 0;
         Ok(Self { client: Arc::new(client), server: Arc::new(server), verifier })
     }

@@ -10,7 +10,8 @@ use std::time::{Duration, Instant};
 
 use mio::net::TcpListener;
 use mio::{Events, Interest, Poll, Token, Waker};
-use proofledger_types::{MAX_VALIDATORS, ValidatorIndex};
+use proofledger_types::{Digest, MAX_VALIDATORS, ValidatorIndex};
+use socket2::SockRef;
 use tracing::{debug, warn};
 
 use crate::connection::Connection;
@@ -39,6 +40,8 @@ const LOG_INTERVAL: Duration = Duration::from_secs(60);
 const MAX_HANDSHAKES_PER_POLL: usize = 16;
 /// The most bytes read from one connection per poll, so that no peer can starve the others.
 const READ_BUFFER_BYTES: usize = 256 << 10;
+/// Unlike CUBIC, BBR keeps its rate when a long link loses a few packets.
+const CONGESTION_CONTROL: &[u8] = b"bbr";
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum TransportEvent<'a> {
@@ -60,6 +63,7 @@ enum LogTopic {
     Failure(ErrorKind),
     PeerDuplicate,
     OwnDuplicate,
+    OlderRelease,
 }
 
 #[derive(Clone)]
@@ -117,6 +121,9 @@ pub struct Transport {
     writable: Vec<Token>,
     unreported_disconnects: Vec<ValidatorIndex>,
     read_buffer: Vec<u8>,
+    write_buffer: Vec<u8>,
+    /// The kernel allows [`CONGESTION_CONTROL`].
+    has_congestion_control: bool,
     first_dial_at: Instant,
     next_maintenance_at: Instant,
     next_heartbeat_at: Instant,
@@ -138,6 +145,14 @@ impl Transport {
         let waker = Arc::new(Waker::new(poll.registry(), WAKER)?);
         let mut listener = TcpListener::bind(config.listen_address)?;
         poll.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
+        let selection = SockRef::from(&listener).set_tcp_congestion(CONGESTION_CONTROL);
+        if let Err(error) = &selection {
+            warn!(
+                %error,
+                "cannot select BBR, so packet loss will delay receipts; load the module tcp_bbr \
+                 and add bbr to net.ipv4.tcp_allowed_congestion_control"
+            );
+        }
         let validator_count = config.chain.latest_epoch().committee().size();
         let first_dial_at = Instant::now() + FIRST_PROBE_TIMEOUT;
         let mut peers = vec![Peer::new(first_dial_at); validator_count];
@@ -165,6 +180,8 @@ impl Transport {
             writable: Vec::new(),
             unreported_disconnects: Vec::new(),
             read_buffer: vec![0; READ_BUFFER_BYTES],
+            write_buffer: Vec::new(),
+            has_congestion_control: selection.is_ok(),
             next_maintenance_at: Instant::now(),
             next_heartbeat_at: Instant::now(),
             min_poll_interval: Duration::ZERO,
@@ -187,10 +204,10 @@ impl Transport {
         std::mem::take(&mut self.sent_bytes)
     }
 
-    /// Returns the memory that the send queue of `peer` takes.
+    /// Returns the memory that the send queue of `peer` takes, without fragments.
     pub fn count_unsent_bytes(&self, peer: ValidatorIndex) -> usize {
         let token = self.peers[peer.to_usize()].token;
-        token.map_or(0, |token| self.connections[&token].count_unsent_bytes())
+        token.map_or(0, |token| self.connections[&token].queue.count_unsent_bytes())
     }
 
     /// Returns whether two processes have recently connected with the key of `validator`.
@@ -239,6 +256,11 @@ impl Transport {
         } else if !link.is_cut {
             self.delayed.push_frame(peer, frame, link, extra_delay);
         }
+    }
+
+    /// Removes the frames with `key` from every send queue, unless they are partly sent.
+    pub fn discard_frames(&mut self, key: Digest) {
+        self.connections.values_mut().for_each(|connection| connection.queue.discard_frame(key));
     }
 
     /// Writes queued frames, waits up to `timeout` for activity, and reports what happened.
@@ -354,7 +376,7 @@ impl Transport {
     fn queue_frame(&mut self, token: Token, frame: Frame) {
         let connection = self.connections.get_mut(&token).expect("a peer's token is open");
         // A connection with queued frames is in `writable`, or waits for its socket's event.
-        if connection.count_unsent_bytes() == 0 {
+        if connection.queue.is_empty() {
             self.writable.push(token);
         }
         if let Err(error) = connection.queue_frame(frame) {
@@ -369,10 +391,10 @@ impl Transport {
             self.queue_frame(token, frame);
         }
         for token in std::mem::take(&mut self.writable) {
-            match self.connections.get_mut(&token).map(|connection| connection.write_socket()) {
-                Some(Ok(written_bytes)) => self.sent_bytes += written_bytes as u64,
-                Some(Err(error)) => self.close_connection(token, error),
-                None => {}
+            let Some(connection) = self.connections.get_mut(&token) else { continue };
+            match connection.write_socket(&mut self.write_buffer) {
+                Ok(written_bytes) => self.sent_bytes += written_bytes as u64,
+                Err(error) => self.close_connection(token, error),
             }
         }
     }
@@ -418,7 +440,7 @@ impl Transport {
     fn close_connection(&mut self, token: Token, error: io::Error) {
         let Some(connection) = self.connections.remove(&token) else { return };
         let Some(peer) = connection.peer else {
-            return debug!(%error, "an inbound handshake failed");
+            return self.record_inbound_failure(connection.address, &error);
         };
         if connection.handshake_duration.is_some() {
             self.peers[peer.to_usize()].token = None;
@@ -429,6 +451,18 @@ impl Transport {
             self.schedule_redial(peer);
         }
         self.record_failure(peer, &error);
+    }
+
+    /// Anyone can fail a handshake, so all addresses share one log interval.
+    fn record_inbound_failure(&mut self, address: SocketAddr, error: &io::Error) {
+        let state = &mut self.peers[self.own_index.to_usize()];
+        if error.kind() == ErrorKind::Unsupported
+            && state.try_log(Instant::now(), LogTopic::Failure(error.kind()))
+        {
+            warn!(%address, %error, "refused an inbound connection");
+        } else {
+            debug!(%address, %error, "an inbound handshake failed");
+        }
     }
 
     fn record_failure(&mut self, peer: ValidatorIndex, error: &io::Error) {

@@ -8,14 +8,22 @@ use std::time::{Duration, Instant};
 use mio::net::TcpStream;
 use mio::{Interest, Token};
 use proofledger_types::{MAX_VALIDATORS, ValidatorIndex};
-use tracing::{debug, error};
+use socket2::SockRef;
+use tracing::{debug, error, warn};
 
-use super::{LogTopic, MAX_ATTEMPTS_PER_PEER, MAX_HANDSHAKES_PER_POLL, Transport, TransportEvent};
+use super::{
+    CONGESTION_CONTROL, LogTopic, MAX_ATTEMPTS_PER_PEER, MAX_HANDSHAKES_PER_POLL, Transport,
+    TransportEvent,
+};
 use crate::connection::Connection;
 use crate::instance::{Hello, KeyStatus};
+use crate::tls::supports_chunks;
 
 /// The delay before a process that was refused as a duplicate dials that peer again.
 const REFUSAL_DELAY: Duration = Duration::from_secs(2);
+/// The kernel accepts no more bytes while this many are unsent, so that a backlog stays in the send
+/// queue, where urgent frames overtake it.
+const MAX_KERNEL_UNSENT_BYTES: u32 = 16 << 10;
 
 impl Transport {
     /// Dials the higher validators that are not connected, and probes the own address.
@@ -117,6 +125,10 @@ impl Transport {
         dialed: Option<ValidatorIndex>,
     ) -> io::Result<()> {
         socket.set_nodelay(true)?;
+        SockRef::from(&socket).set_tcp_notsent_lowat(MAX_KERNEL_UNSENT_BYTES)?;
+        if self.has_congestion_control {
+            SockRef::from(&socket).set_tcp_congestion(CONGESTION_CONTROL)?;
+        }
         self.last_token.0 += 1;
         let interest = Interest::READABLE | Interest::WRITABLE;
         self.poll.registry().register(&mut socket, self.last_token, interest)?;
@@ -145,7 +157,7 @@ impl Transport {
         let peer = (self.tls.identify_peer(&connection.session))
             .filter(|&peer| dialed.map_or(peer <= own_index, |dialed| dialed == peer))
             .ok_or_else(|| io::Error::other("the key belongs to an unexpected validator"))?;
-        let Some(hello) = connection.take_hello()? else {
+        let Some(hello) = connection.received.take_hello()? else {
             // Another attempt that completed before the reply would replace this one at the peer.
             if dialed.is_some() {
                 let reply_timeout = self.idle_timeout + (now - connection.last_received_at);
@@ -168,7 +180,7 @@ impl Transport {
         if dialed.is_none() {
             connection
                 .queue_hello(Hello { instance_id: self.instance_id, recipient_status: status })?;
-            self.sent_bytes += connection.write_socket()? as u64;
+            self.sent_bytes += connection.write_socket(&mut self.write_buffer)? as u64;
         }
         if peer == own_index {
             self.connections.remove(&token);
@@ -200,8 +212,12 @@ impl Transport {
         let connection = self.connections.get_mut(&token).expect("only others were closed");
         connection.peer = Some(peer);
         connection.handshake_duration = Some(now - connection.last_received_at);
+        connection.supports_chunks = supports_chunks(&connection.session);
         let state = &mut self.peers[peer.to_usize()];
         (state.token, state.last_failure) = (Some(token), None);
+        if !connection.supports_chunks && state.try_log(now, LogTopic::OlderRelease) {
+            warn!(%peer, "a validator runs an older release, which lacks protocol version 3");
+        }
     }
 
     /// Handles a connection whose other end has proved that it holds the own key. Of two such

@@ -109,7 +109,7 @@ fn heartbeats_count_as_overhead_and_messages_do_not() {
     let mut network = Network::connect_pair();
     network.send_message(&vec![0; MAX_MESSAGE_BYTES]);
     network.take_events(1, 1);
-    assert!(network.overhead_bytes < MAX_MESSAGE_BYTES / 200);
+    assert!(network.overhead_bytes < MAX_MESSAGE_BYTES / 200, "{} bytes", network.overhead_bytes);
     (0..10_000).for_each(|_| network.send_message(&[]));
     network.send_message(b"last");
     network.take_events(1, 1);

@@ -4,4 +4,5 @@ mod connections;
 mod duplicate_keys;
 mod name_lookups;
 mod network;
+mod priorities;
 mod slow_links;

@@ -126,7 +126,11 @@ impl Network {
 
     /// Sends from the first transport to validator 1.
     pub fn send_message(&mut self, message: &[u8]) {
-        self.transports[0].send_frame(ValidatorIndex(1), Frame::new(message), Duration::ZERO);
+        self.send_frame(Frame::new(message));
+    }
+
+    pub fn send_frame(&mut self, frame: Frame) {
+        self.transports[0].send_frame(ValidatorIndex(1), frame, Duration::ZERO);
     }
 }
 

@@ -1,0 +1,138 @@
+//! The unsent frames of one connection, and the order in which their bytes are sent.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::io;
+
+use proofledger_types::Digest;
+
+use crate::frame::{Frame, HEADER_BYTES, Priority, SegmentHeader};
+
+/// A connection with more unsent bytes of fragments, or of other frames, is closed. The peer
+/// catches up after it reconnects.
+const MAX_QUEUED_BYTES: usize = 32 << 20;
+/// The memory that a queued frame takes beside its bytes.
+const FRAME_OVERHEAD_BYTES: usize = 160;
+/// An empty queue shrinks to this many entries.
+const RETAINED_FRAME_COUNT: usize = 64;
+/// A chunk with its header fills one TLS record.
+const CHUNK_BYTES: usize = (16 << 10) - HEADER_BYTES;
+/// The most urgent bytes in one write.
+const MAX_URGENT_BYTES: usize = 64 << 10;
+
+/// The frames of one priority.
+#[derive(Default)]
+struct FrameQueue {
+    frames: VecDeque<Frame>,
+    /// The bytes of the first frame that were already taken.
+    first_offset: usize,
+    /// The size of all frames, including the taken bytes of the first.
+    byte_count: usize,
+}
+
+impl FrameQueue {
+    fn count_unsent_bytes(&self) -> usize {
+        self.byte_count - self.first_offset + self.frames.len() * FRAME_OVERHEAD_BYTES
+    }
+
+    /// Returns the next bytes of the first frame, up to `max_bytes`.
+    fn peek_bytes(&self, max_bytes: usize) -> Option<&[u8]> {
+        let unsent = &self.frames.front()?.bytes[self.first_offset..];
+        Some(&unsent[..unsent.len().min(max_bytes)])
+    }
+
+    fn consume_bytes(&mut self, byte_count: usize, keys: &mut BTreeSet<Digest>) {
+        self.first_offset += byte_count;
+        let Some(frame) = self.frames.pop_front_if(|frame| frame.bytes.len() == self.first_offset)
+        else {
+            return;
+        };
+        self.byte_count -= std::mem::take(&mut self.first_offset);
+        if let Some(key) = frame.key {
+            keys.remove(&key);
+        }
+        if self.frames.is_empty() {
+            self.frames.shrink_to(RETAINED_FRAME_COUNT);
+        }
+    }
+
+    /// Returns whether a frame was removed. One that is partly sent stays.
+    fn remove_frame(&mut self, key: Digest) -> bool {
+        let index = self.frames.iter().position(|frame| frame.key == Some(key));
+        let index = index.filter(|&index| index > 0 || self.first_offset == 0);
+        let Some(frame) = index.and_then(|index| self.frames.remove(index)) else { return false };
+        self.byte_count -= frame.bytes.len();
+        true
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct SendQueue {
+    /// Indexed by [`Priority`].
+    queues: [FrameQueue; 3],
+    keys: BTreeSet<Digest>,
+    /// Whether the next chunk is a response's, if both bulk queues have one.
+    is_response_next: bool,
+}
+
+impl SendQueue {
+    pub fn is_empty(&self) -> bool {
+        self.queues.iter().all(|queue| queue.frames.is_empty())
+    }
+
+    /// Leaves out fragments, whose bytes all connections share and which have their own windows.
+    pub fn count_unsent_bytes(&self) -> usize {
+        let [urgent, _, responses] = &self.queues;
+        urgent.count_unsent_bytes() + responses.count_unsent_bytes()
+    }
+
+    pub fn push_frame(&mut self, frame: Frame) -> io::Result<()> {
+        if frame.key.is_some_and(|key| !self.keys.insert(key)) {
+            return Ok(());
+        }
+        let unsent_bytes = match frame.priority {
+            Priority::Fragment => self.queues[Priority::Fragment as usize].count_unsent_bytes(),
+            Priority::Urgent | Priority::Response => self.count_unsent_bytes(),
+        };
+        if unsent_bytes + frame.bytes.len() > MAX_QUEUED_BYTES {
+            return Err(io::Error::other(format!("over {MAX_QUEUED_BYTES} bytes are unsent")));
+        }
+        let queue = &mut self.queues[frame.priority as usize];
+        queue.byte_count += frame.bytes.len();
+        queue.frames.push_back(frame);
+        Ok(())
+    }
+
+    pub fn discard_frame(&mut self, key: Digest) {
+        if self.keys.contains(&key) && self.queues.iter_mut().any(|queue| queue.remove_frame(key)) {
+            self.keys.remove(&key);
+        }
+    }
+
+    /// Replaces `batch` with the bytes of the next write: urgent frames, and then about one chunk
+    /// of bulk frames. Nothing can overtake the bytes of a batch.
+    pub fn take_batch(&mut self, batch: &mut Vec<u8>) {
+        batch.clear();
+        let urgent = &mut self.queues[Priority::Urgent as usize];
+        while let Some(bytes) = urgent.peek_bytes(MAX_URGENT_BYTES - batch.len()) {
+            if bytes.is_empty() {
+                return;
+            }
+            batch.extend_from_slice(bytes);
+            urgent.consume_bytes(bytes.len(), &mut self.keys);
+        }
+        let end = batch.len() + CHUNK_BYTES;
+        while batch.len() < end && (self.append_chunk(batch) || self.append_chunk(batch)) {}
+    }
+
+    /// Returns whether the bulk queue whose turn it is had a chunk.
+    fn append_chunk(&mut self, batch: &mut Vec<u8>) -> bool {
+        let priority = if self.is_response_next { Priority::Response } else { Priority::Fragment };
+        self.is_response_next = !self.is_response_next;
+        let queue = &mut self.queues[priority as usize];
+        let Some(chunk) = queue.peek_bytes(CHUNK_BYTES) else { return false };
+        SegmentHeader::new(priority, chunk.len()).append_to(batch);
+        batch.extend_from_slice(chunk);
+        queue.consume_bytes(chunk.len(), &mut self.keys);
+        true
+    }
+}
