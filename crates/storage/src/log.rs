@@ -1,4 +1,5 @@
-//! The block log: numbered segments of blocks, commits that point to them, and commit summaries.
+//! The block log: numbered segments of blocks and fragments, the commits and payloads that point to
+//! them, and commit summaries.
 
 mod format;
 mod recovery;
@@ -9,8 +10,10 @@ use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
 use proofledger_consensus::BlockEnvelope;
-use proofledger_types::{CommitIndex, EpochIndex, Round, ValidatorIndex, encode};
-use proofledger_validator::{CommitSummary, PrefixFragment};
+use proofledger_types::{
+    CommitIndex, Digest, EpochIndex, Fragment, Round, ValidatorIndex, decode, encode,
+};
+use proofledger_validator::{CommitSummary, LoggedFragment, PrefixFragment};
 
 use self::format::*;
 pub use self::writer::Appender;
@@ -22,7 +25,7 @@ use crate::record_file::RecordFile;
 const MAX_SEGMENT_BYTES: u64 = 32 << 20;
 const MIN_SEGMENT_BYTES: u64 = 32 << 10;
 const CACHED_INDEX_COUNT: usize = 8;
-/// Blocks of one commit that are at most this far apart are fetched with one read.
+/// Records of one commit that are at most this far apart are fetched with one read.
 const MAX_READ_GAP_BYTES: u32 = 32 << 10;
 
 /// The synced part of the log. Its size depends on the number of segments, not of records.
@@ -48,6 +51,7 @@ impl Catalog {
         self.active.state = synced.state;
         self.active.index.commits.append(&mut synced.index.commits);
         self.active.index.summaries.append(&mut synced.index.summaries);
+        self.active.index.payloads.append(&mut synced.index.payloads);
     }
 }
 
@@ -92,11 +96,26 @@ impl Log {
         min_round: Round,
     ) -> Result<Vec<(ValidatorIndex, PrefixFragment)>> {
         let mut fragments = Vec::new();
-        self.scan_records(min_round, |_, record| {
-            if let Record::PrefixFragment(author, fragment) = record
-                && fragment.start.round >= min_round
-            {
-                fragments.push((author, fragment));
+        self.scan_records(
+            |state| state.max_block_round >= min_round,
+            |_, record| {
+                if let Record::PrefixFragment(author, fragment) = record
+                    && fragment.start.round >= min_round
+                {
+                    fragments.push((author, fragment));
+                }
+            },
+        )?;
+        Ok(fragments)
+    }
+
+    pub fn read_stream_fragments(&self, min_round: Round) -> Result<Vec<LoggedFragment>> {
+        let (latest, mut fragments) = (self.catalog.lock().active.state, Vec::new());
+        let is_scanned = |state: &LogState| state.has_needed_fragment(min_round, &latest);
+        self.scan_records(is_scanned, |_, record| {
+            if let Record::StreamFragment { is_promised, fragment } = record {
+                let floor = latest.streams.promise_floor;
+                fragments.extend(LoggedFragment::select(fragment, is_promised, min_round, floor));
             }
         })?;
         Ok(fragments)
@@ -105,26 +124,74 @@ impl Log {
     /// Returns the encoding of a `Commit`, unless it or one of its blocks is absent or pruned.
     pub fn read_commit(&self, index: CommitIndex) -> Result<Option<Vec<u8>>> {
         let _guard = self.pruning_lock.read();
-        let find_offset = |SegmentIndex { commits, .. }: &SegmentIndex| {
-            Some(commits[commits.binary_search_by_key(&index, |entry| entry.0).ok()?].1)
+        let extract_commit = |record| match record {
+            Record::Commit { previous_digest, blocks, .. } => Some((previous_digest, blocks)),
+            _ => None,
+        };
+        let Some((previous_digest, blocks)) = self.read_indexed_record(
+            index,
+            |state| state.commit_index,
+            |segment_index| &segment_index.commits,
+            extract_commit,
+        )?
+        else {
+            return Ok(None);
+        };
+        let parts = self.read_bodies(&blocks, |body| extract_block(body).map(<[u8]>::to_vec))?;
+        Ok(parts.map(|mut parts| {
+            parts.insert(0, encode(&(index, previous_digest, blocks.len() as u32)));
+            parts.concat()
+        }))
+    }
+
+    /// Returns the selected fragments of a payload, unless it or one of them is absent or pruned.
+    pub fn read_payload(
+        &self,
+        index: CommitIndex,
+        mut is_selected: impl FnMut(&Digest) -> bool,
+    ) -> Result<Option<Vec<Arc<Fragment>>>> {
+        let _guard = self.pruning_lock.read();
+        let extract_entries = |record| match record {
+            Record::Payload(_, entries) => Some(entries),
+            _ => None,
+        };
+        let Some(entries) = self.read_indexed_record(
+            index,
+            |state| state.streams.payload_index,
+            |segment_index| &segment_index.payloads,
+            extract_entries,
+        )?
+        else {
+            return Ok(None);
+        };
+        let selected = entries.into_iter().filter(|(digest, _)| is_selected(digest));
+        let locations: Vec<_> = selected.map(|(_, location)| location).collect();
+        self.read_bodies(&locations, |body| match decode(body) {
+            Ok(Record::StreamFragment { fragment, .. }) => Some(fragment),
+            _ => None,
+        })
+    }
+
+    /// Returns what `extract` finds in the record that `get_offsets` lists for commit `index`.
+    /// `get_last_index` returns the last such index up to the end of a segment.
+    fn read_indexed_record<T>(
+        &self,
+        index: CommitIndex,
+        get_last_index: fn(&LogState) -> CommitIndex,
+        get_offsets: fn(&SegmentIndex) -> &Offsets,
+        extract: impl FnOnce(Record) -> Option<T>,
+    ) -> Result<Option<T>> {
+        let find_offset = |segment_index: &SegmentIndex| {
+            let offsets = get_offsets(segment_index);
+            Some(offsets[offsets.binary_search_by_key(&index, |entry| entry.0).ok()?].1.into())
         };
         let (segment, Some(offset)) =
-            self.search_index(|state| state.commit_index < index, find_offset)?
+            self.search_index(|state| get_last_index(state) < index, find_offset)?
         else {
             return Ok(None);
         };
         let file = self.open_segment(segment)?;
-        let Record::Commit { previous_digest, blocks, .. } = file.read_record(offset.into())?.0
-        else {
-            return Err(file.report_corruption(offset.into()));
-        };
-        let first_segment = self.catalog.lock().get_first_segment();
-        if blocks.iter().any(|location| location.segment < first_segment) {
-            return Ok(None);
-        }
-        let mut parts = self.read_encoded_blocks(&blocks)?;
-        parts.insert(0, encode(&(index, previous_digest, blocks.len() as u32)));
-        Ok(Some(parts.concat()))
+        extract(file.read_record(offset)?.0).ok_or_else(|| file.report_corruption(offset)).map(Some)
     }
 
     pub fn read_summaries(
@@ -155,14 +222,15 @@ impl Log {
     }
 
     /// Deletes the oldest segments while the log exceeds its limit. It keeps every commit after
-    /// `commit_index` and every block from `min_round` up.
+    /// `commit_index`, every block and fragment from `min_round` up, and every open promise.
     pub fn prune_segments(&self, commit_index: CommitIndex, min_round: Round) -> Result<()> {
         let find_prunable_segment = |catalog: &Catalog| {
             let sealed_bytes: u64 =
                 catalog.sealed.iter().map(|state| state.end_offset.max(self.segment_bytes)).sum();
             let oldest = catalog.sealed.front()?;
-            let is_needed =
-                oldest.commit_index > commit_index || oldest.max_block_round >= min_round;
+            let is_needed = oldest.commit_index > commit_index
+                || oldest.max_block_round >= min_round
+                || oldest.has_needed_fragment(min_round, &catalog.active.state);
             (!is_needed && sealed_bytes + self.segment_bytes > self.max_bytes)
                 .then_some(oldest.segment)
         };
@@ -184,20 +252,23 @@ impl Log {
         min_round: Round,
         mut handle_block: impl FnMut(Location, BlockEnvelope),
     ) -> Result<()> {
-        self.scan_records(min_round, |location, record| {
-            if let Record::Block { parent_digests, block } = record
-                && block.round() >= min_round
-            {
-                handle_block(location, BlockEnvelope { block, parent_digests });
-            }
-        })
+        self.scan_records(
+            |state| state.max_block_round >= min_round,
+            |location, record| {
+                if let Record::Block { parent_digests, block } = record
+                    && block.round() >= min_round
+                {
+                    handle_block(location, BlockEnvelope { block, parent_digests });
+                }
+            },
+        )
     }
 
-    /// Passes the records of the last epoch, from the segments that reach `min_round`, to
+    /// Passes the records of the last epoch, from the segments that `is_scanned` selects, to
     /// `handle_record` in log order.
     fn scan_records(
         &self,
-        min_round: Round,
+        is_scanned: impl FnMut(&LogState) -> bool,
         mut handle_record: impl FnMut(Location, Record),
     ) -> Result<()> {
         let _guard = self.pruning_lock.read();
@@ -206,7 +277,7 @@ impl Log {
             catalog.sealed.iter().copied().chain([catalog.active.state]).collect()
         };
         let epoch_start = states.last().and_then(|state| state.epoch_start);
-        for state in states.into_iter().filter(|state| state.max_block_round >= min_round) {
+        for state in states.into_iter().filter(is_scanned) {
             let file = self.open_segment(state.segment)?;
             scan_segment(&file, state.segment, Some(state.end_offset), |location, record| {
                 if epoch_start.is_none_or(|start| location > start.location) {
@@ -236,9 +307,8 @@ impl Log {
 
         let file = self.open_segment(segment + 1)?;
         let offset = file.read_record::<Record>(0)?.1;
-        let Record::Index(index) = file.read_record(offset)?.0 else {
-            return Err(file.report_corruption(offset));
-        };
+        let index = file.read_record::<Record>(offset)?.0.into_index();
+        let index = index.ok_or_else(|| file.report_corruption(offset))?;
         let result = search(&index);
         let cached_indexes = &mut self.catalog.lock().cached_indexes;
         cached_indexes.push_front((segment, index));
@@ -246,10 +316,18 @@ impl Log {
         Ok((segment, result))
     }
 
-    /// Returns the encoding of the block at each of `locations`.
-    fn read_encoded_blocks(&self, locations: &[Location]) -> Result<Vec<Vec<u8>>> {
-        let mut blocks = vec![Vec::new(); locations.len()];
-        let mut entries: Vec<_> = locations.iter().copied().zip(&mut blocks).collect();
+    /// Applies `parse_body` to the record at each of `locations`, unless one of them is pruned.
+    fn read_bodies<T>(
+        &self,
+        locations: &[Location],
+        parse_body: impl Fn(&[u8]) -> Option<T>,
+    ) -> Result<Option<Vec<T>>> {
+        let first_segment = self.catalog.lock().get_first_segment();
+        if locations.iter().any(|location| location.segment < first_segment) {
+            return Ok(None);
+        }
+        let mut items = Vec::from_iter(locations.iter().map(|_| None));
+        let mut entries: Vec<_> = locations.iter().copied().zip(&mut items).collect();
         entries.sort_unstable_by_key(|entry| entry.0);
         for group in entries.chunk_by_mut(|(left, _), (right, _)| {
             left.segment == right.segment && right.offset <= left.get_end() + MAX_READ_GAP_BYTES
@@ -258,13 +336,13 @@ impl Log {
             let file = self.open_segment(first.segment)?;
             let bytes =
                 file.read_range(first.offset.into(), (last.get_end() - first.offset) as usize)?;
-            for (location, block) in group {
+            for (location, item) in group {
                 let offset = location.offset.into();
                 let body =
                     file.get_body(offset, &bytes[(location.offset - first.offset) as usize..])?;
-                block.extend(extract_block(body).ok_or_else(|| file.report_corruption(offset))?);
+                **item = Some(parse_body(body).ok_or_else(|| file.report_corruption(offset))?);
             }
         }
-        Ok(blocks)
+        Ok(items.into_iter().collect())
     }
 }

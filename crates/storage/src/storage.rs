@@ -7,11 +7,11 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use proofledger_consensus::BlockEnvelope;
 use proofledger_types::{
     Certificate, CertifiedCheckpoint, Chain, Checkpoint, CheckpointIndex, CheckpointRecord,
-    CommitIndex, EpochIndex, Handover, Round, ValidatorId, ValidatorIndex,
+    CommitIndex, Digest, EpochIndex, Fragment, Handover, Round, ValidatorId, ValidatorIndex,
 };
 use proofledger_validator::{
-    ArchiveCommand, CommitSummary, HistoryGap, LogCommand, PrefixFragment, RecoveryPlan, Store,
-    StoreError, StoreResult,
+    ArchiveCommand, CommitSummary, HistoryGap, LogCommand, LoggedFragment, PrefixFragment,
+    RecoveryPlan, Store, StoreError, StoreResult,
 };
 
 use crate::directory::{Directory, HISTORY_FILE};
@@ -24,6 +24,7 @@ use crate::snapshots::{Priority, Snapshots};
 use crate::{History, HistoryError, StorageError};
 
 /// Pruning keeps this many rounds of blocks more than the `2 * gc_depth` that a restart reads.
+/// It exceeds twice `payload_lifetime_rounds`, the age of the oldest fragment that a commit orders.
 const RETENTION_MARGIN_ROUNDS: u64 = 100;
 
 /// An open data directory. Any thread may read it.
@@ -155,6 +156,13 @@ impl LogWriter {
                 LogCommand::AppendFragment(author, fragment) => {
                     appender.append_fragment(author, fragment)?
                 }
+                LogCommand::AppendStreamFragment { fragment, is_promised } => {
+                    appender.append_stream_fragment(fragment, is_promised)?
+                }
+                LogCommand::AppendPayload(index, fragments) => {
+                    appender.append_payload(index, fragments)?
+                }
+                LogCommand::SetPromiseFloor(floor) => appender.set_promise_floor(floor)?,
                 LogCommand::SetSigningFloor(floor) => {
                     appender.set_signing_floor(floor)?;
                     if read_plan(&self.storage.directory)?.is_some() {
@@ -222,6 +230,18 @@ impl Store for Storage {
         min_round: Round,
     ) -> StoreResult<Vec<(ValidatorIndex, PrefixFragment)>> {
         Ok(self.log.read_fragments(min_round)?)
+    }
+
+    fn read_stream_fragments(&self, min_round: Round) -> StoreResult<Vec<LoggedFragment>> {
+        Ok(self.log.read_stream_fragments(min_round)?)
+    }
+
+    fn read_payload(
+        &self,
+        index: CommitIndex,
+        is_selected: impl FnMut(&Digest) -> bool,
+    ) -> StoreResult<Option<Vec<Arc<Fragment>>>> {
+        Ok(self.log.read_payload(index, is_selected)?)
     }
 
     fn read_commit(&self, index: CommitIndex) -> StoreResult<Option<Vec<u8>>> {

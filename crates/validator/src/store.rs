@@ -7,7 +7,7 @@ use proofledger_consensus::{BlockEnvelope, Commit};
 use proofledger_types::api::CertificateTiming;
 use proofledger_types::{
     Certificate, CertifiedCheckpoint, Checkpoint, CheckpointIndex, CheckpointRecord, CommitIndex,
-    Digest, EpochIndex, Handover, Round, ValidatorIndex,
+    Digest, EpochIndex, Fragment, Handover, Round, ValidatorIndex,
 };
 
 use crate::{PrefixFragment, RecoveryPlan};
@@ -31,6 +31,27 @@ pub struct Snapshot {
     pub bytes: Vec<u8>,
 }
 
+/// A fragment that a witness has received from its author.
+#[derive(Clone, Debug)]
+pub struct LoggedFragment {
+    pub fragment: Arc<Fragment>,
+    /// The witness has promised it, and the promise floor does not show that the promise has ended.
+    pub is_promised: bool,
+}
+
+impl LoggedFragment {
+    /// Returns what [`Store::read_stream_fragments`] makes of a logged fragment.
+    pub fn select(
+        fragment: Arc<Fragment>,
+        is_promised: bool,
+        min_round: Round,
+        promise_floor: Round,
+    ) -> Option<Self> {
+        let is_promised = is_promised && fragment.due_round > promise_floor;
+        (is_promised || fragment.round >= min_round).then_some(Self { fragment, is_promised })
+    }
+}
+
 /// A write to the block log. After a crash, a prefix of the commands must remain, which includes
 /// every command before the last completed [`LogCommand::Sync`].
 #[derive(Clone, Debug)]
@@ -45,14 +66,22 @@ pub enum LogCommand {
     /// A fragment of this author that the validator promises to forward. An empty one at offset 0
     /// ends the promise for its label.
     AppendFragment(ValidatorIndex, PrefixFragment),
+    /// A fragment that the validator holds as a witness. It may be appended again.
+    AppendStreamFragment { fragment: Arc<Fragment>, is_promised: bool },
+    /// The fragments that a commit orders, unless there are none. Appends those that the log lacks,
+    /// and then their list. It follows the `AppendCommit` of the same index, and indexes ascend.
+    AppendPayload(CommitIndex, Vec<Arc<Fragment>>),
+    /// Records that every promise whose `due_round` is at most this has ended. Pruning keeps the
+    /// fragments of all other promises.
+    SetPromiseFloor(Round),
     /// Saves a snapshot from a peer. It must be durable before any later command is.
     InstallSnapshot(Arc<Snapshot>),
     /// Replaces the value of [`Store::read_signing_floor`]. Pruning must not lose it.
     SetSigningFloor(Option<Round>),
     /// Saves the next handover for ever. It must be durable before any later command is.
     SaveHandover(Arc<Handover>),
-    /// Marks later blocks and fragments as those of this epoch. In the same atomic step, a signing
-    /// floor other than `None` becomes 0.
+    /// Marks later blocks and fragments as those of this epoch. In the same atomic step, the promise
+    /// floor and a signing floor other than `None` become 0.
     StartEpoch(EpochIndex),
     /// Makes every earlier command durable. The host then calls `Sequencer::handle_log_synced`,
     /// once for each `Sync`.
@@ -111,6 +140,17 @@ pub trait Store {
         &self,
         min_round: Round,
     ) -> StoreResult<Vec<(ValidatorIndex, PrefixFragment)>>;
+
+    /// Returns the fragments of the log's epoch whose round is at least `min_round`, and the promised
+    /// ones whose `due_round` is above the promise floor, in log order. A digest may repeat.
+    fn read_stream_fragments(&self, min_round: Round) -> StoreResult<Vec<LoggedFragment>>;
+
+    /// Returns, in the commit's order, the fragments of its payload whose digest is selected.
+    fn read_payload(
+        &self,
+        index: CommitIndex,
+        is_selected: impl FnMut(&Digest) -> bool,
+    ) -> StoreResult<Option<Vec<Arc<Fragment>>>>;
 
     /// Returns the encoding of the [`Commit`].
     fn read_commit(&self, index: CommitIndex) -> StoreResult<Option<Vec<u8>>>;

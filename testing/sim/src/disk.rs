@@ -6,31 +6,47 @@ use std::sync::Arc;
 use proofledger_consensus::{Block, BlockEnvelope, Commit};
 use proofledger_types::{
     Certificate, CertifiedCheckpoint, Checkpoint, CheckpointIndex, CheckpointRecord, CommitIndex,
-    Digest, EpochIndex, Handover, Round, ValidatorIndex, decode, encode,
+    Digest, EpochIndex, Fragment, Handover, ProtocolConfig, Round, ValidatorIndex, decode, encode,
 };
 use proofledger_validator::{
-    CommitSummary, HistoryGap, LogCommand, PrefixFragment, Snapshot, Store, StoreResult,
+    CommitSummary, HistoryGap, LogCommand, LoggedFragment, PrefixFragment, Snapshot, Store,
+    StoreResult,
 };
 use rand::RngExt;
 
 use crate::Random;
 use crate::violation::Checked;
 
-/// One deep copy of each logged block, shared by all disks. A disk that held a validator's own
+/// One deep copy of each logged block and fragment, shared by all disks. A disk that held a validator's own
 /// allocation would hide it from the heap measurement.
 #[derive(Default)]
-pub struct BlockPool(HashMap<Digest, Arc<Block>>);
+pub struct BlockPool {
+    blocks: HashMap<Digest, Arc<Block>>,
+    fragments: HashMap<Digest, Arc<Fragment>>,
+}
 
 impl BlockPool {
     pub fn intern_blocks(&mut self, command: &mut LogCommand) {
         let blocks = match command {
             LogCommand::AppendBlock(envelope) => std::slice::from_mut(&mut envelope.block),
             LogCommand::AppendCommit(commit) => &mut Arc::make_mut(commit).blocks[..],
+            LogCommand::AppendStreamFragment { fragment, .. } => {
+                return self.intern_fragments(std::slice::from_mut(fragment));
+            }
+            LogCommand::AppendPayload(_, fragments) => return self.intern_fragments(fragments),
             _ => return,
         };
         for block in blocks {
             let copy_block = || decode(&encode(block)).expect("an encoded block decodes");
-            *block = self.0.entry(block.digest()).or_insert_with(copy_block).clone();
+            *block = self.blocks.entry(block.digest()).or_insert_with(copy_block).clone();
+        }
+    }
+
+    fn intern_fragments(&mut self, fragments: &mut [Arc<Fragment>]) {
+        for fragment in fragments {
+            let copy_fragment = || decode(&encode(fragment)).expect("an encoded fragment decodes");
+            *fragment =
+                self.fragments.entry(fragment.digest()).or_insert_with(copy_fragment).clone();
         }
     }
 }
@@ -48,6 +64,8 @@ enum LogEntry {
     Commit(CommitIndex),
     Summary(CommitIndex),
     PrefixFragment(ValidatorIndex, PrefixFragment),
+    StreamFragment { fragment: Arc<Fragment>, is_promised: bool },
+    Payload(CommitIndex),
     EpochStart,
 }
 
@@ -65,6 +83,11 @@ pub struct Disk {
     logged_digests: HashSet<Digest>,
     commits: BTreeMap<CommitIndex, Arc<Commit>>,
     summaries: BTreeMap<CommitIndex, CommitSummary>,
+    payloads: BTreeMap<CommitIndex, Vec<Arc<Fragment>>>,
+    /// The number of entries in `log` for each fragment.
+    fragment_counts: HashMap<Digest, usize>,
+    promise_floor: Round,
+    last_payload_index: CommitIndex,
     last_commit_index: CommitIndex,
     last_summary_index: CommitIndex,
     signing_floor: Option<Round>,
@@ -122,12 +145,19 @@ impl Disk {
                 LogCommand::AppendFragment(author, fragment) => {
                     self.log.push_back(LogEntry::PrefixFragment(author, fragment))
                 }
+                LogCommand::AppendStreamFragment { fragment, is_promised } => {
+                    self.append_stream_fragment(fragment, is_promised)
+                }
+                LogCommand::AppendPayload(index, fragments) => {
+                    self.append_payload(index, fragments)?
+                }
+                LogCommand::SetPromiseFloor(floor) => self.promise_floor = floor,
                 LogCommand::InstallSnapshot(snapshot) => self.save_snapshot(snapshot),
                 LogCommand::SetSigningFloor(floor) => self.signing_floor = floor,
                 LogCommand::SaveHandover(handover) => self.handovers.push(handover),
                 LogCommand::StartEpoch(epoch) => {
                     self.log.push_back(LogEntry::EpochStart);
-                    self.log_epoch = epoch;
+                    (self.log_epoch, self.promise_floor) = (epoch, Round(0));
                     self.signing_floor = self.signing_floor.and(Some(Round(0)));
                 }
                 LogCommand::Sync => {}
@@ -159,6 +189,33 @@ impl Disk {
         self.last_commit_index = index;
         self.log.push_back(LogEntry::Commit(index));
         self.commits.insert(index, commit);
+        Ok(())
+    }
+
+    fn append_stream_fragment(&mut self, fragment: Arc<Fragment>, is_promised: bool) {
+        *self.fragment_counts.entry(fragment.digest()).or_default() += 1;
+        self.log.push_back(LogEntry::StreamFragment { fragment, is_promised });
+    }
+
+    fn has_fragment(&self, fragment: &Fragment) -> bool {
+        self.fragment_counts.get(&fragment.digest()).is_some_and(|&count| count > 0)
+    }
+
+    fn append_payload(&mut self, index: CommitIndex, fragments: Vec<Arc<Fragment>>) -> Checked {
+        let (last_index, commit_index) = (self.last_payload_index, self.last_commit_index);
+        ensure!(
+            Crash,
+            last_index < index && index <= commit_index,
+            "the log got payload {index} after payload {last_index} and commit {commit_index}"
+        );
+        for fragment in &fragments {
+            if !self.has_fragment(fragment) {
+                self.append_stream_fragment(fragment.clone(), false);
+            }
+        }
+        self.last_payload_index = index;
+        self.log.push_back(LogEntry::Payload(index));
+        self.payloads.insert(index, fragments);
         Ok(())
     }
 
@@ -209,6 +266,8 @@ impl Disk {
         else {
             return;
         };
+        let fragment_rounds =
+            round_count.max(2 * ProtocolConfig::default().payload_lifetime_rounds);
         let is_prunable = |entry: &mut LogEntry| match entry {
             LogEntry::Block(envelope) => {
                 envelope.block.round() < commit_round.saturating_sub(round_count)
@@ -216,7 +275,13 @@ impl Disk {
             LogEntry::PrefixFragment(_, fragment) => {
                 fragment.start.round < commit_round.saturating_sub(round_count)
             }
-            LogEntry::Commit(index) | LogEntry::Summary(index) => *index <= commit_index,
+            LogEntry::StreamFragment { fragment, is_promised } => {
+                let is_open = *is_promised && fragment.due_round > self.promise_floor;
+                !is_open && fragment.round < commit_round.saturating_sub(fragment_rounds)
+            }
+            LogEntry::Commit(index) | LogEntry::Summary(index) | LogEntry::Payload(index) => {
+                *index <= commit_index
+            }
             LogEntry::EpochStart => true,
         };
         while let Some(entry) = self.log.pop_front_if(is_prunable) {
@@ -225,6 +290,10 @@ impl Disk {
                     _ = self.logged_digests.remove(&envelope.block.digest())
                 }
                 LogEntry::PrefixFragment(..) | LogEntry::EpochStart => {}
+                LogEntry::StreamFragment { fragment, .. } => {
+                    *self.fragment_counts.entry(fragment.digest()).or_default() -= 1
+                }
+                LogEntry::Payload(index) => drop(self.payloads.remove(&index)),
                 LogEntry::Commit(index) => drop(self.commits.remove(&index)),
                 LogEntry::Summary(index) => drop(self.summaries.remove(&index)),
             }
@@ -275,6 +344,30 @@ impl Store for Disk {
             _ => None,
         });
         Ok(fragments.collect())
+    }
+
+    fn read_stream_fragments(&self, min_round: Round) -> StoreResult<Vec<LoggedFragment>> {
+        let fragments = self.iter_epoch_entries().filter_map(|entry| match entry {
+            LogEntry::StreamFragment { fragment, is_promised } => LoggedFragment::select(
+                fragment.clone(),
+                *is_promised,
+                min_round,
+                self.promise_floor,
+            ),
+            _ => None,
+        });
+        Ok(fragments.collect())
+    }
+
+    fn read_payload(
+        &self,
+        index: CommitIndex,
+        mut is_selected: impl FnMut(&Digest) -> bool,
+    ) -> StoreResult<Option<Vec<Arc<Fragment>>>> {
+        Ok(self.payloads.get(&index).and_then(|fragments| {
+            let selected = fragments.iter().filter(|fragment| is_selected(&fragment.digest()));
+            selected.map(|fragment| self.has_fragment(fragment).then(|| fragment.clone())).collect()
+        }))
     }
 
     fn read_commit(&self, index: CommitIndex) -> StoreResult<Option<Vec<u8>>> {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_consensus::Block;
-use proofledger_types::{CommitIndex, Digest, EpochIndex, Round, ValidatorIndex, decode};
+use proofledger_types::{CommitIndex, Digest, EpochIndex, Fragment, Round, ValidatorIndex, decode};
 use proofledger_validator::{CommitSummary, PrefixFragment};
 
 use crate::error::Result;
@@ -58,6 +58,51 @@ pub enum Record {
     PrefixFragment(ValidatorIndex, PrefixFragment),
     /// Later blocks and fragments belong to this epoch.
     Epoch(EpochIndex),
+    /// Replaces [`Record::Start`] once the log has a [`StreamState`].
+    StreamStart(StreamState, LogState),
+    /// Replaces [`Record::Index`] if the previous segment has payloads.
+    StreamIndex(Offsets, SegmentIndex),
+    StreamFragment {
+        is_promised: bool,
+        fragment: Arc<Fragment>,
+    },
+    /// The fragments that a commit orders.
+    Payload(CommitIndex, Vec<(Digest, Location)>),
+    PromiseFloor(Round),
+}
+
+/// A segment uses the newer form of its first two records only if it must, so that an earlier
+/// release can open the log until protocol version 3 starts.
+impl Record {
+    pub fn from_state(state: LogState) -> Self {
+        match state.streams == StreamState::default() {
+            true => Self::Start(state),
+            false => Self::StreamStart(state.streams, state),
+        }
+    }
+
+    pub fn into_state(self) -> Option<LogState> {
+        match self {
+            Self::Start(state) => Some(state),
+            Self::StreamStart(streams, state) => Some(LogState { streams, ..state }),
+            _ => None,
+        }
+    }
+
+    pub fn from_index(mut index: SegmentIndex) -> Self {
+        match index.payloads.is_empty() {
+            true => Self::Index(index),
+            false => Self::StreamIndex(std::mem::take(&mut index.payloads), index),
+        }
+    }
+
+    pub fn into_index(self) -> Option<SegmentIndex> {
+        match self {
+            Self::Index(index) => Some(index),
+            Self::StreamIndex(payloads, index) => Some(SegmentIndex { payloads, ..index }),
+            _ => None,
+        }
+    }
 }
 
 /// Returns the encoding of the block in the body of a [`Record::Block`]. Decoding would hash it.
@@ -72,15 +117,39 @@ pub struct LogState {
     pub segment: u32,
     /// The end of the last record of the segment.
     pub end_offset: u64,
-    /// The highest round of a block or a fragment.
+    /// The highest round of a block or a [`PrefixFragment`].
     pub max_block_round: Round,
     pub commit_index: CommitIndex,
     pub commit_round: Round,
     pub summary_index: CommitIndex,
     pub signing_floor: Option<Round>,
+    #[borsh(skip)]
+    pub streams: StreamState,
     /// The last [`Record::Epoch`]. It must be the last field: `None` has no bytes.
     #[borsh(serialize_with = "write_epoch_start", deserialize_with = "read_epoch_start")]
     pub epoch_start: Option<EpochStart>,
+}
+
+/// The part of a [`LogState`] that protocol version 3 added.
+#[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct StreamState {
+    pub payload_index: CommitIndex,
+    pub promise_floor: Round,
+    /// The highest round of a fragment in this segment alone.
+    pub max_fragment_round: Round,
+    /// The highest `due_round` of a promised fragment in this segment alone.
+    pub max_due_round: Round,
+}
+
+impl LogState {
+    /// Returns whether the segment has a fragment from `min_round` up, or one with a promise that
+    /// may be open in the `latest` state.
+    pub fn has_needed_fragment(&self, min_round: Round, latest: &Self) -> bool {
+        let is_in_epoch =
+            latest.epoch_start.is_none_or(|start| start.location.segment <= self.segment);
+        self.streams.max_fragment_round >= min_round.max(Round(1))
+            || is_in_epoch && self.streams.max_due_round > latest.streams.promise_floor
+    }
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -98,12 +167,16 @@ fn read_epoch_start(reader: &mut impl Read) -> io::Result<Option<EpochStart>> {
     (reader.read_to_end(&mut bytes)? > 0).then(|| borsh::from_slice(&bytes)).transpose()
 }
 
-/// The commits and summaries of one segment, in ascending order.
+/// The commit index and the offset of each record of one kind, in ascending order.
+pub type Offsets = Vec<(CommitIndex, u32)>;
+
+/// The commits, summaries and payloads of one segment, in ascending order.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct SegmentIndex {
-    /// The index and the offset of each commit.
-    pub commits: Vec<(CommitIndex, u32)>,
+    pub commits: Offsets,
     pub summaries: Vec<CommitSummary>,
+    #[borsh(skip)]
+    pub payloads: Offsets,
 }
 
 /// The state and the index that the records of a segment imply.
@@ -117,9 +190,14 @@ impl SegmentContents {
     pub fn add_record(&mut self, location: Location, record: Record) {
         let state = &mut self.state;
         match record {
-            Record::Start(previous) => *state = LogState { segment: location.segment, ..previous },
+            Record::Start(_) | Record::StreamStart(..) => {
+                let previous = record.into_state().expect("the record starts a segment");
+                *state = LogState { segment: location.segment, ..previous };
+                (state.streams.max_fragment_round, state.streams.max_due_round) =
+                    Default::default();
+            }
             Record::Synced { .. } => return,
-            Record::Index(_) => {}
+            Record::Index(_) | Record::StreamIndex(..) => {}
             Record::Block { block, .. } => {
                 state.max_block_round = state.max_block_round.max(block.round());
             }
@@ -138,7 +216,20 @@ impl SegmentContents {
             Record::Epoch(epoch) => {
                 state.epoch_start = Some(EpochStart { epoch, location });
                 state.signing_floor = state.signing_floor.and(Some(Round(0)));
+                state.streams.promise_floor = Round(0);
             }
+            Record::StreamFragment { is_promised, fragment } => {
+                let streams = &mut state.streams;
+                streams.max_fragment_round = streams.max_fragment_round.max(fragment.round);
+                if is_promised {
+                    streams.max_due_round = streams.max_due_round.max(fragment.due_round);
+                }
+            }
+            Record::Payload(index, _) => {
+                state.streams.payload_index = index;
+                self.index.payloads.push((index, location.offset));
+            }
+            Record::PromiseFloor(floor) => state.streams.promise_floor = floor,
         }
         state.end_offset = location.get_end().into();
     }

@@ -30,10 +30,7 @@ pub(super) fn read_catalog(directory: &Directory) -> Result<Catalog> {
     };
     let sealed = numbers.iter().skip(1).map(|&number| {
         let file = directory.open_file(number, SEGMENT_EXTENSION)?;
-        match file.read_record(0)?.0 {
-            Record::Start(previous) => Ok(previous),
-            _ => Err(file.report_corruption(0)),
-        }
+        file.read_record::<Record>(0)?.0.into_state().ok_or_else(|| file.report_corruption(0))
     });
     Ok(Catalog { sealed: sealed.collect::<Result<_>>()?, active, ..Catalog::default() })
 }
@@ -43,7 +40,7 @@ fn scan_contents(directory: &Directory, number: u64) -> Result<Option<SegmentCon
     let (mut contents, mut has_index) = (SegmentContents::default(), false);
     let file = directory.open_file(number, SEGMENT_EXTENSION)?;
     scan_segment(&file, number as u32, None, |location, record| {
-        has_index |= matches!(record, Record::Index(_));
+        has_index |= matches!(record, Record::Index(_) | Record::StreamIndex(..));
         contents.add_record(location, record);
     })?;
     Ok(has_index.then_some(contents))

@@ -5,7 +5,7 @@ use std::mem;
 use std::sync::Arc;
 
 use proofledger_consensus::{BlockEnvelope, BlockRef, Commit};
-use proofledger_types::{CommitIndex, EpochIndex, Round, ValidatorIndex};
+use proofledger_types::{CommitIndex, Digest, EpochIndex, Fragment, Round, ValidatorIndex};
 use proofledger_validator::{CommitSummary, PrefixFragment};
 use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
 
@@ -14,6 +14,10 @@ use super::format::{Location, Record, SECTOR_BYTES, SegmentContents};
 use crate::directory::SEGMENT_EXTENSION;
 use crate::error::{Result, report_corruption};
 use crate::record_file::RecordWriter;
+
+/// The location of a fragment is forgotten this many rounds below the last commit. If a payload
+/// names the fragment after that, it is written again.
+const FRAGMENT_LOCATION_ROUNDS: u64 = 128;
 
 /// The only writer of a [`Log`]. It must not be used after an error.
 pub struct Appender {
@@ -24,6 +28,8 @@ pub struct Appender {
     pending: SegmentContents,
     /// The blocks that a later commit can contain.
     uncommitted_blocks: BTreeMap<BlockRef, Location>,
+    /// The fragments since the log was opened that a later payload can contain.
+    unordered_fragments: BTreeMap<(Round, Digest), Location>,
 }
 
 impl Appender {
@@ -32,8 +38,9 @@ impl Appender {
         let pending = mem::take(&mut log.catalog.lock().active);
         let state = pending.state;
         let writer = open_segment_writer(&log, state.segment.max(1), state.end_offset)?;
+        let (uncommitted_blocks, unordered_fragments) = Default::default();
         let mut appender =
-            Self { log, gc_depth, writer, pending, uncommitted_blocks: BTreeMap::new() };
+            Self { log, gc_depth, writer, pending, uncommitted_blocks, unordered_fragments };
         if state.segment == 0 {
             appender.start_segment()?;
         }
@@ -70,7 +77,44 @@ impl Appender {
         {
             entry.remove();
         }
+        let first_key = (round.saturating_sub(FRAGMENT_LOCATION_ROUNDS), Digest::default());
+        self.unordered_fragments = self.unordered_fragments.split_off(&first_key);
         Ok(())
+    }
+
+    pub fn append_stream_fragment(
+        &mut self,
+        fragment: Arc<Fragment>,
+        is_promised: bool,
+    ) -> Result<()> {
+        let key = (fragment.round, fragment.digest());
+        let location = self.append_record(Record::StreamFragment { is_promised, fragment })?;
+        self.unordered_fragments.insert(key, location);
+        Ok(())
+    }
+
+    pub fn append_payload(
+        &mut self,
+        index: CommitIndex,
+        fragments: Vec<Arc<Fragment>>,
+    ) -> Result<()> {
+        self.check_order("payload", self.pending.state.streams.payload_index, index)?;
+        let mut entries = Vec::with_capacity(fragments.len());
+        for fragment in fragments {
+            let digest = fragment.digest();
+            let location = match self.unordered_fragments.remove(&(fragment.round, digest)) {
+                Some(location) => location,
+                None => {
+                    self.append_record(Record::StreamFragment { is_promised: false, fragment })?
+                }
+            };
+            entries.push((digest, location));
+        }
+        self.append_record(Record::Payload(index, entries)).map(drop)
+    }
+
+    pub fn set_promise_floor(&mut self, floor: Round) -> Result<()> {
+        self.append_record(Record::PromiseFloor(floor)).map(drop)
     }
 
     pub fn append_summary(&mut self, summary: CommitSummary) -> Result<()> {
@@ -92,6 +136,7 @@ impl Appender {
 
     pub fn start_epoch(&mut self, epoch: EpochIndex) -> Result<()> {
         self.uncommitted_blocks.clear();
+        self.unordered_fragments.clear();
         self.append_record(Record::Epoch(epoch)).map(drop)
     }
 
@@ -167,8 +212,8 @@ impl Appender {
     fn start_segment(&mut self) -> Result<()> {
         let SegmentContents { state, index } = self.log.catalog.lock().active.clone();
         self.pending.state.segment = state.segment + 1;
-        self.write_record(Record::Start(state))?;
-        self.write_record(Record::Index(index)).map(drop)
+        self.write_record(Record::from_state(state))?;
+        self.write_record(Record::from_index(index)).map(drop)
     }
 }
 

@@ -53,6 +53,9 @@ fn compute_contents(commands: &[LogCommand]) -> Contents {
                 contents.signing_floor = contents.signing_floor.map(|_| Round(0));
             }
             LogCommand::AppendFragment(..)
+            | LogCommand::AppendStreamFragment { .. }
+            | LogCommand::AppendPayload(..)
+            | LogCommand::SetPromiseFloor(_)
             | LogCommand::SaveHandover(_)
             | LogCommand::InstallSnapshot(_)
             | LogCommand::Sync => {}
