@@ -60,6 +60,7 @@ impl Group {
     pub fn new(submission: Submission, wait_for_commit: bool) -> Result<Self, ClientError> {
         let lane = match submission.body {
             SubmissionBody::Challenge { .. }
+            | SubmissionBody::Challenges { .. }
             | SubmissionBody::Market { .. }
             | SubmissionBody::Acceptances { .. } => Lane::Commit,
             _ if wait_for_commit => Lane::CommittedReceipt,
@@ -268,7 +269,11 @@ fn list_receipted(
     for ((body, index), result) in items.zip(results) {
         match (result, body, body.get_obligation(index)) {
             (ItemResult::Receipted, _, Some(obligation)) => receipted.push(obligation),
-            (ItemResult::Filed { .. }, SubmissionBody::Challenge { .. }, _)
+            (
+                ItemResult::Filed { .. },
+                SubmissionBody::Challenge { .. } | SubmissionBody::Challenges { .. },
+                _,
+            )
             | (
                 ItemResult::Applied,
                 SubmissionBody::Market { .. } | SubmissionBody::Acceptances { .. },

@@ -5,7 +5,7 @@ use proofledger_types::{
     Offer, OfferOrigin, OfferSummary, Period, ProviderId, SlotAcceptance, SlotId,
 };
 
-use crate::checks::require;
+use crate::checks::{AssumedCheck, require};
 use crate::{ItemCheck, Ledger};
 
 impl Ledger {
@@ -38,21 +38,18 @@ impl Ledger {
         })
     }
 
-    /// Returns the offer that the acceptance is valid for.
-    pub(crate) fn verify_acceptance(
+    /// Returns the offer that the acceptance is valid for, if its evidence is.
+    pub(crate) fn find_accepted_offer(
         &self,
         provider: ProviderId,
         period: Period,
-        &SlotAcceptance { slot, sequence, ref evidence }: &SlotAcceptance,
+        &SlotAcceptance { slot, sequence, .. }: &SlotAcceptance,
     ) -> Result<Offer, Rejection> {
         let open_period = self.state.open_period.period;
         require(period <= open_period, Rejection::FuturePeriod)?;
         require(period == open_period, Rejection::TooLate)?;
         let offer = self.find_offer(slot, sequence).ok_or(Rejection::UnknownOffer)?;
         require(offer.provider == provider, Rejection::UnknownOffer)?;
-        let statement = offer.to_statement(&self.epoch, period);
-        let is_valid = statement.verify_evidence(self.epoch.parameters(), evidence);
-        require(is_valid, Rejection::InvalidEvidence)?;
         Ok(offer)
     }
 
@@ -61,12 +58,16 @@ impl Ledger {
         provider: ProviderId,
         period: Period,
         acceptance: &SlotAcceptance,
-    ) -> Result<ItemCheck, Rejection> {
-        if self.verify_acceptance(provider, period, acceptance)?.is_accepted {
-            return Ok(ItemCheck::Decided(ItemResult::Applied));
-        }
-        require(self.covers_another_slot(provider), Rejection::InsufficientCollateral)?;
-        Ok(ItemCheck::Admissible { deadline_round: self.get_status().deadline_round })
+    ) -> Result<AssumedCheck, Rejection> {
+        let offer = self.find_accepted_offer(provider, period, acceptance)?;
+        let check = if offer.is_accepted {
+            ItemCheck::Decided(ItemResult::Applied)
+        } else if self.covers_another_slot(provider) {
+            ItemCheck::Admissible { deadline_round: self.get_status().deadline_round }
+        } else {
+            ItemCheck::Decided(ItemResult::Rejected { reason: Rejection::InsufficientCollateral })
+        };
+        Ok((check, Some(offer.to_statement(&self.epoch, period))))
     }
 
     /// Counts an acceptance that was valid before its commit, if its offer still exists and the

@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, HashMap, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_types::{
-    ChallengeId, CheckpointIndex, CustomerId, MissedChallenge, OpenChallenge, Parameters, Period,
-    ProtocolConfig, ProviderId, Round, SlotId,
+    ChallengeId, ChallengeRequest, CheckpointIndex, CustomerId, MissedChallenge, OpenChallenge,
+    Parameters, Period, ProtocolConfig, ProviderId, Round, SlotId,
 };
 
 use self::capacity::CustomerUsage;
@@ -18,21 +18,10 @@ use crate::accounts::Accounts;
 use crate::ledger::CommitSummary;
 use crate::seed_chain::SeedChain;
 
-/// What a customer signs. Two requests are the same challenge if all their fields are equal.
-#[derive(Clone, Copy)]
-pub struct ChallengeRequest {
-    pub customer: CustomerId,
-    pub slot: SlotId,
-    pub nonce: u64,
-    pub expiry_round: Round,
-}
-
 type RequestKey = (CustomerId, SlotId, u64);
 
-impl ChallengeRequest {
-    fn to_key(self) -> RequestKey {
-        (self.customer, self.slot, self.nonce)
-    }
+fn build_key(request: ChallengeRequest) -> RequestKey {
+    (request.customer, request.slot, request.nonce)
 }
 
 /// What all challenges of one commit share.
@@ -152,7 +141,7 @@ impl ChallengeQueue {
     }
 
     pub fn find_request(&self, request: ChallengeRequest) -> Option<ChallengeId> {
-        self.requests.get(&request.expiry_round)?.get(&request.to_key()).copied()
+        self.requests.get(&request.expiry_round)?.get(&build_key(request)).copied()
     }
 
     /// Iterates in ascending order over the first challenges of the openings that `provider` owes.
@@ -229,7 +218,7 @@ impl ChallengeQueue {
             accounts.edit_account(provider);
         }
         self.members.push_back(member);
-        self.requests.entry(request.expiry_round).or_default().insert(request.to_key(), id);
+        self.requests.entry(request.expiry_round).or_default().insert(build_key(request), id);
     }
 
     /// Ends the challenges of the commit at `leader_round`. An empty batch is dropped.

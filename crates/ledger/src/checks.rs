@@ -1,15 +1,15 @@
 //! The validity of items. Admission and execution share these rules.
 
 use std::hint::black_box;
+use std::sync::Arc;
 
 use proofledger_types::api::{ItemResult, Rejection};
 use proofledger_types::{
-    ChallengeId, CustomerId, Evidence, MarketOperation, Obligation, Period, ProviderId, PublicKey,
-    Round, SlotId, SlotProof, Statement, SubmissionBody,
+    ChallengeId, ChallengeRequest, CustomerId, Epoch, Evidence, MarketOperation, Obligation,
+    Period, ProviderId, PublicKey, Round, SlotId, Statement, SubmissionBody, verify_evidence_batch,
 };
 
 use crate::Ledger;
-use crate::challenges::ChallengeRequest;
 
 /// The state of one item, apart from its signature.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,6 +34,34 @@ pub fn require(condition: bool, rejection: Rejection) -> Result<(), Rejection> {
     if condition { Ok(()) } else { Err(rejection) }
 }
 
+/// The state of an item if its evidence is valid, and the statement that the evidence must prove.
+pub type AssumedCheck = (ItemCheck, Option<Statement>);
+
+fn reject(reason: Rejection) -> ItemCheck {
+    ItemCheck::Decided(ItemResult::Rejected { reason })
+}
+
+/// The checks of some items, before the verification of their evidence.
+#[must_use]
+pub struct PendingChecks<'a> {
+    epoch: Arc<Epoch>,
+    checks: Vec<ItemCheck>,
+    /// The index in `checks` of each item whose result depends on its evidence.
+    claims: Vec<(usize, Statement, &'a Evidence)>,
+}
+
+impl PendingChecks<'_> {
+    /// Returns the check of each item, in order. A statement never changes, so this needs no lock.
+    pub fn verify_evidence(mut self) -> Vec<ItemCheck> {
+        let claims = self.claims.iter().map(|&(_, statement, evidence)| (statement, evidence));
+        let results = verify_evidence_batch(self.epoch.parameters(), claims);
+        for (&(index, ..), _) in self.claims.iter().zip(results).filter(|(_, is_valid)| !is_valid) {
+            self.checks[index] = reject(Rejection::InvalidEvidence);
+        }
+        self.checks
+    }
+}
+
 /// One obligation, as the ledger knows it.
 struct ObligationState {
     statement: Statement,
@@ -41,6 +69,18 @@ struct ObligationState {
     is_counted: bool,
     /// A lower bound on the deadline, or `None` if the deadline has passed.
     deadline_round: Option<Round>,
+}
+
+impl ObligationState {
+    fn check_submitter(&self, provider: ProviderId) -> Result<AssumedCheck, Rejection> {
+        let check = match self.deadline_round {
+            _ if self.is_counted => ItemCheck::Decided(ItemResult::Receipted),
+            Some(deadline_round) => ItemCheck::Admissible { deadline_round },
+            None => return Err(Rejection::TooLate),
+        };
+        require(provider == self.owner, Rejection::WrongProvider)?;
+        Ok((check, Some(self.statement)))
+    }
 }
 
 impl Ledger {
@@ -53,7 +93,8 @@ impl Ledger {
             | SubmissionBody::Acceptances { provider, .. } => {
                 market.get_provider(provider)?.public_key
             }
-            SubmissionBody::Challenge { customer, .. } => self.get_customer_key(customer)?,
+            SubmissionBody::Challenge { customer, .. }
+            | SubmissionBody::Challenges { customer, .. } => self.get_customer_key(customer)?,
             SubmissionBody::Market { .. } => self.epoch.identity().market_public_key(),
         })
     }
@@ -62,26 +103,71 @@ impl Ledger {
         Some(self.state.market.get_customer(customer)?.public_key)
     }
 
-    /// Checks item `item_index` of `body` for inclusion in a later commit.
+    /// Checks item `item_index` of `body` for inclusion in a later commit. For many items, use
+    /// [`Self::prepare_checks`].
     pub fn check_item(&self, body: &SubmissionBody, item_index: usize) -> ItemCheck {
+        let mut pending = self.create_pending_checks();
+        self.append_check(&mut pending, body, item_index);
+        pending.verify_evidence()[0]
+    }
+
+    /// Is [`Self::check_item`] for an item whose evidence has passed an earlier check.
+    pub fn recheck_item(&self, body: &SubmissionBody, item_index: usize) -> ItemCheck {
+        self.assume_evidence(body, item_index).0
+    }
+
+    /// Does the part of [`Self::check_item`] that reads the ledger, for every item of `bodies`.
+    pub fn prepare_checks<'a>(
+        &self,
+        bodies: impl IntoIterator<Item = &'a SubmissionBody, IntoIter: Clone>,
+    ) -> PendingChecks<'a> {
+        let (bodies, mut pending) = (bodies.into_iter(), self.create_pending_checks());
+        bodies.clone().for_each(|body| self.prefetch_slots(body));
+        for body in bodies {
+            (0..body.count_items()).for_each(|index| self.append_check(&mut pending, body, index));
+        }
+        pending
+    }
+
+    fn create_pending_checks<'a>(&self) -> PendingChecks<'a> {
+        PendingChecks { epoch: self.epoch.clone(), checks: Vec::new(), claims: Vec::new() }
+    }
+
+    fn append_check<'a>(
+        &self,
+        pending: &mut PendingChecks<'a>,
+        body: &'a SubmissionBody,
+        item_index: usize,
+    ) {
+        let (check, statement) = self.assume_evidence(body, item_index);
+        if let Some((statement, evidence)) = statement.zip(body.get_evidence(item_index)) {
+            pending.claims.push((pending.checks.len(), statement, evidence));
+        }
+        pending.checks.push(check);
+    }
+
+    /// Checks item `item_index` of `body`, apart from its evidence.
+    pub(crate) fn assume_evidence(&self, body: &SubmissionBody, item_index: usize) -> AssumedCheck {
+        let without_evidence = |check| (check, None);
         let result = match *body {
             SubmissionBody::Proofs { provider, period, ref proofs } => {
                 match proofs
                     .get(item_index)
                     .filter(|_| proofs.len() <= self.epoch.config().max_proofs_per_submission)
                 {
-                    Some(proof) => self.check_proof(provider, period, proof),
+                    Some(proof) => self.check_proof(provider, period, proof.slot),
                     None => Err(Rejection::InvalidProofCount),
                 }
             }
-            SubmissionBody::Response { provider, challenge, ref evidence } => {
-                self.check_response(provider, challenge, evidence)
+            SubmissionBody::Response { provider, challenge, .. } => {
+                self.check_response(provider, challenge)
             }
-            SubmissionBody::Challenge { customer, slot, nonce, expiry_round } => {
-                self.check_challenge(ChallengeRequest { customer, slot, nonce, expiry_round })
+            SubmissionBody::Challenge { .. } | SubmissionBody::Challenges { .. } => {
+                let request = body.get_challenge(item_index).ok_or(Rejection::InvalidProofCount);
+                request.and_then(|request| self.check_challenge(request)).map(without_evidence)
             }
             SubmissionBody::Market { sequence, ref operation } => {
-                self.check_market_operation(sequence, operation)
+                self.check_market_operation(sequence, operation).map(without_evidence)
             }
             SubmissionBody::Acceptances { provider, period, ref acceptances } => {
                 let acceptance = acceptances.get(item_index).ok_or(Rejection::InvalidProofCount);
@@ -89,8 +175,23 @@ impl Ledger {
                     .and_then(|acceptance| self.check_acceptance(provider, period, acceptance))
             }
         };
-        let reject = |reason| ItemCheck::Decided(ItemResult::Rejected { reason });
-        self.limit_to_epoch(result.unwrap_or_else(reject))
+        let (check, statement) = result.unwrap_or_else(|reason| (reject(reason), None));
+        (self.limit_to_epoch(check), statement)
+    }
+
+    /// Returns the key that must verify the signature of `body`, or `None` if it needs none. After
+    /// an error, a fragment that holds the submission is ignored.
+    pub fn find_required_key(
+        &self,
+        body: &SubmissionBody,
+        is_signed: bool,
+    ) -> Result<Option<PublicKey>, Rejection> {
+        self.check_kind(body)?;
+        if is_signed {
+            self.get_signer_key(body).ok_or(Rejection::UnknownSigner).map(Some)
+        } else {
+            require(body.is_self_authenticating(), Rejection::InvalidSignature).map(|()| None)
+        }
     }
 
     /// Loads the slot records that `body` names into the cache. In a loop that does nothing else,
@@ -109,6 +210,9 @@ impl Ledger {
                 }
             }
             SubmissionBody::Challenge { slot, .. } => load_owner(slot),
+            SubmissionBody::Challenges { ref slots, .. } => {
+                slots.iter().copied().for_each(load_owner)
+            }
             _ => {}
         }
     }
@@ -117,8 +221,8 @@ impl Ledger {
         &self,
         provider: ProviderId,
         period: Period,
-        &SlotProof { slot, ref evidence }: &SlotProof,
-    ) -> Result<ItemCheck, Rejection> {
+        slot: SlotId,
+    ) -> Result<AssumedCheck, Rejection> {
         let open_period = &self.state.open_period;
         require(period <= open_period.period, Rejection::FuturePeriod)?;
         let current_owner = self.accounts.get_owner(slot);
@@ -142,15 +246,14 @@ impl Ledger {
             is_counted: period_state.proved.contains(slot.to_usize()),
             deadline_round: self.filter_deadline(self.get_period_deadline()),
         };
-        self.check_evidence(&obligation, provider, evidence)
+        obligation.check_submitter(provider)
     }
 
     fn check_response(
         &self,
         provider: ProviderId,
         id: ChallengeId,
-        evidence: &Evidence,
-    ) -> Result<ItemCheck, Rejection> {
+    ) -> Result<AssumedCheck, Rejection> {
         let challenges = &self.state.challenges;
         require(id < challenges.get_next_id(), Rejection::UnknownChallenge)?;
         let challenge = challenges.get_challenge(id).ok_or(Rejection::TooLate)?;
@@ -167,30 +270,13 @@ impl Ledger {
             is_counted: challenge.is_answered,
             deadline_round: self.filter_deadline(deadline_round),
         };
-        self.check_evidence(&obligation, provider, evidence)
+        obligation.check_submitter(provider)
     }
 
     /// Returns `deadline_round` unless it has passed. This compares rounds, because a reader can
     /// hold the lock after the closing commit's items and before its checkpoints.
     fn filter_deadline(&self, deadline_round: Round) -> Option<Round> {
         (self.state.commit.leader_round < deadline_round).then_some(deadline_round)
-    }
-
-    fn check_evidence(
-        &self,
-        obligation: &ObligationState,
-        provider: ProviderId,
-        evidence: &Evidence,
-    ) -> Result<ItemCheck, Rejection> {
-        let check = match obligation.deadline_round {
-            _ if obligation.is_counted => ItemCheck::Decided(ItemResult::Receipted),
-            Some(deadline_round) => ItemCheck::Admissible { deadline_round },
-            None => return Err(Rejection::TooLate),
-        };
-        require(provider == obligation.owner, Rejection::WrongProvider)?;
-        let is_valid = obligation.statement.verify_evidence(self.epoch.parameters(), evidence);
-        require(is_valid, Rejection::InvalidEvidence)?;
-        Ok(check)
     }
 
     fn check_challenge(&self, request: ChallengeRequest) -> Result<ItemCheck, Rejection> {

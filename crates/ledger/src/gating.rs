@@ -18,6 +18,9 @@ impl Ledger {
             SubmissionBody::Proofs { .. }
             | SubmissionBody::Challenge { .. }
             | SubmissionBody::Response { .. } => Ok(()),
+            SubmissionBody::Challenges { .. } => {
+                require(self.epoch.config().has_challenge_batches, Rejection::InactiveKind)
+            }
             SubmissionBody::Acceptances { .. } => {
                 require(self.epoch.config().requires_acceptance, Rejection::InactiveKind)
             }

@@ -34,7 +34,7 @@ mod verdict_details;
 
 pub use certifier::Certifier;
 pub use checkpoint_log::Divergence;
-pub use checks::ItemCheck;
+pub use checks::{ItemCheck, PendingChecks};
 pub use executor::{CommitOutput, Executor, OrderedCommit};
 pub use ledger::{Ledger, SharedLedger};
 pub use payload::{PayloadHeader, is_well_formed, split_payload};

@@ -2,13 +2,13 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_types::{
-    Certificate, ChallengeId, Limits, MarketOperation, ProtocolConfig, ProtocolVersion, Signature,
-    SignedMessage, SlotAcceptance, SlotId, SubmissionBody, Vote,
+    Certificate, ChallengeId, ChallengeRequest, Limits, MarketOperation, ProtocolConfig,
+    ProtocolVersion, Signature, SignedMessage, SlotId, Statement, SubmissionBody, Vote,
+    verify_evidence_batch,
 };
 
 use crate::Ledger;
 use crate::accounts::Placement;
-use crate::challenges::ChallengeRequest;
 
 /// Submissions are checked in groups whose bodies and slot records fit in the L1 cache.
 const CHECK_GROUP_SIZE: usize = 64;
@@ -87,8 +87,8 @@ pub fn parse_payload<'a>(
     let mut signatures = Vec::with_capacity(if is_replay { 0 } else { capacity });
     let mut bodies = Vec::with_capacity(capacity.min(CHECK_GROUP_SIZE));
     let mut check_group = |bodies: &mut Vec<SubmissionBody>| {
-        bodies.iter().for_each(|body| ledger.prefetch_slots(body));
-        bodies.drain(..).for_each(|body| append_items(ledger, body, &mut items));
+        append_items(ledger, bodies, &mut items);
+        bodies.clear();
     };
     let header = visit_submissions(payload, ledger.epoch.limits(), |body, message, signature| {
         ledger.check_kind(&body).ok()?;
@@ -132,33 +132,51 @@ fn visit_submissions<'a>(
     Some(header)
 }
 
-fn append_items(ledger: &Ledger, body: SubmissionBody, items: &mut Vec<Item>) {
-    let is_admissible = |item_index| ledger.check_item(&body, item_index).is_admissible();
-    match body {
-        SubmissionBody::Proofs { ref proofs, .. } => {
-            let valid_indexes = (0..proofs.len()).filter(|&index| is_admissible(index));
-            let to_item = |slot| Some(Item::Proof(slot, ledger.accounts.get_placement(slot)?));
-            items.extend(valid_indexes.filter_map(|index| to_item(proofs[index].slot)));
-        }
-        SubmissionBody::Response { challenge, .. } => {
-            items.extend(is_admissible(0).then_some(Item::Response(challenge)));
-        }
-        SubmissionBody::Challenge { customer, slot, nonce, expiry_round } => {
-            items.push(Item::Challenge(ChallengeRequest { customer, slot, nonce, expiry_round }));
-        }
-        SubmissionBody::Market { sequence, operation } => {
-            items.push(Item::Market { sequence, operation: Box::new(operation) });
-        }
-        SubmissionBody::Acceptances { provider, period, ref acceptances } => {
-            let valid = acceptances
-                .iter()
-                .filter(|entry| ledger.verify_acceptance(provider, period, entry).is_ok());
-            items.extend(
-                valid.map(|&SlotAcceptance { slot, sequence, .. }| Item::Acceptance {
-                    slot,
-                    sequence,
-                }),
-            );
+/// Appends the items of `bodies` that can count, in order. Their evidence is verified in one batch.
+fn append_items(ledger: &Ledger, bodies: &[SubmissionBody], items: &mut Vec<Item>) {
+    bodies.iter().for_each(|body| ledger.prefetch_slots(body));
+    let (mut candidates, mut claims) = (Vec::with_capacity(bodies.len()), Vec::new());
+    for body in bodies {
+        for item_index in 0..body.count_items() {
+            let Some((item, statement)) = build_item(ledger, body, item_index) else { continue };
+            claims.extend(statement.zip(body.get_evidence(item_index)));
+            candidates.push((item, statement.is_some()));
         }
     }
+    let mut results = verify_evidence_batch(ledger.epoch.parameters(), claims).into_iter();
+    candidates.retain(|&(_, has_evidence)| !has_evidence || results.next() == Some(true));
+    items.extend(candidates.into_iter().map(|(item, _)| item));
+}
+
+/// Returns an item, with the statement that its evidence must prove, unless it cannot count.
+fn build_item(
+    ledger: &Ledger,
+    body: &SubmissionBody,
+    item_index: usize,
+) -> Option<(Item, Option<Statement>)> {
+    let find_statement = || match ledger.assume_evidence(body, item_index) {
+        (check, statement) if check.is_admissible() => statement,
+        _ => None,
+    };
+    Some(match *body {
+        SubmissionBody::Proofs { ref proofs, .. } => {
+            let (statement, slot) = (find_statement()?, proofs[item_index].slot);
+            (Item::Proof(slot, ledger.accounts.get_placement(slot)?), Some(statement))
+        }
+        SubmissionBody::Response { challenge, .. } => {
+            (Item::Response(challenge), Some(find_statement()?))
+        }
+        SubmissionBody::Challenge { .. } | SubmissionBody::Challenges { .. } => {
+            (Item::Challenge(body.get_challenge(item_index)?), None)
+        }
+        SubmissionBody::Market { sequence, ref operation } => {
+            (Item::Market { sequence, operation: Box::new(operation.clone()) }, None)
+        }
+        SubmissionBody::Acceptances { provider, period, ref acceptances } => {
+            let acceptance = acceptances.get(item_index)?;
+            let offer = ledger.find_accepted_offer(provider, period, acceptance).ok()?;
+            let item = Item::Acceptance { slot: offer.slot, sequence: offer.sequence };
+            (item, Some(offer.to_statement(&ledger.epoch, period)))
+        }
+    })
 }

@@ -63,6 +63,8 @@ pub struct ProtocolConfig {
     pub max_proofs_per_submission: usize,
     /// The `compact` scheme exists, and its proofs and responses are ordered without a signature.
     pub has_compact_scheme: bool,
+    /// One signature can cover many challenges.
+    pub has_challenge_batches: bool,
     /// For this many rounds after one of its blocks is ignored, an author's certificates are skipped
     /// unverified. This bounds the pairings that it can cause.
     pub offender_rounds: u64,
@@ -141,6 +143,7 @@ impl ProtocolConfig {
 
             max_proofs_per_submission: MAX_PROOFS_PER_SUBMISSION,
             has_compact_scheme: version >= 3,
+            has_challenge_batches: version >= 3,
             offender_rounds: 256,
 
             postpones_deadlines: version >= 2,

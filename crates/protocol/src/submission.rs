@@ -47,6 +47,18 @@ pub enum SubmissionBody {
     /// Acceptances of offers, signed by `provider`. Each one is an item with its own result, and
     /// counts only while `period` is open.
     Acceptances { provider: ProviderId, period: Period, acceptances: Vec<SlotAcceptance> },
+    /// Challenges under one signature of `customer`. Item `i` is the challenge to `slots[i]` with the
+    /// nonce `first_nonce + i`, modulo 2^64.
+    Challenges { customer: CustomerId, slots: Vec<SlotId>, first_nonce: u64, expiry_round: Round },
+}
+
+/// What a customer signs. Two requests are the same challenge if all their fields are equal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ChallengeRequest {
+    pub customer: CustomerId,
+    pub slot: SlotId,
+    pub nonce: u64,
+    pub expiry_round: Round,
 }
 
 impl SubmissionBody {
@@ -55,6 +67,7 @@ impl SubmissionBody {
         match self {
             Self::Proofs { proofs, .. } => proofs.len().max(1),
             Self::Acceptances { acceptances, .. } => acceptances.len().max(1),
+            Self::Challenges { slots, .. } => slots.len().max(1),
             _ => 1,
         }
     }
@@ -66,8 +79,42 @@ impl SubmissionBody {
                 proofs.get(item_index).map(|proof| Obligation::Proof { slot: proof.slot, period })
             }
             Self::Response { challenge, .. } => Some(Obligation::Response { challenge }),
-            Self::Challenge { .. } | Self::Market { .. } | Self::Acceptances { .. } => None,
+            _ => None,
         }
+    }
+
+    /// Returns the customer that signs the body, if its items are challenges.
+    pub fn get_customer(&self) -> Option<CustomerId> {
+        match *self {
+            Self::Challenge { customer, .. } | Self::Challenges { customer, .. } => Some(customer),
+            _ => None,
+        }
+    }
+
+    /// Returns item `item_index`, if it is a challenge.
+    pub fn get_challenge(&self, item_index: usize) -> Option<ChallengeRequest> {
+        match *self {
+            Self::Challenge { customer, slot, nonce, expiry_round } => (item_index == 0)
+                .then_some(ChallengeRequest { customer, slot, nonce, expiry_round }),
+            Self::Challenges { customer, ref slots, first_nonce, expiry_round } => {
+                let nonce = first_nonce.wrapping_add(item_index as u64);
+                Some(ChallengeRequest {
+                    customer,
+                    slot: *slots.get(item_index)?,
+                    nonce,
+                    expiry_round,
+                })
+            }
+            _ => None,
+        }
+    }
+
+    /// Returns whether the body counts without a signature, because it only holds proofs or a
+    /// response that nobody can build without the file. A token follows from public values, and an
+    /// acceptance, a challenge or an operation can harm its signer. `merkle` keeps its signature.
+    pub fn is_self_authenticating(&self) -> bool {
+        self.get_obligation(0).is_some()
+            && self.iter_evidence().all(|evidence| matches!(evidence, Evidence::Compact(_)))
     }
 
     /// Iterates over the evidence of each item, if the items have any.
@@ -80,7 +127,7 @@ impl SubmissionBody {
             Self::Proofs { proofs, .. } => Some(&proofs.get(item_index)?.evidence),
             Self::Acceptances { acceptances, .. } => Some(&acceptances.get(item_index)?.evidence),
             Self::Response { evidence, .. } => Some(evidence),
-            Self::Challenge { .. } | Self::Market { .. } => None,
+            Self::Challenge { .. } | Self::Challenges { .. } | Self::Market { .. } => None,
         }
     }
 
@@ -107,12 +154,13 @@ pub struct Submission {
 #[apply(wire_type)]
 pub struct OrderedSubmission {
     pub body: SubmissionBody,
-    /// Absent if the body is evidence that counts whoever sent it.
+    /// It may be absent only if the body [is self-authenticating](SubmissionBody::is_self_authenticating).
     pub signature: Option<Signature>,
 }
 
+/// Drops the signature if the body does not need it.
 impl From<Submission> for OrderedSubmission {
     fn from(Submission { body, signature }: Submission) -> Self {
-        Self { body, signature: Some(signature) }
+        Self { signature: (!body.is_self_authenticating()).then_some(signature), body }
     }
 }

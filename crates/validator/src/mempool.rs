@@ -29,9 +29,9 @@ impl Priority {
             SubmissionBody::Proofs { .. } | SubmissionBody::Response { .. } => Self::Obligation,
             SubmissionBody::Market { .. } => Self::Market,
             // Both create obligations, and neither can cause a slash by being late.
-            SubmissionBody::Challenge { .. } | SubmissionBody::Acceptances { .. } => {
-                Self::Challenge
-            }
+            SubmissionBody::Challenge { .. }
+            | SubmissionBody::Challenges { .. }
+            | SubmissionBody::Acceptances { .. } => Self::Challenge,
         }
     }
 }

@@ -130,7 +130,8 @@ impl Authors {
                 | SubmissionBody::Response { provider, .. } => {
                     &self.provider_keys[provider.to_usize()]
                 }
-                SubmissionBody::Challenge { customer, .. } => {
+                SubmissionBody::Challenge { customer, .. }
+                | SubmissionBody::Challenges { customer, .. } => {
                     &self.customer_keys[customer.to_usize()]
                 }
                 SubmissionBody::Market { .. } | SubmissionBody::Acceptances { .. } => {

@@ -179,7 +179,9 @@ impl Clients {
             | SubmissionBody::Acceptances { provider, .. } => {
                 &self.provider_keys[provider.to_usize()]
             }
-            SubmissionBody::Challenge { .. } => &self.customer_key,
+            SubmissionBody::Challenge { .. } | SubmissionBody::Challenges { .. } => {
+                &self.customer_key
+            }
             SubmissionBody::Market { .. } => &self.market_key,
         };
         let submission = body.sign(&self.chain, key);
@@ -350,6 +352,7 @@ impl Task {
                         .all(|open| open.challenge != challenge)
             }
             SubmissionBody::Challenge { .. }
+            | SubmissionBody::Challenges { .. }
             | SubmissionBody::Market { .. }
             | SubmissionBody::Acceptances { .. } => false,
         }

@@ -250,7 +250,10 @@ impl Harness {
                 SubmissionBody::Proofs { provider, .. }
                 | SubmissionBody::Acceptances { provider, .. }
                 | SubmissionBody::Response { provider, .. } => SEED.derive_provider_seed(provider),
-                SubmissionBody::Challenge { customer, .. } => SEED.derive_customer_seed(customer),
+                SubmissionBody::Challenge { customer, .. }
+                | SubmissionBody::Challenges { customer, .. } => {
+                    SEED.derive_customer_seed(customer)
+                }
                 SubmissionBody::Market { .. } => SEED.derive_market_seed(),
             };
             let key = keys.entry(seed.0).or_insert_with(|| seed.to_signing_key());

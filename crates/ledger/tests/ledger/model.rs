@@ -139,6 +139,16 @@ impl Model {
             SubmissionBody::Response { provider, challenge, ref evidence } => {
                 self.apply_response(provider, challenge, evidence)?;
             }
+            SubmissionBody::Challenges { customer, ref slots, first_nonce, expiry_round } => {
+                for (&slot, nonce) in slots.iter().zip(first_nonce..) {
+                    self.apply_body(&SubmissionBody::Challenge {
+                        customer,
+                        slot,
+                        nonce,
+                        expiry_round,
+                    });
+                }
+            }
             SubmissionBody::Challenge { customer, slot, expiry_round, .. } => {
                 let provider = (*open.owners.get(slot.to_usize())?)?;
                 let quota = open.quotas.get_mut(customer.to_usize())?;

@@ -270,7 +270,8 @@ impl<'a> Cluster<'a> {
             SubmissionBody::Proofs { provider, .. }
             | SubmissionBody::Acceptances { provider, .. }
             | SubmissionBody::Response { provider, .. } => SEED.derive_provider_seed(provider),
-            SubmissionBody::Challenge { customer, .. } => SEED.derive_customer_seed(customer),
+            SubmissionBody::Challenge { customer, .. }
+            | SubmissionBody::Challenges { customer, .. } => SEED.derive_customer_seed(customer),
             SubmissionBody::Market { .. } => SEED.derive_market_seed(),
         };
         body.sign(&self.network.chain, &seed.to_signing_key())

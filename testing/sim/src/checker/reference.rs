@@ -203,7 +203,8 @@ impl ReferenceLedger {
                 | SubmissionBody::Response { provider, .. } => {
                     self.provider_keys.get(provider.to_usize())?
                 }
-                SubmissionBody::Challenge { customer, .. } => {
+                SubmissionBody::Challenge { customer, .. }
+                | SubmissionBody::Challenges { customer, .. } => {
                     self.customer_keys.get(customer.to_usize())?
                 }
                 SubmissionBody::Market { .. } => &self.chain.genesis().market_public_key,
@@ -231,6 +232,16 @@ impl ReferenceLedger {
             }
             SubmissionBody::Challenge { customer, slot, nonce, expiry_round } => {
                 self.file_challenge(customer, slot, nonce, expiry_round)
+            }
+            SubmissionBody::Challenges { customer, slots, first_nonce, expiry_round } => {
+                for (slot, index) in slots.into_iter().zip(0..) {
+                    self.file_challenge(
+                        customer,
+                        slot,
+                        first_nonce.wrapping_add(index),
+                        expiry_round,
+                    );
+                }
             }
             SubmissionBody::Market { sequence, operation } if sequence == self.market_sequence => {
                 self.market_sequence += u64::from(self.apply_operation(operation));
