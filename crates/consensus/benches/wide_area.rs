@@ -20,7 +20,7 @@ use proofledger_types::{Round, SignatureMode, StakeTally};
 
 const VALIDATOR_COUNT: u32 = 100;
 const WARMUP_MS: u64 = 6000;
-/// The time after the measured window in which its last blocks may be secured and committed.
+/// The time after the measured window in which its last blocks may be committed.
 const DRAIN_MS: u64 = 3000;
 
 #[derive(Clone, Copy)]
@@ -38,9 +38,9 @@ fn main() {
     use SignatureMode::{Real, Simulated};
     let name_filter = std::env::args().skip(1).find(|argument| !argument.starts_with('-'));
     println!(
-        "| Scenario | Bytes/block | Rounds/s | Secured p50/p99 ms | Commit p50/p99 ms \
+        "| Scenario | Bytes/block | Rounds/s | Commit p50/p99 ms \
          | Fetches/round | CPU µs/block |\n|{}",
-        " --- |".repeat(7)
+        " --- |".repeat(6)
     );
     for (name, signatures, fault, window_ms) in [
         ("Healthy", Simulated, Fault::None, WARMUP_MS..WARMUP_MS + 20_000),
@@ -80,10 +80,9 @@ fn run_scenario(signatures: SignatureMode, fault: Fault, window_ms: Range<u64>) 
     let statistics = std::mem::take(&mut network.statistics);
     network.run_for_ms(DRAIN_MS);
     format!(
-        "{} | {:.1} | {} | {} | {:.2} | {:.1}",
+        "{} | {:.1} | {} | {:.2} | {:.1}",
         statistics.sent_bytes / statistics.block_message_count,
         round_count * 1e3 / duration_ms as f64,
-        format_latency(&network, &honest, &window_ms, |proposal| proposal.secured_at),
         format_latency(&network, &honest, &window_ms, |proposal| proposal.committed_at),
         statistics.fetch_request_count as f64 / round_count / f64::from(VALIDATOR_COUNT),
         statistics.cpu_time.as_secs_f64() * 1e6 / statistics.block_message_count as f64,

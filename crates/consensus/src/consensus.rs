@@ -171,7 +171,7 @@ impl Consensus {
     }
 
     /// A batch is several times cheaper per signature, so blocks stay queued until they could
-    /// affect a proposal, a secured block or a fetch.
+    /// affect a proposal or a fetch.
     fn is_verification_due(&self, now: Duration) -> bool {
         let (Intake { queue, fetcher, .. }, view) = (&self.intake, &self.view);
         let Some(deadline) = queue.deadline() else { return false };
@@ -181,7 +181,6 @@ impl Consensus {
         times.into_iter().flatten().any(|time| time <= now)
             || committee.is_quorum(queue.estimate_stake(view, view.dag.quorum_round() + 1))
             || committee.exceeds_one_third(queue.estimate_stake(view, self.own_round() + 1))
-            || view.secured.could_secure(committee, queue.iter_blocks())
     }
 
     /// Returns the round for which [`Self::propose`] may be called. The host may postpone it.
@@ -215,15 +214,24 @@ impl Consensus {
         self.pacemaker.raise_signing_floor(round);
     }
 
+    /// Returns the blocks that [`Self::propose`] would cite in `round`, without those that are known
+    /// only from a snapshot.
+    pub fn list_parents(&self, round: Round) -> Vec<&Block> {
+        let parents = self.pacemaker.select_parents(&self.view, round).into_iter();
+        parents.filter_map(|parent| Some(&*parent.envelope.as_ref()?.block)).collect()
+    }
+
     /// Signs the next block. The host logs it after the blocks of all earlier events, syncs the
     /// log and then calls [`Self::handle_proposal_synced`].
     ///
     /// # Panics
-    /// If [`Self::get_proposal_round`] is `None`, or `payload` exceeds `MAX_PAYLOAD_BYTES`.
+    /// If [`Self::get_proposal_round`] is `None`, or `payload` exceeds `max_payload_bytes`.
     pub fn propose(&mut self, now: Duration, timestamp_ms: u64, payload: Bytes) -> BlockEnvelope {
         let round = self.get_proposal_round(now).expect("the pacemaker allows no proposal now");
         let View { epoch, own_index, dag, .. } = &self.view;
-        let parents = self.pacemaker.select_parents(now, &self.view, round);
+        let parents = self.pacemaker.select_parents(&self.view, round);
+        let parents: Vec<_> = parents.iter().map(|parent| parent.reference).collect();
+        self.pacemaker.record_proposal(now, round, &parents);
         let key = &self.signing_key;
         let block = Block::sign(epoch, key, *own_index, round, timestamp_ms, &parents, payload);
         block.check_structure(epoch).expect("an own block is valid");

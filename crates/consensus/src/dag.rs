@@ -23,20 +23,17 @@ pub(crate) struct Node {
     pub is_committed: bool,
     /// As of the last call of [`Dag::mark_own_history`].
     pub is_in_own_history: bool,
-    /// The round of the latest own proposal that this block is, or descends from.
-    pub own_round: Round,
     has_conflict: bool,
 }
 
 impl Node {
-    pub fn new(envelope: VerifiedEnvelope, own_round: Round) -> Self {
+    pub fn new(envelope: VerifiedEnvelope) -> Self {
         let (reference, envelope) = (envelope.block.reference(), Some(envelope));
         Self {
             reference,
             envelope,
             is_committed: false,
             is_in_own_history: false,
-            own_round,
             has_conflict: false,
         }
     }
@@ -62,7 +59,6 @@ struct Layer {
     author_stake: Stake,
     quorum_time: Option<Duration>,
     payload_bytes: usize,
-    uncommitted_count: usize,
 }
 
 impl Layer {
@@ -84,8 +80,6 @@ pub(crate) enum Blocker {
 pub(crate) struct ResolvedBlock {
     /// Has `parent_digests` only if a parent's position does not hold exactly that one block.
     pub envelope: VerifiedEnvelope,
-    /// The round of the latest own proposal among the ancestors.
-    pub own_ancestor_round: Round,
 }
 
 pub(crate) struct Dag {
@@ -98,7 +92,6 @@ pub(crate) struct Dag {
     quorum_round: Round,
     /// Up to this round, the first block at a position may differ between the log and the DAG.
     ambiguous_round: Round,
-    inserted_count: u64,
 }
 
 impl Dag {
@@ -111,7 +104,6 @@ impl Dag {
             accepted_rounds: vec![first_round - 1; committee.size()],
             quorum_round: first_round - 1,
             ambiguous_round: Round(0),
-            inserted_count: 0,
         }
     }
 
@@ -134,11 +126,6 @@ impl Dag {
         self.quorum_round
     }
 
-    /// The number of nodes that were ever inserted.
-    pub fn inserted_count(&self) -> u64 {
-        self.inserted_count
-    }
-
     pub fn get_accepted_round(&self, author: ValidatorIndex) -> Round {
         self.accepted_rounds[author.to_usize()]
     }
@@ -150,17 +137,6 @@ impl Dag {
     /// Returns the nodes of `round` in their order of acceptance.
     pub fn get_nodes(&self, round: Round) -> &[Node] {
         self.get_layer(round).map_or(&[], |layer| &layer.nodes)
-    }
-
-    /// Iterates over the uncommitted nodes above `floor`, in the order of their ids.
-    pub fn iter_uncommitted(&self, floor: Round) -> impl Iterator<Item = (NodeId, &Node)> {
-        Round::iter(floor + 1..=self.highest_round())
-            .filter(|&round| self.get_layer(round).is_some_and(|layer| layer.uncommitted_count > 0))
-            .flat_map(|round| {
-                let nodes = self.get_nodes(round).iter().enumerate();
-                nodes.map(move |(index, node)| (NodeId { round, index }, node))
-            })
-            .filter(|(_, node)| !node.is_committed)
     }
 
     /// Returns the stake of the authors that have a block in `round`.
@@ -199,7 +175,7 @@ impl Dag {
         self.find_node(BlockQuery { round, author, digest: None }).map(|(_, node)| node)
     }
 
-    pub fn find_first_id(&self, round: Round, author: ValidatorIndex) -> Option<NodeId> {
+    fn find_first_id(&self, round: Round, author: ValidatorIndex) -> Option<NodeId> {
         self.find_node(BlockQuery { round, author, digest: None }).map(|(id, _)| id)
     }
 
@@ -219,12 +195,11 @@ impl Dag {
         floor: Round,
     ) -> Result<ResolvedBlock, Blocker> {
         let mut digests = Vec::with_capacity(self.committee.size());
-        let (mut own_ancestor_round, mut is_ambiguous) = (Round(0), false);
+        let mut is_ambiguous = false;
         for parent in envelope.iter_parents() {
             match self.find_node(parent) {
                 Some((_, node)) => {
                     digests.push(node.reference.digest.0);
-                    own_ancestor_round = node.own_round.max(own_ancestor_round);
                     is_ambiguous |= node.has_conflict || node.envelope.is_none();
                     is_ambiguous |= parent.round <= self.ambiguous_round;
                 }
@@ -240,7 +215,7 @@ impl Dag {
         }
         let parent_digests = is_ambiguous.then(|| digests.into_iter().map(Digest).collect());
         let envelope = BlockEnvelope { block: envelope.block.clone(), parent_digests };
-        Ok(ResolvedBlock { envelope, own_ancestor_round })
+        Ok(ResolvedBlock { envelope })
     }
 
     /// Returns the block of `node` with explicit parent digests, if they are still known.
@@ -264,7 +239,6 @@ impl Dag {
                 author_stake: Stake(0),
                 quorum_time: None,
                 payload_bytes: 0,
-                uncommitted_count: 0,
             });
         }
         let layer = &mut self.layers[(round - self.first_layer_round) as usize];
@@ -279,9 +253,7 @@ impl Dag {
         }
         layer.payload_bytes +=
             node.envelope.as_ref().map_or(0, |envelope| envelope.block.payload().len());
-        layer.uncommitted_count += usize::from(!node.is_committed);
         layer.nodes.push(node);
-        self.inserted_count += 1;
         if self.committee.is_quorum(layer.author_stake) {
             layer.quorum_time.get_or_insert(now);
             self.quorum_round = self.quorum_round.max(round);
@@ -304,7 +276,6 @@ impl Dag {
             envelope,
             is_committed: true,
             is_in_own_history: false,
-            own_round: Round(0),
             has_conflict: false,
         };
         self.insert_node(now, node);
@@ -315,8 +286,7 @@ impl Dag {
 
     pub fn mark_committed(&mut self, id: NodeId) {
         let layer = &mut self.layers[(id.round - self.first_layer_round) as usize];
-        let was_committed = std::mem::replace(&mut layer.nodes[id.index].is_committed, true);
-        layer.uncommitted_count -= usize::from(!was_committed);
+        layer.nodes[id.index].is_committed = true;
     }
 
     /// Marks the latest block of `own_index` and its uncommitted ancestors.

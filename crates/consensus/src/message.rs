@@ -70,12 +70,6 @@ pub enum Event {
     Accepted(BlockEnvelope),
     /// The next commit. It must be logged before the blocks of later `Accepted` events.
     Committed(Arc<Commit>),
-    /// Every block above `by_round` descends from the own block of `block_round`, so the first
-    /// commit whose leader is above `by_round`, or an earlier one, orders it.
-    Secured {
-        block_round: Round,
-        by_round: Round,
-    },
     Send {
         to: ValidatorIndex,
         message: Message,

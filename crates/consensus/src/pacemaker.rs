@@ -2,12 +2,11 @@
 
 use std::time::Duration;
 
-use proofledger_protocol::{Round, Stake, StakeTally, ValidatorIndex};
+use proofledger_protocol::{Epoch, Round, Stake, StakeTally, ValidatorIndex};
 
-use crate::credit::{Credit, CreditPlan};
+use crate::BlockRef;
 use crate::dag::Node;
 use crate::view::View;
-use crate::{BlockRef, get_securing_distance};
 
 /// A validator that is more rounds than this behind jumps to the head, even if commits stall.
 const MAX_BACKFILL_ROUNDS: u64 = 20;
@@ -18,14 +17,21 @@ const MAX_DOUBLINGS: u64 = 6;
 /// The leader timeouts for which a quorum without equivocators is awaited. A block that cites one
 /// is accepted only after fetches, so with a single timeout it would make its peers cite one too.
 const CITABLE_QUORUM_TIMEOUTS: u32 = 4;
-/// The same holds for a block with an overdraft, so the first shared credit takes as long.
-const EXTRA_OVERDRAFT_TIMEOUTS: f64 = (CITABLE_QUORUM_TIMEOUTS - 1) as f64;
 /// From this many uncommitted rounds, the round interval doubles every
 /// `ROUNDS_PER_INTERVAL_DOUBLING` rounds, so the DAG grows with the logarithm of a stall's duration.
 const MAX_FULL_SPEED_ROUNDS: u64 = 32;
 const ROUNDS_PER_INTERVAL_DOUBLING: u64 = 8;
 /// No quorum builds this far above its last leader: the interval there is 2^28 times its minimum.
 pub(crate) const MAX_UNCOMMITTED_ROUNDS: u64 = 256;
+
+/// The upper limit of [`get_securing_distance`].
+pub const MAX_SECURING_ROUNDS: u64 = 20;
+
+/// Returns for how many rounds a validator's later blocks must descend from its block. Releases
+/// before protocol version 3 sign a receipt once a quorum's blocks within that distance cite it.
+pub fn get_securing_distance(epoch: &Epoch) -> u64 {
+    (epoch.parameters().gc_depth - 1).min(MAX_SECURING_ROUNDS)
+}
 
 pub(crate) struct Pacemaker {
     leader_timeout: Duration,
@@ -34,13 +40,12 @@ pub(crate) struct Pacemaker {
     last_proposal: Option<(Round, Duration)>,
     /// For each author, the highest round that a proposal has cited.
     cited_rounds: Vec<Round>,
-    credit: Credit,
 }
 
 impl Pacemaker {
     pub fn new(validator_count: usize, leader_timeout: Duration) -> Self {
-        let (cited_rounds, credit) = (vec![Round(0); validator_count], Credit::default());
-        Self { leader_timeout, signing_floor: Round(0), last_proposal: None, cited_rounds, credit }
+        let cited_rounds = vec![Round(0); validator_count];
+        Self { leader_timeout, signing_floor: Round(0), last_proposal: None, cited_rounds }
     }
 
     pub fn raise_signing_floor(&mut self, round: Round) {
@@ -54,26 +59,20 @@ impl Pacemaker {
         if now < paced_time || round == view.epoch.descriptor().first_round {
             return Some((round, paced_time));
         }
-        let timeout_factor = compute_timeout_factor(view);
-        let plan = &self.credit.get_plan(view, round, timeout_factor);
-        // Each further leader timeout of waiting for cheaper parents adds one shared credit.
-        let timeout_count =
-            plan.overdraft_ratio + EXTRA_OVERDRAFT_TIMEOUTS * plan.overdraft_ratio.min(1.0);
-        let credit_time =
-            view.dag.get_quorum_time(round - 1)? + self.leader_timeout.mul_f64(timeout_count);
         if view.epoch.committee().is_quorum(view.dag.get_author_stake(round)) {
-            return Some((round, credit_time));
+            return Some((round, now));
         }
+        let timeout_factor = compute_timeout_factor(view);
         let timeout = self.leader_timeout * timeout_factor;
-        let wait = ParentWait { view, plan, now, round: round - 1, timeout };
+        let wait = ParentWait { view, now, round: round - 1, timeout };
         let deadline = wait.wait_for_leader().or_else(|| wait.wait_for_votes());
         let factor = (CITABLE_QUORUM_TIMEOUTS * timeout_factor).min(1 << MAX_DOUBLINGS);
         let wait = ParentWait { timeout: self.leader_timeout * factor, ..wait };
         let deadline = deadline.or_else(|| wait.wait_for_citable_quorum()).unwrap_or(now);
-        Some((round, deadline.max(credit_time)))
+        Some((round, deadline))
     }
 
-    /// Like [`Self::plan_proposal`], but without the waits for the leader, for votes and for credit.
+    /// Like [`Self::plan_proposal`], but without the waits for the leader and for votes.
     pub fn pace_round(&self, view: &View) -> Option<(Round, Duration)> {
         let round = self.select_round(view);
         if round == view.epoch.descriptor().first_round {
@@ -111,38 +110,38 @@ impl Pacemaker {
         if head_round.saturating_sub(round) > MAX_BACKFILL_ROUNDS { head_round } else { round }
     }
 
-    /// Records a proposal for `round` and returns its parents in author order: the newest block
-    /// of each author that the credit covers, unless an earlier proposal cites it.
-    pub fn select_parents(&mut self, now: Duration, view: &View, round: Round) -> Vec<BlockRef> {
+    /// Returns the parents of a proposal for `round` in author order: the newest block of each
+    /// author, unless an earlier proposal cites it.
+    pub fn select_parents<'a>(&self, view: &'a View, round: Round) -> Vec<&'a Node> {
         let committee = view.epoch.committee();
         let lowest_round = round.saturating_sub(view.epoch.parameters().gc_depth);
-        let plan = self.credit.get_plan(view, round, compute_timeout_factor(view));
         let newest_blocks = committee.iter_validators().filter_map(|author| {
             let first_round = lowest_round.max(self.cited_rounds[author.to_usize()] + 1);
             let last_round = view.dag.get_accepted_round(author).min(round - 1);
             Round::iter(first_round..=last_round)
                 .rev()
-                .find_map(|round| plan.find_covered(view, round, author))
+                .find_map(|round| view.dag.find_first(round, author))
         });
-        let (excluded, mut parents): (Vec<_>, Vec<_>) = newest_blocks
-            .map(|node| node.reference)
-            .partition(|parent| view.is_excluded(parent.author));
-        let is_strong = |parent: &&BlockRef| parent.round + 1 == round;
-        let mut stake: Stake =
-            parents.iter().filter(is_strong).map(|parent| committee.get_stake(parent.author)).sum();
-        for parent in excluded.iter().filter(is_strong) {
+        let (excluded, mut parents): (Vec<_>, Vec<_>) =
+            newest_blocks.partition(|parent| view.is_excluded(parent.reference.author));
+        let is_strong = |parent: &&Node| parent.reference.round + 1 == round;
+        let get_stake = |parent: &Node| committee.get_stake(parent.reference.author);
+        let mut stake: Stake = parents.iter().copied().filter(is_strong).map(get_stake).sum();
+        for parent in excluded.into_iter().filter(is_strong) {
             if !committee.is_quorum(stake) {
-                stake += committee.get_stake(parent.author);
-                parents.push(*parent);
+                stake += get_stake(parent);
+                parents.push(parent);
             }
         }
-        parents.sort_unstable_by_key(|parent| parent.author);
-        for parent in &parents {
+        parents.sort_unstable_by_key(|parent| parent.reference.author);
+        parents
+    }
+
+    pub fn record_proposal(&mut self, now: Duration, round: Round, parents: &[BlockRef]) {
+        for parent in parents {
             self.cited_rounds[parent.author.to_usize()] = parent.round;
         }
-        self.credit.record_proposal(&plan);
         self.last_proposal = Some((round, now));
-        parents
     }
 }
 
@@ -161,7 +160,6 @@ fn compute_timeout_factor(view: &View) -> u32 {
 /// returned as the time at which it ends.
 struct ParentWait<'a> {
     view: &'a View,
-    plan: &'a CreditPlan,
     now: Duration,
     round: Round,
     timeout: Duration,
@@ -179,8 +177,7 @@ impl ParentWait<'_> {
     }
 
     fn find_citable(&self, author: ValidatorIndex) -> Option<&Node> {
-        let node = self.plan.find_covered(self.view, self.round, author);
-        node.filter(|_| !self.view.is_excluded(author))
+        self.view.dag.find_first(self.round, author).filter(|_| !self.view.is_excluded(author))
     }
 
     /// Waits for the best-ranked validator whose block is present or expected.

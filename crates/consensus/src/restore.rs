@@ -7,7 +7,6 @@ use crate::BlockEnvelope;
 use crate::dag::Node;
 use crate::verified_block::{VerifiedBlock, VerifiedEnvelope};
 use crate::view::View;
-use proofledger_protocol::Round;
 
 /// Inserts the committed blocks of `view.state` and the blocks of `logged` into an empty DAG.
 pub(crate) fn restore_dag(now: Duration, view: &mut View, logged: Vec<BlockEnvelope>) {
@@ -26,7 +25,7 @@ pub(crate) fn restore_dag(now: Duration, view: &mut View, logged: Vec<BlockEnvel
         envelope.block.round() <= floor || committed.contains(&envelope.block.reference())
     };
     for envelope in logged.extract_if(.., is_final) {
-        view.dag.insert_node(now, Node::new(envelope, Round(0)));
+        view.dag.insert_node(now, Node::new(envelope));
     }
     for reference in committed {
         view.dag.insert_committed(now, reference, None);
@@ -37,7 +36,7 @@ pub(crate) fn restore_dag(now: Duration, view: &mut View, logged: Vec<BlockEnvel
             envelope.expand_parents(|round, author| first_digests.get(&(round, author)).copied());
         // Only a block from catch-up whose commit record was lost can fail. It is fetched again.
         match view.dag.resolve_block(&envelope, floor) {
-            Ok(resolved) => view.dag.insert_node(now, Node::new(resolved.envelope, Round(0))),
+            Ok(resolved) => view.dag.insert_node(now, Node::new(resolved.envelope)),
             Err(_) => view.dag.mark_ambiguous(envelope.block.round()),
         }
     }

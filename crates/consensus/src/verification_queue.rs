@@ -55,10 +55,6 @@ impl VerificationQueue {
         self.blocks.push(received);
     }
 
-    pub fn iter_blocks(&self) -> impl Iterator<Item = &Block> + Clone {
-        self.blocks.iter().map(|received| &*received.envelope.block)
-    }
-
     /// Returns the stake that may have reached `round`, counting unverified and waiting blocks.
     pub fn estimate_stake(&self, view: &View, round: Round) -> Stake {
         let committee = view.epoch.committee();

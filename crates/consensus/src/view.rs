@@ -9,7 +9,6 @@ use proofledger_protocol::{Epoch, Round, ValidatorIndex};
 use crate::committer::{Committer, linearize_history};
 use crate::dag::{Dag, Node, ResolvedBlock};
 use crate::equivocation::Equivocators;
-use crate::secured::SecuredTracker;
 use crate::shared_floor::{SharedFloor, compute_announced_floor};
 use crate::verified_block::VerifiedBlock;
 use crate::{Commit, CommitState, EquivocationProof, Event};
@@ -35,7 +34,6 @@ pub(crate) struct View {
     pub dag: Dag,
     pub peers: Vec<Peer>,
     pub events: VecDeque<Event>,
-    pub secured: SecuredTracker,
     pub shared_floor: SharedFloor,
     pub equivocators: Equivocators,
     /// No commit follows one whose leader round is at least this.
@@ -53,7 +51,6 @@ impl View {
             events: VecDeque::new(),
             commit_limit: Round::MAX,
             committer: Committer::default(),
-            secured: SecuredTracker::default(),
             shared_floor: SharedFloor::new(epoch.committee()),
             equivocators: Equivocators::new(&epoch),
             epoch,
@@ -127,17 +124,13 @@ impl View {
     /// Adds a received block to the DAG.
     pub fn accept_block(&mut self, now: Duration, resolved: ResolvedBlock) {
         self.events.push_back(Event::Accepted(resolved.envelope.to_unverified()));
-        self.secured.count_block(&self.epoch, &resolved, &mut self.events);
-        self.dag.insert_node(now, Node::new(resolved.envelope, resolved.own_ancestor_round));
+        self.dag.insert_node(now, Node::new(resolved.envelope));
     }
 
     /// Adds a synced own block to the DAG.
     pub fn accept_proposal(&mut self, now: Duration, resolved: ResolvedBlock) {
-        let round = resolved.envelope.block.round();
         self.record_signed_block(&resolved.envelope.block);
-        self.secured.count_block(&self.epoch, &resolved, &mut self.events);
-        self.secured.add_proposal(&self.epoch, &resolved);
-        self.dag.insert_node(now, Node::new(resolved.envelope, round));
+        self.dag.insert_node(now, Node::new(resolved.envelope));
     }
 
     /// Commits every decided leader, and returns whether there was one.

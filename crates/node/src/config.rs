@@ -30,8 +30,8 @@ pub struct NodeConfig {
     pub max_log_bytes: u64,
     /// How long a proposer waits for the leader's block.
     pub leader_timeout_ms: NonZeroU64,
-    /// If receipts from the DAG can take longer than this, the node also asks its peers for direct
-    /// acknowledgements. A lower value costs more messages and syncs.
+    /// Ignored. The configuration files of earlier releases have it.
+    #[serde(skip_serializing)]
     pub receipt_target_ms: u32,
     /// Catch-up prefers a snapshot that skips at least this many commits.
     pub snapshot_threshold_commits: u64,

@@ -41,8 +41,6 @@ pub(crate) struct SequencerHandle {
     batches: SyncSender<(Batch, Ticket)>,
     waker: Arc<Waker>,
     pub status: RwLock<PublishedStatus>,
-    /// Unless it is set, a batch waits for the sequencer's next wake-up, which precedes its block.
-    pub is_replicating: AtomicBool,
     pub is_shedding_challenges: AtomicBool,
     pub heartbeats: Heartbeats,
 }
@@ -61,7 +59,6 @@ impl SequencerHandle {
             batches: batch_sender,
             waker,
             status: RwLock::default(),
-            is_replicating: false.into(),
             is_shedding_challenges: false.into(),
             heartbeats: Heartbeats::default(),
         };
@@ -82,10 +79,8 @@ impl SequencerHandle {
 impl Sequencing for SequencerHandle {
     fn submit_batch(&self, batch: Batch) -> oneshot::Receiver<BatchOutcome> {
         let (ticket, outcome) = oneshot::channel();
-        let is_urgent = !batch.waits_for_commit() && self.is_replicating.load(Relaxed);
         match self.batches.try_send((batch, ticket)) {
-            Ok(()) if is_urgent => self.wake_sequencer(),
-            Ok(()) => {}
+            Ok(()) => self.wake_sequencer(),
             Err(TrySendError::Full((_, ticket)) | TrySendError::Disconnected((_, ticket))) => {
                 let _ = ticket.send(BatchOutcome::Refused(Rejection::Overloaded));
             }

@@ -133,7 +133,6 @@ pub(crate) fn load_identity(config: &NodeConfig) -> anyhow::Result<Config> {
         own_id: epoch.get_member(own_index).id,
         keys,
         leader_timeout: Duration::from_millis(config.leader_timeout_ms.get()),
-        receipt_target: Duration::from_millis(config.receipt_target_ms.into()),
         snapshot_threshold_commits: config.snapshot_threshold_commits,
         max_protocol_version: proofledger_types::LATEST_PROTOCOL_VERSION,
     })

@@ -57,7 +57,6 @@ impl<E: Extension> SequencerLoop<E> {
             let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
             self.sequencer.advance(now, unix_time.as_millis() as u64);
             self.execute_effects()?;
-            self.handle.is_replicating.store(self.sequencer.is_replicating(), Relaxed);
             let is_shedding = self.sequencer.is_shedding_challenges(now);
             self.handle.is_shedding_challenges.store(is_shedding, Relaxed);
 

@@ -73,6 +73,12 @@ define_limits! {
     /// The proposed but uncommitted payload, in full queues.
     uncommitted_queues: 1..=16,
 
+    /// The unevaluated fragments that a validator holds, which the authors share equally. Each
+    /// author's share is at least two fragments of the largest size.
+    receive_window_bytes: 1..=128 << 20,
+    /// The fragments of one author that a validator holds. An honest author has at most about 2,000.
+    held_fragments: 64..=4096,
+
     /// The unanswered challenges of one provider, in protocol version 1.
     open_challenges_per_provider: 1..=1 << 18,
     /// The unanswered challenges of all providers, in protocol version 1.

@@ -190,10 +190,6 @@ impl Admission {
         rejections[index].is_none().then_some(index)
     }
 
-    pub(crate) fn count_providers(&self) -> u32 {
-        self.ledger.read().get_status().provider_count
-    }
-
     /// Removes those of a peer's `submissions` that cannot affect a verdict in a later commit.
     pub(crate) fn retain_pending(&self, submissions: &mut Vec<Submission>) {
         let ledger = self.ledger.read();

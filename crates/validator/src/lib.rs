@@ -19,6 +19,7 @@ mod catch_up;
 mod deadline_clock;
 mod error;
 mod evaluator;
+mod log_backlog;
 mod mempool;
 mod message;
 mod peer_budget;

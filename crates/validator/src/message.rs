@@ -44,8 +44,8 @@ pub enum PeerMessage {
 /// The messages that move fragments, from protocol version 3 on.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum StreamMessage {
-    /// A fragment of the sender. `offset` is the number of fragment bytes that it has sent on this
-    /// connection and in this epoch, including this fragment.
+    /// A fragment of the sender. `offset` is the number of fragment bytes that it has sent before,
+    /// on this connection and in this epoch.
     Fragment {
         offset: u64,
         fragment: Arc<Fragment>,
@@ -67,9 +67,9 @@ pub enum StreamMessage {
 /// which the author has no window.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct StreamAcknowledgement {
-    /// The witness has synced, or does not need, every fragment up to this offset.
+    /// The witness has synced, or does not need, every fragment before this offset.
     pub synced_offset: u64,
-    /// The author may send a fragment whose offset is at most this.
+    /// The author may send a fragment that ends at or before this offset.
     pub limit_offset: u64,
     /// The digests of promised fragments, with the witness's signatures.
     pub promises: Vec<(Digest, Signature)>,
@@ -115,7 +115,7 @@ pub struct RecoveryAnswer {
     pub commit_index: CommitIndex,
     /// The latest block of the asking validator that the sender holds.
     pub latest_block: Option<Arc<Block>>,
-    /// The prefixes that the sender has promised to forward, with their authors, up to a limit.
+    /// Only releases before protocol version 3 fill it, and it is ignored.
     pub fragments: Vec<(ValidatorIndex, PrefixFragment)>,
 }
 

@@ -14,13 +14,14 @@ use proofledger_types::{Committee, Epoch, Round, Stake, ValidatorId, ValidatorIn
 use tracing::{info, warn};
 
 use crate::replication::get_promise_horizon;
-use crate::{DiskState, PrefixFragment, RecoveryAnswer};
+use crate::streams::get_max_due_distance;
+use crate::{DiskState, RecoveryAnswer};
 
 /// How long a disk that a quorum has not contradicted is still checked against the other peers.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 /// An unanswered query is repeated at this interval.
 const QUERY_INTERVAL: Duration = Duration::from_secs(1);
-/// The same for a peer that has reported a confirmed disk. Its answers are large and rarely change.
+/// The same for a peer that has reported a confirmed disk. Its answers rarely change.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(30);
 const WAIT_LOG_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -149,16 +150,8 @@ impl Recovery {
             answer.round = answer.round.min(earlier.round);
             answer.commit_index = answer.commit_index.min(earlier.commit_index);
         }
-        let fragments = match self.disk_state {
-            DiskState::Unconfirmed => answer.fragments,
-            DiskState::Lost | DiskState::Confirmed => Vec::new(),
-        };
-        self.answers.insert(peer, RecoveryAnswer { latest_block: None, fragments, ..answer });
-    }
-
-    /// Returns the fragments that the peers had promised to forward when they answered.
-    pub fn take_fragments(&mut self) -> Vec<(ValidatorIndex, PrefixFragment)> {
-        self.answers.values_mut().flat_map(|answer| std::mem::take(&mut answer.fragments)).collect()
+        let answer = RecoveryAnswer { latest_block: None, fragments: Vec::new(), ..answer };
+        self.answers.insert(peer, answer);
     }
 
     pub fn record_proposal(&mut self, proposal: BlockRef) {
@@ -195,13 +188,15 @@ impl Recovery {
     }
 
     /// Ends an active recovery if that is safe, and returns the round above which to sign.
+    /// `settled_round` is that of the last evaluated commit.
     pub fn poll_signing_floor(
         &mut self,
         now: Duration,
         consensus: &Consensus,
+        settled_round: Round,
         is_connected: &[bool],
     ) -> Option<Round> {
-        let outcome = self.find_signing_floor(now, consensus, is_connected);
+        let outcome = self.find_signing_floor(now, consensus, settled_round, is_connected);
         self.wait = outcome.err();
         match outcome {
             Ok(signing_floor) => {
@@ -227,6 +222,7 @@ impl Recovery {
         &mut self,
         now: Duration,
         consensus: &Consensus,
+        settled_round: Round,
         is_connected: &[bool],
     ) -> Result<Round, RecoveryWait> {
         if self.epoch.committee().is_quorum(self.sum_stake(DiskState::Confirmed))
@@ -242,6 +238,13 @@ impl Recovery {
             // If the epoch closed below `signed_round`, the forgotten blocks may be of the next one.
             let has_passed =
                 consensus.highest_round() > round && consensus.commit_limit() >= signed_round;
+            if self.epoch.config().uses_streams {
+                // The validator must not clear a round that it may have promised to hold back.
+                let due_round = signed_round.saturating_add(get_max_due_distance(&self.epoch));
+                if settled_round < due_round {
+                    return Err(RecoveryWait::NetworkProgress { round: due_round });
+                }
+            }
             return has_passed.then_some(round).ok_or(RecoveryWait::NetworkProgress { round });
         }
         if self.plan.is_some() {

@@ -6,9 +6,10 @@ mod epoch_core;
 mod evaluation;
 mod pacing;
 mod peer_messages;
+mod proposal;
 mod recovery;
-mod replication;
 mod status;
+mod streams;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -20,18 +21,21 @@ use proofledger_types::api::{NodePhase, Rejection};
 use proofledger_types::{CommitIndex, Epoch, Limits, Round, ValidatorIndex};
 use tracing::{debug, warn};
 
-use crate::backlog::{EvaluationBacklog, LogBacklog};
+use crate::backlog::EvaluationBacklog;
+use crate::log_backlog::LogBacklog;
 use crate::mempool::Mempool;
 use crate::peer_budget::cost;
+use crate::replication::PromisedPrefixes;
 use crate::startup::Replay;
 use crate::vote_outbox::VoteOutbox;
 use crate::{
     Admission, ArchiveCommand, Batch, BatchOutcome, BlockVote, CatchUpRequest, CommitSource,
     Config, DeadlineClock, Evaluator, EvaluatorInput, FatalError, LogCommand, PeerEnvelope,
-    PeerMessage, ReplicationMessage, Store,
+    PeerMessage, Store,
 };
 use epoch_core::EpochCore;
 use pacing::Pacing;
+use streams::StreamClock;
 
 /// The interval of the checks that no input triggers.
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
@@ -65,6 +69,7 @@ pub enum Effect<Ticket> {
 /// The ordering part of a validator. Every `now` is monotonic time.
 pub struct Sequencer<Ticket> {
     config: Config,
+    admission: Admission,
     core: EpochCore,
     mempool: Mempool<Ticket>,
     outbox: VoteOutbox,
@@ -77,6 +82,7 @@ pub struct Sequencer<Ticket> {
     /// The commit whose evaluation ends the catch-up. It is set once the validator is not behind.
     catch_up_target: Option<CommitIndex>,
     next_tick_at: Duration,
+    stream_clock: StreamClock,
     effects: VecDeque<Effect<Ticket>>,
 }
 
@@ -106,7 +112,7 @@ impl<Ticket> Sequencer<Ticket> {
             (config.find_own_index(epoch)?, config.keys.signing_key.clone());
         let admission =
             Admission::new(epoch.clone(), own_index, signing_key, evaluator.ledger().clone());
-        let mut core = EpochCore::new(&config, epoch.clone(), admission, state, blocks, now)?;
+        let mut core = EpochCore::new(&config, epoch.clone(), state, blocks, now)?;
         core.consensus.set_commit_limit(evaluator.get_commit_limit());
         core.recovery.restore_disk_state(
             &core.consensus,
@@ -116,11 +122,12 @@ impl<Ticket> Sequencer<Ticket> {
         store.read_history_gaps()?.into_iter().for_each(|gap| core.catch_up.add_history_gap(gap));
         let mut effects = VecDeque::new();
         if is_log_current {
-            core.witness.restore_promises(&core.consensus, store)?;
+            core.prefixes = PromisedPrefixes::restore(epoch, &core.consensus, store)?;
         } else {
             effects.push_back(Effect::Log(LogCommand::StartEpoch(epoch.index())));
         }
         let mut sequencer = Self {
+            admission,
             core,
             mempool: Mempool::new(epoch.committee(), *epoch.limits()),
             outbox: replay.outbox,
@@ -132,6 +139,7 @@ impl<Ticket> Sequencer<Ticket> {
             phase: NodePhase::Starting,
             catch_up_target: Some(CommitIndex(0)),
             next_tick_at: now,
+            stream_clock: StreamClock::default(),
             effects,
             config,
         };
@@ -150,7 +158,7 @@ impl<Ticket> Sequencer<Ticket> {
     }
 
     pub fn admission(&self) -> &Admission {
-        self.core.witness.admission()
+        &self.admission
     }
 
     /// Reports a new connection. It may replace one whose end was not reported.
@@ -163,6 +171,7 @@ impl<Ticket> Sequencer<Ticket> {
 
     fn send_initial_messages(&mut self, now: Duration, peer: ValidatorIndex) {
         self.send_recovery_query(peer);
+        self.core.witness.repeat_limit(peer);
         self.core.consensus.handle_connected(now, peer);
     }
 
@@ -179,8 +188,7 @@ impl<Ticket> Sequencer<Ticket> {
         } else if !self.mempool.admit_batch(&mut batch, self.is_congested(now)) {
             Rejection::Overloaded
         } else {
-            let replicated_end = self.replicate_batch(now, &batch);
-            return self.mempool.add_batch(batch, ticket, replicated_end);
+            return self.mempool.add_batch(batch, ticket, None);
         };
         self.resolve_tickets([ticket], BatchOutcome::Refused(reason));
     }
@@ -188,18 +196,11 @@ impl<Ticket> Sequencer<Ticket> {
     /// Reports that the oldest unreported [`LogCommand::Sync`] has completed.
     pub fn handle_log_synced(&mut self, now: Duration) {
         let group = self.log.finish_sync();
-        for (author, acknowledgement) in group.acknowledgements {
-            self.send_replication(
-                now,
-                author,
-                ReplicationMessage::Acknowledgement(acknowledgement),
-            );
-        }
         self.core.consensus.handle_commits_synced(group.leader_round);
         if group.has_proposal {
             self.core.consensus.handle_proposal_synced(now);
-            self.accompany_broadcast(now);
         }
+        self.handle_streams_synced(now);
     }
 
     /// While the archive is busy, the backfill pauses and there is no [`Effect::Archive`].
@@ -226,7 +227,7 @@ impl<Ticket> Sequencer<Ticket> {
         if let Some(round) = self.get_due_round(now) {
             self.propose_block(now, unix_time_ms, round);
         }
-        self.send_fragments(now, now);
+        self.advance_streams(now);
         if self
             .log
             .get_sync_time(self.core.epoch.limits())
@@ -238,7 +239,6 @@ impl<Ticket> Sequencer<Ticket> {
             self.next_tick_at = now + TICK_INTERVAL;
             self.forward_votes();
             self.update_phase(now);
-            self.update_routes(now);
         }
     }
 
@@ -252,7 +252,7 @@ impl<Ticket> Sequencer<Ticket> {
             self.core.consensus.get_next_timeout(now),
             self.core.budgets.get_next_timeout(),
             self.pacing.get_next_timeout(now),
-            self.core.replicator.next_send_at(),
+            self.get_stream_timeout(),
             self.log.get_sync_time(self.core.epoch.limits()),
         ]
         .into_iter()
@@ -274,21 +274,10 @@ impl<Ticket> Sequencer<Ticket> {
                 Event::Accepted(envelope) => self.append_block(envelope),
                 Event::Committed(commit) => {
                     let closed_round = self.core.consensus.highest_round();
-                    let (leader, is_replicating) =
-                        (commit.leader().reference(), self.is_replicating());
+                    let leader = commit.leader().reference();
                     let evaluation_delay = self.evaluation.mean_delay();
-                    debug!(
-                        ?leader,
-                        closed_round = closed_round.0,
-                        ?evaluation_delay,
-                        is_replicating,
-                        "committed"
-                    );
+                    debug!(?leader, closed_round = closed_round.0, ?evaluation_delay, "committed");
                     self.dispatch_commit(now, commit, CommitSource::Decided { closed_round });
-                }
-                Event::Secured { block_round, by_round } => {
-                    let tickets = self.mempool.take_secured(block_round, by_round);
-                    self.resolve_tickets(tickets, BatchOutcome::Secured);
                 }
                 Event::Send { to, message } => {
                     self.send_message(to, PeerMessage::Consensus(message))
@@ -308,21 +297,12 @@ impl<Ticket> Sequencer<Ticket> {
         );
     }
 
-    fn propose_block(&mut self, now: Duration, unix_time_ms: u64, round: Round) {
-        let Some(payload) = self.build_payload(round) else {
-            return self.core.consensus.set_signing_floor(round);
-        };
-        let envelope = self.core.consensus.propose(now, unix_time_ms, payload.into());
-        self.pacing.record_proposal(now);
-        self.core.recovery.record_proposal(envelope.block.reference());
-        self.append_block(envelope);
-        self.start_sync(now, true);
-    }
-
     /// Returns the number of the sync.
     fn start_sync(&mut self, now: Duration, has_proposal: bool) -> u64 {
         self.effects.push_back(Effect::Log(LogCommand::Sync));
-        self.log.start_sync(now, has_proposal, self.evaluation.leader_round())
+        let sync_number = self.log.start_sync(now, has_proposal, self.evaluation.leader_round());
+        self.core.witness.start_sync(sync_number);
+        sync_number
     }
 
     fn append_block(&mut self, envelope: BlockEnvelope) {

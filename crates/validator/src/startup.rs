@@ -25,8 +25,6 @@ pub struct Config {
     pub keys: ValidatorKeys,
     /// How long a proposer waits for the leader's block.
     pub leader_timeout: Duration,
-    /// Direct acknowledgements are requested if receipts from the DAG can take longer than this.
-    pub receipt_target: Duration,
     /// Catch-up prefers a snapshot that skips at least this many commits.
     pub snapshot_threshold_commits: u64,
     /// The latest protocol version that the validator announces. It stops at a later one.

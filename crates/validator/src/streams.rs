@@ -1,10 +1,20 @@
 //! The data plane of protocol version 3: submissions travel in fragments, outside blocks.
 
+mod promises;
+mod receive_window;
+mod witness;
+
 use std::sync::Arc;
 
 use proofledger_consensus::Block;
 use proofledger_ledger::split_payload;
 use proofledger_types::{Digest, Fragment, Limits, Round, StreamHeader};
+
+pub(crate) use promises::get_max_due_distance;
+pub(crate) use witness::Witness;
+
+/// A witness holds no fragment whose `round` is more than this far above its DAG.
+const MAX_FRAGMENT_ROUNDS_AHEAD: u64 = 1024;
 
 /// A validator's position in the DAG.
 #[derive(Clone, Copy, Debug)]

@@ -48,8 +48,6 @@ pub fn generate_schedule(seed: u64) -> Schedule {
         leader_timeout: delays.compute_block_delay() * generator.choose_value([1, 8, 24, 24, 32])
             / 8,
         snapshot_threshold_commits: generator.choose_value([1, 10, 30, u64::MAX]),
-        // One run in four has no direct acknowledgements.
-        receipt_target: if seed.is_multiple_of(4) { Duration::MAX } else { Duration::ZERO },
         retained_rounds: generator.choose_value([0, 5, 30, u64::MAX]),
         load: generator.draw_load(stakes.len(), &limits),
         genesis_version: if seed.is_multiple_of(3) { 1 } else { defaults.genesis_version },

@@ -21,7 +21,6 @@ pub struct Schedule {
     pub limits: Limits,
     pub leader_timeout: Duration,
     pub snapshot_threshold_commits: u64,
-    pub receipt_target: Duration,
     /// The rounds that a pruned log keeps in addition to those that a restart reads.
     pub retained_rounds: u64,
     /// The limit on the heap of one honest validator.
@@ -288,7 +287,6 @@ impl Schedule {
             limits: Limits::default(),
             leader_timeout: Duration::from_millis(250),
             snapshot_threshold_commits: u64::MAX,
-            receipt_target: Duration::ZERO,
             retained_rounds: u64::MAX,
             max_heap_bytes: (validator_count as u64 + 2) << 18,
             delays: Delays {

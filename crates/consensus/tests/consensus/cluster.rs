@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use proofledger_consensus::{Block, Message};
-use proofledger_types::{Round, Stake};
+use proofledger_types::Stake;
 use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
 
@@ -31,7 +31,6 @@ fn committees_of_any_size_and_stake_commit_every_round() {
     for stakes in [vec![1], vec![1; 2], vec![1; 4], vec![100, 1, 1], vec![1 << 53; 256]] {
         let mut network = start_local_network(&Vec::from_iter(stakes.iter().copied().map(Stake)));
         assert_eq!(count_new_commits(&mut network, 190), 2, "stakes {stakes:?}");
-        assert!(network.validators[0].proposals[&Round(1)].secured_at.is_some());
         assert_eq!(network.statistics.fetch_request_count, 0);
     }
 }

@@ -173,23 +173,6 @@ impl Model {
             }
         }
     }
-
-    /// Checks what a receipt relies on: a deadline above `by_round` cannot close without the block.
-    fn check_secured(&self, commits: &[Arc<Commit>]) {
-        for &(block_round, by_round) in &self.proposer.secured {
-            let secured = self.dag.get_reference(block_round, PROPOSER);
-            for later in self.dag.list_round(by_round + 1) {
-                let history = self.dag.collect_history(later, |block| block.round >= block_round);
-                assert!(history.contains(&secured), "{later:?} bypasses the secured {secured:?}");
-            }
-            if let Some(closing) = commits.iter().position(|next| next.leader().round() > by_round)
-            {
-                let mut ordered = commits[..=closing].iter().flat_map(|commit| &commit.blocks);
-                let is_ordered = ordered.any(|block| block.reference() == secured);
-                assert!(is_ordered, "the secured {secured:?} is not ordered in time");
-            }
-        }
-    }
 }
 
 pub fn build_snapshot(dag: &DagBuilder, commits: &[Arc<Commit>]) -> CommitState {
@@ -207,9 +190,9 @@ fn check_sequence(commits: &[Arc<Commit>]) {
 }
 
 #[test]
-fn all_views_agree_and_secured_blocks_are_ordered() {
+fn all_views_agree() {
     let dag_count = std::env::var("MODEL_DAG_COUNT").map_or(600, |count| count.parse().unwrap());
-    let (mut commit_count, mut secured_count) = (0, 0);
+    let mut commit_count = 0;
     for seed in 0..dag_count {
         let result = std::panic::catch_unwind(|| {
             let mut model = Model::generate(seed);
@@ -218,13 +201,10 @@ fn all_views_agree_and_secured_blocks_are_ordered() {
             // In this view the shared floor stays below the own floor.
             model.check_view(&mut commits, Round(seed % ROUND_COUNT / 2));
             check_sequence(&commits);
-            model.check_secured(&commits);
-            (commits.len() as u64, model.proposer.secured.len() as u64)
+            commits.len() as u64
         });
-        let counts = result.unwrap_or_else(|_| panic!("the DAG of seed {seed} fails"));
-        commit_count += counts.0;
-        secured_count += counts.1;
+        commit_count += result.unwrap_or_else(|_| panic!("the DAG of seed {seed} fails"));
     }
-    println!("{dag_count} DAGs, {commit_count} commits, {secured_count} secured blocks");
-    assert!(commit_count.min(secured_count) > dag_count * ROUND_COUNT / 2);
+    println!("{dag_count} DAGs, {commit_count} commits");
+    assert!(commit_count > dag_count * ROUND_COUNT / 2);
 }

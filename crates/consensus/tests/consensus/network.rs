@@ -53,7 +53,6 @@ enum Input {
 /// The times in the life of an own block.
 pub struct Proposal {
     pub proposed_at: Duration,
-    pub secured_at: Option<Duration>,
     pub committed_at: Option<Duration>,
 }
 
@@ -208,7 +207,7 @@ impl Network {
             assert!(round > validator.synced_round, "validator {index} signs round {round} again");
             let payload = validator.payload.clone();
             events.push(Event::Accepted(consensus.propose(now, now.as_millis() as u64, payload)));
-            let proposal = Proposal { proposed_at: self.now, secured_at: None, committed_at: None };
+            let proposal = Proposal { proposed_at: self.now, committed_at: None };
             validator.proposals.insert(round, proposal);
         }
         let timeout_at = consensus.get_next_timeout(now).unwrap();
@@ -247,9 +246,6 @@ impl Network {
                     commit.index
                 );
                 validator.log.push(Event::Committed(expected.clone()));
-            }
-            Event::Secured { block_round, .. } => {
-                validator.proposals.get_mut(&block_round).unwrap().secured_at = Some(self.now);
             }
             Event::Send { to, message } => self.send_message(index, to.to_usize(), message),
             Event::Broadcast(message) => {

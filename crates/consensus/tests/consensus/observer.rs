@@ -19,8 +19,6 @@ pub struct Observer {
     pub log: Vec<Event>,
     pub accepted: BTreeSet<BlockRef>,
     pub commits: Vec<Arc<Commit>>,
-    /// The `block_round` and `by_round` of each `Secured` event.
-    pub secured: Vec<(Round, Round)>,
     /// The messages of the `Send` events, with their receivers.
     pub sent: Vec<(usize, Message)>,
     pub broadcasts: Vec<Message>,
@@ -41,7 +39,6 @@ impl Observer {
             log: Vec::new(),
             accepted: BTreeSet::new(),
             commits: Vec::new(),
-            secured: Vec::new(),
             sent: Vec::new(),
             broadcasts: Vec::new(),
             peer: (index + 1) % dag.fixture.keys.len(),
@@ -104,7 +101,6 @@ impl Observer {
                 self.commits.push(commit.clone());
                 self.log.push(event);
             }
-            Event::Secured { block_round, by_round } => self.secured.push((block_round, by_round)),
             Event::Send { message: Message::Floor(_), .. } => {}
             Event::Send { to, message } => self.sent.push((to.to_usize(), message)),
             Event::Broadcast(message) => self.broadcasts.push(message),

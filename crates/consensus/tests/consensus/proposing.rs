@@ -1,4 +1,4 @@
-//! The pacemaker, parent selection and secured blocks.
+//! The pacemaker and parent selection.
 
 use proofledger_consensus::{DEFAULT_LEADER_TIMEOUT, MAX_SECURING_ROUNDS, Message};
 use proofledger_protocol::Round;
@@ -165,29 +165,6 @@ fn equivocator_is_cited_only_when_the_quorum_needs_it() {
         let proposal = observer.propose_block(&mut dag);
         let is_cited = dag.list_parents(proposal).iter().any(|parent| parent.author == equivocator);
         assert_eq!(is_cited, is_needed);
-    }
-}
-
-#[test]
-fn block_is_secured_by_a_quorum_of_descendants_less_than_gc_depth_above_it() {
-    let cases = [(3, 2, true), (3, 3, true), (3, 4, false), (60, 21, true), (60, 22, false)];
-    for (gc_depth, citing_round, is_secured) in cases {
-        let (mut dag, ranking, mut observer) = start_first_round_with_gc_depth(gc_depth);
-        let own_block = dag.get_reference(Round(1), ranking[3]);
-        for round in Round::iter(2..citing_round) {
-            dag.add_blocks(round, &ranking[..3], |_, parent| parent != ranking[3]);
-        }
-        let parents =
-            [dag.list_blocks(Round(citing_round - 1), &ranking[..3]), vec![own_block]].concat();
-        for &author in &ranking[..3] {
-            assert_eq!(observer.secured, []);
-            dag.add_block(author, Round(citing_round), &parents);
-            observer.deliver_all(&dag);
-        }
-        assert_eq!(
-            observer.secured,
-            Vec::from_iter(is_secured.then_some((Round(1), Round(citing_round))))
-        );
     }
 }
 

@@ -41,10 +41,6 @@ impl Boundary {
         Self { peers: vec![Peer::default(); validator_count], ..Self::default() }
     }
 
-    pub fn get_peer_epoch(&self, peer: ValidatorIndex) -> EpochIndex {
-        self.peers[peer.to_usize()].epoch
-    }
-
     pub fn forget_peer(&mut self, peer: ValidatorIndex) {
         self.peers[peer.to_usize()] = Peer::default();
     }
@@ -90,7 +86,6 @@ impl<Ticket> Sequencer<Ticket> {
             self.send_message(peer, PeerMessage::HandoverRequest(known_epoch));
         } else if has_entered {
             // The peer may have dropped everything that it got in this epoch.
-            self.core.planner.set_connected(peer, true);
             self.send_initial_messages(now, peer);
         }
     }
@@ -201,9 +196,9 @@ impl<Ticket> Sequencer<Ticket> {
         index: EpochIndex,
         state: CommitState,
     ) -> Result<(), FatalError> {
-        let (epoch, admission) = (self.config.get_epoch(index)?.clone(), self.admission().clone());
+        let epoch = self.config.get_epoch(index)?.clone();
         let (leader_round, protocol_version) = (state.leader_round(), epoch.config().version);
-        let core = EpochCore::new(&self.config, epoch.clone(), admission, state, Vec::new(), now)?;
+        let core = EpochCore::new(&self.config, epoch.clone(), state, Vec::new(), now)?;
         let previous = std::mem::replace(&mut self.core, core);
         let handover_time = previous.boundary.closed_at.map(|closed_at| now - closed_at);
         let handover_ms = handover_time.map(|time| time.as_millis());

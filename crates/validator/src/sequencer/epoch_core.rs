@@ -11,8 +11,9 @@ use super::extract_votes;
 use crate::catch_up::CatchUp;
 use crate::peer_budget::PeerBudgets;
 use crate::recovery::Recovery;
-use crate::replication::{Planner, Replicator, Witness};
-use crate::{Admission, BlockVote, Config, FatalError};
+use crate::replication::PromisedPrefixes;
+use crate::streams::Witness;
+use crate::{BlockVote, Config, FatalError};
 
 /// Every [`ValidatorIndex`] in it is one of `epoch`.
 pub(super) struct EpochCore {
@@ -20,8 +21,7 @@ pub(super) struct EpochCore {
     pub own_index: ValidatorIndex,
     pub consensus: Consensus,
     pub budgets: PeerBudgets,
-    pub planner: Planner,
-    pub replicator: Replicator,
+    pub prefixes: PromisedPrefixes,
     pub witness: Witness,
     pub catch_up: CatchUp,
     pub recovery: Recovery,
@@ -36,7 +36,6 @@ impl EpochCore {
     pub fn new(
         config: &Config,
         epoch: Arc<Epoch>,
-        admission: Admission,
         state: CommitState,
         blocks: Vec<BlockEnvelope>,
         now: Duration,
@@ -54,9 +53,8 @@ impl EpochCore {
             own_index,
             consensus: Consensus::new(consensus_config, state, blocks, now),
             budgets: PeerBudgets::new(epoch.clone(), now),
-            planner: Planner::new(committee, own_index, config.receipt_target),
-            replicator: Replicator::default(),
-            witness: Witness::new(epoch.clone(), admission),
+            prefixes: PromisedPrefixes::default(),
+            witness: Witness::new(epoch.clone(), own_index, config.keys.signing_key.clone()),
             catch_up: CatchUp::new(config, epoch.clone(), now),
             recovery: Recovery::new(epoch.clone(), own_index, now),
             boundary: Boundary::new(committee.size()),
@@ -89,9 +87,10 @@ impl EpochCore {
         self.budgets.clear_queues(peer);
         self.catch_up.set_connected(peer, is_connected);
         self.boundary.forget_peer(peer);
-        // A peer in another epoch would drop the ping that the planner waits for.
-        let is_in_epoch = self.boundary.get_peer_epoch(peer) == self.epoch.index();
-        self.planner.set_connected(peer, is_connected && is_in_epoch);
+        match is_connected {
+            true => self.witness.reset_connection(peer),
+            false => self.witness.close_connection(peer),
+        }
     }
 
     /// Returns whether more than 1/3 of stake has signed a block at or above `round`.

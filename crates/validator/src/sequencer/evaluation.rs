@@ -30,7 +30,6 @@ impl<Ticket> Sequencer<Ticket> {
     fn finish_evaluation(&mut self, now: Duration, index: CommitIndex, ignored_blocks: Vec<u32>) {
         let Unevaluated { commit, byte_count, tickets, .. } = self.evaluation.pop(now, index);
         if let Some(commit) = commit {
-            self.release_promises(&commit, &ignored_blocks);
             let (digest, byte_count) = (commit.compute_digest(), byte_count as u64);
             self.append_summary(CommitSummary { index, digest, byte_count, ignored_blocks });
         }

@@ -132,8 +132,8 @@ impl<Ticket> Sequencer<Ticket> {
             PeerMessage::Handover(handover) => self.handle_handover(now, from, handover),
             PeerMessage::Consensus(_) if self.is_backlog_full() => {}
             PeerMessage::Consensus(message) => self.route_consensus_message(now, from, message),
-            PeerMessage::Replication(message) => self.handle_replication(now, from, message),
-            PeerMessage::Stream(_) => {}
+            PeerMessage::Replication(_) => {}
+            PeerMessage::Stream(message) => self.handle_stream_message(now, from, message),
             PeerMessage::RecoveryQuery => self.answer_recovery_query(from),
             PeerMessage::RecoveryAnswer(answer) => self.handle_recovery_answer(now, from, answer),
             PeerMessage::CatchUpRequest(request) => {

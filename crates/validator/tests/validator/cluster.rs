@@ -66,7 +66,6 @@ impl Network {
             own_id: ValidatorId(index as u16),
             keys: self.keys[index].clone(),
             leader_timeout: Duration::from_millis(100),
-            receipt_target: Duration::ZERO,
             snapshot_threshold_commits,
             max_protocol_version: DEFAULT_PROTOCOL_VERSION,
         };

@@ -117,7 +117,6 @@ impl Cluster {
             own_id: to_id(index),
             keys,
             leader_timeout: Duration::from_millis(250),
-            receipt_target: Duration::ZERO,
             snapshot_threshold_commits: self.snapshot_threshold_commits,
             max_protocol_version: self.max_protocol_version,
         };

@@ -17,4 +17,3 @@ mod readiness;
 mod recovery;
 mod slow_link;
 mod submissions;
-mod witness;

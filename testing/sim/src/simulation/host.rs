@@ -34,8 +34,7 @@ pub struct Host {
 
 impl Host {
     pub fn new(schedule: &Schedule, chain: Arc<Chain>, own_index: ValidatorIndex) -> Self {
-        let &Schedule { seed, leader_timeout, receipt_target, snapshot_threshold_commits, .. } =
-            schedule;
+        let &Schedule { seed, leader_timeout, snapshot_threshold_commits, .. } = schedule;
         let keys = ValidatorKeys::from_seed(&TestnetSeed(seed).derive_validator_seed(own_index));
         Self {
             attacker: Attacker::new(chain.clone(), own_index, keys.clone()),
@@ -44,7 +43,6 @@ impl Host {
                 chain,
                 keys,
                 leader_timeout,
-                receipt_target,
                 snapshot_threshold_commits,
                 max_protocol_version: schedule.get_last_version(),
             },

@@ -49,7 +49,6 @@ fn use_single_attempt_responses(schedule: &mut Schedule) {
     let late_rounds = schedule.parameters.response_window_rounds;
     schedule.load =
         Load { challenges_per_round: 6, late_probability: 1.0, late_rounds, ..schedule.load };
-    schedule.receipt_target = select_variant(schedule, &[Duration::ZERO, Duration::MAX]);
 }
 
 /// Returns the strategy of a coalition that sends its blocks to everyone and votes for nothing.
@@ -264,7 +263,6 @@ fn network_that_proofs_saturate_still_upgrades() {
     run_upgrades(2, |schedule| {
         (schedule.limits.block_target_bytes, schedule.limits.submit_items) = (1, 1);
         (schedule.parameters.period_rounds, schedule.load.slot_count) = (12, 192);
-        schedule.receipt_target = Duration::MAX;
     });
 }
 

@@ -12,10 +12,6 @@ use crate::{DEADLINE, POWER_CUT, assert_only_cheaters_missed, run_variants, sum_
 /// Makes every block near a deadline carry proofs that are sent only once.
 fn use_late_clients(schedule: &mut Schedule) {
     schedule.load = Load { slot_count: 200, late_probability: 1.0, ..schedule.load };
-    // Witnesses would forward the proofs of a wrong receipt from the DAG, and so hide it.
-    if schedule.seed % 5 != 4 {
-        schedule.receipt_target = Duration::MAX;
-    }
 }
 
 /// Asserts that the deadline divided the valid proofs into receipted and missing ones.

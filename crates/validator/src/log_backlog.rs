@@ -1,0 +1,88 @@
+//! The log writes that are not yet durable, and when to sync them.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use proofledger_types::{Limits, Round};
+
+/// The writes that one sync covers.
+#[derive(Default)]
+pub(crate) struct SyncGroup {
+    byte_count: usize,
+    pub has_proposal: bool,
+    /// The leader round of the last commit before the sync.
+    pub leader_round: Round,
+}
+
+/// Log writes that are not yet durable.
+#[derive(Default)]
+pub(crate) struct LogBacklog {
+    requested: VecDeque<SyncGroup>,
+    /// The writes since the last requested sync.
+    open: SyncGroup,
+    last_sync_at: Duration,
+    finished_count: u64,
+}
+
+impl LogBacklog {
+    /// Without own blocks, the log is synced at this interval so that peers can fetch its commits.
+    const IDLE_SYNC_INTERVAL: Duration = Duration::from_millis(400);
+    /// Peers cannot cause syncs more often than this.
+    const MIN_SYNC_INTERVAL: Duration = Duration::from_millis(5);
+
+    pub fn add_bytes(&mut self, byte_count: usize) {
+        self.open.byte_count += byte_count;
+    }
+
+    pub fn count_bytes(&self) -> usize {
+        self.requested.iter().chain([&self.open]).map(|group| group.byte_count).sum()
+    }
+
+    /// Returns when to request a sync if no own block does. One that is running finishes first.
+    pub fn get_sync_time(&self, limits: &Limits) -> Option<Duration> {
+        let earliest = self.last_sync_at + Self::MIN_SYNC_INTERVAL;
+        let latest = self.last_sync_at + Self::IDLE_SYNC_INTERVAL;
+        match self.open.byte_count {
+            _ if self.is_syncing() => None,
+            0 => None,
+            byte_count if byte_count >= limits.dirty_log_bytes => Some(earliest),
+            _ => Some(latest),
+        }
+    }
+
+    /// Returns the number of the sync, from 1.
+    pub fn start_sync(&mut self, now: Duration, has_proposal: bool, leader_round: Round) -> u64 {
+        self.requested.push_back(SyncGroup {
+            has_proposal,
+            leader_round,
+            ..std::mem::take(&mut self.open)
+        });
+        self.last_sync_at = now;
+        self.finished_count + self.requested.len() as u64
+    }
+
+    pub fn is_syncing(&self) -> bool {
+        !self.requested.is_empty()
+    }
+
+    /// The number of syncs that have completed.
+    pub fn finished_count(&self) -> u64 {
+        self.finished_count
+    }
+
+    pub fn has_synced(&self, sync_number: u64) -> bool {
+        self.finished_count >= sync_number
+    }
+
+    /// Drops the proposal that awaits a sync, because its epoch is over.
+    pub fn cancel_completions(&mut self) {
+        for group in self.requested.iter_mut().chain([&mut self.open]) {
+            *group = SyncGroup { byte_count: group.byte_count, ..SyncGroup::default() };
+        }
+    }
+
+    pub fn finish_sync(&mut self) -> SyncGroup {
+        self.finished_count += 1;
+        self.requested.pop_front().expect("the host reports each sync once")
+    }
+}

@@ -1,0 +1,63 @@
+//! Builds and signs the own blocks.
+
+use std::time::Duration;
+
+use proofledger_ledger::is_well_formed;
+use proofledger_types::{Round, encode};
+use tracing::error;
+
+use super::Sequencer;
+
+impl<Ticket> Sequencer<Ticket> {
+    pub(super) fn propose_block(&mut self, now: Duration, unix_time_ms: u64, round: Round) {
+        let Some(payload) = self.build_payload(now, round) else {
+            return self.core.consensus.set_signing_floor(round);
+        };
+        let envelope = self.core.consensus.propose(now, unix_time_ms, payload.into());
+        self.pacing.record_proposal(now);
+        self.core.recovery.record_proposal(envelope.block.reference());
+        self.append_block(envelope);
+        self.start_sync(now, true);
+    }
+
+    /// Returns the payload of the own block at `round`, or `None` if that block would not count. The
+    /// caller must then skip `round`: promises bind only a block that is signed, and the batches
+    /// are queued again like those of any block that is never committed.
+    fn build_payload(&mut self, now: Duration, round: Round) -> Option<Vec<u8>> {
+        let (epoch, mut header) = (&self.core.epoch, self.outbox.take_header(round));
+        header.announce_version(self.config.max_protocol_version, epoch.config());
+        if self.core.consensus.commit_state().get_first_leader(epoch, round) == self.core.own_index
+        {
+            header.add_reveal(epoch, &self.config.keys.bls_key, round);
+        }
+        let mut payload = encode(&header);
+        if self.is_closed() {
+            // This block is never ordered. It only helps the peers to decide the closing leader.
+        } else if epoch.config().uses_streams {
+            payload.extend(encode(&self.build_stream_header(now, round)));
+        } else {
+            self.append_submissions(round, &mut payload)?;
+        }
+        Some(payload)
+    }
+
+    /// Fills a block of protocol version 1 or 2.
+    fn append_submissions(&mut self, round: Round, payload: &mut Vec<u8>) -> Option<()> {
+        let forwarded = self.core.prefixes.take_due_submissions(round, &self.admission);
+        let item_count = forwarded.iter().map(|submission| submission.body.count_items()).sum();
+        self.mempool.fill_payload(round, payload, item_count);
+        payload.extend(forwarded.iter().flat_map(encode));
+        if payload.len() > self.core.epoch.config().max_payload_bytes
+            || !is_well_formed(payload, self.core.epoch.limits())
+        {
+            error!(
+                round = round.0,
+                byte_count = payload.len(),
+                forwarded_item_count = item_count,
+                "skipping a round, because the own payload is malformed or exceeds a block limit"
+            );
+            return None;
+        }
+        Some(())
+    }
+}

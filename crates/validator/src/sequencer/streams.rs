@@ -1,0 +1,126 @@
+//! Connects the sender and the witness to the peers, the log, the evaluator and the own blocks.
+
+use std::time::Duration;
+
+use proofledger_types::{Bitmap, Round, StreamHeader, ValidatorIndex};
+
+use super::Sequencer;
+use crate::streams::{EvaluatedPayload, Progress};
+use crate::{PeerMessage, StreamMessage, decode_stream_header};
+
+/// Shorter ticks cost more syncs and messages, and do not lower the p99 of a receipt.
+const STREAM_TICK_INTERVAL: Duration = Duration::from_millis(20);
+/// The interval of an overloaded validator, which saves CPU time with larger fragments.
+const SLOW_STREAM_TICK_INTERVAL: Duration = Duration::from_millis(100);
+/// A mean evaluation delay above this shows a lack of CPU.
+const OVERLOAD_DELAY: Duration = Duration::from_millis(150);
+
+/// Each tick is one sync and then one write per peer, with its acknowledgement and a fragment.
+#[derive(Default)]
+pub(super) struct StreamClock {
+    next_tick_at: Duration,
+    /// The sends of the last tick wait for its sync.
+    is_send_due: bool,
+}
+
+impl<Ticket> Sequencer<Ticket> {
+    fn get_progress(&self) -> Progress {
+        let consensus = &self.core.consensus;
+        Progress {
+            own_round: consensus.own_round(),
+            highest_round: consensus.highest_round(),
+            leader_round: consensus.commit_state().leader_round(),
+            commit_limit: consensus.commit_limit(),
+        }
+    }
+
+    fn get_stream_tick_interval(&self) -> Duration {
+        match self.evaluation.mean_delay() > OVERLOAD_DELAY {
+            true => SLOW_STREAM_TICK_INTERVAL,
+            false => {
+                STREAM_TICK_INTERVAL.min(self.core.epoch.parameters().min_round_interval() / 2)
+            }
+        }
+    }
+
+    pub(super) fn get_stream_timeout(&self) -> Option<Duration> {
+        self.core.epoch.config().uses_streams.then_some(self.stream_clock.next_tick_at)
+    }
+
+    pub(super) fn advance_streams(&mut self, now: Duration) {
+        if self.get_stream_timeout().is_none_or(|tick_at| now < tick_at) {
+            return;
+        }
+        self.stream_clock.next_tick_at = now + self.get_stream_tick_interval();
+        self.core.witness.reopen_windows(self.core.consensus.highest_round());
+        // A slow disk delays the acknowledgements, but not the own fragments.
+        if self.core.witness.needs_sync() && !self.log.is_syncing() {
+            self.stream_clock.is_send_due = true;
+            self.start_sync(now, false);
+        } else {
+            self.send_stream_messages(now, true);
+        }
+    }
+
+    pub(super) fn handle_streams_synced(&mut self, now: Duration) {
+        self.send_stream_messages(now, self.stream_clock.is_send_due);
+    }
+
+    fn send_stream_messages(&mut self, now: Duration, is_tick: bool) {
+        if is_tick {
+            self.stream_clock.is_send_due = false;
+        }
+        for (author, acknowledgement) in
+            self.core.witness.take_acknowledgements(self.log.finished_count())
+        {
+            self.send_stream_message(now, author, StreamMessage::Acknowledgement(acknowledgement));
+        }
+    }
+
+    fn send_stream_message(&mut self, now: Duration, to: ValidatorIndex, message: StreamMessage) {
+        match to == self.core.own_index {
+            true => self.handle_stream_message(now, to, message),
+            false => self.send_message(to, PeerMessage::Stream(message)),
+        }
+    }
+
+    pub(super) fn handle_stream_message(
+        &mut self,
+        now: Duration,
+        from: ValidatorIndex,
+        message: StreamMessage,
+    ) {
+        match message {
+            _ if !self.core.epoch.config().uses_streams => {}
+            StreamMessage::Fragment { offset, fragment } => {
+                let (progress, can_promise) =
+                    (self.get_progress(), !self.core.recovery.is_active());
+                let witness = &mut self.core.witness;
+                if let Some(_is_promised) =
+                    witness.handle_fragment(progress, can_promise, from, offset, &fragment)
+                {
+                    self.log.add_bytes(fragment.count_bytes());
+                }
+            }
+            StreamMessage::Ping => self.send_stream_message(now, from, StreamMessage::Pong),
+            _ => {}
+        }
+    }
+
+    pub(super) fn handle_evaluated_payload(&mut self, _now: Duration, evaluated: EvaluatedPayload) {
+        self.core.witness.handle_evaluated(&evaluated);
+    }
+
+    pub(super) fn build_stream_header(&mut self, _now: Duration, round: Round) -> StreamHeader {
+        let (epoch, witness) = (&self.core.epoch, &self.core.witness);
+        let mut held_parents = Bitmap::new(epoch.committee().size());
+        for parent in self.core.consensus.list_parents(round) {
+            let list = decode_stream_header(parent, epoch.limits()).fragments;
+            if witness.can_vote(parent.round(), parent.author(), &list) {
+                held_parents.insert(parent.author().to_usize());
+            }
+        }
+        let cleared_round = witness.promises.get_promise_floor(round);
+        StreamHeader { held_parents, cleared_round, ..StreamHeader::default() }
+    }
+}

@@ -1,0 +1,50 @@
+//! Bounds the memory and the bandwidth that one author's fragments take at a witness.
+
+use proofledger_types::Epoch;
+
+/// A window that is completely spent reopens in this many rounds.
+const REOPENING_ROUNDS: usize = 11;
+
+/// Returns the size of each author's window.
+pub(crate) fn get_window_bytes(epoch: &Epoch) -> usize {
+    let limits = epoch.limits();
+    (limits.receive_window_bytes / epoch.committee().size())
+        .max(2 * limits.get_max_fragment_bytes())
+}
+
+/// Returns the most that a window reopens in one round, which bounds an author's rate.
+pub(crate) fn get_reopened_bytes(epoch: &Epoch) -> usize {
+    get_window_bytes(epoch) / REOPENING_ROUNDS
+}
+
+/// The bytes of a fragment are *held* until it is evaluated or expires, and then *spent* until
+/// rounds have reopened the window. A new connection resets neither.
+#[derive(Clone)]
+pub(super) struct ReceiveWindow {
+    capacity_bytes: usize,
+    held_bytes: usize,
+    spent_bytes: usize,
+}
+
+impl ReceiveWindow {
+    pub fn new(epoch: &Epoch) -> Self {
+        Self { capacity_bytes: get_window_bytes(epoch), held_bytes: 0, spent_bytes: 0 }
+    }
+
+    pub fn count_free_bytes(&self) -> usize {
+        self.capacity_bytes.saturating_sub(self.held_bytes + self.spent_bytes)
+    }
+
+    pub fn hold_bytes(&mut self, byte_count: usize) {
+        self.held_bytes += byte_count;
+    }
+
+    pub fn release_bytes(&mut self, byte_count: usize) {
+        self.held_bytes -= byte_count;
+        self.spent_bytes += byte_count;
+    }
+
+    pub fn reopen_bytes(&mut self, byte_count: usize) {
+        self.spent_bytes = self.spent_bytes.saturating_sub(byte_count);
+    }
+}

@@ -1,0 +1,267 @@
+//! Holds the fragments of every author, acknowledges them once they are durable, and votes for them.
+
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
+use std::sync::Arc;
+
+use proofledger_types::{
+    Digest, Epoch, Fragment, FragmentRef, Round, Signature, SigningKey, ValidatorIndex,
+};
+
+use super::promises::Promises;
+use super::receive_window::{ReceiveWindow, get_reopened_bytes};
+use super::{EvaluatedPayload, MAX_FRAGMENT_ROUNDS_AHEAD, Progress};
+use crate::StreamAcknowledgement;
+
+/// What an author is told once a sync has completed.
+#[derive(Clone, Default)]
+struct Unacknowledged {
+    end_offset: u64,
+    promises: Vec<(Digest, Signature)>,
+}
+
+/// The state of one author's connection in this epoch.
+#[derive(Clone, Default)]
+struct Connection {
+    received_offset: u64,
+    /// What has arrived since the last sync started.
+    unsynced: Option<Unacknowledged>,
+    /// What the running syncs cover, with their numbers.
+    syncing: VecDeque<(u64, Unacknowledged)>,
+    synced_offset: u64,
+    /// The last `limit_offset` that was sent.
+    granted_offset: u64,
+}
+
+#[derive(Clone)]
+struct Author {
+    window: ReceiveWindow,
+    held_count: usize,
+    connection: Option<Connection>,
+}
+
+pub(crate) struct Witness {
+    epoch: Arc<Epoch>,
+    authors: Vec<Author>,
+    /// The fragments that are neither ordered nor expired at the last evaluated commit.
+    held: HashMap<Digest, Arc<Fragment>>,
+    /// The digests of `ordered` and of `held`, by the `round` of their fragment.
+    expiry_index: BTreeMap<Round, Vec<Digest>>,
+    /// The unexpired fragments that evaluated commits have ordered.
+    ordered: HashSet<Digest>,
+    pub promises: Promises,
+    leader_round: Round,
+    reopened_round: Round,
+}
+
+impl Witness {
+    pub fn new(epoch: Arc<Epoch>, own_index: ValidatorIndex, signing_key: SigningKey) -> Self {
+        let author = Author { window: ReceiveWindow::new(&epoch), held_count: 0, connection: None };
+        let start_round = epoch.descriptor().first_round - 1;
+        let mut witness = Self {
+            authors: vec![author; epoch.committee().size()],
+            held: HashMap::new(),
+            expiry_index: BTreeMap::new(),
+            ordered: Default::default(),
+            promises: Promises::new(epoch.clone(), signing_key),
+            leader_round: start_round,
+            reopened_round: start_round,
+            epoch,
+        };
+        witness.reset_connection(own_index);
+        witness
+    }
+
+    /// Takes back a logged fragment, after [`Self::handle_evaluated`] has set the evaluated rounds.
+    pub fn restore_fragment(
+        &mut self,
+        fragment: Arc<Fragment>,
+        is_ordered: bool,
+        is_promised: bool,
+    ) {
+        if is_promised {
+            self.promises.open_promise(&fragment);
+        }
+        if is_ordered {
+            self.mark_ordered(&fragment);
+        } else if self.is_needed(&fragment) {
+            self.hold_fragment(fragment);
+        }
+    }
+
+    /// Starts the offsets of `author` at 0, and makes an acknowledgement due that opens its window.
+    pub fn reset_connection(&mut self, author: ValidatorIndex) {
+        if self.epoch.config().uses_streams {
+            self.authors[author.to_usize()].connection = Some(Connection::default());
+        }
+    }
+
+    /// Makes an acknowledgement due, because `author` may have dropped the last one.
+    pub fn repeat_limit(&mut self, author: ValidatorIndex) {
+        if let Some(connection) = &mut self.authors[author.to_usize()].connection {
+            connection.granted_offset = 0;
+        }
+    }
+
+    pub fn close_connection(&mut self, author: ValidatorIndex) {
+        self.authors[author.to_usize()].connection = None;
+    }
+
+    /// Handles a fragment that `sender` has sent at `offset`. If the fragment must be logged,
+    /// returns whether it is promised. A refused fragment is acknowledged too, so that the
+    /// author's offsets advance; only a vote or a promise states that it is held.
+    pub fn handle_fragment(
+        &mut self,
+        progress: Progress,
+        can_promise: bool,
+        sender: ValidatorIndex,
+        offset: u64,
+        fragment: &Arc<Fragment>,
+    ) -> Option<bool> {
+        let (limits, author) = (self.epoch.limits(), &self.authors[sender.to_usize()]);
+        author.connection.as_ref()?;
+        let byte_count = fragment.count_bytes();
+        let is_valid = (fragment.epoch, fragment.author) == (self.epoch.index(), sender)
+            && fragment.is_within_limits(limits);
+        let is_held = is_valid
+            && byte_count <= author.window.count_free_bytes()
+            && author.held_count < limits.held_fragments
+            && fragment.round <= progress.highest_round + MAX_FRAGMENT_ROUNDS_AHEAD
+            && self.is_needed(fragment);
+        let is_promised = is_held && can_promise && self.promises.can_promise(progress, fragment);
+        if is_held {
+            self.hold_fragment(fragment.clone());
+        }
+        if is_promised {
+            self.promises.open_promise(fragment);
+        }
+        let promise = is_valid.then(|| self.promises.find_signature(fragment.digest())).flatten();
+        let connection = self.authors[sender.to_usize()].connection.as_mut()?;
+        connection.received_offset = offset.saturating_add(byte_count as u64);
+        let unsynced = connection.unsynced.get_or_insert_default();
+        unsynced.end_offset = connection.received_offset;
+        // Repeated fragments take no window, so their promises need a limit of their own.
+        if unsynced.promises.len() < self.epoch.limits().held_fragments {
+            unsynced.promises.extend(promise.map(|signature| (fragment.digest(), signature)));
+        }
+        is_held.then_some(is_promised)
+    }
+
+    fn is_expired(&self, round: Round) -> bool {
+        self.leader_round > round.saturating_add(2 * self.epoch.config().payload_lifetime_rounds)
+    }
+
+    fn is_needed(&self, fragment: &Fragment) -> bool {
+        !self.is_expired(fragment.round)
+            && !self.held.contains_key(&fragment.digest())
+            && !self.ordered.contains(&fragment.digest())
+    }
+
+    fn hold_fragment(&mut self, fragment: Arc<Fragment>) {
+        let author = &mut self.authors[fragment.author.to_usize()];
+        author.window.hold_bytes(fragment.reference().byte_count as usize);
+        author.held_count += 1;
+        self.expiry_index.entry(fragment.round).or_default().push(fragment.digest());
+        self.held.insert(fragment.digest(), fragment);
+    }
+
+    /// Returns whether the fragment was held.
+    fn release_fragment(&mut self, digest: &Digest) -> bool {
+        let Some(fragment) = self.held.remove(digest) else { return false };
+        let author = &mut self.authors[fragment.author.to_usize()];
+        author.window.release_bytes(fragment.reference().byte_count as usize);
+        author.held_count -= 1;
+        true
+    }
+
+    fn mark_ordered(&mut self, fragment: &Fragment) {
+        let digest = fragment.digest();
+        if self.ordered.insert(digest) && !self.release_fragment(&digest) {
+            self.expiry_index.entry(fragment.round).or_default().push(digest);
+        }
+    }
+
+    /// Returns whether an acknowledgement waits for a sync that has not started.
+    pub fn needs_sync(&self) -> bool {
+        let mut connections = self.authors.iter().flat_map(|author| &author.connection);
+        connections.any(|connection| connection.unsynced.is_some())
+    }
+
+    /// Notes that the sync with `sync_number` covers every fragment that has arrived.
+    pub fn start_sync(&mut self, sync_number: u64) {
+        for connection in self.authors.iter_mut().flat_map(|author| &mut author.connection) {
+            connection.syncing.extend(connection.unsynced.take().map(|part| (sync_number, part)));
+        }
+    }
+
+    /// Returns an acknowledgement for each author that has a fragment in the syncs through
+    /// `sync_number`, or whose window has grown.
+    pub fn take_acknowledgements(
+        &mut self,
+        sync_number: u64,
+    ) -> Vec<(ValidatorIndex, StreamAcknowledgement)> {
+        let authors = self.epoch.committee().iter_validators().zip(&mut self.authors);
+        let acknowledgements = authors.filter_map(|(index, Author { window, connection, .. })| {
+            let connection = connection.as_mut()?;
+            let (mut promises, mut has_synced) = (Vec::new(), false);
+            while let Some((_, part)) =
+                connection.syncing.pop_front_if(|(number, _)| *number <= sync_number)
+            {
+                (connection.synced_offset, has_synced) = (part.end_offset, true);
+                promises.extend(part.promises);
+            }
+            let free_bytes = window.count_free_bytes() as u64;
+            let limit_offset = connection.received_offset.saturating_add(free_bytes);
+            // An author that still has most of its window learns the limit with its next fragment.
+            let is_limit_due =
+                limit_offset.saturating_sub(connection.granted_offset) > free_bytes / 4;
+            (has_synced || is_limit_due).then(|| {
+                connection.granted_offset = limit_offset;
+                let synced_offset = connection.synced_offset;
+                (index, StreamAcknowledgement { synced_offset, limit_offset, promises })
+            })
+        });
+        acknowledgements.collect()
+    }
+
+    /// Reopens the windows for the rounds through `round`.
+    pub fn reopen_windows(&mut self, round: Round) {
+        if round > self.reopened_round {
+            let round_count = (round - self.reopened_round) as usize;
+            let byte_count = get_reopened_bytes(&self.epoch).saturating_mul(round_count);
+            self.authors.iter_mut().for_each(|author| author.window.reopen_bytes(byte_count));
+            self.reopened_round = round;
+        }
+    }
+
+    pub fn get_fragment(&self, digest: &Digest) -> Option<&Arc<Fragment>> {
+        self.held.get(digest)
+    }
+
+    /// Returns whether an own block may vote for the block of `author` in `round` that lists `list`.
+    pub fn can_vote(&self, round: Round, author: ValidatorIndex, list: &[FragmentRef]) -> bool {
+        let lifetime_rounds = self.epoch.config().payload_lifetime_rounds;
+        let is_held = |listed: &FragmentRef| {
+            self.held.get(&listed.digest).is_some_and(|fragment| {
+                (fragment.reference(), fragment.author) == (*listed, author)
+                    && (fragment.round..=fragment.round + lifetime_rounds).contains(&round)
+            })
+        };
+        !list.is_empty() && list.iter().all(is_held)
+    }
+
+    /// Releases the fragments that `evaluated` orders or lets expire. Their bytes leave the window
+    /// even while a promise is open, because the forwarding that ends it needs windows too.
+    pub fn handle_evaluated(&mut self, evaluated: &EvaluatedPayload) {
+        self.leader_round = evaluated.leader_round;
+        evaluated.fragments.iter().for_each(|ordered| self.mark_ordered(&ordered.fragment));
+        while let Some((&round, _)) = self.expiry_index.first_key_value()
+            && self.is_expired(round)
+        {
+            for digest in self.expiry_index.remove(&round).into_iter().flatten() {
+                self.release_fragment(&digest);
+                self.ordered.remove(&digest);
+            }
+        }
+        self.promises.handle_evaluated(evaluated);
+    }
+}
