@@ -3,7 +3,10 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofledger_protocol::{CommitIndex, Committee, Digest, Epoch, Round, Stake, ValidatorIndex};
+use proofledger_protocol::{
+    CommitIndex, Committee, DecodeError, Digest, Epoch, FormatVersion, Round, Stake,
+    ValidatorIndex, decode, encode,
+};
 
 use crate::leader_support::LeaderSupport;
 use crate::ranking::Ranking;
@@ -11,7 +14,7 @@ use crate::reputation::Reputation;
 use crate::{Block, BlockRef, Commit};
 
 /// What later commits depend on. It is a pure function of the commits so far.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct CommitState {
     index: CommitIndex,
     digest: Digest,
@@ -23,8 +26,16 @@ pub struct CommitState {
     /// The highest committed block of each author.
     latest_blocks: Vec<LatestBlock>,
     reputation: Reputation,
-    /// Must be last, because its encoding runs to the end of the input.
     leader_support: LeaderSupport,
+    /// The replaced rankings that still apply to rounds above the last leader, oldest first.
+    earlier_rankings: Vec<EarlierRanking>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct EarlierRanking {
+    /// The first round of the next ranking.
+    end_round: Round,
+    demoted: Vec<ValidatorIndex>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -45,7 +56,47 @@ impl CommitState {
             latest_blocks: vec![LatestBlock::default(); epoch.committee().size()],
             reputation: Reputation::new(epoch.committee()),
             leader_support: LeaderSupport::default(),
+            earlier_rankings: Vec::new(),
         }
+    }
+
+    /// Returns the encoding that the snapshots of `epoch` have.
+    pub fn encode(&self, epoch: &Epoch) -> Vec<u8> {
+        let position = (self.index, self.digest, self.leader_round, self.time_ms);
+        // `leader_support` must be last, because its encoding runs to the end of the input.
+        let fields = (
+            position,
+            &self.committed,
+            &self.latest_blocks,
+            &self.reputation,
+            &self.leader_support,
+        );
+        match epoch.config().ranking_delay_rounds {
+            0 => encode(&fields),
+            _ => encode(&(FormatVersion::V3, &self.earlier_rankings, fields)),
+        }
+    }
+
+    /// Decodes the result of [`Self::encode`].
+    pub fn decode(epoch: &Epoch, bytes: &[u8]) -> Result<Self, DecodeError> {
+        let (FormatVersion::V3, earlier_rankings, fields) =
+            match epoch.config().ranking_delay_rounds {
+                0 => (FormatVersion::V3, Vec::new(), decode(bytes)?),
+                _ => decode(bytes)?,
+            };
+        let (position, committed, latest_blocks, reputation, leader_support) = fields;
+        let (index, digest, leader_round, time_ms) = position;
+        Ok(Self {
+            index,
+            digest,
+            leader_round,
+            time_ms,
+            committed,
+            latest_blocks,
+            reputation,
+            leader_support,
+            earlier_rankings,
+        })
     }
 
     /// Returns the state before the first commit of `epoch`. `self` is that of the closing commit.
@@ -94,16 +145,21 @@ impl CommitState {
             self.leader_support.add_leader(epoch.committee(), leader);
         }
         if self.is_ranking_boundary(epoch) {
+            let end_round = self.leader_round + epoch.config().ranking_delay_rounds;
+            self.earlier_rankings
+                .push(EarlierRanking { end_round, demoted: self.demoted().into() });
             self.reputation.update_demoted(epoch, self.index);
         }
+        self.earlier_rankings.retain(|ranking| ranking.end_round > self.leader_round);
     }
 
-    /// Returns whether the last commit replaced the ranking of all later rounds.
+    /// Returns whether the last commit computed a ranking. Every later round must then be decided
+    /// afresh, even one that keeps its ranking, because its anchor can change.
     pub(crate) fn is_ranking_boundary(&self, epoch: &Epoch) -> bool {
         self.index.is_multiple_of(epoch.parameters().reputation_interval_commits)
     }
 
-    /// The validators that rank after all others, best first.
+    /// The validators that rank after all others in the newest ranking, best first.
     pub fn demoted(&self) -> &[ValidatorIndex] {
         self.reputation.demoted()
     }
@@ -166,7 +222,8 @@ impl CommitState {
     }
 
     pub(crate) fn build_ranking(&self, committee: &Committee, round: Round) -> Ranking {
-        Ranking::new(committee, round, self.demoted())
+        let earlier = self.earlier_rankings.iter().find(|ranking| round < ranking.end_round);
+        Ranking::new(committee, round, earlier.map_or(self.demoted(), |ranking| &ranking.demoted))
     }
 
     pub(crate) fn iter_committed(&self) -> impl Iterator<Item = BlockRef> + '_ {

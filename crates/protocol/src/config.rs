@@ -41,6 +41,9 @@ pub struct ProtocolConfig {
     pub leader_support_rounds: u64,
     /// A leader that is committed only indirectly fails, and the latest failures are demoted first.
     pub penalizes_indirect_leaders: bool,
+    /// A new ranking applies from this many rounds above the leader whose commit computes it, so
+    /// that it changes no round whose votes are already signed. With 0 it applies at once.
+    pub ranking_delay_rounds: u64,
 
     /// Submissions travel in fragments, and a deadline passes only when a quorum has cleared it.
     pub uses_streams: bool,
@@ -131,6 +134,7 @@ impl ProtocolConfig {
             leader_penalty_commits: 1000,
             leader_support_rounds: 4,
             penalizes_indirect_leaders: version >= 2,
+            ranking_delay_rounds: if version >= 3 { 8 } else { 0 },
 
             uses_streams,
             payload_lifetime_rounds: 32,

@@ -172,9 +172,10 @@ impl CatchUp {
             BlobId::SnapshotCheckpoint => {
                 self.snapshot.handle_checkpoint(&self.chain, &bytes, self.progress.0)
             }
-            BlobId::Snapshot(_) => {
-                self.snapshot.handle_state(bytes).inspect(|()| self.downloader.reset_latencies())
-            }
+            BlobId::Snapshot(_) => self
+                .snapshot
+                .handle_state(&self.chain, bytes)
+                .inspect(|()| self.downloader.reset_latencies()),
             BlobId::Checkpoints { .. } | BlobId::Records { .. } => {
                 self.backfill.handle_blob(&self.chain, blob, &bytes)
             }

@@ -200,7 +200,8 @@ impl Evaluator {
                 .map(|block| (block.author(), &block.payload()[..]))
                 .collect(),
         };
-        let output = self.executor.execute_commit(&ordered, known_ignored, || encode(state))?;
+        let output =
+            self.executor.execute_commit(&ordered, known_ignored, || state.encode(&self.epoch))?;
 
         if !output.new_challenges.is_empty() {
             self.effects.push(EvaluatorEffect::PublishChallenges(output.new_challenges));
@@ -273,7 +274,7 @@ impl Evaluator {
         self.set_epoch(checkpoint.get_epoch())?;
         let (consensus_state, statuses) =
             self.executor.install_snapshot(self.epoch.clone(), checkpoint, bytes)?;
-        self.commit_state = decode(&consensus_state)?;
+        self.commit_state = CommitState::decode(&self.epoch, &consensus_state)?;
         self.unsettled.clear();
         // The certificate of the next checkpoint settles this one, so it needs no vote.
         self.certifier.discard_through(checkpoint.index);

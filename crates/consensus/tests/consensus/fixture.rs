@@ -25,6 +25,14 @@ impl Fixture {
     }
 
     pub fn with_parameters(stakes: &[Stake], edit: impl FnOnce(&mut Parameters)) -> Self {
+        Self::with_version(2, stakes, edit)
+    }
+
+    pub fn with_version(
+        version: u32,
+        stakes: &[Stake],
+        edit: impl FnOnce(&mut Parameters),
+    ) -> Self {
         let seed = TestnetSeed(1);
         let mut parameters = Parameters {
             signatures: SignatureMode::Simulated,
@@ -34,7 +42,8 @@ impl Fixture {
             ..Parameters::default()
         };
         edit(&mut parameters);
-        let genesis = seed.build_genesis(parameters, stakes, &seed.build_registry(0, 0, []));
+        let mut genesis = seed.build_genesis(parameters, stakes, &seed.build_registry(0, 0, []));
+        genesis.version = version;
         let epoch = Chain::new(genesis).unwrap().genesis_epoch().clone();
         let validators = epoch.committee().iter_validators();
         let keys = validators.map(|index| seed.derive_validator_seed(index).to_signing_key());

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use proofledger_consensus::{BlockRef, Commit, CommitState};
-use proofledger_types::{Committee, Round, Stake, decode, encode};
+use proofledger_types::{Committee, Round, Stake};
 use rand::rngs::ChaCha8Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
@@ -38,10 +38,11 @@ impl Model {
         let max_stake = *[1, 1, 3, 10].choose(&mut rng).unwrap();
         let stakes: Vec<_> =
             (0..validator_count).map(|_| Stake(rng.random_range(1..=max_stake))).collect();
-        let dag = DagBuilder::new(Fixture::with_parameters(&stakes, |parameters| {
-            parameters.gc_depth = *[3, 3, 4, 6, 60].choose(&mut rng).unwrap();
-            parameters.reputation_interval_commits = rng.random_range(1..=5);
-        }));
+        let dag =
+            DagBuilder::new(Fixture::with_version(2 + seed as u32 % 2, &stakes, |parameters| {
+                parameters.gc_depth = *[3, 3, 4, 6, 60].choose(&mut rng).unwrap();
+                parameters.reputation_interval_commits = rng.random_range(1..=5);
+            }));
         let mut model = Self {
             hides_proposer: rng.random_bool(0.2),
             rng,
@@ -178,7 +179,7 @@ impl Model {
 pub fn build_snapshot(dag: &DagBuilder, commits: &[Arc<Commit>]) -> CommitState {
     let mut state = CommitState::new(&dag.fixture.epoch);
     commits.iter().for_each(|commit| state.apply_commit(&dag.fixture.epoch, commit));
-    decode(&encode(&state)).unwrap()
+    CommitState::decode(&dag.fixture.epoch, &state.encode(&dag.fixture.epoch)).unwrap()
 }
 
 fn check_sequence(commits: &[Arc<Commit>]) {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use proofledger_consensus::Consensus;
+use proofledger_consensus::{CommitState, Consensus};
 use proofledger_protocol::{Round, Stake};
 
 use crate::builder::DagBuilder;
@@ -75,6 +75,31 @@ fn restarts_before_on_and_after_each_boundary_change_no_commit() {
     assert!(restarted.commits == expected.commits);
     assert!(restarted.consensus.commit_state() == expected.consensus.commit_state());
     assert_eq!(list_demoted(&restarted.consensus).last(), Some(&2));
+}
+
+#[test]
+fn version_3_fixes_the_ranking_of_the_next_seven_rounds() {
+    for (version, expected_distance) in [(2, 1), (3, 8)] {
+        let mut dag = DagBuilder::new(Fixture::with_version(version, &[Stake(1); 4], |edited| {
+            edited.reputation_interval_commits = 1;
+        }));
+        for round in 0..200 {
+            dag.add_round(|author, parent| parent != round / 5 % 4 || author == parent);
+        }
+        let epoch = &dag.fixture.epoch;
+        let (mut state, mut min_distance) = (CommitState::new(epoch), u64::MAX);
+        for commit in &Observer::observe(&dag).commits {
+            let previous = CommitState::decode(epoch, &state.encode(epoch)).unwrap();
+            assert_eq!(previous, state);
+            state.apply_commit(epoch, commit);
+            let is_changed = |distance: &u64| {
+                let round = state.leader_round() + *distance;
+                state.iter_ranking(epoch, round).ne(previous.iter_ranking(epoch, round))
+            };
+            min_distance = (1..20).filter(is_changed).fold(min_distance, u64::min);
+        }
+        assert_eq!(min_distance, expected_distance, "in version {version}");
+    }
 }
 
 /// The attacker's leader block and vote miss one validator, and its next block omits a vote. Two

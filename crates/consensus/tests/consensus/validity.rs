@@ -129,11 +129,15 @@ proptest! {
 
     #[test]
     fn commit_digest_covers_every_byte(edits in generate_edits()) {
-        let observer = Observer::observe(&DagBuilder::with_rounds(4, 4));
+        let dag = DagBuilder::with_rounds(4, 4);
+        let (observer, epoch) = (Observer::observe(&dag), &dag.fixture.epoch);
         let commit = &*observer.commits[1];
         if let Some(edited) = decode_edited(commit, &edits) {
             prop_assert_eq!(edited.compute_digest() == commit.compute_digest(), edited == *commit);
         }
-        decode_edited::<CommitState>(observer.consensus.commit_state(), &edits);
+        let mut bytes = observer.consensus.commit_state().encode(epoch);
+        edits.iter().for_each(|(index, byte)| *index.get_mut(&mut bytes) = *byte);
+        let decoded = CommitState::decode(epoch, &bytes);
+        prop_assert!(decoded.map_or(!edits.is_empty(), |state| state.encode(epoch) == bytes));
     }
 }

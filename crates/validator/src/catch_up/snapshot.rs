@@ -58,13 +58,14 @@ impl SnapshotFetch {
     }
 
     /// Returns `None` unless `bytes` are the certified state.
-    pub fn handle_state(&mut self, bytes: Vec<u8>) -> Option<()> {
+    pub fn handle_state(&mut self, chain: &Chain, bytes: Vec<u8>) -> Option<()> {
         let Some(certified) = self.certified.take() else { return Some(()) };
         certified
             .checkpoint
             .snapshot
             .filter(|summary| summary.state_digest == Digest::hash_bytes(&bytes))?;
-        let state = decode(&read_consensus_state(&bytes)?).ok()?;
+        let epoch = chain.find_certifying_epoch(certified.checkpoint.index);
+        let state = CommitState::decode(epoch, &read_consensus_state(&bytes)?).ok()?;
         self.downloaded = Some((Arc::new(Snapshot { certified, bytes }), state));
         Some(())
     }
