@@ -14,6 +14,7 @@ mod arguments;
 mod config;
 mod control;
 mod extension;
+mod frames;
 mod handle;
 mod initialization;
 mod metrics;

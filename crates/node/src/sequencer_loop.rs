@@ -7,13 +7,14 @@ use std::sync::mpsc::TrySendError;
 use std::time::{Duration, Instant, SystemTime};
 
 use prometheus_client::metrics::counter::Counter;
-use proofledger_transport::{Frame, Transport, TransportEvent};
+use proofledger_transport::{Transport, TransportEvent};
 use proofledger_types::{Epoch, Round, ValidatorIndex};
 use proofledger_validator::{
     ArchiveCommand, Effect, LogCommand, PeerEnvelope, Sequencer, estimate_answer_bytes,
 };
 
 use crate::Extension;
+use crate::frames::encode_frame;
 use crate::handle::{Completion, PublishedStatus, SequencerHandle, SequencerInbox, Ticket};
 use crate::peer_metrics::PeerMetrics;
 use crate::workers::{ServedRequest, Workers};
@@ -151,14 +152,14 @@ impl<E: Extension> SequencerLoop<E> {
         peers: impl IntoIterator<Item = ValidatorIndex>,
         envelope: &PeerEnvelope,
     ) {
-        let frame = Frame::from_value(envelope);
+        let frame = encode_frame(envelope);
         for peer in peers {
             if !self.extension.rewrites_messages() {
                 self.transport.send_frame(peer, frame.clone(), Duration::ZERO);
             } else if let Some((message, delay)) =
                 self.extension.rewrite_message(peer, &envelope.message)
             {
-                let frame = Frame::from_value(&message.into_envelope(envelope.epoch));
+                let frame = encode_frame(&message.into_envelope(envelope.epoch));
                 self.transport.send_frame(peer, frame, delay);
             }
         }

@@ -15,6 +15,7 @@ use proofledger_validator::{
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::Extension;
+use crate::frames::encode_frame;
 use crate::handle::{Completion, SequencerHandle};
 use crate::supervisor::Supervisor;
 
@@ -116,7 +117,7 @@ impl WorkerContext {
         for (peer, request, epoch) in requests {
             let start_time = read_cpu_time()?;
             let message = serve_request(&*self.storage, request, &Limits::default())?;
-            let answer = Frame::from_value(&message.into_envelope(epoch));
+            let answer = encode_frame(&message.into_envelope(epoch));
             let cpu_time = read_cpu_time()? - start_time;
             let served = ServedRequest { peer, request, answer, cpu_time };
             self.sequencer.send_completion(Completion::Served(served));

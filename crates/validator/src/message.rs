@@ -75,9 +75,31 @@ pub struct StreamAcknowledgement {
     pub promises: Vec<(Digest, Signature)>,
 }
 
+/// How a message is queued for a peer. Messages keep their order only within one queue.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SendClass {
+    /// It overtakes fragments and responses.
+    Urgent,
+    /// It is urgent, and is dropped if the block with this digest is still queued.
+    Block(Digest),
+    Fragment,
+    /// Stored data for a peer that lacks it.
+    Response,
+}
+
 impl PeerMessage {
     pub fn into_envelope(self, epoch: EpochIndex) -> PeerEnvelope {
         PeerEnvelope { epoch, message: self }
+    }
+
+    pub fn get_send_class(&self) -> SendClass {
+        match self {
+            Self::Consensus(Message::Block(envelope)) => SendClass::Block(envelope.block.digest()),
+            Self::Stream(StreamMessage::Fragment { .. }) => SendClass::Fragment,
+            Self::CatchUpResponse(CatchUpResponse::Inventory(_)) => SendClass::Urgent,
+            Self::CatchUpResponse(_) => SendClass::Response,
+            _ => SendClass::Urgent,
+        }
     }
 
     /// Returns whether the message means nothing to a validator in another epoch.

@@ -11,6 +11,7 @@ use proofledger_ledger::split_payload;
 use proofledger_types::{Digest, Fragment, Limits, Round, StreamHeader};
 
 pub(crate) use promises::get_max_due_distance;
+pub(crate) use receive_window::get_reopened_bytes;
 pub(crate) use witness::Witness;
 
 /// A witness holds no fragment whose `round` is more than this far above its DAG.

@@ -25,7 +25,12 @@ pub fn fill_payload(dag: &DagBuilder, envelope: BlockEnvelope) -> BlockEnvelope 
     static PAYLOAD: [u8; MAX_PAYLOAD_BYTES] = [0; MAX_PAYLOAD_BYTES];
     let (Fixture { epoch, keys }, header) = (&dag.fixture, envelope.block.header().clone());
     let key = &keys[header.author.to_usize()];
-    let block = Arc::new(Block::sign_header(epoch, key, header, PAYLOAD[..].into()));
+    let block = Arc::new(Block::sign_header(
+        epoch,
+        key,
+        header,
+        PAYLOAD[..epoch.config().max_payload_bytes].into(),
+    ));
     BlockEnvelope { block, ..envelope }
 }
 

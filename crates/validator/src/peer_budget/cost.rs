@@ -5,6 +5,7 @@
 use proofledger_consensus::Message;
 use proofledger_types::{Epoch, Limits};
 
+use crate::streams::get_reopened_bytes;
 use crate::{CatchUpRequest, CatchUpResponse, PeerMessage, ReplicationMessage, StreamMessage};
 
 pub(crate) type Cost = i64;
@@ -24,6 +25,8 @@ const BATCHED_SIGNATURE_COST: Cost = 20_000;
 const PROMISE_COST: Cost = 20_000;
 /// Allocating and hashing one submission of a fragment, apart from its bytes.
 const SUBMISSION_COST: Cost = 200;
+/// The size of a signed challenge in a fragment, rounded down.
+const MIN_SUBMISSION_BYTES: usize = 90;
 /// A BLS signature.
 const PAIRING_COST: Cost = 1_500_000;
 /// Looking up the blocks of one request, or the summaries of one inventory.
@@ -121,9 +124,17 @@ pub(crate) fn estimate_fetched_block(byte_count: usize) -> Cost {
     BATCHED_SIGNATURE_COST + 2 * estimate_half(byte_count)
 }
 
-/// The cost of the full block that an honest peer may send in each round.
+/// The cost of what an honest peer may send in each round: a block, and a full payload.
 pub(super) fn estimate_round(epoch: &Epoch) -> Cost {
+    let block_cost = READ_COST + MESSAGE_COST + SIGNATURE_COST;
+    if epoch.config().uses_streams {
+        // Short rounds have two ticks. The budget for time covers the ticks of longer ones.
+        let tick_cost = READ_COST + 2 * MESSAGE_COST + PROMISE_COST + BATCHED_SIGNATURE_COST;
+        let byte_count = epoch.config().max_payload_bytes + get_reopened_bytes(epoch);
+        let submission_cost = SUBMISSION_COST * (byte_count / MIN_SUBMISSION_BYTES) as Cost;
+        return block_cost + 2 * tick_cost + 2 * estimate_half(byte_count) + submission_cost;
+    }
     let Limits { block_target_bytes, round_target_bytes, .. } = *epoch.limits();
     let byte_count = block_target_bytes.min(round_target_bytes / epoch.committee().size());
-    READ_COST + MESSAGE_COST + SIGNATURE_COST + 2 * estimate_half(byte_count)
+    block_cost + 2 * estimate_half(byte_count)
 }
