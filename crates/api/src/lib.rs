@@ -33,9 +33,9 @@ pub use server::serve;
 
 /// The API's view of the sequencer. The methods run on the server's thread and must not block.
 pub trait Sequencing: Send + Sync {
-    /// Queues `batch` for a block. A dropped sender counts as [`BatchOutcome::Unsecured`].
-    fn submit_batch(&self, batch: Batch) -> oneshot::Receiver<BatchOutcome>;
-    /// Returns whether a batch of challenges would be refused as overloaded.
+    /// Queues the batches of one request. A dropped sender counts as [`BatchOutcome::Uncertified`].
+    fn submit_batches(&self, batches: Vec<(Batch, oneshot::Sender<BatchOutcome>)>);
+    /// Returns whether new challenges and acceptances are refused as overloaded.
     fn is_shedding_challenges(&self) -> bool;
     fn get_consensus_status(&self) -> ConsensusStatus;
     fn get_peer_statuses(&self) -> Vec<PeerStatus>;

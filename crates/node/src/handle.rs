@@ -15,8 +15,8 @@ use tokio::sync::oneshot;
 use crate::watchdog::Heartbeats;
 use crate::workers::ServedRequest;
 
-/// Past this many batches that the sequencer has not seen, new ones are refused.
-const MAX_QUEUED_BATCHES: usize = 4096;
+/// Past this many requests that the sequencer has not seen, new ones are refused.
+const MAX_QUEUED_REQUESTS: usize = 4096;
 
 pub(crate) type Ticket = oneshot::Sender<BatchOutcome>;
 
@@ -38,7 +38,7 @@ pub(crate) struct PublishedStatus {
 
 pub(crate) struct SequencerHandle {
     completions: Sender<Completion>,
-    batches: SyncSender<(Batch, Ticket)>,
+    batches: SyncSender<Vec<(Batch, Ticket)>>,
     waker: Arc<Waker>,
     pub status: RwLock<PublishedStatus>,
     pub is_shedding_challenges: AtomicBool,
@@ -47,13 +47,13 @@ pub(crate) struct SequencerHandle {
 
 pub(crate) struct SequencerInbox {
     pub completions: Receiver<Completion>,
-    pub batches: Receiver<(Batch, Ticket)>,
+    pub batches: Receiver<Vec<(Batch, Ticket)>>,
 }
 
 impl SequencerHandle {
     pub fn new(waker: Arc<Waker>) -> (Arc<Self>, SequencerInbox) {
         let (completion_sender, completions) = mpsc::channel();
-        let (batch_sender, batches) = mpsc::sync_channel(MAX_QUEUED_BATCHES);
+        let (batch_sender, batches) = mpsc::sync_channel(MAX_QUEUED_REQUESTS);
         let handle = Self {
             completions: completion_sender,
             batches: batch_sender,
@@ -77,15 +77,16 @@ impl SequencerHandle {
 }
 
 impl Sequencing for SequencerHandle {
-    fn submit_batch(&self, batch: Batch) -> oneshot::Receiver<BatchOutcome> {
-        let (ticket, outcome) = oneshot::channel();
-        match self.batches.try_send((batch, ticket)) {
-            Ok(()) => self.wake_sequencer(),
-            Err(TrySendError::Full((_, ticket)) | TrySendError::Disconnected((_, ticket))) => {
+    /// It wakes nobody: a batch is needed only for the next fragment or block, and the sequencer
+    /// empties the queue before it builds one.
+    fn submit_batches(&self, batches: Vec<(Batch, Ticket)>) {
+        if let Err(TrySendError::Full(batches) | TrySendError::Disconnected(batches)) =
+            self.batches.try_send(batches)
+        {
+            for (_, ticket) in batches {
                 let _ = ticket.send(BatchOutcome::Refused(Rejection::Overloaded));
             }
         }
-        outcome
     }
 
     fn is_shedding_challenges(&self) -> bool {

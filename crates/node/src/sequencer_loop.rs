@@ -79,7 +79,11 @@ impl<E: Extension> SequencerLoop<E> {
         }
     }
 
+    /// Batches come first, because a completed sync opens a fragment.
     fn drain_inbox(&mut self, now: Duration) {
+        for (batch, ticket) in self.inbox.batches.try_iter().flatten() {
+            self.sequencer.handle_batch(now, batch, ticket);
+        }
         for completion in self.inbox.completions.try_iter() {
             match completion {
                 Completion::LogSynced => self.sequencer.handle_log_synced(now),
@@ -96,9 +100,6 @@ impl<E: Extension> SequencerLoop<E> {
                 }
                 Completion::Links(links) => self.transport.set_links(&links),
             }
-        }
-        for (batch, ticket) in self.inbox.batches.try_iter() {
-            self.sequencer.handle_batch(now, batch, ticket);
         }
     }
 

@@ -68,10 +68,12 @@ define_limits! {
     block_target_bytes: 1..=1 << 20,
     /// The sum of that size over all validators.
     round_target_bytes: MAX_VALIDATORS..=12 << 20,
-    /// The mempool's queue, in full blocks or in largest requests, whichever is more.
-    queued_blocks: 1..=3,
-    /// The proposed but uncommitted payload, in full queues.
-    uncommitted_queues: 1..=16,
+    /// The own payload in uncommitted blocks, from which a block takes no batch.
+    uncommitted_bytes: 1..=48 << 20,
+    /// A signer's queued submissions, from which its next one is refused.
+    signer_queue_bytes: 1..=1 << 20,
+    /// The size of the mempool from which each signer may queue only 1/32 of that.
+    mempool_bytes: 1..=256 << 20,
 
     /// The unevaluated fragments that a validator holds, which the authors share equally. Each
     /// author's share is at least two fragments of the largest size.

@@ -53,7 +53,7 @@ pub enum SubmissionBody {
 }
 
 /// What a customer signs. Two requests are the same challenge if all their fields are equal.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct ChallengeRequest {
     pub customer: CustomerId,
     pub slot: SlotId,

@@ -1,21 +1,24 @@
-//! Turns a client's request into batches, and their outcomes into results and a receipt.
+//! Turns a client's request into batches, and their outcomes into results and receipts.
 
 mod challenge_reserve;
+mod forwarding;
+mod response;
 
+use std::iter::zip;
 use std::sync::{Arc, Mutex};
 
 use proofledger_ledger::{ItemCheck, Ledger, SharedLedger};
-use proofledger_types::api::{ItemResult, Rejection, SubmitRequest, SubmitResponse};
+use proofledger_types::api::{ItemResult, Rejection, SubmitRequest};
 use proofledger_types::{
-    Domain, Epoch, Obligation, Receipt, SignedMessage, SigningKey, Submission, SubmissionBody,
-    ValidatorIndex, encode,
+    Domain, Epoch, OpenChallenge, PublicKey, Round, Signature, SignedMessage, SigningKey,
+    Submission, SubmissionBody, ValidatorIndex, encode,
 };
 
 use self::challenge_reserve::ChallengeReserve;
-use crate::mempool::{Batch, BatchOutcome, Priority};
-
-/// The encoding of a submission with one proof, without its evidence.
-const SUBMISSION_OVERHEAD_BYTES: usize = 81;
+pub use self::forwarding::PendingEvidence;
+use self::response::ItemState;
+pub use self::response::PendingRequest;
+use crate::mempool::{Batch, Priority};
 
 /// The client-facing part of a validator. It is cheap to clone and may run on any thread.
 #[derive(Clone)]
@@ -27,20 +30,23 @@ pub struct Admission {
     challenge_reserve: Arc<Mutex<ChallengeReserve>>,
 }
 
-/// A request that awaits the outcomes of its batches.
-pub struct PendingRequest {
-    submissions: Vec<Submission>,
-    items: Vec<ItemState>,
+/// A submission with what the ledger says about it.
+struct Inspection<'a> {
+    body: &'a SubmissionBody,
+    signature: Option<Signature>,
+    /// The key that must verify `signature`, or why the whole submission is rejected.
+    signer_key: Result<Option<PublicKey>, Rejection>,
+    /// One per item.
+    checks: Vec<ItemCheck>,
+    /// The challenge that a response answers.
+    terms: Option<OpenChallenge>,
+    priority: Priority,
 }
 
-#[derive(Clone, Copy)]
-enum ItemState {
-    Decided(ItemResult),
-    InBatch(usize),
-}
-
-fn reject(reason: Rejection) -> ItemResult {
-    ItemResult::Rejected { reason }
+impl Inspection<'_> {
+    fn is_admissible(&self) -> bool {
+        self.signer_key.is_ok() && self.checks.iter().any(|check| check.is_admissible())
+    }
 }
 
 impl Admission {
@@ -59,8 +65,8 @@ impl Admission {
         }
     }
 
-    /// Checks each item against the evaluated state. The host passes each of the (at most four)
-    /// batches to `Sequencer::handle_batch`, and their outcomes to [`Self::finish_request`].
+    /// Checks each item against the evaluated state. The host passes each batch to
+    /// `Sequencer::handle_batch`, and their outcomes to [`Self::finish_request`].
     ///
     /// The host has enforced `MAX_SUBMIT_BYTES` and `MAX_SUBMIT_ITEMS`. `is_ready` says whether
     /// the sequencer's phase is `Ready`, and `is_shedding` is its `is_shedding_challenges`.
@@ -71,241 +77,173 @@ impl Admission {
         is_shedding: bool,
     ) -> (PendingRequest, Vec<Batch>) {
         let SubmitRequest { submissions, wait_for_commit } = request;
-        let encodings: Vec<_> = submissions.iter().map(encode).collect();
-        let mut rejections = match is_ready {
-            true => self.authenticate_submissions(&submissions, &encodings, is_shedding),
-            false => vec![Some(Rejection::NotReady); submissions.len()],
-        };
-        let reserved_index = (is_ready && is_shedding)
-            .then(|| self.reserve_challenge(&submissions, &encodings, &mut rejections))
-            .flatten();
-        let mut items = Vec::with_capacity(submissions.len());
+        let mut pending = PendingRequest::default();
         let mut batches: Vec<Batch> = Vec::new();
-        let mut next_market_sequence = None;
-        let ledger = self.ledger.read();
-        submissions.iter().for_each(|submission| ledger.prefetch_slots(&submission.body));
-        for (index, ((Submission { body, .. }, encoding), rejection)) in
-            submissions.iter().zip(&encodings).zip(rejections).enumerate()
-        {
-            let priority = if reserved_index == Some(index) {
-                Priority::ReservedChallenge
-            } else {
-                Priority::from_body(body)
+        let mut market_batch_index = None;
+        for inspection in self.check_request(&submissions, is_ready, is_shedding) {
+            let batch_index = match inspection.body {
+                _ if !inspection.is_admissible() => batches.len(),
+                SubmissionBody::Market { .. } => *market_batch_index.get_or_insert(batches.len()),
+                _ => batches.len(),
             };
-            let batch_index = batches
-                .iter()
-                .position(|batch| batch.priority == priority)
-                .unwrap_or(batches.len());
-            let (mut earliest_deadline, first_item) = (None, items.len());
-            for item_index in 0..body.count_items() {
-                let check = match rejection {
-                    Some(reason) => ItemCheck::Decided(reject(reason)),
-                    None => check_item(&ledger, body, item_index, &mut next_market_sequence),
-                };
-                items.push(match check {
-                    ItemCheck::Decided(result) => ItemState::Decided(result),
-                    ItemCheck::Admissible { deadline_round } => {
-                        let earliest = earliest_deadline.get_or_insert(deadline_round);
-                        *earliest = deadline_round.min(*earliest);
-                        ItemState::InBatch(batch_index)
-                    }
-                });
-            }
-            if let Some(deadline_round) = earliest_deadline {
-                if batch_index == batches.len() {
-                    batches.push(Batch::new(
-                        priority,
-                        wait_for_commit,
-                        &ledger.get_status(),
-                        ledger.get_earliest_epoch_end(),
-                    ));
+            pending.items.extend(inspection.checks.iter().map(|check| {
+                match (inspection.signer_key, *check) {
+                    (Err(reason), _) => ItemState::Decided(ItemResult::Rejected { reason }),
+                    (_, ItemCheck::Decided(result)) => ItemState::Decided(result),
+                    (_, ItemCheck::Admissible { .. }) => ItemState::InBatch(batch_index),
                 }
-                let batch = &mut batches[batch_index];
-                batch.add_submission(encoding, body.count_items(), deadline_round);
-                let admitted = (0..body.count_items())
-                    .filter(|index| matches!(items[first_item + index], ItemState::InBatch(_)));
-                batch.obligations.extend(admitted.filter_map(|index| measure_item(body, index)));
+            }));
+            if !inspection.is_admissible() {
+                continue;
             }
-        }
-        (PendingRequest { submissions, items }, batches)
-    }
-
-    /// Builds the response. `outcomes` has one entry per batch of the request, in the same order.
-    pub fn finish_request(
-        &self,
-        pending: PendingRequest,
-        outcomes: &[BatchOutcome],
-    ) -> SubmitResponse {
-        let needs_ledger = outcomes.contains(&BatchOutcome::Unsecured);
-        let ledger = needs_ledger.then(|| self.ledger.read());
-        let items = pending.submissions.iter().flat_map(|Submission { body, .. }| {
-            (0..body.count_items()).map(move |item_index| (body, item_index))
-        });
-        let mut obligations = Vec::new();
-        let mut results = Vec::with_capacity(pending.items.len());
-        for ((body, item_index), state) in items.zip(pending.items) {
-            let result = match state {
-                ItemState::Decided(result) => result,
-                ItemState::InBatch(batch_index) => {
-                    resolve_item(ledger.as_deref(), body, item_index, outcomes[batch_index])
-                }
-            };
-            if result == ItemResult::Receipted {
-                obligations.extend(body.get_obligation(item_index));
+            if batch_index == batches.len() {
+                let mut batch = Batch::new(inspection.body, inspection.priority);
+                // Only the validity of a proof or response is independent of what else is ordered.
+                batch.waits_for_commit = wait_for_commit || !batch.is_evidence;
+                batch.request = Arc::downgrade(&pending.liveness);
+                batches.push(batch);
             }
-            results.push(result);
+            let Inspection { body, signature, checks, terms, .. } = inspection;
+            // This is the encoding of `OrderedSubmission::from`, without a copy of the body.
+            let encoding = encode(&(body, signature.filter(|_| !body.is_self_authenticating())));
+            batches[batch_index].add_submission(body, encoding.into(), &checks, terms);
         }
-        drop(ledger);
-        let receipt = (!obligations.is_empty())
-            .then(|| Receipt::sign(&self.epoch, self.own_index, &self.signing_key, obligations));
-        SubmitResponse { results, receipt }
+        pending.submissions = submissions;
+        (pending, batches)
     }
 
-    /// Verifies the first shed challenge whose customer can use the reserve, and returns its index
-    /// if that clears its rejection.
-    fn reserve_challenge(
+    fn check_request<'a>(
         &self,
-        submissions: &[Submission],
-        encodings: &[Vec<u8>],
-        rejections: &mut [Option<Rejection>],
-    ) -> Option<usize> {
-        let round = self.ledger.read().get_status().commit_round;
-        let mut reserve = self.challenge_reserve.lock().ok()?;
-        let (index, customer) =
-            submissions.iter().enumerate().find_map(|(index, submission)| {
-                let SubmissionBody::Challenge { customer, .. } = submission.body else {
-                    return None;
-                };
-                (rejections[index] == Some(Rejection::Overloaded)
-                    && reserve.is_available(round, customer))
-                .then_some((index, customer))
-            })?;
-        let rejection = self.authenticate_submissions(
-            &submissions[index..=index],
-            &encodings[index..=index],
-            false,
-        )[0];
-        rejections[index] = rejection
-            .or_else(|| (!reserve.try_use(round, customer)).then_some(Rejection::Overloaded));
-        rejections[index].is_none().then_some(index)
-    }
-
-    /// Removes those of a peer's `submissions` that cannot affect a verdict in a later commit.
-    pub(crate) fn retain_pending(&self, submissions: &mut Vec<Submission>) {
-        let ledger = self.ledger.read();
-        submissions.retain(|Submission { body, .. }| {
-            !(0..body.count_items()).all(|index| is_settled(ledger.check_item(body, index)))
-        });
-    }
-
-    /// Removes those of `submissions` whose signature would make the ledger ignore their block.
-    pub(crate) fn retain_authentic(&self, submissions: &mut Vec<Submission>) {
-        let encodings: Vec<_> = submissions.iter().map(encode).collect();
-        let mut rejections =
-            self.authenticate_submissions(submissions, &encodings, false).into_iter();
-        submissions.retain(|_| rejections.next() == Some(None));
-    }
-
-    /// Returns, for each submission, the reason why its kind or signature is not acceptable. One
-    /// such submission in a block would void all the others, receipted ones included.
-    ///
-    /// If `is_shedding`, a new challenge is refused without the cost of verifying its signature.
-    fn authenticate_submissions(
-        &self,
-        submissions: &[Submission],
-        encodings: &[Vec<u8>],
+        submissions: &'a [Submission],
+        is_ready: bool,
         is_shedding: bool,
-    ) -> Vec<Option<Rejection>> {
+    ) -> Vec<Inspection<'a>> {
+        let signed = submissions.iter().map(|signed| (&signed.body, Some(signed.signature)));
+        if !is_ready {
+            return signed.map(|signed| Inspection::refuse(signed, Rejection::NotReady)).collect();
+        }
+        let (mut inspections, commit_round) = self.inspect_submissions(signed);
+        let reserved_index =
+            is_shedding.then(|| self.shed_challenges(&mut inspections, commit_round)).flatten();
+        self.verify_signatures(&mut inspections);
+        admit_market_successors(&mut inspections);
+        if let Some(reserved) = reserved_index.map(|index| &mut inspections[index])
+            && reserved.signer_key.is_ok()
+        {
+            let customer = reserved.body.get_customer().expect("only challenges use the reserve");
+            match self.lock_reserve().try_use(commit_round, customer) {
+                true => reserved.priority = Priority::ReservedChallenge,
+                false => reserved.signer_key = Err(Rejection::Overloaded),
+            }
+        }
+        inspections
+    }
+
+    /// Checks everything but the signatures, and returns the leader round of the ledger's state.
+    /// The lock is taken once, and is not held while evidence is hashed.
+    fn inspect_submissions<'a>(
+        &self,
+        submissions: impl Iterator<Item = (&'a SubmissionBody, Option<Signature>)> + Clone,
+    ) -> (Vec<Inspection<'a>>, Round) {
         let ledger = self.ledger.read();
-        let messages: Vec<_> = std::iter::zip(submissions, encodings)
-            .map(|(&Submission { ref body, signature }, encoding)| {
-                ledger.check_kind(body)?;
-                if is_shedding
-                    && Priority::from_body(body) == Priority::Challenge
-                    && ledger.check_item(body, 0).is_admissible()
-                {
-                    return Err(Rejection::Overloaded);
-                }
-                let public_key = ledger.get_signer_key(body).ok_or(Rejection::UnknownSigner)?;
-                let message = &encoding[..encoding.len() - signature.0.len()];
-                Ok(SignedMessage { public_key, message, signature })
+        let pending_checks = ledger.prepare_checks(submissions.clone().map(|(body, _)| body));
+        let mut inspections: Vec<_> =
+            submissions.map(|submission| Inspection::new(&ledger, submission)).collect();
+        let commit_round = ledger.get_status().commit_round;
+        drop(ledger);
+        let mut checks = pending_checks.verify_evidence().into_iter();
+        for inspection in &mut inspections {
+            inspection.checks.extend(checks.by_ref().take(inspection.body.count_items()));
+        }
+        (inspections, commit_round)
+    }
+
+    /// Refuses new challenges and acceptances before their signatures cost anything. Returns the
+    /// index of the one submission that is spared because its customer can use the reserve.
+    fn shed_challenges(&self, inspections: &mut [Inspection], round: Round) -> Option<usize> {
+        let (reserve, mut reserved_index) = (self.lock_reserve(), None);
+        for (index, inspection) in inspections.iter_mut().enumerate() {
+            if inspection.priority != Priority::Sheddable || !inspection.is_admissible() {
+                continue;
+            }
+            if reserved_index.is_none() && reserve.can_take(round, inspection.body) {
+                reserved_index = Some(index);
+            } else {
+                inspection.signer_key = Err(Rejection::Overloaded);
+            }
+        }
+        reserved_index
+    }
+
+    fn lock_reserve(&self) -> std::sync::MutexGuard<'_, ChallengeReserve> {
+        self.challenge_reserve.lock().expect("no holder of the reserve panics")
+    }
+
+    /// Rejects the submissions with an invalid signature. One of them in a fragment would void all
+    /// the others, receipted ones included.
+    fn verify_signatures(&self, inspections: &mut [Inspection]) {
+        let unverified = inspections.iter_mut().filter_map(|inspection| {
+            let (public_key, signature) = inspection.signer_key.ok()?.zip(inspection.signature)?;
+            Some(((public_key, encode(inspection.body), signature), &mut inspection.signer_key))
+        });
+        let (signed, signer_keys): (Vec<_>, Vec<_>) = unverified.unzip();
+        let messages: Vec<_> = (signed.iter())
+            .map(|&(public_key, ref message, signature)| SignedMessage {
+                public_key,
+                message,
+                signature,
             })
             .collect();
-        drop(ledger);
-        let batch: Vec<_> = messages.iter().flatten().copied().collect();
-        let are_all_valid = self.epoch.identity().verify_signatures(Domain::Submission, &batch);
-        let is_valid = |signed| {
-            are_all_valid || self.epoch.identity().verify_signature(Domain::Submission, signed)
+        let identity = self.epoch.identity();
+        if identity.verify_signatures(Domain::Submission, &messages) {
+            return;
+        }
+        for (message, signer_key) in zip(&messages, signer_keys) {
+            if !identity.verify_signature(Domain::Submission, message) {
+                *signer_key = Err(Rejection::InvalidSignature);
+            }
+        }
+    }
+}
+
+impl<'a> Inspection<'a> {
+    /// Returns an inspection without `checks`.
+    fn new(ledger: &Ledger, (body, signature): (&'a SubmissionBody, Option<Signature>)) -> Self {
+        let challenge = match *body {
+            SubmissionBody::Response { challenge, .. } => ledger.get_challenge(challenge),
+            _ => None,
         };
-        messages
-            .iter()
-            .map(|message| match message {
-                Err(reason) => Some(*reason),
-                Ok(signed) => (!is_valid(signed)).then_some(Rejection::InvalidSignature),
-            })
-            .collect()
-    }
-}
-
-/// Returns the obligation of an item, and the size of a submission with only that item.
-fn measure_item(body: &SubmissionBody, item_index: usize) -> Option<(Obligation, usize)> {
-    let evidence = match body {
-        SubmissionBody::Proofs { proofs, .. } => &proofs[item_index].evidence,
-        SubmissionBody::Response { evidence, .. } => evidence,
-        _ => return None,
-    };
-    let byte_count = SUBMISSION_OVERHEAD_BYTES + borsh::object_length(evidence).ok()?;
-    Some((body.get_obligation(item_index)?, byte_count))
-}
-
-/// Returns whether a proof or response with the result `check` has counted or never can. Any other
-/// rejection may only mean that this ledger is behind the one that admitted it.
-fn is_settled(check: ItemCheck) -> bool {
-    use Rejection::{InvalidEvidence, InvalidProofCount, TooLate, UnknownSlot, WrongProvider};
-    match check {
-        ItemCheck::Decided(ItemResult::Rejected { reason }) => {
-            matches!(
-                reason,
-                TooLate | InvalidProofCount | UnknownSlot | WrongProvider | InvalidEvidence
-            )
+        Self {
+            body,
+            signature,
+            signer_key: ledger.find_required_key(body, signature.is_some()),
+            checks: Vec::new(),
+            terms: challenge.map(|info| info.terms),
+            priority: Priority::from_body(body),
         }
-        check => !check.is_admissible(),
+    }
+
+    fn refuse(
+        (body, signature): (&'a SubmissionBody, Option<Signature>),
+        reason: Rejection,
+    ) -> Self {
+        let checks = vec![ItemCheck::Decided(ItemResult::Rejected { reason }); body.count_items()];
+        let priority = Priority::from_body(body);
+        Self { body, signature, signer_key: Err(reason), checks, terms: None, priority }
     }
 }
 
-/// Checks an item against `ledger`. A market operation that directly follows an admitted one is
-/// admitted too, since it can be judged only after its predecessor is applied.
-fn check_item(
-    ledger: &Ledger,
-    body: &SubmissionBody,
-    item_index: usize,
-    next_market_sequence: &mut Option<u64>,
-) -> ItemCheck {
-    let check = ledger.check_item(body, item_index);
-    match *body {
-        SubmissionBody::Market { sequence, .. }
-            if *next_market_sequence == Some(sequence)
-                || matches!(check, ItemCheck::Admissible { .. }) =>
+/// Admits each market operation that directly follows an admitted one, since it can be judged only
+/// after its predecessor is applied. The market's queue is in order of arrival.
+fn admit_market_successors(inspections: &mut [Inspection]) {
+    let mut next_sequence = None;
+    for inspection in inspections {
+        if let SubmissionBody::Market { sequence, .. } = *inspection.body
+            && inspection.signer_key.is_ok()
+            && (next_sequence == Some(sequence) || inspection.is_admissible())
         {
-            *next_market_sequence = Some(sequence + 1);
-            ItemCheck::Admissible { deadline_round: ledger.get_status().deadline_round }
+            next_sequence = sequence.checked_add(1);
+            inspection.checks = vec![ItemCheck::Admissible { deadline_round: Round::MAX }];
         }
-        _ => check,
-    }
-}
-
-fn resolve_item(
-    ledger: Option<&Ledger>,
-    body: &SubmissionBody,
-    item_index: usize,
-    outcome: BatchOutcome,
-) -> ItemResult {
-    match outcome {
-        BatchOutcome::Secured => ItemResult::Receipted,
-        BatchOutcome::Refused(reason) => reject(reason),
-        BatchOutcome::Unsecured => match ledger.map(|ledger| ledger.check_item(body, item_index)) {
-            Some(ItemCheck::Decided(result)) => result,
-            _ => reject(Rejection::Undecided),
-        },
     }
 }

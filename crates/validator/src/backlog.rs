@@ -8,7 +8,7 @@ use proofledger_consensus::Commit;
 use proofledger_types::{CommitIndex, Round};
 
 /// A commit or snapshot that the evaluator has not finished.
-pub(crate) struct Unevaluated<Ticket> {
+pub(crate) struct Unevaluated {
     pub index: CommitIndex,
     /// `None` for a snapshot.
     pub commit: Option<Arc<Commit>>,
@@ -16,12 +16,10 @@ pub(crate) struct Unevaluated<Ticket> {
     pub queued_at: Duration,
     /// The first checkpoint round that it crosses.
     pub checkpoint_round: Option<Round>,
-    /// The own batches that it orders.
-    pub tickets: Vec<Ticket>,
 }
 
-pub(crate) struct EvaluationBacklog<Ticket> {
-    entries: VecDeque<Unevaluated<Ticket>>,
+pub(crate) struct EvaluationBacklog {
+    entries: VecDeque<Unevaluated>,
     byte_count: usize,
     /// A moving average of the time from a commit to the end of its evaluation.
     mean_delay: Duration,
@@ -29,7 +27,7 @@ pub(crate) struct EvaluationBacklog<Ticket> {
     leader_round: Round,
 }
 
-impl<Ticket> EvaluationBacklog<Ticket> {
+impl EvaluationBacklog {
     pub fn new(leader_round: Round) -> Self {
         Self { entries: VecDeque::new(), byte_count: 0, mean_delay: Duration::ZERO, leader_round }
     }
@@ -38,13 +36,13 @@ impl<Ticket> EvaluationBacklog<Ticket> {
         self.leader_round
     }
 
-    pub fn push(&mut self, entry: Unevaluated<Ticket>, leader_round: Round) {
+    pub fn push(&mut self, entry: Unevaluated, leader_round: Round) {
         self.leader_round = leader_round;
         self.byte_count += entry.byte_count;
         self.entries.push_back(entry);
     }
 
-    pub fn pop(&mut self, now: Duration, index: CommitIndex) -> Unevaluated<Ticket> {
+    pub fn pop(&mut self, now: Duration, index: CommitIndex) -> Unevaluated {
         let entry = self.entries.pop_front().filter(|entry| entry.index == index);
         let entry = entry.expect("the evaluator reports each input once, in order");
         self.byte_count -= entry.byte_count;

@@ -20,11 +20,4 @@ impl DeadlineClock {
             postponed_rounds: status.postponed_rounds,
         }
     }
-
-    /// Returns whether `deadline_round`, which was read when `postponed_rounds` had the given value,
-    /// has passed even if every later postponement moved it.
-    pub fn has_passed(&self, deadline_round: Round, postponed_rounds: u64) -> bool {
-        let shift = self.postponed_rounds.saturating_sub(postponed_rounds);
-        deadline_round.saturating_add(shift) <= self.commit_round
-    }
 }

@@ -31,7 +31,7 @@ mod store;
 mod streams;
 mod vote_outbox;
 
-pub use admission::{Admission, PendingRequest};
+pub use admission::{Admission, PendingEvidence, PendingRequest};
 pub use catch_up::serve_request;
 pub use deadline_clock::DeadlineClock;
 pub use error::FatalError;
@@ -48,4 +48,5 @@ pub use replication::{Acknowledgement, PayloadPosition, PrefixFragment, Replicat
 pub use sequencer::{Effect, Sequencer, extract_votes};
 pub use startup::{Config, restore};
 pub use store::*;
+pub use streams::CertifiedFragment;
 pub use streams::decode_stream_header;

@@ -79,8 +79,7 @@ impl PromisedPrefixes {
             submissions.extend(std::iter::from_fn(|| Submission::deserialize(&mut unread).ok()));
         }
         if !submissions.is_empty() {
-            admission.retain_pending(&mut submissions);
-            admission.retain_authentic(&mut submissions);
+            admission.retain_unsettled(&mut submissions);
         }
         submissions
     }

@@ -74,7 +74,7 @@ pub struct Sequencer<Ticket> {
     mempool: Mempool<Ticket>,
     outbox: VoteOutbox,
     pacing: Pacing,
-    evaluation: EvaluationBacklog<Ticket>,
+    evaluation: EvaluationBacklog,
     deadline_clock: DeadlineClock,
     log: LogBacklog,
     is_archive_busy: bool,
@@ -129,7 +129,7 @@ impl<Ticket> Sequencer<Ticket> {
         let mut sequencer = Self {
             admission,
             core,
-            mempool: Mempool::new(epoch.committee(), *epoch.limits()),
+            mempool: Mempool::new(epoch.clone(), own_index, evaluator.ledger().clone()),
             outbox: replay.outbox,
             pacing: Pacing::new(config.leader_timeout),
             evaluation: EvaluationBacklog::new(leader_round),
@@ -182,15 +182,13 @@ impl<Ticket> Sequencer<Ticket> {
     }
 
     /// Queues `batch`. Exactly one [`Effect::Resolve`] will carry `ticket`, unless commits stop.
-    pub fn handle_batch(&mut self, now: Duration, mut batch: Batch, ticket: Ticket) {
-        let reason = if self.phase != NodePhase::Ready {
-            Rejection::NotReady
-        } else if !self.mempool.admit_batch(&mut batch, self.is_congested(now)) {
-            Rejection::Overloaded
+    pub fn handle_batch(&mut self, now: Duration, batch: Batch, ticket: Ticket) {
+        if self.phase == NodePhase::Ready {
+            self.mempool.add_batch(now, self.core.consensus.own_round(), batch, ticket);
         } else {
-            return self.mempool.add_batch(batch, ticket, None);
-        };
-        self.resolve_tickets([ticket], BatchOutcome::Refused(reason));
+            let outcome = BatchOutcome::Refused(Rejection::NotReady);
+            self.effects.push_back(Effect::Resolve(ticket, outcome));
+        }
     }
 
     /// Reports that the oldest unreported [`LogCommand::Sync`] has completed.
@@ -243,7 +241,9 @@ impl<Ticket> Sequencer<Ticket> {
     }
 
     pub fn poll_effect(&mut self) -> Option<Effect<Ticket>> {
-        self.effects.pop_front()
+        let outcome = self.mempool.poll_outcome();
+        (outcome.map(|(ticket, outcome)| Effect::Resolve(ticket, outcome)))
+            .or_else(|| self.effects.pop_front())
     }
 
     /// Returns when to call [`Self::advance`] if no input comes first.
@@ -318,14 +318,6 @@ impl<Ticket> Sequencer<Ticket> {
     /// Returns whether consensus messages are being dropped.
     pub fn is_backlog_full(&self) -> bool {
         self.count_backlog_bytes() > self.core.epoch.limits().backlog_bytes
-    }
-
-    fn resolve_tickets(
-        &mut self,
-        tickets: impl IntoIterator<Item = Ticket>,
-        outcome: BatchOutcome,
-    ) {
-        self.effects.extend(tickets.into_iter().map(|ticket| Effect::Resolve(ticket, outcome)));
     }
 }
 

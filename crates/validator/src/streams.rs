@@ -2,6 +2,8 @@
 
 mod promises;
 mod receive_window;
+mod sender;
+mod window;
 mod witness;
 
 use std::sync::Arc;
@@ -12,6 +14,8 @@ use proofledger_types::{Digest, Fragment, Limits, Round, StreamHeader};
 
 pub(crate) use promises::get_max_due_distance;
 pub(crate) use receive_window::get_reopened_bytes;
+pub use sender::CertifiedFragment;
+pub(crate) use sender::{Sender, Tick};
 pub(crate) use witness::Witness;
 
 /// A witness holds no fragment whose `round` is more than this far above its DAG.

@@ -17,14 +17,15 @@ pub struct CensoringSequencer {
 }
 
 impl Sequencing for CensoringSequencer {
-    /// Drops the batch and reports it as secured, so that admission signs a receipt for it.
-    fn submit_batch(&self, batch: Batch) -> oneshot::Receiver<BatchOutcome> {
+    /// Drops the batches and reports them as certified, so that admission signs a receipt for them.
+    fn submit_batches(&self, batches: Vec<(Batch, oneshot::Sender<BatchOutcome>)>) {
         if !self.byzantine.get_behaviors().censor {
-            return self.inner.submit_batch(batch);
+            return self.inner.submit_batches(batches);
         }
-        let (ticket, outcome) = oneshot::channel();
-        ticket.send(BatchOutcome::Secured).expect("the receiver is alive");
-        outcome
+        for (_, ticket) in batches {
+            let outcome = BatchOutcome::Certified { fragment: Arc::default(), leaf_index: 0 };
+            ticket.send(outcome).expect("the receiver is alive");
+        }
     }
 
     fn is_shedding_challenges(&self) -> bool {

@@ -5,12 +5,14 @@ use std::time::Duration;
 
 use axum::Extension;
 use axum::body::{Body, HttpBody};
-use axum::extract::{Request, State};
+use axum::extract::{Query, Request, State};
+use axum::response::Response;
 use futures::StreamExt;
 use proofledger_types::api::{
-    MAX_SUBMIT_BYTES, MAX_SUBMIT_ITEMS, NodePhase, SubmitRequest, SubmitResponse,
+    CertifiedResponse, LoadTable, MAX_SUBMIT_BYTES, MAX_SUBMIT_ITEMS, NodePhase, SubmitOptions,
+    SubmitRequest,
 };
-use proofledger_validator::{BatchOutcome, PendingRequest};
+use proofledger_validator::{Batch, BatchOutcome, PendingRequest};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout, timeout_at};
 use utoipa_axum::router::OpenApiRouter;
@@ -31,14 +33,27 @@ const MAX_JSON_BYTES: usize = 8 * MAX_SUBMIT_BYTES;
 const MAX_INLINE_BYTES: usize = 24 << 10;
 
 pub fn build_routes() -> OpenApiRouter<SharedState> {
-    OpenApiRouter::new().routes(routes!(post_submissions))
+    OpenApiRouter::new().routes(routes!(post_submissions)).routes(routes!(get_load))
+}
+
+/// Get the queue delay of every validator, to choose one for submissions.
+#[utoipa::path(get, path = "/v1/load", tag = "submissions", responses((status = OK, body = LoadTable)))]
+async fn get_load(State(state): State<SharedState>, format: Format) -> Response {
+    let ApiContext { sequencing, validator, .. } = &state.context;
+    let own_delay = sequencing.get_consensus_status().queue_delay;
+    let peers = sequencing.get_peer_statuses().into_iter();
+    let queue_delays = peers
+        .map(|peer| if peer.validator == *validator { Some(own_delay) } else { peer.queue_delay });
+    format.encode_response(&LoadTable { queue_delays: queue_delays.collect() })
 }
 
 /// Submit proofs, responses, challenges and market operations.
+///
+/// Without `certified`, the answer has only `results` and `receipt`.
 #[utoipa::path(
-    post, path = SUBMIT_PATH, tag = "submissions",
+    post, path = SUBMIT_PATH, tag = "submissions", params(SubmitOptions),
     request_body(content((SubmitRequest = "application/json"), ("application/vnd.proofledger.v1+borsh"))),
-    responses((status = OK, body = SubmitResponse))
+    responses((status = OK, body = CertifiedResponse))
 )]
 pub async fn post_submissions(
     State(state): State<SharedState>,
@@ -46,6 +61,7 @@ pub async fn post_submissions(
     request: Request,
 ) -> ApiResult {
     let format = Format::from_content_type(request.headers())?;
+    let Query(options) = Query::<SubmitOptions>::try_from_uri(request.uri())?;
     let response_format = Format::from_accept(request.headers());
     let max_bytes = if format == Format::Json { MAX_JSON_BYTES } else { MAX_SUBMIT_BYTES };
     let mut reservation = connection.resources.reserve_resource(Resource::SubmissionBytes, 0)?;
@@ -54,23 +70,32 @@ pub async fn post_submissions(
 
     let start = Instant::now();
     let (pending, receivers) = if bytes.len() <= MAX_INLINE_BYTES {
-        admit_body(&state.context, format, bytes)?
+        admit_body(&state.context, format, bytes, options, start)?
     } else {
         let job_state = state.clone();
         state
             .large_submissions
-            .run_job(move || admit_body(&job_state.context, format, bytes))
+            .run_job(move || admit_body(&job_state.context, format, bytes, options, start))
             .await?
     };
     let deadline = start + to_duration(state.config.submit_timeout_ms);
     let mut outcomes = Vec::with_capacity(receivers.len());
     for receiver in receivers {
         let outcome = timeout_at(deadline, receiver).await.ok().and_then(Result::ok);
-        outcomes.push(outcome.unwrap_or(BatchOutcome::Unsecured));
+        outcomes.push(outcome.unwrap_or(BatchOutcome::Uncertified));
     }
+    let certified_receipts = options.certified.then(|| pending.build_certified_receipts(&outcomes));
     let response = state.context.admission.finish_request(pending, &outcomes);
     state.metrics.record_submission(&response, start.elapsed());
-    Ok(response_format.encode_response(&response))
+    let Some(certified_receipts) = certified_receipts else {
+        return Ok(response_format.encode_response(&response));
+    };
+    let queue_delay = state.context.sequencing.get_consensus_status().queue_delay;
+    Ok(response_format.encode_response(&CertifiedResponse {
+        response,
+        queue_delay,
+        certified_receipts,
+    }))
 }
 
 /// Reserves memory as bytes arrive, so that a `Content-Length` alone takes none from other clients.
@@ -103,6 +128,8 @@ fn admit_body(
     context: &ApiContext,
     format: Format,
     bytes: Vec<u8>,
+    options: SubmitOptions,
+    received_at: Instant,
 ) -> ApiResult<(PendingRequest, Vec<oneshot::Receiver<BatchOutcome>>)> {
     let request: SubmitRequest = format.decode_body(&bytes)?;
     let item_count =
@@ -115,7 +142,17 @@ fn admit_body(
     let is_ready = context.get_serving_phase() == NodePhase::Ready;
     let is_shedding = context.sequencing.is_shedding_challenges();
     let (pending, batches) = context.admission.admit_request(request, is_ready, is_shedding);
-    Ok((pending, batches.into_iter().map(|batch| context.sequencing.submit_batch(batch)).collect()))
+    let verification_wait = received_at.elapsed();
+    let add_ticket = |mut batch: Batch| {
+        batch.record_arrival(options.is_delayed, verification_wait);
+        let (ticket, receiver) = oneshot::channel();
+        ((batch, ticket), receiver)
+    };
+    let (batches, receivers): (Vec<_>, _) = batches.into_iter().map(add_ticket).unzip();
+    if !batches.is_empty() {
+        context.sequencing.submit_batches(batches);
+    }
+    Ok((pending, receivers))
 }
 
 fn check_size(size: usize, limit: usize, unit: &str) -> ApiResult<()> {

@@ -5,12 +5,11 @@ use std::time::{Duration, SystemTime};
 
 use proofledger_types::api::*;
 use proofledger_types::{CustomerId, ProviderId, ValidatorId};
-use proofledger_validator::BatchOutcome;
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpSocket, TcpStream};
 
 use crate::connection::{Connection, build_request, wait_until};
-use crate::node::{SEED, TestNode};
+use crate::node::{SEED, TestNode, build_certified_outcome};
 
 const STRANGER_HOSTS: std::ops::Range<u8> = 2..202;
 
@@ -23,7 +22,7 @@ async fn connect_stranger(node: &TestNode, host: u8) -> TcpStream {
 async fn assert_provider_is_served(node: &mut TestNode) {
     node.connect().await.send_get("/v1/providers/0/slots?limit=200").await.read_text().await;
     let submissions = vec![node.sign_proofs((0..300).step_by(3))];
-    let response = node.submit_with_outcome(submissions, BatchOutcome::Secured).await;
+    let response = node.submit_with_outcome(submissions, build_certified_outcome()).await;
     assert_eq!(response.results, [ItemResult::Receipted; 100]);
 }
 

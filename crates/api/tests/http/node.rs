@@ -27,17 +27,19 @@ pub const PROVIDER_COUNT: u32 = 3;
 pub const SLOT_COUNT: u32 = 3600;
 pub const PERIOD_ROUNDS: u64 = 100;
 
+pub fn build_certified_outcome() -> BatchOutcome {
+    BatchOutcome::Certified { fragment: Arc::default(), leaf_index: 0 }
+}
+
 struct TestSequencer {
     status: Mutex<ConsensusStatus>,
     is_shedding: Mutex<bool>,
-    tickets: mpsc::UnboundedSender<oneshot::Sender<BatchOutcome>>,
+    tickets: mpsc::UnboundedSender<Vec<oneshot::Sender<BatchOutcome>>>,
 }
 
 impl Sequencing for TestSequencer {
-    fn submit_batch(&self, _: Batch) -> oneshot::Receiver<BatchOutcome> {
-        let (sender, receiver) = oneshot::channel();
-        self.tickets.send(sender).unwrap();
-        receiver
+    fn submit_batches(&self, batches: Vec<(Batch, oneshot::Sender<BatchOutcome>)>) {
+        self.tickets.send(batches.into_iter().map(|(_, ticket)| ticket).collect()).unwrap();
     }
 
     fn is_shedding_challenges(&self) -> bool {
@@ -50,7 +52,13 @@ impl Sequencing for TestSequencer {
 
     fn get_peer_statuses(&self) -> Vec<PeerStatus> {
         let round = self.status.lock().round;
-        vec![PeerStatus { validator: VALIDATOR, is_connected: true, round, has_equivocated: false }]
+        vec![PeerStatus {
+            validator: VALIDATOR,
+            is_connected: true,
+            round,
+            has_equivocated: false,
+            queue_delay: None,
+        }]
     }
 
     fn get_next_leaders(&self) -> Vec<ValidatorIndex> {
@@ -64,7 +72,7 @@ pub struct TestNode {
     pub address: SocketAddr,
     pub feeds: Arc<Feeds>,
     /// The outcome channel of each submitted batch.
-    pub tickets: mpsc::UnboundedReceiver<oneshot::Sender<BatchOutcome>>,
+    pub tickets: mpsc::UnboundedReceiver<Vec<oneshot::Sender<BatchOutcome>>>,
     pub tls_reload_requests: Arc<Notify>,
     pub shutdown: CancellationToken,
     pub server: JoinHandle<std::io::Result<()>>,
@@ -218,7 +226,7 @@ impl TestNode {
         self.feeds.notify_history();
     }
 
-    /// Posts `submissions`, which form one batch, and gives that batch `outcome`.
+    /// Posts `submissions`, and gives each of their batches `outcome`.
     pub async fn submit_with_outcome(
         &mut self,
         submissions: Vec<Submission>,
@@ -227,11 +235,11 @@ impl TestNode {
         let request = SubmitRequest { submissions, wait_for_commit: false };
         let connection = self.connect().await;
         let decide_batch = async {
-            let ticket = self.tickets.recv().await.unwrap();
-            if outcome == BatchOutcome::Unsecured {
+            let tickets = self.tickets.recv().await.unwrap();
+            if outcome == BatchOutcome::Uncertified {
                 self.commit_submissions(&request.submissions);
             }
-            ticket.send(outcome).unwrap();
+            tickets.into_iter().for_each(|ticket| ticket.send(outcome.clone()).unwrap());
         };
         tokio::join!(connection.submit_request(&request), decide_batch).0
     }

@@ -1,10 +1,9 @@
 use proofledger_api::Stall;
 use proofledger_types::Round;
 use proofledger_types::api::{ItemResult, NodePhase, Rejection, STALE_HEADER, SubmitRequest};
-use proofledger_validator::BatchOutcome;
 use serde_json::Value;
 
-use crate::node::{PERIOD_ROUNDS, TestNode};
+use crate::node::{PERIOD_ROUNDS, TestNode, build_certified_outcome};
 
 #[tokio::test]
 async fn an_isolated_validator_marks_each_answer_that_can_change() {
@@ -63,7 +62,7 @@ async fn a_stall_refuses_submissions_only_if_it_blocks_them() {
             let results = connection.submit_request(&request).await.results;
             assert_eq!(results, [ItemResult::Rejected { reason: Rejection::NotReady }]);
         } else {
-            let response = node.submit_with_outcome(submissions, BatchOutcome::Secured).await;
+            let response = node.submit_with_outcome(submissions, build_certified_outcome()).await;
             assert_eq!(response.results, [ItemResult::Receipted]);
         }
     }

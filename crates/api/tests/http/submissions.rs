@@ -5,7 +5,7 @@ use proofledger_validator::BatchOutcome;
 use proptest::prelude::*;
 use proptest::sample::Index;
 
-use crate::node::TestNode;
+use crate::node::{TestNode, build_certified_outcome};
 
 const JSON: &str = "application/json";
 
@@ -21,7 +21,7 @@ fn build_submit_request(submissions: Vec<Submission>) -> SubmitRequest {
 async fn a_receipt_lists_only_the_valid_items_and_metrics_count_them() {
     let mut node = TestNode::start("").await;
     let submissions = vec![node.sign_proofs([0, 1, 3])];
-    let response = node.submit_with_outcome(submissions, BatchOutcome::Secured).await;
+    let response = node.submit_with_outcome(submissions, build_certified_outcome()).await;
 
     let wrong_provider = build_rejection(Rejection::WrongProvider);
     assert_eq!(response.results, [ItemResult::Receipted, wrong_provider, ItemResult::Receipted]);
@@ -51,7 +51,7 @@ async fn a_receipt_lists_only_the_valid_items_and_metrics_count_them() {
 async fn a_large_request_is_receipted() {
     let mut node = TestNode::start("").await;
     let submissions = (0..2000).map(|slot| node.sign_proofs([slot])).collect();
-    let response = node.submit_with_outcome(submissions, BatchOutcome::Secured).await;
+    let response = node.submit_with_outcome(submissions, build_certified_outcome()).await;
     assert_eq!(response.results, [ItemResult::Receipted; 2000]);
 }
 
@@ -59,7 +59,7 @@ async fn a_large_request_is_receipted() {
 async fn a_challenge_gets_its_identifier_at_commit() {
     let mut node = TestNode::start("").await;
     let submissions = vec![node.sign_challenge(4), node.sign_challenge(5)];
-    let response = node.submit_with_outcome(submissions, BatchOutcome::Unsecured).await;
+    let response = node.submit_with_outcome(submissions, BatchOutcome::Uncertified).await;
     assert_eq!(response.results, [0, 1].map(|id| ItemResult::Filed { challenge: ChallengeId(id) }));
 }
 
@@ -116,7 +116,7 @@ async fn shedding_refuses_only_new_challenges_beyond_the_reserve_and_does_not_ve
         ItemResult::Receipted,
     ];
     assert_eq!(
-        node.submit_with_outcome(submissions, BatchOutcome::Secured).await.results,
+        node.submit_with_outcome(submissions, build_certified_outcome()).await.results,
         expected
     );
 }

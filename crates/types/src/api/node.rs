@@ -4,7 +4,7 @@ use macro_rules_attribute::apply;
 use proofledger_protocol::wire_type;
 
 use crate::{
-    CheckpointIndex, CommitIndex, Digest, EpochIndex, Period, ProtocolVersion, Round,
+    CheckpointIndex, CommitIndex, Digest, EpochIndex, Period, ProtocolVersion, QueueDelay, Round,
     ScheduledUpgrade, Stake, ValidatorIndex,
 };
 
@@ -35,6 +35,9 @@ pub struct PeerStatus {
     pub round: Round,
     /// It signed two blocks for one round.
     pub has_equivocated: bool,
+    /// The load in its newest block, if that is recent and of protocol version 3. Only in JSON.
+    #[borsh(skip)]
+    pub queue_delay: Option<QueueDelay>,
 }
 
 /// The progress of ordering.
@@ -49,6 +52,10 @@ pub struct ConsensusStatus {
     pub network_commit_index: CommitIndex,
     /// The number of old checkpoints whose verdicts are still to be fetched.
     pub backfill_checkpoint_count: u64,
+    /// How long new evidence waits here. From 30, the validator is saturated. Only in JSON.
+    #[borsh(skip)]
+    #[serde(default)]
+    pub queue_delay: QueueDelay,
     /// Why the validator signs no blocks after its start. Only in JSON.
     #[borsh(skip)]
     #[serde(skip_serializing_if = "Option::is_none")]

@@ -4,18 +4,26 @@
 
 use std::collections::VecDeque;
 
-use proofledger_types::{CustomerId, Round};
+use proofledger_types::{CustomerId, Round, SubmissionBody};
 
 /// The rounds after which a customer can use the reserve again. It takes as many customers to
 /// exhaust the reserve.
 const CUSTOMER_INTERVAL_ROUNDS: u64 = 100;
+/// The most challenges in a submission that uses the reserve.
+const MAX_CHALLENGE_COUNT: usize = 16;
 
 /// The latest uses, at most one per round.
 #[derive(Default)]
 pub(super) struct ChallengeReserve(VecDeque<(Round, CustomerId)>);
 
 impl ChallengeReserve {
-    pub fn is_available(&self, round: Round, customer: CustomerId) -> bool {
+    /// Returns whether `body` is a few challenges whose customer can use the reserve at `round`.
+    pub fn can_take(&self, round: Round, body: &SubmissionBody) -> bool {
+        body.count_items() <= MAX_CHALLENGE_COUNT
+            && body.get_customer().is_some_and(|customer| self.is_available(round, customer))
+    }
+
+    fn is_available(&self, round: Round, customer: CustomerId) -> bool {
         self.0.iter().rev().all(|&(used_round, user)| {
             round >= used_round + if user == customer { CUSTOMER_INTERVAL_ROUNDS } else { 1 }
         })

@@ -11,7 +11,7 @@ use tracing::{debug, error, info};
 
 use super::epoch_core::EpochCore;
 use super::{Effect, Sequencer};
-use crate::{BatchOutcome, BlockVote, EvaluatorInput, FatalError, LogCommand, PeerMessage};
+use crate::{BlockVote, EvaluatorInput, FatalError, LogCommand, PeerMessage};
 
 /// The interval at which a closing vote or a request for a handover is repeated.
 const REPEAT_INTERVAL: Duration = Duration::from_secs(1);
@@ -121,8 +121,7 @@ impl<Ticket> Sequencer<Ticket> {
             self.core.boundary.stop_at.get_or_insert(now + STOP_DELAY);
             self.core.boundary.next_broadcast_at = now;
             self.update_phase(now);
-            let tickets = self.mempool.take_waiting().into_iter().map(|(_, ticket)| ticket);
-            self.resolve_tickets(tickets, BatchOutcome::Unsecured);
+            self.mempool.release_clients();
         }
         self.effects.push_back(Effect::Log(LogCommand::SaveHandover(handover)));
         self.core.boundary.sync_number = self.start_sync(now, false);
@@ -209,7 +208,7 @@ impl<Ticket> Sequencer<Ticket> {
         self.log.cancel_completions();
         self.pacing.restart_rounds(leader_round);
         self.next_tick_at = now;
-        self.mempool.start_epoch(&epoch);
+        self.mempool.start_epoch(epoch.clone(), self.core.own_index);
         self.effects.push_back(Effect::StartEpoch(epoch));
         Ok(())
     }

@@ -70,7 +70,6 @@ impl<Ticket> Sequencer<Ticket> {
             byte_count: snapshot.bytes.len(),
             queued_at: now,
             checkpoint_round: None,
-            tickets: Vec::new(),
         };
         let (checkpoint, leader_round) = (&snapshot.certified.checkpoint, state.leader_round());
         let later_epoch =

@@ -12,7 +12,7 @@ use crate::catch_up::CatchUp;
 use crate::peer_budget::PeerBudgets;
 use crate::recovery::Recovery;
 use crate::replication::PromisedPrefixes;
-use crate::streams::Witness;
+use crate::streams::{Sender, Witness};
 use crate::{BlockVote, Config, FatalError};
 
 /// Every [`ValidatorIndex`] in it is one of `epoch`.
@@ -22,6 +22,7 @@ pub(super) struct EpochCore {
     pub consensus: Consensus,
     pub budgets: PeerBudgets,
     pub prefixes: PromisedPrefixes,
+    pub sender: Sender,
     pub witness: Witness,
     pub catch_up: CatchUp,
     pub recovery: Recovery,
@@ -54,6 +55,7 @@ impl EpochCore {
             consensus: Consensus::new(consensus_config, state, blocks, now),
             budgets: PeerBudgets::new(epoch.clone(), now),
             prefixes: PromisedPrefixes::default(),
+            sender: Sender::new(epoch.clone(), own_index),
             witness: Witness::new(epoch.clone(), own_index, config.keys.signing_key.clone()),
             catch_up: CatchUp::new(config, epoch.clone(), now),
             recovery: Recovery::new(epoch.clone(), own_index, now),
@@ -87,6 +89,7 @@ impl EpochCore {
         self.budgets.clear_queues(peer);
         self.catch_up.set_connected(peer, is_connected);
         self.boundary.forget_peer(peer);
+        self.sender.set_connected(peer, is_connected);
         match is_connected {
             true => self.witness.reset_connection(peer),
             false => self.witness.close_connection(peer),

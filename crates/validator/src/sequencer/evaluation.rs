@@ -8,9 +8,7 @@ use proofledger_types::{CommitIndex, Round};
 
 use super::{Effect, Sequencer};
 use crate::backlog::Unevaluated;
-use crate::{
-    BatchOutcome, CommitSource, CommitSummary, EvaluatorInput, EvaluatorReport, LogCommand,
-};
+use crate::{CommitSource, CommitSummary, EvaluatorInput, EvaluatorReport, LogCommand};
 
 impl<Ticket> Sequencer<Ticket> {
     pub fn handle_report(&mut self, now: Duration, report: EvaluatorReport) {
@@ -28,12 +26,17 @@ impl<Ticket> Sequencer<Ticket> {
     }
 
     fn finish_evaluation(&mut self, now: Duration, index: CommitIndex, ignored_blocks: Vec<u32>) {
-        let Unevaluated { commit, byte_count, tickets, .. } = self.evaluation.pop(now, index);
+        let Unevaluated { commit, byte_count, .. } = self.evaluation.pop(now, index);
         if let Some(commit) = commit {
             let (digest, byte_count) = (commit.compute_digest(), byte_count as u64);
             self.append_summary(CommitSummary { index, digest, byte_count, ignored_blocks });
+            if !self.core.epoch.config().uses_streams {
+                let own_blocks =
+                    commit.blocks.iter().filter(|block| block.author() == self.core.own_index);
+                let own_rounds = own_blocks.map(|block| block.round());
+                self.mempool.handle_evaluated_blocks(commit.leader().round(), own_rounds);
+            }
         }
-        self.resolve_tickets(tickets, BatchOutcome::Unsecured);
     }
 
     /// Hands a commit to the log and to the evaluator.
@@ -47,16 +50,12 @@ impl<Ticket> Sequencer<Ticket> {
         if let CommitSource::Replayed { .. } = source {
             self.log.add_bytes(byte_count);
         }
-        let own_blocks = commit.blocks.iter().filter(|block| block.author() == self.core.own_index);
-        let tickets =
-            own_blocks.flat_map(|block| self.mempool.take_committed(block.round())).collect();
         let entry = Unevaluated {
             index: commit.index,
             commit: Some(commit.clone()),
             byte_count,
             queued_at: now,
             checkpoint_round: None,
-            tickets,
         };
         self.track_evaluation(entry, commit.leader().round());
         self.effects.push_back(Effect::Log(LogCommand::AppendCommit(commit.clone())));
@@ -65,14 +64,12 @@ impl<Ticket> Sequencer<Ticket> {
     }
 
     /// Adds `entry` to the backlog, with the consequences of its reaching `leader_round`.
-    pub(super) fn track_evaluation(&mut self, mut entry: Unevaluated<Ticket>, leader_round: Round) {
+    pub(super) fn track_evaluation(&mut self, mut entry: Unevaluated, leader_round: Round) {
         let parameters = self.core.epoch.parameters();
         let crossed_rounds = self.evaluation.leader_round() + 1..=leader_round;
         let regular_round = parameters.round_up_to_checkpoint(*crossed_rounds.start());
         let rounds = [regular_round, self.deadline_clock.period_deadline].into_iter();
         entry.checkpoint_round = rounds.filter(|round| crossed_rounds.contains(round)).min();
-        let floor = leader_round.saturating_sub(parameters.gc_depth);
-        entry.tickets.extend(self.mempool.requeue_collected(floor, self.deadline_clock));
         self.evaluation.push(entry, leader_round);
     }
 

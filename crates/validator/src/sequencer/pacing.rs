@@ -3,10 +3,9 @@
 
 use std::time::Duration;
 
-use proofledger_types::{Parameters, Round};
+use proofledger_types::{Parameters, QueueDelay, Round};
 
 use super::Sequencer;
-use crate::mempool::Priority;
 
 /// A block this many rounds after a committed checkpoint round waits for the own vote, which
 /// leaves two rounds of slack in the promise of a certificate within ten.
@@ -109,13 +108,10 @@ impl<Ticket> Sequencer<Ticket> {
         (!self.pacing.is_delaying).then_some(round)
     }
 
-    /// Returns whether [`Self::handle_batch`] would refuse a batch of challenges as overloaded.
+    /// Returns whether admission should refuse new challenges and acceptances as overloaded.
     pub fn is_shedding_challenges(&self, now: Duration) -> bool {
-        !self.mempool.has_capacity(Priority::Challenge, self.is_congested(now))
-    }
-
-    pub(super) fn is_congested(&self, now: Duration) -> bool {
-        self.evaluation.get_delay(now) > CONGESTION_DELAY
+        self.mempool.queue_delay() >= QueueDelay::SATURATED
+            || self.evaluation.get_delay(now) > CONGESTION_DELAY
     }
 }
 

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use proofledger_ledger::is_well_formed;
+use proofledger_types::api::NodePhase;
 use proofledger_types::{Round, encode};
 use tracing::error;
 
@@ -15,6 +16,7 @@ impl<Ticket> Sequencer<Ticket> {
         };
         let envelope = self.core.consensus.propose(now, unix_time_ms, payload.into());
         self.pacing.record_proposal(now);
+        self.mempool.record_block(self.phase == NodePhase::Ready);
         self.core.recovery.record_proposal(envelope.block.reference());
         self.append_block(envelope);
         self.start_sync(now, true);
@@ -36,16 +38,21 @@ impl<Ticket> Sequencer<Ticket> {
         } else if epoch.config().uses_streams {
             payload.extend(encode(&self.build_stream_header(now, round)));
         } else {
-            self.append_submissions(round, &mut payload)?;
+            self.append_submissions(now, round, &mut payload)?;
         }
         Some(payload)
     }
 
     /// Fills a block of protocol version 1 or 2.
-    fn append_submissions(&mut self, round: Round, payload: &mut Vec<u8>) -> Option<()> {
+    fn append_submissions(
+        &mut self,
+        now: Duration,
+        round: Round,
+        payload: &mut Vec<u8>,
+    ) -> Option<()> {
         let forwarded = self.core.prefixes.take_due_submissions(round, &self.admission);
         let item_count = forwarded.iter().map(|submission| submission.body.count_items()).sum();
-        self.mempool.fill_payload(round, payload, item_count);
+        self.mempool.fill_payload(now, round, payload, item_count);
         payload.extend(forwarded.iter().flat_map(encode));
         if payload.len() > self.core.epoch.config().max_payload_bytes
             || !is_well_formed(payload, self.core.epoch.limits())

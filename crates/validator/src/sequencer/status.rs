@@ -3,17 +3,19 @@
 use std::time::Duration;
 
 use proofledger_consensus::Consensus;
-use proofledger_types::ValidatorIndex;
 use proofledger_types::api::{ConsensusStatus, NodePhase, PeerStatus};
+use proofledger_types::{QueueDelay, ValidatorIndex};
 use tracing::info;
 
 use super::Sequencer;
-use crate::DiskState;
+use crate::{DiskState, decode_stream_header};
 
 /// The DAG is behind when an honest validator has proposed this many rounds above it.
 const BEHIND_ROUNDS: u64 = 5;
 /// The ledger is behind when this many commits await evaluation.
 const BEHIND_COMMITS: usize = 20;
+/// A block this many rounds below the DAG still tells the load of its author.
+const RECENT_ROUNDS: u64 = 8;
 
 impl<Ticket> Sequencer<Ticket> {
     pub fn consensus(&self) -> &Consensus {
@@ -28,6 +30,7 @@ impl<Ticket> Sequencer<Ticket> {
             commit_index,
             network_commit_index: self.core.catch_up.network_commit_index().max(commit_index),
             backfill_checkpoint_count: self.core.catch_up.count_missing_records(),
+            queue_delay: self.mempool.queue_delay(),
             recovery_wait: self.core.recovery.wait(),
         }
     }
@@ -38,8 +41,17 @@ impl<Ticket> Sequencer<Ticket> {
             is_connected: self.core.is_connected[validator.to_usize()],
             round: self.core.consensus.get_accepted_round(validator),
             has_equivocated: self.core.consensus.has_equivocated(validator),
+            queue_delay: self.find_queue_delay(validator),
         };
         self.core.epoch.committee().iter_validators().map(get_status).collect()
+    }
+
+    /// Returns the `queue_delay` in the newest block of `validator`, if that block is recent.
+    fn find_queue_delay(&self, validator: ValidatorIndex) -> Option<QueueDelay> {
+        let (epoch, consensus) = (&self.core.epoch, &self.core.consensus);
+        let block = consensus.get_latest_block(validator)?;
+        (epoch.config().uses_streams && block.round() + RECENT_ROUNDS >= consensus.highest_round())
+            .then(|| decode_stream_header(block, epoch.limits()).queue_delay)
     }
 
     pub(super) fn update_phase(&mut self, now: Duration) {

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use proofledger_types::{Bitmap, Round, StreamHeader, ValidatorIndex};
+use proofledger_types::{Bitmap, QueueDelay, Round, StreamHeader, ValidatorIndex};
 
 use super::Sequencer;
-use crate::streams::{EvaluatedPayload, Progress};
+use crate::streams::{EvaluatedPayload, Progress, Tick};
 use crate::{PeerMessage, StreamMessage, decode_stream_header};
 
 /// Shorter ticks cost more syncs and messages, and do not lower the p99 of a receipt.
@@ -35,7 +35,8 @@ impl<Ticket> Sequencer<Ticket> {
     }
 
     fn get_stream_tick_interval(&self) -> Duration {
-        match self.evaluation.mean_delay() > OVERLOAD_DELAY {
+        let is_saturated = self.mempool.queue_delay() >= QueueDelay::SATURATED;
+        match is_saturated || self.evaluation.mean_delay() > OVERLOAD_DELAY {
             true => SLOW_STREAM_TICK_INTERVAL,
             false => {
                 STREAM_TICK_INTERVAL.min(self.core.epoch.parameters().min_round_interval() / 2)
@@ -69,6 +70,15 @@ impl<Ticket> Sequencer<Ticket> {
     fn send_stream_messages(&mut self, now: Duration, is_tick: bool) {
         if is_tick {
             self.stream_clock.is_send_due = false;
+            let tick = Tick {
+                now,
+                interval: self.get_stream_tick_interval(),
+                round_duration: self.pacing.round_duration(),
+                progress: self.get_progress(),
+            };
+            for (peer, message) in self.core.sender.handle_tick(tick, &mut self.mempool) {
+                self.send_stream_message(now, peer, message);
+            }
         }
         for (author, acknowledgement) in
             self.core.witness.take_acknowledgements(self.log.finished_count())
@@ -103,15 +113,21 @@ impl<Ticket> Sequencer<Ticket> {
                 }
             }
             StreamMessage::Ping => self.send_stream_message(now, from, StreamMessage::Pong),
+            StreamMessage::Pong => self.core.sender.handle_pong(now, from),
+            StreamMessage::Acknowledgement(acknowledgement) => {
+                let mempool = &mut self.mempool;
+                self.core.sender.handle_acknowledgement(now, from, acknowledgement, mempool);
+            }
             _ => {}
         }
     }
 
     pub(super) fn handle_evaluated_payload(&mut self, _now: Duration, evaluated: EvaluatedPayload) {
         self.core.witness.handle_evaluated(&evaluated);
+        self.core.sender.handle_evaluated(&evaluated, &mut self.mempool);
     }
 
-    pub(super) fn build_stream_header(&mut self, _now: Duration, round: Round) -> StreamHeader {
+    pub(super) fn build_stream_header(&mut self, now: Duration, round: Round) -> StreamHeader {
         let (epoch, witness) = (&self.core.epoch, &self.core.witness);
         let mut held_parents = Bitmap::new(epoch.committee().size());
         for parent in self.core.consensus.list_parents(round) {
@@ -120,7 +136,13 @@ impl<Ticket> Sequencer<Ticket> {
                 held_parents.insert(parent.author().to_usize());
             }
         }
-        let cleared_round = witness.promises.get_promise_floor(round);
-        StreamHeader { held_parents, cleared_round, ..StreamHeader::default() }
+        let promise_floor = witness.promises.get_promise_floor(round);
+        StreamHeader {
+            fragments: self.core.sender.take_listable(now, round),
+            held_parents,
+            cleared_round: promise_floor.min(self.mempool.get_clearing_limit()),
+            queue_delay: self.mempool.queue_delay(),
+            ..StreamHeader::default()
+        }
     }
 }

@@ -32,7 +32,7 @@ fn full_queue_refuses_immediately_and_receipts_every_admitted_batch() {
     let admitted_count = cluster.validators[0].outcomes.partition_point(Option::is_none);
     cluster.run_until_round(Round(15));
     let outcomes = &cluster.validators[0].outcomes[..admitted_count];
-    assert_eq!(outcomes, vec![Some(BatchOutcome::Secured); admitted_count]);
+    assert_eq!(outcomes, vec![Some(BatchOutcome::Uncertified); admitted_count]);
     assert_eq!(cluster.queue_body(build_challenge(Round(90))), Ok(()));
 }
 

@@ -35,7 +35,7 @@ impl Cluster<'_> {
         let (pending, tickets) = self.validators[0].start_request(self.now, submissions);
         self.run_until(|cluster| !cluster.validators[0].outcomes[tickets.clone()].contains(&None));
         let validator = &self.validators[0];
-        let outcomes: Vec<_> = validator.outcomes[tickets].iter().flatten().copied().collect();
+        let outcomes: Vec<_> = validator.outcomes[tickets].iter().flatten().cloned().collect();
         validator.admission.finish_request(pending, &outcomes)
     }
 

@@ -223,7 +223,7 @@ impl Simulation<'_> {
     /// Builds and checks the response, if every batch of the request has its outcome.
     fn finish_request(&mut self, process: &mut Process, request_id: RequestId) -> Checked {
         let outcomes: Option<Vec<_>> =
-            process.requests[&request_id].outcomes.iter().copied().collect();
+            process.requests[&request_id].outcomes.iter().cloned().collect();
         let Some(outcomes) = outcomes else { return Ok(()) };
         let request = process.requests.remove(&request_id).expect("the request is open");
         let response = process.admission.finish_request(request.pending, &outcomes);
@@ -270,7 +270,7 @@ impl Simulation<'_> {
                 )?;
             }
             Effect::Resolve(ticket, outcome) => {
-                if outcome == BatchOutcome::Secured {
+                if matches!(outcome, BatchOutcome::Certified { .. }) {
                     self.increment_counter(Counter::SecuredBatches);
                     if self.get_host(id).impairments.loses_blocks {
                         self.increment_counter(Counter::SecuredWithoutBlock);

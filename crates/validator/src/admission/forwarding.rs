@@ -1,0 +1,89 @@
+//! Finds the evidence of another author that a witness must forward to keep its promise.
+
+use std::iter::zip;
+
+use proofledger_ledger::ItemCheck;
+use proofledger_types::api::{ItemResult, Rejection};
+use proofledger_types::{Fragment, OrderedSubmission, Submission, decode};
+
+use super::{Admission, Inspection};
+use crate::mempool::{Batch, Priority};
+
+/// What remains to be done for a promised fragment.
+#[derive(Clone, Debug, Default)]
+pub struct PendingEvidence {
+    /// One batch for each submission with authentic and admissible evidence.
+    pub batches: Vec<Batch>,
+    /// The size of the submissions that no honest author would have sent.
+    pub forged_bytes: usize,
+}
+
+impl Admission {
+    /// Verifies the submissions of `fragment`. The ledger must have evaluated a leader at or above
+    /// its `round`: evidence for an obligation that is still unknown is then not pending.
+    pub fn find_pending(&self, fragment: &Fragment) -> PendingEvidence {
+        let mut pending = PendingEvidence::default();
+        let (mut encodings, mut submissions) = (Vec::new(), Vec::new());
+        for encoding in &fragment.submissions {
+            match decode::<OrderedSubmission>(encoding) {
+                Ok(submission)
+                    if submission.body.count_items() <= self.epoch.limits().block_items =>
+                {
+                    if submission.body.get_obligation(0).is_some() {
+                        encodings.push(encoding);
+                        submissions.push(submission);
+                    }
+                }
+                _ => pending.forged_bytes += encoding.len(),
+            }
+        }
+        let signed = submissions.iter().map(|ordered| (&ordered.body, ordered.signature));
+        let (encodings, mut inspections): (Vec<_>, Vec<_>) =
+            zip(encodings, self.inspect_submissions(signed).0)
+                .filter(|(_, inspection)| {
+                    inspection.is_admissible() || inspection.signer_key.is_err()
+                })
+                .unzip();
+        self.verify_signatures(&mut inspections);
+        for (encoding, Inspection { body, signer_key, checks, terms, .. }) in
+            zip(encodings, inspections)
+        {
+            if signer_key.is_err() {
+                pending.forged_bytes += encoding.len();
+                continue;
+            }
+            let mut batch = Batch::new(body, Priority::Forwarded);
+            batch.add_submission(body, encoding.clone(), &checks, terms);
+            pending.batches.push(batch);
+        }
+        pending
+    }
+
+    /// Keeps those `submissions` of a prefix that an earlier release promised which are authentic,
+    /// and can still affect a verdict.
+    pub(crate) fn retain_unsettled(&self, submissions: &mut Vec<Submission>) {
+        let signed = submissions.iter().map(|signed| (&signed.body, Some(signed.signature)));
+        let (mut inspections, _) = self.inspect_submissions(signed);
+        self.verify_signatures(&mut inspections);
+        let is_kept = |inspection: Inspection| {
+            inspection.signer_key.is_ok() && !inspection.checks.into_iter().all(is_settled)
+        };
+        let mut flags = Vec::from_iter(inspections.into_iter().map(is_kept)).into_iter();
+        submissions.retain(|_| flags.next() == Some(true));
+    }
+}
+
+/// Returns whether a proof or response with the result `check` has counted or never can. Any other
+/// rejection may only mean that this ledger is behind the one that admitted it.
+fn is_settled(check: ItemCheck) -> bool {
+    use Rejection::{InvalidEvidence, InvalidProofCount, TooLate, UnknownSlot, WrongProvider};
+    match check {
+        ItemCheck::Decided(ItemResult::Rejected { reason }) => {
+            matches!(
+                reason,
+                TooLate | InvalidProofCount | UnknownSlot | WrongProvider | InvalidEvidence
+            )
+        }
+        check => !check.is_admissible(),
+    }
+}

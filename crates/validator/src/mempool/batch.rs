@@ -1,0 +1,180 @@
+//! The unit that the mempool queues, and what becomes of it.
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use bytes::Bytes;
+use proofledger_ledger::{ItemCheck, Ledger};
+use proofledger_types::api::Rejection;
+use proofledger_types::{
+    CustomerId, FragmentBody, OpenChallenge, ProviderId, Round, SubmissionBody,
+};
+
+use super::{Change, ChangeState};
+use crate::CertifiedFragment;
+
+/// The order in which batches leave the mempool.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Priority {
+    /// Evidence that this validator has promised to another author.
+    Forwarded,
+    ReservedChallenge,
+    /// Evidence and market operations.
+    Regular,
+    /// Challenges and acceptances. Both create obligations, and neither causes a slash by being late.
+    Sheddable,
+}
+
+impl Priority {
+    pub(crate) fn from_body(body: &SubmissionBody) -> Self {
+        match body {
+            SubmissionBody::Proofs { .. }
+            | SubmissionBody::Response { .. }
+            | SubmissionBody::Market { .. } => Self::Regular,
+            _ => Self::Sheddable,
+        }
+    }
+}
+
+/// Whose share and ration a batch uses.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) enum Signer {
+    Market,
+    Provider(ProviderId),
+    Customer(CustomerId),
+}
+
+impl Signer {
+    pub(crate) fn from_body(body: &SubmissionBody) -> Self {
+        match *body {
+            SubmissionBody::Proofs { provider, .. }
+            | SubmissionBody::Response { provider, .. }
+            | SubmissionBody::Acceptances { provider, .. } => Self::Provider(provider),
+            SubmissionBody::Challenge { customer, .. }
+            | SubmissionBody::Challenges { customer, .. } => Self::Customer(customer),
+            SubmissionBody::Market { .. } => Self::Market,
+        }
+    }
+}
+
+/// One checked submission, or the market operations of one request, whose order matters. Its items
+/// share one outcome.
+#[derive(Clone, Debug)]
+pub struct Batch {
+    pub(crate) priority: Priority,
+    pub(crate) signer: Signer,
+    /// Each is the encoding of an `OrderedSubmission`.
+    pub(crate) submissions: Vec<Bytes>,
+    pub(crate) item_count: usize,
+    /// What each admissible item would change in the ledger, with the item's size in bytes.
+    pub(crate) changes: Vec<(Change, usize)>,
+    pub(crate) is_evidence: bool,
+    /// A lower bound on the earliest deadline of an item.
+    pub(crate) deadline_round: Round,
+    /// The deadline that every client knows. It is at most `deadline_round`.
+    pub(crate) published_deadline_round: Round,
+    pub(crate) waits_for_commit: bool,
+    /// The client says that the evidence waited before it was sent.
+    pub(crate) is_delayed: bool,
+    pub(crate) verification_wait: Duration,
+    /// It can be upgraded as long as the request waits for its outcomes.
+    pub(crate) request: Weak<()>,
+}
+
+impl Batch {
+    /// Returns an empty batch for submissions like `body`, for which no request waits.
+    pub(crate) fn new(body: &SubmissionBody, priority: Priority) -> Self {
+        Self {
+            priority,
+            signer: Signer::from_body(body),
+            submissions: Vec::new(),
+            item_count: 0,
+            changes: Vec::new(),
+            is_evidence: body.get_obligation(0).is_some(),
+            deadline_round: Round::MAX,
+            published_deadline_round: Round::MAX,
+            waits_for_commit: true,
+            is_delayed: false,
+            verification_wait: Duration::ZERO,
+            request: Weak::new(),
+        }
+    }
+
+    /// Adds the `encoding` of a submission, given the `checks` of its items and the `terms` of the
+    /// challenge that it answers.
+    pub(crate) fn add_submission(
+        &mut self,
+        body: &SubmissionBody,
+        encoding: Bytes,
+        checks: &[ItemCheck],
+        terms: Option<OpenChallenge>,
+    ) {
+        self.submissions.push(encoding);
+        self.item_count += checks.len();
+        for (item_index, check) in checks.iter().enumerate() {
+            if let ItemCheck::Admissible { deadline_round } = *check {
+                self.deadline_round = self.deadline_round.min(deadline_round);
+                self.changes.push(Change::from_item(body, item_index, terms));
+            }
+        }
+        let earliest_round = terms.map_or(Round::MAX, |terms| terms.earliest_deadline_round);
+        self.published_deadline_round = self.deadline_round.min(earliest_round);
+    }
+
+    /// Records what the client says about its own backlog, and how long the request waited for
+    /// its verification.
+    pub fn record_arrival(&mut self, is_delayed: bool, verification_wait: Duration) {
+        (self.is_delayed, self.verification_wait) = (is_delayed, verification_wait);
+    }
+
+    /// Returns whether [`BatchOutcome::Certified`] is ruled out.
+    pub fn waits_for_commit(&self) -> bool {
+        self.waits_for_commit
+    }
+
+    /// Returns the bytes that the batch adds to a fragment.
+    pub fn count_bytes(&self) -> usize {
+        let lengths = self.submissions.iter().map(Bytes::len);
+        lengths.map(|length| FragmentBody::BYTES_PER_SUBMISSION + length).sum()
+    }
+
+    /// Returns the size that the batch would have with only the changes that `is_included` accepts.
+    pub(super) fn count_change_bytes(&self, is_included: impl Fn(&Change) -> bool) -> usize {
+        /// An upper bound on the size of a signed submission without its items.
+        const HEADER_BYTES: usize = 96;
+        let included = self.changes.iter().filter(|(change, _)| is_included(change));
+        match included.map(|(_, byte_count)| byte_count).sum::<usize>() {
+            0 => 0,
+            item_bytes => self.count_bytes().min(HEADER_BYTES + item_bytes),
+        }
+    }
+
+    /// Returns whether ordering the batch can still change `ledger`. It verifies no evidence.
+    pub(crate) fn is_pending(&self, ledger: &Ledger) -> bool {
+        self.changes.iter().any(|(change, _)| change.get_state(ledger) == ChangeState::Pending)
+    }
+
+    /// Returns the highest `due_round` of a promise that covers the batch, or `None` if no promise
+    /// with a `due_round` of at least `min_due_round` does.
+    ///
+    /// A client accepts a promise only up to a deadline that it knows. So beyond the published
+    /// deadline, the limit is as low as possible.
+    pub(crate) fn get_due_limit(&self, min_due_round: Round) -> Option<Round> {
+        (!self.waits_for_commit && self.deadline_round >= min_due_round)
+            .then(|| self.published_deadline_round.max(min_due_round))
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum BatchOutcome {
+    /// A quorum has promised that the batch's evidence counts. The batch is submission `leaf_index`
+    /// of `fragment`.
+    Certified {
+        fragment: Arc<CertifiedFragment>,
+        leaf_index: u32,
+    },
+    /// Only the ledger can tell what counted: the batch was evaluated, or can change nothing. A host
+    /// that stops waiting also uses this outcome.
+    Uncertified,
+    Refused(Rejection),
+}

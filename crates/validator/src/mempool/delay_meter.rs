@@ -1,0 +1,76 @@
+//! Estimates how long new evidence waits before it enters a fragment.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+/// The weight of a sample of the byte rate falls to 1/e in this time, and a wait for verification
+/// counts for this long.
+const MEMORY: Duration = Duration::from_secs(1);
+/// The sample that the rate is based on before the queue has been busy.
+const PRIOR_BYTES: f64 = 8192.0;
+const PRIOR_SECONDS: f64 = 0.02;
+/// The most waits for verification of which the median is taken.
+const MAX_WAIT_COUNT: usize = 63;
+
+#[derive(Default)]
+pub(super) struct DelayMeter {
+    /// The decayed sums of the bytes and the seconds of the intervals that had a backlog.
+    busy_bytes: f64,
+    busy_seconds: f64,
+    is_busy: bool,
+    updated_at: Duration,
+    /// When a batch last left the queue, or no evidence was queued.
+    progressed_at: Duration,
+    /// The latest waits for verification, each with the time at which it ended.
+    verification_waits: VecDeque<(Duration, Duration)>,
+    delay: Duration,
+}
+
+impl DelayMeter {
+    pub fn delay(&self) -> Duration {
+        self.delay
+    }
+
+    pub fn record_verification(&mut self, now: Duration, wait: Duration) {
+        if self.verification_waits.len() == MAX_WAIT_COUNT {
+            self.verification_waits.pop_front();
+        }
+        self.verification_waits.push_back((now, wait));
+    }
+
+    /// Records that `taken_bytes` have left the queue. `has_backlog` says whether any batch remains,
+    /// and `evidence_bytes` is the size of the new evidence in those batches.
+    pub fn record_service(
+        &mut self,
+        now: Duration,
+        taken_bytes: usize,
+        has_backlog: bool,
+        evidence_bytes: usize,
+    ) {
+        let interval = now.saturating_sub(std::mem::replace(&mut self.updated_at, now));
+        let decay = (-interval.div_duration_f64(MEMORY)).exp();
+        (self.busy_bytes, self.busy_seconds) = (decay * self.busy_bytes, decay * self.busy_seconds);
+        // The interval in which a backlog begins was not busy, and the one in which it ends was.
+        let was_busy = std::mem::replace(&mut self.is_busy, has_backlog);
+        if was_busy || has_backlog {
+            self.busy_bytes += taken_bytes as f64;
+        }
+        if was_busy {
+            self.busy_seconds += (1.0 - decay) * MEMORY.as_secs_f64();
+        }
+        if !was_busy || taken_bytes > 0 || evidence_bytes == 0 {
+            self.progressed_at = now;
+        }
+        let byte_rate = (PRIOR_BYTES + self.busy_bytes) / (PRIOR_SECONDS + self.busy_seconds);
+        let service_time = Duration::from_secs_f64(evidence_bytes as f64 / byte_rate);
+        self.delay = service_time.max(now - self.progressed_at) + self.find_median_wait(now);
+    }
+
+    fn find_median_wait(&mut self, now: Duration) -> Duration {
+        let is_old = |&mut (ended_at, _): &mut (Duration, _)| ended_at + MEMORY <= now;
+        while self.verification_waits.pop_front_if(is_old).is_some() {}
+        let mut waits: Vec<_> = self.verification_waits.iter().map(|&(_, wait)| wait).collect();
+        waits.sort_unstable();
+        waits.get(waits.len() / 2).copied().unwrap_or_default()
+    }
+}

@@ -1,0 +1,158 @@
+//! Decides whether a batch is queued, waits for the entries that it copies, or is refused.
+
+use std::collections::{BTreeSet, HashSet};
+use std::sync::Weak;
+use std::time::Duration;
+
+use proofledger_types::Round;
+use proofledger_types::api::Rejection;
+
+use super::{Batch, BatchId, BatchOutcome, Entry, Mempool, Priority, Signer};
+
+/// A copy is refused if this many clients wait for its entry.
+const MAX_CLIENTS: usize = 16;
+/// The most entries for which one client waits.
+const MAX_AWAITED_ENTRIES: usize = 8;
+/// An estimate of the memory that an entry takes beside its submissions.
+const ENTRY_OVERHEAD_BYTES: usize = 768;
+/// In a full mempool, a signer may queue this fraction, as a divisor, of `signer_queue_bytes`.
+const FULL_QUEUE_DIVISOR: usize = 32;
+
+/// A request that waits for an entry: the one that brought the batch, or one with a copy of it.
+pub(super) struct Client<Ticket> {
+    pub ticket: Ticket,
+    request: Weak<()>,
+    /// It sent the entry's bytes and wants no commit, so the entry's certified receipt answers it.
+    pub shares_receipt: bool,
+    /// The other entries with changes of its batch, for which it waits next.
+    pub awaited_ids: Vec<BatchId>,
+}
+
+impl<Ticket> Client<Ticket> {
+    pub fn is_waiting(&self) -> bool {
+        self.request.strong_count() > 0
+    }
+}
+
+impl<Ticket> Mempool<Ticket> {
+    /// Admits or refuses a client's batch. Exactly one outcome will carry `ticket`.
+    pub fn add_batch(&mut self, now: Duration, own_round: Round, mut batch: Batch, ticket: Ticket) {
+        let (mut new_changes, mut holder_ids) = (HashSet::new(), BTreeSet::new());
+        batch.changes.retain(|(change, _)| {
+            let holder_id = self.holders.get(change);
+            holder_ids.extend(holder_id);
+            holder_id.is_none() && new_changes.insert(*change)
+        });
+        // Another challenge of the same opening can have an earlier deadline.
+        let limit = self.clearing_limits.compute_limit(self.epoch.config(), &batch, own_round);
+        holder_ids.iter().for_each(|&id| self.lower_clearing_limit(id, limit));
+        if batch.changes.is_empty() {
+            return self.add_copy(batch, ticket, holder_ids);
+        }
+        let (byte_count, useful_bytes) = (batch.count_bytes(), batch.count_change_bytes(|_| true));
+        let is_padded = 2 * useful_bytes < byte_count;
+        // Whether a challenge has any effect shows only at its commit.
+        let is_rationed = is_padded || matches!(batch.signer, Signer::Customer(_));
+        if !self.has_capacity(&batch)
+            || is_rationed && self.rations.is_exceeded(batch.signer, &self.epoch)
+        {
+            return self.outcomes.push_back((ticket, BatchOutcome::Refused(Rejection::Overloaded)));
+        }
+        self.rations.record_bytes(batch.signer, 0, byte_count - useful_bytes);
+        if batch.is_evidence {
+            self.delay_meter.record_verification(now, batch.verification_wait);
+        }
+        self.holders.extend(new_changes.into_iter().map(|change| (change, self.next_id)));
+        let awaited_ids = list_awaited_ids(holder_ids);
+        self.insert_entry(now, own_round, batch, Some(ticket), awaited_ids);
+    }
+
+    /// Admits evidence that this validator has promised, regardless of every limit and ration.
+    pub fn add_forwarded(&mut self, now: Duration, own_round: Round, batches: Vec<Batch>) {
+        for batch in batches {
+            let batch = Batch { priority: Priority::Forwarded, ..batch };
+            self.insert_entry(now, own_round, batch, None, Vec::new());
+        }
+    }
+
+    /// A signer with nothing queued always has capacity, so nobody can fill the mempool for others.
+    fn has_capacity(&self, batch: &Batch) -> bool {
+        let Some(queue) = self.queues.get(&batch.priority) else { return true };
+        let limits = self.epoch.limits();
+        let is_full = match batch.priority {
+            Priority::Regular => {
+                let overhead_bytes = ENTRY_OVERHEAD_BYTES * self.entries.len();
+                queue.byte_count() + self.sent_bytes + overhead_bytes >= limits.mempool_bytes
+            }
+            _ => queue.byte_count() >= limits.signer_queue_bytes,
+        };
+        let divisor = if is_full { FULL_QUEUE_DIVISOR } else { 1 };
+        queue.count_signer_bytes(batch.signer) < limits.signer_queue_bytes.div_ceil(divisor)
+    }
+
+    fn insert_entry(
+        &mut self,
+        now: Duration,
+        own_round: Round,
+        batch: Batch,
+        ticket: Option<Ticket>,
+        awaited_ids: Vec<BatchId>,
+    ) {
+        let id = self.next_id;
+        self.next_id += 1;
+        let clearing_limit =
+            self.clearing_limits.compute_limit(self.epoch.config(), &batch, own_round);
+        self.clearing_limits.insert_limit(id, clearing_limit);
+        self.sent_bytes += batch.count_bytes();
+        let (request, shares_receipt) = (batch.request.clone(), !batch.waits_for_commit);
+        let client = ticket.map(|ticket| Client { ticket, request, shares_receipt, awaited_ids });
+        let entry = Entry {
+            useful_bytes: batch.count_change_bytes(|_| true),
+            batch,
+            expiry_count: 0,
+            clients: Vec::from_iter(client),
+            outcome: None,
+            admitted_at: now,
+            admitted_round: own_round,
+            clearing_limit,
+            is_queued: false,
+        };
+        self.entries.insert(id, entry);
+        self.enqueue_entry(id);
+    }
+
+    /// Answers `batch`, whose changes are all in the entries `holder_ids`, without sending it.
+    fn add_copy(&mut self, batch: Batch, ticket: Ticket, holder_ids: BTreeSet<BatchId>) {
+        let mut awaited_ids = list_awaited_ids(holder_ids);
+        let Some(entry) = awaited_ids.pop().and_then(|id| self.entries.get_mut(&id)) else {
+            return self.outcomes.push_back((ticket, BatchOutcome::Uncertified));
+        };
+        let shares_receipt =
+            !batch.waits_for_commit && batch.submissions == entry.batch.submissions;
+        match &entry.outcome {
+            Some(outcome) if shares_receipt => self.outcomes.push_back((ticket, outcome.clone())),
+            _ if entry.clients.len() >= MAX_CLIENTS => {
+                self.outcomes.push_back((ticket, BatchOutcome::Refused(Rejection::Overloaded)));
+            }
+            _ => {
+                let request = batch.request;
+                entry.clients.push(Client { ticket, request, shares_receipt, awaited_ids });
+            }
+        }
+    }
+
+    fn lower_clearing_limit(&mut self, id: BatchId, limit: Round) {
+        let entry = self.entries.get_mut(&id).expect("a holder exists");
+        if limit < entry.clearing_limit {
+            self.clearing_limits.remove_limit(id, entry.clearing_limit);
+            self.clearing_limits.insert_limit(id, limit);
+            entry.clearing_limit = limit;
+        }
+    }
+}
+
+/// Returns the newest of `holder_ids` in ascending order. Older entries are usually ordered earlier.
+fn list_awaited_ids(holder_ids: BTreeSet<BatchId>) -> Vec<BatchId> {
+    let skipped_count = holder_ids.len().saturating_sub(MAX_AWAITED_ENTRIES);
+    holder_ids.into_iter().skip(skipped_count).collect()
+}

@@ -1,0 +1,351 @@
+//! The author's side of the streams: it puts batches into fragments, sends those to every witness,
+//! collects promises, lists the fragments in blocks, and retries what expires.
+
+mod promises;
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+use std::time::Duration;
+
+use proofledger_types::{
+    Bitmap, Committee, Digest, Epoch, Fragment, FragmentBody, FragmentRef, MAX_LISTED_FRAGMENTS,
+    QueueDelay, Round, StakeTally, ValidatorIndex,
+};
+use tracing::{debug, error};
+
+pub use self::promises::CertifiedFragment;
+use self::promises::PromiseTally;
+use super::window::Window;
+use super::{EvaluatedPayload, MAX_FRAGMENT_ROUNDS_AHEAD, Progress};
+use crate::mempool::{BatchId, Capacity, Mempool};
+use crate::{BatchOutcome, StreamAcknowledgement, StreamMessage};
+
+/// No fragment is opened while this many are unlisted. With the lists of two blocks, receipts
+/// continue through a leader timeout.
+const MAX_UNLISTED_FRAGMENTS: usize = 2 * MAX_LISTED_FRAGMENTS;
+/// The ordering is stalled while an own fragment has been listed and unordered for this many rounds.
+const STALL_ROUNDS: u64 = 16;
+/// After a batch's second expiry, the `round` of its fragment is ahead by this time, which doubles
+/// with each further expiry.
+const MIN_RETRY_LEAD: Duration = Duration::from_secs(3);
+const MAX_RETRY_LEAD: Duration = Duration::from_secs(100);
+/// A witness holds such a fragment even if its DAG is a few rounds behind the author's.
+const MAX_RETRY_LEAD_ROUNDS: u64 = MAX_FRAGMENT_ROUNDS_AHEAD - STALL_ROUNDS;
+
+/// The inputs of one tick.
+#[derive(Clone, Copy)]
+pub(crate) struct Tick {
+    pub now: Duration,
+    /// The time between ticks.
+    pub interval: Duration,
+    /// The recent time between own blocks.
+    pub round_duration: Duration,
+    pub progress: Progress,
+}
+
+/// An own fragment that is neither ordered nor expired.
+struct OwnFragment {
+    fragment: Arc<Fragment>,
+    batch_ids: Vec<BatchId>,
+    /// The batches that a quorum of promises covers, each with the index of its submission.
+    promised_batches: Vec<(BatchId, u32)>,
+    /// `None` once it is certified, or if it asks for no promise.
+    promises: Option<PromiseTally>,
+    /// The witnesses to which it has been written, if that is enough to list it.
+    recipients: Option<StakeTally>,
+    synced: StakeTally,
+    listable_at: Duration,
+    listed_round: Option<Round>,
+}
+
+/// A connected witness.
+struct Peer {
+    window: Window,
+    /// Every own fragment with a lower sequence number has been sent on this connection.
+    next_sequence: u64,
+}
+
+/// The author in one epoch. It treats the own witness like any other.
+pub(crate) struct Sender {
+    epoch: Arc<Epoch>,
+    own_index: ValidatorIndex,
+    /// By sequence number, which is the order of opening.
+    fragments: BTreeMap<u64, OwnFragment>,
+    sequences: HashMap<Digest, u64>,
+    next_sequence: u64,
+    peers: BTreeMap<ValidatorIndex, Peer>,
+    /// The validators that have sent an invalid promise.
+    offenders: Bitmap,
+    tick_interval: Duration,
+    evaluated_round: Round,
+}
+
+impl Sender {
+    pub fn new(epoch: Arc<Epoch>, own_index: ValidatorIndex) -> Self {
+        let mut sender = Self {
+            offenders: Bitmap::new(epoch.committee().size()),
+            epoch,
+            own_index,
+            fragments: BTreeMap::new(),
+            sequences: HashMap::new(),
+            next_sequence: 0,
+            peers: BTreeMap::new(),
+            tick_interval: Duration::ZERO,
+            evaluated_round: Round(0),
+        };
+        sender.set_connected(own_index, true);
+        sender
+    }
+
+    /// A new connection starts at offset 0, and gets every own fragment again.
+    pub fn set_connected(&mut self, peer: ValidatorIndex, is_connected: bool) {
+        match is_connected {
+            true => self.peers.insert(peer, Peer { window: Window::new(), next_sequence: 0 }),
+            false => self.peers.remove(&peer),
+        };
+    }
+
+    /// Returns whether the network has failed to order a listed own fragment for a while.
+    pub fn is_stalled(&self) -> bool {
+        let mut listed_rounds = self.fragments.values().filter_map(|own| own.listed_round);
+        listed_rounds.any(|round| round + STALL_ROUNDS <= self.evaluated_round)
+    }
+
+    /// Opens fragments for the next batches. Returns the messages to send, distant peers first.
+    pub fn handle_tick<Ticket>(
+        &mut self,
+        tick: Tick,
+        mempool: &mut Mempool<Ticket>,
+    ) -> Vec<(ValidatorIndex, StreamMessage)> {
+        self.tick_interval = tick.interval;
+        self.expire_fragments(tick.progress.own_round, mempool);
+        self.open_fragments(tick, mempool);
+        self.take_messages(tick.now)
+    }
+
+    pub fn handle_acknowledgement<Ticket>(
+        &mut self,
+        now: Duration,
+        from: ValidatorIndex,
+        acknowledgement: StreamAcknowledgement,
+        mempool: &mut Mempool<Ticket>,
+    ) {
+        let StreamAcknowledgement { synced_offset, limit_offset, promises } = acknowledgement;
+        let (epoch, committee) = (&self.epoch, self.epoch.committee());
+        let Some(Peer { window, .. }) = self.peers.get_mut(&from) else { return };
+        for sequence in
+            window.acknowledge_offsets(now, self.tick_interval, synced_offset, limit_offset)
+        {
+            if let Some(own) = self.fragments.get_mut(&sequence)
+                && completes_quorum(&mut own.synced, committee, from)
+            {
+                own.listable_at = own.listable_at.min(now);
+            }
+        }
+        for (digest, signature) in promises {
+            let sequence = self.sequences.get(&digest);
+            let Some(own) = sequence.and_then(|sequence| self.fragments.get_mut(sequence)) else {
+                continue;
+            };
+            let add_promise = |tally: &mut PromiseTally| {
+                tally.add_promise(epoch, (from, signature), &mut self.offenders)
+            };
+            if let Some(tally) = own.promises.take_if(add_promise) {
+                let certified = Arc::new(tally.into_certified(epoch));
+                for (id, leaf_index) in own.promised_batches.drain(..) {
+                    let fragment = certified.clone();
+                    mempool.certify_batch(id, BatchOutcome::Certified { fragment, leaf_index });
+                }
+            }
+        }
+    }
+
+    pub fn handle_pong(&mut self, now: Duration, from: ValidatorIndex) {
+        if let Some(peer) = self.peers.get_mut(&from) {
+            peer.window.record_pong(now);
+        }
+    }
+
+    pub fn handle_evaluated<Ticket>(
+        &mut self,
+        evaluated: &EvaluatedPayload,
+        mempool: &mut Mempool<Ticket>,
+    ) {
+        for ordered in &evaluated.fragments {
+            let sequence = self.sequences.remove(&ordered.digest());
+            if let Some(own) = sequence.and_then(|sequence| self.fragments.remove(&sequence)) {
+                if ordered.is_ignored {
+                    error!(digest = %ordered.digest(), "the ledger ignored an own fragment");
+                }
+                mempool.remove_ordered(own.batch_ids);
+            }
+        }
+        self.evaluated_round = evaluated.leader_round;
+        self.expire_fragments(evaluated.leader_round, mempool);
+        mempool.remove_obsolete();
+    }
+
+    /// Returns the list of the own block at `block_round`.
+    pub fn take_listable(&mut self, now: Duration, block_round: Round) -> Vec<FragmentRef> {
+        let lifetime_rounds = self.epoch.config().payload_lifetime_rounds;
+        let listable = self.fragments.values_mut().filter(|own| {
+            let rounds = own.fragment.round..=own.fragment.round + lifetime_rounds;
+            own.listed_round.is_none() && own.listable_at <= now && rounds.contains(&block_round)
+        });
+        let list_fragment = |own: &mut OwnFragment| {
+            own.listed_round = Some(block_round);
+            own.fragment.reference()
+        };
+        listable.take(MAX_LISTED_FRAGMENTS).map(list_fragment).collect()
+    }
+
+    /// Retries the batches of the fragments that can no longer be listed or ordered. Every later
+    /// own block is above `passed_round`.
+    fn expire_fragments<Ticket>(&mut self, passed_round: Round, mempool: &mut Mempool<Ticket>) {
+        let lifetime_rounds = self.epoch.config().payload_lifetime_rounds;
+        let is_expired = |_: &u64, own: &mut OwnFragment| match own.listed_round {
+            None => passed_round >= own.fragment.round + lifetime_rounds,
+            Some(_) => self.evaluated_round > own.fragment.round + 2 * lifetime_rounds,
+        };
+        for (_, own) in self.fragments.extract_if(.., is_expired) {
+            let (round, listed_round) = (own.fragment.round, own.listed_round);
+            debug!(%round, ?listed_round, "an own fragment expired");
+            self.sequences.remove(&own.fragment.digest());
+            mempool.retry_batches(own.batch_ids);
+        }
+    }
+
+    /// Returns the bytes that fit in the windows of a quorum that has been sent everything.
+    fn count_free_bytes(&self) -> usize {
+        let unlisted = self.fragments.values().filter(|own| own.listed_round.is_none());
+        if unlisted.count() >= MAX_UNLISTED_FRAGMENTS || self.is_stalled() {
+            return 0;
+        }
+        let last_sequence = self.fragments.keys().next_back();
+        let mut free_bytes: Vec<_> = (self.peers.iter())
+            .filter(|(_, peer)| last_sequence.is_none_or(|&last| peer.next_sequence > last))
+            .map(|(&index, peer)| (Reverse(peer.window.count_free_bytes()), index))
+            .collect();
+        let threshold =
+            self.epoch.committee().find_threshold(&mut free_bytes, Committee::is_quorum);
+        threshold.map_or(0, |Reverse(byte_count)| byte_count as usize)
+    }
+
+    /// Retries travel apart from first attempts, which can be promised. Delayed evidence travels
+    /// apart too, so that one client's claim does not make the evidence of others move a deadline.
+    fn open_fragments<Ticket>(&mut self, tick: Tick, mempool: &mut Mempool<Ticket>) {
+        let limits = self.epoch.limits();
+        let byte_count = self.count_free_bytes().min(limits.get_max_fragment_bytes());
+        let capacity = Capacity {
+            byte_count: byte_count.saturating_sub(FragmentBody::EMPTY_BYTES),
+            item_count: limits.block_items,
+        };
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        for id in mempool.take_batches(tick.now, capacity) {
+            let entry = mempool.get_entry(id).expect("the batch has just been taken");
+            groups.entry((entry.expiry_count, entry.is_delayed(tick.now))).or_default().push(id);
+        }
+        for ((expiry_count, is_delayed), batch_ids) in groups {
+            self.open_fragment(tick, expiry_count, is_delayed, batch_ids, mempool);
+        }
+    }
+
+    fn open_fragment<Ticket>(
+        &mut self,
+        tick: Tick,
+        expiry_count: u32,
+        is_delayed: bool,
+        batch_ids: Vec<BatchId>,
+        mempool: &Mempool<Ticket>,
+    ) {
+        let (epoch, config, progress) = (&self.epoch, self.epoch.config(), tick.progress);
+        // The leader that created an obligation is below `round`, so a listed item is not premature.
+        let round = progress.own_round.max(progress.leader_round)
+            + 1
+            + count_lead_rounds(expiry_count, tick.round_duration);
+        let min_due_round = round + config.min_author_promise_rounds;
+        let mut due_round = progress.commit_limit.min(round + config.max_promise_rounds);
+        let can_promise = expiry_count == 0 && due_round >= min_due_round;
+        let (mut submissions, mut promised_batches) = (Vec::new(), Vec::new());
+        for &id in &batch_ids {
+            let batch = &mempool.get_entry(id).expect("the batch has just been taken").batch;
+            if can_promise && let Some(due_limit) = batch.get_due_limit(min_due_round) {
+                due_round = due_round.min(due_limit);
+                promised_batches.push((id, submissions.len() as u32));
+            }
+            submissions.extend_from_slice(&batch.submissions);
+        }
+        let is_promised = !promised_batches.is_empty();
+        let (fragment, tree) = Fragment::with_tree(FragmentBody {
+            version: Default::default(),
+            epoch: epoch.index(),
+            author: self.own_index,
+            round,
+            due_round: if is_promised { due_round } else { Round(0) },
+            is_delayed,
+            submissions,
+        });
+        // The same evidence can be forwarded twice in one round, and a digest is ordered only once.
+        let sequence = *self.sequences.entry(fragment.digest()).or_insert(self.next_sequence);
+        self.next_sequence += 1;
+        // Without a queue, a fragment reaches the witnesses before the block that lists it.
+        let is_listed_early = expiry_count == 0 && mempool.queue_delay() < QueueDelay::BUSY;
+        let own = self.fragments.entry(sequence).or_insert_with(|| OwnFragment {
+            batch_ids: Vec::new(),
+            promised_batches,
+            promises: is_promised
+                .then(|| PromiseTally::new(epoch, fragment.build_header(&tree), tree)),
+            fragment: Arc::new(fragment),
+            recipients: is_listed_early.then(|| StakeTally::new(epoch.committee())),
+            synced: StakeTally::new(epoch.committee()),
+            listable_at: Duration::MAX,
+            listed_round: None,
+        });
+        own.batch_ids.extend(batch_ids);
+    }
+
+    fn take_messages(&mut self, now: Duration) -> Vec<(ValidatorIndex, StreamMessage)> {
+        let mut peers: Vec<_> = self.peers.iter_mut().collect();
+        peers.sort_by_cached_key(|(_, peer)| Reverse(peer.window.get_round_trip()));
+        let mut messages = Vec::new();
+        for (&index, Peer { window, next_sequence }) in peers {
+            if window.try_ping(now) {
+                messages.push((index, StreamMessage::Ping));
+            }
+            for (&sequence, own) in self.fragments.range_mut(*next_sequence..) {
+                let byte_count = own.fragment.reference().byte_count;
+                let Some(offset) = window.try_send(now, sequence, byte_count) else { break };
+                *next_sequence = sequence + 1;
+                let fragment = own.fragment.clone();
+                messages.push((index, StreamMessage::Fragment { offset, fragment }));
+                if let Some(recipients) = &mut own.recipients
+                    && completes_quorum(recipients, self.epoch.committee(), index)
+                {
+                    own.listable_at = own.listable_at.min(now + self.tick_interval);
+                }
+            }
+        }
+        messages
+    }
+}
+
+/// Adds `validator` to `tally`, and returns whether that is now a quorum.
+fn completes_quorum(
+    tally: &mut StakeTally,
+    committee: &Committee,
+    validator: ValidatorIndex,
+) -> bool {
+    tally.insert(committee, validator);
+    committee.is_quorum(tally.stake())
+}
+
+/// Returns how far ahead to set the `round` of a retry, so that a slow link delivers it in time.
+fn count_lead_rounds(expiry_count: u32, round_duration: Duration) -> u64 {
+    let Some(doubling_count) = expiry_count.checked_sub(2) else { return 0 };
+    let lead = MIN_RETRY_LEAD.saturating_mul(2_u32.saturating_pow(doubling_count));
+    (lead.min(MAX_RETRY_LEAD).div_duration_f64(round_duration) as u64).min(MAX_RETRY_LEAD_ROUNDS)
+}
+
+#[cfg(test)]
+mod tests;
