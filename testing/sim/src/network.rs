@@ -1,12 +1,18 @@
-//! Ordered connections with latency, and the partitions that block them.
+//! Connections with latency and send queues, and the partitions that block them.
 
+mod send_queue;
+
+use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
 
 use proofledger_types::ValidatorIndex;
+use proofledger_validator::SendClass;
 
 use crate::time::draw_delay;
 use crate::{Delays, Random};
+pub use send_queue::Chunk;
+use send_queue::SendQueue;
 
 /// One running copy of a validator. Only `Attack::Fork` creates a second one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,7 +45,9 @@ pub struct Packet {
     pub to: ValidatorIndex,
     pub connection: ConnectionId,
     pub bytes: Rc<[u8]>,
+    pub class: SendClass,
     pub is_proposal: bool,
+    pub sent_at: Duration,
 }
 
 /// One validator's end of its connection to a peer.
@@ -48,21 +56,32 @@ pub struct Link {
     /// The two ends differ while only one has noticed that the connection ended.
     pub connection: Option<ConnectionId>,
     pub is_cut: bool,
-    /// The packets sent since the link was cut.
-    pub blocked_packets: Vec<Packet>,
+    pub queue: SendQueue,
     latency: Duration,
     last_arrival: Duration,
 }
 
 impl Link {
-    /// Returns when a packet that leaves at `departure` arrives. Packets never overtake.
+    /// Returns when a chunk that leaves at `departure` arrives. Chunks never overtake.
     pub fn reserve_arrival(&mut self, departure: Duration) -> Duration {
         self.last_arrival = self.last_arrival.max(departure + self.latency);
         self.last_arrival
     }
 }
 
+/// The access link of one validator, which all its connections share.
+#[derive(Clone, Default)]
+pub struct Interface {
+    /// The peers with queued packets, in the order of their next chunks.
+    pub waiting_peers: VecDeque<ValidatorIndex>,
+    pub is_sending: bool,
+    pub downlink_free_at: Duration,
+}
+
 pub struct Network {
+    interfaces: Vec<Interface>,
+    /// Until when a block that waited in a queue can split votes.
+    pub congested_until: Duration,
     links: Vec<Vec<Link>>,
     connection_count: ConnectionId,
 }
@@ -72,7 +91,21 @@ impl Network {
         let mut draw_link =
             || Link { latency: draw_delay(random, delays.latency), ..Link::default() };
         let draw_row = |_| (0..validator_count).map(|_| draw_link()).collect();
-        Self { links: (0..validator_count).map(draw_row).collect(), connection_count: 0 }
+        Self {
+            interfaces: vec![Interface::default(); validator_count],
+            congested_until: Duration::ZERO,
+            links: (0..validator_count).map(draw_row).collect(),
+            connection_count: 0,
+        }
+    }
+
+    pub fn get_interface(&mut self, validator: ValidatorIndex) -> &mut Interface {
+        &mut self.interfaces[validator.to_usize()]
+    }
+
+    pub fn count_unsent_bytes(&self, from: ValidatorIndex, to: ValidatorIndex) -> usize {
+        let link = &self.links[from.to_usize()][to.to_usize()];
+        link.connection.map_or(0, |_| link.queue.count_unsent_bytes())
     }
 
     pub fn get_link(&mut self, from: ValidatorIndex, to: ValidatorIndex) -> &mut Link {

@@ -20,6 +20,8 @@ pub enum Counter {
     SecuredWithoutBlock,
     /// Batches that were refused as `overloaded`, by admission or by the sequencer. A request counts once.
     ShedBatches,
+    /// Requests that were answered at `submit_timeout_ms`.
+    TimedOutRequests,
     CensoredRequests,
     CensoredSdkRequests,
     Slashes,

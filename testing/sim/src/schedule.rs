@@ -26,6 +26,7 @@ pub struct Schedule {
     /// The limit on the heap of one honest validator.
     pub max_heap_bytes: u64,
     pub delays: Delays,
+    pub capacity: Capacity,
     pub load: Load,
     pub faults: Vec<Fault>,
 }
@@ -49,6 +50,18 @@ impl Delays {
     pub fn compute_block_delay(&self) -> Duration {
         self.disk_sync + self.latency + self.jitter + self.wake_up
     }
+}
+
+/// The rates of each validator's machine. `None` is unlimited.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Capacity {
+    /// The rate of the uplink, and that of the downlink.
+    pub link_bytes_per_second: Option<u64>,
+    /// The rate at which a sync writes blocks and fragments.
+    pub disk_bytes_per_second: Option<u64>,
+    /// The rate at which admission verifies requests, and that at which the evaluator verifies
+    /// ordered submissions.
+    pub cpu_bytes_per_second: Option<u64>,
 }
 
 /// What the clients submit.
@@ -175,6 +188,8 @@ pub enum FaultKind {
     Reconnect,
     /// Delays each sent message by an additional 50% to 100% of this duration.
     SlowLinks(Duration),
+    /// Replaces `Capacity::link_bytes_per_second`.
+    LimitedLinks(u64),
     SlowDisk(Duration),
     SlowEvaluator(Duration),
     /// The network keeps each leader's block from just over 1/3 of stake until they have proposed
@@ -296,6 +311,7 @@ impl Schedule {
                 evaluation: Duration::from_millis(5),
                 wake_up: Duration::from_millis(2),
             },
+            capacity: Capacity::default(),
             load: Load {
                 period_count: 2,
                 provider_count: 4,

@@ -5,6 +5,7 @@ mod boundary;
 mod coalition;
 mod faults;
 mod host;
+mod links;
 mod process;
 mod progress;
 mod routing;
@@ -24,7 +25,7 @@ use crate::checker::Checker;
 use crate::clients::Clients;
 use crate::coalition::Coalition;
 use crate::disk::{BlockPool, Disk};
-use crate::network::{ConnectionId, HostId, Network, Packet};
+use crate::network::{Chunk, ConnectionId, HostId, Network, Packet};
 use crate::time::{EventQueue, draw_delay};
 use crate::violation::Checked;
 use crate::{Counter, Occasion, Random, Report, Schedule, Violation};
@@ -46,6 +47,9 @@ pub fn run_schedule(schedule: &Schedule) -> Result<Report, Violation> {
 
 enum Event {
     Wake(HostId),
+    UplinkFree(ValidatorIndex),
+    /// A chunk has reached the downlink of its recipient.
+    Arrive(ValidatorIndex, Chunk),
     Deliver(Packet),
     Connect(ValidatorIndex, ValidatorIndex),
     /// `validator` notices that `connection` has ended.
@@ -146,6 +150,8 @@ impl<'a> Simulation<'a> {
     fn handle_event(&mut self, event: Event) -> Checked {
         match event {
             Event::Wake(id) => self.wake_host(id)?,
+            Event::UplinkFree(validator) => self.send_chunks(validator),
+            Event::Arrive(validator, chunk) => self.receive_chunk(validator, chunk),
             Event::Deliver(packet) => self.deliver_packet(packet),
             Event::Connect(first, second) => self.connect_pair(first, second),
             Event::Disconnect { validator, peer, connection } => {

@@ -12,6 +12,13 @@ pub fn draw_delay(random: &mut Random, maximum: Duration) -> Duration {
     Duration::from_micros(random.random_range(0..=maximum.as_micros() as u64))
 }
 
+/// Returns the time that `byte_count` bytes take at a rate, which is unlimited with `None`.
+pub fn compute_service_time(byte_count: usize, bytes_per_second: Option<u64>) -> Duration {
+    Duration::from_nanos(
+        bytes_per_second.map_or(0, |rate| byte_count as u64 * 1_000_000_000 / rate),
+    )
+}
+
 /// Future events, ordered by time and then by insertion.
 pub struct EventQueue<Event> {
     events: BTreeMap<(Duration, u64), Event>,

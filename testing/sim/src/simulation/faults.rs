@@ -32,6 +32,7 @@ pub struct Impairments {
     pub is_paused: bool,
     pub loses_blocks: bool,
     pub send_delay: Duration,
+    pub link_bytes_per_second: Option<u64>,
     sync_delay: Duration,
     evaluation_delay: Duration,
 }
@@ -239,6 +240,7 @@ impl<'a> Simulation<'a> {
                 FaultKind::Pause => impairments.is_paused = true,
                 FaultKind::LostBlocks => impairments.loses_blocks = true,
                 FaultKind::SlowLinks(delay) => impairments.send_delay += delay,
+                FaultKind::LimitedLinks(rate) => impairments.link_bytes_per_second = Some(rate),
                 FaultKind::SlowDisk(delay) => impairments.sync_delay += delay,
                 FaultKind::SlowEvaluator(delay) => impairments.evaluation_delay += delay,
                 FaultKind::Byzantine(ref attack) => attacks.push(attack.clone()),

@@ -15,7 +15,7 @@ use super::{Event, Simulation};
 use crate::disk::ArchiveWrite;
 use crate::network::HostId;
 use crate::sdk::{ApiResponse, CallId};
-use crate::time::{Clock, WorkQueue, draw_delay};
+use crate::time::{Clock, WorkQueue, compute_service_time, draw_delay};
 use crate::violation::Checked;
 use crate::{Counter, Occasion, Trigger, Violation};
 
@@ -23,6 +23,8 @@ use crate::{Counter, Occasion, Trigger, Violation};
 const CLOCK_OFFSET_MS: u64 = 3_600_000;
 /// A dropped block is broadcast again within this time.
 const REBROADCAST_TIMEOUT: Duration = Duration::from_millis(1500);
+/// The default of the API's `submit_timeout_ms`.
+const SUBMIT_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// The round in which a request was admitted, and a number that is unique within the process.
 type RequestId = (Round, u64);
@@ -38,8 +40,10 @@ pub enum Input {
     Request(SubmitRequest, Option<CallId>),
 }
 
+/// It stays until every batch has its outcome, even after the client has its response.
 struct OpenRequest {
-    pending: PendingRequest,
+    /// `None` once the client has its response.
+    pending: Option<PendingRequest>,
     outcomes: Vec<Option<BatchOutcome>>,
     has_only_proofs: bool,
     call_id: Option<CallId>,
@@ -61,7 +65,12 @@ pub struct Process {
     pub log_syncs: WorkQueue<()>,
     archive_writes: WorkQueue<ArchiveWrite>,
     outcomes: WorkQueue<(Ticket, BatchOutcome)>,
+    verifications: WorkQueue<(SubmitRequest, Option<CallId>)>,
     requests: BTreeMap<RequestId, OpenRequest>,
+    /// When each request times out, earliest first.
+    request_timeouts: VecDeque<(Duration, RequestId)>,
+    /// The bytes that the next sync writes.
+    unsynced_bytes: usize,
     request_count: u64,
 }
 
@@ -87,7 +96,10 @@ impl Process {
             log_syncs: WorkQueue::new(),
             archive_writes: WorkQueue::new(),
             outcomes: WorkQueue::new(),
+            verifications: WorkQueue::new(),
             requests: BTreeMap::new(),
+            request_timeouts: VecDeque::new(),
+            unsynced_bytes: 0,
             request_count: 0,
         }
     }
@@ -96,9 +108,11 @@ impl Process {
         self.sequencer.get_status().phase == NodePhase::Ready
     }
 
-    /// Returns whether every request that was admitted before `round` has its response.
-    pub fn has_answered_requests(&self, round: Round) -> bool {
-        self.requests.range(..(round, 0)).next().is_none()
+    /// Returns whether every request that was admitted before `round` has all its outcomes or, with
+    /// `may_time_out`, its response.
+    pub fn has_resolved_requests(&self, round: Round, may_time_out: bool) -> bool {
+        let mut requests = self.requests.range(..(round, 0));
+        requests.all(|(_, request)| may_time_out && request.pending.is_none())
     }
 
     pub fn get_wake_time(&self, now: Duration) -> Duration {
@@ -109,6 +123,8 @@ impl Process {
             self.log_syncs.get_next_completion(),
             self.archive_writes.get_next_completion(),
             self.outcomes.get_next_completion(),
+            self.verifications.get_next_completion(),
+            self.request_timeouts.front().map(|&(time, _)| time),
         ];
         completions
             .into_iter()
@@ -144,6 +160,11 @@ impl Simulation<'_> {
             ensure!(Crash, is_first, "{id:?} resolved a ticket of request {request_id:?} twice");
             self.finish_request(process, request_id)?;
         }
+        while let Some((_, request_id)) =
+            process.request_timeouts.pop_front_if(|(time, _)| *time <= self.now)
+        {
+            self.answer_request(process, request_id)?;
+        }
         while process.log_syncs.pop_completed(self.now).is_some() {
             self.get_host(id).disk.complete_sync()?;
             process.sequencer.handle_log_synced(local_time);
@@ -151,6 +172,11 @@ impl Simulation<'_> {
         while let Some(input) = process.inbox.pop_front() {
             self.handle_input(process, local_time, input)?;
         }
+        while let Some((request, call_id)) = process.verifications.pop_completed(self.now) {
+            self.admit_request(process, request, call_id)?;
+        }
+        let count_unsent_bytes = |peer| self.network.count_unsent_bytes(id.validator, peer);
+        process.sequencer.update_unsent_bytes(count_unsent_bytes);
         let unix_time_ms =
             self.now.as_millis() as u64 + u64::from(id.validator.0) * CLOCK_OFFSET_MS;
         process.sequencer.advance(local_time, unix_time_ms);
@@ -198,35 +224,61 @@ impl Simulation<'_> {
                 }
             }
             Input::Request(request, call_id) => {
-                let mut bodies = request.submissions.iter().map(|submission| &submission.body);
-                let has_only_proofs =
-                    bodies.all(|body| matches!(body, SubmissionBody::Proofs { .. }));
-                let is_shedding = process.sequencer.is_shedding_challenges(local_time);
-                let (pending, batches) =
-                    process.admission.admit_request(request, process.is_ready(), is_shedding);
-                process.request_count += 1;
-                let request_id = (self.checker.blocks.get_round(), process.request_count);
-                let outcomes = vec![None; batches.len()];
-                process.requests.insert(
-                    request_id,
-                    OpenRequest { pending, outcomes, has_only_proofs, call_id },
-                );
-                for (batch_index, batch) in batches.into_iter().enumerate() {
-                    process.sequencer.handle_batch(local_time, batch, (request_id, batch_index));
-                }
-                self.finish_request(process, request_id)?;
+                let byte_count = borsh::object_length(&request).map_err(Violation::from_error)?;
+                let rate = self.schedule.capacity.cpu_bytes_per_second;
+                let service_time = compute_service_time(byte_count, rate);
+                process.verifications.push(self.now, service_time, (request, call_id));
             }
         }
         Ok(())
     }
 
-    /// Builds and checks the response, if every batch of the request has its outcome.
+    fn admit_request(
+        &mut self,
+        process: &mut Process,
+        request: SubmitRequest,
+        call_id: Option<CallId>,
+    ) -> Checked {
+        let local_time = process.clock.to_local(self.now);
+        let mut bodies = request.submissions.iter().map(|submission| &submission.body);
+        let has_only_proofs = bodies.all(|body| matches!(body, SubmissionBody::Proofs { .. }));
+        let is_shedding = process.sequencer.is_shedding_challenges(local_time);
+        let (pending, batches) =
+            process.admission.admit_request(request, process.is_ready(), is_shedding);
+        process.request_count += 1;
+        let request_id = (self.checker.blocks.get_round(), process.request_count);
+        let (pending, outcomes) = (Some(pending), vec![None; batches.len()]);
+        process
+            .requests
+            .insert(request_id, OpenRequest { pending, outcomes, has_only_proofs, call_id });
+        process.request_timeouts.push_back((self.now + SUBMIT_TIMEOUT, request_id));
+        for (batch_index, batch) in batches.into_iter().enumerate() {
+            process.sequencer.handle_batch(local_time, batch, (request_id, batch_index));
+        }
+        self.finish_request(process, request_id)
+    }
+
+    /// Answers and forgets the request, if each of its batches has its outcome.
     fn finish_request(&mut self, process: &mut Process, request_id: RequestId) -> Checked {
-        let outcomes: Option<Vec<_>> =
-            process.requests[&request_id].outcomes.iter().cloned().collect();
-        let Some(outcomes) = outcomes else { return Ok(()) };
-        let request = process.requests.remove(&request_id).expect("the request is open");
-        let response = process.admission.finish_request(request.pending, &outcomes);
+        if process.requests[&request_id].outcomes.iter().all(Option::is_some) {
+            self.answer_request(process, request_id)?;
+            process.requests.remove(&request_id);
+        }
+        Ok(())
+    }
+
+    /// Builds and checks the response, unless the client already has it.
+    fn answer_request(&mut self, process: &mut Process, request_id: RequestId) -> Checked {
+        let is_outdated = self.is_outdated(process.id);
+        let Some(request) = process.requests.get_mut(&request_id) else { return Ok(()) };
+        let Some(pending) = request.pending.take() else { return Ok(()) };
+        let is_complete = request.outcomes.iter().all(Option::is_some);
+        self.checker.report.counters.add(Counter::TimedOutRequests, (!is_complete).into());
+        let outcomes = request.outcomes.iter().cloned();
+        let outcomes =
+            Vec::from_iter(outcomes.map(|outcome| outcome.unwrap_or(BatchOutcome::Uncertified)));
+        let response = process.admission.finish_request(pending, &outcomes);
+        let OpenRequest { has_only_proofs, call_id, .. } = *request;
         if response.results.contains(&ItemResult::Rejected { reason: Rejection::Overloaded }) {
             self.increment_counter(Counter::ShedBatches);
         }
@@ -234,14 +286,14 @@ impl Simulation<'_> {
             debug!(?request_id, ?outcomes, ?receipt.obligations, "signed a receipt");
             self.trigger_faults(process.id.validator, Trigger::Receipt);
         }
-        if let Some(call_id) = request.call_id {
+        if let Some(call_id) = call_id {
             self.transmit_api_event(ApiEvent::Response(
                 call_id,
                 ApiResponse::Results(response.results.clone()),
             ));
         }
         // A validator that lacks the active version releases its clients before it stops.
-        let must_decide = request.has_only_proofs && !self.is_outdated(process.id);
+        let must_decide = has_only_proofs && is_complete && !is_outdated;
         self.checker.check_response(process.id.validator, &response, must_decide)
     }
 
@@ -327,6 +379,8 @@ impl Simulation<'_> {
             }
         };
         let mut service_time = draw_delay(&mut self.random, self.schedule.delays.evaluation);
+        let rate = self.schedule.capacity.cpu_bytes_per_second;
+        service_time += compute_service_time(count_evaluated_bytes(&input), rate);
         if let Some(counter) = catch_up_counter {
             // A replay verifies no signature.
             service_time /= 4;
@@ -340,6 +394,11 @@ impl Simulation<'_> {
     fn write_log(&mut self, process: &mut Process, mut command: LogCommand) -> Checked {
         let (validator, epoch) = (process.id.validator, process.epoch.index());
         self.block_pool.intern_blocks(&mut command);
+        process.unsynced_bytes += match &command {
+            LogCommand::AppendBlock(envelope) => envelope.block.payload().len(),
+            LogCommand::AppendStreamFragment { fragment, .. } => fragment.count_bytes(),
+            _ => 0,
+        };
         if let LogCommand::AppendBlock(envelope) = &command
             && let reference = envelope.block.reference()
             && self.coalition.as_ref().is_some_and(|coalition| coalition.is_uncited(reference))
@@ -386,7 +445,9 @@ impl Simulation<'_> {
                 self.trigger_faults(validator, Trigger::Handover);
             }
             LogCommand::Sync => {
-                let service_time = draw_delay(&mut self.random, self.schedule.delays.disk_sync);
+                let rate = self.schedule.capacity.disk_bytes_per_second;
+                let service_time = draw_delay(&mut self.random, self.schedule.delays.disk_sync)
+                    + compute_service_time(std::mem::take(&mut process.unsynced_bytes), rate);
                 process.log_syncs.push(self.now, service_time, ());
             }
             _ => {}
@@ -414,4 +475,9 @@ impl Simulation<'_> {
     fn draw_short_delay(&mut self) -> Duration {
         draw_delay(&mut self.random, self.schedule.delays.wake_up / 2)
     }
+}
+
+fn count_evaluated_bytes(input: &EvaluatorInput) -> usize {
+    let EvaluatorInput::Commit(commit, ..) = input else { return 0 };
+    commit.blocks.iter().map(|block| block.payload().len()).sum()
 }

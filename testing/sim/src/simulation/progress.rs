@@ -187,13 +187,24 @@ impl Simulation<'_> {
             ),
             (process.is_ready(), "not ready"),
             (process.sequencer.consensus().own_round() > target_round, "no new own block"),
-            (process.has_answered_requests(target_round), "an unanswered request"),
+            (
+                process.has_resolved_requests(target_round, self.is_excluded(process)),
+                "an unresolved request",
+            ),
             (
                 disk.has_certified_history(CheckpointIndex(target_index as u64)),
                 "incomplete history",
             ),
         ];
         conditions.into_iter().find_map(|(is_met, deficit)| (!is_met).then_some(deficit))
+    }
+
+    /// Returns whether the others advance without the blocks of `process`, which they can while a
+    /// Byzantine validator completes their quorums. Its clients then get only timeouts.
+    fn is_excluded(&self, process: &Process) -> bool {
+        let gc_depth = process.sequencer.epoch().parameters().gc_depth;
+        self.iter_active_faults().any(|fault| matches!(fault.kind, FaultKind::Byzantine(_)))
+            && !self.checker.has_ordered_block(process.id.validator, gc_depth)
     }
 
     fn iter_honest_processes(&self) -> impl Iterator<Item = &Process> {
@@ -230,6 +241,7 @@ impl Simulation<'_> {
         {
             Health::NoQuorum
         } else if self.is_leader_timeout_short()
+            || self.now < self.network.congested_until
             || self.iter_honest_processes().any(|process| self.now < process.lossy_until)
             || self.iter_active_faults().any(can_split_votes)
         {
@@ -266,6 +278,12 @@ fn can_split_votes(fault: &Fault) -> bool {
     use FaultKind::*;
     matches!(
         fault.kind,
-        Byzantine(_) | SplitVotes | LostBlocks | SlowLinks(_) | SlowDisk(_) | SlowEvaluator(_)
+        Byzantine(_)
+            | SplitVotes
+            | LostBlocks
+            | SlowLinks(_)
+            | LimitedLinks(_)
+            | SlowDisk(_)
+            | SlowEvaluator(_)
     )
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use proofledger_consensus::{BlockEnvelope, Message};
 use proofledger_types::{EpochIndex, ValidatorIndex, encode};
 use proofledger_validator::{
-    MAX_PEER_MESSAGE_BYTES, PeerEnvelope, PeerMessage, ReplicationMessage,
+    MAX_PEER_MESSAGE_BYTES, PeerEnvelope, PeerMessage, ReplicationMessage, SendClass,
 };
 use rand::RngExt;
 use tracing::debug;
@@ -15,7 +15,6 @@ use tracing::debug;
 use super::process::{Input, Process};
 use super::{Event, Simulation};
 use crate::network::{ConnectionId, HostId, Packet};
-use crate::time::draw_delay;
 use crate::violation::Checked;
 use crate::{Attack, FaultKind, Trigger};
 
@@ -38,16 +37,17 @@ impl Simulation<'_> {
             return Ok(());
         }
         self.show_message_to_coalition(from, recipient, epoch, &message);
-        let is_proposal = matches!(message, PeerMessage::Consensus(Message::Block(_)));
+        let kind = (
+            message.get_send_class(),
+            matches!(message, PeerMessage::Consensus(Message::Block(_))),
+        );
         let peers = self.chain.genesis_epoch().committee().iter_validators();
         let peers =
             peers.filter(|&peer| peer != from.validator && recipient.is_none_or(|to| to == peer));
         let host = &mut self.hosts[from.to_usize()];
         if host.attacker.attacks().is_empty() {
             let bytes = self.encode_message(&message.into_envelope(epoch))?;
-            peers.for_each(|to| {
-                self.send_bytes(from, to, bytes.clone(), is_proposal, Duration::ZERO)
-            });
+            peers.for_each(|to| self.send_bytes(from, to, bytes.clone(), kind, Duration::ZERO));
             return Ok(());
         }
         // Replacing a block takes its parent digests, which a broadcast omits.
@@ -66,8 +66,9 @@ impl Simulation<'_> {
             if let Some((message, peer_delay)) =
                 self.get_host(from).attacker.adversary.rewrite_message(to, message)
             {
+                let kind = (message.get_send_class(), kind.1);
                 let bytes = self.encode_message(&message.into_envelope(epoch))?;
-                self.send_bytes(from, to, bytes, is_proposal, delay + peer_delay);
+                self.send_bytes(from, to, bytes, kind, delay + peer_delay);
             }
         }
         Ok(())
@@ -131,27 +132,14 @@ impl Simulation<'_> {
         from: HostId,
         to: ValidatorIndex,
         bytes: Rc<[u8]>,
-        is_proposal: bool,
+        (class, is_proposal): (SendClass, bool),
         attack_delay: Duration,
     ) {
         let Some(connection) = self.network.get_link(from.validator, to).connection else { return };
-        let packet = Packet { from, to, connection, bytes, is_proposal };
+        let packet = Packet { from, to, connection, bytes, class, is_proposal, sent_at: self.now };
         match attack_delay.is_zero() {
             true => self.transmit_packet(packet),
             false => self.events.push(self.now + attack_delay, Event::Deliver(packet)),
-        }
-    }
-
-    fn transmit_packet(&mut self, packet: Packet) {
-        let half_fault_delay = self.get_host(packet.from).impairments.send_delay / 2;
-        let delay = half_fault_delay
-            + draw_delay(&mut self.random, self.schedule.delays.jitter + half_fault_delay);
-        let link = self.network.get_link(packet.from.validator, packet.to);
-        match link.is_cut {
-            true => link.blocked_packets.push(packet),
-            false => {
-                self.events.push(link.reserve_arrival(self.now + delay), Event::Deliver(packet))
-            }
         }
     }
 
@@ -272,19 +260,6 @@ impl Simulation<'_> {
 
     pub(super) fn schedule_connection(&mut self, first: ValidatorIndex, second: ValidatorIndex) {
         self.schedule_within(4 * self.schedule.delays.latency, Event::Connect(first, second));
-    }
-
-    /// Cuts or heals one direction. Healing delivers the blocked packets, or loses them with the
-    /// connection.
-    pub(super) fn set_link_cut(&mut self, from: ValidatorIndex, to: ValidatorIndex, is_cut: bool) {
-        let link = self.network.get_link(from, to);
-        if std::mem::replace(&mut link.is_cut, is_cut) && !is_cut {
-            let packets = std::mem::take(&mut link.blocked_packets);
-            match self.random.random() {
-                true => link.connection = None,
-                false => packets.into_iter().for_each(|packet| self.transmit_packet(packet)),
-            }
-        }
     }
 
     fn notify_instances(&mut self, validator: ValidatorIndex, input: Input) {
