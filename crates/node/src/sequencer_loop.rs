@@ -94,8 +94,8 @@ impl<E: Extension> SequencerLoop<E> {
                 }
                 Completion::Served(ServedRequest { peer, request, answer, cpu_time }) => {
                     self.serving_bytes[peer.to_usize()] -=
-                        estimate_answer_bytes(self.epoch.limits(), request);
-                    self.sequencer.charge_served(peer, request, cpu_time);
+                        estimate_answer_bytes(self.epoch.limits(), &request);
+                    self.sequencer.charge_served(peer, &request, cpu_time);
                     self.transport.send_frame(peer, answer, Duration::ZERO);
                 }
                 Completion::Links(links) => self.transport.set_links(&links),
@@ -126,7 +126,7 @@ impl<E: Extension> SequencerLoop<E> {
                 Effect::Evaluate(input) => evaluator_inputs.push(input),
                 Effect::Serve { peer, request } => {
                     self.serving_bytes[peer.to_usize()] +=
-                        estimate_answer_bytes(self.epoch.limits(), request);
+                        estimate_answer_bytes(self.epoch.limits(), &request);
                     self.workers.server.send((peer, request, self.epoch.index()))?;
                 }
                 Effect::Resolve(ticket, outcome) => {

@@ -12,10 +12,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::BorshDeserialize;
-use proofledger_consensus::{Commit, CommitState};
-use proofledger_types::{Chain, CommitIndex, Committee, Epoch, EpochIndex, Limits, ValidatorIndex};
+use proofledger_consensus::Commit;
+use proofledger_types::{
+    Chain, CommitIndex, Committee, Digest, Epoch, EpochIndex, Limits, Stake, ValidatorIndex,
+};
 use tracing::{debug, info};
 
+use crate::sequence_state::SequenceState;
 use crate::{
     ArchiveCommand, BlobId, CatchUpRequest, CatchUpResponse, Config, HistoryGap, Inventory,
     Snapshot,
@@ -58,11 +61,13 @@ impl Link {
     }
 }
 
-/// Authenticated data that is ready to be applied.
-pub(crate) enum Fetched {
-    /// The next commit and its ignored blocks.
-    Commit(Arc<Commit>, Vec<u32>),
-    Snapshot((Arc<Snapshot>, CommitState)),
+/// How far the validator has come.
+#[derive(Clone, Copy)]
+pub(crate) struct LocalIndexes {
+    /// The last commit that consensus has applied.
+    pub committed: CommitIndex,
+    /// The last commit that the evaluator has been given. Later ones wait for fragments.
+    pub complete: CommitIndex,
 }
 
 /// A blob that is needed, and the most bytes that it can have.
@@ -88,7 +93,7 @@ pub(crate) struct CatchUp {
     commits: CommitFetch,
     snapshot: SnapshotFetch,
     backfill: Backfill,
-    /// The local commit index, and when it was reached.
+    /// The last complete commit, and when it was reached.
     progress: (CommitIndex, Duration),
     /// The commit index that follows the last probe, and when it was sent.
     last_probe: (CommitIndex, Duration),
@@ -124,11 +129,16 @@ impl CatchUp {
         self.network.last_commit_index
     }
 
+    /// Returns the longest round trip that more than 1/3 of stake has shown, or 0.
+    pub fn get_round_trip(&self) -> Duration {
+        self.round_trips.network()
+    }
+
     pub fn count_missing_records(&self) -> u64 {
         self.backfill.count_missing_records()
     }
 
-    /// Returns whether [`Self::poll_fetched`] or [`Self::plan_requests`] is due before the next tick.
+    /// Returns whether [`Self::take_commit`] or [`Self::plan_requests`] is due before the next tick.
     pub fn has_work(&self) -> bool {
         self.has_new_response || self.commits.has_downloaded_commit()
     }
@@ -146,7 +156,7 @@ impl CatchUp {
         self.backfill = previous.backfill;
     }
 
-    /// Returns the epoch of the snapshot that [`Self::poll_fetched`] would return.
+    /// Returns the epoch of the snapshot that [`Self::take_snapshot`] would return.
     pub fn get_snapshot_epoch(&self, commit_index: CommitIndex) -> Option<EpochIndex> {
         self.snapshot.get_downloaded_epoch(commit_index)
     }
@@ -163,6 +173,7 @@ impl CatchUp {
                 return self.handle_inventory(now, peer, inventory);
             }
             CatchUpResponse::Chunk { blob, offset, bytes } => (blob, offset, bytes),
+            CatchUpResponse::Fragments(_) => return,
         };
         let Some(bytes) = self.downloader.handle_chunk(now, peer, blob, offset, chunk) else {
             return;
@@ -208,12 +219,17 @@ impl CatchUp {
         committee.find_threshold(&mut values, Committee::exceeds_one_third).unwrap_or_default().0
     }
 
-    /// Returns the next item to apply on top of the local `commit_index`.
-    pub fn poll_fetched(&mut self, commit_index: CommitIndex) -> Option<Fetched> {
-        self.snapshot
-            .take_snapshot(commit_index)
-            .map(Fetched::Snapshot)
-            .or_else(|| self.commits.take_commit(commit_index))
+    /// Returns an authenticated snapshot that is ahead of `commit_index`.
+    pub fn take_snapshot(
+        &mut self,
+        commit_index: CommitIndex,
+    ) -> Option<(Arc<Snapshot>, SequenceState)> {
+        self.snapshot.take_snapshot(commit_index)
+    }
+
+    /// Returns the attested commit after `commit_index`, and its ignored blocks.
+    pub fn take_commit(&mut self, commit_index: CommitIndex) -> Option<(Arc<Commit>, Vec<u32>)> {
+        self.commits.take_commit(commit_index)
     }
 
     /// Returns the backfilled history. No more is fetched until it has been taken.
@@ -225,12 +241,12 @@ impl CatchUp {
     pub fn plan_requests(
         &mut self,
         now: Duration,
-        commit_index: CommitIndex,
+        LocalIndexes { committed: commit_index, complete }: LocalIndexes,
         is_behind: bool,
     ) -> Vec<(ValidatorIndex, CatchUpRequest)> {
         self.has_new_response = false;
-        if commit_index != self.progress.0 {
-            self.progress = (commit_index, now);
+        if complete != self.progress.0 {
+            self.progress = (complete, now);
         }
         self.commits.discard_through(commit_index);
         if is_behind && self.network.last_commit_index > commit_index && now >= self.next_log_at {
@@ -243,19 +259,19 @@ impl CatchUp {
         }
         let link = Link::new(self.round_trips.network(), self.epoch.limits());
         let stall_timeout = STALL_TIMEOUT + 4 * self.epoch.parameters().min_round_interval();
-        let is_stalled =
-            now >= self.progress.1 + stall_timeout && !self.commits.has_downloaded_commit();
+        let is_stalled = now >= self.progress.1 + stall_timeout
+            && (complete < commit_index || !self.commits.has_downloaded_commit());
         if is_stalled {
             self.commits.trim_first_range(commit_index);
         }
 
-        // Commits that exist but do not arrive have been pruned, so a stall also calls for a snapshot.
-        let skipped_commits = self.network.snapshot_commit_index.saturating_sub(commit_index);
+        // Commits or fragments that do not arrive have been pruned, so a stall also calls for a snapshot.
+        let skipped_commits = self.network.snapshot_commit_index.saturating_sub(complete);
         let prefers_snapshot = skipped_commits >= self.snapshot_threshold_commits.max(1);
         let are_commits_overdue =
             is_stalled && now >= self.progress.1 + stall_timeout + 3 * link.round_trip;
         let mut blobs = Vec::from_iter(
-            self.snapshot.plan_blob(commit_index, prefers_snapshot || are_commits_overdue),
+            self.snapshot.plan_blob(complete, prefers_snapshot || are_commits_overdue),
         );
         self.has_snapshot_failed &= prefers_snapshot;
         if !prefers_snapshot || is_stalled || self.has_snapshot_failed {
@@ -268,7 +284,7 @@ impl CatchUp {
                 claims[peer.to_usize()].last_commit_index >= start + u64::from(count) - 1
             }
             BlobId::SnapshotCheckpoint | BlobId::Snapshot(_) => {
-                claims[peer.to_usize()].snapshot_commit_index > commit_index
+                claims[peer.to_usize()].snapshot_commit_index > complete
             }
             BlobId::Checkpoints { .. } | BlobId::Records { .. } => true,
         };
@@ -330,4 +346,21 @@ fn measure_blob(limits: &Limits, byte_counts: impl Iterator<Item = u64>) -> (u32
         (count, total) = (count + 1, total + byte_count);
     }
     (count, total)
+}
+
+/// Draws one of the candidates with a probability that is proportional to its stake.
+pub(crate) fn draw_by_stake(
+    committee: &Committee,
+    seed: &[u8],
+    is_candidate: impl Fn(ValidatorIndex) -> bool,
+) -> Option<ValidatorIndex> {
+    let mut candidates = committee.iter_validators().filter(|&peer| is_candidate(peer));
+    let total_stake: Stake = candidates.clone().map(|peer| committee.get_stake(peer)).sum();
+    let digest = Digest::hash_bytes(seed);
+    let random = u64::from_le_bytes(std::array::from_fn(|index| digest.0[index]));
+    let (target, mut cumulative_stake) = (random.checked_rem(total_stake.0)?, Stake(0));
+    candidates.find(|&peer| {
+        cumulative_stake += committee.get_stake(peer);
+        cumulative_stake > target
+    })
 }

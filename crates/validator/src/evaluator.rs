@@ -10,10 +10,11 @@ use proofledger_ledger::{
 use proofledger_types::api::{CertificateTiming, ChallengeInfo};
 use proofledger_types::{
     BlsSecretKey, Certificate, CertifiedCheckpoint, Chain, Checkpoint, CheckpointIndex,
-    CommitIndex, Epoch, EpochIndex, Handover, Registry, Round, ValidatorIndex, Vote, decode,
-    encode,
+    CommitIndex, Epoch, EpochIndex, Fragment, Handover, Registry, Round, ValidatorIndex, Vote,
 };
 
+use crate::sequence_state::SequenceState;
+use crate::streams::PayloadOrder;
 use crate::{ArchiveCommand, DeadlineClock, FatalError, Snapshot};
 
 /// A vote with the position of the block that carried it.
@@ -34,7 +35,8 @@ pub enum CommitSource {
 
 #[derive(Clone, Debug)]
 pub enum EvaluatorInput {
-    Commit(Arc<Commit>, CommitSource),
+    /// A commit and the fragments that it orders.
+    Commit(Arc<Commit>, Vec<Arc<Fragment>>, CommitSource),
     Votes(Vec<BlockVote>),
     /// An authenticated snapshot that is ahead of every earlier input.
     Snapshot(Arc<Snapshot>),
@@ -97,7 +99,7 @@ pub struct Evaluator {
     executor: Executor,
     certifier: Certifier,
     /// A replica of the sequencer's state that is in step with the ledger, for snapshots.
-    commit_state: CommitState,
+    sequence: SequenceState,
     unsettled: VecDeque<Unsettled>,
     /// The statuses at the opening of the period, until a certificate covers it. That certificate
     /// starts the proof window however old it is, so providers must be able to use it.
@@ -113,7 +115,7 @@ impl Evaluator {
             bls_key,
             executor: Executor::new(epoch.clone(), registry),
             certifier: Certifier::new(epoch.clone()),
-            commit_state: CommitState::new(&epoch),
+            sequence: SequenceState::new(&epoch, CommitState::new(&epoch)),
             unsettled: VecDeque::new(),
             opening_view: None,
             effects: Vec::new(),
@@ -131,7 +133,11 @@ impl Evaluator {
     }
 
     pub fn commit_state(&self) -> &CommitState {
-        &self.commit_state
+        &self.sequence.commits
+    }
+
+    pub(crate) fn payload_order(&self) -> &PayloadOrder {
+        &self.sequence.payloads
     }
 
     /// Returns whether the last commit closed the epoch.
@@ -142,7 +148,7 @@ impl Evaluator {
     /// Returns a lower bound on the leader round of the epoch's last commit. It is above the last
     /// leader round unless the epoch is closed.
     pub fn get_commit_limit(&self) -> Round {
-        let leader_round = self.commit_state.leader_round();
+        let leader_round = self.commit_state().leader_round();
         match self.is_closed() {
             true => leader_round,
             false => self.ledger().read().get_earliest_epoch_end().max(leader_round + 1),
@@ -154,7 +160,9 @@ impl Evaluator {
         input: EvaluatorInput,
     ) -> Result<Vec<EvaluatorEffect>, FatalError> {
         match input {
-            EvaluatorInput::Commit(commit, source) => self.evaluate_commit(&commit, &source)?,
+            EvaluatorInput::Commit(commit, fragments, source) => {
+                self.evaluate_commit(&commit, &fragments, &source)?
+            }
             EvaluatorInput::Snapshot(snapshot) => self.install_snapshot(&snapshot)?,
             EvaluatorInput::StartEpoch(handover) => self.start_epoch(&handover)?,
             EvaluatorInput::Votes(votes) => {
@@ -177,11 +185,19 @@ impl Evaluator {
     fn evaluate_commit(
         &mut self,
         commit: &Commit,
+        fragments: &[Arc<Fragment>],
         source: &CommitSource,
     ) -> Result<(), FatalError> {
-        let first_leader = self.commit_state.get_first_leader(&self.epoch, commit.leader().round());
-        self.commit_state.apply_commit(&self.epoch, commit);
-        let state = &self.commit_state;
+        let first_leader =
+            self.commit_state().get_first_leader(&self.epoch, commit.leader().round());
+        let payload = self.sequence.apply_commit(&self.epoch, commit);
+        assert_eq!(
+            fragments.len(),
+            payload.iter_fragments().count(),
+            "commit {} orders another number of fragments",
+            commit.index
+        );
+        let state = &self.sequence.commits;
         let (closed_round, known_ignored) = match source {
             CommitSource::Decided { closed_round } => (*closed_round, None),
             CommitSource::Replayed { ignored_blocks } => {
@@ -200,8 +216,9 @@ impl Evaluator {
                 .map(|block| (block.author(), &block.payload()[..]))
                 .collect(),
         };
-        let output =
-            self.executor.execute_commit(&ordered, known_ignored, || state.encode(&self.epoch))?;
+        let output = self
+            .executor
+            .execute_commit(&ordered, known_ignored, || self.sequence.encode(&self.epoch))?;
 
         if !output.new_challenges.is_empty() {
             self.effects.push(EvaluatorEffect::PublishChallenges(output.new_challenges));
@@ -229,7 +246,7 @@ impl Evaluator {
     }
 
     fn report_evaluated(&mut self, ignored_blocks: Vec<u32>) {
-        let (index, commit_limit) = (self.commit_state.index(), self.get_commit_limit());
+        let (index, commit_limit) = (self.commit_state().index(), self.get_commit_limit());
         let clock = DeadlineClock::new(&self.ledger().read());
         self.send_report(EvaluatorReport::Evaluated { index, ignored_blocks, commit_limit, clock });
     }
@@ -262,7 +279,8 @@ impl Evaluator {
         self.unsettled.clear();
         self.set_epoch(handover.next_epoch.index)?;
         self.certifier.discard_through(index);
-        self.commit_state = self.commit_state.start_epoch(&self.epoch);
+        self.sequence =
+            SequenceState::new(&self.epoch, self.commit_state().start_epoch(&self.epoch));
         self.executor.start_epoch(self.epoch.clone());
         self.send_report(EvaluatorReport::Settled(index));
         Ok(())
@@ -274,7 +292,7 @@ impl Evaluator {
         self.set_epoch(checkpoint.get_epoch())?;
         let (consensus_state, statuses) =
             self.executor.install_snapshot(self.epoch.clone(), checkpoint, bytes)?;
-        self.commit_state = CommitState::decode(&self.epoch, &consensus_state)?;
+        self.sequence = SequenceState::decode(&self.epoch, &consensus_state)?;
         self.unsettled.clear();
         // The certificate of the next checkpoint settles this one, so it needs no vote.
         self.certifier.discard_through(checkpoint.index);

@@ -25,6 +25,7 @@ mod message;
 mod peer_budget;
 mod recovery;
 mod replication;
+mod sequence_state;
 mod sequencer;
 mod startup;
 mod store;

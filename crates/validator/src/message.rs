@@ -5,8 +5,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_consensus::{Block, Message};
 use proofledger_types::{
-    CheckpointIndex, CommitIndex, Digest, EpochIndex, Fragment, Handover, Round, Signature,
-    ValidatorIndex, Vote,
+    CheckpointIndex, CommitIndex, Digest, EpochIndex, Fragment, FragmentRef, Handover, Round,
+    Signature, ValidatorIndex, Vote,
 };
 
 use crate::{CommitSummary, PrefixFragment, ReplicationMessage};
@@ -51,14 +51,6 @@ pub enum StreamMessage {
         fragment: Arc<Fragment>,
     },
     Acknowledgement(StreamAcknowledgement),
-    /// Asks for fragments that `commit` orders.
-    Request {
-        commit: CommitIndex,
-        digests: Vec<Digest>,
-    },
-    Response {
-        fragments: Vec<Arc<Fragment>>,
-    },
     Ping,
     Pong,
 }
@@ -110,7 +102,6 @@ impl PeerMessage {
                 | Self::CatchUpResponse(_)
                 | Self::HandoverRequest(_)
                 | Self::Handover(_)
-                | Self::Stream(StreamMessage::Request { .. } | StreamMessage::Response { .. })
         )
     }
 }
@@ -165,11 +156,27 @@ pub enum BlobId {
     },
 }
 
-/// A request that is answered from disk by [`crate::serve_request`].
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+/// A request that [`crate::serve_request`] can answer from disk.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum CatchUpRequest {
     Inventory { start: CommitIndex },
     Chunk { blob: BlobId, offset: u64 },
+    Fragments(FragmentRequest),
+}
+
+/// Asks for fragments that `commit` orders, as many as fit in the size of the largest fragment.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct FragmentRequest {
+    pub id: u64,
+    pub commit: CommitIndex,
+    pub fragments: Vec<FragmentRef>,
+}
+
+/// Those of the requested fragments that the sender has, in the order of the request.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct FragmentResponse {
+    pub request_id: u64,
+    pub fragments: Vec<Arc<Fragment>>,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -181,6 +188,7 @@ pub enum CatchUpResponse {
         offset: u64,
         bytes: Option<Vec<u8>>,
     },
+    Fragments(FragmentResponse),
 }
 
 /// What a validator can serve.

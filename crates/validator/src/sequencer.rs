@@ -22,6 +22,7 @@ use proofledger_types::{CommitIndex, Epoch, Limits, Round, ValidatorIndex};
 use tracing::{debug, warn};
 
 use crate::backlog::EvaluationBacklog;
+use crate::evaluator::get_earliest_close;
 use crate::log_backlog::LogBacklog;
 use crate::mempool::Mempool;
 use crate::peer_budget::cost;
@@ -94,8 +95,9 @@ impl<Ticket> Sequencer<Ticket> {
         store: &impl Store,
         now: Duration,
     ) -> Result<Self, FatalError> {
-        let (epoch, state) = (evaluator.epoch(), evaluator.commit_state().clone());
+        let (epoch, mut state) = (evaluator.epoch(), evaluator.commit_state().clone());
         let leader_round = state.leader_round();
+        replay.waiting_commits.iter().for_each(|commit| state.apply_commit(epoch, commit));
         let certified_round =
             (replay.outbox.get_oldest_uncertified_round().unwrap_or(leader_round))
                 .saturating_sub(epoch.parameters().checkpoint_interval_rounds);
@@ -113,6 +115,7 @@ impl<Ticket> Sequencer<Ticket> {
         let admission =
             Admission::new(epoch.clone(), own_index, signing_key, evaluator.ledger().clone());
         let mut core = EpochCore::new(&config, epoch.clone(), state, blocks, now)?;
+        core.order = evaluator.payload_order().clone();
         core.consensus.set_commit_limit(evaluator.get_commit_limit());
         core.recovery.restore_disk_state(
             &core.consensus,
@@ -145,6 +148,10 @@ impl<Ticket> Sequencer<Ticket> {
         };
         for summary in replay.new_summaries {
             sequencer.append_summary(summary);
+        }
+        for commit in replay.waiting_commits {
+            let closed_round = get_earliest_close(&commit);
+            sequencer.queue_commit(now, commit, CommitSource::Decided { closed_round });
         }
         if let Some(handover) = replay.handover {
             sequencer.handle_handover(now, own_index, handover);
@@ -218,6 +225,7 @@ impl<Ticket> Sequencer<Ticket> {
         if let Err(error) = outcome {
             return self.effects.push_back(Effect::Stop(error));
         }
+        self.advance_assembler(now);
         let has_recovered = self.advance_recovery(now);
         if has_recovered {
             self.catch_up_target = None;
@@ -251,6 +259,7 @@ impl<Ticket> Sequencer<Ticket> {
         [
             self.core.consensus.get_next_timeout(now),
             self.core.budgets.get_next_timeout(),
+            self.core.assembler.next_timeout(),
             self.pacing.get_next_timeout(now),
             self.get_stream_timeout(),
             self.log.get_sync_time(self.core.epoch.limits()),

@@ -61,6 +61,8 @@ pub(crate) struct Replay {
     pub new_summaries: Vec<CommitSummary>,
     /// A closing snapshot can become durable before its handover does.
     pub handover: Option<Arc<Handover>>,
+    /// The logged commits from the first one whose fragments were incomplete.
+    pub waiting_commits: Vec<Arc<Commit>>,
 }
 
 /// Rebuilds a validator from `store`. The effects of the replay, none of which is a report, go to
@@ -104,6 +106,7 @@ pub fn restore<Ticket>(
         let snapshot = Snapshot { certified, bytes: bytes.unwrap_or_default() };
         evaluate_input(&mut evaluator, EvaluatorInput::Snapshot(Arc::new(snapshot)))?;
     }
+    let mut previous_digest = evaluator.commit_state().digest();
     for index in CommitIndex::iter(evaluator.commit_state().index() + 1..CommitIndex::MAX) {
         let epoch = evaluator.epoch().index();
         if epoch < log_epoch && evaluator.is_closed() {
@@ -113,19 +116,29 @@ pub fn restore<Ticket>(
         }
         let Some(bytes) = store.read_commit(index)? else { break };
         let commit: Commit = decode(&bytes)?;
-        if (commit.index, commit.previous_digest) != (index, evaluator.commit_state().digest()) {
+        if (commit.index, commit.previous_digest) != (index, previous_digest) {
             return Err(FatalError::BrokenCommitChain(index));
         }
+        previous_digest = commit.compute_digest();
+        let fragments = match evaluator.epoch().config().uses_streams {
+            _ if !replay.waiting_commits.is_empty() => None,
+            true => store.read_payload(index, |_| true)?,
+            false => Some(Vec::new()),
+        };
+        let Some(fragments) = fragments else {
+            replay.waiting_commits.push(Arc::new(commit));
+            continue;
+        };
         let summary = store.read_summaries(index, 1)?.pop();
         let is_new = summary.is_none();
         let source = match summary {
             Some(CommitSummary { ignored_blocks, .. }) => CommitSource::Replayed { ignored_blocks },
             None => CommitSource::Decided { closed_round: get_earliest_close(&commit) },
         };
-        let input = EvaluatorInput::Commit(Arc::new(commit), source);
+        let input = EvaluatorInput::Commit(Arc::new(commit), fragments, source);
         let ignored_blocks = evaluate_input(&mut evaluator, input)?;
         if is_new {
-            let (digest, byte_count) = (evaluator.commit_state().digest(), bytes.len() as u64);
+            let (digest, byte_count) = (previous_digest, bytes.len() as u64);
             replay.new_summaries.push(CommitSummary { index, digest, byte_count, ignored_blocks });
         }
     }

@@ -68,7 +68,7 @@ pub enum LogCommand {
     AppendFragment(ValidatorIndex, PrefixFragment),
     /// A fragment that the validator holds as a witness. It may be appended again.
     AppendStreamFragment { fragment: Arc<Fragment>, is_promised: bool },
-    /// The fragments that a commit orders, unless there are none. Appends those that the log lacks,
+    /// The fragments that a commit orders, from protocol version 3 on. Appends those that the log lacks,
     /// and then their list. It follows the `AppendCommit` of the same index, and indexes ascend.
     AppendPayload(CommitIndex, Vec<Arc<Fragment>>),
     /// Records that every promise whose `due_round` is at most this has ended. Pruning keeps the

@@ -1,8 +1,11 @@
 //! The data plane of protocol version 3: submissions travel in fragments, outside blocks.
 
+mod assembler;
+mod order;
 mod promises;
 mod receive_window;
 mod sender;
+mod server;
 mod window;
 mod witness;
 
@@ -12,10 +15,13 @@ use proofledger_consensus::Block;
 use proofledger_ledger::split_payload;
 use proofledger_types::{Digest, Fragment, Limits, Round, StreamHeader};
 
+pub(crate) use assembler::{Assembler, CompleteCommit};
+pub(crate) use order::{OrderedPayload, PayloadOrder};
 pub(crate) use promises::get_max_due_distance;
 pub(crate) use receive_window::get_reopened_bytes;
 pub use sender::CertifiedFragment;
 pub(crate) use sender::{Sender, Tick};
+pub(crate) use server::RecentPayloads;
 pub(crate) use witness::Witness;
 
 /// A witness holds no fragment whose `round` is more than this far above its DAG.

@@ -168,7 +168,7 @@ impl Recorder<'_> {
         } else {
             CommitSource::Replayed { ignored_blocks: Vec::new() }
         };
-        self.evaluate_input(EvaluatorInput::Commit(commit, source))
+        self.evaluate_input(EvaluatorInput::Commit(commit, Vec::new(), source))
     }
 
     fn evaluate_input(&mut self, input: EvaluatorInput) -> Result<()> {

@@ -66,7 +66,7 @@ impl Peers {
             return Ok(None);
         };
         let mut reply =
-            serve_request(&*self.storage, request, self.chain.genesis_epoch().limits())?;
+            serve_request(&*self.storage, &request, self.chain.genesis_epoch().limits())?;
         if let PeerMessage::CatchUpResponse(CatchUpResponse::Inventory(inventory)) = &mut reply
             && !self.offers_snapshot.load(Ordering::Relaxed)
         {

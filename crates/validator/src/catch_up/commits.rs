@@ -8,7 +8,7 @@ use std::sync::Arc;
 use proofledger_consensus::Commit;
 use proofledger_types::{CommitIndex, Epoch, ValidatorIndex};
 
-use super::{BlobRequest, Fetched, Link, MAX_PROBE_DEPTH, decode_items, measure_blob};
+use super::{BlobRequest, Link, MAX_PROBE_DEPTH, decode_items, measure_blob};
 use crate::{BlobId, CommitSummary};
 
 /// An inventory extends the previous ones of its peer only while they name fewer ignored blocks.
@@ -142,8 +142,8 @@ impl CommitFetch {
         self.ranges.front().is_some_and(|range| !range.commits.is_empty())
     }
 
-    /// Returns commit `commit_index + 1` if it has been downloaded.
-    pub fn take_commit(&mut self, commit_index: CommitIndex) -> Option<Fetched> {
+    /// Returns commit `commit_index + 1` and its ignored blocks, if it has been downloaded.
+    pub fn take_commit(&mut self, commit_index: CommitIndex) -> Option<(Arc<Commit>, Vec<u32>)> {
         loop {
             let range = self.ranges.front_mut()?;
             let (commit, summary) = (range.commits.pop_front()?, range.summaries.pop_front()?);
@@ -151,7 +151,7 @@ impl CommitFetch {
                 self.ranges.pop_front();
             }
             if summary.index > commit_index {
-                return Some(Fetched::Commit(Arc::new(commit), summary.ignored_blocks));
+                return Some((Arc::new(commit), summary.ignored_blocks));
             }
         }
     }

@@ -7,10 +7,10 @@ use crate::{BlobId, CatchUpRequest, CatchUpResponse, Inventory, PeerMessage, Sto
 /// Builds the answer to `request`. It reads the disk, so it belongs off the sequencer's thread.
 pub fn serve_request(
     store: &impl Store,
-    request: CatchUpRequest,
+    request: &CatchUpRequest,
     limits: &Limits,
 ) -> StoreResult<PeerMessage> {
-    let response = match request {
+    let response = match *request {
         CatchUpRequest::Inventory { start } => {
             let snapshot = store.read_snapshot_checkpoint()?;
             let snapshot_commit_index =
@@ -23,6 +23,9 @@ pub fn serve_request(
         }
         CatchUpRequest::Chunk { blob, offset } => {
             CatchUpResponse::Chunk { blob, offset, bytes: read_chunk(store, limits, blob, offset)? }
+        }
+        CatchUpRequest::Fragments(ref request) => {
+            CatchUpResponse::Fragments(request.read_response(store, limits)?)
         }
     };
     Ok(PeerMessage::CatchUpResponse(response))

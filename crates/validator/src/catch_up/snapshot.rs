@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use proofledger_consensus::CommitState;
 use proofledger_ledger::read_consensus_state;
 use proofledger_types::{CertifiedCheckpoint, Chain, CommitIndex, Digest, EpochIndex, decode};
 
 use super::BlobRequest;
+use crate::sequence_state::SequenceState;
 use crate::{BlobId, Snapshot};
 
 /// The largest encoding of a checkpoint with its successors and their certificate.
@@ -16,7 +16,7 @@ const MAX_CERTIFIED_BYTES: u64 = 2 << 20;
 pub(super) struct SnapshotFetch {
     /// The verified checkpoint whose state is being downloaded.
     certified: Option<CertifiedCheckpoint>,
-    downloaded: Option<(Arc<Snapshot>, CommitState)>,
+    downloaded: Option<(Arc<Snapshot>, SequenceState)>,
 }
 
 impl SnapshotFetch {
@@ -65,20 +65,20 @@ impl SnapshotFetch {
             .snapshot
             .filter(|summary| summary.state_digest == Digest::hash_bytes(&bytes))?;
         let epoch = chain.find_certifying_epoch(certified.checkpoint.index);
-        let state = CommitState::decode(epoch, &read_consensus_state(&bytes)?).ok()?;
+        let state = SequenceState::decode(epoch, &read_consensus_state(&bytes)?).ok()?;
         self.downloaded = Some((Arc::new(Snapshot { certified, bytes }), state));
         Some(())
     }
 
     pub fn get_downloaded_epoch(&self, commit_index: CommitIndex) -> Option<EpochIndex> {
         let (snapshot, state) = self.downloaded.as_ref()?;
-        (state.index() > commit_index).then(|| snapshot.certified.checkpoint.get_epoch())
+        (state.commits.index() > commit_index).then(|| snapshot.certified.checkpoint.get_epoch())
     }
 
     pub fn take_snapshot(
         &mut self,
         commit_index: CommitIndex,
-    ) -> Option<(Arc<Snapshot>, CommitState)> {
-        self.downloaded.take().filter(|(_, state)| state.index() > commit_index)
+    ) -> Option<(Arc<Snapshot>, SequenceState)> {
+        self.downloaded.take().filter(|(_, state)| state.commits.index() > commit_index)
     }
 }

@@ -6,7 +6,10 @@ use proofledger_consensus::Message;
 use proofledger_types::{Epoch, Limits};
 
 use crate::streams::get_reopened_bytes;
-use crate::{CatchUpRequest, CatchUpResponse, PeerMessage, ReplicationMessage, StreamMessage};
+use crate::{
+    CatchUpRequest, CatchUpResponse, FragmentResponse, PeerMessage, ReplicationMessage,
+    StreamMessage,
+};
 
 pub(crate) type Cost = i64;
 
@@ -68,7 +71,10 @@ pub(super) fn estimate_message(message: &PeerMessage, byte_count: usize) -> Cost
         PeerMessage::Stream(StreamMessage::Fragment { fragment, .. }) => {
             PROMISE_COST + SUBMISSION_COST * fragment.submissions.len() as Cost
         }
-        PeerMessage::Stream(StreamMessage::Response { fragments }) => {
+        PeerMessage::CatchUpResponse(CatchUpResponse::Fragments(FragmentResponse {
+            fragments,
+            ..
+        })) => {
             let counts = fragments.iter().map(|fragment| 1 + fragment.submissions.len());
             SUBMISSION_COST * counts.sum::<usize>() as Cost
         }
@@ -87,7 +93,6 @@ pub(super) fn estimate_message(message: &PeerMessage, byte_count: usize) -> Cost
         )
         | PeerMessage::RecoveryQuery
         | PeerMessage::HandoverRequest(_)
-        | PeerMessage::Stream(StreamMessage::Request { .. })
         | PeerMessage::CatchUpRequest(_) => field_cost,
     };
     MESSAGE_COST + estimate_half(byte_count) + work
@@ -101,7 +106,6 @@ pub(super) fn is_request(message: &PeerMessage) -> bool {
             Message::FetchRequest(_) | Message::HistoryRequest { .. } | Message::ProbeRequest(_)
         ) | PeerMessage::RecoveryQuery
             | PeerMessage::HandoverRequest(_)
-            | PeerMessage::Stream(StreamMessage::Request { .. })
             | PeerMessage::CatchUpRequest(_)
     )
 }
@@ -112,10 +116,11 @@ pub(crate) fn estimate_answer(byte_count: usize) -> Cost {
 }
 
 /// Returns the size that is reserved for the answer to `request` before it is read from disk.
-pub fn estimate_answer_bytes(limits: &Limits, request: CatchUpRequest) -> usize {
+pub fn estimate_answer_bytes(limits: &Limits, request: &CatchUpRequest) -> usize {
     match request {
         CatchUpRequest::Inventory { .. } => limits.catch_up_items * SUMMARY_BYTES,
         CatchUpRequest::Chunk { .. } => limits.blob_chunk_bytes,
+        CatchUpRequest::Fragments(request) => request.count_answer_bytes(limits),
     }
 }
 

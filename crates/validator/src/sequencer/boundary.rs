@@ -65,7 +65,7 @@ impl<Ticket> Sequencer<Ticket> {
     /// to the new core, and a restart cannot read a snapshot without the handovers before it.
     pub(super) fn can_leave_epoch(&self) -> bool {
         let boundary = &self.core.boundary;
-        self.evaluation.len() == 0
+        self.evaluation.is_evaluator_idle()
             && self.log.has_synced(boundary.sync_number)
             && !boundary.is_stopping()
     }

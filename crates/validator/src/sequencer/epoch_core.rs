@@ -12,7 +12,7 @@ use crate::catch_up::CatchUp;
 use crate::peer_budget::PeerBudgets;
 use crate::recovery::Recovery;
 use crate::replication::PromisedPrefixes;
-use crate::streams::{Sender, Witness};
+use crate::streams::{Assembler, PayloadOrder, RecentPayloads, Sender, Witness};
 use crate::{BlockVote, Config, FatalError};
 
 /// Every [`ValidatorIndex`] in it is one of `epoch`.
@@ -24,6 +24,10 @@ pub(super) struct EpochCore {
     pub prefixes: PromisedPrefixes,
     pub sender: Sender,
     pub witness: Witness,
+    /// In step with the commit state of `consensus`.
+    pub order: PayloadOrder,
+    pub assembler: Assembler,
+    pub recent_payloads: RecentPayloads,
     pub catch_up: CatchUp,
     pub recovery: Recovery,
     pub boundary: Boundary,
@@ -57,6 +61,9 @@ impl EpochCore {
             prefixes: PromisedPrefixes::default(),
             sender: Sender::new(epoch.clone(), own_index),
             witness: Witness::new(epoch.clone(), own_index, config.keys.signing_key.clone()),
+            order: PayloadOrder::new(&epoch),
+            assembler: Assembler::new(epoch.clone(), own_index),
+            recent_payloads: RecentPayloads::default(),
             catch_up: CatchUp::new(config, epoch.clone(), now),
             recovery: Recovery::new(epoch.clone(), own_index, now),
             boundary: Boundary::new(committee.size()),
@@ -88,6 +95,7 @@ impl EpochCore {
         self.is_connected[peer.to_usize()] = is_connected;
         self.budgets.clear_queues(peer);
         self.catch_up.set_connected(peer, is_connected);
+        self.assembler.set_connected(peer, is_connected);
         self.boundary.forget_peer(peer);
         self.sender.set_connected(peer, is_connected);
         match is_connected {

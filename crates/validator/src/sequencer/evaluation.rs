@@ -4,10 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use proofledger_consensus::Commit;
-use proofledger_types::{CommitIndex, Round};
+use proofledger_types::{CommitIndex, Fragment};
 
+use super::epoch_core::EpochCore;
 use super::{Effect, Sequencer};
 use crate::backlog::Unevaluated;
+use crate::streams::{CompleteCommit, EvaluatedFragment, EvaluatedPayload};
 use crate::{CommitSource, CommitSummary, EvaluatorInput, EvaluatorReport, LogCommand};
 
 impl<Ticket> Sequencer<Ticket> {
@@ -26,7 +28,21 @@ impl<Ticket> Sequencer<Ticket> {
     }
 
     fn finish_evaluation(&mut self, now: Duration, index: CommitIndex, ignored_blocks: Vec<u32>) {
-        let Unevaluated { commit, byte_count, .. } = self.evaluation.pop(now, index);
+        let Unevaluated { commit, byte_count, fragments, leader_round, settled_round, .. } =
+            self.evaluation.pop(now, index);
+        if self.core.epoch.config().uses_streams {
+            // The indexes of `ignored_blocks` continue from the blocks into the fragments.
+            let first_index = commit.as_ref().map_or(0, |commit| commit.blocks.len() as u32);
+            let fragments = fragments.into_iter().zip(first_index..).map(|(fragment, index)| {
+                EvaluatedFragment {
+                    fragment,
+                    is_ignored: ignored_blocks.binary_search(&index).is_ok(),
+                }
+            });
+            let evaluated =
+                EvaluatedPayload { leader_round, settled_round, fragments: fragments.collect() };
+            self.handle_evaluated_payload(now, evaluated);
+        }
         if let Some(commit) = commit {
             let (digest, byte_count) = (commit.compute_digest(), byte_count as u64);
             self.append_summary(CommitSummary { index, digest, byte_count, ignored_blocks });
@@ -39,38 +55,72 @@ impl<Ticket> Sequencer<Ticket> {
         }
     }
 
-    /// Hands a commit to the log and to the evaluator.
+    /// Logs a commit, and hands it to the evaluator once its fragments are complete.
     pub(super) fn dispatch_commit(
         &mut self,
         now: Duration,
         commit: Arc<Commit>,
         source: CommitSource,
     ) {
-        let byte_count = borsh::object_length(&commit).expect("a commit has an encoding");
         if let CommitSource::Replayed { .. } = source {
-            self.log.add_bytes(byte_count);
+            self.log.add_bytes(count_commit_bytes(&commit));
         }
-        let entry = Unevaluated {
-            index: commit.index,
-            commit: Some(commit.clone()),
-            byte_count,
-            queued_at: now,
-            checkpoint_round: None,
-        };
-        self.track_evaluation(entry, commit.leader().round());
         self.effects.push_back(Effect::Log(LogCommand::AppendCommit(commit.clone())));
-        self.forward_votes();
-        self.effects.push_back(Effect::Evaluate(EvaluatorInput::Commit(commit, source)));
+        self.queue_commit(now, commit, source);
+        self.dispatch_complete_commits();
     }
 
-    /// Adds `entry` to the backlog, with the consequences of its reaching `leader_round`.
-    pub(super) fn track_evaluation(&mut self, mut entry: Unevaluated, leader_round: Round) {
-        let parameters = self.core.epoch.parameters();
+    /// Adds a logged commit to the backlog and to the assembler.
+    pub(super) fn queue_commit(
+        &mut self,
+        now: Duration,
+        commit: Arc<Commit>,
+        source: CommitSource,
+    ) {
+        let EpochCore { epoch, order, assembler, witness, .. } = &mut self.core;
+        let (payload, leader_round) = (order.apply_commit(epoch, &commit), commit.leader().round());
         let crossed_rounds = self.evaluation.leader_round() + 1..=leader_round;
-        let regular_round = parameters.round_up_to_checkpoint(*crossed_rounds.start());
+        let regular_round = epoch.parameters().round_up_to_checkpoint(*crossed_rounds.start());
         let rounds = [regular_round, self.deadline_clock.period_deadline].into_iter();
-        entry.checkpoint_round = rounds.filter(|round| crossed_rounds.contains(round)).min();
-        self.evaluation.push(entry, leader_round);
+        self.evaluation.push_commit(Unevaluated {
+            index: commit.index,
+            commit: Some(commit.clone()),
+            byte_count: count_commit_bytes(&commit),
+            payload_bytes: payload.count_bytes(),
+            fragments: Vec::new(),
+            leader_round,
+            settled_round: order.settled_round(),
+            queued_at: now,
+            checkpoint_round: rounds.filter(|round| crossed_rounds.contains(round)).min(),
+        });
+        assembler
+            .push_commit(commit, source, &payload, |digest| witness.get_fragment(digest).cloned());
+    }
+
+    pub(super) fn dispatch_complete_commits(&mut self) {
+        while let Some(CompleteCommit { commit, fragments, source }) = self
+            .core
+            .assembler
+            .poll_complete(|digest| self.core.witness.get_fragment(digest).cloned())
+        {
+            if self.core.epoch.config().uses_streams {
+                self.append_payload(&commit, &fragments);
+            }
+            self.evaluation.start_commit(fragments.clone());
+            self.forward_votes();
+            let input = EvaluatorInput::Commit(commit, fragments, source);
+            self.effects.push_back(Effect::Evaluate(input));
+        }
+    }
+
+    fn append_payload(&mut self, commit: &Commit, fragments: &[Arc<Fragment>]) {
+        let EpochCore { epoch, witness, recent_payloads, .. } = &mut self.core;
+        let references = fragments.iter().map(|fragment| fragment.reference());
+        let fetched = references.filter(|entry| witness.get_fragment(&entry.digest).is_none());
+        self.log.add_bytes(fetched.map(|entry| entry.byte_count as usize).sum());
+        let (index, leader_round) = (commit.index, commit.leader().round());
+        recent_payloads.push_payload(epoch.limits(), index, leader_round, fragments.to_vec());
+        self.effects.push_back(Effect::Log(LogCommand::AppendPayload(index, fragments.to_vec())));
     }
 
     pub(super) fn append_summary(&mut self, summary: CommitSummary) {
@@ -84,4 +134,8 @@ impl<Ticket> Sequencer<Ticket> {
             self.effects.push_back(Effect::Evaluate(EvaluatorInput::Votes(votes)));
         }
     }
+}
+
+fn count_commit_bytes(commit: &Commit) -> usize {
+    borsh::object_length(commit).expect("a commit has an encoding")
 }

@@ -9,7 +9,7 @@ use tracing::debug;
 
 use super::{Effect, Sequencer};
 use crate::peer_budget::cost;
-use crate::{CatchUpRequest, LogCommand, PeerEnvelope, PeerMessage, PeerUsage};
+use crate::{CatchUpRequest, CatchUpResponse, LogCommand, PeerEnvelope, PeerMessage, PeerUsage};
 
 impl<Ticket> Sequencer<Ticket> {
     /// Handles a message from the authenticated validator `from`. A request, and any message of a
@@ -41,7 +41,7 @@ impl<Ticket> Sequencer<Ticket> {
     pub fn charge_served(
         &mut self,
         peer: ValidatorIndex,
-        request: CatchUpRequest,
+        request: &CatchUpRequest,
         cpu_time: Duration,
     ) {
         let byte_count = cost::estimate_answer_bytes(self.core.epoch.limits(), request);
@@ -85,7 +85,7 @@ impl<Ticket> Sequencer<Ticket> {
                 self.charge_answer(to, cost::count_bytes(&message));
             }
             // Catch-up chooses its peers and paces itself, so their chunks are prepaid.
-            PeerMessage::CatchUpRequest(request) => {
+            PeerMessage::CatchUpRequest(ref request) => {
                 let byte_count = cost::estimate_answer_bytes(self.core.epoch.limits(), request);
                 self.core.budgets.refund_cost(to, cost::estimate_answer(byte_count));
             }
@@ -139,9 +139,12 @@ impl<Ticket> Sequencer<Ticket> {
             PeerMessage::CatchUpRequest(request) => {
                 self.charge_answer(
                     from,
-                    cost::estimate_answer_bytes(self.core.epoch.limits(), request),
+                    cost::estimate_answer_bytes(self.core.epoch.limits(), &request),
                 );
-                self.effects.push_back(Effect::Serve { peer: from, request });
+                self.answer_request(from, request);
+            }
+            PeerMessage::CatchUpResponse(CatchUpResponse::Fragments(response)) => {
+                self.core.assembler.handle_response(now, from, response);
             }
             PeerMessage::CatchUpResponse(response) => {
                 self.core.catch_up.handle_response(now, from, response);

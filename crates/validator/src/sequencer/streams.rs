@@ -118,7 +118,6 @@ impl<Ticket> Sequencer<Ticket> {
                 let mempool = &mut self.mempool;
                 self.core.sender.handle_acknowledgement(now, from, acknowledgement, mempool);
             }
-            _ => {}
         }
     }
 

@@ -209,7 +209,8 @@ impl<'a> Cluster<'a> {
                 Effect::Serve { peer, request } => {
                     send_message(
                         peer,
-                        serve_request(&*self.network.storage, request, &Limits::default()).unwrap(),
+                        serve_request(&*self.network.storage, &request, &Limits::default())
+                            .unwrap(),
                     );
                 }
                 Effect::Log(LogCommand::Sync) => {

@@ -105,7 +105,7 @@ pub fn check_catch_up(
 /// is within the limits.
 pub fn check_catch_up_request(history: &Network, request: CatchUpRequest) {
     let limits = Limits::default();
-    match (request, serve_request(&*history.storage, request, &limits).unwrap()) {
+    match (request.clone(), serve_request(&*history.storage, &request, &limits).unwrap()) {
         (
             CatchUpRequest::Inventory { start },
             PeerMessage::CatchUpResponse(CatchUpResponse::Inventory(inventory)),

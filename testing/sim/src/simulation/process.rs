@@ -313,7 +313,7 @@ impl Simulation<'_> {
             Effect::Evaluate(input) => self.queue_evaluation(process, input),
             Effect::Serve { peer, request } => {
                 let limits = *self.chain.genesis_epoch().limits();
-                let answer = serve_request(&self.get_host(id).disk, request, &limits)
+                let answer = serve_request(&self.get_host(id).disk, &request, &limits)
                     .map_err(Violation::from_error)?;
                 self.send_message(
                     process,
@@ -367,8 +367,8 @@ impl Simulation<'_> {
             EvaluatorInput::Votes(_) | EvaluatorInput::StartEpoch(_) => {
                 return process.evaluations.push(self.now, Duration::ZERO, input);
             }
-            EvaluatorInput::Commit(_, CommitSource::Decided { .. }) => None,
-            EvaluatorInput::Commit(_, CommitSource::Replayed { .. }) => {
+            EvaluatorInput::Commit(_, _, CommitSource::Decided { .. }) => None,
+            EvaluatorInput::Commit(_, _, CommitSource::Replayed { .. }) => {
                 Some(Counter::FetchedCommits)
             }
             EvaluatorInput::Snapshot(ref snapshot) => {

@@ -5,9 +5,10 @@
 
 use std::time::Duration;
 
-use proofledger_types::{Committee, Digest, Stake, ValidatorIndex};
+use proofledger_types::{Committee, ValidatorIndex};
 
 use super::{Link, RETRY_DELAY};
+use crate::catch_up::draw_by_stake;
 
 /// The average time per chunk, without round trips, above which a download is first abandoned.
 const INITIAL_CHUNK_TIME: Duration = Duration::from_millis(500);
@@ -39,16 +40,7 @@ impl SnapshotSource {
             return None;
         }
         self.next_draw_at = now + RETRY_DELAY;
-        let mut candidates = self.committee.iter_validators().filter(|&peer| is_available(peer));
-        let total_stake: Stake =
-            candidates.clone().map(|peer| self.committee.get_stake(peer)).sum();
-        let digest = Digest::hash_bytes(&now.as_nanos().to_le_bytes());
-        let random = u64::from_le_bytes(std::array::from_fn(|index| digest.0[index]));
-        let (target, mut cumulative_stake) = (random.checked_rem(total_stake.0)?, Stake(0));
-        candidates.find(|&peer| {
-            cumulative_stake += self.committee.get_stake(peer);
-            cumulative_stake > target
-        })
+        draw_by_stake(&self.committee, &now.as_nanos().to_le_bytes(), is_available)
     }
 
     /// Returns whether `elapsed` is too long for `chunk_count` chunks. The limit then doubles,

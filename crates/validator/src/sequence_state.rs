@@ -1,0 +1,40 @@
+//! The state of ordering that a snapshot holds beside the ledger.
+
+use proofledger_consensus::{Commit, CommitState};
+use proofledger_types::{DecodeError, Epoch, decode, encode};
+
+use crate::streams::{OrderedPayload, PayloadOrder};
+
+/// A pure function of the commits so far.
+#[derive(Clone)]
+pub(crate) struct SequenceState {
+    pub commits: CommitState,
+    pub payloads: PayloadOrder,
+}
+
+impl SequenceState {
+    /// Returns the state of `epoch` before its first commit.
+    pub fn new(epoch: &Epoch, commits: CommitState) -> Self {
+        Self { commits, payloads: PayloadOrder::new(epoch) }
+    }
+
+    pub fn apply_commit(&mut self, epoch: &Epoch, commit: &Commit) -> OrderedPayload {
+        self.commits.apply_commit(epoch, commit);
+        self.payloads.apply_commit(epoch, commit)
+    }
+
+    pub fn encode(&self, epoch: &Epoch) -> Vec<u8> {
+        match epoch.config().uses_streams {
+            true => encode(&(&self.payloads, self.commits.encode(epoch))),
+            false => self.commits.encode(epoch),
+        }
+    }
+
+    pub fn decode(epoch: &Epoch, bytes: &[u8]) -> Result<Self, DecodeError> {
+        if !epoch.config().uses_streams {
+            return Ok(Self::new(epoch, CommitState::decode(epoch, bytes)?));
+        }
+        let (payloads, commit_bytes): (_, Vec<u8>) = decode(bytes)?;
+        Ok(Self { commits: CommitState::decode(epoch, &commit_bytes)?, payloads })
+    }
+}

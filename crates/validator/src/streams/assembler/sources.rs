@@ -1,0 +1,145 @@
+//! The open fragment requests: which peer gets the next one, and how much may be in flight.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use proofledger_types::{CommitIndex, Epoch, FragmentRef, ValidatorIndex, encode};
+
+use super::FetchGroup;
+use crate::FragmentRequest;
+use crate::catch_up::draw_by_stake;
+
+/// A peer that lacked a requested fragment gets no request for this long.
+const RETRY_DELAY: Duration = Duration::from_millis(300);
+/// A peer may drop a request, so one that is overdue by this much is forgotten.
+const MAX_OVERDUE_TIME: Duration = Duration::from_secs(60);
+/// This many largest answers may be in flight before any has arrived.
+const INITIAL_WINDOW_ANSWERS: usize = 8;
+
+pub(super) struct OpenRequest {
+    pub id: u64,
+    pub commit: CommitIndex,
+    /// Ascending indexes into the commit's payload.
+    pub indexes: Vec<usize>,
+    pub byte_count: usize,
+    due_at: Duration,
+}
+
+#[derive(Default)]
+struct Peer {
+    is_connected: bool,
+    requests: Vec<OpenRequest>,
+    retry_at: Duration,
+}
+
+pub(super) struct Sources {
+    epoch: Arc<Epoch>,
+    own_index: ValidatorIndex,
+    peers: Vec<Peer>,
+    next_id: u64,
+    /// When each recent answer arrived, and its size.
+    deliveries: VecDeque<(Duration, usize)>,
+}
+
+impl Sources {
+    pub fn new(epoch: Arc<Epoch>, own_index: ValidatorIndex) -> Self {
+        let peers = epoch.committee().iter_validators().map(|_| Peer::default()).collect();
+        Self { epoch, own_index, peers, next_id: 0, deliveries: VecDeque::new() }
+    }
+
+    /// Returns the requests that were open.
+    pub fn set_connected(&mut self, peer: ValidatorIndex, is_connected: bool) -> Vec<OpenRequest> {
+        let peer = &mut self.peers[peer.to_usize()];
+        peer.is_connected = is_connected;
+        std::mem::take(&mut peer.requests)
+    }
+
+    /// Returns how much more may be requested. The window is less than what arrived within the last
+    /// `timeout`, so a full downlink does not make requests time out, which would add copies to it.
+    pub fn compute_free_bytes(&mut self, now: Duration, timeout: Duration) -> usize {
+        let expired_count = self.deliveries.partition_point(|&(time, _)| time + timeout <= now);
+        self.deliveries.drain(..expired_count);
+        let delivered_bytes: usize = self.deliveries.iter().map(|(_, byte_count)| byte_count).sum();
+        let initial_bytes = INITIAL_WINDOW_ANSWERS * self.epoch.limits().get_max_fragment_bytes();
+        let mut flight_bytes = 0;
+        for Peer { requests, .. } in &mut self.peers {
+            requests.retain(|request| now < request.due_at + MAX_OVERDUE_TIME);
+            let timely = requests.iter().filter(|request| now < request.due_at);
+            flight_bytes += timely.map(|request| request.byte_count).sum::<usize>();
+        }
+        initial_bytes.max(delivered_bytes * 3 / 4).saturating_sub(flight_bytes)
+    }
+
+    pub fn find_next_timeout(&self, now: Duration) -> Option<Duration> {
+        let requests = self.peers.iter().flat_map(|peer| &peer.requests);
+        requests.map(|request| request.due_at).filter(|&due_at| due_at > now).min()
+    }
+
+    /// Draws, by stake, a holder for the first request of `group` and any other peer for a later
+    /// one. A peer with an overdue request is the last resort of a group that `blocks_evaluation`.
+    pub fn draw_peer(
+        &self,
+        now: Duration,
+        group: &FetchGroup,
+        blocks_evaluation: bool,
+    ) -> Option<ValidatorIndex> {
+        // Half of the peer's request queue is left for other kinds of requests.
+        let request_bytes = FragmentRequest::MAX_FRAGMENTS * size_of::<FragmentRef>();
+        let max_requests = self.epoch.limits().peer_request_bytes / 2 / request_bytes;
+        let is_available = |index: ValidatorIndex| {
+            let peer = &self.peers[index.to_usize()];
+            peer.is_connected && peer.retry_at <= now && peer.requests.len() < max_requests
+        };
+        let is_timely = |index: ValidatorIndex| {
+            self.peers[index.to_usize()].requests.iter().all(|request| now < request.due_at)
+        };
+        let is_preferred = |index: ValidatorIndex| match group.last_request {
+            None => group.holders.contains(index.to_usize()),
+            Some((previous, _)) => index != previous,
+        };
+        let seed = encode(&(now.as_nanos(), self.own_index, self.next_id));
+        let draw = |is_candidate: &dyn Fn(ValidatorIndex) -> bool| {
+            draw_by_stake(self.epoch.committee(), &seed, |index| {
+                is_available(index) && is_candidate(index)
+            })
+        };
+        draw(&|index| is_timely(index) && is_preferred(index))
+            .or_else(|| draw(&is_timely))
+            .or_else(|| draw(&|_| blocks_evaluation))
+    }
+
+    /// Returns the id of the request.
+    pub fn open_request(
+        &mut self,
+        peer: ValidatorIndex,
+        commit: CommitIndex,
+        group: &FetchGroup,
+        byte_count: usize,
+    ) -> u64 {
+        self.next_id += 1;
+        let (id, indexes, due_at) = (self.next_id, group.indexes.clone(), group.due_at);
+        let request = OpenRequest { id, commit, indexes, byte_count, due_at };
+        self.peers[peer.to_usize()].requests.push(request);
+        id
+    }
+
+    pub fn close_request(&mut self, peer: ValidatorIndex, id: u64) -> Option<OpenRequest> {
+        let requests = &mut self.peers[peer.to_usize()].requests;
+        Some(requests.swap_remove(requests.iter().position(|request| request.id == id)?))
+    }
+
+    /// Records an answer with `byte_count` authentic bytes.
+    pub fn record_answer(
+        &mut self,
+        now: Duration,
+        peer: ValidatorIndex,
+        byte_count: usize,
+        is_refusal: bool,
+    ) {
+        self.deliveries.push_back((now, byte_count));
+        if is_refusal {
+            self.peers[peer.to_usize()].retry_at = now + RETRY_DELAY;
+        }
+    }
+}

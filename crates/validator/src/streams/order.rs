@@ -1,0 +1,250 @@
+//! Orders fragments by the votes in committed blocks, and tracks what those blocks have cleared.
+
+#[cfg(test)]
+mod tests;
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, HashMap, btree_map};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use proofledger_consensus::{Block, Commit};
+use proofledger_types::{
+    Bitmap, Committee, Digest, Epoch, FormatVersion, FragmentRef, QueueDelay, Round, Stake,
+    StreamHeader, ValidatorIndex,
+};
+
+use super::decode_stream_header;
+
+/// A validator's `queue_delay` counts for this many rounds after its block.
+const SATURATION_ROUNDS: u64 = 8;
+
+/// The round and the author of a block.
+type Position = (Round, ValidatorIndex);
+
+/// The list of the first committed block at a position.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Entry {
+    /// Empty once it is ordered.
+    fragments: Vec<FragmentRef>,
+    voters: Bitmap,
+    voter_stake: Stake,
+    /// Another block at this position is committed too.
+    is_conflicting: bool,
+}
+
+/// What an author's committed blocks report.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct AuthorState {
+    latest_round: Round,
+    /// That of the block at `latest_round`.
+    queue_delay: QueueDelay,
+    /// The highest of all its blocks.
+    cleared_round: Round,
+}
+
+/// The fragments of one block that a commit orders.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct OrderedList {
+    pub fragments: Vec<FragmentRef>,
+    /// The honest ones among them hold `fragments`.
+    pub voters: Bitmap,
+}
+
+/// What one commit orders.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct OrderedPayload {
+    pub lists: Vec<OrderedList>,
+    /// More than 1/3 of stake reports a long queue.
+    pub is_saturated: bool,
+}
+
+impl OrderedPayload {
+    pub fn iter_fragments(&self) -> impl Iterator<Item = &FragmentRef> {
+        self.lists.iter().flat_map(|list| &list.fragments)
+    }
+
+    pub fn count_bytes(&self) -> usize {
+        self.iter_fragments().map(|reference| reference.byte_count as usize).sum()
+    }
+}
+
+/// A pure function of the commits of an epoch. Before protocol version 3 it orders nothing, and
+/// every round is settled.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(init = index_digests)]
+pub(crate) struct PayloadOrder {
+    version: FormatVersion,
+    leader_round: Round,
+    settled_round: Round,
+    authors: Vec<AuthorState>,
+    entries: BTreeMap<Position, Entry>,
+    /// The recently ordered digests, by the leader round that ordered them.
+    ordered_digests: BTreeMap<Round, Vec<Digest>>,
+    /// The inverse of `ordered_digests`.
+    #[borsh(skip)]
+    ordering_rounds: HashMap<Digest, Round>,
+}
+
+impl PayloadOrder {
+    /// Returns the state before the first commit of `epoch`.
+    pub fn new(epoch: &Epoch) -> Self {
+        let leader_round = epoch.descriptor().first_round - 1;
+        Self {
+            version: FormatVersion::default(),
+            leader_round,
+            settled_round: if epoch.config().uses_streams { leader_round } else { Round::MAX },
+            authors: vec![AuthorState::default(); epoch.committee().size()],
+            entries: BTreeMap::new(),
+            ordered_digests: BTreeMap::new(),
+            ordering_rounds: HashMap::new(),
+        }
+    }
+
+    fn index_digests(&mut self) {
+        for (&round, digests) in &self.ordered_digests {
+            self.ordering_rounds.extend(digests.iter().map(|&digest| (digest, round)));
+        }
+    }
+
+    /// The highest round that the committed blocks of a quorum have cleared.
+    pub fn settled_round(&self) -> Round {
+        self.settled_round
+    }
+
+    /// Returns the leader round that ordered `digest`, for `2 * payload_lifetime_rounds` after it.
+    pub fn get_ordering_round(&self, digest: &Digest) -> Option<Round> {
+        self.ordering_rounds.get(digest).copied()
+    }
+
+    /// Iterates, by round and author, over the committed lists that still need votes.
+    pub fn iter_unordered(&self) -> impl Iterator<Item = (Round, ValidatorIndex, &[FragmentRef])> {
+        let unordered = self.entries.iter().filter(|(_, entry)| !entry.fragments.is_empty());
+        unordered.map(|(&(round, author), entry)| (round, author, &entry.fragments[..]))
+    }
+
+    /// Applies the next commit of `epoch`.
+    pub fn apply_commit(&mut self, epoch: &Epoch, commit: &Commit) -> OrderedPayload {
+        if !epoch.config().uses_streams {
+            return OrderedPayload::default();
+        }
+        let decode_header = |block| decode_stream_header(block, epoch.limits());
+        let mut headers: Vec<_> = commit.blocks.iter().map(|block| decode_header(block)).collect();
+        for (block, header) in commit.blocks.iter().zip(&mut headers) {
+            self.add_entry(epoch, block, std::mem::take(&mut header.fragments));
+            self.update_author(block, header);
+        }
+        self.add_votes(epoch, commit, &headers);
+        self.leader_round = commit.leader().round();
+        let lists = self.order_entries(epoch.committee());
+        self.remove_expired(epoch.config().payload_lifetime_rounds);
+        self.update_settled_round(epoch.committee());
+        OrderedPayload { lists, is_saturated: self.is_saturated(epoch.committee()) }
+    }
+
+    fn add_entry(&mut self, epoch: &Epoch, block: &Block, fragments: Vec<FragmentRef>) {
+        if block.round() + epoch.config().payload_lifetime_rounds < self.leader_round {
+            return;
+        }
+        match self.entries.entry((block.round(), block.author())) {
+            btree_map::Entry::Occupied(mut entry) => entry.get_mut().is_conflicting = true,
+            btree_map::Entry::Vacant(entry) => {
+                let voters = Bitmap::new(epoch.committee().size());
+                entry.insert(Entry {
+                    fragments,
+                    voters,
+                    voter_stake: Stake(0),
+                    is_conflicting: false,
+                });
+            }
+        }
+    }
+
+    fn update_author(&mut self, block: &Block, header: &StreamHeader) {
+        let author = &mut self.authors[block.author().to_usize()];
+        author.cleared_round = author.cleared_round.max(header.cleared_round);
+        if block.round() > author.latest_round {
+            (author.latest_round, author.queue_delay) = (block.round(), header.queue_delay);
+        }
+    }
+
+    /// Must precede the update of `leader_round`.
+    fn add_votes(&mut self, epoch: &Epoch, commit: &Commit, headers: &[StreamHeader]) {
+        let previous_floor = self.leader_round.saturating_sub(epoch.parameters().gc_depth);
+        // Most entries are ordered or empty. A table of the others makes a vote one array access.
+        let mut rows: BTreeMap<Round, Vec<Option<&mut Entry>>> = BTreeMap::new();
+        let build_row = || epoch.committee().iter_validators().map(|_| None).collect();
+        for (&(round, author), entry) in &mut self.entries {
+            if !entry.fragments.is_empty() {
+                rows.entry(round).or_insert_with(build_row)[author.to_usize()] = Some(entry);
+            }
+        }
+        for (block, header) in commit.blocks.iter().zip(headers) {
+            let (voter, stake) = (block.author(), epoch.committee().get_stake(block.author()));
+            let mut add_vote = |round, author_index: usize, is_for_parent: bool| {
+                let slot = rows.get_mut(&round).and_then(|row| row.get_mut(author_index));
+                let Some(Some(entry)) = slot else { return };
+                // Such a parent can be another block than the one whose list the entry holds.
+                let is_ambiguous = entry.is_conflicting || round <= previous_floor;
+                if !(is_for_parent && is_ambiguous) && entry.voters.insert(voter.to_usize()) {
+                    entry.voter_stake += stake;
+                }
+            };
+            for (round, author) in block.iter_parent_positions() {
+                if header.held_parents.contains(author.to_usize()) {
+                    add_vote(round, author.to_usize(), true);
+                }
+            }
+            for (round, authors) in &header.held_committed {
+                authors.iter_ones().for_each(|author_index| add_vote(*round, author_index, false));
+            }
+        }
+    }
+
+    fn order_entries(&mut self, committee: &Committee) -> Vec<OrderedList> {
+        let mut lists = Vec::new();
+        for entry in self.entries.values_mut() {
+            if entry.fragments.is_empty() || !committee.is_quorum(entry.voter_stake) {
+                continue;
+            }
+            let mut fragments = std::mem::take(&mut entry.fragments);
+            fragments.retain(|&FragmentRef { digest, .. }| {
+                let is_new = !self.ordering_rounds.contains_key(&digest);
+                if is_new {
+                    self.ordering_rounds.insert(digest, self.leader_round);
+                    self.ordered_digests.entry(self.leader_round).or_default().push(digest);
+                }
+                is_new
+            });
+            lists.push(OrderedList { fragments, voters: std::mem::take(&mut entry.voters) });
+        }
+        lists
+    }
+
+    /// A fragment can be listed for `lifetime_rounds`, and its list can then collect votes for as
+    /// long. So no list that contains a forgotten digest can reach a quorum.
+    fn remove_expired(&mut self, lifetime_rounds: u64) {
+        let first_round = self.leader_round.saturating_sub(lifetime_rounds);
+        self.entries = self.entries.split_off(&(first_round, ValidatorIndex(0)));
+        while let Some(digests) = self.ordered_digests.first_entry()
+            && *digests.key() + 2 * lifetime_rounds < self.leader_round
+        {
+            digests.remove().iter().for_each(|digest| _ = self.ordering_rounds.remove(digest));
+        }
+    }
+
+    fn update_settled_round(&mut self, committee: &Committee) {
+        let rounds = self.authors.iter().map(|author| Reverse(author.cleared_round));
+        let mut rounds: Vec<_> = rounds.zip(committee.iter_validators()).collect();
+        let Reverse(round) =
+            committee.find_threshold(&mut rounds, Committee::is_quorum).unwrap_or_default();
+        self.settled_round = self.settled_round.max(round);
+    }
+
+    fn is_saturated(&self, committee: &Committee) -> bool {
+        let saturated = committee.iter_validators().zip(&self.authors).filter(|(_, author)| {
+            author.queue_delay >= QueueDelay::SATURATED
+                && author.latest_round + SATURATION_ROUNDS > self.leader_round
+        });
+        committee.exceeds_one_third(saturated.map(|(index, _)| committee.get_stake(index)).sum())
+    }
+}

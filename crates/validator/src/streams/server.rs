@@ -1,0 +1,102 @@
+//! Answers a peer's request for ordered fragments, from memory or from the log.
+
+use std::collections::{HashMap, HashSet, VecDeque};
+use std::sync::Arc;
+
+use proofledger_types::{CommitIndex, Digest, Fragment, FragmentRef, Limits, Round};
+
+use crate::{FragmentRequest, FragmentResponse, Store, StoreResult};
+
+/// Ordered fragments stay in memory for this many rounds, so that a peer that is not far behind
+/// causes no disk read.
+const RETAINED_ROUNDS: u64 = 20;
+
+impl FragmentRequest {
+    /// The most fragments that one request gets.
+    pub const MAX_FRAGMENTS: usize = 256;
+
+    /// Iterates over the first requested fragments, as many as one answer may hold.
+    fn iter_served(&self, limits: &Limits) -> impl Iterator<Item = &FragmentRef> {
+        let mut free_bytes = limits.get_max_fragment_bytes();
+        self.fragments.iter().take(Self::MAX_FRAGMENTS).map_while(move |reference| {
+            free_bytes = free_bytes.checked_sub(reference.byte_count as usize)?;
+            Some(reference)
+        })
+    }
+
+    /// Returns the most bytes of fragments that the answer has.
+    pub(crate) fn count_answer_bytes(&self, limits: &Limits) -> usize {
+        self.iter_served(limits).map(|reference| reference.byte_count as usize).sum()
+    }
+
+    /// Builds the answer from what `find_fragment` finds. A fragment of another size than the request
+    /// states is left out, because the peer is charged for the stated size.
+    pub(crate) fn build_response(
+        &self,
+        limits: &Limits,
+        mut find_fragment: impl FnMut(&Digest) -> Option<Arc<Fragment>>,
+    ) -> FragmentResponse {
+        let fragments = self.iter_served(limits).filter_map(|reference| {
+            let fragment = find_fragment(&reference.digest)?;
+            (fragment.count_bytes() == reference.byte_count as usize).then_some(fragment)
+        });
+        FragmentResponse { request_id: self.id, fragments: fragments.collect() }
+    }
+
+    /// Builds the answer from the log, without hashing a fragment.
+    pub(crate) fn read_response(
+        &self,
+        store: &impl Store,
+        limits: &Limits,
+    ) -> StoreResult<FragmentResponse> {
+        let requested: HashSet<_> = self.iter_served(limits).map(|entry| entry.digest).collect();
+        let mut digests = Vec::new();
+        let fragments = store.read_payload(self.commit, |digest| {
+            let is_requested = requested.contains(digest);
+            digests.extend(is_requested.then_some(*digest));
+            is_requested
+        })?;
+        let mut found: HashMap<_, _> =
+            digests.into_iter().zip(fragments.unwrap_or_default()).collect();
+        Ok(self.build_response(limits, |digest| found.remove(digest)))
+    }
+}
+
+struct RecentPayload {
+    index: CommitIndex,
+    leader_round: Round,
+    fragments: Vec<Arc<Fragment>>,
+    byte_count: usize,
+}
+
+/// The payloads of the last complete commits, up to `Limits::retained_bytes`.
+#[derive(Default)]
+pub(crate) struct RecentPayloads {
+    payloads: VecDeque<RecentPayload>,
+    byte_count: usize,
+}
+
+impl RecentPayloads {
+    pub fn push_payload(
+        &mut self,
+        limits: &Limits,
+        index: CommitIndex,
+        leader_round: Round,
+        fragments: Vec<Arc<Fragment>>,
+    ) {
+        let byte_count = fragments.iter().map(|entry| entry.reference().byte_count as usize).sum();
+        self.byte_count += byte_count;
+        self.payloads.push_back(RecentPayload { index, leader_round, fragments, byte_count });
+        while let Some(oldest) = self.payloads.pop_front_if(|oldest| {
+            oldest.leader_round + RETAINED_ROUNDS < leader_round
+                || self.byte_count > limits.retained_bytes
+        }) {
+            self.byte_count -= oldest.byte_count;
+        }
+    }
+
+    pub fn get_payload(&self, index: CommitIndex) -> Option<&[Arc<Fragment>]> {
+        let payload = self.payloads.iter().find(|payload| payload.index == index)?;
+        Some(&payload.fragments)
+    }
+}
