@@ -45,6 +45,17 @@ pub fn compute_opening_bytes(size_bytes: u64) -> usize {
     LEAF_BYTES + NODE_BYTES * compute_depth(size_bytes) as usize
 }
 
+/// Returns the first half of the commitment of a file with the BLAKE3 digest `file_digest`.
+pub fn compute_salt(file_digest: Digest, size_bytes: u64) -> Salt {
+    let mut salt = Salt::default();
+    Hasher::new_derive_key(SALT_CONTEXT)
+        .update(&file_digest.0)
+        .update(&size_bytes.to_le_bytes())
+        .finalize_xof()
+        .fill(&mut salt);
+    salt
+}
+
 /// Returns the input of the hash of node `index` at `level`. `payload` is a leaf or two children.
 fn build_block(salt: &Salt, level: u32, index: u64, payload: &[u8; 32]) -> [u8; 64] {
     let mut block = [0; 64];
@@ -83,12 +94,7 @@ impl FileKeys {
             reader.consume(byte_count);
         }
         let size_bytes = file_hasher.count();
-        let mut salt = Salt::default();
-        Hasher::new_derive_key(SALT_CONTEXT)
-            .update(file_hasher.finalize().as_bytes())
-            .update(&size_bytes.to_le_bytes())
-            .finalize_xof()
-            .fill(&mut salt);
+        let salt = compute_salt(file_hasher.finalize().into(), size_bytes);
         let keys = Self { size_bytes, salt, mask_key: mask_hasher.finalize().into() };
         Ok((keys, file_hasher.finalize().into()))
     }

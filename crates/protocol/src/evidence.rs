@@ -67,7 +67,7 @@ pub fn verify_evidence_batch<'a>(
 }
 
 /// Everything that determines the valid evidence. It is fixed when the obligation is created.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserialize)]
 pub struct Statement {
     pub obligation: Obligation,
     /// The seed of the period or of the challenge.
