@@ -44,6 +44,7 @@ fn execute_payload(payload: &[u8]) {
         time_ms: 0,
         is_first_rank: true,
         blocks,
+        ..OrderedCommit::default()
     };
     // A simulated certificate is forgeable, so a divergence is a valid result.
     _ = Executor::new(chain.genesis_epoch().clone(), registry).execute_commit(

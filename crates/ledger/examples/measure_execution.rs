@@ -190,6 +190,7 @@ fn run_period(generator: &mut Generator, executor: &mut Executor) -> Option<(Che
             time_ms: 0,
             is_first_rank: true,
             blocks,
+            ..OrderedCommit::default()
         };
         let duration;
         (output, duration) =

@@ -4,10 +4,11 @@ use std::sync::Arc;
 
 use proofledger_types::api::{ItemResult, Rejection};
 use proofledger_types::{
-    CheckpointExtension, CheckpointRecord, Epoch, EpochDescriptor, EpochIndex, ProtocolConfig,
-    ProviderId, Round,
+    CheckpointExtension, CheckpointRecord, CheckpointTiming, Epoch, EpochDescriptor, EpochIndex,
+    ProtocolConfig, ProviderId, Round,
 };
 
+use crate::deadlines::Closure;
 use crate::upgrades::Upgrades;
 use crate::{ItemCheck, Ledger};
 
@@ -56,17 +57,18 @@ impl Ledger {
 
     /// Closes the next checkpoint round, and the epoch if that opens a period of a new version.
     pub(crate) fn close_checkpoint_or_epoch(&mut self) -> CheckpointRecord {
-        let due_version = self.get_due_version();
+        let (due_version, deadline_round) = (self.get_due_version(), self.get_period_deadline());
         let mut record = self.close_checkpoint();
         if due_version.is_some() && record.checkpoint.closed_period.is_some() {
             self.state.upgrades.next_version = due_version;
             self.close_epoch(&mut record);
         }
-        record.checkpoint.extension = self.build_extension();
+        record.checkpoint.extension =
+            self.build_extension(self.build_timing(&record.checkpoint, deadline_round));
         record
     }
 
-    fn build_extension(&self) -> Option<CheckpointExtension> {
+    fn build_extension(&self, timing: Option<CheckpointTiming>) -> Option<CheckpointExtension> {
         let config = self.epoch.config();
         (!config.predates_upgrades || self.is_closed()).then(|| CheckpointExtension {
             epoch: self.epoch.index(),
@@ -76,12 +78,17 @@ impl Ledger {
             opening_count: self.state.challenges.count_seeded_openings(),
             postponed_rounds: self.state.postponed_rounds,
             scheduled_upgrade: self.get_scheduled_upgrade(),
+            timing,
         })
     }
 
     /// Prepares the state that `record` hands over, under the rules of the closing epoch.
     fn close_epoch(&mut self, record: &mut CheckpointRecord) {
-        self.state.challenges.suspend_deadlines(record.checkpoint.round, record.checkpoint.index);
+        let (config, clock) = (self.epoch.config(), self.get_challenge_clock());
+        let closed_round =
+            if config.uses_streams { self.get_closed_round() } else { record.checkpoint.round };
+        let closing = (closed_round, record.checkpoint.index);
+        self.state.challenges.suspend_deadlines(config, &mut self.accounts, &clock, closing);
         self.state
             .slasher
             .close_epoch(record.checkpoint.index, self.epoch.parameters().slash_amount);
@@ -100,9 +107,25 @@ impl Ledger {
         }
     }
 
-    /// Converts the state from the `_previous` rules to those of the current epoch.
-    fn migrate_state(&mut self, _previous: &ProtocolConfig) {
+    /// Converts the state from the `previous` rules to those of the current epoch.
+    fn migrate_state(&mut self, previous: &ProtocolConfig) {
         self.state.upgrades = Upgrades::default();
+        if !previous.uses_streams {
+            self.start_streams();
+        }
         self.postpone_unannounced_period();
+    }
+
+    /// Initializes the state that protocol version 3 adds, if the epoch has that or a later version.
+    pub(crate) fn start_streams(&mut self) {
+        if !self.epoch.config().uses_streams {
+            return;
+        }
+        let (round, state) = (self.state.commit.leader_round, &mut self.state);
+        // The last checkpoint of the previous epoch precedes its next regular checkpoint round.
+        let closed_round = round.min(state.next_checkpoint_round - 1);
+        state.closure = Closure { period_opened_round: round, closed_round, ..Closure::default() };
+        state.overload.unsaturated_opening_count = state.challenges.count_open_openings();
+        state.challenges.start_timing(round);
     }
 }

@@ -1,6 +1,7 @@
 //! Retrieval challenges, from their commit until shortly after their deadline.
 
 mod capacity;
+mod deadlines;
 mod encoding;
 mod openings;
 
@@ -8,12 +9,15 @@ use std::collections::{BTreeMap, HashMap, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_types::{
-    ChallengeId, ChallengeRequest, CheckpointIndex, CustomerId, MissedChallenge, OpenChallenge,
-    Parameters, Period, ProtocolConfig, ProviderId, Round, SlotId,
+    Announcement, ChallengeId, ChallengeRequest, ChallengeTiming, CheckpointIndex, CustomerId,
+    OpenChallenge, Parameters, Period, ProtocolConfig, ProviderId, Round, SlotId,
 };
 
 use self::capacity::CustomerUsage;
-use self::openings::{OpeningNumber, OpeningState, Openings, Target, compute_interval_end};
+pub use self::deadlines::ChallengeClock;
+pub use self::encoding::ChallengeTimes;
+pub use self::openings::Target;
+use self::openings::{OpeningNumber, OpeningState, Openings, compute_interval_end};
 use crate::accounts::Accounts;
 use crate::ledger::CommitSummary;
 use crate::seed_chain::SeedChain;
@@ -31,19 +35,17 @@ struct ChallengeBatch {
     /// announces the batch.
     covering_index: Option<CheckpointIndex>,
     earliest_deadline_round: Round,
+    /// The announced deadline, and from the close on the round of the closing checkpoint.
     deadline_round: Option<Round>,
+    /// The ledger's `saturated_rounds` at the announcement.
+    #[borsh(skip)]
+    saturated_rounds: u64,
     /// What was left of the response window when an epoch ended.
     remaining_rounds: Option<u64>,
     /// An upper bound on the `expiry_round` of the requests.
     max_expiry_round: Round,
     /// One past the last challenge of the batch.
     end: ChallengeId,
-}
-
-impl ChallengeBatch {
-    fn is_due(&self, round: Round) -> bool {
-        self.deadline_round.is_some_and(|deadline_round| deadline_round <= round)
-    }
 }
 
 /// One challenge of an opening.
@@ -60,30 +62,13 @@ pub struct Challenge {
     pub provider: ProviderId,
     pub period: Period,
     pub is_answered: bool,
-    pub deadline_round: Option<Round>,
+    announcement: Option<Announcement>,
+    is_closed: bool,
     remaining_rounds: Option<u64>,
 }
 
-impl Challenge {
-    /// Returns the deadline, or a lower bound if a commit after `leader_round` will announce it.
-    pub fn get_min_deadline(&self, parameters: &Parameters, leader_round: Round) -> Round {
-        self.deadline_round
-            .unwrap_or_else(|| compute_deadline(parameters, leader_round, self.remaining_rounds))
-    }
-}
-
-/// Returns the deadline of a challenge that is announced at `leader_round`.
-fn compute_deadline(
-    parameters: &Parameters,
-    leader_round: Round,
-    remaining_rounds: Option<u64>,
-) -> Round {
-    let window_rounds = remaining_rounds.unwrap_or(parameters.response_window_rounds);
-    parameters.round_up_to_checkpoint(leader_round + window_rounds)
-}
-
-/// Challenges are announced in committed order, so deadlines never decrease with the identifier and
-/// each stage of their life is a contiguous range of one queue.
+/// Challenges are announced and closed in committed order, so each stage of their life is a
+/// contiguous range of one queue.
 #[derive(Default)]
 pub struct ChallengeQueue {
     members: VecDeque<Member>,
@@ -97,11 +82,52 @@ pub struct ChallengeQueue {
     /// The replay set, by `expiry_round`. Borsh sorts each map, so the encoding is canonical.
     requests: BTreeMap<Round, HashMap<RequestKey, ChallengeId>>,
     usage: CustomerUsage,
+    /// The unanswered openings that each customer has created.
+    created_openings: CustomerUsage,
+    /// Terms have a `timing`, as from protocol version 3.
+    has_timing: bool,
     /// The snapshot format of protocol version 1 no longer suffices.
     needs_current_format: bool,
 }
 
 impl ChallengeQueue {
+    /// Starts protocol version 3 after the commit at `leader_round`.
+    pub fn start_timing(&mut self, leader_round: Round) {
+        (self.has_timing, self.needs_current_format) = (true, true);
+        self.openings.set_seeded_rounds(std::iter::repeat(leader_round));
+    }
+
+    /// Returns the number of openings that are neither answered nor closed.
+    pub fn count_open_openings(&self) -> u64 {
+        self.openings.open().len() as u64
+    }
+
+    /// Returns how many of [`Self::count_open_openings`] start with a challenge of `customer`.
+    pub fn count_created_openings(&self, customer: CustomerId) -> u64 {
+        self.created_openings.get_count(customer) as u64
+    }
+
+    /// Returns whether a challenge for `target` would join an opening, under the rules of version 3.
+    pub fn has_joinable_opening(
+        &self,
+        config: &ProtocolConfig,
+        seeds: &SeedChain,
+        target: Target,
+    ) -> bool {
+        self.find_joinable_interval(config, seeds, target).is_some()
+    }
+
+    /// Returns the end of the interval of the latest opening of `target`, if no reveal has followed it.
+    fn find_joinable_interval(
+        &self,
+        config: &ProtocolConfig,
+        seeds: &SeedChain,
+        target: Target,
+    ) -> Option<Round> {
+        let due_count = seeds.reveal_count() + config.seed_delay_reveals;
+        self.openings.find_latest_interval(target, due_count).filter(|_| config.waits_for_reveals)
+    }
+
     pub fn closed_end(&self) -> ChallengeId {
         self.closed_end
     }
@@ -119,18 +145,22 @@ impl ChallengeQueue {
         let batch = self.batches.get(batch_index).filter(|_| id >= self.first_id)?;
         let opening @ &OpeningState { target, summary, is_shared, .. } = self.get_opening(id);
         let seed = summary.sequence.map(|sequence| self.openings.get_seed(sequence));
+        let announcement = batch.get_announcement();
+        let timing = ChallengeTiming { seeded_round: seed.map(|(_, round)| round), announcement };
         Some(Challenge {
             terms: OpenChallenge {
                 challenge: id,
                 slot: target.slot,
-                seed: seed.unwrap_or_default(),
+                seed: seed.unwrap_or_default().0,
                 earliest_deadline_round: batch.earliest_deadline_round,
                 opening: is_shared.then_some(summary),
+                timing: self.has_timing.then_some(timing),
             },
             provider: target.provider,
             period: target.period,
             is_answered: opening.is_answered(id),
-            deadline_round: batch.deadline_round,
+            announcement,
+            is_closed: id < self.closed_end,
             remaining_rounds: batch.remaining_rounds,
         })
     }
@@ -188,22 +218,30 @@ impl ChallengeQueue {
         self.openings.restore_indexes(accounts, self.closed_end);
         let customers = self.members.iter().filter_map(|member| member.customer);
         customers.for_each(|customer| self.usage.add_challenge(customer));
+        for &(_, id) in self.openings.open() {
+            if let Some(customer) = self.get_member(id).customer {
+                self.created_openings.add_challenge(customer);
+            }
+        }
     }
 
-    /// Files `request` against the `provider` that owns its slot in `period`. [`Self::finish_batch`]
+    /// Files `request` against the owner of its slot, whom `target` names. [`Self::finish_batch`]
     /// and [`Self::seed_openings`] must follow in the same commit.
     pub fn file_challenge(
         &mut self,
         config: &ProtocolConfig,
         accounts: &mut Accounts,
+        seeds: &SeedChain,
         request: ChallengeRequest,
-        (provider, period): (ProviderId, Period),
+        target: Target,
         leader_round: Round,
     ) {
-        let (id, target) = (self.get_next_id(), Target { slot: request.slot, period, provider });
+        let id = self.get_next_id();
         let member = if config.shares_openings {
             let end_round =
-                compute_interval_end(request.slot, leader_round, config.opening_interval_rounds);
+                self.find_joinable_interval(config, seeds, target).unwrap_or_else(|| {
+                    compute_interval_end(request.slot, leader_round, config.opening_interval_rounds)
+                });
             self.usage.add_challenge(request.customer);
             self.needs_current_format = true;
             let opening = self.openings.add_member(id, target, end_round);
@@ -213,9 +251,12 @@ impl ChallengeQueue {
         };
         if self.openings.get_state(member.opening).summary.first_challenge == id {
             self.openings.insert_open(accounts, member.opening);
+            if let Some(customer) = member.customer {
+                self.created_openings.add_challenge(customer);
+            }
         } else {
             // The provider's status counts the members.
-            accounts.edit_account(provider);
+            accounts.edit_account(target.provider);
         }
         self.members.push_back(member);
         self.requests.entry(request.expiry_round).or_default().insert(build_key(request), id);
@@ -231,6 +272,7 @@ impl ChallengeQueue {
                 covering_index: None,
                 earliest_deadline_round: parameters.round_up_to_checkpoint(window_end),
                 deadline_round: None,
+                saturated_rounds: 0,
                 remaining_rounds: None,
                 max_expiry_round: leader_round + parameters.challenge_lifetime_rounds,
                 end,
@@ -255,7 +297,7 @@ impl ChallengeQueue {
             config.seed_delay_reveals,
         );
         let next_id = self.get_next_id();
-        let seeded = self.openings.seed_due_openings(seed, next_id);
+        let seeded = self.openings.seed_due_openings(seed, commit.leader_round, next_id);
         for &id in &seeded {
             // The provider's status holds the seed.
             accounts.edit_account(self.get_opening(id).target.provider);
@@ -272,66 +314,18 @@ impl ChallengeQueue {
     /// Counts a valid response to `id`, which must not be closed, for every challenge of its opening
     /// that is not closed.
     pub fn mark_answered(&mut self, accounts: &mut Accounts, id: ChallengeId) {
-        let number = self.get_opening_number(id);
+        let number = self.get_member(id).opening;
         self.openings.mark_answered(number, self.closed_end);
-        self.openings.remove_open(accounts, number);
+        self.remove_open(accounts, number);
     }
 
-    /// Starts, at `leader_round`, the windows of the challenges that `certified_index` covers.
-    pub fn announce_batches(
-        &mut self,
-        parameters: &Parameters,
-        leader_round: Round,
-        certified_index: CheckpointIndex,
-    ) {
-        let announced_count = self.batches.partition_point(|batch| batch.deadline_round.is_some());
-        let last_announced = self.batches.range(..announced_count).next_back();
-        let mut deadline_round = last_announced.and_then(|batch| batch.deadline_round);
-        let is_covered = |batch: &&mut ChallengeBatch| {
-            batch.covering_index.is_some_and(|covering_index| covering_index <= certified_index)
-        };
-        for batch in self.batches.range_mut(announced_count..).take_while(is_covered) {
-            let window_end = compute_deadline(parameters, leader_round, batch.remaining_rounds);
-            // A remaining window was rounded up, so it can exceed the whole window of a later batch.
-            deadline_round = deadline_round.max(Some(window_end));
-            batch.deadline_round = deadline_round;
+    /// Removes the opening, which is seeded, from its provider's status if it is there.
+    fn remove_open(&mut self, accounts: &mut Accounts, number: OpeningNumber) {
+        if let Some(first_challenge) = self.openings.remove_open(accounts, number)
+            && let Some(customer) = self.get_member(first_challenge).customer
+        {
+            self.created_openings.remove_challenge(customer);
         }
-    }
-
-    /// Stops the running windows at the checkpoint that closes an epoch. The certificate of that
-    /// checkpoint announces the challenges again, each with the rounds that it had left.
-    pub fn suspend_deadlines(&mut self, closing_round: Round, closing_index: CheckpointIndex) {
-        for batch in &mut self.batches {
-            if let Some(deadline_round) =
-                batch.deadline_round.take_if(|round| *round > closing_round)
-            {
-                batch.remaining_rounds = Some(deadline_round - closing_round);
-                batch.covering_index = Some(closing_index);
-                self.needs_current_format = true;
-            }
-        }
-    }
-
-    /// Closes the challenges whose deadline is the checkpoint `round`, and returns the misses.
-    pub fn close_batches(&mut self, accounts: &mut Accounts, round: Round) -> Vec<MissedChallenge> {
-        let due_count = self.batches.partition_point(|batch| batch.is_due(round));
-        let end = due_count.checked_sub(1).map_or(self.first_id, |last| self.batches[last].end);
-        let mut misses = Vec::new();
-        for challenge in (self.closed_end.0..end.0).map(ChallengeId) {
-            let opening = self.get_opening(challenge);
-            if opening.is_answered(challenge) {
-                continue;
-            }
-            let Target { slot, period, provider } = opening.target;
-            let first_challenge =
-                Some(opening.summary.first_challenge).filter(|&first| first != challenge);
-            misses.push(MissedChallenge { challenge, slot, period, provider, first_challenge });
-            if first_challenge.is_none() {
-                self.openings.remove_open(accounts, self.get_opening_number(challenge));
-            }
-        }
-        self.closed_end = end;
-        misses
     }
 
     /// Forgets what closed and expired `retention_rounds` before `round`. A challenge outlives its
@@ -344,7 +338,9 @@ impl ChallengeQueue {
             entry.remove();
         }
         let is_obsolete = |batch: &mut ChallengeBatch| {
-            batch.is_due(cutoff_round) && batch.max_expiry_round <= cutoff_round
+            batch.end <= self.closed_end
+                && batch.deadline_round <= Some(cutoff_round)
+                && batch.max_expiry_round <= cutoff_round
         };
         while let Some(batch) = self.batches.pop_front_if(is_obsolete) {
             let members = self.members.drain(..(batch.end.0 - self.first_id.0) as usize);
@@ -357,11 +353,11 @@ impl ChallengeQueue {
     }
 
     /// `id` must be retained.
-    fn get_opening_number(&self, id: ChallengeId) -> OpeningNumber {
-        self.members[(id.0 - self.first_id.0) as usize].opening
+    fn get_member(&self, id: ChallengeId) -> &Member {
+        &self.members[(id.0 - self.first_id.0) as usize]
     }
 
     fn get_opening(&self, id: ChallengeId) -> &OpeningState {
-        self.openings.get_state(self.get_opening_number(id))
+        self.openings.get_state(self.get_member(id).opening)
     }
 }

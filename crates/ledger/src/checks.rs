@@ -14,8 +14,8 @@ use crate::Ledger;
 /// The state of one item, apart from its signature.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ItemCheck {
-    /// A proof or response counts in any later commit up to and including the first whose leader
-    /// round is at least `deadline_round`, whatever else is ordered.
+    /// A proof or response counts in any later commit up to and including the first that closes
+    /// `deadline_round`, whatever else is ordered. Its deadline can still move later.
     ///
     /// A challenge, for which this is its `expiry_round`, or a market operation can still be
     /// rejected because of the items ordered before it.
@@ -244,7 +244,7 @@ impl Ledger {
                 self.epoch.get_slot_scheme(slot),
             ),
             is_counted: period_state.proved.contains(slot.to_usize()),
-            deadline_round: self.filter_deadline(self.get_period_deadline()),
+            deadline_round: self.get_proof_deadline(),
         };
         obligation.check_submitter(provider)
     }
@@ -259,8 +259,6 @@ impl Ledger {
         let challenge = challenges.get_challenge(id).ok_or(Rejection::TooLate)?;
         // The rejection is not final: a witness that is behind must still forward the response.
         require(challenge.terms.is_seeded(), Rejection::UnknownChallenge)?;
-        let deadline_round =
-            challenge.get_min_deadline(self.epoch.parameters(), self.state.commit.leader_round);
         let content = self.state.market.get_content(challenge.terms.slot);
         let obligation = ObligationState {
             owner: challenge.provider,
@@ -268,15 +266,9 @@ impl Ledger {
                 .terms
                 .to_statement(content, self.epoch.get_slot_scheme(challenge.terms.slot)),
             is_counted: challenge.is_answered,
-            deadline_round: self.filter_deadline(deadline_round),
+            deadline_round: self.get_response_deadline(&challenge),
         };
         obligation.check_submitter(provider)
-    }
-
-    /// Returns `deadline_round` unless it has passed. This compares rounds, because a reader can
-    /// hold the lock after the closing commit's items and before its checkpoints.
-    fn filter_deadline(&self, deadline_round: Round) -> Option<Round> {
-        (self.state.commit.leader_round < deadline_round).then_some(deadline_round)
     }
 
     fn check_challenge(&self, request: ChallengeRequest) -> Result<ItemCheck, Rejection> {
@@ -307,7 +299,7 @@ impl Ledger {
         let (config, filer) =
             (self.epoch.config(), (request.customer, state.market.count_customers()));
         let has_capacity = state.challenges.has_capacity(config, &self.accounts, filer, provider);
-        require(has_capacity, Rejection::LimitExceeded)?;
+        require(has_capacity && self.accepts_opening(request, provider), Rejection::LimitExceeded)?;
         Ok(provider)
     }
 

@@ -6,12 +6,12 @@ use parking_lot::{RwLock, RwLockWriteGuard};
 use proofledger_types::api::ChallengeInfo;
 use proofledger_types::{
     Certificate, Checkpoint, CheckpointIndex, CheckpointRecord, CommitIndex, Digest, Epoch,
-    EpochDescriptor, Registry, Round, ValidatorIndex,
+    EpochDescriptor, Fragment, Registry, Round, ValidatorIndex,
 };
 
 use crate::checkpoint_log::CheckpointLog;
 use crate::parallel::map_items;
-use crate::payload::{ParsedPayload, parse_payload};
+use crate::payload::{ParsedPayload, parse_block, parse_fragment};
 use crate::signatures::{BlockSignatures, verify_blocks};
 use crate::snapshot::{decode_snapshot, encode_snapshot, summarize_snapshot};
 use crate::{Divergence, Ledger, SharedLedger, SnapshotError, StatusView};
@@ -29,6 +29,36 @@ pub struct OrderedCommit<'a> {
     pub is_first_rank: bool,
     /// The author and the payload of each block. The leader's is last.
     pub blocks: Vec<(ValidatorIndex, &'a [u8])>,
+    /// The fragments that the commit orders. There are none before protocol version 3.
+    pub fragments: &'a [Arc<Fragment>],
+    /// The highest round that a quorum has cleared, or `Round::MAX` before protocol version 3.
+    pub settled_round: Round,
+    /// More than 1/3 of stake reports a long queue. It is false before protocol version 3.
+    pub is_saturated: bool,
+}
+
+impl OrderedCommit<'_> {
+    /// Iterates over the author of each block, then over that of each fragment.
+    fn iter_authors(&self) -> impl Iterator<Item = ValidatorIndex> {
+        let block_authors = self.blocks.iter().map(|&(author, _)| author);
+        block_authors.chain(self.fragments.iter().map(|fragment| fragment.author))
+    }
+}
+
+impl Default for OrderedCommit<'_> {
+    fn default() -> Self {
+        Self {
+            index: CommitIndex(1),
+            digest: Digest::default(),
+            leader_round: Round(1),
+            time_ms: 0,
+            is_first_rank: true,
+            blocks: Vec::new(),
+            fragments: &[],
+            settled_round: Round::MAX,
+            is_saturated: false,
+        }
+    }
 }
 
 /// The effects of one commit.
@@ -36,6 +66,7 @@ pub struct OrderedCommit<'a> {
 pub struct CommitOutput {
     /// The ascending indexes, in `OrderedCommit::blocks`, of the blocks that had no effect because
     /// of a malformed or oversized payload, or an invalid client signature, reveal or certificate.
+    /// The indexes continue into `OrderedCommit::fragments`.
     pub ignored_blocks: Vec<u32>,
     /// The first challenge of each opening that the commit seeded, by `sequence`.
     pub new_challenges: Vec<ChallengeInfo>,
@@ -64,7 +95,7 @@ pub struct Executor {
     status_view: Arc<StatusView>,
 }
 
-/// The payloads of one commit, with `None` for an ignored block.
+/// The blocks and then the fragments of one commit, with `None` for an ignored one.
 type Payloads<'a> = Vec<Option<ParsedPayload<'a>>>;
 
 impl Executor {
@@ -114,14 +145,15 @@ impl Executor {
             }
         }
         let reveal = self.ledger.read().find_reveal(commit);
-        if let (Some(reveal), Some(payload @ Some(_))) = (&reveal, payloads.last_mut())
+        let blocks = &mut payloads[..commit.blocks.len()];
+        if let (Some(reveal), Some(payload @ Some(_))) = (&reveal, blocks.last_mut())
             && !is_replay
             && !reveal.is_valid(&self.epoch)
         {
             *payload = None;
         }
         let ordered_certificates = self.order_certificates(commit, &mut payloads, is_replay)?;
-        if let (Some(reveal), Some(Some(_))) = (&reveal, payloads.last()) {
+        if let (Some(reveal), Some(Some(_))) = (&reveal, payloads[..commit.blocks.len()].last()) {
             self.ledger.write().state.seeds.add_reveal(reveal);
         }
         let ignored_blocks =
@@ -163,18 +195,24 @@ impl Executor {
     fn parse_payloads<'a>(&self, commit: &OrderedCommit<'a>, is_replay: bool) -> Payloads<'a> {
         let ledger = &*self.ledger.read();
         let byte_count: usize = commit.blocks.iter().map(|(_, payload)| payload.len()).sum();
-        map_items(&commit.blocks, byte_count >= MIN_PARALLEL_BYTES, |&(_, payload)| {
-            parse_payload(ledger, payload, is_replay)
-        })
+        let mut payloads =
+            map_items(&commit.blocks, byte_count >= MIN_PARALLEL_BYTES, |&(_, payload)| {
+                parse_block(ledger, payload, is_replay)
+            });
+        let fragments: Vec<&'a Fragment> = commit.fragments.iter().map(Arc::as_ref).collect();
+        let byte_count: usize = fragments.iter().map(|fragment| fragment.count_bytes()).sum();
+        payloads.extend(map_items(&fragments, byte_count >= MIN_PARALLEL_BYTES, |&fragment| {
+            parse_fragment(ledger, fragment, is_replay)
+        }));
+        payloads
     }
 
     /// Returns the indexes of the blocks that hold an invalid client signature.
     fn find_invalid_signatures(&self, commit: &OrderedCommit, payloads: &Payloads) -> Vec<u32> {
-        let blocks =
-            commit.blocks.iter().zip(payloads).map(|(&(author, _), payload)| BlockSignatures {
-                signatures: payload.as_ref().map_or(&[], |payload| &payload.signatures),
-                is_isolated: self.log.is_offender(author),
-            });
+        let blocks = commit.iter_authors().zip(payloads).map(|(author, payload)| BlockSignatures {
+            signatures: payload.as_ref().map_or(&[], |payload| &payload.signatures),
+            is_isolated: self.log.is_offender(author),
+        });
         let results = verify_blocks(&self.epoch, &blocks.collect::<Vec<_>>());
         (0..).zip(results).filter_map(|(index, is_valid)| (!is_valid).then_some(index)).collect()
     }
@@ -188,7 +226,7 @@ impl Executor {
         is_replay: bool,
     ) -> Result<Vec<Certificate>, Divergence> {
         let mut ordered = Vec::new();
-        for (&(author, _), payload) in commit.blocks.iter().zip(payloads) {
+        for (author, payload) in commit.iter_authors().zip(payloads) {
             if let Some(certificate) = payload.as_mut().and_then(|parsed| parsed.certificate.take())
                 && certificate.index > self.log.certified_index()
                 && !self.log.is_suspended(&self.epoch, author, commit.leader_round)
@@ -215,8 +253,8 @@ impl Executor {
                 Some((block.0, payload.as_ref()?.announced_version))
             });
         ledger.record_support(commit.leader_round, announcements);
-        let items = payloads.iter().flatten().flat_map(|payload| &payload.items);
-        let seeded = ledger.apply_commit(commit, items, self.log.certified_index());
+        let seeded =
+            ledger.apply_commit(commit, payloads.iter().flatten(), self.log.certified_index());
         let ledger = RwLockWriteGuard::downgrade(ledger);
         seeded
             .into_iter()

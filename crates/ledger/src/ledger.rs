@@ -5,17 +5,19 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::RwLock;
 use proofledger_types::{
-    ChallengeId, Checkpoint, CheckpointIndex, CheckpointRecord, ClosedPeriod, CommitIndex, Digest,
-    Epoch, MissingSet, ProviderId, Registry, Round, SlotId,
+    ChallengeId, ChallengeRequest, Checkpoint, CheckpointIndex, CheckpointRecord, ClosedPeriod,
+    CommitIndex, Digest, Epoch, MissingSet, ProviderId, Registry, Round, SlotId,
 };
 
 use crate::OrderedCommit;
 use crate::accounts::Accounts;
-use crate::challenges::ChallengeQueue;
+use crate::challenges::{ChallengeClock, ChallengeQueue, Target};
+use crate::deadlines::Closure;
 use crate::market::Market;
-use crate::payload::Item;
+use crate::overload::{Balance, CountedProofs, Overload};
+use crate::payload::{Item, ParsedPayload};
 use crate::period::PeriodState;
-use crate::seed_chain::SeedChain;
+use crate::seed_chain::{SeedChain, SeedSchedule};
 use crate::slashing::{PendingMisses, Slasher};
 use crate::upgrades::Upgrades;
 
@@ -47,6 +49,12 @@ pub struct State {
     pub postponed_rounds: u64,
     #[borsh(skip)]
     pub upgrades: Upgrades,
+    #[borsh(skip)]
+    pub closure: Closure,
+    #[borsh(skip)]
+    pub overload: Overload,
+    #[borsh(skip)]
+    pub seed_schedule: SeedSchedule,
 }
 
 /// The last commit whose items have been applied.
@@ -75,8 +83,12 @@ impl Ledger {
             seeds: SeedChain::default(),
             postponed_rounds: 0,
             upgrades: Upgrades::default(),
+            closure: Closure::default(),
+            overload: Overload::default(),
+            seed_schedule: SeedSchedule::default(),
         };
         let mut ledger = Self::from_state(epoch, state);
+        ledger.start_streams();
         ledger.enforce_collateral();
         ledger
     }
@@ -92,7 +104,7 @@ impl Ledger {
         Self { epoch, state, accounts }
     }
 
-    /// Applies the `items` of `commit`, then the announcements and slashes that follow from the
+    /// Applies the items in the `payloads` of `commit`, then the announcements and slashes that follow from the
     /// ordered certificates up to `certified_index`. Deadlines pass afterwards, in
     /// [`Self::close_checkpoint`], so the closing commit still counts.
     ///
@@ -100,19 +112,33 @@ impl Ledger {
     pub(crate) fn apply_commit<'a>(
         &mut self,
         commit: &OrderedCommit,
-        items: impl Iterator<Item = &'a Item>,
+        payloads: impl Iterator<Item = &'a ParsedPayload<'a>>,
         certified_index: CheckpointIndex,
     ) -> Vec<ChallengeId> {
-        // Every deadline up to the previous leader round has closed; later ones may not have.
         self.state.challenges.prune_history(
             self.state.commit.leader_round,
             self.epoch.config().challenge_retention_rounds,
         );
         let &OrderedCommit { index, digest, leader_round, time_ms, .. } = commit;
+        let round_count = leader_round - self.state.commit.leader_round;
         self.state.commit = CommitSummary { index, digest, leader_round, time_ms };
+        if self.epoch.config().uses_streams {
+            self.state.closure.settled_round = commit.settled_round;
+            self.state.overload.start_commit(commit.is_saturated, round_count);
+        }
+        self.add_delayed_digest();
         self.postpone_unannounced_period();
-        items.for_each(|item| self.apply_item(item));
+        let mut proofs = CountedProofs::default();
+        for payload in payloads {
+            let previous_count = self.accounts.proved_count();
+            payload.items.iter().for_each(|item| self.apply_item(item));
+            let added_count = self.accounts.proved_count() - previous_count;
+            proofs.count += u64::from(added_count);
+            proofs.has_delayed |= payload.is_delayed && added_count > 0;
+        }
+        self.apply_overload(&proofs);
 
+        let clock = self.get_challenge_clock();
         let (config, state) = (self.epoch.config(), &mut self.state);
         state.challenges.finish_batch(&config.parameters, leader_round);
         let covering_index = state.checkpoint_index + 1;
@@ -125,11 +151,19 @@ impl Ledger {
         );
         let is_recent = certified_index + config.recent_checkpoint_count >= covering_index;
         if is_recent || !config.postpones_deadlines {
-            state.challenges.announce_batches(&config.parameters, leader_round, certified_index);
+            state.challenges.announce_batches(config, &mut self.accounts, &clock, certified_index);
         }
         state.open_period.record_announcement(certified_index, leader_round);
         state.slasher.slash_misses(&mut self.accounts, certified_index, &self.epoch, time_ms);
+        self.advance_next_seed();
         seeded
+    }
+
+    pub(crate) fn get_challenge_clock(&self) -> ChallengeClock {
+        ChallengeClock {
+            leader_round: self.state.commit.leader_round,
+            saturated_rounds: self.state.overload.saturated_rounds,
+        }
     }
 
     fn apply_item(&mut self, item: &Item) {
@@ -140,24 +174,7 @@ impl Ledger {
                 }
             }
             Item::Response(id) => self.state.challenges.mark_answered(&mut self.accounts, id),
-            Item::Challenge(request) => {
-                if self.state.challenges.find_request(request).is_none()
-                    && let Ok(provider) =
-                        self.check_request(request, self.state.commit.leader_round)
-                {
-                    let State { open_period, challenges, commit, .. } = &mut self.state;
-                    open_period.challenge_counts[request.customer.to_usize()] += 1;
-                    let (config, accounts) = (self.epoch.config(), &mut self.accounts);
-                    let owner = (provider, open_period.period);
-                    challenges.file_challenge(
-                        config,
-                        accounts,
-                        request,
-                        owner,
-                        commit.leader_round,
-                    );
-                }
-            }
+            Item::Challenge(request) => self.apply_request(request),
             Item::Acceptance { slot, sequence } => self.apply_acceptance(slot, sequence),
             Item::Market { ref operation, .. } if self.check_schedule(operation).is_err() => {}
             Item::Market { sequence, ref operation } => {
@@ -170,31 +187,52 @@ impl Ledger {
         }
     }
 
+    fn apply_request(&mut self, request: ChallengeRequest) {
+        let leader_round = self.state.commit.leader_round;
+        if self.state.challenges.find_request(request).is_none()
+            && let Ok(provider) = self.check_request(request, leader_round)
+        {
+            let State { open_period, challenges, seeds, .. } = &mut self.state;
+            open_period.challenge_counts[request.customer.to_usize()] += 1;
+            let (config, accounts) = (self.epoch.config(), &mut self.accounts);
+            let target = Target { slot: request.slot, period: open_period.period, provider };
+            challenges.file_challenge(config, accounts, seeds, request, target, leader_round);
+        }
+    }
+
     pub(crate) fn is_checkpoint_due(&self) -> bool {
         self.get_next_checkpoint_round() <= self.state.commit.leader_round
     }
 
-    /// Passes the deadlines at the next checkpoint round. The returned record lacks its roots and
+    /// Passes the deadlines that the next checkpoint closes. The returned record lacks its roots and
     /// digests, which the caller computes outside the write lock.
     pub(crate) fn close_checkpoint(&mut self) -> CheckpointRecord {
         let (round, deadline_round) =
             (self.get_next_checkpoint_round(), self.get_period_deadline());
+        let (closed_round, clock) = (self.advance_closure(round), self.get_challenge_clock());
         let (parameters, state) = (self.epoch.parameters(), &mut self.state);
         let index = state.checkpoint_index + 1;
         state.checkpoint_index = index;
         state.next_checkpoint_round = parameters.round_up_to_checkpoint(round + 1);
 
         let closed_challenge_start = state.challenges.closed_end();
-        let challenges = state.challenges.close_batches(&mut self.accounts, round);
+        let challenges = state.challenges.close_batches(
+            parameters,
+            &mut self.accounts,
+            &clock,
+            closed_round,
+            round,
+        );
         let period = state.open_period.period;
-        let closed_period =
-            (round == deadline_round).then(|| state.open_period.summarize_close(parameters, round));
+        let closed_period = (closed_round >= deadline_round)
+            .then(|| state.open_period.summarize_close(parameters, deadline_round));
         let proofs = closed_period.map_or(Vec::new(), |closed| self.find_missing_proofs(closed));
         let slots = proofs.iter().map(|&(slot, _)| slot).collect();
         let missing = MissingSet { slots, challenges: challenges.clone() };
         let (proofs, challenges) = (proofs.into(), challenges.into());
         self.state.slasher.add_misses(PendingMisses { index, period, proofs, challenges });
         if let Some(closed) = closed_period {
+            self.state.postponed_rounds += round - deadline_round;
             self.open_next_period(closed, &missing.slots);
         }
 
@@ -237,7 +275,7 @@ impl Ledger {
 
     fn open_next_period(&mut self, closed: ClosedPeriod, missing_slots: &[SlotId]) {
         self.schedule_accepted_offers();
-        let seed = self.get_opening_seed();
+        let seed = self.take_opening_seed();
         let State { market, challenges, slasher, checkpoint_index, .. } = &mut self.state;
         if !closed.is_void {
             market.schedule_evictions(missing_slots, self.epoch.parameters().eviction_miss_count);
@@ -249,6 +287,10 @@ impl Ledger {
         slasher.prune_periods(oldest_challenge.map_or(period, |challenge| challenge.period));
         let opened = PeriodState::new(period, seed, *checkpoint_index, market);
         self.state.previous_period = Some(std::mem::replace(&mut self.state.open_period, opened));
+        if self.epoch.config().uses_streams {
+            self.state.closure.period_opened_round = self.state.commit.leader_round;
+            self.state.overload.balance = Balance::default();
+        }
         self.postpone_unannounced_period();
         self.enforce_collateral();
     }

@@ -19,6 +19,7 @@ mod key_index;
 mod ledger;
 mod market;
 mod offers;
+mod overload;
 mod parallel;
 mod payload;
 mod period;

@@ -1,10 +1,13 @@
-//! The block payload: a header followed by concatenated submissions.
+//! The parsing of blocks and fragments.
+//!
+//! A block's payload starts with a header. Before protocol version 3, concatenated submissions
+//! follow. From that version on they are in fragments, and the rest of the payload only orders those.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_types::{
-    Certificate, ChallengeId, ChallengeRequest, Limits, MarketOperation, ProtocolConfig,
-    ProtocolVersion, Signature, SignedMessage, SlotId, Statement, SubmissionBody, Vote,
-    verify_evidence_batch,
+    Certificate, ChallengeId, ChallengeRequest, Fragment, Limits, MarketOperation,
+    OrderedSubmission, ProtocolConfig, ProtocolVersion, Signature, SignedMessage, SlotId,
+    Statement, SubmissionBody, Vote, decode, verify_evidence_batch,
 };
 
 use crate::Ledger;
@@ -68,21 +71,89 @@ pub enum Item {
 }
 
 /// A well-formed payload whose signatures are not verified yet.
+#[derive(Default)]
 pub struct ParsedPayload<'a> {
     pub certificate: Option<Certificate>,
     pub announced_version: Option<ProtocolVersion>,
+    /// The `is_delayed` of a fragment.
+    pub is_delayed: bool,
     pub items: Vec<Item>,
     pub signatures: Vec<SignedMessage<'a>>,
 }
 
-/// Parses `payload` against the state before its commit. Returns `None` if no honest validator can
-/// have built it. `signatures` stays empty if `is_replay`.
-pub fn parse_payload<'a>(
+/// A submission with the encoding of its body, which its signature covers.
+type EncodedSubmission<'a> = (OrderedSubmission, &'a [u8]);
+
+/// Parses a block's `payload` against the state before its commit. Returns `None` if no honest
+/// validator can have built it. `signatures` stays empty if `is_replay`.
+pub fn parse_block<'a>(
     ledger: &Ledger,
     payload: &'a [u8],
     is_replay: bool,
 ) -> Option<ParsedPayload<'a>> {
-    let capacity = payload.len() / TYPICAL_SUBMISSION_BYTES;
+    let (header, rest) = split_payload(payload, ledger.epoch.limits())?;
+    let inline = if ledger.epoch.config().uses_streams { &[] } else { rest };
+    let capacity = inline.len() / TYPICAL_SUBMISSION_BYTES;
+    Some(ParsedPayload {
+        announced_version: header.votes.iter().filter_map(Vote::get_announced_version).max(),
+        certificate: header.certificate,
+        ..parse_submissions(ledger, iter_inline_submissions(inline), capacity, is_replay)?
+    })
+}
+
+/// Like [`parse_block`], for a fragment.
+pub fn parse_fragment<'a>(
+    ledger: &Ledger,
+    fragment: &'a Fragment,
+    is_replay: bool,
+) -> Option<ParsedPayload<'a>> {
+    let submissions = fragment.submissions.iter().map(|bytes| {
+        let mut unread = &bytes[..];
+        let (body, message) = read_body(&mut unread)?;
+        Some((OrderedSubmission { body, signature: decode(unread).ok()? }, message))
+    });
+    let parsed = parse_submissions(ledger, submissions, fragment.submissions.len(), is_replay)?;
+    Some(ParsedPayload { is_delayed: fragment.is_delayed, ..parsed })
+}
+
+/// Returns whether execution accepts the encoding of `payload`, whose submissions are inline, and
+/// its numbers of items and votes.
+pub fn is_well_formed(payload: &[u8], limits: &Limits) -> bool {
+    let item_count: Option<usize> = split_payload(payload, limits).and_then(|(_, inline)| {
+        iter_inline_submissions(inline).map(|entry| Some(entry?.0.body.count_items())).sum()
+    });
+    item_count.is_some_and(|count| count <= limits.block_items)
+}
+
+/// Consumes a body from `unread`, and returns it with its encoding.
+fn read_body<'a>(unread: &mut &'a [u8]) -> Option<(SubmissionBody, &'a [u8])> {
+    let encoded = *unread;
+    let body = SubmissionBody::deserialize(unread).ok()?;
+    Some((body, &encoded[..encoded.len() - unread.len()]))
+}
+
+/// Iterates over concatenated signed submissions. The caller must stop at a malformed one, which
+/// yields `None`.
+fn iter_inline_submissions(
+    mut unread: &[u8],
+) -> impl Iterator<Item = Option<EncodedSubmission<'_>>> {
+    std::iter::from_fn(move || {
+        (!unread.is_empty()).then(|| {
+            let (body, message) = read_body(&mut unread)?;
+            let signature = Some(Signature::deserialize(&mut unread).ok()?);
+            Some((OrderedSubmission { body, signature }, message))
+        })
+    })
+}
+
+/// Returns `None` if one of `submissions` is malformed or cannot be authentic, or if they hold too
+/// many items. `capacity` is their expected number.
+fn parse_submissions<'a>(
+    ledger: &Ledger,
+    submissions: impl Iterator<Item = Option<EncodedSubmission<'a>>>,
+    capacity: usize,
+    is_replay: bool,
+) -> Option<ParsedPayload<'a>> {
     let mut items = Vec::with_capacity(capacity);
     let mut signatures = Vec::with_capacity(if is_replay { 0 } else { capacity });
     let mut bodies = Vec::with_capacity(capacity.min(CHECK_GROUP_SIZE));
@@ -90,46 +161,24 @@ pub fn parse_payload<'a>(
         append_items(ledger, bodies, &mut items);
         bodies.clear();
     };
-    let header = visit_submissions(payload, ledger.epoch.limits(), |body, message, signature| {
+    let mut remaining_items = ledger.epoch.limits().block_items;
+    for submission in submissions {
+        let (OrderedSubmission { body, signature }, message) = submission?;
+        remaining_items = remaining_items.checked_sub(body.count_items())?;
         ledger.check_kind(&body).ok()?;
-        if !is_replay {
-            let public_key = ledger.get_signer_key(&body)?;
+        if !is_replay
+            && let Some((public_key, signature)) =
+                ledger.find_required_key(&body, signature.is_some()).ok()?.zip(signature)
+        {
             signatures.push(SignedMessage { public_key, message, signature });
         }
         bodies.push(body);
         if bodies.len() == CHECK_GROUP_SIZE {
             check_group(&mut bodies);
         }
-        Some(())
-    })?;
-    check_group(&mut bodies);
-    let announced_version = header.votes.iter().filter_map(Vote::get_announced_version).max();
-    Some(ParsedPayload { certificate: header.certificate, announced_version, items, signatures })
-}
-
-/// Returns whether execution accepts the encoding of `payload` and its numbers of items and votes.
-pub fn is_well_formed(payload: &[u8], limits: &Limits) -> bool {
-    visit_submissions(payload, limits, |_, _, _| Some(())).is_some()
-}
-
-/// Calls `visit` with each body, its encoding and its signature. Returns `None` if `visit` does, or
-/// if `payload` is malformed or exceeds `limits`.
-fn visit_submissions<'a>(
-    payload: &'a [u8],
-    limits: &Limits,
-    mut visit: impl FnMut(SubmissionBody, &'a [u8], Signature) -> Option<()>,
-) -> Option<PayloadHeader> {
-    let (header, mut unread) = split_payload(payload, limits)?;
-    let mut remaining_items = limits.block_items;
-    while !unread.is_empty() {
-        let encoded = unread;
-        let body = SubmissionBody::deserialize(&mut unread).ok()?;
-        let message = &encoded[..encoded.len() - unread.len()];
-        let signature = Signature::deserialize(&mut unread).ok()?;
-        remaining_items = remaining_items.checked_sub(body.count_items())?;
-        visit(body, message, signature)?;
     }
-    Some(header)
+    check_group(&mut bodies);
+    Some(ParsedPayload { items, signatures, ..ParsedPayload::default() })
 }
 
 /// Appends the items of `bodies` that can count, in order. Their evidence is verified in one batch.

@@ -21,6 +21,8 @@ impl Ledger {
             period_seed: state.open_period.seed,
             deadline_round: self.get_period_deadline(),
             postponed_rounds: state.postponed_rounds,
+            closed_round: self.get_closed_round(),
+            saturated_rounds: state.overload.saturated_rounds,
             owed_count: self.accounts.owed_count(),
             proved_count: self.accounts.proved_count(),
             provider_count: state.market.count_providers(),
@@ -86,7 +88,7 @@ impl Ledger {
         })
     }
 
-    /// Returns a challenge until at least `challenge_retention_rounds` after its deadline.
+    /// Returns a challenge until at least `challenge_retention_rounds` after its close.
     pub fn get_challenge(&self, id: ChallengeId) -> Option<ChallengeInfo> {
         let challenge = self.state.challenges.get_challenge(id)?;
         Some(ChallengeInfo {
@@ -94,7 +96,8 @@ impl Ledger {
             content: self.state.market.get_content(challenge.terms.slot),
             provider: challenge.provider,
             period: challenge.period,
-            deadline_round: challenge.deadline_round,
+            deadline_round: challenge
+                .get_deadline(self.epoch.parameters(), &self.get_challenge_clock()),
             is_answered: challenge.is_answered,
         })
     }

@@ -9,6 +9,7 @@ use proofledger_types::{
     BlsSecretKey, BlsSignature, Digest, Epoch, Round, ValidatorIndex, hash_reveal, sign_reveal,
 };
 
+use crate::ledger::State;
 use crate::{Ledger, OrderedCommit, PayloadHeader, split_payload};
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -22,7 +23,6 @@ impl SeedChain {
         self.seed
     }
 
-    /// The seed changes only when this does.
     pub fn reveal_count(&self) -> u64 {
         self.reveal_count
     }
@@ -31,6 +31,32 @@ impl SeedChain {
         self.seed = Digest::hash_value("proofledger/v2/seed", &(self.seed, reveal.signature));
         self.reveal_count += 1;
     }
+}
+
+/// Each commit whose index is a multiple of this adds the digest of the previous one to the chain.
+const DIGEST_INTERVAL_COMMITS: u64 = 64;
+
+/// The state of the seed chain that protocol version 3 adds.
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+pub struct SeedSchedule {
+    /// The digest of the last commit whose index is a multiple of [`DIGEST_INTERVAL_COMMITS`].
+    delayed_digest: Option<Digest>,
+    pub next_period: NextSeed,
+}
+
+/// The seed of the period after the open one.
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+pub enum NextSeed {
+    /// The open period is not announced.
+    #[default]
+    Unscheduled,
+    /// It is taken once a leader has reached `seed_round` and the chain has more than `reveal_count`
+    /// reveals. Nothing moves either, so delaying a close selects no seed.
+    Scheduled {
+        seed_round: Round,
+        reveal_count: u64,
+    },
+    Fixed(Digest),
 }
 
 /// The reveal in the block of a commit's leader.
@@ -76,11 +102,50 @@ impl Ledger {
         Some(Reveal { leader, message, signature: vote.share })
     }
 
-    /// Returns the seed of the next period, if the last commit closes the open one.
-    pub(crate) fn get_opening_seed(&self) -> Digest {
-        match self.epoch.config().uses_seed_chain || self.get_due_version().is_some() {
-            true => self.state.seeds.get_seed(),
-            false => self.state.commit.digest,
+    /// Adds a digest that covers honest signatures, so that even a coalition that adds every reveal
+    /// cannot compute the chain far ahead. The digest is old, so that an honest reveal in between
+    /// makes varying it useless.
+    pub(crate) fn add_delayed_digest(&mut self) {
+        let State { commit, seeds, seed_schedule, .. } = &mut self.state;
+        if self.epoch.config().waits_for_reveals
+            && commit.index.is_multiple_of(DIGEST_INTERVAL_COMMITS)
+            && let Some(digest) = seed_schedule.delayed_digest.replace(commit.digest)
+        {
+            seeds.seed = Digest::hash_value("proofledger/v3/seed", &(seeds.seed, digest));
+        }
+    }
+
+    /// Schedules or fixes the seed of the next period, at the end of a commit.
+    pub(crate) fn advance_next_seed(&mut self) {
+        let (config, deadline_round) = (self.epoch.config(), self.get_period_deadline());
+        let State { commit, seeds, seed_schedule, open_period, .. } = &mut self.state;
+        seed_schedule.next_period = match seed_schedule.next_period {
+            NextSeed::Unscheduled if config.waits_for_reveals && open_period.is_announced() => {
+                let seed_round = deadline_round - deadline_round % config.seed_alignment_rounds;
+                NextSeed::Scheduled { seed_round, reveal_count: seeds.reveal_count }
+            }
+            NextSeed::Scheduled { seed_round, reveal_count }
+                if commit.leader_round >= seed_round && seeds.reveal_count > reveal_count =>
+            {
+                NextSeed::Fixed(seeds.seed)
+            }
+            unchanged => unchanged,
+        };
+    }
+
+    /// Returns whether the open period may close as far as the seed of its successor is concerned.
+    pub(crate) fn is_next_period_seeded(&self) -> bool {
+        matches!(self.state.seed_schedule.next_period, NextSeed::Fixed(_))
+    }
+
+    /// Returns the seed of the period that the last commit opens.
+    pub(crate) fn take_opening_seed(&mut self) -> Digest {
+        match std::mem::take(&mut self.state.seed_schedule.next_period) {
+            NextSeed::Fixed(seed) => seed,
+            _ if self.epoch.config().uses_seed_chain || self.get_due_version().is_some() => {
+                self.state.seeds.get_seed()
+            }
+            _ => self.state.commit.digest,
         }
     }
 }

@@ -68,6 +68,15 @@ impl Slasher {
         }
     }
 
+    /// Iterates over the missing proofs of the last checkpoint, which has `index`.
+    pub fn iter_missing_proofs(
+        &self,
+        index: CheckpointIndex,
+    ) -> impl Iterator<Item = (SlotId, ProviderId)> {
+        let misses = self.pending.back().filter(|misses| misses.index == index);
+        misses.into_iter().flat_map(|misses| misses.proofs.iter().copied())
+    }
+
     /// Fixes `amount` for the misses of the epoch that ends at `closing_index`.
     pub fn close_epoch(&mut self, closing_index: CheckpointIndex, amount: Amount) {
         self.earlier_amounts.retain(|&index, _| index > self.settled_index);

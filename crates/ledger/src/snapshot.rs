@@ -11,10 +11,13 @@ use proofledger_types::{
 use crate::Ledger;
 use crate::checkpoint_log::CheckpointLog;
 use crate::ledger::State;
-use crate::snapshot_extension::{decode_extension, encode_extension, is_extension_empty};
+use crate::snapshot_extension::{
+    StreamExtension, decode_extension, encode_extension, is_extension_empty,
+};
 
-/// The header of each format. Format 2 is format 1 followed by the extension.
-const HEADERS: [&[u8; 24]; 2] = [b"proofledger snapshot v1\n", b"proofledger snapshot v2\n"];
+/// The header of each format. A format is its predecessor followed by an extension.
+const HEADERS: [&[u8; 24]; 3] =
+    [b"proofledger snapshot v1\n", b"proofledger snapshot v2\n", b"proofledger snapshot v3\n"];
 
 /// The reason why a snapshot cannot be installed.
 #[derive(Debug, thiserror::Error)]
@@ -23,7 +26,7 @@ pub enum SnapshotError {
     WrongChain { expected: Digest, actual: Digest },
     #[error("the snapshot does not have the size and digest that checkpoint {0} names")]
     DigestMismatch(CheckpointIndex),
-    #[error("the snapshot does not have format version 1 or 2")]
+    #[error("the snapshot does not have format version 1, 2 or 3")]
     UnsupportedVersion,
     #[error(transparent)]
     Malformed(#[from] DecodeError),
@@ -49,19 +52,23 @@ pub fn encode_snapshot(ledger: &Ledger, log: &CheckpointLog, consensus_state: &[
         })
         .collect();
     let has_extension = ledger.accepts_upgrades();
-    let header = HEADERS[usize::from(has_extension)];
+    let uses_streams = ledger.epoch.config().uses_streams;
+    let header = HEADERS[usize::from(has_extension) + usize::from(uses_streams)];
     let mut bytes = encode(&(header, consensus_state, log, &ledger.state, changed_collateral));
     match has_extension {
         true => encode_extension(&ledger.state, &mut bytes),
         false => debug_assert!(is_extension_empty(&ledger.state)),
     }
+    if uses_streams {
+        bytes.extend(encode(&StreamExtension::new(&ledger.state)));
+    }
     bytes
 }
 
-/// Returns whether the snapshot has the extension, and the bytes after its header.
-fn split_header(bytes: &[u8]) -> Option<(bool, &[u8])> {
+/// Returns the format version of a snapshot, and the bytes after its header.
+fn split_header(bytes: &[u8]) -> Option<(usize, &[u8])> {
     let (header, body) = bytes.split_first_chunk()?;
-    HEADERS.contains(&header).then_some((header == HEADERS[1], body))
+    Some((HEADERS.iter().position(|&known| known == header)? + 1, body))
 }
 
 /// Returns the consensus state in a snapshot, without authenticating or decoding the rest.
@@ -87,14 +94,17 @@ pub fn decode_snapshot(
     if checkpoint.snapshot != Some(summarize_snapshot(bytes)) {
         return Err(SnapshotError::DigestMismatch(checkpoint.index));
     }
-    let (has_extension, mut unread) =
+    let (format_version, mut unread) =
         split_header(bytes).ok_or(SnapshotError::UnsupportedVersion)?;
     let (consensus_state, log, mut state, changed_collateral): (_, _, State, ChangedCollateral) =
         BorshDeserialize::deserialize(&mut unread).map_err(DecodeError::from)?;
-    if has_extension {
+    if format_version >= 2 {
         decode_extension(&mut state, &mut unread).map_err(DecodeError::from)?;
     }
-    decode::<()>(unread)?;
+    match format_version >= 3 {
+        true => decode::<StreamExtension>(unread)?.restore_state(&mut state),
+        false => decode::<()>(unread)?,
+    }
     state.market.registry = registry;
     let mut ledger = Ledger::from_state(epoch, state);
     for (provider, collateral) in changed_collateral {

@@ -1,11 +1,15 @@
-//! The replicated state that snapshot format 1 lacks. Format 2 appends it.
+//! The replicated state that snapshot format 1 lacks. Formats 2 and 3 each append a part of it.
 
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_types::encode;
 
+use crate::challenges::ChallengeTimes;
+use crate::deadlines::Closure;
 use crate::ledger::State;
+use crate::overload::Overload;
+use crate::seed_chain::SeedSchedule;
 
 /// Defines the encoding of the given paths from [`State`], each a field with `#[borsh(skip)]`.
 macro_rules! extension_fields {
@@ -37,4 +41,26 @@ extension_fields! {
 
 fn is_default<T: BorshSerialize + Default>(value: &T) -> bool {
     encode(value) == encode(&T::default())
+}
+
+/// What format 3 appends to format 2.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct StreamExtension {
+    closure: Closure,
+    overload: Overload,
+    seed_schedule: SeedSchedule,
+    challenge_times: ChallengeTimes,
+}
+
+impl StreamExtension {
+    pub fn new(state: &State) -> Self {
+        let &State { closure, overload, seed_schedule, .. } = state;
+        Self { closure, overload, seed_schedule, challenge_times: state.challenges.export_times() }
+    }
+
+    pub fn restore_state(self, state: &mut State) {
+        let Self { closure, overload, seed_schedule, challenge_times } = self;
+        (state.closure, state.overload, state.seed_schedule) = (closure, overload, seed_schedule);
+        state.challenges.import_times(challenge_times);
+    }
 }

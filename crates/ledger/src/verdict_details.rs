@@ -25,6 +25,10 @@ impl Ledger {
         let challenges = checkpoint.closed_challenge_start.0..checkpoint.closed_challenge_end.0;
         let challenged_slots = challenges.map(|id| self.state.challenges.get_slot(ChallengeId(id)));
         record.details = VerdictDetails::new(&unowed_slots, challenged_slots.collect());
+        if self.epoch.config().names_missing_providers {
+            let misses = self.state.slasher.iter_missing_proofs(checkpoint.index);
+            record.details.add_missing_providers(misses);
+        }
         let extension = checkpoint.extension.as_mut().expect("only version 1 has no extension");
         extension.details_root = Some(record.details.build_tree().root());
     }

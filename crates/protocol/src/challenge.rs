@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use macro_rules_attribute::apply;
 
 use crate::{
-    ChallengeId, Digest, Obligation, Period, ProofScheme, ProviderId, Round, SlotContent, SlotId,
-    Statement,
+    ChallengeId, Checkpoint, Digest, Obligation, Parameters, Period, ProofScheme, ProviderId,
+    Round, SlotContent, SlotId, Statement,
 };
 
 /// The challenges of one slot that share a seed and a response: all those from `first_challenge` to
@@ -23,6 +23,38 @@ pub struct Opening {
     pub sequence: Option<u64>,
 }
 
+/// Saturation postpones a challenge by at most this many response windows.
+const MAX_POSTPONED_WINDOWS: u64 = 32;
+
+/// The start of a challenge's response window.
+#[apply(wire_type)]
+#[derive(Copy)]
+pub struct Announcement {
+    /// The deadline unless the network is saturated afterwards.
+    pub deadline_round: Round,
+    /// The ledger's `saturated_rounds` after the announcing commit.
+    pub saturated_rounds: u64,
+}
+
+impl Announcement {
+    /// Returns the deadline once the ledger's counter has reached `saturated_rounds`.
+    pub fn compute_deadline(&self, parameters: &Parameters, saturated_rounds: u64) -> Round {
+        let max_rounds = parameters.response_window_rounds.saturating_mul(MAX_POSTPONED_WINDOWS);
+        let added_rounds = saturated_rounds.saturating_sub(self.saturated_rounds);
+        self.deadline_round.saturating_add(added_rounds.min(max_rounds))
+    }
+}
+
+/// When a challenge was seeded and announced, from protocol version 3 on.
+#[apply(wire_type)]
+#[derive(Copy, Default)]
+pub struct ChallengeTiming {
+    /// The leader round of the seeding commit. If that preceded version 3, it is the last leader
+    /// round of version 2.
+    pub seeded_round: Option<Round>,
+    pub announcement: Option<Announcement>,
+}
+
 /// A challenge that has neither a counted response nor a verdict.
 #[apply(json_type)]
 #[derive(Copy)]
@@ -36,9 +68,25 @@ pub struct OpenChallenge {
     /// Absent for a challenge of protocol version 1, which has a response of its own.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub opening: Option<Opening>,
+    /// Present from protocol version 3.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub timing: Option<ChallengeTiming>,
 }
 
 impl OpenChallenge {
+    pub fn get_seeded_round(&self) -> Option<Round> {
+        self.timing?.seeded_round
+    }
+
+    /// Returns the best lower bound on the deadline that these terms and `checkpoint` give. The
+    /// terms may be from an earlier checkpoint of the same epoch.
+    pub fn get_deadline_round(&self, checkpoint: &Checkpoint, parameters: &Parameters) -> Round {
+        let announcement = self.timing.and_then(|timing| timing.announcement);
+        announcement.map_or(self.earliest_deadline_round, |announcement| {
+            announcement.compute_deadline(parameters, checkpoint.get_saturated_rounds())
+        })
+    }
+
     /// Returns `opening`. A challenge of protocol version 1 is an opening with one member.
     pub fn get_opening(&self) -> Opening {
         self.opening.unwrap_or(Opening {
@@ -75,57 +123,85 @@ pub struct MissedChallenge {
     pub first_challenge: Option<ChallengeId>,
 }
 
-/// Precedes an identifier that has an extension. No ledger reaches this identifier.
-const EXTENSION_MARKER: ChallengeId = ChallengeId(u64::MAX);
+/// Precedes the identifier in every format but that of version 1, which has no tag. No ledger
+/// reaches this identifier.
+const TAG_MARKER: ChallengeId = ChallengeId(u64::MAX);
+
+/// What a later format adds after the identifier of an [`OpenChallenge`].
+#[derive(Default, PartialEq, BorshSerialize, BorshDeserialize)]
+enum TermsExtension {
+    #[default]
+    V1,
+    V2(Opening),
+    V3(Option<Opening>, ChallengeTiming),
+}
 
 /// The encoding is injective even for the marker itself, which a forged JSON document can name.
-fn write_identifier<T: BorshSerialize>(
+fn write_identifier<T: BorshSerialize + Default + PartialEq>(
     challenge: ChallengeId,
-    extension: &Option<T>,
+    extension: T,
     writer: &mut impl Write,
 ) -> io::Result<()> {
-    if extension.is_none() && challenge != EXTENSION_MARKER {
+    if extension == T::default() && challenge != TAG_MARKER {
         return challenge.serialize(writer);
     }
-    (EXTENSION_MARKER, challenge, extension).serialize(writer)
+    (TAG_MARKER, challenge, extension).serialize(writer)
 }
 
-fn read_identifier<T: BorshDeserialize>(
+fn read_identifier<T: BorshDeserialize + Default + PartialEq>(
     reader: &mut impl Read,
-) -> io::Result<(ChallengeId, Option<T>)> {
+) -> io::Result<(ChallengeId, T)> {
     let challenge = ChallengeId::deserialize_reader(reader)?;
-    if challenge != EXTENSION_MARKER {
-        return Ok((challenge, None));
+    if challenge != TAG_MARKER {
+        return Ok((challenge, T::default()));
     }
-    match BorshDeserialize::deserialize_reader(reader)? {
-        (challenge, None) if challenge != EXTENSION_MARKER => Err(io::Error::new(
+    let (challenge, extension) = BorshDeserialize::deserialize_reader(reader)?;
+    if extension == T::default() && challenge != TAG_MARKER {
+        return Err(io::Error::new(
             io::ErrorKind::InvalidData,
             format!("challenge {challenge} has an extension marker but no extension"),
-        )),
-        identifier => Ok(identifier),
+        ));
+    }
+    Ok((challenge, extension))
+}
+
+impl BorshSerialize for OpenChallenge {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { challenge, slot, seed, earliest_deadline_round, opening, timing } = *self;
+        let extension = match timing {
+            Some(timing) => TermsExtension::V3(opening, timing),
+            None => opening.map_or(TermsExtension::V1, TermsExtension::V2),
+        };
+        write_identifier(challenge, extension, writer)?;
+        (slot, seed, earliest_deadline_round).serialize(writer)
     }
 }
 
-/// Encodes `challenge` with `$extension`, then the other fields. Without the extension, the bytes
-/// are those of protocol version 1.
-macro_rules! impl_challenge_encoding {
-    ($name:ident { $extension:ident; $($field:ident),* }) => {
-        impl BorshSerialize for $name {
-            fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-                write_identifier(self.challenge, &self.$extension, writer)?;
-                ($(self.$field,)*).serialize(writer)
-            }
-        }
-
-        impl BorshDeserialize for $name {
-            fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
-                let (challenge, $extension) = read_identifier(reader)?;
-                let ($($field,)*) = BorshDeserialize::deserialize_reader(reader)?;
-                Ok(Self { challenge, $extension, $($field,)* })
-            }
-        }
-    };
+impl BorshDeserialize for OpenChallenge {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (challenge, extension) = read_identifier(reader)?;
+        let (opening, timing) = match extension {
+            TermsExtension::V1 => (None, None),
+            TermsExtension::V2(opening) => (Some(opening), None),
+            TermsExtension::V3(opening, timing) => (opening, Some(timing)),
+        };
+        let (slot, seed, earliest_deadline_round) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self { challenge, slot, seed, earliest_deadline_round, opening, timing })
+    }
 }
 
-impl_challenge_encoding!(OpenChallenge { opening; slot, seed, earliest_deadline_round });
-impl_challenge_encoding!(MissedChallenge { first_challenge; slot, period, provider });
+impl BorshSerialize for MissedChallenge {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { challenge, slot, period, provider, first_challenge } = *self;
+        write_identifier(challenge, first_challenge, writer)?;
+        (slot, period, provider).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for MissedChallenge {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (challenge, first_challenge) = read_identifier(reader)?;
+        let (slot, period, provider) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self { challenge, slot, period, provider, first_challenge })
+    }
+}

@@ -1,5 +1,8 @@
 //! Checkpoints and the certificates over them.
 
+use std::io::{self, Read, Write};
+
+use borsh::{BorshDeserialize, BorshSerialize};
 use macro_rules_attribute::apply;
 
 use crate::{
@@ -36,7 +39,7 @@ pub struct Checkpoint {
     pub index: CheckpointIndex,
     /// The digest of checkpoint `index - 1`, or the chain id for checkpoint 1.
     pub previous_digest: Digest,
-    /// The checkpoint round. It is the deadline of the obligations that close here.
+    /// The checkpoint round. Before protocol version 3, it is the deadline of what closes here.
     pub round: Round,
     /// The first commit whose leader round is at least `round`.
     pub commit_index: CommitIndex,
@@ -51,9 +54,9 @@ pub struct Checkpoint {
     pub closed_period: Option<ClosedPeriod>,
     /// The number of challenges committed since genesis. A provider's status is complete for these.
     pub challenge_count: u64,
-    /// The first challenge whose deadline is `round`.
+    /// The first challenge whose deadline passes here.
     pub closed_challenge_start: ChallengeId,
-    /// One past the last challenge whose deadline is `round`.
+    /// One past the last challenge whose deadline passes here.
     pub closed_challenge_end: ChallengeId,
     pub missing_proof_count: u32,
     pub missed_challenge_count: u32,
@@ -73,12 +76,69 @@ pub struct Checkpoint {
     pub extension: Option<CheckpointExtension>,
 }
 
-impl_tagged_encoding!(Checkpoint {
+/// The end of a checkpoint's binary encoding. Its tag tells the format versions apart.
+#[derive(BorshSerialize, BorshDeserialize)]
+enum CheckpointTail {
+    V1,
+    V1WithSnapshot(SnapshotSummary),
+    V2(CheckpointExtension),
+    V2WithSnapshot(SnapshotSummary, CheckpointExtension),
+    V3(Option<SnapshotSummary>, CheckpointExtension, CheckpointTiming),
+}
+
+impl CheckpointTail {
+    fn new(snapshot: Option<SnapshotSummary>, extension: Option<CheckpointExtension>) -> Self {
+        match (snapshot, extension) {
+            (None, None) => Self::V1,
+            (Some(snapshot), None) => Self::V1WithSnapshot(snapshot),
+            (_, Some(extension @ CheckpointExtension { timing: Some(timing), .. })) => {
+                Self::V3(snapshot, extension, timing)
+            }
+            (None, Some(extension)) => Self::V2(extension),
+            (Some(snapshot), Some(extension)) => Self::V2WithSnapshot(snapshot, extension),
+        }
+    }
+
+    fn into_fields(self) -> (Option<SnapshotSummary>, Option<CheckpointExtension>) {
+        match self {
+            Self::V1 => (None, None),
+            Self::V1WithSnapshot(snapshot) => (Some(snapshot), None),
+            Self::V2(extension) => (None, Some(extension)),
+            Self::V2WithSnapshot(snapshot, extension) => (Some(snapshot), Some(extension)),
+            Self::V3(snapshot, extension, timing) => {
+                (snapshot, Some(CheckpointExtension { timing: Some(timing), ..extension }))
+            }
+        }
+    }
+}
+
+/// Encodes the fields that all versions share, then the [`CheckpointTail`].
+macro_rules! impl_checkpoint_encoding {
+    ($($field:ident),*) => {
+        impl BorshSerialize for Checkpoint {
+            fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+                let Self { $($field,)* snapshot, extension } = self;
+                $($field.serialize(writer)?;)*
+                CheckpointTail::new(*snapshot, extension.clone()).serialize(writer)
+            }
+        }
+
+        impl BorshDeserialize for Checkpoint {
+            fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+                $(let $field = BorshDeserialize::deserialize_reader(reader)?;)*
+                let (snapshot, extension) = CheckpointTail::deserialize_reader(reader)?.into_fields();
+                Ok(Self { $($field,)* snapshot, extension })
+            }
+        }
+    };
+}
+
+impl_checkpoint_encoding! {
     chain_id, index, previous_digest, round, commit_index, commit_digest, commit_round,
     commit_time_ms, period, period_seed, closed_period, challenge_count, closed_challenge_start,
     closed_challenge_end, missing_proof_count, missed_challenge_count, missing_root, slash_count,
-    slashes_digest, provider_count, provider_root; snapshot, extension
-});
+    slashes_digest, provider_count, provider_root
+}
 
 /// The fields of a checkpoint that format version 1 lacks.
 #[apply(wire_type)]
@@ -96,6 +156,24 @@ pub struct CheckpointExtension {
     pub scheduled_upgrade: Option<ScheduledUpgrade>,
     /// How far the deadline of `period`, and of every later period, has moved since genesis.
     pub postponed_rounds: u64,
+    /// Present from protocol version 3.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub timing: Option<CheckpointTiming>,
+}
+
+/// Where deadlines stand at a checkpoint, from protocol version 3 on.
+#[apply(wire_type)]
+#[derive(Copy, Default)]
+pub struct CheckpointTiming {
+    /// No later deadline has passed. It is below the checkpoint's `round` while deadlines wait.
+    pub closed_round: Round,
+    /// The rounds since genesis in which the network was saturated. They postpone challenges.
+    pub saturated_rounds: u64,
+    /// The leader round of the commit that opened `period`.
+    pub period_opened_round: Round,
+    /// The last deadline of `closed_period`.
+    pub closed_period_deadline: Option<Round>,
 }
 
 impl Checkpoint {
@@ -117,6 +195,24 @@ impl Checkpoint {
 
     pub fn get_postponed_rounds(&self) -> u64 {
         self.extension.as_ref().map_or(0, |extension| extension.postponed_rounds)
+    }
+
+    pub fn get_timing(&self) -> Option<CheckpointTiming> {
+        self.extension.as_ref()?.timing
+    }
+
+    /// Returns the round above which no deadline has passed.
+    pub fn get_closed_round(&self) -> Round {
+        self.get_timing().map_or(self.round, |timing| timing.closed_round)
+    }
+
+    pub fn get_saturated_rounds(&self) -> u64 {
+        self.get_timing().map_or(0, |timing| timing.saturated_rounds)
+    }
+
+    /// Returns the leader round that opened `period`, or an upper bound before protocol version 3.
+    pub fn get_period_opened_round(&self) -> Round {
+        self.get_timing().map_or(self.commit_round, |timing| timing.period_opened_round)
     }
 
     /// Returns a lower bound on the deadline of `period`. A later checkpoint may postpone it.

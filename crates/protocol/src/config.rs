@@ -85,6 +85,10 @@ pub struct ProtocolConfig {
     pub reveal_interval_rounds: u64,
     /// What a client can time is seeded by this many later reveals.
     pub seed_delay_reveals: u64,
+    /// No period closes, and no slot gets another opening, while the seed chain gains no reveal.
+    pub waits_for_reveals: bool,
+    /// The round from which a period's successor is seeded is a multiple of this.
+    pub seed_alignment_rounds: u64,
 
     /// Results stay available to resubmissions for this many rounds after a deadline or an expiry.
     pub challenge_retention_rounds: u64,
@@ -98,6 +102,8 @@ pub struct ProtocolConfig {
 
     /// Checkpoints have a detail tree and a slash tree, and slashes have a time.
     pub has_verdict_details: bool,
+    /// The detail tree names the provider of each missing proof.
+    pub names_missing_providers: bool,
 
     pub max_providers: u32,
     pub max_customers: u32,
@@ -157,6 +163,8 @@ impl ProtocolConfig {
             uses_seed_chain: version >= 2,
             reveal_interval_rounds: (100 / parameters.min_round_interval_ms).clamp(1, 4),
             seed_delay_reveals: 2,
+            waits_for_reveals: version >= 3,
+            seed_alignment_rounds: parameters.period_rounds.div_ceil(4).min(1024),
 
             challenge_retention_rounds: 200,
             shares_openings: version >= 2,
@@ -167,6 +175,7 @@ impl ProtocolConfig {
             max_status_openings: if version >= 2 { MAX_STATUS_OPENINGS } else { usize::MAX },
 
             has_verdict_details: version >= 2,
+            names_missing_providers: version >= 3,
 
             max_providers: 1 << 24,
             max_customers: 1 << 24,

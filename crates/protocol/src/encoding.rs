@@ -26,37 +26,6 @@ macro_rules! wire_type {
     };
 }
 
-/// Implements the binary encoding of a struct whose version 1 form ends with the option `$last`, and
-/// which has gained the option `$extension`. Both share one tag, whose bit 1 marks the extension, so
-/// a value without it keeps its version 1 bytes.
-macro_rules! impl_tagged_encoding {
-    ($name:ident { $($field:ident),*; $last:ident, $extension:ident }) => {
-        impl borsh::BorshSerialize for $name {
-            fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
-                let Self { $($field,)* $last, $extension } = self;
-                $($field.serialize(writer)?;)*
-                (u8::from($last.is_some()) | u8::from($extension.is_some()) << 1).serialize(writer)?;
-                $last.iter().try_for_each(|value| value.serialize(writer))?;
-                $extension.iter().try_for_each(|value| value.serialize(writer))
-            }
-        }
-
-        impl borsh::BorshDeserialize for $name {
-            fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
-                use borsh::BorshDeserialize as Decode;
-                $(let $field = Decode::deserialize_reader(reader)?;)*
-                let tag @ 0..=3 = u8::deserialize_reader(reader)? else {
-                    return Err(std::io::Error::other("the tag of the optional fields exceeds 3"));
-                };
-                let $last = (tag & 1 != 0).then(|| Decode::deserialize_reader(reader)).transpose()?;
-                let $extension =
-                    (tag & 2 != 0).then(|| Decode::deserialize_reader(reader)).transpose()?;
-                Ok(Self { $($field,)* $last, $extension })
-            }
-        }
-    };
-}
-
 /// Declares a fixed-length byte string that is hexadecimal in JSON and in text.
 macro_rules! byte_array_type {
     ($(#[$attribute:meta])* $name:ident, $length:literal) => {

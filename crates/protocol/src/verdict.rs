@@ -7,8 +7,8 @@ use macro_rules_attribute::apply;
 
 use crate::merkle::{MerkleTree, compute_root, hash_leaf};
 use crate::{
-    CertifiedCheckpoint, Chain, Checkpoint, DetailProof, Digest, MissedChallenge, Obligation,
-    Slash, SlotId, VerdictDetails, VerificationError,
+    CertifiedCheckpoint, Chain, Checkpoint, DetailChunk, DetailProof, Digest, MissedChallenge,
+    Obligation, ProviderId, Slash, SlotId, VerdictDetails, VerificationError,
 };
 
 /// The number of consecutive slot or challenge identifiers that one verdict chunk decides.
@@ -210,6 +210,24 @@ impl VerdictProof {
         match (&self.chunk, self.obligation) {
             (VerdictChunk::Challenges(misses), Obligation::Response { challenge }) => {
                 misses.iter().find(|miss| miss.challenge == challenge)
+            }
+            _ => None,
+        }
+    }
+
+    /// Returns who owed `obligation`, which the chunks cover, if it is missing. A checkpoint before
+    /// protocol version 3 shows that only for a response. It verifies nothing.
+    pub fn find_missing_provider(&self, obligation: Obligation) -> Option<ProviderId> {
+        match (&self.chunk, obligation) {
+            (VerdictChunk::Slots(slots), Obligation::Proof { slot, .. }) => {
+                let DetailChunk::Slots { missing_providers, .. } = &self.details.as_ref()?.chunk
+                else {
+                    return None;
+                };
+                missing_providers.get(slots.binary_search(&slot).ok()?).copied()
+            }
+            (VerdictChunk::Challenges(misses), Obligation::Response { challenge }) => {
+                Some(misses.iter().find(|miss| miss.challenge == challenge)?.provider)
             }
             _ => None,
         }

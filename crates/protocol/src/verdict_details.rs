@@ -3,7 +3,9 @@
 use macro_rules_attribute::apply;
 
 use crate::merkle::{MerkleTree, compute_root, hash_leaf};
-use crate::{Bitmap, Checkpoint, Digest, Obligation, SlotId, VERDICT_CHUNK_SPAN, Verdict};
+use crate::{
+    Bitmap, Checkpoint, Digest, Obligation, ProviderId, SlotId, VERDICT_CHUNK_SPAN, Verdict,
+};
 
 /// A leaf of the detail tree. It covers the identifiers of the `VerdictChunk` with the same index.
 #[apply(wire_type)]
@@ -13,6 +15,12 @@ pub enum DetailChunk {
     UnowedSlots(Bitmap),
     /// The digest of the list that has the slot of each challenge.
     ChallengedSlots(Digest),
+    /// Replaces `unowed_slots` from protocol version 3.
+    Slots {
+        unowed_slots: Bitmap,
+        /// Who owed each missing proof, in the order of the `VerdictChunk`.
+        missing_providers: Vec<ProviderId>,
+    },
 }
 
 impl DetailChunk {
@@ -25,7 +33,11 @@ impl DetailChunk {
         let Obligation::Proof { slot, .. } = obligation else { return Verdict::Answered };
         let offset = slot.to_usize() % VERDICT_CHUNK_SPAN as usize;
         match self {
-            Self::UnowedSlots(slots) if !slots.contains(offset) => Verdict::Proved,
+            Self::UnowedSlots(unowed_slots) | Self::Slots { unowed_slots, .. }
+                if !unowed_slots.contains(offset) =>
+            {
+                Verdict::Proved
+            }
             _ => Verdict::NotOwed,
         }
     }
@@ -53,10 +65,26 @@ impl VerdictDetails {
         Self { chunks: slot_chunks.chain(challenge_chunks).collect(), challenged_slots }
     }
 
+    /// Names the provider of each missing proof. `misses` are in ascending order of slot.
+    pub fn add_missing_providers(&mut self, misses: impl Iterator<Item = (SlotId, ProviderId)>) {
+        let mut misses = misses.peekable();
+        for (chunk, chunk_index) in self.chunks.iter_mut().zip(0..) {
+            let DetailChunk::UnowedSlots(unowed_slots) = chunk else { break };
+            let is_covered =
+                |(slot, _): &(SlotId, _)| u64::from(slot.0) / VERDICT_CHUNK_SPAN == chunk_index;
+            let covered = std::iter::from_fn(|| misses.next_if(is_covered));
+            let missing_providers = covered.map(|(_, provider)| provider).collect();
+            *chunk = DetailChunk::Slots {
+                unowed_slots: std::mem::take(unowed_slots),
+                missing_providers,
+            };
+        }
+    }
+
     /// Returns an upper bound on the encoded length of the details of `checkpoint`.
     pub fn compute_max_bytes(checkpoint: &Checkpoint) -> u64 {
         const LIST_LENGTH_BYTES: u64 = 4;
-        const MAX_CHUNK_BYTES: u64 = 1 + LIST_LENGTH_BYTES + VERDICT_CHUNK_SPAN / 8;
+        const MAX_CHUNK_BYTES: u64 = 1 + 2 * LIST_LENGTH_BYTES + VERDICT_CHUNK_SPAN / 8;
         let challenge_count =
             checkpoint.closed_challenge_end.0 - checkpoint.closed_challenge_start.0;
         let chunk_count =
@@ -64,6 +92,7 @@ impl VerdictDetails {
         2 * LIST_LENGTH_BYTES
             + chunk_count * MAX_CHUNK_BYTES
             + challenge_count * size_of::<SlotId>() as u64
+            + u64::from(checkpoint.missing_proof_count) * size_of::<ProviderId>() as u64
     }
 
     /// Builds the tree whose root is `CheckpointExtension::details_root`.

@@ -215,6 +215,7 @@ impl Evaluator {
                 .iter()
                 .map(|block| (block.author(), &block.payload()[..]))
                 .collect(),
+            ..OrderedCommit::default()
         };
         let output = self
             .executor

@@ -181,6 +181,7 @@ impl TestNode {
             time_ms: round.0 * 100,
             is_first_rank: true,
             blocks: vec![(VALIDATOR, &payload)],
+            ..OrderedCommit::default()
         };
         let output = self.executor.execute_commit(&commit, None, Vec::new).unwrap();
         assert!(output.ignored_blocks.is_empty());

@@ -31,6 +31,7 @@ fn build_status(index: u32, counted: &BTreeSet<Obligation>) -> ProviderStatus {
         seed: Digest::default(),
         earliest_deadline_round: Round(36_000),
         opening: None,
+        timing: None,
     };
     ProviderStatus {
         offers: None,

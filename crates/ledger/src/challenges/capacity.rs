@@ -8,7 +8,7 @@ use proofledger_types::CustomerId;
 /// The fraction of the limit, as a divisor, that is reserved in equal shares.
 const RESERVE_DIVISOR: usize = 4;
 
-/// The retained challenges of each customer that has any.
+/// A count of challenges for each customer that has any.
 #[derive(Default)]
 pub struct CustomerUsage(HashMap<CustomerId, usize>);
 
@@ -28,8 +28,11 @@ impl CustomerUsage {
         let reserved_count = limit / RESERVE_DIVISOR;
         let reserved_share = (reserved_count / customer_count as usize).max(1);
         let free_count = (limit - reserved_count).saturating_sub(total_count);
-        let held_count = self.0.get(&customer).copied().unwrap_or(0);
-        total_count < limit && held_count < reserved_share.max(free_count)
+        total_count < limit && self.get_count(customer) < reserved_share.max(free_count)
+    }
+
+    pub fn get_count(&self, customer: CustomerId) -> usize {
+        self.0.get(&customer).copied().unwrap_or(0)
     }
 
     pub fn add_challenge(&mut self, customer: CustomerId) {

@@ -56,7 +56,31 @@ impl BorshDeserialize for ChallengeQueue {
     }
 }
 
+/// What snapshot format 3 adds to the challenges.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct ChallengeTimes {
+    /// One for each retained commit that seeded openings.
+    seeded_rounds: Vec<Round>,
+    /// One for each batch.
+    saturated_rounds: Vec<u64>,
+}
+
 impl ChallengeQueue {
+    pub fn export_times(&self) -> ChallengeTimes {
+        ChallengeTimes {
+            seeded_rounds: self.openings.list_seeded_rounds(),
+            saturated_rounds: self.batches.iter().map(|batch| batch.saturated_rounds).collect(),
+        }
+    }
+
+    pub fn import_times(&mut self, times: ChallengeTimes) {
+        self.has_timing = true;
+        self.openings.set_seeded_rounds(times.seeded_rounds);
+        for (batch, saturated_rounds) in self.batches.iter_mut().zip(times.saturated_rounds) {
+            batch.saturated_rounds = saturated_rounds;
+        }
+    }
+
     fn write_version_1(&self, writer: &mut impl Write) -> io::Result<()> {
         (self.members.len() as u32).serialize(writer)?;
         let (mut batches, mut start) = (Vec::with_capacity(self.batches.len()), self.first_id);
@@ -69,7 +93,7 @@ impl ChallengeQueue {
                 ChallengeV1 { slot, provider, is_answered, batch_number }.serialize(writer)?;
             }
             batches.push(BatchV1 {
-                seed: self.openings.get_seed(start.0),
+                seed: self.openings.get_seed(start.0).0,
                 period: self.get_opening(start).target.period,
                 covering_index: batch.covering_index.expect("its own commit seeded the batch"),
                 earliest_deadline_round: batch.earliest_deadline_round,
@@ -110,11 +134,12 @@ impl ChallengeQueue {
                 }
                 queue.members.push_back(Member { opening, customer: None });
             }
-            queue.openings.seed_due_openings(batch.seed, batch.end);
+            queue.openings.seed_due_openings(batch.seed, Round(0), batch.end);
             queue.batches.push_back(ChallengeBatch {
                 covering_index: Some(batch.covering_index),
                 earliest_deadline_round: batch.earliest_deadline_round,
                 deadline_round: batch.deadline_round,
+                saturated_rounds: 0,
                 remaining_rounds: None,
                 max_expiry_round: batch.max_expiry_round,
                 end: batch.end,

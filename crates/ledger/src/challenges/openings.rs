@@ -1,5 +1,6 @@
 //! Openings: which challenges share one, when it is seeded, and which ones a provider owes.
 
+use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -49,6 +50,9 @@ struct Interval {
 #[derive(BorshSerialize, BorshDeserialize)]
 struct SeedRange {
     seed: Digest,
+    /// The leader round of the commit. It is read only from protocol version 3 on.
+    #[borsh(skip)]
+    leader_round: Round,
     /// One past the last `sequence`.
     sequence_end: u64,
     /// Every member is below it.
@@ -63,6 +67,9 @@ pub struct Openings {
     first_number: OpeningNumber,
     /// By end round.
     intervals: BTreeMap<Round, Interval>,
+    /// The highest key of `intervals` that has an opening of each target.
+    #[borsh(skip)]
+    latest_intervals: HashMap<Target, Round>,
     /// The openings that the current commit seeds.
     #[borsh(skip)]
     due_numbers: Vec<OpeningNumber>,
@@ -100,8 +107,27 @@ impl Openings {
         &mut self.states[number.wrapping_sub(self.first_number) as usize]
     }
 
-    pub fn get_seed(&self, sequence: u64) -> Digest {
-        self.seeds[self.seeds.partition_point(|range| range.sequence_end <= sequence)].seed
+    /// Returns the seed of an opening, and the leader round that seeded it.
+    pub fn get_seed(&self, sequence: u64) -> (Digest, Round) {
+        let range = &self.seeds[self.seeds.partition_point(|range| range.sequence_end <= sequence)];
+        (range.seed, range.leader_round)
+    }
+
+    /// Returns the leader round of each retained commit that seeded openings.
+    pub fn list_seeded_rounds(&self) -> Vec<Round> {
+        self.seeds.iter().map(|range| range.leader_round).collect()
+    }
+
+    pub fn set_seeded_rounds(&mut self, rounds: impl IntoIterator<Item = Round>) {
+        self.seeds.iter_mut().zip(rounds).for_each(|(range, round)| range.leader_round = round);
+    }
+
+    /// Returns the end of the interval of the latest opening of `target`, unless that opening is
+    /// seeded before the chain has `due_reveal_count` reveals.
+    pub fn find_latest_interval(&self, target: Target, due_reveal_count: u64) -> Option<Round> {
+        let end_round = *self.latest_intervals.get(&target)?;
+        let actual_count = self.intervals[&end_round].due_reveal_count;
+        actual_count.is_none_or(|count| count >= due_reveal_count).then_some(end_round)
     }
 
     /// Returns the lowest identifier of a challenge without a seed.
@@ -142,6 +168,7 @@ impl Openings {
         let number = *interval.openings.entry(target).or_insert(next_number);
         if number == next_number {
             self.push_state(id, target, true);
+            self.latest_intervals.insert(target, end_round);
         } else {
             let summary = &mut self.edit_state(number).summary;
             summary.last_challenge = id;
@@ -172,7 +199,15 @@ impl Openings {
         while let Some(entry) = self.intervals.first_entry()
             && entry.get().due_reveal_count.is_some_and(|due_count| due_count <= reveal_count)
         {
-            self.due_numbers.extend(entry.remove().openings.into_values());
+            let (end_round, interval) = entry.remove_entry();
+            for (target, number) in interval.openings {
+                self.due_numbers.push(number);
+                if let Entry::Occupied(latest) = self.latest_intervals.entry(target)
+                    && *latest.get() == end_round
+                {
+                    latest.remove();
+                }
+            }
         }
     }
 
@@ -181,6 +216,7 @@ impl Openings {
     pub fn seed_due_openings(
         &mut self,
         seed: Digest,
+        leader_round: Round,
         challenge_end: ChallengeId,
     ) -> Vec<ChallengeId> {
         let mut numbers = std::mem::take(&mut self.due_numbers);
@@ -197,6 +233,7 @@ impl Openings {
             self.seeded_count += first_challenges.len() as u64;
             self.seeds.push_back(SeedRange {
                 seed,
+                leader_round,
                 sequence_end: self.seeded_count,
                 challenge_end,
             });
@@ -220,19 +257,29 @@ impl Openings {
         accounts.edit_account(provider).open_challenge_count += 1;
     }
 
-    /// Removes the opening, which is seeded, from its provider's status if it is there.
-    pub fn remove_open(&mut self, accounts: &mut Accounts, number: OpeningNumber) {
+    /// Removes the opening, which is seeded, from its provider's status. Returns its first
+    /// challenge if it was there.
+    pub fn remove_open(
+        &mut self,
+        accounts: &mut Accounts,
+        number: OpeningNumber,
+    ) -> Option<ChallengeId> {
         let OpeningState { target: Target { provider, .. }, summary, .. } = *self.get_state(number);
         let sequence = summary.sequence.expect("an answered or closed opening is seeded");
-        if self.open.remove(&(provider, summary.first_challenge)) {
+        self.open.remove(&(provider, summary.first_challenge)).then(|| {
             self.seeded.remove(&(provider, sequence));
             accounts.edit_account(provider).open_challenge_count -= 1;
-        }
+            summary.first_challenge
+        })
     }
 
     /// Rebuilds what a snapshot omits.
     pub fn restore_indexes(&mut self, accounts: &mut Accounts, closed_end: ChallengeId) {
         self.seeded.clear();
+        for (&end_round, interval) in &self.intervals {
+            self.latest_intervals
+                .extend(interval.openings.keys().map(|&target| (target, end_round)));
+        }
         for index in 0..self.states.len() {
             let state = &self.states[index];
             if state.answered_from.is_none() && state.summary.first_challenge >= closed_end {

@@ -285,6 +285,7 @@ impl Harness {
             time_ms: leader_round.0 * 100,
             is_first_rank: true,
             blocks: authors.zip(payloads.iter().map(Vec::as_slice)).chain(leader_block).collect(),
+            ..OrderedCommit::default()
         };
         let output = self
             .executor

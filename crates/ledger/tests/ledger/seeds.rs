@@ -47,6 +47,7 @@ impl Variant {
             time_ms: payload.len() as u64,
             is_first_rank: self.is_first_rank,
             blocks: vec![(self.leader, &payload)],
+            ..OrderedCommit::default()
         };
         let CommitOutput { ignored_blocks, .. } =
             harness.executor.execute_commit(&commit, known_ignored_blocks, Vec::new).unwrap();

@@ -108,12 +108,20 @@ pub struct LedgerStatus {
     /// The open period.
     pub period: Period,
     pub period_seed: Digest,
-    /// It can still move later if the period is not announced.
+    /// It can still move later.
     pub deadline_round: Round,
     /// How far `deadline_round` has moved since genesis. Only in JSON.
     #[borsh(skip)]
     #[serde(default)]
     pub postponed_rounds: u64,
+    /// No later deadline has passed. Only in JSON.
+    #[borsh(skip)]
+    #[serde(default)]
+    pub closed_round: Round,
+    /// The rounds since genesis in which the network was saturated. Only in JSON.
+    #[borsh(skip)]
+    #[serde(default)]
+    pub saturated_rounds: u64,
     pub owed_count: u32,
     pub proved_count: u32,
     /// Registered providers, including those that take effect in the next period.

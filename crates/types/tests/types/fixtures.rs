@@ -179,6 +179,7 @@ fn build_status(provider: ProviderId) -> ProviderStatus {
             seed: Digest([4; 32]),
             earliest_deadline_round: Round(1450),
             opening: None,
+            timing: None,
         }],
     }
 }
@@ -191,7 +192,7 @@ pub fn build_shared_challenge() -> (OpenChallenge, MissedChallenge) {
     let (seed, earliest_deadline_round) = (Digest([4; 32]), Round(1450));
     let (provider, first_challenge) = (ProviderId(2), Some(first_challenge));
     (
-        OpenChallenge { challenge, slot, seed, earliest_deadline_round, opening },
+        OpenChallenge { challenge, slot, seed, earliest_deadline_round, opening, timing: None },
         MissedChallenge { challenge, slot, period: 1, provider, first_challenge },
     )
 }

@@ -61,7 +61,14 @@ impl ChainModel {
         let slot = SlotId(self.get_period(round - 1) + challenge.0 as u32 % OWED_SLOT_COUNT);
         let earliest_deadline_round = round + self.parameters.response_window_rounds;
         let seed = Digest([round.0 as u8 | 1; 32]);
-        let terms = OpenChallenge { challenge, slot, seed, earliest_deadline_round, opening: None };
+        let terms = OpenChallenge {
+            challenge,
+            slot,
+            seed,
+            earliest_deadline_round,
+            opening: None,
+            timing: None,
+        };
         Some(OpenChallenge { opening: Some(terms.get_opening()), ..terms })
     }
 

@@ -132,6 +132,7 @@ impl Model {
                 slot,
                 seed: entry.seed.unwrap_or_default().0,
                 earliest_deadline_round: entry.earliest_deadline_round.unwrap(),
+                timing: None,
                 opening: Some(Opening {
                     first_challenge: challenge,
                     challenge_count: members.clone().count() as u32,

@@ -1,0 +1,110 @@
+//! What the ledger does under overload, from protocol version 3 on: it moves deadlines and limits
+//! new openings. Validators and providers can claim overload falsely, so each effect has a limit.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use proofledger_types::{ChallengeRequest, ProviderId, Round};
+
+use crate::Ledger;
+use crate::challenges::Target;
+
+/// A period's proofs pay for this many periods of postponement in saturated commits, and for one in
+/// other commits.
+const SATURATED_CREDIT: u64 = 32;
+/// Delayed proofs start a postponement only this close to the deadline.
+const DELAY_MARGIN_ROUNDS: u64 = 10;
+/// The fraction of the limit on openings, as a divisor, that is reserved in equal shares.
+const RESERVE_DIVISOR: u64 = 4;
+
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+pub struct Overload {
+    /// The rounds since genesis that ended in a saturated commit.
+    pub saturated_rounds: u64,
+    /// The rounds since the last unsaturated commit.
+    current_saturated_rounds: u64,
+    /// The number of unanswered openings after the items of that commit.
+    pub unsaturated_opening_count: u64,
+    pub balance: Balance,
+}
+
+/// What overload has spent of the open period's balance, which starts full.
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+pub struct Balance {
+    /// In units of the credit for one proof in an unsaturated commit.
+    spent_credit: u64,
+    has_moved_deadline: bool,
+}
+
+/// The proofs that one commit counted.
+#[derive(Default)]
+pub struct CountedProofs {
+    pub count: u64,
+    /// One of them was in a fragment that `is_delayed`.
+    pub has_delayed: bool,
+}
+
+impl Overload {
+    /// Starts a commit whose leader is `round_count` rounds above the previous one.
+    pub fn start_commit(&mut self, is_saturated: bool, round_count: u64) {
+        if is_saturated {
+            self.saturated_rounds += round_count;
+            self.current_saturated_rounds += round_count;
+        } else {
+            self.current_saturated_rounds = 0;
+        }
+    }
+
+    fn is_saturated(&self) -> bool {
+        self.current_saturated_rounds > 0
+    }
+}
+
+impl Ledger {
+    /// Returns false if saturation rules out the new opening that `request` needs from `provider`.
+    pub(crate) fn accepts_opening(&self, request: ChallengeRequest, provider: ProviderId) -> bool {
+        let (overload, challenges) = (&self.state.overload, &self.state.challenges);
+        if !overload.is_saturated() {
+            return true;
+        }
+        let limit = 2 * overload.unsaturated_opening_count + overload.current_saturated_rounds;
+        let share = limit / RESERVE_DIVISOR / u64::from(self.state.market.count_customers());
+        let target = Target { slot: request.slot, period: self.state.open_period.period, provider };
+        challenges.count_open_openings() < limit
+            || challenges.count_created_openings(request.customer) < share.max(1)
+            || challenges.has_joinable_opening(self.epoch.config(), &self.state.seeds, target)
+    }
+
+    /// Ends the items of a commit.
+    pub(crate) fn apply_overload(&mut self, proofs: &CountedProofs) {
+        if !self.epoch.config().uses_streams {
+            return;
+        }
+        if !self.state.overload.is_saturated() {
+            self.state.overload.unsaturated_opening_count =
+                self.state.challenges.count_open_openings();
+        }
+        self.postpone_overloaded_period(proofs);
+    }
+
+    fn postpone_overloaded_period(&mut self, proofs: &CountedProofs) {
+        let (config, deadline_round) = (self.epoch.config(), self.get_period_deadline());
+        let (leader_round, is_saturated): (Round, _) =
+            (self.state.commit.leader_round, self.state.overload.is_saturated());
+        let max_rounds = config.parameters.period_rounds.saturating_mul(SATURATED_CREDIT);
+        let proofs_per_round = u64::from(self.accounts.owed_count()).div_ceil(max_rounds).max(1);
+        let round_cost = proofs_per_round * SATURATED_CREDIT;
+
+        let balance = &mut self.state.overload.balance;
+        let credit = proofs.count * if is_saturated { SATURATED_CREDIT } else { 1 };
+        balance.spent_credit = balance.spent_credit.saturating_sub(credit);
+        let is_near = leader_round + DELAY_MARGIN_ROUNDS > deadline_round;
+        if is_saturated || proofs.has_delayed && (is_near || balance.has_moved_deadline) {
+            let available_rounds =
+                config.postponement_rounds - balance.spent_credit.div_ceil(round_cost);
+            let target_round = leader_round + config.postponement_rounds;
+            let added_rounds = target_round.saturating_sub(deadline_round).min(available_rounds);
+            balance.spent_credit += added_rounds * round_cost;
+            balance.has_moved_deadline |= added_rounds > 0;
+            self.state.postponed_rounds += added_rounds;
+        }
+    }
+}
