@@ -15,6 +15,7 @@ mod progress;
 mod routes;
 mod server;
 mod state;
+mod subscriptions;
 mod tls;
 
 use std::sync::Arc;

@@ -46,6 +46,7 @@ impl ApiState {
         let mut tasks = JoinSet::new();
         tasks.spawn(progress.clone().sample_ledger(context.ledger.clone()));
         tasks.spawn(track_history_head(context.history.clone(), history_changes, head_sender));
+        tasks.spawn(context.feeds.subscriptions.clone().run_notifier());
         let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
         Self {
             context,

@@ -22,10 +22,10 @@ use utoipa_axum::routes;
 
 use crate::error::{ApiResult, ErrorCode};
 use crate::extract::{ProviderList, Query};
-use crate::feeds::Subscription;
 use crate::isolation::{Reservation, Resource};
 use crate::server::ConnectionContext;
 use crate::state::SharedState;
+use crate::subscriptions::{SUBSCRIPTION_BYTES_PER_PROVIDER, Subscription};
 
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(4);
 const KEEP_ALIVE_COMMENT: &[u8] = b":\n\n";
@@ -62,10 +62,12 @@ async fn stream_challenges(
     headers: HeaderMap,
 ) -> ApiResult {
     state.check_caught_up()?;
-    let subscription = state.context.feeds.subscribe_providers(query.providers.0);
     let cursor = choose_cursor(&headers, query.cursor)?;
-    start_stream(&connection, ChallengeSource { state: state.clone(), subscription }, state, cursor)
-        .await
+    let byte_count = query.providers.0.len() * SUBSCRIPTION_BYTES_PER_PROVIDER;
+    let _reservation = connection.resources.reserve_resource(Resource::QueryBytes, byte_count)?;
+    let subscription = state.context.feeds.subscriptions.subscribe_providers(query.providers.0);
+    let source = ChallengeSource { state: state.clone(), subscription, _reservation };
+    start_stream(&connection, source, state, cursor).await
 }
 
 #[derive(Default, Deserialize, IntoParams)]
@@ -117,6 +119,7 @@ trait EventSource: Send + Sync + 'static {
 struct ChallengeSource {
     state: SharedState,
     subscription: Subscription,
+    _reservation: Reservation,
 }
 
 impl EventSource for ChallengeSource {
@@ -136,7 +139,7 @@ impl EventSource for ChallengeSource {
     }
 
     async fn wait_for_events(&self, _: u64) {
-        self.subscription.wakeup.notified().await;
+        self.subscription.wait_for_change().await;
     }
 }
 
