@@ -8,7 +8,8 @@ use anyhow::{Context, Result, bail, ensure};
 use proofledger_api::Feeds;
 use proofledger_storage::Storage;
 use proofledger_types::{
-    Certificate, CertifiedCheckpoint, Chain, CheckpointIndex, CommitIndex, StakeTally, ValidatorId,
+    Certificate, CertifiedCheckpoint, Chain, Checkpoint, CheckpointIndex, CommitIndex, StakeTally,
+    ValidatorId,
 };
 use proofledger_validator::{Config, RecoveryPlan, Store};
 
@@ -18,7 +19,7 @@ use crate::node::{load_identity, restore_state};
 pub struct RecoveryRequest {
     /// A surviving data directory. Without one, the validator's own is used.
     pub source_directory: Option<PathBuf>,
-    /// The newest certified checkpoint of that directory, as the operator's confirmation.
+    /// The newest checkpoint that this directory or `certificates` certify, as the operator's confirmation.
     pub checkpoint_index: Option<CheckpointIndex>,
     /// Certificates that the continued history must contain.
     pub certificates: Vec<Certificate>,
@@ -54,15 +55,19 @@ pub fn recover(config: &NodeConfig, mut request: RecoveryRequest) -> Result<Stri
         (source, owner, newest) = (Some(storage), source_owner, source_newest);
     }
     let (chain, plan) = (&identity.chain, build_plan(&identity, request.excluded_validators)?);
-    let newest = newest.context(
+    let mut newest = newest.context(
         "the data directory holds no certified checkpoint; pass a surviving one with --from",
     )?;
     newest.verify(chain)?;
-    let state = describe_state(owner, &newest);
-    for certificate in &request.certificates {
-        check_certificate(chain, source.as_ref().unwrap_or(&own), certificate)
-            .with_context(|| format!("cannot continue from {state}"))?;
+    for certificate in request.certificates {
+        let checkpoint = find_checkpoint(chain, source.as_ref().unwrap_or(&own), &certificate)
+            .with_context(|| format!("cannot continue from {}", describe_state(owner, &newest)))?;
+        // A directory holds a checkpoint before the chain orders its certificate.
+        if checkpoint.index > newest.checkpoint.index {
+            newest = CertifiedCheckpoint { checkpoint, successors: Vec::new(), certificate };
+        }
     }
+    let state = describe_state(owner, &newest);
     let index = newest.checkpoint.index;
     ensure!(
         request.checkpoint_index == Some(index),
@@ -104,13 +109,20 @@ fn replay_log(
     Ok((evaluator.commit_state().index(), newest))
 }
 
-fn check_certificate(chain: &Chain, storage: &Storage, certificate: &Certificate) -> Result<()> {
+/// Returns the checkpoint of `storage` that `certificate` certifies.
+fn find_checkpoint(
+    chain: &Chain,
+    storage: &Storage,
+    certificate: &Certificate,
+) -> Result<Checkpoint> {
     let index = certificate.index;
     certificate
         .verify(chain)
         .with_context(|| format!("invalid certificate for checkpoint {index}"))?;
     match storage.read_checkpoint(index)? {
-        Some((checkpoint, _)) if checkpoint.compute_digest() == certificate.digest => Ok(()),
+        Some((checkpoint, _)) if checkpoint.compute_digest() == certificate.digest => {
+            Ok(checkpoint)
+        }
         Some(_) => bail!("it contradicts the certificate for checkpoint {index}"),
         None => bail!("it lacks checkpoint {index}, which has been certified"),
     }

@@ -100,3 +100,25 @@ fn chain_continues_from_the_only_surviving_disk() {
     let next = network.directory.query_json("certificate --period 1 --validator 0");
     assert_eq!(next["checkpoint"]["closed_period"]["is_void"], false);
 }
+
+#[test]
+fn a_certificate_that_the_chain_has_not_ordered_is_the_checkpoint_to_confirm() {
+    let mut network = Network::start_with(ProofScheme::Token, |config| {
+        config.parameters.min_round_interval_ms = 500;
+    });
+    let read_certified = || network.directory.query_json("certificate --validator 3");
+    let previous = read_certified();
+    wait_until(|| read_certified() != previous);
+    let certified = read_certified();
+    network.kill_all();
+    network.directory.write_file("latest.json", certified.to_string());
+    network.copy_survivor_data("newest");
+    network.devnet.get_validator(ValidatorIndex(0)).wipe_data().unwrap();
+
+    let config_option = network.get_config_option(0);
+    let command = format!("recover {config_option} --from newest --certificate latest.json");
+    let report = network.directory.try_command(&command).unwrap_err();
+    let index: u64 = report.split_whitespace().last().unwrap().parse().unwrap();
+    assert!(index >= certified["checkpoint"]["index"].as_u64().unwrap(), "{report}");
+    network.directory.run_command(&format!("{command} --checkpoint {index}"));
+}
