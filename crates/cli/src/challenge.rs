@@ -46,7 +46,7 @@ impl ChallengeArguments {
         let key = files::read_key_file(&self.key)?.to_signing_key();
         let challenge = client.file_challenge(customer, &key, slot).await.with_context(|| {
             format!(
-                "cannot challenge slot {slot} as customer {customer} with {}",
+                "no confirmed challenge of slot {slot} as customer {customer} with {}",
                 self.key.display()
             )
         })?;

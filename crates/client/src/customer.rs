@@ -6,7 +6,7 @@ use proofledger_types::{
 };
 use tokio::time::{Instant, sleep};
 
-use crate::submit_outcomes::Trust;
+use crate::submit_outcomes::{Trust, is_undecided};
 use crate::submit_queue::Group;
 use crate::{Client, ClientError};
 
@@ -24,7 +24,8 @@ impl Client {
     /// `Obligation::Response { challenge }` to [`Self::wait_for_verdict`] to follow it.
     ///
     /// A rejection needs more than 1/3 of stake, except `overloaded`. So does the identifier,
-    /// except as `ClientConfig::challenge_audit_interval` allows.
+    /// except as `ClientConfig::challenge_audit_interval` allows. After
+    /// [`ClientError::UnknownResult`], the challenge may still be filed until it expires.
     pub async fn file_challenge(
         &self,
         customer: CustomerId,
@@ -45,7 +46,18 @@ impl Client {
                 Err(ClientError::Rejected(Rejection::TooLate)) if Instant::now() < deadline => {
                     min_round = round + 1;
                 }
-                Err(error) => return Err(error),
+                Err(ClientError::Rejected(reason))
+                    if !is_undecided(ItemResult::Rejected { reason }) =>
+                {
+                    return Err(ClientError::Rejected(reason));
+                }
+                Err(error) => {
+                    let instruction = format!(
+                        "the challenge may be filed until round {expiry_round}. After that, \
+                         `proofledger customer {customer}` shows whether it has used the quota"
+                    );
+                    return Err(to_unknown_result(error, instruction));
+                }
             }
         }
     }
@@ -77,8 +89,8 @@ impl Client {
         Err(ClientError::Timeout { subject, timeout: shared.config.retry_timeout })
     }
 
-    /// Applies `operation` once, and returns its sequence number. After an error other than a
-    /// final rejection, the operation may still be applied until another one uses its number.
+    /// Applies `operation` once, and returns its sequence number. After
+    /// [`ClientError::UnknownResult`], it may still be applied until another one uses its number.
     pub async fn apply_market_operation(
         &self,
         key: &SigningKey,
@@ -89,15 +101,41 @@ impl Client {
         loop {
             let sequence = self.get_market_status().await?.market_sequence.max(*next_sequence);
             let body = SubmissionBody::Market { sequence, operation: operation.clone() };
-            let result = self.deliver_agreed(body, key).await;
+            let result = match self.deliver_agreed(body, key).await {
+                Ok(_) => Ok(()),
+                Err(error) => Err(self.classify_market_error(sequence, error).await),
+            };
             let is_taken = matches!(result, Err(ClientError::Rejected(Rejection::SequenceUsed)));
             if result.is_ok() || is_taken {
                 *next_sequence = sequence + 1;
             }
             if !is_taken || Instant::now() >= deadline {
-                return result.map(|_| sequence);
+                return result.map(|()| sequence);
             }
         }
+    }
+
+    /// Converts the `error` of a market operation that was sent with `sequence`. The result is
+    /// [`ClientError::Rejected`] only if the operation is certain not to be applied, and otherwise
+    /// [`ClientError::UnknownResult`].
+    pub async fn classify_market_error(&self, sequence: u64, error: ClientError) -> ClientError {
+        let is_final = match error {
+            // Validators recognize the repetition of an applied operation only while they retain it.
+            ClientError::Rejected(Rejection::SequenceUsed) => {
+                let retained_count = self.chain().latest_epoch().config().retained_operation_count;
+                let status = self.get_market_status().await;
+                status
+                    .is_ok_and(|status| status.market_sequence <= sequence + retained_count as u64)
+            }
+            ClientError::Rejected(reason) => !reason.is_retryable(),
+            _ => false,
+        };
+        let instruction = format!(
+            "the operation may be applied later. Do not repeat it until validators with more than \
+             2/3 of stake are ready. Then, unless another market command has run, it was applied \
+             if `proofledger status` shows a market sequence above {sequence}"
+        );
+        if is_final { error } else { to_unknown_result(error, instruction) }
     }
 
     /// Returns the registry counts and the next sequence number that a quorum reports. An operation
@@ -137,4 +175,12 @@ impl Client {
             result => Ok(result),
         }
     }
+}
+
+fn to_unknown_result(error: ClientError, instruction: String) -> ClientError {
+    let cause = match error {
+        ClientError::Rejected(reason) => reason.to_string(),
+        error => error.to_string(),
+    };
+    ClientError::UnknownResult { cause, instruction }
 }

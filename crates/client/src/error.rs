@@ -7,8 +7,12 @@ use proofledger_types::api::Rejection;
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum ClientError {
+    /// The submission did not take effect, so a new one does not repeat it.
     #[error("the submission was rejected: {0}")]
     Rejected(Rejection),
+    /// A validator may hold the submission, and may commit it later.
+    #[error("the result is unknown ({cause}); {instruction}")]
+    UnknownResult { cause: String, instruction: String },
     #[error("validator {validator} answered {status} ({code}): {message}")]
     Api { validator: ValidatorIndex, status: u16, code: String, message: String },
     #[error("the request to validator {validator} at {url} failed: {message}")]

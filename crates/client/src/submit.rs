@@ -10,7 +10,7 @@ use tokio::sync::mpsc;
 use tokio::time::timeout;
 
 use crate::policy::{Context, Delivery, Fanout, Route, Targets};
-use crate::submit_outcomes::{GroupOutcomes, ItemOutcome, Trust, is_final};
+use crate::submit_outcomes::{GroupOutcomes, ItemOutcome, Trust, is_final, is_undecided};
 use crate::submit_queue::{Group, Lane, Outgoing, Recipient, Reply, to_rejection};
 use crate::{Client, ClientError};
 
@@ -30,6 +30,8 @@ struct Call<'a> {
     outcomes: GroupOutcomes,
     last_error: ClientError,
     remaining_overloads: usize,
+    /// The sends that no validator has refused. Each may still be committed.
+    open_send_count: usize,
 }
 
 impl Call<'_> {
@@ -43,6 +45,7 @@ impl Call<'_> {
             targets.truncate(context.budget.withdraw_sends(targets.len(), false));
         }
         self.delivery.record_fanout(context, &targets);
+        self.open_send_count += targets.len();
         // The hedge delay is for receipts, and a commit takes up to twice as long.
         self.delivery.due_at += context.view.hedge_delay / 2;
         targets
@@ -50,6 +53,11 @@ impl Call<'_> {
 
     /// Returns whether the call is complete.
     fn handle_reply(&mut self, context: Context, (validator, answer): Reply) -> bool {
+        let is_refused = match &answer {
+            Ok(answer) => !answer.results.iter().any(|result| is_undecided(*result)),
+            Err(error) => matches!(error, ClientError::Rejected(_)),
+        };
+        self.open_send_count -= usize::from(is_refused);
         let result = match answer {
             Ok(answer) => self.outcomes.add_answer(
                 context.view.chain.latest_epoch().committee(),
@@ -81,7 +89,15 @@ impl Call<'_> {
     }
 
     fn into_result(self) -> Result<Vec<ItemOutcome>, ClientError> {
-        self.outcomes.into_outcomes(self.client.is_pinned).ok_or(self.last_error)
+        let has_open_send = self.open_send_count > 0;
+        let outcomes = self.outcomes.into_outcomes(self.client.is_pinned, has_open_send);
+        outcomes.ok_or(match self.last_error {
+            ClientError::Rejected(_) if has_open_send => ClientError::Timeout {
+                subject: "final result",
+                timeout: self.client.shared.config.retry_timeout,
+            },
+            error => error,
+        })
     }
 
     /// Returns whether `result` can be believed. If not, the next fanout asks for support.
@@ -118,7 +134,8 @@ impl Client {
     /// Returns one outcome per item, in order. Concurrent calls share requests, and a large call
     /// is split. An item is retried until a validator accepts it, more than 1/3 of stake gives the
     /// same final rejection (more than 2/3 for `unknown_signer` and `unknown_slot`), or
-    /// `retry_timeout` passes. The call fails only if a submission got no result at all.
+    /// `retry_timeout` passes. The call fails only if a submission got no result at all. After a
+    /// failure or `undecided`, the submission may still be committed.
     ///
     /// Up to 2,048 consecutive market operations stay in order in one request, and their result
     /// needs more than 1/3 of stake. Any other acceptance may come from a Byzantine validator, so a
@@ -183,6 +200,7 @@ impl Client {
             outcomes: GroupOutcomes::default(),
             last_error: timeout_error.clone(),
             remaining_overloads: if is_challenge { MAX_CHALLENGE_OVERLOADS } else { usize::MAX },
+            open_send_count: 0,
         };
         let deadline = shared.get_time() + retry_timeout;
         while shared.get_time() < deadline {

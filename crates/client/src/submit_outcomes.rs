@@ -34,6 +34,11 @@ pub(crate) fn is_accepted(result: ItemResult) -> bool {
     !matches!(result, ItemResult::Rejected { .. })
 }
 
+/// Returns whether the validator that gave `result` may still commit the item.
+pub(crate) fn is_undecided(result: ItemResult) -> bool {
+    matches!(result, ItemResult::Rejected { reason: Rejection::Undecided | Rejection::Unknown })
+}
+
 #[derive(Default)]
 pub(crate) struct GroupOutcomes {
     /// The last answer of each validator.
@@ -81,12 +86,12 @@ impl GroupOutcomes {
         !self.items.is_empty() && self.items.iter().all(|item| item.1)
     }
 
-    /// Returns `None` if no validator answered. Unless `is_pinned`, a final rejection that is not
-    /// conclusive becomes `undecided`.
-    pub fn into_outcomes(self, is_pinned: bool) -> Option<Vec<ItemOutcome>> {
+    /// Returns `None` if no validator answered. Unless `is_pinned`, a rejection that is not
+    /// conclusive becomes `undecided` if its reason is final, or if another send is still open.
+    pub fn into_outcomes(self, is_pinned: bool, has_open_send: bool) -> Option<Vec<ItemOutcome>> {
         let outcomes = self.items.into_iter().map(|(mut outcome, is_settled)| {
-            if !is_settled && !is_pinned && is_final(outcome.result) && !is_accepted(outcome.result)
-            {
+            let is_misleading = has_open_send || is_final(outcome.result);
+            if !is_settled && !is_pinned && is_misleading && !is_accepted(outcome.result) {
                 outcome.result = ItemResult::Rejected { reason: Rejection::Undecided };
             }
             outcome

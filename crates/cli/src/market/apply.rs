@@ -5,7 +5,7 @@
 //! first, and each batch is signed only when the previous one has been applied.
 
 use anyhow::{Context, Result, bail, ensure};
-use proofledger_client::{Client, MarketStatus};
+use proofledger_client::{Client, ClientError, MarketStatus};
 use proofledger_types::api::{ItemResult, Rejection};
 use proofledger_types::{MarketOperation, ProviderId, SigningKey, SlotId, SubmissionBody, files};
 use serde_json::json;
@@ -230,24 +230,37 @@ async fn apply_batch(client: &Client, key: &SigningKey, batch: &[PlannedOperatio
     let submissions = batch.iter().map(|&PlannedOperation { ref operation, sequence, .. }| {
         SubmissionBody::Market { sequence, operation: operation.clone() }.sign(client.chain(), key)
     });
-    let outcomes = client.submit(submissions.collect()).await.with_context(|| {
-        format!(
-            "the result is unknown from {}; before you retry, check whether the market sequence in \
-             `proofledger status` has passed it",
-            format_position(&batch[0])
-        )
-    })?;
-    for (planned, outcome) in batch.iter().zip(outcomes) {
-        if let ItemResult::Rejected { reason } = outcome.result {
+    let (planned, error) = match client.submit(submissions.collect()).await {
+        Err(error) => (&batch[0], error),
+        Ok(outcomes) => {
+            let rejection = batch.iter().zip(outcomes).find_map(|(planned, outcome)| {
+                let ItemResult::Rejected { reason } = outcome.result else { return None };
+                Some((planned, outcome.validator, reason))
+            });
+            let Some((planned, validator, reason)) = rejection else { return Ok(()) };
             if reason == Rejection::DuplicateKey {
                 // The first lookup asked a validator that was behind.
-                let client = client.with_first_choice(outcome.validator);
+                let client = client.with_first_choice(validator);
                 check_new_keys(&client, std::slice::from_ref(planned)).await?;
             }
-            bail!("the operation at {} was rejected: {reason}", format_position(planned));
+            (planned, ClientError::Rejected(reason))
         }
+    };
+    let position = format_position(planned);
+    let later_rows = match batch.last().filter(|last| last.sequence > planned.sequence) {
+        Some(last) => format!(
+            ". The later operations up to {} are signed, so each may be applied until another \
+             operation uses its sequence number",
+            format_position(last)
+        ),
+        None => String::new(),
+    };
+    match client.classify_market_error(planned.sequence, error).await {
+        ClientError::Rejected(reason) => {
+            bail!("the operation at {position} was rejected: {reason}{later_rows}")
+        }
+        error => bail!("at {position}, {error}{later_rows}"),
     }
-    Ok(())
 }
 
 fn format_position(&PlannedOperation { sequence, row_number, .. }: &PlannedOperation) -> String {

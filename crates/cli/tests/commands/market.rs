@@ -1,9 +1,10 @@
 //! Market operations.
 
 use proofledger_types::testnet::INITIAL_COLLATERAL;
-use proofledger_types::{Digest, Period, ProofScheme};
+use proofledger_types::{Digest, Period, ProofScheme, ValidatorIndex};
 use serde_json::Value;
 
+use crate::harness::{assert_contains, wait_until};
 use crate::network::{Network, generate_contents};
 
 /// Returns the first and last period in which the operation of `command` can have been committed.
@@ -107,4 +108,22 @@ fn registered_customer_challenges_with_its_own_key_only() {
     let result = directory.query_json(&format!("{command} new.key --slot 0 --output missed.json"));
     assert_eq!(result["verdict"], "missing");
     directory.assert_output("verify missed.json", "the response to challenge 0 is MISSING");
+}
+
+#[test]
+fn deposit_without_a_quorum_has_an_unknown_result() {
+    let mut network = Network::start(ProofScheme::Token);
+    for index in [2, 3].map(ValidatorIndex) {
+        network.devnet.get_validator(index).kill().unwrap();
+    }
+    // Without its data, validator 2 reports the market sequence, but orders nothing.
+    let validator = network.devnet.get_validator(ValidatorIndex(2));
+    validator.wipe_data().unwrap();
+    validator.start().unwrap();
+    wait_until(|| network.directory.try_command("status --validator 2").is_ok());
+    let command = "market add-collateral --provider 0 --amount 1000 --validator 0";
+    let error = network.directory.try_command(command).unwrap_err();
+    assert!(!error.contains("rejected"), "{error}");
+    assert_contains(&error, "the result is unknown");
+    assert_contains(&error, "`proofledger status` shows a market sequence above 0");
 }

@@ -140,3 +140,52 @@ async fn validator_that_orders_nothing_gets_only_trials_until_it_recovers() {
     // It was used again only after it had answered a trial, so it has answered at least twice.
     assert!(answer_count.load(Relaxed) >= 2);
 }
+
+fn create_client_with_short_timeout(network: &Network) -> Client {
+    let retry_timeout = Duration::from_secs(2);
+    network.create_client(ClientConfig { retry_timeout, ..Default::default() })
+}
+
+#[tokio::test]
+async fn challenge_that_one_validator_may_commit_is_not_reported_as_rejected() {
+    let [undecided, overloaded, not_ready] =
+        [Rejection::Undecided, Rejection::Overloaded, Rejection::NotReady]
+            .map(|reason| ItemResult::Rejected { reason });
+    for later_result in [overloaded, not_ready] {
+        let (network, _) = start_network(undecided, later_result).await;
+        let client = create_client_with_short_timeout(&network);
+        let result = client.file_challenge(CustomerId(0), &derive_client_key(), SlotId(0)).await;
+        let error = result.unwrap_err();
+        assert!(matches!(error, ClientError::UnknownResult { .. }), "{error:?}");
+        assert!(error.to_string().contains("until round 350"), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn market_operation_is_rejected_only_if_it_cannot_be_applied() {
+    for (reason, later_sequence, is_final) in [
+        (Rejection::UnknownProvider, 3, true),
+        (Rejection::NotReady, 3, false),
+        (Rejection::Undecided, 3, false),
+        (Rejection::Overloaded, 3, false),
+        (Rejection::FutureSequence, 3, false),
+        // The validators no longer know which operation has used sequence 3.
+        (Rejection::SequenceUsed, 1_000_000, false),
+    ] {
+        let is_submitted = AtomicBool::new(false);
+        let (network, _) = Network::start(move |request| match request.uri.path() {
+            "/v1/submissions" => {
+                is_submitted.store(true, Relaxed);
+                request.answer_items(ItemResult::Rejected { reason })
+            }
+            _ => request.answer_status(if is_submitted.load(Relaxed) { later_sequence } else { 3 }),
+        })
+        .await;
+        let client = create_client_with_short_timeout(&network);
+        let operation = MarketOperation::ReleaseSlot { slot: SlotId(0) };
+        let result = client.apply_market_operation(&derive_client_key(), operation).await;
+        let message = result.unwrap_err().to_string();
+        assert_eq!(message.contains("was rejected"), is_final, "{message}");
+        assert_eq!(message.contains("market sequence above 3"), !is_final, "{message}");
+    }
+}
