@@ -215,7 +215,9 @@ impl Evaluator {
                 .iter()
                 .map(|block| (block.author(), &block.payload()[..]))
                 .collect(),
-            ..OrderedCommit::default()
+            fragments,
+            settled_round: self.sequence.payloads.settled_round(),
+            is_saturated: payload.is_saturated,
         };
         let output = self
             .executor
