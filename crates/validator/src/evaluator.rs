@@ -10,12 +10,13 @@ use proofledger_ledger::{
 use proofledger_types::api::{CertificateTiming, ChallengeInfo};
 use proofledger_types::{
     BlsSecretKey, Certificate, CertifiedCheckpoint, Chain, Checkpoint, CheckpointIndex,
-    CommitIndex, Epoch, EpochIndex, Fragment, Handover, Registry, Round, ValidatorIndex, Vote,
+    CommitIndex, Digest, Epoch, EpochIndex, Fragment, Handover, Registry, Round, ValidatorIndex,
+    Vote,
 };
 
 use crate::sequence_state::SequenceState;
 use crate::streams::PayloadOrder;
-use crate::{ArchiveCommand, DeadlineClock, FatalError, Snapshot};
+use crate::{ArchiveCommand, DeadlineClock, FatalError, PendingEvidence, PromiseCheck, Snapshot};
 
 /// A vote with the position of the block that carried it.
 #[derive(Clone, Copy, Debug)]
@@ -42,6 +43,7 @@ pub enum EvaluatorInput {
     Snapshot(Arc<Snapshot>),
     /// The verified handover of the epoch that the earlier inputs have closed.
     StartEpoch(Arc<Handover>),
+    CheckPromise(PromiseCheck),
 }
 
 /// What the sequencer learns from the evaluator.
@@ -56,6 +58,8 @@ pub enum EvaluatorReport {
     Settled(CheckpointIndex),
     /// The closing checkpoint of the epoch is certified.
     Handover(Arc<Handover>),
+    /// The result of [`EvaluatorInput::CheckPromise`] for the fragment with this digest.
+    PromiseChecked(Digest, PendingEvidence),
     /// The last report about a commit or a snapshot.
     Evaluated {
         index: CommitIndex,
@@ -165,6 +169,10 @@ impl Evaluator {
             }
             EvaluatorInput::Snapshot(snapshot) => self.install_snapshot(&snapshot)?,
             EvaluatorInput::StartEpoch(handover) => self.start_epoch(&handover)?,
+            EvaluatorInput::CheckPromise(check) => {
+                let (digest, pending) = check.run();
+                self.send_report(EvaluatorReport::PromiseChecked(digest, pending));
+            }
             EvaluatorInput::Votes(votes) => {
                 for BlockVote { author, block_round, vote } in votes {
                     self.certifier.add_vote(author, block_round, vote);

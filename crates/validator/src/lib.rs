@@ -49,5 +49,4 @@ pub use replication::{Acknowledgement, PayloadPosition, PrefixFragment, Replicat
 pub use sequencer::{Effect, Sequencer, extract_votes};
 pub use startup::{Config, restore};
 pub use store::*;
-pub use streams::CertifiedFragment;
-pub use streams::decode_stream_header;
+pub use streams::{CertifiedFragment, PromiseCheck, decode_stream_header};

@@ -28,6 +28,7 @@ use crate::mempool::Mempool;
 use crate::peer_budget::cost;
 use crate::replication::PromisedPrefixes;
 use crate::startup::Replay;
+use crate::streams::EvaluatedPayload;
 use crate::vote_outbox::VoteOutbox;
 use crate::{
     Admission, ArchiveCommand, Batch, BatchOutcome, BlockVote, CatchUpRequest, CommitSource,
@@ -84,6 +85,8 @@ pub struct Sequencer<Ticket> {
     catch_up_target: Option<CommitIndex>,
     next_tick_at: Duration,
     stream_clock: StreamClock,
+    /// A commit or a check has changed what the open promises require.
+    are_promises_due: bool,
     effects: VecDeque<Effect<Ticket>>,
 }
 
@@ -124,7 +127,14 @@ impl<Ticket> Sequencer<Ticket> {
         );
         store.read_history_gaps()?.into_iter().for_each(|gap| core.catch_up.add_history_gap(gap));
         let mut effects = VecDeque::new();
+        let settled_round = core.order.settled_round();
+        core.witness.handle_evaluated(&EvaluatedPayload {
+            leader_round,
+            settled_round,
+            fragments: Vec::new(),
+        });
         if is_log_current {
+            core.witness.restore_fragments(&core.order, store)?;
             core.prefixes = PromisedPrefixes::restore(epoch, &core.consensus, store)?;
         } else {
             effects.push_back(Effect::Log(LogCommand::StartEpoch(epoch.index())));
@@ -143,6 +153,7 @@ impl<Ticket> Sequencer<Ticket> {
             catch_up_target: Some(CommitIndex(0)),
             next_tick_at: now,
             stream_clock: StreamClock::default(),
+            are_promises_due: true,
             effects,
             config,
         };
@@ -226,6 +237,7 @@ impl<Ticket> Sequencer<Ticket> {
             return self.effects.push_back(Effect::Stop(error));
         }
         self.advance_assembler(now);
+        self.advance_promises(now);
         let has_recovered = self.advance_recovery(now);
         if has_recovered {
             self.catch_up_target = None;

@@ -1,6 +1,7 @@
 //! The data plane of protocol version 3: submissions travel in fragments, outside blocks.
 
 mod assembler;
+mod forwarding;
 mod order;
 mod promises;
 mod receive_window;
@@ -16,6 +17,7 @@ use proofledger_ledger::split_payload;
 use proofledger_types::{Digest, Fragment, Limits, Round, StreamHeader};
 
 pub(crate) use assembler::{Assembler, CompleteCommit};
+pub use forwarding::PromiseCheck;
 pub(crate) use order::{OrderedPayload, PayloadOrder};
 pub(crate) use promises::get_max_due_distance;
 pub(crate) use receive_window::get_reopened_bytes;
@@ -30,7 +32,7 @@ const MAX_FRAGMENT_ROUNDS_AHEAD: u64 = 1024;
 /// A validator's position in the DAG.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Progress {
-    /// The round of the last own block, or the signing floor if that is higher.
+    /// The round of the last own block.
     pub own_round: Round,
     /// The highest round of an accepted block.
     pub highest_round: Round,

@@ -50,6 +50,7 @@ impl VoteOutbox {
             }
             EvaluatorReport::Certified(_)
             | EvaluatorReport::Handover(_)
+            | EvaluatorReport::PromiseChecked(..)
             | EvaluatorReport::Evaluated { .. } => {}
         }
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use proofledger_consensus::{BlockRef, Message};
-use proofledger_types::{Round, Stake};
+use proofledger_types::{LATEST_PROTOCOL_VERSION, Round, Stake};
 
 use crate::acceptance::fill_payload;
 use crate::builder::DagBuilder;
@@ -14,10 +14,7 @@ const HONEST: [usize; 7] = [0, 1, 2, 3, 4, 5, 6];
 const COALITION: [usize; 3] = [7, 8, 9];
 const WITHHELD_ROUNDS: u64 = 50;
 const GIGABIT_BYTES_PER_SECOND: f64 = 125e6;
-/// A victim needs 15 s to send the whole history to its six peers.
 const MAX_COMMIT_GAP: Duration = Duration::from_secs(2);
-/// The equivocation budget needs this long to grow to two shared credits.
-const BUDGET_GROWTH_TIME: Duration = Duration::from_millis(2500);
 
 #[derive(Clone, Copy, PartialEq)]
 enum Shape {
@@ -39,9 +36,10 @@ struct Attack {
 
 impl Attack {
     fn start() -> Self {
-        let fixture = Fixture::with_parameters(&[Stake(1); 10], |parameters| {
-            parameters.reputation_interval_commits = 1000;
-        });
+        let fixture =
+            Fixture::with_version(LATEST_PROTOCOL_VERSION, &[Stake(1); 10], |parameters| {
+                parameters.reputation_interval_commits = 1000;
+            });
         let mut network = Network::start(fixture.clone(), build_uniform_links(60));
         network.uplink_bytes_per_second = GIGABIT_BYTES_PER_SECOND;
         COALITION.iter().for_each(|&member| network.stop_validator(member, true));
@@ -149,7 +147,7 @@ fn different_withheld_history_for_each_validator_does_not_stall_commits() {
     for victim in HONEST {
         attack.reveal_history(victim, Shape::SeparateChains, WITHHELD_ROUNDS);
     }
-    attack.assert_commits_continue(MAX_COMMIT_GAP + BUDGET_GROWTH_TIME);
+    attack.assert_commits_continue(MAX_COMMIT_GAP);
 }
 
 #[test]

@@ -23,6 +23,10 @@ impl<Ticket> Sequencer<Ticket> {
             EvaluatorReport::Handover(handover) => {
                 self.handle_handover(now, self.core.own_index, handover)
             }
+            EvaluatorReport::PromiseChecked(digest, pending) => {
+                self.core.witness.promises.handle_checked(digest, pending);
+                self.are_promises_due = true;
+            }
             report => self.outbox.handle_report(report, self.core.epoch.limits()),
         }
     }
@@ -41,7 +45,7 @@ impl<Ticket> Sequencer<Ticket> {
             });
             let evaluated =
                 EvaluatedPayload { leader_round, settled_round, fragments: fragments.collect() };
-            self.handle_evaluated_payload(now, evaluated);
+            self.handle_evaluated_payload(&evaluated);
         }
         if let Some(commit) = commit {
             let (digest, byte_count) = (commit.compute_digest(), byte_count as u64);

@@ -16,12 +16,18 @@ const MAX_UNEVALUATED_COMMITS: usize = 12;
 const STALL_TIMEOUT: Duration = Duration::from_millis(1500);
 /// This many rounds after a stall are slow, so that clients can reconnect and resubmit.
 const SLOW_ROUNDS_AFTER_STALL: u64 = 8;
+/// Rounds are slow while `settled_round` is this far below the last leader. At full speed, the blocks
+/// of distant validators could always arrive too late to vote or to clear.
+const MAX_UNSETTLED_ROUNDS: u64 = 128;
+/// Each further `MAX_UNSETTLED_ROUNDS` doubles the slow interval, up to this many times.
+const MAX_SLOW_DOUBLINGS: u64 = 3;
 /// New challenges are shed when evaluation is this late. A late own block is no sign of overload,
 /// because any slow or stalled quorum causes it.
 const CONGESTION_DELAY: Duration = Duration::from_millis(600);
 
 pub(super) struct Pacing {
-    /// The interval between slow rounds.
+    leader_timeout: Duration,
+    /// The current interval between slow rounds.
     slow_interval: Duration,
     last_proposal_at: Duration,
     /// A moving average of the time between own blocks.
@@ -33,15 +39,24 @@ pub(super) struct Pacing {
 }
 
 impl Pacing {
-    pub fn new(slow_interval: Duration) -> Self {
+    pub fn new(leader_timeout: Duration) -> Self {
         Self {
-            slow_interval,
+            leader_timeout,
+            slow_interval: leader_timeout,
             last_proposal_at: Duration::ZERO,
-            round_duration: slow_interval,
+            round_duration: leader_timeout,
             progress: None,
             last_slow_round: Round(0),
             is_delaying: false,
         }
+    }
+
+    /// Sets the slow interval by the distance from `settled_round` to the last leader, and returns
+    /// whether that distance makes rounds slow.
+    fn observe_unsettled_rounds(&mut self, round_count: u64) -> bool {
+        let doubling_count = (round_count / MAX_UNSETTLED_ROUNDS).saturating_sub(1);
+        self.slow_interval = self.leader_timeout * (1 << doubling_count.min(MAX_SLOW_DOUBLINGS));
+        round_count > MAX_UNSETTLED_ROUNDS
     }
 
     pub fn observe_round(&mut self, now: Duration, round: Round, parameters: &Parameters) {
@@ -87,6 +102,9 @@ impl<Ticket> Sequencer<Ticket> {
     /// Returns the round to propose now, if any.
     pub(super) fn get_due_round(&mut self, now: Duration) -> Option<Round> {
         self.pacing.is_delaying = false;
+        let leader_round = self.core.consensus.commit_state().leader_round();
+        let unsettled_rounds = leader_round.saturating_sub(self.core.order.settled_round());
+        let is_unsettled = self.pacing.observe_unsettled_rounds(unsettled_rounds);
         if self.core.recovery.is_active()
             || self.is_superseded()
             || self.evaluation.len() >= MAX_UNEVALUATED_COMMITS
@@ -99,7 +117,12 @@ impl<Ticket> Sequencer<Ticket> {
             return None;
         }
         let uncertified_round = self.outbox.get_oldest_uncertified_round();
+        // Rounds reopen the receive windows, so slow ones would only prolong a backlog that drains.
+        let is_draining = || {
+            self.mempool.queue_delay() >= QueueDelay::SATURATED && !self.core.sender.is_stalled()
+        };
         let is_slow_round = round <= self.pacing.last_slow_round
+            || is_unsettled && !is_draining()
             || uncertified_round.is_some_and(|uncertified| round > uncertified + VOTE_DUE_ROUNDS);
         // Once an honest validator has proposed the round, waiting would only make this one lag.
         self.pacing.is_delaying = is_slow_round

@@ -1,12 +1,16 @@
 //! Connects the sender and the witness to the peers, the log, the evaluator and the own blocks.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use proofledger_types::{Bitmap, QueueDelay, Round, StreamHeader, ValidatorIndex};
 
-use super::Sequencer;
+use super::epoch_core::EpochCore;
+use super::{Effect, Sequencer};
 use crate::streams::{EvaluatedPayload, Progress, Tick};
-use crate::{PeerMessage, StreamMessage, decode_stream_header};
+use crate::{
+    EvaluatorInput, LogCommand, PeerMessage, PromiseCheck, StreamMessage, decode_stream_header,
+};
 
 /// Shorter ticks cost more syncs and messages, and do not lower the p99 of a receipt.
 const STREAM_TICK_INTERVAL: Duration = Duration::from_millis(20);
@@ -106,10 +110,12 @@ impl<Ticket> Sequencer<Ticket> {
                 let (progress, can_promise) =
                     (self.get_progress(), !self.core.recovery.is_active());
                 let witness = &mut self.core.witness;
-                if let Some(_is_promised) =
+                if let Some(is_promised) =
                     witness.handle_fragment(progress, can_promise, from, offset, &fragment)
                 {
-                    self.log.add_bytes(fragment.count_bytes());
+                    self.log.add_bytes(fragment.reference().byte_count as usize);
+                    let command = LogCommand::AppendStreamFragment { fragment, is_promised };
+                    self.effects.push_back(Effect::Log(command));
                 }
             }
             StreamMessage::Ping => self.send_stream_message(now, from, StreamMessage::Pong),
@@ -121,27 +127,57 @@ impl<Ticket> Sequencer<Ticket> {
         }
     }
 
-    pub(super) fn handle_evaluated_payload(&mut self, _now: Duration, evaluated: EvaluatedPayload) {
-        self.core.witness.handle_evaluated(&evaluated);
-        self.core.sender.handle_evaluated(&evaluated, &mut self.mempool);
+    pub(super) fn handle_evaluated_payload(&mut self, evaluated: &EvaluatedPayload) {
+        self.core.witness.handle_evaluated(evaluated);
+        self.core.sender.handle_evaluated(evaluated, &mut self.mempool);
+        self.are_promises_due = true;
+    }
+
+    /// Has the overdue promises verified, and ends or forwards those that are.
+    pub(super) fn advance_promises(&mut self, now: Duration) {
+        if !std::mem::take(&mut self.are_promises_due) || !self.core.epoch.config().uses_streams {
+            return;
+        }
+        let promises = &mut self.core.witness.promises;
+        for fragment in promises.take_overdue_fragments() {
+            let check = PromiseCheck { admission: self.admission.clone(), fragment };
+            self.effects.push_back(Effect::Evaluate(EvaluatorInput::CheckPromise(check)));
+        }
+        let batches =
+            promises.take_forwarded_batches(|batches| self.mempool.retain_pending(batches));
+        self.mempool.add_forwarded(now, self.core.consensus.own_round(), batches);
+        if self.core.sender.is_stalled() {
+            promises.cancel_suspensions();
+        }
+        let command = LogCommand::SetPromiseFloor(promises.get_promise_floor());
+        self.effects.push_back(Effect::Log(command));
     }
 
     pub(super) fn build_stream_header(&mut self, now: Duration, round: Round) -> StreamHeader {
-        let (epoch, witness) = (&self.core.epoch, &self.core.witness);
-        let mut held_parents = Bitmap::new(epoch.committee().size());
-        for parent in self.core.consensus.list_parents(round) {
+        let EpochCore { epoch, consensus, order, witness, sender, .. } = &mut self.core;
+        let no_votes = Bitmap::new(epoch.committee().size());
+        let mut held_parents = no_votes.clone();
+        for parent in consensus.list_parents(round) {
             let list = decode_stream_header(parent, epoch.limits()).fragments;
             if witness.can_vote(parent.round(), parent.author(), &list) {
                 held_parents.insert(parent.author().to_usize());
             }
         }
-        let promise_floor = witness.promises.get_promise_floor(round);
+        let mut held_committed = BTreeMap::new();
+        for (listed_round, author, list) in order.iter_unordered() {
+            if witness.can_vote(listed_round, author, list) {
+                let votes = held_committed.entry(listed_round).or_insert_with(|| no_votes.clone());
+                votes.insert(author.to_usize());
+            }
+        }
+        let promised_limit = witness.promises.get_clearing_limit(round);
         StreamHeader {
-            fragments: self.core.sender.take_listable(now, round),
+            version: Default::default(),
+            fragments: sender.take_listable(now, round),
             held_parents,
-            cleared_round: promise_floor.min(self.mempool.get_clearing_limit()),
+            held_committed: held_committed.into_iter().collect(),
+            cleared_round: promised_limit.min(self.mempool.get_clearing_limit()),
             queue_delay: self.mempool.queue_delay(),
-            ..StreamHeader::default()
         }
     }
 }

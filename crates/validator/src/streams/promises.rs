@@ -6,12 +6,14 @@ use std::sync::Arc;
 
 use proofledger_types::{Digest, Epoch, Fragment, Round, Signature, SigningKey};
 
+use super::forwarding::{OVERDUE_ROUNDS, draw_forwarding_round};
 use super::{EvaluatedPayload, Progress};
+use crate::{Batch, PendingEvidence};
 
 /// A promised fragment's `round` is at most this far above the witness's DAG.
 const MAX_ROUNDS_AHEAD: u64 = 4;
-/// A promise is overdue once a leader this far above the fragment's `round` has been evaluated.
-const OVERDUE_ROUNDS: u64 = 16;
+/// An author is suspended for one round for this many bytes that were forwarded or forged.
+const BYTES_PER_SUSPENDED_ROUND: usize = 256;
 
 /// Returns how far above its DAG a witness can have promised to hold deadlines back.
 pub(crate) fn get_max_due_distance(epoch: &Epoch) -> u64 {
@@ -21,6 +23,16 @@ pub(crate) fn get_max_due_distance(epoch: &Epoch) -> u64 {
 struct Promise {
     fragment: Arc<Fragment>,
     signature: Signature,
+    state: PromiseState,
+}
+
+enum PromiseState {
+    /// It is not overdue.
+    Waiting,
+    /// Its fragment is being verified.
+    Checking,
+    /// Its pending evidence, which is forwarded once, at `forwarding_round`.
+    Pending { batches: Vec<Batch>, forwarding_round: Option<Round> },
 }
 
 #[derive(Clone, Copy, Default)]
@@ -30,9 +42,17 @@ struct Author {
     suspended_until_round: Round,
 }
 
+impl Author {
+    fn suspend(&mut self, leader_round: Round, byte_count: usize) {
+        let round_count = byte_count.div_ceil(BYTES_PER_SUSPENDED_ROUND) as u64;
+        self.suspended_until_round = self.suspended_until_round.max(leader_round) + round_count;
+    }
+}
+
 pub(crate) struct Promises {
     epoch: Arc<Epoch>,
     signing_key: SigningKey,
+    forwarding_secret: Digest,
     /// Each fragment was held when it was promised, and an author with an overdue promise gets no
     /// other, so the receive windows bound these.
     open: BTreeMap<Digest, Promise>,
@@ -45,7 +65,10 @@ pub(crate) struct Promises {
 impl Promises {
     pub fn new(epoch: Arc<Epoch>, signing_key: SigningKey) -> Self {
         let start_round = epoch.descriptor().first_round - 1;
+        // No fragment has this digest, so the signature is never sent.
+        let signature = epoch.identity().sign_promise(&signing_key, &Digest::default());
         Self {
+            forwarding_secret: Digest::hash_bytes(&signature.0),
             signing_key,
             open: BTreeMap::new(),
             authors: vec![Author::default(); epoch.committee().size()],
@@ -76,7 +99,8 @@ impl Promises {
     pub(super) fn open_promise(&mut self, fragment: &Arc<Fragment>) {
         let digest = fragment.digest();
         let signature = self.epoch.identity().sign_promise(&self.signing_key, &digest);
-        self.open.insert(digest, Promise { fragment: fragment.clone(), signature });
+        let state = PromiseState::Waiting;
+        self.open.insert(digest, Promise { fragment: fragment.clone(), signature, state });
     }
 
     pub(super) fn find_signature(&self, digest: Digest) -> Option<Signature> {
@@ -84,9 +108,19 @@ impl Promises {
     }
 
     /// Returns the highest round that the own block at `block_round` may clear.
-    pub fn get_promise_floor(&self, block_round: Round) -> Round {
-        let floors = self.open.values().map(|promise| promise.fragment.due_round - 1);
-        floors.fold(block_round + self.epoch.config().clearing_lookahead_rounds, Round::min)
+    pub fn get_clearing_limit(&self, block_round: Round) -> Round {
+        self.limit_by_open_promises(block_round + self.epoch.config().clearing_lookahead_rounds)
+    }
+
+    /// Returns a round below the `due_round` of every open or future promise. A restart restores
+    /// every logged promise above the last logged floor, so the end of a promise needs no record.
+    pub fn get_promise_floor(&self) -> Round {
+        let distance = self.epoch.config().min_witness_promise_rounds;
+        self.limit_by_open_promises(self.leader_round + distance - 1)
+    }
+
+    fn limit_by_open_promises(&self, round: Round) -> Round {
+        self.open.values().map(|promise| promise.fragment.due_round - 1).fold(round, Round::min)
     }
 
     pub(super) fn handle_evaluated(&mut self, evaluated: &EvaluatedPayload) {
@@ -95,10 +129,58 @@ impl Promises {
             self.open.remove(&counted.digest());
         }
         self.open.retain(|_, promise| promise.fragment.due_round > evaluated.settled_round);
-        self.authors.iter_mut().for_each(|author| author.has_overdue_promise = false);
-        for Promise { fragment, .. } in self.open.values() {
-            self.authors[fragment.author.to_usize()].has_overdue_promise |=
-                self.leader_round >= fragment.round + OVERDUE_ROUNDS;
+    }
+
+    /// Returns the fragments whose promises have become overdue. Pass the result of verifying each
+    /// to [`Self::handle_checked`].
+    pub fn take_overdue_fragments(&mut self) -> Vec<Arc<Fragment>> {
+        let mut fragments = Vec::new();
+        for Promise { fragment, state, .. } in self.open.values_mut() {
+            if let PromiseState::Waiting = state
+                && self.leader_round >= fragment.round + OVERDUE_ROUNDS
+            {
+                *state = PromiseState::Checking;
+                fragments.push(fragment.clone());
+            }
         }
+        fragments
+    }
+
+    pub fn handle_checked(&mut self, digest: Digest, pending: PendingEvidence) {
+        let Some(Promise { fragment, state, .. }) = self.open.get_mut(&digest) else { return };
+        self.authors[fragment.author.to_usize()].suspend(self.leader_round, pending.forged_bytes);
+        let round = draw_forwarding_round(&self.epoch, &self.forwarding_secret, fragment);
+        *state = PromiseState::Pending { batches: pending.batches, forwarding_round: Some(round) };
+    }
+
+    /// Ends the overdue promises of which `retain_pending` leaves no evidence, and returns the
+    /// evidence to forward now. Forwarding does not end a promise.
+    pub fn take_forwarded_batches(
+        &mut self,
+        retain_pending: impl Fn(&mut Vec<Batch>),
+    ) -> Vec<Batch> {
+        let mut forwarded = Vec::new();
+        self.authors.iter_mut().for_each(|author| author.has_overdue_promise = false);
+        self.open.retain(|_, Promise { fragment, state, .. }| {
+            let author = &mut self.authors[fragment.author.to_usize()];
+            if let PromiseState::Pending { batches, forwarding_round } = state {
+                retain_pending(batches);
+                if batches.is_empty() {
+                    return false;
+                }
+                if forwarding_round.take_if(|round| self.leader_round >= *round).is_some() {
+                    author.suspend(self.leader_round, batches.iter().map(Batch::count_bytes).sum());
+                    forwarded.extend_from_slice(batches);
+                }
+            }
+            author.has_overdue_promise |= !matches!(state, PromiseState::Waiting);
+            true
+        });
+        forwarded
+    }
+
+    /// When this validator's own fragments are not ordered in time, honest authors are late too.
+    pub fn cancel_suspensions(&mut self) {
+        self.authors.iter_mut().for_each(|author| author.suspended_until_round = Round(0));
     }
 }

@@ -9,8 +9,8 @@ use proofledger_types::{
 
 use super::promises::Promises;
 use super::receive_window::{ReceiveWindow, get_reopened_bytes};
-use super::{EvaluatedPayload, MAX_FRAGMENT_ROUNDS_AHEAD, Progress};
-use crate::StreamAcknowledgement;
+use super::{EvaluatedPayload, MAX_FRAGMENT_ROUNDS_AHEAD, PayloadOrder, Progress};
+use crate::{LoggedFragment, Store, StoreResult, StreamAcknowledgement};
 
 /// What an author is told once a sync has completed.
 #[derive(Clone, Default)]
@@ -71,21 +71,27 @@ impl Witness {
         witness
     }
 
-    /// Takes back a logged fragment, after [`Self::handle_evaluated`] has set the evaluated rounds.
-    pub fn restore_fragment(
+    /// Takes back what the log holds, after [`Self::handle_evaluated`] has set the rounds of the
+    /// last evaluated commit, whose state is `order`. A promise is restored even if its fragment is
+    /// ordered or expired, because the fragment may have been ignored or its evidence not forwarded.
+    pub fn restore_fragments(
         &mut self,
-        fragment: Arc<Fragment>,
-        is_ordered: bool,
-        is_promised: bool,
-    ) {
-        if is_promised {
-            self.promises.open_promise(&fragment);
+        order: &PayloadOrder,
+        store: &impl Store,
+    ) -> StoreResult<()> {
+        let lifetime_rounds = self.epoch.config().payload_lifetime_rounds;
+        let min_round = self.leader_round.saturating_sub(2 * lifetime_rounds);
+        for LoggedFragment { fragment, is_promised } in store.read_stream_fragments(min_round)? {
+            if is_promised && fragment.due_round > order.settled_round() {
+                self.promises.open_promise(&fragment);
+            }
+            if order.get_ordering_round(&fragment.digest()).is_some() {
+                self.mark_ordered(&fragment);
+            } else if self.is_needed(&fragment) {
+                self.hold_fragment(fragment);
+            }
         }
-        if is_ordered {
-            self.mark_ordered(&fragment);
-        } else if self.is_needed(&fragment) {
-            self.hold_fragment(fragment);
-        }
+        Ok(())
     }
 
     /// Starts the offsets of `author` at 0, and makes an acknowledgement due that opens its window.

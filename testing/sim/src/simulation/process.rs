@@ -364,7 +364,9 @@ impl Simulation<'_> {
 
     fn queue_evaluation(&mut self, process: &mut Process, input: EvaluatorInput) {
         let catch_up_counter = match input {
-            EvaluatorInput::Votes(_) | EvaluatorInput::StartEpoch(_) => {
+            EvaluatorInput::Votes(_)
+            | EvaluatorInput::StartEpoch(_)
+            | EvaluatorInput::CheckPromise(_) => {
                 return process.evaluations.push(self.now, Duration::ZERO, input);
             }
             EvaluatorInput::Commit(_, _, CommitSource::Decided { .. }) => None,

@@ -1,0 +1,47 @@
+//! When a witness forwards the evidence of an overdue promise.
+
+use std::sync::Arc;
+
+use proofledger_types::{Digest, Epoch, Fragment, Round};
+
+use crate::{Admission, PendingEvidence};
+
+/// The rounds after a fragment's `round` at which witnesses forward it, each with the expected number
+/// of witnesses that do. If all forwarded at once, a crashed author would multiply its load by the
+/// size of the committee.
+const STAGES: [(u64, u64); 3] = [(16, 2), (26, 8), (36, 32)];
+/// A promise is overdue once a leader this far above the fragment's `round` has been evaluated.
+pub(super) const OVERDUE_ROUNDS: u64 = STAGES[0].0;
+
+/// Returns the evaluated round from which this witness forwards `fragment`. `secret` keeps the
+/// author from predicting it.
+pub(super) fn draw_forwarding_round(epoch: &Epoch, secret: &Digest, fragment: &Fragment) -> Round {
+    let last_round = fragment.due_round.saturating_sub(epoch.config().admission_margin_rounds);
+    let is_drawn = |&(round_count, witness_count): &(u64, u64)| {
+        let input = (secret, fragment.digest(), round_count);
+        let Digest(bytes) = Digest::hash_value("proofledger/v3/forwarding", &input);
+        let draw = u64::from_le_bytes(*bytes.first_chunk().expect("a digest has 32 bytes"));
+        draw % (epoch.committee().size() as u64) < witness_count
+    };
+    let stage = STAGES.into_iter().find(is_drawn);
+    stage.map_or(last_round, |(round_count, _)| last_round.min(fragment.round + round_count))
+}
+
+/// The verification of an overdue fragment, which is too slow for the sequencer's thread.
+#[derive(Clone)]
+pub struct PromiseCheck {
+    pub(crate) admission: Admission,
+    pub(crate) fragment: Arc<Fragment>,
+}
+
+impl PromiseCheck {
+    pub(crate) fn run(&self) -> (Digest, PendingEvidence) {
+        (self.fragment.digest(), self.admission.find_pending(&self.fragment))
+    }
+}
+
+impl std::fmt::Debug for PromiseCheck {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_tuple("PromiseCheck").field(&self.fragment.digest()).finish()
+    }
+}
