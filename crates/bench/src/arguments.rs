@@ -75,6 +75,12 @@ struct MachineArguments {
     /// generator: offer share K (from 0) of N of the load
     #[arg(long, value_name = "K/N", default_value = "0/1", requires = "role")]
     shard: Shard,
+    /// generator: host only the clients of this entry of network.client_regions. --shard divides those
+    #[arg(long, value_name = "REGION", requires = "role")]
+    client_region: Option<usize>,
+    /// Emulate neither network.round_trip_ms nor jitter_ms, because the real network has its own delays
+    #[arg(long, requires = "role")]
+    no_emulated_delay: bool,
     /// generator: the history file to write. check: the files of all generators
     #[arg(long = "history", value_name = "FILE", num_args = 1.., required_if_eq("role", "check"), requires = "role")]
     history_files: Vec<PathBuf>,
@@ -90,6 +96,12 @@ enum Role {
     Check,
 }
 
+impl MachineArguments {
+    fn get_shard(&self) -> Shard {
+        Shard { region: self.client_region, ..self.shard }
+    }
+}
+
 impl BenchArguments {
     /// Runs the command. It blocks, so call it outside any async runtime.
     pub fn run(self) -> ExitCode {
@@ -103,7 +115,8 @@ impl BenchArguments {
     }
 
     fn read_input(&self) -> Result<Workload> {
-        let MachineArguments { role, hosts, index, shard, history_files, .. } = &self.machines;
+        let MachineArguments { role, hosts, index, history_files, .. } = &self.machines;
+        let shard = self.machines.get_shard();
         if let Some(index) = *index {
             ensure!(
                 index < hosts.len(),
@@ -112,7 +125,7 @@ impl BenchArguments {
             );
         }
         if *role == Some(Role::Generator) {
-            let file_counts = usize::from(shard.count > 1)..=1;
+            let file_counts = usize::from(shard != Shard::WHOLE)..=1;
             ensure!(
                 file_counts.contains(&history_files.len()),
                 "--shard {shard} needs one --history file"
@@ -121,6 +134,12 @@ impl BenchArguments {
         let describe_file = || format!("workload {}", self.workload.display());
         let text = std::fs::read_to_string(&self.workload).with_context(describe_file)?;
         let workload = Workload::parse(&text).with_context(describe_file)?;
+        if let Some(region) = shard.region {
+            ensure!(
+                workload.network.iter_client_regions().any(|populated| populated == region),
+                "--client-region is {region}, but network.client_regions gives it no weight"
+            );
+        }
         // An unwritable report should fail now, and an old one must not outlive a failed run.
         if let Some(path) = &self.report {
             std::fs::File::create(path).with_context(|| format!("--report {}", path.display()))?;
@@ -149,13 +168,19 @@ impl BenchArguments {
             index,
             listen_ip,
             linger_seconds,
-            shard,
+            no_emulated_delay,
             ref history_files,
+            ..
         } = self.machines;
+        let shard = self.machines.get_shard();
         let Some(role) = role else {
             return self.write_report(&run_workload(&workload, &options, print_progress)?.report);
         };
-        let scenario = Arc::new(Scenario::new(workload));
+        let mut scenario = Scenario::new(workload);
+        if no_emulated_delay {
+            scenario.emulated_network.remove_delays();
+        }
+        let scenario = Arc::new(scenario);
         let layout = HostLayout { hosts: hosts.clone(), base_port };
         let history = match role {
             Role::Validator => {
@@ -172,7 +197,7 @@ impl BenchArguments {
                         .write_file(path)
                         .with_context(|| format!("--history {}", path.display()))?;
                 }
-                if shard.count > 1 {
+                if shard != Shard::WHOLE {
                     ensure!(history.errors.is_empty(), "{}", history.errors.join("\n"));
                     return Ok(ExitCode::SUCCESS);
                 }
@@ -196,7 +221,7 @@ fn read_histories(scenario: &Scenario, paths: &[PathBuf]) -> Result<History> {
     let histories = paths.iter().map(|path| {
         History::read_file(path).with_context(|| format!("--history {}", path.display()))
     });
-    History::merge_shards(histories.collect::<Result<_>>()?, scenario.compute_workload_digest())
+    History::merge_shards(histories.collect::<Result<_>>()?, scenario)
 }
 
 /// A closed standard error must not end the run, so a write error is ignored.

@@ -213,6 +213,9 @@ impl FaultInjector {
             self.record.fired_count += 1;
             self.monitor.faults.record_firing(index);
         }
+        if stage == Stage::Ended {
+            self.monitor.faults.record_undo(index);
+        }
         if stage == Stage::Ended && kind.disconnects_victims() {
             let commit_index =
                 self.monitor.get_head().map_or(CommitIndex(0), |head| head.ledger.commit_index);
@@ -236,7 +239,7 @@ impl FaultInjector {
         for process in iter_processes(&mut self.devnet) {
             let validator = process.index();
             process.set_control(conditions.build_control(
-                &self.scenario.workload.network,
+                &self.scenario.emulated_network,
                 committee,
                 validator,
             ))?;

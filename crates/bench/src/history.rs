@@ -15,8 +15,9 @@ use proofledger_types::{
 use crate::load::Shard;
 use crate::measurements::Measurements;
 use crate::samples::Samples;
+use crate::scenario::Scenario;
 
-const FILE_HEADER: &[u8; 23] = b"proofledger history v1\n";
+const FILE_HEADER: &[u8; 23] = b"proofledger history v2\n";
 
 /// What a provider did about one obligation, and what it was told.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -111,7 +112,7 @@ pub(crate) struct FaultRecord {
     pub catch_up_seconds_max: f64,
 }
 
-/// The record of one load generator, or the merged records of all. Only the generator of shard 0
+/// The record of one load generator, or the merged records of all. Only the primary generator
 /// fills the fields from `ledger` on.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct History {
@@ -180,17 +181,30 @@ impl RoundSpan {
 }
 
 impl History {
-    /// Merges the histories of all the generators of one run of the workload with `workload_digest`.
-    pub fn merge_shards(mut histories: Vec<Self>, workload_digest: Digest) -> Result<Self> {
-        histories.sort_by_key(|history| history.shard.index);
-        for (index, history) in histories.iter().enumerate() {
-            let (actual, expected) = (history.shard, Shard { index, count: histories.len() });
-            ensure!(actual == expected, "found the history of shard {actual}, expected {expected}");
-            ensure!(
-                history.workload_digest == workload_digest,
-                "the history of shard {actual} is from another workload"
-            );
+    /// Merges the histories of all the generators of one run of `scenario`.
+    pub fn merge_shards(mut histories: Vec<Self>, scenario: &Scenario) -> Result<Self> {
+        histories.sort_by_key(|history| (history.shard.region, history.shard.index));
+        let (mut regions, workload_digest) = (Vec::new(), scenario.compute_workload_digest());
+        for group in histories.chunk_by(|left, right| left.shard.region == right.shard.region) {
+            regions.push(group[0].shard.region);
+            for (index, history) in group.iter().enumerate() {
+                let (actual, expected) =
+                    (history.shard, Shard { index, count: group.len(), ..history.shard });
+                ensure!(
+                    actual == expected,
+                    "found the history of shard {actual}, expected {expected}"
+                );
+                ensure!(
+                    history.workload_digest == workload_digest,
+                    "the history of shard {actual} is from another workload"
+                );
+            }
         }
+        let expected: Vec<_> = scenario.workload.network.iter_client_regions().map(Some).collect();
+        ensure!(
+            regions == [None] || regions == expected,
+            "found histories of the client regions {regions:?}, expected {expected:?}"
+        );
         let merged = histories.into_iter().reduce(|mut merged, history| {
             let shard = history.shard;
             merged
@@ -218,7 +232,7 @@ impl History {
         let mut file = File::open(path)?;
         let mut header = [0; FILE_HEADER.len()];
         let has_header = file.read_exact(&mut header).is_ok() && header == *FILE_HEADER;
-        ensure!(has_header, "not a history file of format version 1");
+        ensure!(has_header, "not a history file of format version 2");
         Ok(borsh::from_reader(&mut BufReader::new(zstd::Decoder::new(file)?))?)
     }
 }

@@ -19,6 +19,7 @@ mod report;
 mod run;
 mod samples;
 mod scenario;
+mod slot_files;
 mod supervisor;
 mod upgrade;
 mod workload;

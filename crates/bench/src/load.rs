@@ -4,25 +4,26 @@
 //! challenges to the slots of those providers, so that one clock times both ends.
 
 mod challenges;
+mod delay_proxy;
 mod extras;
 mod filings;
+mod hostile;
 mod offers;
 mod proofs;
 mod recorder;
+mod shard;
 #[cfg(test)]
 mod tests;
 mod worker;
 
-use std::str::FromStr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::JoinHandle;
 use std::time::Instant;
 
 use anyhow::Result;
-use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
-use proofledger_types::{CustomerId, Period, ProviderId, Round, SigningKey};
+use proofledger_types::{CustomerId, Period, Round, SigningKey};
 use rayon::prelude::*;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::SetOnce;
@@ -32,6 +33,7 @@ use crate::history::ObligationRecord;
 use crate::measurements::Measurements;
 use crate::monitor::{Monitor, wait_until};
 use crate::scenario::Scenario;
+pub(crate) use shard::Shard;
 use worker::Worker;
 
 /// A thread is added for each such rate, up to the number of cores.
@@ -39,47 +41,6 @@ const ITEMS_PER_THREAD_SECOND: f64 = 2500.0;
 /// A worker is added for each such rate. Threads that share a client share its requests and socket
 /// writes, but also its locks (journal/load-generator.md).
 const ITEMS_PER_WORKER_SECOND: f64 = 20_000.0;
-
-/// The providers whose identifier is `index` modulo `count`.
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, derive_more::Display,
-)]
-#[display("{index}/{count}")]
-pub(crate) struct Shard {
-    pub index: usize,
-    pub count: usize,
-}
-
-impl Shard {
-    pub const WHOLE: Self = Self { index: 0, count: 1 };
-
-    fn contains(self, provider: ProviderId) -> bool {
-        provider.to_usize() % self.count == self.index
-    }
-
-    /// Returns the index of `provider` among the providers of the shard.
-    fn get_local_index(self, provider: ProviderId) -> usize {
-        provider.to_usize() / self.count
-    }
-
-    fn split(self, part_count: usize) -> impl Iterator<Item = Self> {
-        (0..part_count).map(move |part| Self {
-            index: self.index + part * self.count,
-            count: self.count * part_count,
-        })
-    }
-}
-
-impl FromStr for Shard {
-    type Err = String;
-
-    fn from_str(text: &str) -> Result<Self, String> {
-        match text.split_once('/').map(|(index, count)| (index.parse(), count.parse())) {
-            Some((Ok(index), Ok(count @ ..=1024))) if index < count => Ok(Self { index, count }),
-            _ => Err("expected K/N, with K from 0 to N - 1 and N at most 1024".to_owned()),
-        }
-    }
-}
 
 /// What all workers of one generator share.
 struct LoadContext {
@@ -109,7 +70,7 @@ impl Generator {
         shard: Shard,
         thread_count: Option<usize>,
     ) -> Result<Self> {
-        let rate = scenario.workload.get_peak_rate() / shard.count as f64;
+        let rate = scenario.workload.get_peak_rate() * shard.get_load_fraction(&scenario);
         let divide_rate =
             |rate: f64, divisor: f64, limit| ((rate / divisor).ceil() as usize).clamp(1, limit);
         let thread_limit = std::thread::available_parallelism()?.get();
@@ -119,12 +80,18 @@ impl Generator {
         let thread_count = thread_count
             .unwrap_or(divide_rate(burst_rate, ITEMS_PER_THREAD_SECOND, thread_limit))
             .max(1);
-        // The worker with the largest provider can have twice the mean rate, so each gets two threads.
-        let worker_count = divide_rate(rate, ITEMS_PER_WORKER_SECOND, thread_count.div_ceil(2));
-        let context = Arc::new(LoadContext::new(scenario, monitor));
-        let started = shard
-            .split(worker_count)
-            .map(|part| Worker::start(context.clone(), part, thread_count.div_ceil(worker_count)));
+        let context = Arc::new(LoadContext::new(scenario.clone(), monitor));
+        let started = shard.split_by_region(&scenario).into_iter().flat_map(|regional| {
+            let share = regional.get_load_fraction(&scenario) / shard.get_load_fraction(&scenario);
+            let thread_count = (thread_count as f64 * share).ceil() as usize;
+            // The worker with the largest provider can have twice the mean rate, so each gets two threads.
+            let worker_count =
+                divide_rate(rate * share, ITEMS_PER_WORKER_SECOND, thread_count.div_ceil(2));
+            let context = &context;
+            regional.split(worker_count).map(move |part| {
+                Worker::start(context.clone(), part, thread_count.div_ceil(worker_count))
+            })
+        });
         let (workers, threads) = started.collect::<Result<_>>()?;
         Ok(Self { context, workers, threads })
     }

@@ -51,6 +51,10 @@ pub(crate) struct Measurements {
     pub receipt_by_window: Vec<LatencyHistogram>,
     /// By the region of the provider's first choice of validator.
     pub receipt_by_region: Vec<LatencyHistogram>,
+    /// By the region of the provider. Empty without `client_regions`.
+    pub receipt_by_client_region: Vec<LatencyHistogram>,
+    /// The longest time from an undo to the answer for a submission that was due before it.
+    pub recovery_seconds_max: f64,
     pub confirmation: LatencyHistogram,
     pub challenge: LatencyHistogram,
     pub commit: LatencyHistogram,
@@ -64,6 +68,8 @@ impl Measurements {
     pub fn merge(&mut self, other: &Self) {
         merge_by_index(&mut self.receipt_by_window, &other.receipt_by_window);
         merge_by_index(&mut self.receipt_by_region, &other.receipt_by_region);
+        merge_by_index(&mut self.receipt_by_client_region, &other.receipt_by_client_region);
+        self.recovery_seconds_max = self.recovery_seconds_max.max(other.recovery_seconds_max);
         self.confirmation.merge(&other.confirmation);
         self.challenge.merge(&other.challenge);
         self.commit.merge(&other.commit);

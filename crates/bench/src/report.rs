@@ -6,12 +6,14 @@ mod summary;
 use std::sync::Arc;
 
 use anyhow::Result;
-use proofledger_types::{CertifiedCheckpoint, Chain, ProofScheme, Round, SignatureMode, Slash};
+use proofledger_types::{
+    CertifiedCheckpoint, Chain, ProofScheme, ProtocolVersion, Round, SignatureMode, Slash,
+};
 use serde::Serialize;
 
 use crate::check::{Findings, SlashCause, Violations, check_history};
 use crate::history::History;
-use crate::latency::LatencyHistogram;
+use crate::latency::{INFINITE_MS, LatencyHistogram};
 use crate::measurements::Measurements;
 use crate::scenario::Scenario;
 use resources::ValidatorResources;
@@ -32,6 +34,8 @@ pub struct Report {
     pub name: String,
     pub signatures: SignatureMode,
     pub proof_scheme: ProofScheme,
+    /// The version of the last checkpoint.
+    pub protocol_version: ProtocolVersion,
     #[serde(flatten)]
     pub load: LoadFigures,
     pub certificate_lag_rounds: CertificateLagSummary,
@@ -60,6 +64,8 @@ pub struct LoadFigures {
     pub receipt_p99_worst_5s_ms: f64,
     pub receipt_p99_by_5s_ms: Vec<f64>,
     pub receipt_p99_by_region_ms: Vec<f64>,
+    pub receipt_p99_by_client_region_ms: Vec<f64>,
+    pub recovery_seconds_max: f64,
     pub confirmation_latency_ms: LatencySummary,
     pub challenge_latency_ms: LatencySummary,
     pub commit_latency_ms: LatencySummary,
@@ -121,7 +127,12 @@ fn build_report(scenario: &Scenario, history: &History, findings: &Findings) -> 
         name: scenario.workload.name.clone(),
         signatures: history.genesis.parameters.signatures,
         proof_scheme: history.genesis.parameters.proof_scheme,
-        load: summarize_load(&history.measurements),
+        protocol_version: history
+            .ledger
+            .certified_checkpoints
+            .first()
+            .map_or(history.genesis.version, |last| last.checkpoint.get_protocol_version()),
+        load: summarize_load(scenario, &history.measurements),
         certificate_lag_rounds: summarize_lags(findings),
         slashes: SlashCounts {
             expected: findings.expected_slash_count,
@@ -145,7 +156,7 @@ fn build_report(scenario: &Scenario, history: &History, findings: &Findings) -> 
     }
 }
 
-fn summarize_load(measurements: &Measurements) -> LoadFigures {
+fn summarize_load(scenario: &Scenario, measurements: &Measurements) -> LoadFigures {
     let Measurements { counts, timeline, receipt_by_window, receipt_by_region, .. } = measurements;
     let stampede_seconds = timeline.stampedes.iter().map(|(start, end)| end - start).sum();
     let list_p99s = |histograms: &[LatencyHistogram]| -> Vec<_> {
@@ -153,6 +164,9 @@ fn summarize_load(measurements: &Measurements) -> LoadFigures {
     };
     let mut receipt = LatencyHistogram::default();
     receipt_by_region.iter().for_each(|histogram| receipt.merge(histogram));
+    let mut receipt_by_client_region = measurements.receipt_by_client_region.clone();
+    receipt_by_client_region
+        .resize_with(scenario.workload.network.client_regions.len(), Default::default);
     let round_count = timeline.end_round.saturating_sub(timeline.start_round);
     LoadFigures {
         offered_per_second: compute_ratio(counts.offered_in_stampede as f64, stampede_seconds),
@@ -161,6 +175,9 @@ fn summarize_load(measurements: &Measurements) -> LoadFigures {
         receipt_p99_worst_5s_ms: list_p99s(receipt_by_window).into_iter().fold(0.0, f64::max),
         receipt_p99_by_5s_ms: list_p99s(receipt_by_window),
         receipt_p99_by_region_ms: list_p99s(receipt_by_region),
+        receipt_p99_by_client_region_ms: list_p99s(&receipt_by_client_region),
+        recovery_seconds_max: compute_ratio(measurements.recovery_seconds_max, 1.0)
+            .min(INFINITE_MS),
         confirmation_latency_ms: summarize_latency(&measurements.confirmation),
         challenge_latency_ms: summarize_latency(&measurements.challenge),
         commit_latency_ms: summarize_latency(&measurements.commit),

@@ -17,7 +17,7 @@ use crate::report::{Outcome, evaluate_history};
 use crate::samples::{SharedSamples, sample_validator};
 use crate::scenario::Scenario;
 use crate::supervisor::{Progress, Scope, Supervisor};
-use crate::upgrade::{check_upgrade, schedule_upgrade};
+use crate::upgrade::{check_upgrade, schedule_upgrades};
 use crate::workload::Workload;
 
 /// How long sessions get, after the last certificate, to learn their outcomes.
@@ -141,7 +141,7 @@ async fn record_history(
     let generator = Generator::start(scenario.clone(), monitor.clone(), shard, thread_count)?;
     let samples = SharedSamples::default();
     let load_result =
-        offer_load(supervisor, &generator, (shard.index == 0).then_some(&samples)).await;
+        offer_load(supervisor, &generator, shard.is_primary(&scenario).then_some(&samples)).await;
     let (obligations, measurements) = generator.finish();
     let result = match load_result {
         Ok(Some(record)) => compare_validators(supervisor, record, samples.clone()).await,
@@ -173,7 +173,7 @@ async fn offer_load(
     supervisor.wait_for("the provider sessions", |_| generator.is_ready().then_some(())).await?;
     if samples.is_some() {
         supervisor
-            .run_task(schedule_upgrade(supervisor.scenario.clone(), monitor.clone()))
+            .run_task(schedule_upgrades(supervisor.scenario.clone(), monitor.clone()))
             .await??;
     }
     let load_start = generator.start_load();

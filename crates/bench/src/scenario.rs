@@ -1,23 +1,33 @@
 //! What every machine of a run derives from the workload alone.
 
 use std::path::Path;
+use std::sync::OnceLock;
 
 use proofledger_devnet::DevnetConfig;
 use proofledger_types::testnet::TestnetSeed;
 use proofledger_types::{
-    ChallengeId, DEFAULT_PROTOCOL_VERSION, Digest, Genesis, Period, ProtocolVersion, Registry,
-    SlotId,
+    ChallengeId, CustomerId, Digest, Genesis, Obligation, Period, ProviderId, Registry, SlotId,
+    Statement,
 };
+use rand::RngExt;
+use rand::distr::weighted::WeightedIndex;
 
 use crate::history::ObligationFlags;
 use crate::market::Market;
 use crate::random::RandomSource;
-use crate::workload::Workload;
+use crate::slot_files::SlotFiles;
+use crate::workload::{NetworkSection, Workload};
 
 pub(crate) struct Scenario {
     pub workload: Workload,
     pub market: Market,
     pub seed: TestnetSeed,
+    /// The workload's network, without its delays if the real network has them.
+    pub emulated_network: NetworkSection,
+    files: OnceLock<SlotFiles>,
+    /// By provider. Empty without `client_regions`.
+    provider_regions: Vec<u8>,
+    partial_loss: RandomSource,
     proof_cheating: RandomSource,
     response_cheating: RandomSource,
 }
@@ -27,6 +37,14 @@ impl Scenario {
         Self {
             market: Market::new(&workload.market, workload.seed),
             seed: TestnetSeed(workload.seed),
+            emulated_network: workload.network.clone(),
+            files: OnceLock::new(),
+            provider_regions: draw_regions(
+                &workload,
+                "provider regions",
+                workload.market.providers,
+            ),
+            partial_loss: RandomSource::new(workload.seed, "partial loss"),
             proof_cheating: RandomSource::new(workload.seed, "proof cheating"),
             response_cheating: RandomSource::new(workload.seed, "response cheating"),
             workload,
@@ -37,6 +55,28 @@ impl Scenario {
         RandomSource::new(self.workload.seed, purpose)
     }
 
+    /// The first call takes a few seconds of CPU time per gigabyte of `slot_bytes`.
+    pub fn get_files(&self) -> &SlotFiles {
+        let (workload, seed) = (&self.workload, self.seed);
+        self.files.get_or_init(|| {
+            SlotFiles::new(seed, workload.derive_parameters(), workload.market.slot_bytes)
+        })
+    }
+
+    pub fn get_client_region(&self, provider: ProviderId) -> Option<usize> {
+        self.provider_regions.get(provider.to_usize()).copied().map(usize::from)
+    }
+
+    /// Returns the customers of `region`, or all of them if it has none or is `None`.
+    pub fn list_customers(&self, region: Option<usize>) -> Vec<CustomerId> {
+        let customer_count = self.workload.market.customers;
+        let regions = draw_regions(&self.workload, "customer regions", customer_count);
+        let all = (0..customer_count).map(CustomerId);
+        let own = all.clone().zip(regions).filter(|entry| Some(entry.1.into()) == region);
+        let own: Vec<_> = own.map(|(customer, _)| customer).collect();
+        if own.is_empty() { all.collect() } else { own }
+    }
+
     pub fn compute_workload_digest(&self) -> Digest {
         Digest::hash_bytes(&serde_json::to_vec(&self.workload).expect("every key is a string"))
     }
@@ -44,7 +84,13 @@ impl Scenario {
     pub fn build_registry(&self) -> Registry {
         let section = &self.workload.market;
         let slot_providers = self.market.slot_providers().iter().copied();
-        self.seed.build_registry(section.providers, section.customers, slot_providers)
+        let mut registry =
+            self.seed.build_registry(section.providers, section.customers, slot_providers);
+        let files = self.get_files();
+        for (record, index) in registry.slots.iter_mut().zip(0..) {
+            record.content = files.get_content(SlotId(index));
+        }
+        registry
     }
 
     /// Builds the genesis that [`Self::build_devnet_config`] leads to, without addresses.
@@ -52,11 +98,7 @@ impl Scenario {
         let (parameters, stakes) =
             (self.workload.derive_parameters(), self.workload.derive_stakes());
         let genesis = self.seed.build_genesis(parameters, &stakes, &self.build_registry());
-        Genesis { version: self.get_genesis_version(), ..genesis }
-    }
-
-    pub fn get_genesis_version(&self) -> ProtocolVersion {
-        self.workload.get_upgrade_period().map_or(DEFAULT_PROTOCOL_VERSION, |_| 1)
+        Genesis { version: self.workload.get_genesis_version(), ..genesis }
     }
 
     pub fn build_devnet_config(&self, directory: &Path, binary: &Path) -> DevnetConfig {
@@ -64,7 +106,7 @@ impl Scenario {
             (self.workload.derive_parameters(), self.workload.derive_stakes());
         DevnetConfig {
             node_settings: self.workload.node.clone(),
-            protocol_version: self.get_genesis_version(),
+            protocol_version: self.workload.get_genesis_version(),
             core_limit: self.workload.committee.cores,
             ..DevnetConfig::new(directory, binary, self.seed, parameters, stakes)
         }
@@ -81,8 +123,39 @@ impl Scenario {
         is_forged.then_some(ObligationFlags::FORGED)
     }
 
+    /// Returns the statement of the proof of `slot` in `period`, whose seed is `seed`.
+    pub fn build_proof_statement(&self, slot: SlotId, period: Period, seed: Digest) -> Statement {
+        let files = self.get_files();
+        Statement::new(
+            Obligation::Proof { slot, period },
+            seed,
+            files.get_content(slot),
+            files.scheme(),
+        )
+    }
+
+    /// Returns whether the provider of `slot` lacks `lost_fraction` of its file, for the whole run.
+    pub fn has_partial_loss(&self, slot: SlotId) -> bool {
+        self.partial_loss.draw_fraction(slot.0.into())
+            < self.workload.cheaters.partial_loss_slot_fraction
+    }
+
+    /// Returns whether `statement`, about a slot with a partial loss, samples the lost part.
+    pub fn samples_lost_part(&self, statement: &Statement) -> bool {
+        self.get_files().samples_lost_part(statement, self.workload.cheaters.lost_fraction)
+    }
+
     pub fn is_challenge_ignored(&self, challenge: ChallengeId) -> bool {
         self.response_cheating.draw_fraction(challenge.0)
             < self.workload.cheaters.unanswered_challenge_fraction
     }
+}
+
+/// Draws `client_count` regions by the weights of `client_regions`, or none if it is empty.
+fn draw_regions(workload: &Workload, purpose: &str, client_count: u32) -> Vec<u8> {
+    let Ok(weights) = WeightedIndex::new(&workload.network.client_regions) else {
+        return Vec::new();
+    };
+    let mut rng = RandomSource::new(workload.seed, purpose).create_rng(0);
+    (0..client_count).map(|_| rng.sample(&weights) as u8).collect()
 }

@@ -13,11 +13,13 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use proofledger_node::NodeConfig;
 use proofledger_types::{
-    MAX_PROOFS_PER_SUBMISSION, MAX_VALIDATORS, Parameters, Period, Round, Stake,
+    DEFAULT_PROTOCOL_VERSION, LATEST_PROTOCOL_VERSION, MAX_PROOFS_PER_SUBMISSION, MAX_VALIDATORS,
+    Parameters, Period, ProofScheme, ProtocolConfig, ProtocolVersion, Round, ScheduledUpgrade,
+    Stake,
 };
 use serde::{Deserialize, Serialize};
 
-pub(crate) use distribution::{Distribution, IndexSampler};
+pub(crate) use distribution::{Distribution, IndexSampler, ValidatorChoice};
 pub(crate) use fault::{Fault, FaultKind, Selection};
 pub(crate) use sections::*;
 
@@ -67,7 +69,7 @@ impl Workload {
     pub fn parse(text: &str) -> Result<Self> {
         let workload: Self = toml::from_str(text)?;
         workload.validate_committee()?;
-        workload.derive_parameters().validate().context("[protocol]")?;
+        workload.validate_protocol()?;
         workload.validate_load()?;
         workload.network.validate()?;
         workload.node.clone().try_into::<NodeConfig>().context("[node]")?;
@@ -92,10 +94,26 @@ impl Workload {
             .try_for_each(|stake| check_range("committee.stake", stake.0, 1..=1 << 53))
     }
 
+    fn validate_protocol(&self) -> Result<()> {
+        let (protocol, version) = (&self.protocol, self.get_genesis_version());
+        check_range("protocol.proof_sample_count", protocol.proof_sample_count, 1..=64)?;
+        check_range("protocol.response_sample_count", protocol.response_sample_count, 1..=64)?;
+        let max_version = LATEST_PROTOCOL_VERSION - u32::from(protocol.upgrade_period.is_some());
+        check_range("protocol.version", version, 1..=max_version)?;
+        self.derive_parameters().validate().context("[protocol]")?;
+        let config = ProtocolConfig::new(version, self.derive_parameters(), Default::default());
+        ensure!(
+            protocol.proof_scheme != ProofScheme::Compact || config.has_compact_scheme,
+            "protocol.proof_scheme is \"compact\", but the network starts in version {version}"
+        );
+        Ok(())
+    }
+
     fn validate_load(&self) -> Result<()> {
         let Self { market, load, cheaters, .. } = self;
         check_range("market.providers", market.providers, 1..=10_000_000)?;
         check_range("market.slots", market.slots, market.providers..=200_000_000)?;
+        check_range("market.slot_bytes", market.slot_bytes, 1..=1 << 36)?;
         let min_customers = u32::from(load.challenges_per_second > 0.0);
         check_range("market.offers", market.offers, 0..=100_000)?;
         check_range("market.customers", market.customers, min_customers..=1_000_000)?;
@@ -118,13 +136,33 @@ impl Workload {
             ("cheaters.silent_slot_fraction", cheaters.silent_slot_fraction),
             ("cheaters.forged_proof_fraction", cheaters.forged_proof_fraction),
             ("cheaters.unanswered_challenge_fraction", cheaters.unanswered_challenge_fraction),
+            ("cheaters.partial_loss_slot_fraction", cheaters.partial_loss_slot_fraction),
+            ("cheaters.lost_fraction", cheaters.lost_fraction),
         ]
         .into_iter()
         .try_for_each(|(key, fraction)| check_range(key, fraction, 0.0..=1.0))
     }
 
-    pub(crate) fn get_upgrade_period(&self) -> Option<Period> {
-        self.protocol.upgrade_period
+    pub(crate) fn get_genesis_version(&self) -> ProtocolVersion {
+        self.protocol.version.unwrap_or(match self.protocol.upgrade_period {
+            Some(_) => 1,
+            None if self.protocol.proof_scheme == ProofScheme::Compact => LATEST_PROTOCOL_VERSION,
+            None => DEFAULT_PROTOCOL_VERSION,
+        })
+    }
+
+    /// Returns the upgrade of `upgrade_period`, and one for each later version while the load lasts.
+    /// A schedule takes effect two periods after its commit at the earliest.
+    pub(crate) fn list_upgrades(&self) -> Vec<ScheduledUpgrade> {
+        let periods = self.protocol.upgrade_period.into_iter();
+        let periods = periods.flat_map(|first| (first..=self.load.periods).step_by(2));
+        (self.get_genesis_version() + 1..=LATEST_PROTOCOL_VERSION)
+            .zip(periods)
+            .map(|(protocol_version, first_period)| ScheduledUpgrade {
+                protocol_version,
+                first_period,
+            })
+            .collect()
     }
 
     fn count_validators(&self) -> usize {
@@ -155,6 +193,9 @@ impl Workload {
         let (protocol, defaults) = (&self.protocol, Parameters::default());
         Parameters {
             signatures: self.committee.signatures,
+            proof_sample_count: Some(protocol.proof_sample_count),
+            response_sample_count: Some(protocol.response_sample_count),
+            merkle_sample_count: protocol.proof_sample_count,
             min_round_interval_ms,
             period_rounds,
             response_window_rounds,
@@ -167,6 +208,7 @@ impl Workload {
             gc_depth: protocol.gc_depth.unwrap_or(defaults.gc_depth),
             ..defaults
         }
+        .with_scheme(protocol.proof_scheme)
     }
 
     /// Returns the shortest time that `round_count` rounds can take.

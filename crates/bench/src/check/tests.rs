@@ -481,7 +481,8 @@ fn history_files_merge_only_when_every_shard_is_present() {
     let mut fixture = Fixture::build_with_extra_miss(name_proof(LATE_SLOT));
     let directory = tempfile::tempdir().unwrap();
     let shards = [1, 0].map(|index| {
-        let mut history = History { shard: Shard { index, count: 2 }, ..fixture.history.clone() };
+        let mut history =
+            History { shard: Shard { region: None, index, count: 2 }, ..fixture.history.clone() };
         if index == 1 {
             history.obligations.add_flags(name_proof(LATE_SLOT), Flags::RECEIPTED);
         }
@@ -493,10 +494,9 @@ fn history_files_merge_only_when_every_shard_is_present() {
         history.write_file(&path).unwrap();
         History::read_file(&path).unwrap()
     });
-    let digest = fixture.history.workload_digest;
-    assert!(History::merge_shards(shards[1..].to_vec(), digest).is_err());
-    assert!(History::merge_shards(shards.to_vec(), Digest::default()).is_err());
-    fixture.history = History::merge_shards(shards.to_vec(), digest).unwrap();
+    assert!(History::merge_shards(shards[1..].to_vec(), &fixture.scenario).is_err());
+    assert!(History::merge_shards(shards.to_vec(), &Scenario::new(Workload::default())).is_err());
+    fixture.history = History::merge_shards(shards.to_vec(), &fixture.scenario).unwrap();
     assert_violations!(fixture, receipted_but_slashed: 1);
     let commit_latency = fixture.evaluate_history().report.load.commit_latency_ms;
     assert_eq!((commit_latency.count, commit_latency.max), (2, 1.0));

@@ -46,9 +46,10 @@ impl Conditions<'_> {
         self.0.iter().any(|(fault, _)| fault.kind.is_byzantine())
     }
 
-    pub fn iter_offline_providers(&self) -> impl Iterator<Item = ProviderId> {
-        let outages = self.0.iter().filter(|(fault, _)| fault.kind == FaultKind::ProviderOutage);
-        outages.flat_map(|(_, victims)| &victims.providers).copied()
+    /// Iterates over the providers that a fault of `kind` hits.
+    pub fn iter_providers(&self, kind: FaultKind) -> impl Iterator<Item = ProviderId> {
+        let faults = self.0.iter().filter(move |(fault, _)| fault.kind == kind);
+        faults.flat_map(|(_, victims)| &victims.providers).copied()
     }
 
     pub fn build_control(

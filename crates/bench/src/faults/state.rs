@@ -2,19 +2,23 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use proofledger_types::{ProviderId, ValidatorIndex};
 
 use super::Conditions;
+use crate::workload::FaultKind;
 
 pub(crate) struct FaultState {
     is_byzantine: Vec<AtomicBool>,
     is_offline: Vec<AtomicBool>,
+    is_hostile: Vec<AtomicBool>,
     is_byzantine_fault_active: AtomicBool,
     /// By index of the fault in the workload.
     fire_times: Mutex<BTreeMap<usize, Instant>>,
+    /// The index of each fault that was undone, in the order of the times.
+    undo_times: RwLock<Vec<(usize, Instant)>>,
 }
 
 impl FaultState {
@@ -23,6 +27,8 @@ impl FaultState {
         Self {
             is_byzantine: create_flags(validator_count),
             is_offline: create_flags(provider_count),
+            is_hostile: create_flags(provider_count),
+            undo_times: RwLock::default(),
             is_byzantine_fault_active: false.into(),
             fire_times: Mutex::default(),
         }
@@ -35,6 +41,30 @@ impl FaultState {
 
     pub fn is_offline(&self, provider: ProviderId) -> bool {
         self.is_offline[provider.to_usize()].load(Relaxed)
+    }
+
+    pub fn is_hostile(&self, provider: ProviderId) -> bool {
+        self.is_hostile[provider.to_usize()].load(Relaxed)
+    }
+
+    pub fn is_active(&self, fault_index: usize) -> bool {
+        self.get_fire_time(fault_index).is_some()
+            && self.undo_times.read().iter().all(|&(index, _)| index != fault_index)
+    }
+
+    /// Returns the time from the first undo after `due` to `answered_at`, where `None` is never.
+    pub fn measure_recovery(&self, due: Instant, answered_at: Option<Instant>) -> Duration {
+        let undo_times = self.undo_times.read();
+        undo_times.iter().find(|&&(_, undone_at)| due < undone_at).map_or(
+            Duration::ZERO,
+            |&(_, undone_at)| {
+                answered_at.map_or(Duration::MAX, |time| time.saturating_duration_since(undone_at))
+            },
+        )
+    }
+
+    pub(crate) fn record_undo(&self, fault_index: usize) {
+        self.undo_times.write().push((fault_index, Instant::now()));
     }
 
     pub fn is_byzantine_fault_active(&self) -> bool {
@@ -57,9 +87,14 @@ impl FaultState {
         for validator in byzantine_validators {
             self.is_byzantine[validator.to_usize()].store(true, Relaxed);
         }
-        let offline_providers: BTreeSet<_> = conditions.iter_offline_providers().collect();
-        for (is_offline, index) in self.is_offline.iter().zip(0..) {
-            is_offline.store(offline_providers.contains(&ProviderId(index)), Relaxed);
+        for (flags, kind) in [
+            (&self.is_offline, FaultKind::ProviderOutage),
+            (&self.is_hostile, FaultKind::HostileClients),
+        ] {
+            let victims: BTreeSet<_> = conditions.iter_providers(kind).collect();
+            for (flag, index) in flags.iter().zip(0..) {
+                flag.store(victims.contains(&ProviderId(index)), Relaxed);
+            }
         }
         self.is_byzantine_fault_active.store(conditions.is_byzantine(), Relaxed);
     }

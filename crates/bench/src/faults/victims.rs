@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use proofledger_consensus::CommitState;
 use proofledger_types::{Committee, ProviderId, Round, ValidatorIndex};
-use rand::seq::SliceRandom;
+use rand::seq::{IteratorRandom, SliceRandom};
 
 use crate::monitor::Monitor;
 use crate::scenario::Scenario;
-use crate::workload::{Fault, Selection, Workload};
+use crate::workload::{Fault, FaultKind, Selection, Workload};
 
 const LEADER_QUERY_TIMEOUT: Duration = Duration::from_millis(500);
 const LEADER_ROUND_COUNT: usize = 256;
@@ -41,7 +41,7 @@ impl fmt::Display for Victims {
         if let [provider] = self.providers[..] {
             return write!(formatter, "provider {provider}");
         }
-        if !self.providers.is_empty() {
+        if !self.providers.is_empty() || self.validators.is_empty() {
             return write!(formatter, "{} providers", self.providers.len());
         }
         let indexes: Vec<_> = self.validators.iter().map(|validator| validator.0).collect();
@@ -90,6 +90,11 @@ pub(super) fn select_fixed_victims(
     }
     if let Some(provider) = fault.provider {
         return Some(Victims { validators: Vec::new(), providers: vec![provider] });
+    }
+    if fault.kind == FaultKind::HostileClients {
+        let provider_count = fault.providers.unwrap_or(0) as usize;
+        let providers = scenario.market.iter_providers().sample(&mut rng, provider_count);
+        return Some(Victims { validators: Vec::new(), providers });
     }
     if let Some(slot_limit) = fault.slots {
         let mut candidates: Vec<_> = scenario.market.iter_providers().collect();

@@ -11,8 +11,9 @@ use rand::RngExt;
 use rand_distr::Exp1;
 
 use super::wait_for_arrival;
-use super::worker::{ClientRole, Worker};
+use super::worker::{ClientRole, Worker, apply_first_choice};
 use crate::monitor::wait_until;
+use crate::random::SeededRng;
 
 /// How far a worker draws other workers' challenges before it waits for the clock.
 const MAX_LOOKAHEAD: Duration = Duration::from_millis(10);
@@ -31,18 +32,25 @@ impl Worker {
     pub(super) async fn offer_burst(self: Arc<Self>, fault_index: usize) {
         let (scenario, faults) = (self.scenario(), &self.context.monitor.faults);
         let fault = &scenario.workload.faults[fault_index];
-        let provider = fault.provider.filter(|&provider| self.shard.contains(provider));
+        let provider = fault.provider.filter(|&provider| self.contains_provider(provider));
         let Some((provider, challenge_count)) = provider.zip(fault.challenges) else { return };
         let get_fire_time = || faults.get_fire_time(fault_index);
         wait_until(|| get_fire_time().is_some() || self.context.has_last_deadline_passed()).await;
         let Some(due) = get_fire_time() else { return };
         let mut rng = scenario.get_random_source("bursts").create_rng(fault_index as u64);
-        let customer = CustomerId(rng.random_range(0..scenario.workload.market.customers));
+        let customer = self.draw_customer(&mut rng);
         let slots = scenario.market.get_slots(provider).iter().cycle();
         for &slot in slots.take(challenge_count as usize) {
             wait_for_arrival(due).await;
             self.tasks.spawn(self.clone().file_challenge(customer, slot, false, due));
         }
+    }
+
+    /// Draws a customer of this worker's region. Every worker takes the same values from `rng`.
+    fn draw_customer(&self, rng: &mut SeededRng) -> CustomerId {
+        let total_count = self.scenario().workload.market.customers;
+        let index = rng.random_range(0..total_count) as usize;
+        self.customers[index * self.customers.len() / total_count as usize]
     }
 
     /// Every worker draws the same Poisson process, and keeps the challenges to its own slots.
@@ -58,9 +66,9 @@ impl Worker {
         {
             due += gap;
             let slot = SlotId(slot_sampler.draw_index(&mut rng) as u32);
-            let customer = CustomerId(rng.random_range(0..market.customers));
+            let customer = self.draw_customer(&mut rng);
             let is_duplicated = rng.random_bool(load.duplicate_fraction);
-            let is_own = self.shard.contains(scenario.market.get_provider(slot));
+            let is_own = self.contains_provider(scenario.market.get_provider(slot));
             if is_own || due > last_awaited + MAX_LOOKAHEAD {
                 wait_for_arrival(due).await;
                 last_awaited = due;
@@ -82,12 +90,12 @@ impl Worker {
         let result = if is_duplicated {
             Box::pin(self.file_duplicated_challenge(customer, slot)).await
         } else {
-            let client = self
-                .client
-                .with_first_choice(self.get_first_choice(ClientRole::Customer, customer.0));
-            client
-                .file_challenge(customer, &self.context.customer_keys[customer.to_usize()], slot)
-                .await
+            apply_first_choice(
+                &self.client,
+                self.get_first_choice(ClientRole::Customer, customer.0),
+            )
+            .file_challenge(customer, &self.context.customer_keys[customer.to_usize()], slot)
+            .await
         };
         self.recorder.lock().record_filing_result(slot, due, result);
     }
@@ -105,7 +113,7 @@ impl Worker {
             SubmissionBody::Challenge { customer, slot, nonce: rand::random(), expiry_round }
                 .sign(chain, &self.context.customer_keys[customer.to_usize()]);
         let first_choice = self.get_first_choice(ClientRole::Customer, customer.0);
-        let client = self.client.with_first_choice(first_choice);
+        let client = apply_first_choice(&self.client, first_choice);
         let (original, copies) = tokio::join!(
             client.submit(vec![submission.clone()]),
             self.send_duplicates(first_choice, submission)

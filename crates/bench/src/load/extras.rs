@@ -9,14 +9,14 @@ use parking_lot::Mutex;
 use proofledger_client::{Client, ClientConfig, ClientError, ItemOutcome};
 use proofledger_types::api::{ItemResult, SubmitRequest};
 use proofledger_types::{
-    Chain, ChallengeId, Evidence, Obligation, Period, ProofScheme, ProviderId, SlotId, SlotProof,
-    Statement, Submission, SubmissionBody, ValidatorIndex, encode,
+    Chain, ChallengeId, Evidence, Period, ProviderId, SlotId, SlotProof, Submission,
+    SubmissionBody, ValidatorIndex, encode,
 };
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
 use super::Shard;
-use super::worker::{ClientRole, Worker};
+use super::worker::{ClientRole, Worker, apply_first_choice};
 use crate::random::SeededRng;
 use crate::scenario::Scenario;
 
@@ -46,7 +46,9 @@ impl ExtraTraffic {
         Ok(Self {
             client: Client::new(chain.clone(), ClientConfig::default())?,
             commit_sample_fraction,
-            rng: Mutex::new(scenario.get_random_source("extras").create_rng(shard.index as u64)),
+            rng: Mutex::new(
+                scenario.get_random_source("extras").create_rng(shard.get_stream_index()),
+            ),
         })
     }
 }
@@ -59,25 +61,19 @@ impl Worker {
         slots: &[SlotId],
         due: Instant,
     ) {
-        self.send_extras(provider, slots.len(), due, || {
+        let build_body = || {
             let seed = self.context.monitor.get_period_seed(period)?;
             let proofs = slots.iter().map(|&slot| {
-                let (obligation, content) = (
-                    Obligation::Proof { slot, period },
-                    self.scenario().seed.derive_slot_content(slot),
-                );
-                SlotProof {
-                    slot,
-                    evidence: self.build_token(&Statement::new(
-                        obligation,
-                        seed,
-                        content,
-                        ProofScheme::Token,
-                    )),
-                }
+                let statement = self.scenario().build_proof_statement(slot, period, seed);
+                SlotProof { slot, evidence: self.build_evidence(slot, &statement) }
             });
             Some(SubmissionBody::Proofs { provider, period, proofs: proofs.collect() })
-        });
+        };
+        if !self.context.monitor.faults.is_hostile(provider) {
+            self.send_extras(provider, slots.len(), due, build_body);
+        } else if let Some(body) = build_body() {
+            self.send_padded_copies(provider, body);
+        }
     }
 
     pub(super) fn send_response_extras(
@@ -125,7 +121,11 @@ impl Worker {
         }
     }
 
-    fn sign_as_provider(&self, provider: ProviderId, body: SubmissionBody) -> Submission {
+    pub(super) fn sign_as_provider(
+        &self,
+        provider: ProviderId,
+        body: SubmissionBody,
+    ) -> Submission {
         body.sign(
             self.client.chain(),
             &self.scenario().seed.derive_provider_seed(provider).to_signing_key(),
@@ -134,11 +134,11 @@ impl Worker {
 
     async fn sample_commit_latency(
         self: Arc<Self>,
-        first_choice: ValidatorIndex,
+        first_choice: Option<ValidatorIndex>,
         submission: Submission,
         due: Instant,
     ) {
-        let client = self.extras.client.with_first_choice(first_choice);
+        let client = apply_first_choice(&self.extras.client, first_choice);
         let outcomes = client.submit_and_wait_for_commit(vec![submission.clone()]).await;
         let outcomes = outcomes.unwrap_or_default();
         self.record_extra_receipts(&submission.body, &outcomes);
@@ -157,7 +157,7 @@ impl Worker {
     /// Sends `submission` to two validators other than `first_choice`, and returns their answers.
     pub(super) async fn send_duplicates(
         &self,
-        first_choice: ValidatorIndex,
+        first_choice: Option<ValidatorIndex>,
         submission: Submission,
     ) -> Vec<ItemOutcome> {
         let others = self
@@ -166,7 +166,7 @@ impl Worker {
             .latest_epoch()
             .committee()
             .iter_validators()
-            .filter(|&validator| validator != first_choice);
+            .filter(|&validator| Some(validator) != first_choice);
         let validators = others.sample(&mut *self.extras.rng.lock(), 2);
         self.recorder.lock().measurements.counts.duplicates_sent += validators.len() as u64;
         let submission = &submission;
@@ -179,8 +179,16 @@ impl Worker {
         join_all(requests).await.into_iter().flatten().collect()
     }
 
-    async fn send_invalid_copy(self: Arc<Self>, validator: ValidatorIndex, submission: Submission) {
+    async fn send_invalid_copy(
+        self: Arc<Self>,
+        first_choice: Option<ValidatorIndex>,
+        submission: Submission,
+    ) {
         use Defect::*;
+        let validator_count = self.client.chain().latest_epoch().committee().size() as u16;
+        let validator = first_choice.unwrap_or_else(|| {
+            ValidatorIndex(self.extras.rng.lock().random_range(0..validator_count))
+        });
         let defect = *[BadSignature, WrongSlot, StalePeriod, MalformedBody]
             .choose(&mut *self.extras.rng.lock())
             .expect("the list is not empty");

@@ -17,7 +17,7 @@ impl Worker {
         let period_count = self.scenario().workload.load.periods;
         self.context.load_start.wait().await;
         wait_until(|| self.have_sessions_opened(period_count - 1)).await;
-        if self.shard.index == 0 {
+        if self.shard.is_primary(self.scenario()) {
             tokio::select! {
                 () = wait_until(|| self.context.has_last_deadline_passed()) => {}
                 () = self.assign_new_slots() => {}
@@ -31,12 +31,14 @@ impl Worker {
         let (scenario, chain) = (self.scenario(), self.client.chain());
         let (section, key) =
             (&scenario.workload.market, scenario.seed.derive_market_seed().to_signing_key());
+        let first_sequence = scenario.workload.list_upgrades().len() as u64;
         let sign_assignment = |&index: &u32| {
             let slot = SlotId(section.slots + index);
             let provider = scenario.market.get_provider(slot);
-            let record = SlotRecord { provider, content: scenario.seed.derive_slot_content(slot) };
+            let record = SlotRecord { provider, content: scenario.get_files().get_content(slot) };
             let operation = MarketOperation::AssignSlot { slot, record };
-            SubmissionBody::Market { sequence: index.into(), operation }.sign(chain, &key)
+            SubmissionBody::Market { sequence: first_sequence + u64::from(index), operation }
+                .sign(chain, &key)
         };
         for indexes in Vec::from_iter(0..section.offers).chunks(OPERATIONS_PER_REQUEST) {
             let submissions: Vec<_> = indexes.iter().map(sign_assignment).collect();

@@ -74,13 +74,13 @@ impl Worker {
     fn create_period_rng(&self, purpose: &str, period: Period) -> SeededRng {
         self.scenario()
             .get_random_source(purpose)
-            .create_rng(u64::from(period) << 32 | self.shard.index as u64)
+            .create_rng(u64::from(period) << 32 | self.shard.get_stream_index())
     }
 
     fn plan_batches(&self, period: Period) -> Vec<Batch> {
         let (market, load) = (&self.scenario().market, &self.scenario().workload.load);
         let mut batches = Vec::new();
-        for provider in market.iter_providers().filter(|&provider| self.shard.contains(provider)) {
+        for &provider in &self.providers {
             let offsets =
                 (0..market.get_slots(provider).len() as u32).step_by(load.proofs_per_submission);
             batches.extend(offsets.map(|offset| Batch { provider, offset }));
@@ -115,7 +115,7 @@ impl Worker {
             );
             self.record_starts(provider, period, &mut slots, due);
             if !slots.is_empty() {
-                sessions[self.shard.get_local_index(provider)].submit_proofs(period, &slots);
+                sessions[self.get_local_index(provider)].submit_proofs(period, &slots);
                 self.send_proof_extras(provider, period, &slots, due);
             }
             // Charged per batch, tokio's budget would let large batches starve the connections.
@@ -142,15 +142,30 @@ impl Worker {
             Flags::LATE
         };
         let outage = monitor.faults.is_offline(provider).then_some(Flags::OFFLINE);
-        let region = self.get_region(provider);
+        let (region, is_hostile) = (self.get_region(provider), monitor.faults.is_hostile(provider));
 
         let mut recorder = self.recorder.lock();
         recorder.measurements.generator_lag.record_latency(Some(due.elapsed()));
         slots.retain(|&slot| {
-            let flags =
-                outage.or_else(|| self.scenario().get_proof_cheat(slot, period)).unwrap_or(timing);
-            recorder.record_start(Obligation::Proof { slot, period }, flags, region, due);
-            !flags.intersects(Flags::SILENT | Flags::OFFLINE)
+            let failure = outage
+                .or_else(|| self.scenario().get_proof_cheat(slot, period))
+                .or_else(|| self.lacks_sample(slot, period).then_some(Flags::SILENT));
+            let obligation = Obligation::Proof { slot, period };
+            match failure {
+                None if is_hostile => recorder.record_hostile_start(obligation),
+                _ => recorder.record_start(obligation, failure.unwrap_or(timing), region, due),
+            }
+            failure.is_none_or(|flags| flags == Flags::FORGED)
         });
+    }
+
+    /// Returns whether a partial loss prevents the proof. So does an unknown seed, which means that
+    /// the monitor has missed the whole period.
+    fn lacks_sample(&self, slot: SlotId, period: Period) -> bool {
+        let scenario = self.scenario();
+        scenario.has_partial_loss(slot)
+            && self.context.monitor.get_period_seed(period).is_none_or(|seed| {
+                scenario.samples_lost_part(&scenario.build_proof_statement(slot, period, seed))
+            })
     }
 }

@@ -16,6 +16,7 @@ use crate::measurements::{Measurements, WINDOW_SECONDS};
 
 pub(super) struct Recorder {
     context: Arc<LoadContext>,
+    client_region: Option<usize>,
     obligations: ObligationRecord,
     pub measurements: Measurements,
     /// Valid proofs and responses that lack an honest receipt or a certified outcome.
@@ -29,7 +30,8 @@ pub(super) struct Recorder {
 struct PendingSubmission {
     due: Instant,
     confirmed_at: Option<Instant>,
-    region: u8,
+    /// That of the first choice or, if the SDK chooses, of the first validator that signs a receipt.
+    region: Option<u8>,
     /// Rates and latencies count a response once for each challenge that it answers.
     obligation_count: u32,
     /// The session got a receipt from an honest validator.
@@ -39,9 +41,10 @@ struct PendingSubmission {
 }
 
 impl Recorder {
-    pub fn new(context: Arc<LoadContext>) -> Self {
+    pub fn new(context: Arc<LoadContext>, client_region: Option<usize>) -> Self {
         Self {
             context,
+            client_region,
             obligations: ObligationRecord::default(),
             measurements: Measurements::default(),
             pending: HashMap::default(),
@@ -55,10 +58,15 @@ impl Recorder {
         &mut self,
         obligation: Obligation,
         flags: Flags,
-        region: usize,
+        region: Option<usize>,
         due: Instant,
     ) {
         self.start_submission(obligation, 1, flags, region, due);
+    }
+
+    /// Records a proof of a hostile provider, which is not protected and enters no latency.
+    pub fn record_hostile_start(&mut self, obligation: Obligation) {
+        self.obligations.add_flags(obligation, Flags::LATE);
     }
 
     fn start_submission(
@@ -66,7 +74,7 @@ impl Recorder {
         obligation: Obligation,
         obligation_count: u32,
         flags: Flags,
-        region: usize,
+        region: Option<usize>,
         due: Instant,
     ) {
         self.obligations.add_flags(obligation, flags);
@@ -76,7 +84,7 @@ impl Recorder {
             let pending = PendingSubmission {
                 due,
                 confirmed_at: None,
-                region: region as u8,
+                region: region.map(|region| region as u8),
                 obligation_count,
                 is_receipted: false,
                 has_extra_receipt: false,
@@ -104,6 +112,8 @@ impl Recorder {
             return;
         };
         pending.is_receipted = true;
+        let signer_region = self.context.scenario.workload.network.get_region(signer);
+        pending.region.get_or_insert(signer_region as u8);
         let pending = *pending;
         if pending.confirmed_at.is_some() {
             self.pending.remove(&obligation);
@@ -142,6 +152,7 @@ impl Recorder {
         due: Instant,
         result: Result<ChallengeId, ClientError>,
     ) {
+        self.record_recovery(due, Some(Instant::now()));
         match result {
             Ok(challenge) => {
                 self.measurements.counts.receipted_in_stampede += self.count_if_stampede(1);
@@ -156,17 +167,19 @@ impl Recorder {
         }
     }
 
-    /// Records that the provider has learned of `opening`, unless it already had.
+    /// Records that the provider has learned of `opening`, unless it already had. `is_lost` says
+    /// that it lacks a sampled part of the file.
     pub fn record_notification(
         &mut self,
         opening: Opening,
         slot: SlotId,
-        region: usize,
+        region: Option<usize>,
+        is_lost: bool,
         now: Instant,
     ) {
         let obligation = Obligation::Response { challenge: opening.first_challenge };
         if self.obligations.get_flags(obligation).is_empty() {
-            let flags = self.decide_response(opening.first_challenge, slot);
+            let flags = self.decide_response(opening.first_challenge, slot, is_lost);
             self.start_submission(obligation, opening.challenge_count, flags, region, now);
             let notification = Notification { time: now, flags };
             for (challenge, due) in self.filings.add_opening(slot, opening, notification) {
@@ -216,11 +229,11 @@ impl Recorder {
         self.measurements.challenge.record_latency(latency);
     }
 
-    fn decide_response(&mut self, challenge: ChallengeId, slot: SlotId) -> Flags {
+    fn decide_response(&mut self, challenge: ChallengeId, slot: SlotId, is_lost: bool) -> Flags {
         let LoadContext { scenario, monitor, .. } = &*self.context;
         let flags = if monitor.faults.is_offline(scenario.market.get_provider(slot)) {
             Flags::OFFLINE
-        } else if scenario.is_challenge_ignored(challenge) {
+        } else if is_lost || scenario.is_challenge_ignored(challenge) {
             Flags::SILENT
         } else {
             return Flags::ON_TIME;
@@ -233,10 +246,25 @@ impl Recorder {
         let latency = answered_at.map(|answered_at| answered_at - pending.due);
         let load_start = self.context.load_start.get().copied().unwrap_or(pending.due);
         let window = ((pending.due - load_start).as_secs() / WINDOW_SECONDS) as usize;
-        get_or_extend(&mut self.measurements.receipt_by_window, window)
-            .record_repeated(latency, pending.obligation_count);
-        get_or_extend(&mut self.measurements.receipt_by_region, pending.region.into())
-            .record_repeated(latency, pending.obligation_count);
+        let Measurements { receipt_by_window, receipt_by_region, receipt_by_client_region, .. } =
+            &mut self.measurements;
+        let region = pending.region.map(usize::from).or(self.client_region).unwrap_or(0);
+        for (histograms, index) in [
+            (receipt_by_window, Some(window)),
+            (receipt_by_region, Some(region)),
+            (receipt_by_client_region, self.client_region),
+        ] {
+            if let Some(index) = index {
+                get_or_extend(histograms, index).record_repeated(latency, pending.obligation_count);
+            }
+        }
+        self.record_recovery(pending.due, answered_at);
+    }
+
+    fn record_recovery(&mut self, due: Instant, answered_at: Option<Instant>) {
+        let recovery = self.context.monitor.faults.measure_recovery(due, answered_at);
+        let maximum = &mut self.measurements.recovery_seconds_max;
+        *maximum = maximum.max(recovery.as_secs_f64());
     }
 
     fn count_if_stampede(&self, count: u32) -> u64 {

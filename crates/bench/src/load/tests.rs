@@ -5,8 +5,8 @@ use proofledger_client::{Client, ClientConfig, ClientError};
 use proofledger_types::api::Rejection;
 use proofledger_types::{Chain, ChallengeId, Obligation, Opening, SlotId, ValidatorIndex};
 
-use super::LoadContext;
 use super::recorder::Recorder;
+use super::{LoadContext, Shard};
 use crate::faults::{FaultInjector, FaultState, LeaderSource};
 use crate::history::ObligationFlags as Flags;
 use crate::latency::INFINITE_MS;
@@ -19,7 +19,7 @@ const CENSOR: ValidatorIndex = ValidatorIndex(0);
 const HONEST_VALIDATOR: ValidatorIndex = ValidatorIndex(1);
 
 /// The test's runtime never polls the monitor's tasks, so no connection is made.
-fn create_recorder() -> Recorder {
+fn create_context() -> Arc<LoadContext> {
     let text = "cheaters.unanswered_challenge_fraction = 0\nfault = [{ kind = 'censor', validators = [0] }]";
     let scenario = Arc::new(Scenario::new(Workload::parse(text).unwrap()));
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
@@ -38,7 +38,11 @@ fn create_recorder() -> Recorder {
         LeaderSource::Genesis,
     )
     .unwrap();
-    Recorder::new(Arc::new(LoadContext::new(scenario, monitor)))
+    Arc::new(LoadContext::new(scenario, monitor))
+}
+
+fn create_recorder() -> Recorder {
+    Recorder::new(create_context(), Some(1))
 }
 
 fn build_opening(first: u64, last: u64, challenge_count: u32) -> Opening {
@@ -51,7 +55,7 @@ async fn only_an_honest_receipt_or_a_certificate_ends_the_receipt_latency() {
     let (mut recorder, due) = (create_recorder(), Instant::now());
     let proofs = [0, 1, 2].map(|slot| Obligation::Proof { slot: SlotId(slot), period: 0 });
     for proof in proofs {
-        recorder.record_start(proof, Flags::ON_TIME, 0, due);
+        recorder.record_start(proof, Flags::ON_TIME, Some(0), due);
         recorder.record_receipt(proof, CENSOR, due);
     }
     recorder.record_receipt(proofs[0], HONEST_VALIDATOR, due + Duration::from_millis(1));
@@ -76,12 +80,12 @@ async fn only_an_honest_receipt_or_a_certificate_ends_the_receipt_latency() {
 async fn acknowledged_challenge_is_unanswered_until_its_provider_learns_of_it() {
     let (mut recorder, due) = (create_recorder(), Instant::now());
     let notified_at = due + Duration::from_millis(1);
-    recorder.record_notification(build_opening(0, 0, 1), SlotId(0), 0, notified_at);
+    recorder.record_notification(build_opening(0, 0, 1), SlotId(0), Some(0), false, notified_at);
     for challenge in [0, 1, u64::MAX].map(ChallengeId) {
         recorder.record_filing(due);
         recorder.record_filing_result(SlotId(0), due, Ok(challenge));
     }
-    recorder.record_notification(build_opening(1, 1, 1), SlotId(0), 0, notified_at);
+    recorder.record_notification(build_opening(1, 1, 1), SlotId(0), Some(0), false, notified_at);
 
     let (obligations, measurements) = recorder.finish();
     assert_eq!(obligations.iter_obligations().count(), 2);
@@ -97,7 +101,7 @@ async fn latencies_and_records_count_each_challenge_of_an_opening() {
         recorder.record_filing(due);
         recorder.record_filing_result(SlotId(slot), due, Ok(ChallengeId(challenge)));
         if challenge == 1 {
-            recorder.record_notification(build_opening(0, 3, 3), SlotId(0), 0, due);
+            recorder.record_notification(build_opening(0, 3, 3), SlotId(0), Some(0), false, due);
         }
     }
     let responses = [0, 2, 3].map(|id| Obligation::Response { challenge: ChallengeId(id) });
@@ -114,7 +118,7 @@ async fn latencies_and_records_count_each_challenge_of_an_opening() {
 async fn refused_challenge_and_confirmed_proof_without_any_receipt_are_unanswered() {
     let (mut recorder, due) = (create_recorder(), Instant::now());
     let proof = Obligation::Proof { slot: SlotId(0), period: 0 };
-    recorder.record_start(proof, Flags::ON_TIME, 0, due);
+    recorder.record_start(proof, Flags::ON_TIME, Some(0), due);
     recorder.record_outcome(proof, Flags::CONFIRMED, due);
     recorder.record_filing(due);
     let refusal = ClientError::Rejected(Rejection::Overloaded);
@@ -126,6 +130,49 @@ async fn refused_challenge_and_confirmed_proof_without_any_receipt_are_unanswere
     let counts = measurements.counts;
     assert_eq!((counts.unanswered_obligations, counts.unanswered_challenges), (1, 1));
     assert_eq!(counts.refused_challenges, 1);
+}
+
+#[tokio::test]
+async fn recovery_lasts_from_an_undo_to_the_last_answer_that_was_due_before_it() {
+    let (context, before) = (create_context(), Instant::now() - Duration::from_secs(1));
+    let mut recorder = Recorder::new(context.clone(), None);
+    context.monitor.faults.record_undo(0);
+    let after = Instant::now();
+    for (slot, due, delay_seconds) in [(0, before, 3), (1, after, 50)] {
+        let proof = Obligation::Proof { slot: SlotId(slot), period: 0 };
+        recorder.record_start(proof, Flags::ON_TIME, None, due);
+        recorder.record_receipt(
+            proof,
+            HONEST_VALIDATOR,
+            after + Duration::from_secs(delay_seconds),
+        );
+    }
+    assert!((3.0..50.0).contains(&recorder.measurements.recovery_seconds_max));
+
+    recorder.record_start(
+        Obligation::Proof { slot: SlotId(2), period: 0 },
+        Flags::ON_TIME,
+        None,
+        before,
+    );
+    assert!(recorder.finish().1.recovery_seconds_max >= INFINITE_MS);
+}
+
+#[test]
+fn regional_shards_partition_the_providers_by_weight() {
+    let workload = Workload::parse("network = { regions = 3, client_regions = [0, 3, 1] }");
+    let scenario = Scenario::new(workload.unwrap());
+    let regional = Shard::WHOLE.split_by_region(&scenario);
+    let shards: Vec<_> = regional.into_iter().flat_map(|shard| shard.split(2)).collect();
+    let mut counts = [0; 3];
+    for provider in scenario.market.iter_providers() {
+        let owners =
+            Vec::from_iter(shards.iter().filter(|shard| shard.contains(&scenario, provider)));
+        assert_eq!(owners.len(), 1);
+        counts[owners[0].region.unwrap()] += 1;
+    }
+    assert!(counts[0] == 0 && (270..330).contains(&counts[1]), "{counts:?}");
+    assert_eq!(shards.iter().filter(|shard| shard.is_primary(&scenario)).count(), 1);
 }
 
 #[test]

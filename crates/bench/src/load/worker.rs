@@ -5,33 +5,47 @@ use std::thread::JoinHandle;
 use std::time::Instant;
 
 use anyhow::Result;
+use foldhash::HashMap;
 use parking_lot::Mutex;
 use proofledger_client::{
     Client, ClientConfig, EvidenceError, EvidenceSource, ProviderSession, SessionConfig,
     SessionEvent, SessionObserver,
 };
 use proofledger_types::{
-    Digest, Evidence, Obligation, Period, ProviderId, SlotId, Statement, ValidatorIndex,
+    ChallengeId, CustomerId, Evidence, Obligation, Opening, Period, ProviderId, SlotId, Statement,
+    ValidatorIndex,
 };
 use tokio_util::task::TaskTracker;
 
+use super::delay_proxy::delay_chain;
 use super::extras::ExtraTraffic;
+use super::hostile::HostileSenders;
 use super::recorder::Recorder;
 use super::{LoadContext, Shard};
 use crate::history::ObligationFlags;
 use crate::random::RandomSource;
 use crate::scenario::Scenario;
-use crate::workload::IndexSampler;
+use crate::slot_files::forge_evidence;
+use crate::workload::{IndexSampler, ValidatorChoice};
 
 pub(super) struct Worker {
     pub context: Arc<LoadContext>,
     pub shard: Shard,
+    /// The providers of `shard`, in ascending order.
+    pub providers: Vec<ProviderId>,
+    /// The customers of the shard's region.
+    pub customers: Vec<CustomerId>,
     pub client: Client,
+    pub hostile_senders: HostileSenders,
     pub extras: ExtraTraffic,
     pub recorder: Mutex<Recorder>,
     /// The tasks that start proofs and file challenges.
     pub tasks: TaskTracker,
-    validator_sampler: IndexSampler,
+    /// Absent if the SDK chooses.
+    validator_sampler: Option<IndexSampler>,
+    /// The openings of slots with a partial loss, and when they were learned. Whether they are
+    /// answered depends on their seed, which comes with the request for evidence.
+    undecided_openings: Mutex<HashMap<ChallengeId, (Opening, Instant)>>,
     choice_source: RandomSource,
     /// The last period that each session has learned.
     session_periods: Mutex<Vec<Option<Period>>>,
@@ -41,6 +55,11 @@ pub(super) struct Worker {
 pub(super) enum ClientRole {
     Provider,
     Customer,
+}
+
+/// Returns a clone of `client` that asks `first_choice` first, if there is one.
+pub(super) fn apply_first_choice(client: &Client, first_choice: Option<ValidatorIndex>) -> Client {
+    first_choice.map_or_else(|| client.clone(), |validator| client.with_first_choice(validator))
 }
 
 impl Worker {
@@ -55,20 +74,28 @@ impl Worker {
             .enable_all()
             .build()?;
         let runtime_guard = runtime.enter();
-        let (scenario, chain) = (&context.scenario, context.monitor.client.chain());
-        let provider_count =
-            scenario.market.iter_providers().filter(|&provider| shard.contains(provider)).count();
+        let scenario = &context.scenario;
+        let chain =
+            &delay_chain(context.monitor.client.chain(), &scenario.emulated_network, shard.region)?;
+        let providers = scenario.market.iter_providers();
+        let providers: Vec<_> = providers.filter(|&id| shard.contains(scenario, id)).collect();
+        let provider_count = providers.len();
         let worker = Arc::new(Self {
             shard,
+            providers,
+            customers: scenario.list_customers(shard.region),
             client: Client::new(chain.clone(), ClientConfig::default())?,
+            hostile_senders: HostileSenders::default(),
             extras: ExtraTraffic::new(scenario, chain, shard)?,
-            recorder: Mutex::new(Recorder::new(context.clone())),
+            recorder: Mutex::new(Recorder::new(context.clone(), shard.region)),
             tasks: TaskTracker::new(),
-            validator_sampler: scenario
-                .workload
-                .load
-                .validator_distribution
-                .build_sampler(chain.latest_epoch().committee().size()),
+            validator_sampler: match scenario.workload.load.validator_distribution {
+                ValidatorChoice::Sdk => None,
+                ValidatorChoice::Drawn(distribution) => {
+                    Some(distribution.build_sampler(chain.latest_epoch().committee().size()))
+                }
+            },
+            undecided_openings: Mutex::default(),
             choice_source: scenario.get_random_source("first choice"),
             session_periods: Mutex::new(vec![None; provider_count]),
             context,
@@ -86,41 +113,51 @@ impl Worker {
         self.session_periods.lock().iter().all(|&learned| learned >= Some(period))
     }
 
-    pub fn get_first_choice(&self, role: ClientRole, client_index: u32) -> ValidatorIndex {
+    pub fn contains_provider(&self, provider: ProviderId) -> bool {
+        self.shard.contains(self.scenario(), provider)
+    }
+
+    /// Returns the index of `provider` in `providers`.
+    pub fn get_local_index(&self, provider: ProviderId) -> usize {
+        self.providers.binary_search(&provider).expect("the provider belongs to this worker")
+    }
+
+    /// Returns `None` if the SDK chooses.
+    pub fn get_first_choice(&self, role: ClientRole, client_index: u32) -> Option<ValidatorIndex> {
         let mut rng = self.choice_source.create_rng((role as u64) << 32 | u64::from(client_index));
-        ValidatorIndex(self.validator_sampler.draw_index(&mut rng) as u16)
+        Some(ValidatorIndex(self.validator_sampler.as_ref()?.draw_index(&mut rng) as u16))
     }
 
-    pub fn get_region(&self, provider: ProviderId) -> usize {
-        self.scenario()
-            .workload
-            .network
-            .get_region(self.get_first_choice(ClientRole::Provider, provider.0))
+    /// Returns the region of the provider's first choice, or `None` if the SDK chooses.
+    pub fn get_region(&self, provider: ProviderId) -> Option<usize> {
+        let first_choice = self.get_first_choice(ClientRole::Provider, provider.0)?;
+        Some(self.scenario().workload.network.get_region(first_choice))
     }
 
-    /// Returns the valid token, or a wrong one if the provider forges this proof.
-    pub fn build_token(&self, statement: &Statement) -> Evidence {
-        let token = statement.compute_token();
-        let is_forged = matches!(statement.obligation, Obligation::Proof { slot, period }
-            if self.scenario().get_proof_cheat(slot, period) == Some(ObligationFlags::FORGED));
-        Evidence::Token(if is_forged { Digest::hash_bytes(&token.0) } else { token })
+    /// Returns the valid evidence, or a wrong one if the provider forges this proof.
+    pub fn build_evidence(&self, slot: SlotId, statement: &Statement) -> Evidence {
+        let mut evidence = self.scenario().get_files().build_evidence(slot, statement);
+        if let Obligation::Proof { period, .. } = statement.obligation
+            && self.scenario().get_proof_cheat(slot, period) == Some(ObligationFlags::FORGED)
+        {
+            forge_evidence(&mut evidence);
+        }
+        evidence
     }
 
     async fn run_load(self: Arc<Self>) {
         // Without a tracked task, ready sessions would make the load look finished.
         let startup_token = self.tasks.token();
-        let providers = self
-            .scenario()
-            .market
-            .iter_providers()
-            .filter(|&provider| self.shard.contains(provider));
-        let sessions: Arc<[_]> = providers.map(|provider| self.start_session(provider)).collect();
+        let sessions: Arc<[_]> = self.providers.iter().map(|&id| self.start_session(id)).collect();
         for period in 0..self.scenario().workload.load.periods {
             self.tasks.spawn(self.clone().offer_proofs(sessions.clone(), period));
         }
         self.tasks.spawn(self.clone().offer_challenges());
         for fault_index in 0..self.scenario().workload.faults.len() {
             self.tasks.spawn(self.clone().offer_burst(fault_index));
+            if self.shard.is_primary(self.scenario()) {
+                tokio::spawn(self.clone().run_strangers(fault_index));
+            }
         }
         if self.scenario().workload.market.offers > 0 {
             self.tasks.spawn(self.clone().offer_slots());
@@ -133,7 +170,7 @@ impl Worker {
         let key = self.scenario().seed.derive_provider_seed(provider).to_signing_key();
         let handler = Arc::new(SessionHandler(self.clone()));
         self.client.start_session(SessionConfig {
-            first_choice: Some(self.get_first_choice(ClientRole::Provider, provider.0)),
+            first_choice: self.get_first_choice(ClientRole::Provider, provider.0),
             proofs_per_submission: self.scenario().workload.load.proofs_per_submission,
             prove_automatically: false,
             ..SessionConfig::new(provider, key, handler.clone(), handler)
@@ -148,26 +185,34 @@ impl EvidenceSource for SessionHandler {
     fn build_evidence(
         &self,
         provider: ProviderId,
-        _: SlotId,
+        slot: SlotId,
         statement: &Statement,
     ) -> Result<Evidence, EvidenceError> {
-        let evidence = self.0.build_token(statement);
-        if let Obligation::Response { challenge } = statement.obligation {
-            if !self.0.recorder.lock().is_answered(challenge) {
-                return Err(EvidenceError::Declined);
-            }
-            self.0.send_response_extras(provider, challenge, &evidence, Instant::now());
+        let Obligation::Response { challenge } = statement.obligation else {
+            return Ok(self.0.build_evidence(slot, statement));
+        };
+        let mut recorder = self.0.recorder.lock();
+        if let Some((opening, learned_at)) = self.0.undecided_openings.lock().remove(&challenge) {
+            let (region, is_lost) =
+                (self.0.get_region(provider), self.0.scenario().samples_lost_part(statement));
+            recorder.record_notification(opening, slot, region, is_lost, learned_at);
         }
+        if !recorder.is_answered(challenge) {
+            return Err(EvidenceError::Declined);
+        }
+        drop(recorder);
+        let evidence = self.0.build_evidence(slot, statement);
+        self.0.send_response_extras(provider, challenge, &evidence, Instant::now());
         Ok(evidence)
     }
 
     fn build_acceptance(
         &self,
         _: ProviderId,
-        _: SlotId,
+        slot: SlotId,
         statement: &Statement,
     ) -> Result<Evidence, EvidenceError> {
-        Ok(Evidence::Token(statement.compute_token()))
+        Ok(self.0.scenario().get_files().build_evidence(slot, statement))
     }
 
     fn is_blocking(&self) -> bool {
@@ -187,11 +232,25 @@ impl SessionObserver for SessionHandler {
                         owed_slots.iter().filter(|owed| owed.slot.0 >= workload.market.slots);
                     recorder.measurements.counts.offers_accepted += new_slots.count() as u64;
                 }
-                self.0.session_periods.lock()[self.0.shard.get_local_index(provider)] =
-                    Some(period);
+                self.0.session_periods.lock()[self.0.get_local_index(provider)] = Some(period);
+            }
+            SessionEvent::ChallengeLearned { slot, opening, .. }
+                if self.0.scenario().has_partial_loss(slot) =>
+            {
+                self.0
+                    .undecided_openings
+                    .lock()
+                    .entry(opening.first_challenge)
+                    .or_insert((opening, now));
             }
             SessionEvent::ChallengeLearned { slot, opening, .. } => {
-                recorder.record_notification(opening, slot, self.0.get_region(provider), now);
+                recorder.record_notification(
+                    opening,
+                    slot,
+                    self.0.get_region(provider),
+                    false,
+                    now,
+                );
             }
             SessionEvent::Receipted { obligation, receipt } => {
                 // A workload keeps the committee of genesis, in which identifiers are indexes.

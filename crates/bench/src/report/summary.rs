@@ -5,6 +5,8 @@ use std::fmt::{self, Display, Formatter};
 use super::{LatencySummary, Report};
 use crate::latency::INFINITE_MS;
 
+const MAX_GENERATOR_LAG_MS: f64 = 100.0;
+
 impl Display for LatencySummary {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
         let [p50, p99, max] = [self.p50, self.p99, self.max]
@@ -66,6 +68,17 @@ impl Display for Report {
         ];
         for (label, text) in rows {
             writeln!(formatter, "{label:13} {text}")?;
+        }
+        if !load.receipt_p99_by_client_region_ms.is_empty() {
+            let p99s = &load.receipt_p99_by_client_region_ms;
+            writeln!(formatter, "regions       receipt p99 {p99s:.0?} ms")?;
+        }
+        if load.generator_lag_p99_ms > MAX_GENERATOR_LAG_MS {
+            writeln!(
+                formatter,
+                "warning       the generator lagged by over {MAX_GENERATOR_LAG_MS} ms at p99, \
+                 which is part of every latency"
+            )?;
         }
         for example in &self.violation_examples {
             writeln!(formatter, "violation     {example}")?;

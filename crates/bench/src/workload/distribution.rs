@@ -1,4 +1,4 @@
-//! The `"equal"`, `"uniform"` and `"zipf:EXPONENT"` values.
+//! The `"equal"`, `"uniform"`, `"zipf:EXPONENT"` and `"sdk"` values.
 
 use rand::{Rng, RngExt};
 use rand_distr::Zipf;
@@ -11,6 +11,26 @@ const MAX_EXPONENT: f64 = 10.0;
 #[serde(try_from = "String")]
 pub(crate) struct Distribution {
     pub(super) exponent: f64,
+}
+
+/// How each client gets its first choice of validator.
+#[derive(Clone, Copy, Debug, Deserialize, Serialize)]
+#[serde(try_from = "String")]
+pub(crate) enum ValidatorChoice {
+    /// The SDK chooses, as it does by default.
+    Sdk,
+    Drawn(Distribution),
+}
+
+impl TryFrom<String> for ValidatorChoice {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        match text.as_str() {
+            "sdk" => Ok(Self::Sdk),
+            _ => text.try_into().map(Self::Drawn).map_err(|error| format!("{error}, nor \"sdk\"")),
+        }
+    }
 }
 
 pub(crate) struct IndexSampler {

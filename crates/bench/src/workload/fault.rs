@@ -20,11 +20,10 @@ pub(crate) struct Fault {
     pub delay_ms: Option<f64>,
     pub age_seconds: Option<f64>,
     pub slots: Option<u64>,
-    // Absent keys are omitted, so that the digest of a workload without them does not change.
-    #[serde(skip_serializing_if = "Option::is_none")]
     pub challenges: Option<u32>,
-    #[serde(skip_serializing_if = "Option::is_none")]
     pub provider: Option<ProviderId>,
+    pub providers: Option<u32>,
+    pub strangers: Option<u32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize)]
@@ -42,6 +41,7 @@ pub(crate) enum FaultKind {
     BadVotes,
     ProviderOutage,
     ChallengeBurst,
+    HostileClients,
 }
 
 /// The order in which validators are considered for a `stake_fraction`.
@@ -95,13 +95,17 @@ impl Fault {
             ("slots", self.slots.is_some(), FaultKind::ProviderOutage, true),
             ("challenges", self.challenges.is_some(), FaultKind::ChallengeBurst, true),
             ("provider", self.provider.is_some(), FaultKind::ChallengeBurst, true),
+            ("providers", self.providers.is_some(), FaultKind::HostileClients, false),
+            ("strangers", self.strangers.is_some(), FaultKind::HostileClients, false),
         ] {
             ensure!(kind == owner || !is_present, "{key} does not apply to kind \"{kind}\"");
             ensure!(kind != owner || is_present || !is_required, "kind \"{kind}\" needs {key}");
         }
         let victim_key_count =
             usize::from(self.validators.is_some()) + usize::from(self.stake_fraction.is_some());
-        if let FaultKind::ProviderOutage | FaultKind::ChallengeBurst = kind {
+        if let FaultKind::ProviderOutage | FaultKind::ChallengeBurst | FaultKind::HostileClients =
+            kind
+        {
             ensure!(victim_key_count == 0, "kind \"{kind}\" takes no validators or stake_fraction");
         } else {
             ensure!(
@@ -122,6 +126,12 @@ impl Fault {
             check_range("provider", provider.0, 0..=market.providers - 1)?;
             check_range("challenges", challenge_count, 0..=10_000_000)?;
         }
+        ensure!(
+            kind != FaultKind::HostileClients || self.providers.or(self.strangers).is_some(),
+            "kind \"{kind}\" needs providers or strangers"
+        );
+        check_range("providers", self.providers.unwrap_or(0), 0..=market.providers)?;
+        check_range("strangers", self.strangers.unwrap_or(0), 0..=100_000)?;
         check_time("at_second", self.at_second)?;
         check_time("duration_seconds", self.duration_seconds)?;
         check_time("delay_ms", self.delay_ms)?;

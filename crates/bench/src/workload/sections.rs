@@ -3,10 +3,12 @@
 use std::num::NonZeroUsize;
 
 use anyhow::{Result, ensure};
-use proofledger_types::{MAX_VALIDATORS, Period, SignatureMode, Stake, ValidatorIndex};
+use proofledger_types::{
+    MAX_VALIDATORS, Period, ProofScheme, ProtocolVersion, SignatureMode, Stake, ValidatorIndex,
+};
 use serde::{Deserialize, Serialize};
 
-use super::{Distribution, check_range, check_time};
+use super::{Distribution, ValidatorChoice, check_range, check_time};
 
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
 #[serde(default, deny_unknown_fields)]
@@ -27,13 +29,16 @@ pub(super) enum StakeSetting {
 #[derive(Clone, Debug, Deserialize, Serialize)]
 #[serde(default, deny_unknown_fields)]
 pub(crate) struct ProtocolSection {
+    pub(super) version: Option<ProtocolVersion>,
+    pub(super) proof_scheme: ProofScheme,
+    pub(super) proof_sample_count: u32,
+    pub(super) response_sample_count: u32,
     pub(super) min_round_interval_ms: u64,
     pub(super) period_rounds: u64,
     pub(super) response_window_rounds: u64,
     pub(super) checkpoint_interval_rounds: Option<u64>,
     pub(super) snapshot_interval_checkpoints: Option<u64>,
     pub(super) gc_depth: Option<u64>,
-    #[serde(skip_serializing_if = "Option::is_none")]
     pub(super) upgrade_period: Option<Period>,
 }
 
@@ -42,6 +47,7 @@ pub(crate) struct ProtocolSection {
 pub(crate) struct MarketSection {
     pub providers: u32,
     pub slots: u32,
+    pub slot_bytes: u64,
     pub slots_per_provider: Distribution,
     pub customers: u32,
     pub offers: u32,
@@ -57,7 +63,7 @@ pub(crate) struct LoadSection {
     pub proofs_per_submission: usize,
     pub challenges_per_second: f64,
     pub challenge_distribution: Distribution,
-    pub validator_distribution: Distribution,
+    pub validator_distribution: ValidatorChoice,
     pub duplicate_fraction: f64,
     pub invalid_fraction: f64,
     pub(super) timeout_seconds: Option<f64>,
@@ -69,6 +75,8 @@ pub(crate) struct CheaterSection {
     pub silent_slot_fraction: f64,
     pub forged_proof_fraction: f64,
     pub unanswered_challenge_fraction: f64,
+    pub partial_loss_slot_fraction: f64,
+    pub lost_fraction: f64,
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -77,6 +85,8 @@ pub(crate) struct NetworkSection {
     pub regions: usize,
     round_trip_ms: RoundTripSetting,
     pub jitter_ms: f64,
+    /// A weight per region, or empty.
+    pub client_regions: Vec<f64>,
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -89,6 +99,10 @@ enum RoundTripSetting {
 impl Default for ProtocolSection {
     fn default() -> Self {
         Self {
+            version: None,
+            proof_scheme: ProofScheme::Token,
+            proof_sample_count: 8,
+            response_sample_count: 1,
             min_round_interval_ms: 100,
             period_rounds: 600,
             response_window_rounds: 300,
@@ -102,8 +116,14 @@ impl Default for ProtocolSection {
 
 impl Default for MarketSection {
     fn default() -> Self {
-        let slots_per_provider = Distribution::UNIFORM;
-        Self { providers: 400, slots: 20_000, slots_per_provider, customers: 100, offers: 0 }
+        Self {
+            providers: 400,
+            slots: 20_000,
+            slot_bytes: 1_500_000_000,
+            slots_per_provider: Distribution::UNIFORM,
+            customers: 100,
+            offers: 0,
+        }
     }
 }
 
@@ -117,7 +137,7 @@ impl Default for LoadSection {
             proofs_per_submission: 1,
             challenges_per_second: 100.0,
             challenge_distribution: Distribution { exponent: 1.0 },
-            validator_distribution: Distribution::UNIFORM,
+            validator_distribution: ValidatorChoice::Drawn(Distribution::UNIFORM),
             duplicate_fraction: 0.0,
             invalid_fraction: 0.0,
             timeout_seconds: None,
@@ -131,13 +151,20 @@ impl Default for CheaterSection {
             silent_slot_fraction: 0.001,
             forged_proof_fraction: 0.0,
             unanswered_challenge_fraction: 0.001,
+            partial_loss_slot_fraction: 0.0,
+            lost_fraction: 0.5,
         }
     }
 }
 
 impl Default for NetworkSection {
     fn default() -> Self {
-        Self { regions: 1, round_trip_ms: RoundTripSetting::Constant(0.0), jitter_ms: 0.0 }
+        Self {
+            regions: 1,
+            round_trip_ms: RoundTripSetting::Constant(0.0),
+            jitter_ms: 0.0,
+            client_regions: Vec::new(),
+        }
     }
 }
 
@@ -152,6 +179,19 @@ impl NetworkSection {
             RoundTripSetting::Constant(round_trip_ms) => *round_trip_ms,
             RoundTripSetting::Matrix(rows) => rows[from_region][to_region],
         }
+    }
+
+    /// Iterates over the regions that have a positive weight in `client_regions`.
+    pub fn iter_client_regions(&self) -> impl Iterator<Item = usize> {
+        (0..self.client_regions.len()).filter(|&region| self.client_regions[region] > 0.0)
+    }
+
+    pub fn has_delay(&self) -> bool {
+        self.jitter_ms > 0.0 || self.iter_round_trips_ms().any(|round_trip_ms| round_trip_ms > 0.0)
+    }
+
+    pub fn remove_delays(&mut self) {
+        (self.round_trip_ms, self.jitter_ms) = (RoundTripSetting::Constant(0.0), 0.0);
     }
 
     pub(super) fn iter_round_trips_ms(&self) -> impl Iterator<Item = f64> {
@@ -171,6 +211,14 @@ impl NetworkSection {
         for round_trip_ms in self.iter_round_trips_ms() {
             check_time("network.round_trip_ms", Some(round_trip_ms))?;
         }
+        for &weight in &self.client_regions {
+            check_range("an entry of network.client_regions", weight, 0.0..=1e12)?;
+        }
+        ensure!(
+            self.client_regions.is_empty()
+                || self.client_regions.len() == regions && self.iter_client_regions().count() > 0,
+            "network.client_regions must be empty, or have {regions} weights that are not all 0"
+        );
         check_time("network.jitter_ms", Some(self.jitter_ms))
     }
 }

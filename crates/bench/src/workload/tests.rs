@@ -28,6 +28,15 @@ fn error_names_the_key() {
         ("market = { providers = 5, slots = 4 }", "market.slots"),
         ("committee = { validators = 4, stake = [1, 2] }", "committee.stake"),
         ("committee.stake = 'even'", "stake must be"),
+        ("protocol.proof_sample_count = 0", "protocol.proof_sample_count"),
+        ("protocol = { proof_scheme = 'compact', upgrade_period = 2 }", "protocol.proof_scheme"),
+        ("protocol = { version = 3, upgrade_period = 2 }", "protocol.version"),
+        ("market.slot_bytes = 0", "market.slot_bytes"),
+        ("load.validator_distribution = 'nearest'", "nor \"sdk\""),
+        ("network = { regions = 2, client_regions = [1] }", "network.client_regions"),
+        ("network.client_regions = [0]", "network.client_regions"),
+        ("fault = [{ kind = 'hostile_clients' }]", "providers or strangers"),
+        ("fault = [{ kind = 'hostile_clients', providers = 401 }]", "providers is 401"),
         ("protocol.gc_depth = 1", "gc_depth"),
         ("network = { regions = 2, round_trip_ms = [[0, 1]] }", "network.round_trip_ms"),
         ("fault = [{ kind = 'kill', validators = [0], at_rund = 1 }]", "at_rund"),
@@ -40,6 +49,19 @@ fn error_names_the_key() {
     ] {
         let message = format!("{:#}", Workload::parse(text).unwrap_err());
         assert!(message.contains(expected), "{text}: {message}");
+    }
+}
+
+#[test]
+fn upgrades_continue_every_second_period_while_the_load_lasts() {
+    for (text, expected) in [
+        ("protocol.upgrade_period = 2\nload.periods = 3", &[(2, 2)][..]),
+        ("protocol.upgrade_period = 2\nload.periods = 9", &[(2, 2), (3, 4)]),
+        ("protocol = { version = 2, upgrade_period = 2 }", &[(3, 2)]),
+    ] {
+        let upgrades = Workload::parse(text).unwrap().list_upgrades();
+        let pairs = upgrades.iter().map(|upgrade| (upgrade.protocol_version, upgrade.first_period));
+        assert_eq!(pairs.collect::<Vec<_>>(), expected, "{text}");
     }
 }
 
