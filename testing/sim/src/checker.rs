@@ -4,6 +4,7 @@ mod announcements;
 mod blocks;
 mod epochs;
 mod lag;
+mod order;
 mod penalties;
 mod reference;
 
@@ -21,6 +22,7 @@ use crate::{Counter, Report, Schedule};
 use blocks::BlockChecker;
 pub use lag::Health;
 use lag::LagChecker;
+pub use order::{ReferenceOrder, ReferencePayload};
 use penalties::PenaltyChecker;
 pub use reference::ReferenceLedger;
 
@@ -28,8 +30,9 @@ pub struct Checker<'a> {
     schedule: &'a Schedule,
     chain: Arc<Chain>,
     commit_digests: BTreeMap<CommitIndex, Digest>,
-    /// The author of each block of each commit.
+    /// The author of each block, and then of each fragment, of each commit.
     commit_authors: BTreeMap<CommitIndex, Vec<ValidatorIndex>>,
+    payloads: BTreeMap<CommitIndex, ReferencePayload>,
     summaries: BTreeMap<CommitIndex, CommitSummary>,
     last_commit_indexes: BTreeMap<EpochIndex, CommitIndex>,
     ordered_positions: BTreeSet<(Round, ValidatorIndex)>,
@@ -38,6 +41,7 @@ pub struct Checker<'a> {
     penalties: PenaltyChecker,
     /// The round of the last leader that any validator has committed.
     pub leader_round: Round,
+    pub order: ReferenceOrder,
     pub ledger: ReferenceLedger,
     pub blocks: BlockChecker,
     pub lag: LagChecker,
@@ -51,8 +55,12 @@ impl<'a> Checker<'a> {
             .committee()
             .iter_validators()
             .map(|validator| schedule.is_honest(validator));
+        let validators = chain.genesis_epoch().committee().iter_validators();
+        let byzantine = validators.filter(|&validator| !schedule.is_honest(validator));
         Self {
             schedule,
+            order: ReferenceOrder::new(byzantine.collect()),
+            payloads: BTreeMap::new(),
             commit_digests: BTreeMap::new(),
             commit_authors: BTreeMap::new(),
             summaries: BTreeMap::new(),
@@ -78,17 +86,10 @@ impl<'a> Checker<'a> {
     ) -> Checked {
         self.check_commit_epoch(commit, epoch)?;
         let (index, digest) = (commit.index, commit.compute_digest());
-        let expected = *self.commit_digests.entry(index).or_insert_with(|| {
-            self.leader_round = commit.leader().round();
-            self.ledger.unapplied_commits.push_back(commit.clone());
-            for block in &commit.blocks {
-                self.commit_authors.entry(index).or_default().push(block.author());
-                let is_conflicting =
-                    !self.ordered_positions.insert((block.round(), block.author()));
-                self.report.counters.add(Counter::OrderedEquivocations, is_conflicting.into());
-            }
-            digest
-        });
+        if !self.commit_digests.contains_key(&index) {
+            self.add_commit(commit, epoch)?;
+        }
+        let expected = *self.commit_digests.entry(index).or_insert(digest);
         ensure!(
             Agreement,
             digest == expected,
@@ -102,6 +103,37 @@ impl<'a> Checker<'a> {
                 self.blocks.get_epoch_round(epoch),
             );
         }
+        Ok(())
+    }
+
+    fn add_commit(&mut self, commit: &Arc<Commit>, epoch: EpochIndex) -> Checked {
+        let epoch = self.chain.get_epoch(epoch).expect("a validator has stored the handover");
+        let (payload, counters) =
+            (self.order.apply_commit(epoch, commit)?, &mut self.report.counters);
+        self.leader_round = commit.leader().round();
+        for block in &commit.blocks {
+            let is_conflicting = !self.ordered_positions.insert((block.round(), block.author()));
+            counters.add(Counter::OrderedEquivocations, is_conflicting.into());
+        }
+        counters.add(Counter::OrderedFragments, payload.fragments.len() as u64);
+        counters.add(Counter::SaturatedCommits, payload.is_saturated.into());
+        let authors = commit.blocks.iter().map(|block| block.author());
+        let authors = authors.chain(payload.fragments.iter().map(|fragment| fragment.author));
+        self.commit_authors.insert(commit.index, authors.collect());
+        self.ledger.unapplied_commits.push_back((commit.clone(), payload.clone()));
+        self.payloads.insert(commit.index, payload);
+        Ok(())
+    }
+
+    /// Checks the fragments that a validator logs as those of commit `index`.
+    pub fn check_payload(&self, index: CommitIndex, fragments: &[Arc<Fragment>]) -> Checked {
+        let [actual, expected] = [fragments, &self.payloads[&index].fragments]
+            .map(|fragments| Vec::from_iter(fragments.iter().map(|fragment| fragment.digest())));
+        ensure!(
+            Agreement,
+            actual == expected,
+            "commit {index} orders the fragments {actual:?}, expected {expected:?}"
+        );
         Ok(())
     }
 

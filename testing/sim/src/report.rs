@@ -27,8 +27,10 @@ pub enum Counter {
     Slashes,
     VoidPeriods,
     PostponedRounds,
-    /// Blocks with an invalid payload in the agreed order.
+    /// Blocks and fragments with an invalid payload in the agreed order.
     IgnoredBlocks,
+    OrderedFragments,
+    SaturatedCommits,
     /// Blocks in the agreed order whose round and author had been ordered before.
     OrderedEquivocations,
     /// Second blocks by validators that lost the disk with a block that no quorum had cited.

@@ -7,9 +7,11 @@ pub enum Property {
     Receipt,
     /// An admitted proof is proposed again until it is counted or too late.
     Resubmission,
+    /// Every ordered fragment is on the disk of each honest validator that voted for it.
+    Availability,
     /// A punctual provider that uses the SDK misses no proof and no challenge.
     Punctuality,
-    /// The ledger ignores no block of an honest validator.
+    /// The ledger ignores no block or fragment of an honest validator.
     Validity,
     /// All validators have the same commits, commit summaries and checkpoint records.
     Agreement,

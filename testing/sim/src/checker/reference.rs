@@ -20,6 +20,7 @@ use proofledger_types::*;
 use self::challenges::Challenge;
 use self::market::Slot;
 use self::upgrades::Upgrades;
+use super::ReferencePayload;
 use super::announcements::Announcements;
 use crate::violation::Checked;
 use seeds::Seeds;
@@ -45,7 +46,7 @@ pub struct ReferenceLedger {
     pruned_challenge_count: usize,
     /// Commits are applied when a record names them, because a record settles two choices that
     /// are only bounded here: when a period is announced, and which challenges close.
-    pub unapplied_commits: VecDeque<Arc<Commit>>,
+    pub unapplied_commits: VecDeque<(Arc<Commit>, ReferencePayload)>,
     pub announcements: Announcements,
     pub seeds: Seeds,
     last_commit: (CommitIndex, Digest, Round),
@@ -117,7 +118,7 @@ impl ReferenceLedger {
             self.epoch.parameters().round_up_to_checkpoint(self.checkpoint_round + 1);
         self.checkpoint_round = regular_round.min(self.get_claimed_deadline(checkpoint));
         while self.last_commit.2 < self.checkpoint_round
-            && let Some(commit) = self.unapplied_commits.pop_front()
+            && let Some((commit, _payload)) = self.unapplied_commits.pop_front()
         {
             self.apply_commit(&commit, index);
         }

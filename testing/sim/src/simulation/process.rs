@@ -441,6 +441,12 @@ impl Simulation<'_> {
                 self.trigger_faults(validator, Trigger::Commit);
                 self.report_occasion(process.id, Occasion::Commit);
             }
+            LogCommand::AppendStreamFragment { fragment, .. } => {
+                self.checker.order.record_fragment(validator, fragment)
+            }
+            LogCommand::AppendPayload(index, fragments) => {
+                self.checker.check_payload(*index, fragments)?
+            }
             LogCommand::AppendSummary(summary) => self.checker.check_summary(summary)?,
             LogCommand::SaveHandover(handover) => {
                 self.checker.check_handover(handover)?;

@@ -1,0 +1,191 @@
+//! A naive version of the order of fragments, which shares no code with the validator's. It also
+//! checks that whatever it orders is available.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::Arc;
+
+use proofledger_consensus::{Block, Commit};
+use proofledger_ledger::split_payload;
+use proofledger_types::*;
+
+use crate::violation::Checked;
+
+/// A `queue_delay` counts for this many rounds.
+const SATURATION_ROUNDS: u64 = 8;
+
+/// What a commit means for the ledger, beside its blocks.
+#[derive(Clone, Debug)]
+pub struct ReferencePayload {
+    pub fragments: Vec<Arc<Fragment>>,
+    pub settled_round: Round,
+    pub is_saturated: bool,
+    /// The highest `cleared_round` in each author's committed blocks of the epoch.
+    pub cleared_rounds: Vec<Round>,
+}
+
+#[derive(Default)]
+struct Entry {
+    list: Vec<FragmentRef>,
+    voters: BTreeSet<ValidatorIndex>,
+    block_count: usize,
+}
+
+pub struct ReferenceOrder {
+    /// The validators whose votes say nothing about their disks.
+    byzantine: BTreeSet<ValidatorIndex>,
+    /// Each fragment with the validators that have logged it.
+    logged: HashMap<Digest, (Arc<Fragment>, BTreeSet<ValidatorIndex>)>,
+    /// The leader round that ordered each fragment.
+    ordering_rounds: HashMap<Digest, Round>,
+    epoch: Option<EpochIndex>,
+    leader_round: Round,
+    entries: BTreeMap<(Round, ValidatorIndex), Entry>,
+    cleared_rounds: Vec<Round>,
+    /// The round and the `queue_delay` of each author's latest block.
+    queue_delays: BTreeMap<ValidatorIndex, (Round, QueueDelay)>,
+}
+
+/// Returns the stream header of `block`, which is empty if it is malformed.
+pub fn read_stream_header(epoch: &Epoch, block: &Block) -> StreamHeader {
+    let rest = split_payload(block.payload(), epoch.limits()).map(|(_, rest)| rest);
+    let header = rest.and_then(|rest| decode::<StreamHeader>(rest).ok());
+    header.filter(|header| header.fragments.len() <= MAX_LISTED_FRAGMENTS).unwrap_or_default()
+}
+
+pub fn sum_stake(epoch: &Epoch, validators: impl IntoIterator<Item = ValidatorIndex>) -> Stake {
+    StakeTally::from_validators(epoch.committee(), validators).stake()
+}
+
+impl ReferenceOrder {
+    pub fn new(byzantine: BTreeSet<ValidatorIndex>) -> Self {
+        Self {
+            byzantine,
+            logged: HashMap::new(),
+            ordering_rounds: HashMap::new(),
+            epoch: None,
+            leader_round: Round(0),
+            entries: BTreeMap::new(),
+            cleared_rounds: Vec::new(),
+            queue_delays: BTreeMap::new(),
+        }
+    }
+
+    pub fn record_fragment(&mut self, validator: ValidatorIndex, fragment: &Arc<Fragment>) {
+        let entry = self.logged.entry(fragment.digest());
+        entry.or_insert_with(|| (fragment.clone(), BTreeSet::new())).1.insert(validator);
+    }
+
+    pub fn find_fragment(&self, digest: Digest) -> Option<&Arc<Fragment>> {
+        self.logged.get(&digest).map(|(fragment, _)| fragment)
+    }
+
+    pub fn apply_commit(&mut self, epoch: &Epoch, commit: &Commit) -> Checked<ReferencePayload> {
+        let committee = epoch.committee();
+        if self.epoch.replace(epoch.index()) != Some(epoch.index()) {
+            self.leader_round = epoch.descriptor().first_round - 1;
+            self.cleared_rounds = vec![Round(0); committee.size()];
+            (self.entries, self.queue_delays) = Default::default();
+        }
+        if !epoch.config().uses_streams {
+            let (fragments, cleared_rounds) = Default::default();
+            let (settled_round, is_saturated) = (Round::MAX, false);
+            return Ok(ReferencePayload { fragments, settled_round, is_saturated, cleared_rounds });
+        }
+        let headers = commit.blocks.iter().map(|block| (block, read_stream_header(epoch, block)));
+        let headers = Vec::from_iter(headers);
+        headers.iter().for_each(|(block, header)| self.add_block(epoch, block, header));
+        headers.iter().for_each(|(block, header)| self.add_votes(epoch, block, header));
+        self.leader_round = commit.leader().round();
+        let fragments = self.order_entries(epoch)?;
+        let lifetime_rounds = epoch.config().payload_lifetime_rounds;
+        self.entries.retain(|&(round, _), _| round + lifetime_rounds >= self.leader_round);
+
+        let is_settled = |round: &Round| {
+            let validators = committee.iter_validators();
+            let cleared = validators.filter(|each| self.cleared_rounds[each.to_usize()] >= *round);
+            committee.is_quorum(sum_stake(epoch, cleared))
+        };
+        let settled_rounds = self.cleared_rounds.iter().copied().filter(is_settled);
+        let saturated = self.queue_delays.iter().filter(|&(_, &(round, delay))| {
+            round + SATURATION_ROUNDS > self.leader_round && delay >= QueueDelay::SATURATED
+        });
+        let saturated_stake = sum_stake(epoch, saturated.map(|(&author, _)| author));
+        Ok(ReferencePayload {
+            fragments,
+            settled_round: settled_rounds.fold(epoch.descriptor().first_round - 1, Round::max),
+            is_saturated: committee.exceeds_one_third(saturated_stake),
+            cleared_rounds: self.cleared_rounds.clone(),
+        })
+    }
+
+    fn add_block(&mut self, epoch: &Epoch, block: &Block, header: &StreamHeader) {
+        let (round, author) = (block.round(), block.author());
+        let cleared_round = &mut self.cleared_rounds[author.to_usize()];
+        *cleared_round = header.cleared_round.max(*cleared_round);
+        if self.queue_delays.get(&author).is_none_or(|&(latest, _)| latest < round) {
+            self.queue_delays.insert(author, (round, header.queue_delay));
+        }
+        if round + epoch.config().payload_lifetime_rounds >= self.leader_round {
+            let entry = self.entries.entry((round, author)).or_default();
+            if entry.block_count == 0 {
+                entry.list.clone_from(&header.fragments);
+            }
+            entry.block_count += 1;
+        }
+    }
+
+    fn add_votes(&mut self, epoch: &Epoch, block: &Block, header: &StreamHeader) {
+        let floor = self.leader_round.saturating_sub(epoch.parameters().gc_depth);
+        for (&(round, author), entry) in &mut self.entries {
+            if entry.list.is_empty() {
+                continue;
+            }
+            let holds_parent = header.held_parents.contains(author.to_usize())
+                && block.iter_parent_positions().any(|parent| parent == (round, author));
+            let holds_committed = (header.held_committed.iter())
+                .any(|(voted, authors)| *voted == round && authors.contains(author.to_usize()));
+            if holds_committed || (holds_parent && entry.block_count == 1 && round > floor) {
+                entry.voters.insert(block.author());
+            }
+        }
+    }
+
+    fn order_entries(&mut self, epoch: &Epoch) -> Checked<Vec<Arc<Fragment>>> {
+        let (committee, mut fragments) = (epoch.committee(), Vec::new());
+        let lifetime_rounds = epoch.config().payload_lifetime_rounds;
+        for (&(round, author), entry) in &mut self.entries {
+            if entry.list.is_empty() || !committee.is_quorum(sum_stake(epoch, entry.voters.clone()))
+            {
+                continue;
+            }
+            for listed in std::mem::take(&mut entry.list) {
+                let honest = BTreeSet::from_iter(entry.voters.difference(&self.byzantine).copied());
+                let held = self.logged.get(&listed.digest).filter(|(fragment, holders)| {
+                    honest.is_subset(holders)
+                        && (fragment.reference(), fragment.author) == (listed, author)
+                        && fragment.epoch == epoch.index()
+                        && (fragment.round..=fragment.round + lifetime_rounds).contains(&round)
+                });
+                ensure!(
+                    Availability,
+                    held.is_some(),
+                    "validators {honest:?} voted for {listed:?} in round {round} of author \
+                     {author}, but one of them has logged no such fragment that it may list"
+                );
+                let ordering_round = self.ordering_rounds.get(&listed.digest);
+                ensure!(
+                    Availability,
+                    ordering_round.is_none_or(|&earlier| {
+                        self.leader_round <= earlier + 2 * lifetime_rounds
+                    }),
+                    "{listed:?} is ordered again after leader round {ordering_round:?}"
+                );
+                if ordering_round.is_none() {
+                    self.ordering_rounds.insert(listed.digest, self.leader_round);
+                    fragments.extend(held.map(|(fragment, _)| fragment.clone()));
+                }
+            }
+        }
+        Ok(fragments)
+    }
+}
