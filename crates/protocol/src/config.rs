@@ -8,7 +8,7 @@ pub type ProtocolVersion = u32;
 /// Every version from 1 to this one is supported.
 pub const LATEST_PROTOCOL_VERSION: ProtocolVersion = 3;
 /// The version in which a new network starts.
-pub const DEFAULT_PROTOCOL_VERSION: ProtocolVersion = 2;
+pub const DEFAULT_PROTOCOL_VERSION: ProtocolVersion = 3;
 /// The largest payload of a valid block in any version.
 pub const MAX_PAYLOAD_BYTES: usize = 2 << 20;
 /// The largest payload of a block without submissions. It holds the votes of the largest committee.
