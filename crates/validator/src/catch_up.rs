@@ -14,7 +14,8 @@ use std::time::Duration;
 use borsh::BorshDeserialize;
 use proofledger_consensus::Commit;
 use proofledger_types::{
-    Chain, CommitIndex, Committee, Digest, Epoch, EpochIndex, Limits, Stake, ValidatorIndex,
+    Chain, CommitIndex, Committee, Digest, Epoch, EpochIndex, Limits, Stake, StakeTally,
+    ValidatorIndex,
 };
 use tracing::{debug, info};
 
@@ -84,6 +85,7 @@ pub(crate) struct CatchUp {
     chain: Arc<Chain>,
     /// The epoch whose committee serves and attests.
     epoch: Arc<Epoch>,
+    own_index: ValidatorIndex,
     snapshot_threshold_commits: u64,
     claims: Vec<PeerClaims>,
     /// The highest values that more than 1/3 of stake claims, so at least one honest validator.
@@ -104,11 +106,17 @@ pub(crate) struct CatchUp {
 }
 
 impl CatchUp {
-    pub fn new(config: &Config, epoch: Arc<Epoch>, now: Duration) -> Self {
+    pub fn new(
+        config: &Config,
+        epoch: Arc<Epoch>,
+        own_index: ValidatorIndex,
+        now: Duration,
+    ) -> Self {
         let (validator_count, limits) = (epoch.committee().size(), *epoch.limits());
         Self {
             chain: config.chain.clone(),
             epoch: epoch.clone(),
+            own_index,
             snapshot_threshold_commits: config.snapshot_threshold_commits,
             claims: vec![PeerClaims::default(); validator_count],
             network: PeerClaims::default(),
@@ -154,6 +162,7 @@ impl CatchUp {
 
     pub fn inherit_backfill(&mut self, previous: Self) {
         self.backfill = previous.backfill;
+        self.backfill.cancel_search();
     }
 
     /// Returns the epoch of the snapshot that [`Self::take_snapshot`] would return.
@@ -188,7 +197,7 @@ impl CatchUp {
                 .handle_state(&self.chain, bytes)
                 .inspect(|()| self.downloader.reset_latencies()),
             BlobId::Checkpoints { .. } | BlobId::Records { .. } => {
-                self.backfill.handle_blob(&self.chain, blob, &bytes)
+                self.backfill.handle_blob(&self.chain, peer, blob, &bytes)
             }
         };
         if outcome.is_none() {
@@ -277,8 +286,11 @@ impl CatchUp {
         if !prefers_snapshot || is_stalled || self.has_snapshot_failed {
             blobs.extend(self.commits.plan_blobs(link));
         }
+        if self.has_asked_every_peer() {
+            self.backfill.accept_fallback();
+        }
         blobs.extend(self.backfill.plan_blob());
-        let claims = &self.claims;
+        let (claims, asked_peers) = (&self.claims, self.backfill.asked_peers());
         let can_serve = |peer: ValidatorIndex, blob: BlobId| match blob {
             BlobId::Commits { start, count } => {
                 claims[peer.to_usize()].last_commit_index >= start + u64::from(count) - 1
@@ -286,10 +298,16 @@ impl CatchUp {
             BlobId::SnapshotCheckpoint | BlobId::Snapshot(_) => {
                 claims[peer.to_usize()].snapshot_commit_index > complete
             }
-            BlobId::Checkpoints { .. } | BlobId::Records { .. } => true,
+            BlobId::Checkpoints { .. } => asked_peers.is_none_or(|peers| !peers.contains(&peer)),
+            BlobId::Records { .. } => true,
         };
         let has_late_chunk = self.downloader.has_late_chunk(now);
         let mut requests = self.downloader.plan_requests(now, link, &blobs, can_serve);
+        for (peer, request) in &requests {
+            if let CatchUpRequest::Chunk { blob: BlobId::Checkpoints { .. }, .. } = request {
+                self.backfill.record_request(*peer);
+            }
+        }
         if self.downloader.take_snapshot_failure() {
             self.snapshot.forget_checkpoint();
             self.has_snapshot_failed = true;
@@ -314,6 +332,21 @@ impl CatchUp {
             _ => {}
         }
         requests
+    }
+
+    /// Returns whether the backfill's search for certificates has reached a quorum and every
+    /// connected peer, and no answer is outstanding.
+    fn has_asked_every_peer(&self) -> bool {
+        let (Some(peers), Some((blob, _))) =
+            (self.backfill.asked_peers(), self.backfill.plan_blob())
+        else {
+            return false;
+        };
+        let committee = self.epoch.committee();
+        let validators = peers.iter().copied().chain([self.own_index]);
+        committee.is_quorum(StakeTally::from_validators(committee, validators).stake())
+            && self.downloader.iter_connected_peers().all(|peer| peers.contains(&peer))
+            && !self.downloader.is_downloading(blob)
     }
 
     /// Asks every peer to attest the commits from `start`.

@@ -83,6 +83,10 @@ impl Downloader {
         peers.map(|(_, index)| ValidatorIndex(index))
     }
 
+    pub fn is_downloading(&self, blob: BlobId) -> bool {
+        self.downloads.contains_key(&blob)
+    }
+
     pub fn set_initial_latency(&mut self, peer: ValidatorIndex, latency: Duration) {
         self.peers[peer.to_usize()].latency.get_or_insert(latency);
     }

@@ -64,7 +64,7 @@ impl EpochCore {
             order: PayloadOrder::new(&epoch),
             assembler: Assembler::new(epoch.clone(), own_index),
             recent_payloads: RecentPayloads::default(),
-            catch_up: CatchUp::new(config, epoch.clone(), now),
+            catch_up: CatchUp::new(config, epoch.clone(), own_index, now),
             recovery: Recovery::new(epoch.clone(), own_index, now),
             boundary: Boundary::new(committee.size()),
             is_connected: committee.iter_validators().map(|peer| peer == own_index).collect(),
