@@ -30,6 +30,7 @@ mod slashing;
 mod snapshot;
 mod snapshot_extension;
 mod status_view;
+mod upgrade_guard;
 mod upgrades;
 mod verdict_details;
 
@@ -41,3 +42,4 @@ pub use ledger::{Ledger, SharedLedger};
 pub use payload::{PayloadHeader, is_well_formed, split_payload};
 pub use snapshot::{SnapshotError, read_consensus_state};
 pub use status_view::StatusView;
+pub use upgrade_guard::UpgradeObstacle;

@@ -1,6 +1,6 @@
 //! The genesis registry plus the changes that market operations and evictions have made to it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::mem::take;
 use std::sync::Arc;
 
@@ -208,6 +208,35 @@ impl Market {
         }
         self.recent_operations.push_back(operation.clone());
         self.next_sequence += 1;
+    }
+
+    /// Returns whether, under the rules of version 1, a pending move may have replaced the release
+    /// of its slot. A move back to the owner cancels a release.
+    pub fn may_have_moved_release(&self, config: &ProtocolConfig, accounts: &Accounts) -> bool {
+        let mut released_slots = HashSet::new();
+        let mut covers_period = self.recent_operations.len() < config.retained_operation_count;
+        for operation in &self.recent_operations {
+            let (slot, is_release) = match *operation {
+                MarketOperation::ReleaseSlot { slot } => (slot, true),
+                MarketOperation::MoveSlot { slot, .. }
+                | MarketOperation::AssignSlot { slot, .. } => (slot, false),
+                _ => continue,
+            };
+            // An operation whose slot has no pending owner is from an earlier period.
+            covers_period |= !self.pending_owners.contains_key(&slot);
+            if is_release {
+                released_slots.insert(slot);
+            } else if let MarketOperation::MoveSlot { provider, .. } = *operation
+                && accounts.get_owner(slot) == Some(provider)
+            {
+                released_slots.remove(&slot);
+            }
+        }
+        self.pending_owners.iter().any(|(&slot, &next_owner)| {
+            let is_moved =
+                accounts.get_owner(slot).zip(next_owner).is_some_and(|(old, new)| old != new);
+            is_moved && (!covers_period || released_slots.contains(&slot))
+        })
     }
 
     /// Returns false if `provider` owes `slot`, and no release of it is pending.

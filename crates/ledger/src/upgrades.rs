@@ -45,9 +45,17 @@ impl Ledger {
         }
     }
 
-    fn sum_supporting_stake(&self) -> Stake {
-        let supporters = self.state.upgrades.supporters.keys();
-        supporters.map(|&validator| self.epoch.committee().get_stake(validator)).sum()
+    pub(crate) fn sum_supporting_stake(&self) -> Stake {
+        self.sum_recent_support(u64::MAX)
+    }
+
+    /// Returns the stake of the supporters with a block in a commit of the last `round_count` rounds.
+    pub(crate) fn sum_recent_support(&self, round_count: u64) -> Stake {
+        let is_recent = |&(_, round): &(_, &Round)| {
+            self.state.commit.leader_round < round.saturating_add(round_count)
+        };
+        let supporters = self.state.upgrades.supporters.iter().filter(is_recent);
+        supporters.map(|(&validator, _)| self.epoch.committee().get_stake(validator)).sum()
     }
 
     /// Records the author and the announced version of each block that counts in the commit at

@@ -1,6 +1,6 @@
 //! What the sequencer knows of the ledger's deadlines, without taking its lock.
 
-use proofledger_ledger::Ledger;
+use proofledger_ledger::{Ledger, UpgradeObstacle};
 use proofledger_types::Round;
 
 /// The ledger's position relative to its deadlines after one commit.
@@ -8,7 +8,8 @@ use proofledger_types::Round;
 pub struct DeadlineClock {
     pub commit_round: Round,
     pub period_deadline: Round,
-    pub postponed_rounds: u64,
+    /// While it is present, own blocks announce no later protocol version.
+    pub upgrade_obstacle: Option<UpgradeObstacle>,
 }
 
 impl DeadlineClock {
@@ -17,7 +18,15 @@ impl DeadlineClock {
         Self {
             commit_round: status.commit_round,
             period_deadline: status.deadline_round,
-            postponed_rounds: status.postponed_rounds,
+            upgrade_obstacle: ledger.find_upgrade_obstacle(),
         }
+    }
+
+    /// Replaces the clock with that of a later commit.
+    pub fn advance(&mut self, next: Self) {
+        if let Some(obstacle) = next.upgrade_obstacle.filter(|_| self.upgrade_obstacle.is_none()) {
+            tracing::warn!("withholding support for the scheduled upgrade: {obstacle}");
+        }
+        *self = next;
     }
 }

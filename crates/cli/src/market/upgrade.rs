@@ -2,12 +2,19 @@
 
 use anyhow::{Context, Result};
 use clap::Args;
+use proofledger_client::Client;
 use proofledger_types::api::ProtocolStatus;
-use proofledger_types::{MarketOperation, Period, ProtocolVersion, ScheduledUpgrade};
+use proofledger_types::{
+    Amount, Limits, MarketOperation, Period, ProtocolConfig, ProtocolVersion, ProviderId,
+    ScheduledUpgrade,
+};
+use serde::Serialize;
 use serde_json::json;
 
 use super::MarketArguments;
 use crate::output::print_json;
+
+const MAX_PRINTED_SHORTFALLS: usize = 20;
 
 #[derive(Args)]
 pub struct ScheduleUpgrade {
@@ -26,15 +33,77 @@ impl ScheduleUpgrade {
     }
 }
 
+/// A provider whose collateral does not cover all its slots.
+#[derive(Serialize)]
+struct Shortfall {
+    provider: ProviderId,
+    uncovered_slot_count: u64,
+    missing_collateral: Amount,
+}
+
+/// Returns the providers that would lose slots if the active version ended now.
+async fn list_shortfalls(client: &Client) -> Result<Vec<Shortfall>> {
+    let version = client.get_status().await?.protocol.map_or(1, |protocol| protocol.version);
+    let parameters = client.chain().genesis().parameters.clone();
+    let config = ProtocolConfig::new(version, parameters, Limits::default());
+    if config.requires_collateral {
+        return Ok(Vec::new());
+    }
+    let accounts = client.list_providers().fetch_all().await?.into_iter();
+    let shortfalls = accounts.map(|account| {
+        let collateral = account.collateral.saturating_add(account.pending_deposit);
+        let owed_count = u64::from(account.owed_count);
+        Shortfall {
+            provider: account.provider,
+            uncovered_slot_count: owed_count.saturating_sub(config.count_covered_slots(collateral)),
+            missing_collateral: config
+                .compute_required_collateral(owed_count)
+                .saturating_sub(collateral),
+        }
+    });
+    Ok(shortfalls.filter(|shortfall| shortfall.uncovered_slot_count > 0).collect())
+}
+
+fn warn_of_shortfalls(shortfalls: &[Shortfall]) {
+    let slot_count: u64 = shortfalls.iter().map(|shortfall| shortfall.uncovered_slot_count).sum();
+    print_diagnostic!(
+        "warning: the upgrade will release {slot_count} slots, because their providers lack \
+         collateral. Use `market add-collateral` before it starts, or `market cancel-upgrade`."
+    );
+    for Shortfall { provider, uncovered_slot_count, missing_collateral } in
+        shortfalls.iter().take(MAX_PRINTED_SHORTFALLS)
+    {
+        print_diagnostic!(
+            "  provider {provider} needs {missing_collateral} more for {uncovered_slot_count} slots"
+        );
+    }
+    if shortfalls.len() > MAX_PRINTED_SHORTFALLS {
+        print_diagnostic!("  --json lists all {} providers", shortfalls.len());
+    }
+}
+
 impl MarketArguments {
     pub(super) async fn change_schedule(&self, operation: MarketOperation) -> Result<()> {
         let client = self.network.create_checked_client().await?;
+        let shortfalls = match operation {
+            MarketOperation::CancelUpgrade => Vec::new(),
+            _ => {
+                list_shortfalls(&client).await.context("cannot check the providers' collateral")?
+            }
+        };
         let sequence = client.apply_market_operation(&self.read_key(&client)?, operation).await?;
         let scheduled_upgrade = client.get_scheduled_upgrade().await.context(
             "the operation was applied, but its schedule is unknown; see `proofledger status`",
         )?;
+        if !shortfalls.is_empty() {
+            warn_of_shortfalls(&shortfalls);
+        }
         if self.json {
-            let result = json!({ "sequence": sequence, "scheduled_upgrade": scheduled_upgrade });
+            let result = json!({
+                "sequence": sequence,
+                "scheduled_upgrade": scheduled_upgrade,
+                "collateral_shortfalls": shortfalls,
+            });
             return print_json(&result);
         }
         let Some(ScheduledUpgrade { protocol_version, first_period }) = scheduled_upgrade else {

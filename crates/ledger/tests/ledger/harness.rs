@@ -2,6 +2,7 @@
 
 use std::sync::{Arc, LazyLock};
 
+use borsh::BorshDeserialize;
 use parking_lot::RwLockReadGuard;
 use proofledger_ledger::*;
 use proofledger_types::api::{ItemResult, LedgerStatus, Rejection};
@@ -89,6 +90,15 @@ pub fn forge_evidence(mut body: SubmissionBody) -> SubmissionBody {
     body
 }
 
+#[derive(Clone, Copy, Default)]
+pub struct StreamState {
+    /// Limits `settled_round`, which is otherwise the leader round.
+    pub max_settled_round: Option<Round>,
+    pub is_saturated: bool,
+    /// The flag of every fragment.
+    pub is_delayed: bool,
+}
+
 pub struct Harness {
     pub chain: Arc<Chain>,
     pub registry: Arc<Registry>,
@@ -97,6 +107,8 @@ pub struct Harness {
     pub records: Vec<CheckpointRecord>,
     /// Whether the leaders of the next commits add their reveals.
     pub is_revealing: bool,
+    /// What the next commits of protocol version 3 report.
+    pub streams: StreamState,
 }
 
 impl Default for Harness {
@@ -106,13 +118,19 @@ impl Default for Harness {
 }
 
 impl Harness {
-    /// Validator 0 of the four is a quorum by itself.
+    /// Starts in protocol version 2, whose rules version 3 extends.
     pub fn new(parameters: Parameters, registry: Registry) -> Self {
-        let chain = Chain::new(SEED.build_genesis(
-            parameters,
-            &[Stake(7), Stake(1), Stake(1), Stake(1)],
-            &registry,
-        ));
+        Self::start_version(2, parameters, registry)
+    }
+
+    /// Validator 0 of the four is a quorum by itself.
+    pub fn start_version(
+        version: ProtocolVersion,
+        parameters: Parameters,
+        registry: Registry,
+    ) -> Self {
+        let genesis = SEED.build_genesis(parameters, &[7, 1, 1, 1].map(Stake), &registry);
+        let chain = Chain::new(Genesis { version, ..genesis });
         Self::from_genesis(chain.unwrap().into(), registry.into())
     }
 
@@ -125,14 +143,19 @@ impl Harness {
 
     /// Like [`Self::default`], on a chain that starts in protocol `version`.
     pub fn with_version(version: ProtocolVersion) -> Self {
-        let Self { chain, registry, .. } = Self::default();
-        let chain = Chain::new(Genesis { version, ..chain.genesis().clone() });
-        Self::from_genesis(chain.unwrap().into(), registry)
+        Self::start_version(version, build_parameters(), build_registry())
     }
 
     pub fn from_genesis(chain: Arc<Chain>, registry: Arc<Registry>) -> Self {
         let executor = Executor::new(chain.genesis_epoch().clone(), registry.clone());
-        Self { chain, registry, executor, records: Vec::new(), is_revealing: true }
+        Self {
+            chain,
+            registry,
+            executor,
+            records: Vec::new(),
+            is_revealing: true,
+            streams: StreamState::default(),
+        }
     }
 
     /// Returns another validator of the same chain, at genesis.
@@ -229,8 +252,18 @@ impl Harness {
     }
 
     pub fn certify_digest(&self, index: CheckpointIndex, digest: Digest) -> Certificate {
-        let signature = sign_vote(&self.chain, 0, index, digest).share;
-        Certificate { index, digest, signers: Bitmap(vec![1]), signature }
+        let epoch = self.chain.genesis_epoch();
+        let signer_count =
+            if epoch.committee().is_quorum(epoch.committee().get_stake(ValidatorIndex(0))) {
+                1
+            } else {
+                4
+            };
+        let shares: Vec<_> = (0..signer_count)
+            .map(|author| sign_vote(&self.chain, author, index, digest).share)
+            .collect();
+        let signature = epoch.aggregate_shares(&shares).unwrap();
+        Certificate { index, digest, signers: Bitmap(vec![(1 << signer_count) - 1]), signature }
     }
 
     pub fn certify_checkpoint(&self, index: CheckpointIndex) -> Certificate {
@@ -266,8 +299,24 @@ impl Harness {
         sign_reveal(self.chain.latest_epoch(), &LEADER_KEY, round)
     }
 
-    /// Executes a commit in which validator `i % 4` is the author of payload `i`. The consensus state
-    /// of a snapshot is the encoded leader round.
+    /// Returns a fragment with the submissions that follow the header of `payload`, if there are any.
+    fn build_fragment(&self, author: ValidatorIndex, payload: &[u8]) -> Option<Arc<Fragment>> {
+        let mut unread = split_payload(payload, self.chain.latest_epoch().limits())?.1;
+        let submissions: Vec<_> = std::iter::from_fn(|| Submission::deserialize(&mut unread).ok())
+            .map(|submission| encode(&OrderedSubmission::from(submission)).into())
+            .collect();
+        let body = FragmentBody {
+            author,
+            is_delayed: self.streams.is_delayed,
+            submissions,
+            ..FragmentBody::default()
+        };
+        (!body.submissions.is_empty()).then(|| Arc::new(Fragment::new(body)))
+    }
+
+    /// Executes a commit in which validator `i % 4` is the author of payload `i`. From protocol
+    /// version 3 on, its submissions move to a fragment. The consensus state of a snapshot is the
+    /// encoded leader round.
     pub fn execute_commit(
         &mut self,
         leader_round: Round,
@@ -278,7 +327,7 @@ impl Harness {
         let votes = vec![self.sign_reveal(leader_round)];
         let leader_payload = encode(&PayloadHeader { votes, certificate: None });
         let leader_block = self.is_revealing.then_some((LEADER, leader_payload.as_slice()));
-        let commit = OrderedCommit {
+        let mut commit = OrderedCommit {
             index: self.get_status().commit_index + 1,
             digest: derive_commit_digest(leader_round),
             leader_round,
@@ -287,6 +336,16 @@ impl Harness {
             blocks: authors.zip(payloads.iter().map(Vec::as_slice)).chain(leader_block).collect(),
             ..OrderedCommit::default()
         };
+        let fragments: Vec<_>;
+        if self.read_ledger().epoch().config().uses_streams {
+            let blocks = commit.blocks.iter();
+            fragments =
+                blocks.filter_map(|&(author, bytes)| self.build_fragment(author, bytes)).collect();
+            commit.fragments = &fragments;
+            commit.settled_round =
+                leader_round.min(self.streams.max_settled_round.unwrap_or(Round::MAX));
+            commit.is_saturated = self.streams.is_saturated;
+        }
         let output = self
             .executor
             .execute_commit(&commit, known_ignored_blocks, || encode(&leader_round))?;
@@ -332,6 +391,16 @@ impl Harness {
     ) -> CommitOutput {
         let payload = self.build_payload(Some(self.certify_checkpoint(index)), &[]);
         self.commit_payloads(leader_round, &[payload])
+    }
+
+    /// Commits each round up to `last_round` with the certificate of the newest checkpoint.
+    pub fn certify_each_round(&mut self, last_round: Round) {
+        for round in Round::iter(self.get_status().commit_round + 1..=last_round) {
+            match self.get_status().checkpoint_index {
+                CheckpointIndex(0) => self.commit_bodies(round, &[]),
+                index => self.commit_certificate(round, index),
+            };
+        }
     }
 
     /// Orders the certificate of checkpoint 1, which announces period 0, in the earliest round.

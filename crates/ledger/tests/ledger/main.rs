@@ -2,17 +2,21 @@
 
 mod certifier;
 mod challenges;
+mod closure;
 mod collateral;
+mod fragments;
 mod harness;
 mod invalid_blocks;
 mod market;
 mod model;
 mod offers;
 mod openings;
+mod overload;
 mod periods;
 mod postponement;
 mod randomized;
 mod scale;
+mod seed_schedule;
 mod seeds;
 mod slashing;
 mod snapshots;

@@ -1,6 +1,6 @@
 //! Announcements, schedules and the end of an epoch.
 
-use proofledger_ledger::{CommitOutput, PayloadHeader};
+use proofledger_ledger::{CommitOutput, PayloadHeader, UpgradeObstacle, split_payload};
 use proofledger_types::api::Rejection;
 use proofledger_types::*;
 
@@ -15,7 +15,7 @@ impl Harness {
     fn start_upgrade_test(version: ProtocolVersion, period_rounds: u64) -> Self {
         let parameters = Parameters { period_rounds, ..build_parameters() };
         let mut harness = start_in_version(version, parameters, [7, 1, 1, 1], build_registry());
-        harness.is_revealing = false;
+        harness.is_revealing = version >= 3;
         harness
     }
 
@@ -76,6 +76,27 @@ impl Harness {
         self.executor.start_epoch(self.chain.add_handover(&handover).unwrap().clone());
     }
 
+    /// Commits each round up to `last_round`, or up to the end of the epoch, with a block of each of
+    /// `authors` that announces the next version unless the ledger reports an obstacle.
+    fn run_supporters(&mut self, authors: &[usize], last_round: u64) {
+        for round in self.get_status().commit_round.0 + 1..=last_round {
+            let is_withheld = self.read_ledger().find_upgrade_obstacle().is_some();
+            let mut payloads =
+                self.build_announcements(if is_withheld { &[] } else { authors }, &[]);
+            // A malformed payload neither renews nor withdraws its author's support.
+            (0..4)
+                .filter(|author| !authors.contains(author))
+                .for_each(|author| payloads[author].clear());
+            let certificate = self.certify_checkpoint(self.get_status().checkpoint_index);
+            let (mut header, _) = split_payload(&payloads[0], &Limits::default()).unwrap();
+            header.certificate = Some(certificate);
+            payloads[0] = encode(&header);
+            if self.commit_payloads(Round(round), &payloads).next_epoch.is_some() {
+                return;
+            }
+        }
+    }
+
     fn get_first_period(&self) -> Option<Period> {
         Some(self.read_ledger().get_scheduled_upgrade()?.first_period)
     }
@@ -83,7 +104,7 @@ impl Harness {
 
 #[test]
 fn epoch_ends_when_the_scheduled_period_opens() {
-    for version in [1, 2] {
+    for version in [1, 2, 3] {
         let mut harness = Harness::start_scheduled(version);
         assert_eq!(harness.close_period(QUORUM).next_epoch, None);
         let output = harness.close_period(QUORUM);
@@ -181,7 +202,7 @@ fn commit_that_crosses_several_deadlines_ends_at_the_first_eligible_one() {
 
 #[test]
 fn first_commit_of_an_epoch_slashes_earlier_misses_by_their_own_amount() {
-    let mut harness = Harness::start_scheduled(2);
+    let mut harness = Harness::start_scheduled(LATEST_PROTOCOL_VERSION);
     harness.close_period(QUORUM);
     harness.close_period(QUORUM);
     harness.start_next_epoch();
@@ -196,7 +217,7 @@ fn first_commit_of_an_epoch_slashes_earlier_misses_by_their_own_amount() {
 
 #[test]
 fn closing_snapshot_continues_like_the_uninterrupted_run() {
-    for version in [1, 2] {
+    for version in [1, 2, 3] {
         let mut harness = Harness::start_scheduled(version);
         harness.close_period(QUORUM);
         harness.commit_support(185, QUORUM, &[build_challenge(0, 0, Round(200))]);
@@ -234,4 +255,139 @@ fn checkpoints_certify_a_version_that_this_build_lacks() {
     harness.start_next_epoch();
     let output = harness.commit_support(210, &[], &[]);
     assert_eq!(find_version(output), Some(UnsupportedVersion::Active(TEST_PROTOCOL_VERSION)));
+}
+
+#[test]
+fn upgrade_waits_while_a_supporter_that_the_quorum_needs_has_stopped() {
+    for version in [1, 2, 3] {
+        for (stop_round, expected_round) in [(137, 300), (150, 300), (188, 300), (200, 200)] {
+            let mut harness =
+                start_in_version(version, build_parameters(), [1; 4], build_registry());
+            harness.commit_support(1, &[0, 1, 2], &[]);
+            harness.commit_support(2, &[0, 1, 2], &harness.build_schedule(2));
+            harness.commit_support(10, &[0, 1, 2], &[]);
+            harness.run_supporters(&[0, 1, 2], stop_round);
+            harness.run_supporters(&[0, 1], 200);
+            if harness.executor.get_next_epoch().is_none() {
+                harness.run_supporters(&[0, 1, 2], 400);
+            }
+            let first_round = harness.executor.get_next_epoch().unwrap().first_round;
+            assert_eq!(first_round, expected_round + 1, "version {version}, round {stop_round}");
+        }
+    }
+}
+
+#[test]
+fn stopped_supporter_that_the_quorum_does_not_need_delays_nothing() {
+    let mut harness = Harness::start_scheduled(2);
+    harness.run_supporters(&[0, 1], 150);
+    harness.run_supporters(&[0], 400);
+    assert_eq!(harness.executor.get_next_epoch().unwrap().first_round, 201);
+}
+
+/// Returns a chain in the last period of version 1, in which the market has applied `operations`.
+fn apply_in_last_period(operations: &[MarketOperation]) -> Harness {
+    let mut harness = Harness::start_scheduled(1);
+    harness.run_supporters(QUORUM, 149);
+    harness.commit_support(150, QUORUM, &harness.build_operations(operations));
+    harness
+}
+
+const RELEASE: MarketOperation = MarketOperation::ReleaseSlot { slot: SlotId(1) };
+const MOVE: MarketOperation =
+    MarketOperation::MoveSlot { slot: SlotId(1), provider: ProviderId(0) };
+
+/// `release`, then `move`, is the documented way to end the old provider's obligations.
+#[test]
+fn release_in_the_last_period_of_version_1_survives_a_later_move() {
+    let mut harness = apply_in_last_period(&[RELEASE, MOVE]);
+    assert_eq!(harness.read_ledger().find_upgrade_obstacle(), Some(UpgradeObstacle::MovedRelease));
+    harness.run_supporters(QUORUM, 400);
+    assert_eq!(harness.executor.get_next_epoch().unwrap().first_round, 301);
+    harness.start_next_epoch();
+    harness.commit_support(301, &[], &[]);
+    harness.close_period(&[]);
+    harness.commit_support(410, &[], &[]);
+    let mut slashes = harness.list_slashes();
+    assert!(slashes.contains(&(1, 1, 1)) && slashes.contains(&(0, 3, 0)));
+    slashes.retain(|&(_, period, provider)| provider == 1 && period >= 2);
+    assert_eq!(slashes, [], "provider 1 was slashed for a slot that the market had released");
+}
+
+#[test]
+fn only_a_move_that_may_replace_a_release_delays_the_end_of_version_1() {
+    let move_back = MarketOperation::MoveSlot { slot: SlotId(1), provider: ProviderId(1) };
+    let deposit = MarketOperation::AddCollateral { provider: ProviderId(0), amount: Amount(1) };
+    let forgotten_release = [vec![RELEASE], vec![deposit; 1 << 16], vec![MOVE]].concat();
+    for (operations, is_delayed) in [
+        (vec![MOVE], false),
+        (vec![MOVE, RELEASE], false),
+        (vec![RELEASE, move_back, MOVE], false),
+        (forgotten_release, true),
+    ] {
+        let mut harness = apply_in_last_period(&[]);
+        for (chunk, round) in operations.chunks(40_000).zip(151..) {
+            harness.commit_support(round, QUORUM, &harness.build_operations(chunk));
+        }
+        assert_eq!(harness.read_ledger().find_upgrade_obstacle().is_some(), is_delayed);
+    }
+}
+
+#[test]
+fn admission_refuses_a_move_in_the_last_rounds_of_version_1() {
+    let mut harness = apply_in_last_period(&[RELEASE]);
+    let body = harness.build_operations(&[MOVE]).remove(0);
+    harness.run_supporters(QUORUM, 179);
+    assert!(harness.check_item(&body).is_admissible());
+    harness.run_supporters(QUORUM, 180);
+    harness.assert_rejected(&body, Rejection::NotReady);
+    harness.run_supporters(QUORUM, 200);
+    harness.start_next_epoch();
+    assert!(harness.check_item(&body).is_admissible());
+}
+
+#[test]
+fn challenge_of_version_1_can_be_answered_in_version_3() {
+    let parameters = Parameters { response_window_rounds: 350, ..build_parameters() };
+    let mut harness = Harness::start_version(1, parameters, build_registry());
+    harness.commit_support(1, QUORUM, &[]);
+    harness.commit_support(10, QUORUM, &harness.build_schedule(2));
+    harness.run_supporters(QUORUM, 149);
+    let challenges = [0, 1].map(|slot| build_challenge(slot, 0, Round(160)));
+    harness.commit_support(150, QUORUM, &challenges);
+    harness.run_supporters(QUORUM, 200);
+    harness.start_next_epoch();
+    harness.commit_support(201, QUORUM, &harness.build_schedule(4));
+    harness.run_supporters(QUORUM, 400);
+    harness.start_next_epoch();
+    assert_eq!(harness.read_ledger().get_protocol_status().version, 3);
+
+    let terms = harness.read_ledger().get_challenge(ChallengeId(0)).unwrap().terms;
+    assert_eq!((terms.opening, terms.get_seeded_round()), (None, Some(Round(400))));
+    harness.commit_bodies(Round(401), &[harness.build_response(0), harness.build_proofs(&[0])]);
+    harness.run_supporters(QUORUM, 600);
+    assert_eq!(harness.list_missing_slots(4), [1, 2]);
+    assert_eq!(harness.list_missed_challenges(), [(1, Round(530))]);
+}
+
+#[test]
+fn epoch_that_closes_late_leaves_open_challenges_their_remaining_rounds() {
+    let mut harness = Harness::start_scheduled(3);
+    harness.run_supporters(QUORUM, 174);
+    harness.commit_support(175, QUORUM, &[build_challenge(0, 0, Round(200))]);
+    harness.streams.max_settled_round = Some(Round(199));
+    harness.run_supporters(QUORUM, 299);
+    let get_deadline = |harness: &Harness| {
+        harness.read_ledger().get_challenge(ChallengeId(0)).unwrap().deadline_round
+    };
+    assert_eq!(
+        (harness.executor.get_next_epoch(), get_deadline(&harness)),
+        (None, Some(Round(220)))
+    );
+    harness.streams.max_settled_round = Some(Round(205));
+    harness.run_supporters(QUORUM, 300);
+    harness.start_next_epoch();
+    harness.streams.max_settled_round = None;
+    harness.commit_bodies(Round(301), &[]);
+    assert_eq!(get_deadline(&harness), Some(Round(320)));
 }

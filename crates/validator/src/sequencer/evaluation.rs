@@ -16,7 +16,7 @@ impl<Ticket> Sequencer<Ticket> {
     pub fn handle_report(&mut self, now: Duration, report: EvaluatorReport) {
         match report {
             EvaluatorReport::Evaluated { index, ignored_blocks, commit_limit, clock } => {
-                self.deadline_clock = clock;
+                self.deadline_clock.advance(clock);
                 self.core.consensus.set_commit_limit(commit_limit);
                 self.finish_evaluation(now, index, ignored_blocks);
             }

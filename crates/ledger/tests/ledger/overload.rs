@@ -1,0 +1,149 @@
+//! Postponement and the limit on openings under overload.
+
+use proofledger_types::api::Rejection;
+use proofledger_types::*;
+
+use crate::closure::start_with_challenges;
+use crate::harness::*;
+
+/// Returns a chain at round 11 whose period has the deadline 200, and whose one provider owes
+/// `slot_count` slots.
+fn start_period(slot_count: u32) -> Harness {
+    let mut registry = SEED.build_registry(1, 2, (0..slot_count).map(|_| ProviderId(0)));
+    registry.providers[0].collateral = Amount(1 << 40);
+    registry.customers.iter_mut().for_each(|customer| customer.challenge_quota = 1000);
+    let parameters = Parameters { period_rounds: 200, ..build_parameters() };
+    let mut harness = Harness::start_version(3, parameters, registry);
+    harness.announce_first_period();
+    harness
+}
+
+/// Counts `proof_count` new proofs in each round from `first_round` on, and returns the closing round.
+fn prove_until_close(harness: &mut Harness, first_round: u64, proof_count: usize) -> u64 {
+    let slots: Vec<_> = (0..harness.get_status().slot_count).collect();
+    let mut chunks = slots.chunks(proof_count);
+    let mut is_closed_at = |&round: &u64| {
+        let proofs = chunks.next().map(|slots| harness.build_proofs(slots));
+        harness.commit_bodies(Round(round), proofs.as_slice());
+        harness.get_status().period == 1
+    };
+    (first_round..).find(&mut is_closed_at).unwrap()
+}
+
+#[test]
+fn saturation_without_proofs_postpones_each_period_by_at_most_96_rounds() {
+    let mut harness = start_period(10);
+    harness.streams.is_saturated = true;
+    harness.certify_each_round(Round(104));
+    assert_eq!(harness.get_status().deadline_round, 200);
+    harness.certify_each_round(Round(105));
+    assert_eq!(harness.get_status().deadline_round, 201);
+    harness.certify_each_round(Round(600));
+    let closing_rounds =
+        [0, 1].map(|period| harness.find_closing_record(period).checkpoint.round.0);
+    assert_eq!(closing_rounds, [296, 592]);
+}
+
+#[test]
+fn saturated_commits_keep_the_deadline_96_rounds_away_while_proofs_count() {
+    let mut harness = start_period(1000);
+    harness.streams.is_saturated = true;
+    let closing_round = prove_until_close(&mut harness, 105, 1);
+    assert_eq!(harness.list_missing_slots(0), [0; 0]);
+    // The last proof counts at round 1104, and leaves a balance of 95 rounds.
+    assert_eq!(closing_round, 1104 + 96 + 95);
+}
+
+#[test]
+fn saturation_postpones_by_at_most_32_periods_and_96_rounds() {
+    // Two proofs pay for a round.
+    let mut harness = start_period(2 * 32 * 200);
+    harness.streams.is_saturated = true;
+    assert_eq!(prove_until_close(&mut harness, 105, 2), 200 + 32 * 200 + 95);
+    let mut harness = start_period(2 * 32 * 200);
+    harness.streams.is_saturated = true;
+    assert!(prove_until_close(&mut harness, 105, 1) < 600);
+}
+
+#[test]
+fn delayed_proofs_postpone_only_from_10_rounds_before_the_deadline() {
+    for (round, is_delayed, expected) in [(190, true, 200), (191, false, 200), (191, true, 287)] {
+        let mut harness = start_period(10);
+        harness.streams.is_delayed = is_delayed;
+        harness.commit_bodies(Round(round), &[harness.build_proofs(&[0])]);
+        assert_eq!(harness.get_status().deadline_round, expected);
+    }
+}
+
+#[test]
+fn delayed_duplicates_postpone_nothing() {
+    let mut harness = start_period(10);
+    harness.commit_bodies(Round(190), &[harness.build_proofs(&[0])]);
+    harness.streams.is_delayed = true;
+    harness.commit_bodies(Round(195), &[harness.build_proofs(&[0])]);
+    assert_eq!(harness.get_status().deadline_round, 200);
+}
+
+#[test]
+fn delayed_proofs_postpone_by_at_most_one_period_and_96_rounds() {
+    let mut harness = start_period(32 * 200);
+    harness.streams.is_delayed = true;
+    assert_eq!(prove_until_close(&mut harness, 191, 32), 390 + 96);
+    assert_eq!(harness.list_missing_slots(0), [0; 0]);
+    // One proof a round pays for 1/32 of a round.
+    let mut harness = start_period(32 * 200);
+    harness.streams.is_delayed = true;
+    assert_eq!(prove_until_close(&mut harness, 191, 1), 200 + 96 + 3);
+}
+
+#[test]
+fn saturated_rounds_postpone_announced_challenges() {
+    let mut harness = start_with_challenges(build_parameters());
+    harness.streams.is_saturated = true;
+    harness.commit_bodies(Round(45), &[]);
+    harness.streams.is_saturated = false;
+    let output = harness.commit_bodies(Round(60), &[]);
+    let status = output.status_view.unwrap().prove_status(ProviderId(1)).unwrap().status;
+    let checkpoint = &output.records.last().unwrap().checkpoint;
+    assert_eq!(status.open_challenges[0].get_deadline_round(checkpoint, &build_parameters()), 65);
+    harness.commit_bodies(Round(70), &[harness.build_response(0)]);
+    assert_eq!(harness.list_missed_challenges(), [(1, Round(70))]);
+}
+
+#[test]
+fn saturation_postpones_a_challenge_by_at_most_32_windows() {
+    let mut harness = start_with_challenges(build_parameters());
+    harness.streams.is_saturated = true;
+    harness.certify_each_round(Round(800));
+    assert_eq!(harness.list_missed_challenges(), [0, 1].map(|id| (id, Round(50 + 32 * 20))));
+}
+
+#[test]
+fn saturation_before_the_announcement_adds_nothing() {
+    let mut harness = Harness::with_version(3);
+    harness.streams.is_saturated = true;
+    harness.commit_bodies(Round(5), &[build_challenge(0, 0, Round(40))]);
+    harness.certify_each_round(Round(21));
+    harness.streams.is_saturated = false;
+    harness.certify_each_round(Round(90));
+    assert_eq!(harness.list_missed_challenges(), [(0, Round(50))]);
+}
+
+#[test]
+fn saturation_limits_new_openings_except_for_customers_with_few() {
+    let build_challenges = |customer, slots: std::ops::Range<u32>, nonce| -> Vec<_> {
+        let (customer, expiry_round) = (CustomerId(customer), Round(50));
+        let build = |slot| SubmissionBody::Challenge { customer, slot, nonce, expiry_round };
+        slots.map(SlotId).map(build).collect()
+    };
+    let mut harness = start_period(200);
+    assert_eq!(harness.file_challenges(Round(12), &build_challenges(0, 0..15, 0)), 15);
+    harness.streams.is_saturated = true;
+    // The limit is 2 * 15 + 2, and each customer's share is 4.
+    assert_eq!(harness.file_challenges(Round(14), &build_challenges(0, 15..100, 0)), 17);
+    harness.assert_rejected(&build_challenges(0, 99..100, 0)[0], Rejection::LimitExceeded);
+    assert_eq!(harness.file_challenges(Round(15), &build_challenges(1, 100..200, 0)), 4);
+    assert_eq!(harness.file_challenges(Round(16), &build_challenges(0, 9..10, 1)), 1, "it joins");
+    harness.streams.is_saturated = false;
+    assert_eq!(harness.file_challenges(Round(17), &build_challenges(0, 32..100, 0)), 68);
+}
