@@ -12,8 +12,8 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
-use proofledger_types::StakeTally;
 use proofledger_types::api::{ItemResult, NodePhase, NodeStatus, SubmitResponse};
+use proofledger_types::{QueueDelay, StakeTally};
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::state::ApiState;
@@ -125,6 +125,9 @@ fn register_status(registry: &mut Registry, state: &ApiState) {
     let connected_stake =
         StakeTally::from_validators(committee, connected.chain([validator])).stake();
     let equivocator_count = peers.iter().filter(|peer| peer.has_equivocated).count() as u64;
+    let saturated = peers.iter().filter(|peer| peer.queue_delay >= Some(QueueDelay::SATURATED));
+    let saturated_stake =
+        StakeTally::from_validators(committee, saturated.map(|peer| peer.validator)).stake();
     for (name, help, value) in [
         (
             "ready",
@@ -152,9 +155,15 @@ fn register_status(registry: &mut Registry, state: &ApiState) {
         ("upgrade_stake", "Stake that supports the next protocol version", upgrade_stake),
         ("upgrade_period", "First period of the scheduled version, or 0", upgrade_period),
         ("equivocating_validators", "Validators with two blocks in one round", equivocator_count),
+        ("saturated_stake", "Stake that reports a queue delay of 0.3 s or more", saturated_stake.0),
     ] {
         registry.register(name, help, ConstGauge::new(value));
     }
+    registry.register(
+        "queue_delay_seconds",
+        "Time that new evidence waits at this validator before it is sent",
+        ConstGauge::new(consensus.queue_delay.to_duration().as_secs_f64()),
+    );
     registry.register(
         "challenges",
         "Committed challenges",

@@ -16,7 +16,7 @@ use proofledger_types::{
 
 use self::challenge_reserve::ChallengeReserve;
 pub use self::forwarding::PendingEvidence;
-use self::response::ItemState;
+use self::response::CheckedSubmission;
 pub use self::response::PendingRequest;
 use crate::mempool::{Batch, Priority};
 
@@ -77,51 +77,74 @@ impl Admission {
         is_shedding: bool,
     ) -> (PendingRequest, Vec<Batch>) {
         let SubmitRequest { submissions, wait_for_commit } = request;
-        let mut pending = PendingRequest::default();
-        let mut batches: Vec<Batch> = Vec::new();
-        let mut market_batch_index = None;
-        for inspection in self.check_request(&submissions, is_ready, is_shedding) {
-            let batch_index = match inspection.body {
-                _ if !inspection.is_admissible() => batches.len(),
-                SubmissionBody::Market { .. } => *market_batch_index.get_or_insert(batches.len()),
-                _ => batches.len(),
-            };
-            pending.items.extend(inspection.checks.iter().map(|check| {
-                match (inspection.signer_key, *check) {
-                    (Err(reason), _) => ItemState::Decided(ItemResult::Rejected { reason }),
-                    (_, ItemCheck::Decided(result)) => ItemState::Decided(result),
-                    (_, ItemCheck::Admissible { .. }) => ItemState::InBatch(batch_index),
-                }
-            }));
-            if !inspection.is_admissible() {
-                continue;
-            }
-            if batch_index == batches.len() {
-                let mut batch = Batch::new(inspection.body, inspection.priority);
-                // Only the validity of a proof or response is independent of what else is ordered.
-                batch.waits_for_commit = wait_for_commit || !batch.is_evidence;
-                batch.request = Arc::downgrade(&pending.liveness);
-                batches.push(batch);
-            }
-            let Inspection { body, signature, checks, terms, .. } = inspection;
-            // This is the encoding of `OrderedSubmission::from`, without a copy of the body.
-            let encoding = encode(&(body, signature.filter(|_| !body.is_self_authenticating())));
-            batches[batch_index].add_submission(body, encoding.into(), &checks, terms);
-        }
-        pending.submissions = submissions;
+        let submissions = submissions.into_iter().map(CheckedSubmission::new).collect();
+        let mut pending = PendingRequest { submissions, wait_for_commit, ..Default::default() };
+        let indexes = Vec::from_iter((0..pending.submissions.len()).filter(|_| is_ready));
+        let batches = self.admit_submissions(&mut pending, &indexes, is_shedding);
         (pending, batches)
     }
 
-    fn check_request<'a>(
+    /// Checks again the [early responses](PendingRequest::has_early_responses) whose challenges the
+    /// ledger now knows. The outcomes of the returned batches follow those of the earlier ones.
+    pub fn admit_early_responses(&self, pending: &mut PendingRequest) -> Vec<Batch> {
+        let ledger = self.ledger.read();
+        let is_due = |checked: &CheckedSubmission| {
+            checked.is_early()
+                && ledger.recheck_item(&checked.submission.body, 0) != checked.checks[0]
+        };
+        let indexes =
+            (0..pending.submissions.len()).filter(|&index| is_due(&pending.submissions[index]));
+        let indexes = Vec::from_iter(indexes);
+        drop(ledger);
+        self.admit_submissions(pending, &indexes, false)
+    }
+
+    fn admit_submissions(
         &self,
-        submissions: &'a [Submission],
-        is_ready: bool,
+        pending: &mut PendingRequest,
+        indexes: &[usize],
+        is_shedding: bool,
+    ) -> Vec<Batch> {
+        if indexes.is_empty() {
+            return Vec::new();
+        }
+        let submissions = indexes.iter().map(|&index| &pending.submissions[index].submission);
+        let (mut batches, mut results) = (Vec::<Batch>::new(), Vec::with_capacity(indexes.len()));
+        let mut market_batch_index = None;
+        for inspection in self.check_submissions(submissions, is_shedding) {
+            let batch_index = inspection.is_admissible().then(|| match inspection.body {
+                SubmissionBody::Market { .. } => *market_batch_index.get_or_insert(batches.len()),
+                _ => batches.len(),
+            });
+            let Inspection { body, signature, signer_key, mut checks, terms, priority } =
+                inspection;
+            if let Some(batch_index) = batch_index {
+                if batch_index == batches.len() {
+                    batches.push(pending.create_batch(body, priority));
+                }
+                // This is the encoding of `OrderedSubmission::from`, without a copy of the body.
+                let encoding =
+                    encode(&(body, signature.filter(|_| !body.is_self_authenticating())));
+                batches[batch_index].add_submission(body, encoding.into(), &checks, terms);
+            } else if let Err(reason) = signer_key {
+                checks.fill(reject(reason));
+            }
+            results.push((checks, batch_index.map(|index| pending.batch_count + index)));
+        }
+        for (&index, result) in zip(indexes, results) {
+            let checked = &mut pending.submissions[index];
+            (checked.checks, checked.batch_index) = result;
+        }
+        pending.batch_count += batches.len();
+        batches
+    }
+
+    fn check_submissions<'a>(
+        &self,
+        submissions: impl Iterator<Item = &'a Submission> + Clone,
         is_shedding: bool,
     ) -> Vec<Inspection<'a>> {
-        let signed = submissions.iter().map(|signed| (&signed.body, Some(signed.signature)));
-        if !is_ready {
-            return signed.map(|signed| Inspection::refuse(signed, Rejection::NotReady)).collect();
-        }
+        let signed = submissions.map(|signed| (&signed.body, Some(signed.signature)));
         let (mut inspections, commit_round) = self.inspect_submissions(signed);
         let reserved_index =
             is_shedding.then(|| self.shed_challenges(&mut inspections, commit_round)).flatten();
@@ -222,15 +245,10 @@ impl<'a> Inspection<'a> {
             priority: Priority::from_body(body),
         }
     }
+}
 
-    fn refuse(
-        (body, signature): (&'a SubmissionBody, Option<Signature>),
-        reason: Rejection,
-    ) -> Self {
-        let checks = vec![ItemCheck::Decided(ItemResult::Rejected { reason }); body.count_items()];
-        let priority = Priority::from_body(body);
-        Self { body, signature, signer_key: Err(reason), checks, terms: None, priority }
-    }
+fn reject(reason: Rejection) -> ItemCheck {
+    ItemCheck::Decided(ItemResult::Rejected { reason })
 }
 
 /// Admits each market operation that directly follows an admitted one, since it can be judged only

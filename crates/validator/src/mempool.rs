@@ -237,4 +237,6 @@ impl<Ticket> Mempool<Ticket> {
 }
 
 #[cfg(test)]
+pub(crate) mod fixture;
+#[cfg(test)]
 mod tests;

@@ -14,7 +14,7 @@ use proofledger_types::api::{
 };
 use proofledger_validator::{Batch, BatchOutcome, PendingRequest};
 use tokio::sync::oneshot;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -31,6 +31,9 @@ pub const SUBMIT_PATH: &str = "/v1/submissions";
 const MAX_JSON_BYTES: usize = 8 * MAX_SUBMIT_BYTES;
 /// A larger body can hold more than 256 signatures, whose check would stall the server's thread.
 const MAX_INLINE_BYTES: usize = 24 << 10;
+/// A response waits this long for the commit that seeds its challenge, which is faster than a retry.
+const EARLY_RESPONSE_TIMEOUT: Duration = Duration::from_millis(250);
+const EARLY_RESPONSE_POLL_INTERVAL: Duration = Duration::from_millis(8);
 
 pub fn build_routes() -> OpenApiRouter<SharedState> {
     OpenApiRouter::new().routes(routes!(post_submissions)).routes(routes!(get_load))
@@ -70,7 +73,14 @@ pub async fn post_submissions(
 
     let start = Instant::now();
     let (pending, receivers) = if bytes.len() <= MAX_INLINE_BYTES {
-        admit_body(&state.context, format, bytes, options, start)?
+        let context = &state.context;
+        let (mut pending, mut receivers) = admit_body(context, format, bytes, options, start)?;
+        while pending.has_early_responses() && start.elapsed() < EARLY_RESPONSE_TIMEOUT {
+            sleep(EARLY_RESPONSE_POLL_INTERVAL).await;
+            let batches = context.admission.admit_early_responses(&mut pending);
+            receivers.extend(submit_batches(context, batches, options, Duration::ZERO));
+        }
+        (pending, receivers)
     } else {
         let job_state = state.clone();
         state
@@ -142,7 +152,15 @@ fn admit_body(
     let is_ready = context.get_serving_phase() == NodePhase::Ready;
     let is_shedding = context.sequencing.is_shedding_challenges();
     let (pending, batches) = context.admission.admit_request(request, is_ready, is_shedding);
-    let verification_wait = received_at.elapsed();
+    Ok((pending, submit_batches(context, batches, options, received_at.elapsed())))
+}
+
+fn submit_batches(
+    context: &ApiContext,
+    batches: Vec<Batch>,
+    options: SubmitOptions,
+    verification_wait: Duration,
+) -> Vec<oneshot::Receiver<BatchOutcome>> {
     let add_ticket = |mut batch: Batch| {
         batch.record_arrival(options.is_delayed, verification_wait);
         let (ticket, receiver) = oneshot::channel();
@@ -152,7 +170,7 @@ fn admit_body(
     if !batches.is_empty() {
         context.sequencing.submit_batches(batches);
     }
-    Ok((pending, receivers))
+    receivers
 }
 
 fn check_size(size: usize, limit: usize, unit: &str) -> ApiResult<()> {

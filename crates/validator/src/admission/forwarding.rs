@@ -87,3 +87,6 @@ fn is_settled(check: ItemCheck) -> bool {
         check => !check.is_admissible(),
     }
 }
+
+#[cfg(test)]
+mod tests;

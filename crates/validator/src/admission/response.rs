@@ -6,41 +6,60 @@ use proofledger_ledger::{ItemCheck, Ledger};
 use proofledger_types::api::{ItemResult, Rejection, SubmitResponse};
 use proofledger_types::{CertifiedReceipt, Receipt, Submission, SubmissionBody};
 
-use super::Admission;
+use super::{Admission, reject};
+use crate::mempool::{Batch, Priority};
 use crate::{BatchOutcome, CertifiedFragment};
 
 /// A request that awaits the outcomes of its batches. Dropping it tells the mempool that the client
 /// has left.
 #[derive(Default)]
 pub struct PendingRequest {
-    pub(super) submissions: Vec<Submission>,
-    pub(super) items: Vec<ItemState>,
+    pub(super) submissions: Vec<CheckedSubmission>,
+    pub(super) wait_for_commit: bool,
+    pub(super) batch_count: usize,
     pub(super) liveness: Arc<()>,
 }
 
-#[derive(Clone, Copy)]
-pub(super) enum ItemState {
-    Decided(ItemResult),
-    InBatch(usize),
+pub(super) struct CheckedSubmission {
+    pub submission: Submission,
+    /// One per item.
+    pub checks: Vec<ItemCheck>,
+    /// The batch whose outcome decides the admissible items, if there are any.
+    pub batch_index: Option<usize>,
+}
+
+impl CheckedSubmission {
+    /// Returns a submission that is refused unless it is checked.
+    pub fn new(submission: Submission) -> Self {
+        let checks = vec![reject(Rejection::NotReady); submission.body.count_items()];
+        Self { submission, checks, batch_index: None }
+    }
+
+    pub fn is_early(&self) -> bool {
+        self.checks[0] == reject(Rejection::UnknownChallenge)
+    }
 }
 
 impl PendingRequest {
-    /// Iterates over the submissions with the states of their items.
-    fn iter_submissions(&self) -> impl Iterator<Item = (&SubmissionBody, &[ItemState])> {
-        let mut unread = &self.items[..];
-        self.submissions.iter().map(move |Submission { body, .. }| {
-            (body, unread.split_off(..body.count_items()).expect("each item has a state"))
-        })
+    /// Returns whether an authentic response names a challenge that this validator has not seeded.
+    /// Its provider may have learned the challenge from a validator that is a commit ahead.
+    pub fn has_early_responses(&self) -> bool {
+        self.submissions.iter().any(CheckedSubmission::is_early)
+    }
+
+    pub(super) fn create_batch(&self, body: &SubmissionBody, priority: Priority) -> Batch {
+        let mut batch = Batch::new(body, priority);
+        // Only the validity of a proof or response is independent of what else is ordered.
+        batch.waits_for_commit = self.wait_for_commit || !batch.is_evidence;
+        batch.request = Arc::downgrade(&self.liveness);
+        batch
     }
 
     /// Returns one receipt for each certified fragment with a submission of the request.
     pub fn build_certified_receipts(&self, outcomes: &[BatchOutcome]) -> Vec<CertifiedReceipt> {
         let mut receipts: Vec<(&Arc<CertifiedFragment>, CertifiedReceipt)> = Vec::new();
-        for (request_index, (_, states)) in (0..).zip(self.iter_submissions()) {
-            let outcome = states.iter().find_map(|state| match *state {
-                ItemState::InBatch(batch_index) => Some(&outcomes[batch_index]),
-                ItemState::Decided(_) => None,
-            });
+        for (request_index, checked) in (0..).zip(&self.submissions) {
+            let outcome = checked.batch_index.map(|index| &outcomes[index]);
             let Some(BatchOutcome::Certified { fragment, leaf_index }) = outcome else { continue };
             let known_index = receipts.iter().rposition(|(known, _)| Arc::ptr_eq(known, fragment));
             let index = known_index.unwrap_or_else(|| {
@@ -66,13 +85,16 @@ impl Admission {
         let needs_ledger = outcomes.contains(&BatchOutcome::Uncertified);
         let ledger = needs_ledger.then(|| self.ledger.read());
         let mut obligations = Vec::new();
-        let mut results = Vec::with_capacity(pending.items.len());
-        for (body, states) in pending.iter_submissions() {
-            for (item_index, state) in states.iter().enumerate() {
-                let result = match *state {
-                    ItemState::Decided(result) => result,
-                    ItemState::InBatch(batch_index) => {
-                        resolve_item(ledger.as_deref(), body, item_index, &outcomes[batch_index])
+        let mut results = Vec::with_capacity(pending.submissions.len());
+        for CheckedSubmission { submission, checks, batch_index } in &pending.submissions {
+            let body = &submission.body;
+            for (item_index, check) in checks.iter().enumerate() {
+                let result = match *check {
+                    ItemCheck::Decided(result) => result,
+                    ItemCheck::Admissible { .. } => {
+                        let outcome =
+                            &outcomes[batch_index.expect("an admissible item has a batch")];
+                        resolve_item(ledger.as_deref(), body, item_index, outcome)
                     }
                 };
                 if result == ItemResult::Receipted {

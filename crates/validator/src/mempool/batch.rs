@@ -145,7 +145,9 @@ impl Batch {
         let included = self.changes.iter().filter(|(change, _)| is_included(change));
         match included.map(|(_, byte_count)| byte_count).sum::<usize>() {
             0 => 0,
-            item_bytes => self.count_bytes().min(HEADER_BYTES + item_bytes),
+            item_bytes => {
+                self.count_bytes().min(HEADER_BYTES * self.submissions.len() + item_bytes)
+            }
         }
     }
 

@@ -3,6 +3,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use super::Signer;
+
 /// The weight of a sample of the byte rate falls to 1/e in this time, and a wait for verification
 /// counts for this long.
 const MEMORY: Duration = Duration::from_secs(1);
@@ -11,6 +13,12 @@ const PRIOR_BYTES: f64 = 8192.0;
 const PRIOR_SECONDS: f64 = 0.02;
 /// The most waits for verification of which the median is taken.
 const MAX_WAIT_COUNT: usize = 63;
+
+struct VerificationWait {
+    signer: Signer,
+    duration: Duration,
+    ended_at: Duration,
+}
 
 #[derive(Default)]
 pub(super) struct DelayMeter {
@@ -21,8 +29,9 @@ pub(super) struct DelayMeter {
     updated_at: Duration,
     /// When a batch last left the queue, or no evidence was queued.
     progressed_at: Duration,
-    /// The latest waits for verification, each with the time at which it ended.
-    verification_waits: VecDeque<(Duration, Duration)>,
+    /// The latest waits for verification. Each signer has one at most, so that a client which waits
+    /// behind its own requests does not set the median.
+    verification_waits: VecDeque<VerificationWait>,
     delay: Duration,
 }
 
@@ -31,11 +40,12 @@ impl DelayMeter {
         self.delay
     }
 
-    pub fn record_verification(&mut self, now: Duration, wait: Duration) {
+    pub fn record_verification(&mut self, now: Duration, signer: Signer, duration: Duration) {
+        self.verification_waits.retain(|wait| wait.signer != signer);
         if self.verification_waits.len() == MAX_WAIT_COUNT {
             self.verification_waits.pop_front();
         }
-        self.verification_waits.push_back((now, wait));
+        self.verification_waits.push_back(VerificationWait { signer, duration, ended_at: now });
     }
 
     /// Records that `taken_bytes` have left the queue. `has_backlog` says whether any batch remains,
@@ -67,10 +77,10 @@ impl DelayMeter {
     }
 
     fn find_median_wait(&mut self, now: Duration) -> Duration {
-        let is_old = |&mut (ended_at, _): &mut (Duration, _)| ended_at + MEMORY <= now;
+        let is_old = |wait: &mut VerificationWait| wait.ended_at + MEMORY <= now;
         while self.verification_waits.pop_front_if(is_old).is_some() {}
-        let mut waits: Vec<_> = self.verification_waits.iter().map(|&(_, wait)| wait).collect();
+        let mut waits: Vec<_> = self.verification_waits.iter().map(|wait| wait.duration).collect();
         waits.sort_unstable();
-        waits.get(waits.len() / 2).copied().unwrap_or_default()
+        waits.get(waits.len().saturating_sub(1) / 2).copied().unwrap_or_default()
     }
 }

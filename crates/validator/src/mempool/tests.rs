@@ -1,1 +1,412 @@
+//! What the mempool admits, in which order it serves it, and when it lets go.
 
+use proofledger_types::api::ItemResult;
+use proofledger_types::*;
+
+use super::fixture::*;
+use super::*;
+
+const UNCERTIFIED: Option<BatchOutcome> = Some(BatchOutcome::Uncertified);
+
+impl Author {
+    fn list_signers(&self, ids: &[BatchId]) -> Vec<Signer> {
+        ids.iter().map(|id| self.mempool.entries[id].batch.signer).collect()
+    }
+
+    /// Returns how many of the next `batch_count` batches each of the three providers has.
+    fn count_turns(&mut self, batch_count: usize) -> [usize; 3] {
+        let ids = Vec::from_iter((0..batch_count).flat_map(|_| self.take_batches(1)));
+        let signers = self.list_signers(&ids);
+        let count = |id| signers.iter().filter(|&&signer| signer == Signer::Provider(id)).count();
+        [0, 1, 2].map(ProviderId).map(count)
+    }
+
+    /// Calls `build_bodies` in each of 50 rounds, and returns the bytes that the requests get sent.
+    fn measure_flood(&mut self, build_bodies: impl Fn(&Self, u32) -> Vec<SubmissionBody>) -> usize {
+        let measure_round = |index| {
+            self.submit_request(build_bodies(self, index), false);
+            self.order_queue()
+        };
+        (0..50).map(measure_round).sum()
+    }
+}
+
+#[test]
+fn providers_get_equal_bytes_whatever_they_queue() {
+    let mut author = Author::start();
+    (0..20).for_each(|index| _ = author.submit_proofs(0, index * 400..(index + 1) * 400));
+    (0..80).for_each(|index| _ = author.submit_proofs(1, index * 98..(index + 1) * 98));
+    assert_eq!(author.count_turns(50), [10, 40, 0]);
+    author.submit_proofs(2, [0]);
+    assert_eq!(author.count_turns(1), [0, 0, 1]);
+}
+
+#[test]
+fn provider_that_refills_its_empty_queue_gets_no_more_than_its_share() {
+    let mut author = Author::start();
+    (0..20).for_each(|index| _ = author.submit_proofs(0, [index]));
+    let mut turn_count = 0;
+    for index in 0..10 {
+        author.submit_proofs(1, [index]);
+        while let [1, 0, 0] = author.count_turns(1) {
+            turn_count += 1;
+        }
+    }
+    assert!((9..=11).contains(&turn_count), "{turn_count}");
+}
+
+#[test]
+fn order_is_forwarded_evidence_then_each_signer_by_deadline_then_challenges() {
+    let mut author = Author::start();
+    author.open_challenges(0..1);
+    let bodies = [
+        author.build_proofs(1, [0]),
+        author.build_response(0),
+        author.build_proofs(0, [0]),
+        build_challenge(0, 9, Round(50)),
+        build_challenge(0, 9, Round(60)),
+    ];
+    [4, 3, 2, 1].into_iter().for_each(|index| _ = author.submit_body(bodies[index].clone()));
+    let expected = bodies.map(|body| encode(&OrderedSubmission::from(author.sign_body(body))));
+    let submissions = vec![expected[0].clone().into()];
+    let promised = Fragment::new(FragmentBody { submissions, ..Default::default() });
+    author.mempool.add_forwarded(
+        author.now,
+        Round(0),
+        author.admission.find_pending(&promised).batches,
+    );
+    let ids = author.take_batches(usize::MAX);
+    assert_eq!(author.build_fragment(&ids).submissions, expected);
+}
+
+#[test]
+fn market_operations_of_a_request_stay_together_and_take_a_turn_among_proofs() {
+    let mut author = Author::start();
+    (0..8).for_each(|index| _ = author.submit_proofs(0, index * 3000..(index + 1) * 3000));
+    let tickets = author.submit_request((0..2048).map(build_deposit).collect(), false);
+    let ids = Vec::from_iter((0..3).flat_map(|_| author.take_batches(1)));
+    assert!(author.list_signers(&ids).contains(&Signer::Market));
+    author.execute_commit(&[author.build_fragment(&ids)], &[]);
+    author.mempool.remove_ordered(ids);
+    let outcomes = Vec::from_iter(tickets.iter().flat_map(|&ticket| author.get_outcome(ticket)));
+    let response = author.admission.finish_request(author.requests.pop().unwrap(), &outcomes);
+    assert_eq!(response.results, [ItemResult::Applied; 2048]);
+}
+
+#[test]
+fn provider_fills_only_its_own_queue() {
+    for (mempool_bytes, expected_count) in [(Limits::default().mempool_bytes, 8), (1, 1)] {
+        let mut author = Author::new(3, Limits { mempool_bytes, ..Limits::default() });
+        for provider in 0..3 {
+            let build_body =
+                |index: u32| author.build_proofs(provider, index * 3600..(index + 1) * 3600);
+            let bodies = Vec::from_iter((0..9).map(build_body));
+            let admitted = bodies.into_iter().take_while(|body| author.is_admitted(body.clone()));
+            assert_eq!(admitted.count(), expected_count);
+        }
+    }
+}
+
+#[test]
+fn copy_is_not_sent_and_is_answered_when_every_original_is_ordered() {
+    let mut author = Author::start();
+    let originals = [0, 1].map(|index| author.submit_proofs(0, [index]));
+    let copy = author.submit_proofs(0, [1, 0, 1]);
+    let ids = author.take_batches(usize::MAX);
+    assert_eq!(ids.len(), 2);
+    author.mempool.remove_ordered([ids[1]]);
+    assert_eq!([originals[1], copy].map(|ticket| author.get_outcome(ticket)), [UNCERTIFIED, None]);
+    author.mempool.remove_ordered([ids[0]]);
+    assert_eq!(author.get_outcome(copy), UNCERTIFIED);
+    assert!(author.mempool.holders.is_empty() && author.mempool.sent_bytes == 0);
+}
+
+#[test]
+fn only_a_copy_with_the_same_bytes_shares_the_certified_receipt() {
+    let mut author = Author::start();
+    let [original, same, different] =
+        [&[0][..], &[0], &[0, 0]].map(|indexes| author.submit_proofs(0, indexes.to_vec()));
+    let outcome = BatchOutcome::Certified { fragment: Arc::default(), leaf_index: 0 };
+    let id = author.take_batches(1)[0];
+    author.mempool.certify_batch(id, outcome.clone());
+    let late = author.submit_proofs(0, [0]);
+    for ticket in [original, same, late] {
+        assert_eq!(author.get_outcome(ticket), Some(outcome.clone()));
+    }
+    assert_eq!(author.get_outcome(different), None);
+}
+
+#[test]
+fn padding_is_rationed_for_its_signer_alone() {
+    let mut author = Author::start();
+    let sent_bytes =
+        author.measure_flood(|author, index| vec![author.build_padded_proof(0, index, 500 << 10)]);
+    assert!((500 << 10..1100 << 10).contains(&sent_bytes), "{sent_bytes}");
+    assert!(!author.is_admitted(author.build_padded_proof(0, 99, 1000)));
+    assert!(author.is_admitted(author.build_proofs(0, [99])));
+    assert!(author.is_admitted(author.build_padded_proof(1, 0, 500 << 10)));
+    (0..64).for_each(|_| author.mempool.record_block(true));
+    assert!(author.is_admitted(author.build_padded_proof(0, 100, 1000)));
+}
+
+#[test]
+fn counted_proofs_are_padding() {
+    let mut author = Author::start();
+    author.commit_bodies(vec![author.build_proofs(0, 0..4000)]);
+    let sent_bytes = author.measure_flood(|author, index| {
+        vec![author.build_proofs(0, (0..4000).chain([4000 + index]))]
+    });
+    assert!(sent_bytes < 1100 << 10, "{sent_bytes}");
+}
+
+#[test]
+fn padded_acceptances_are_rationed() {
+    let mut author = Author::start();
+    let build_move = |sequence: u64| {
+        let (slot, provider) = (SlotId(sequence as u32), ProviderId(1));
+        SubmissionBody::Market { sequence, operation: MarketOperation::MoveSlot { slot, provider } }
+    };
+    author.commit_bodies((0..50).map(build_move).collect());
+    let sent_bytes = author.measure_flood(|author, index| {
+        let offer = author.mempool.ledger.read().get_offer(SlotId(index)).unwrap();
+        let evidence = Evidence::Token(offer.to_statement(&author.epoch, 0).compute_token());
+        let valid = SlotAcceptance { slot: SlotId(index), sequence: offer.sequence, evidence };
+        let evidence = Evidence::Merkle(vec![ChunkOpening(vec![0; 500 << 10])]);
+        let acceptances = vec![valid.clone(), SlotAcceptance { evidence, ..valid }];
+        vec![SubmissionBody::Acceptances { provider: ProviderId(1), period: 0, acceptances }]
+    });
+    assert!((500 << 10..1100 << 10).contains(&sent_bytes), "{sent_bytes}");
+    assert!(author.is_admitted(build_challenge(0, 0, Round(99))));
+}
+
+#[test]
+fn copies_of_a_challenge_are_sent_once() {
+    let mut author = Author::start();
+    let tickets = author.submit_request(vec![build_challenge(0, 0, Round(99)); 100], false);
+    assert!(author.order_queue() < 200);
+    let outcomes = Vec::from_iter(tickets.iter().flat_map(|&ticket| author.get_outcome(ticket)));
+    let results =
+        author.admission.finish_request(author.requests.pop().unwrap(), &outcomes).results;
+    assert_eq!(results[..16], [ItemResult::Filed { challenge: ChallengeId(0) }; 16]);
+    assert_eq!(Some(outcomes[16].clone()), OVERLOADED);
+}
+
+#[test]
+fn responses_to_the_challenges_of_one_opening_are_sent_once() {
+    let mut author = Author::start();
+    author.open_challenges(0..10);
+    let tickets =
+        author.submit_request((0..10).map(|id| author.build_response(id)).collect(), false);
+    assert!(author.order_queue() < 200);
+    let outcomes = Vec::from_iter(tickets.iter().flat_map(|&ticket| author.get_outcome(ticket)));
+    let response = author.admission.finish_request(author.requests.pop().unwrap(), &outcomes);
+    assert_eq!(response.results, [ItemResult::Receipted; 10]);
+}
+
+#[test]
+fn challenges_that_expire_on_their_way_are_rationed() {
+    for (lifetime_rounds, expected) in [(1, false), (2, true)] {
+        let mut author = Author::start();
+        let expiry_round = author.own_round + lifetime_rounds;
+        let bodies = (0..1000).map(|nonce| build_challenge(0, nonce, expiry_round));
+        author.submit_request(bodies.collect(), false);
+        let ids = author.take_batches(usize::MAX);
+        author.advance_to(Round(1));
+        author.execute_commit(&[author.build_fragment(&ids)], &[]);
+        author.mempool.remove_ordered(ids);
+        assert_eq!(author.is_admitted(build_challenge(0, 0, Round(99))), expected);
+        assert!(author.is_admitted(build_challenge(1, 0, Round(99))));
+    }
+}
+
+#[test]
+fn evidence_that_counted_elsewhere_is_dropped_and_costs_its_provider_most_of_its_share() {
+    let mut author = Author::start();
+    let ticket = author.submit_proofs(0, 0..4000);
+    author.commit_bodies(vec![author.build_proofs(0, 0..4000)]);
+    assert!(author.take_batches(usize::MAX).is_empty());
+    assert_eq!(author.get_outcome(ticket), UNCERTIFIED);
+    for index in 4000..4040 {
+        (0..2).for_each(|provider| _ = author.submit_proofs(provider, [index]));
+    }
+    assert_eq!(author.count_turns(34), [2, 32, 0]);
+}
+
+#[test]
+fn evidence_outlives_its_client_and_a_challenge_does_not() {
+    let mut author = Author::start();
+    author.submit_proofs(0, [0]);
+    author.submit_body(build_challenge(0, 0, Round(99)));
+    author.requests.clear();
+    author.submit_body(build_challenge(1, 0, Round(99)));
+    author.advance_to(Round(12));
+    let ids = author.take_batches(usize::MAX);
+    let expected = [Signer::Provider(ProviderId(0)), Signer::Customer(CustomerId(1))];
+    assert_eq!(author.list_signers(&ids), expected);
+}
+
+#[test]
+fn evidence_holds_its_deadline_back_until_it_is_ordered_or_has_counted() {
+    let mut author = Author::start();
+    author.submit_body(build_challenge(0, 0, Round(99)));
+    assert_eq!(author.mempool.get_clearing_limit(), Round::MAX);
+    author.submit_proofs(0, [0]);
+    let ids = author.take_batches(usize::MAX);
+    author
+        .mempool
+        .certify_batch(ids[0], BatchOutcome::Certified { fragment: Arc::default(), leaf_index: 0 });
+    author.requests.clear();
+    author.advance_to(Round(30));
+    author.mempool.remove_obsolete();
+    assert_eq!(author.mempool.get_clearing_limit(), PERIOD_DEADLINE - 1);
+    author.commit_bodies(vec![author.build_proofs(0, [0])]);
+    author.mempool.remove_obsolete();
+    assert_eq!(author.mempool.get_clearing_limit(), Round::MAX);
+}
+
+#[test]
+fn late_evidence_does_not_hold_its_deadline_back() {
+    for (margin_rounds, expected) in [(21, PERIOD_DEADLINE - 1), (20, PERIOD_DEADLINE)] {
+        let mut author = Author::start();
+        author.own_round = PERIOD_DEADLINE - margin_rounds;
+        author.submit_proofs(0, [0]);
+        assert_eq!(author.mempool.get_clearing_limit(), expected);
+    }
+}
+
+#[test]
+fn restarted_validator_clears_nothing_until_providers_could_resubmit() {
+    let mut author = Author::new(3, Limits::default());
+    author.own_round = PERIOD_DEADLINE + 5;
+    (0..30).for_each(|_| author.mempool.record_block(false));
+    (0..19).for_each(|_| author.mempool.record_block(true));
+    author.submit_proofs(0, [0]);
+    assert_eq!(author.mempool.get_clearing_limit(), Round(0));
+    author.mempool.record_block(true);
+    assert_eq!(author.mempool.get_clearing_limit(), PERIOD_DEADLINE - 1);
+}
+
+#[test]
+fn copy_with_an_earlier_deadline_lowers_the_clearing_limit() {
+    let mut author = Author::start();
+    author.submit_proofs(0, [0]);
+    let request = api::SubmitRequest {
+        submissions: vec![author.sign_body(author.build_proofs(0, [0]))],
+        wait_for_commit: false,
+    };
+    let (_pending, mut batches) = author.admission.admit_request(request, true, false);
+    let batch = Batch { deadline_round: Round(50), ..batches.remove(0) };
+    author.mempool.add_batch(author.now, author.own_round, batch, 0);
+    assert_eq!(author.mempool.get_clearing_limit(), Round(49));
+}
+
+#[test]
+fn new_epoch_sends_every_batch_again_with_its_clearing_limit() {
+    let mut author = Author::start();
+    author.submit_proofs(0, [0]);
+    let ids = author.take_batches(usize::MAX);
+    author.mempool.start_epoch(author.epoch.clone(), OWN_INDEX);
+    assert_eq!(author.mempool.get_clearing_limit(), PERIOD_DEADLINE - 1);
+    assert_eq!(author.take_batches(usize::MAX), ids);
+}
+
+#[test]
+fn queue_delay_is_the_time_to_send_the_new_evidence() {
+    let mut author = Author::start();
+    (0..400).for_each(|index| _ = author.submit_proofs(0, index * 50..(index + 1) * 50));
+    author.submit_body(author.build_padded_proof(1, 0, 500 << 10));
+    (0..200).for_each(|nonce| _ = author.submit_body(build_challenge(0, nonce, Round(99))));
+    // Two batches leave every 20 ms, so the last 200 take 2 s.
+    for _ in 0..100 {
+        author.now += Duration::from_millis(20);
+        (0..2).for_each(|_| _ = author.take_batches(1));
+    }
+    let delay_ms = author.mempool.queue_delay().to_duration().as_millis();
+    assert!((1700..=2100).contains(&delay_ms), "{delay_ms}");
+    author.take_batches(usize::MAX);
+    assert_eq!(author.mempool.queue_delay(), QueueDelay(0));
+}
+
+#[test]
+fn one_proof_that_cannot_be_sent_saturates_the_validator() {
+    let mut author = Author::start();
+    author.submit_proofs(0, [0]);
+    let delays = [0, 290, 300].map(|time_ms| {
+        author.now = Duration::from_millis(time_ms);
+        author.take_batches(0);
+        author.mempool.queue_delay()
+    });
+    assert_eq!(delays, [0, 29, 30].map(QueueDelay));
+}
+
+#[test]
+fn wait_for_verification_is_the_median_over_signers() {
+    let mut meter = DelayMeter::default();
+    let mut measure_delay = |now, provider, wait_ms| {
+        let signer = Signer::Provider(ProviderId(provider));
+        meter.record_verification(now, signer, Duration::from_millis(wait_ms));
+        meter.record_service(now, 0, false, 0);
+        meter.delay().as_millis()
+    };
+    measure_delay(Duration::ZERO, 0, 5);
+    assert_eq!([(); 9].map(|()| measure_delay(Duration::ZERO, 1, 900)), [5; 9]);
+    assert_eq!(measure_delay(Duration::ZERO, 2, 400), 400);
+    assert_eq!(measure_delay(Duration::from_secs(1), 0, 7), 7);
+}
+
+mod inline {
+    use super::*;
+
+    impl Author {
+        fn fill_block(&mut self, round: u64, item_count: usize) -> Vec<u8> {
+            let mut payload = Vec::new();
+            self.mempool.fill_payload(self.now, Round(round), &mut payload, item_count);
+            payload
+        }
+    }
+
+    #[test]
+    fn block_carries_signed_submissions_and_the_commit_answers_them() {
+        let mut author = Author::new(2, Limits::default());
+        let ticket = author.submit_proofs(0, [0]);
+        let payload = author.fill_block(1, 0);
+        assert_eq!(payload, encode(&author.sign_body(author.build_proofs(0, [0]))));
+        assert_eq!(author.get_outcome(ticket), None);
+        author.execute_commit(&[], &payload);
+        author.mempool.handle_evaluated_blocks(Round(1), [Round(1)]);
+        assert_eq!(author.get_outcome(ticket), UNCERTIFIED);
+    }
+
+    #[test]
+    fn batch_of_a_collected_block_is_proposed_again() {
+        let mut author = Author::new(2, Limits::default());
+        author.submit_proofs(0, [0]);
+        let payload = author.fill_block(1, 0);
+        let payloads = [60, 61].map(|round| {
+            author.mempool.handle_evaluated_blocks(Round(round), []);
+            author.fill_block(round, 0)
+        });
+        assert_eq!(payloads, [Vec::new(), payload]);
+    }
+
+    #[test]
+    fn block_stays_within_the_item_limit() {
+        let mut author = Author::new(2, Limits::default());
+        author.submit_proofs(0, 0..10);
+        let block_items = Limits::default().block_items;
+        assert!(author.fill_block(1, block_items - 9).is_empty());
+        assert!(!author.fill_block(2, block_items - 10).is_empty());
+    }
+
+    #[test]
+    fn uncommitted_payload_is_limited_until_a_block_commits() {
+        let mut author = Author::new(2, Limits { uncommitted_bytes: 1, ..Limits::default() });
+        let are_empty = [1, 2].map(|round| {
+            author.submit_proofs(0, [round as u32]);
+            author.fill_block(round, 0).is_empty()
+        });
+        assert_eq!(are_empty, [false, true]);
+        author.mempool.handle_evaluated_blocks(Round(1), [Round(1)]);
+        assert!(!author.fill_block(3, 0).is_empty());
+    }
+}

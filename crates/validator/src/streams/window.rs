@@ -111,9 +111,15 @@ impl Window {
             false => (base_delay + TARGET_QUEUE_DELAY).div_duration_f64(delay).min(MAX_GAIN),
         };
         let target_bytes = WINDOW_INCREMENT_BYTES + (gain * flight_bytes as f64) as u64;
-        if target_bytes > self.congestion_window_bytes || gain < 1.0 {
-            self.congestion_window_bytes = target_bytes;
-        }
+        let window_bytes = self.congestion_window_bytes;
+        let min_bytes = match gain < 1.0 {
+            false => window_bytes,
+            // An author that uses little of its window has not caused the delay. Without this floor,
+            // one slow sync while it is idle would put it into slow start.
+            true if 2 * flight_bytes < window_bytes => window_bytes.min(INITIAL_WINDOW_BYTES),
+            true => 0,
+        };
+        self.congestion_window_bytes = target_bytes.max(min_bytes);
     }
 
     /// Returns whether to send a ping now. A witness without a window may be in another epoch.
@@ -134,3 +140,6 @@ impl Window {
         self.next_ping_at = now + PING_INTERVAL;
     }
 }
+
+#[cfg(test)]
+mod tests;
