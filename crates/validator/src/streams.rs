@@ -1,6 +1,8 @@
 //! The data plane of protocol version 3: submissions travel in fragments, outside blocks.
 
 mod assembler;
+#[cfg(test)]
+mod fixtures;
 mod forwarding;
 mod order;
 mod promises;
