@@ -233,9 +233,10 @@ impl Assembler {
             fragments[index].get_or_insert(fragment);
             byte_count += size;
         }
-        let is_refusal = byte_count < request.byte_count;
-        self.sources.record_answer(now, peer, byte_count, is_refusal);
-        if is_refusal {
+        if byte_count == request.byte_count {
+            self.sources.record_answer(now, &request);
+        } else {
+            self.sources.record_refusal(now, peer);
             self.cancel_attempt(peer, &request);
         }
     }
@@ -252,10 +253,11 @@ impl Assembler {
         let mut requests = Vec::new();
         self.next_timeout = None;
         if self.waiting.is_empty() {
+            self.sources.forget_answers();
             return requests;
         }
-        let timeout = BASE_TIMEOUT + 2 * round_trip;
-        let mut free_bytes = self.sources.compute_free_bytes(now, timeout);
+        let timeout = self.sources.compute_timeout(round_trip);
+        let mut free_bytes = self.sources.compute_free_bytes(now, round_trip);
         let mut preceding_bytes = evaluating_bytes;
         'commits: for (offset, waiting) in self.waiting.iter_mut().enumerate() {
             if preceding_bytes >= self.epoch.limits().catch_up_backlog_bytes {
@@ -282,7 +284,7 @@ impl Assembler {
                 let requested: Vec<_> =
                     group.indexes.iter().map(|&index| references[index]).collect();
                 let byte_count = requested.iter().map(|entry| entry.byte_count as usize).sum();
-                let id = self.sources.open_request(peer, commit.index, group, byte_count);
+                let id = self.sources.open_request(now, peer, commit.index, group, byte_count);
                 group.last_request = Some((peer, id));
                 free_bytes = free_bytes.saturating_sub(byte_count);
                 requests.push((

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use proofledger_types::{CommitIndex, Epoch, FragmentRef, ValidatorIndex, encode};
 
-use super::FetchGroup;
+use super::{BASE_TIMEOUT, FetchGroup};
 use crate::FragmentRequest;
 use crate::catch_up::draw_by_stake;
 
@@ -15,7 +15,8 @@ const RETRY_DELAY: Duration = Duration::from_millis(300);
 /// A peer may drop a request, so one that is overdue by this much is forgotten.
 const MAX_OVERDUE_TIME: Duration = Duration::from_secs(60);
 /// This many largest answers may be in flight before any has arrived.
-const INITIAL_WINDOW_ANSWERS: usize = 8;
+const INITIAL_WINDOW_ANSWERS: usize = 2;
+const ANSWER_SAMPLE_COUNT: usize = 8;
 
 pub(super) struct OpenRequest {
     pub id: u64,
@@ -23,6 +24,7 @@ pub(super) struct OpenRequest {
     /// Ascending indexes into the commit's payload.
     pub indexes: Vec<usize>,
     pub byte_count: usize,
+    sent_at: Duration,
     due_at: Duration,
 }
 
@@ -40,12 +42,21 @@ pub(super) struct Sources {
     next_id: u64,
     /// When each recent answer arrived, and its size.
     deliveries: VecDeque<(Duration, usize)>,
+    /// How long the latest answers took.
+    answer_times: VecDeque<Duration>,
 }
 
 impl Sources {
     pub fn new(epoch: Arc<Epoch>, own_index: ValidatorIndex) -> Self {
         let peers = epoch.committee().iter_validators().map(|_| Peer::default()).collect();
-        Self { epoch, own_index, peers, next_id: 0, deliveries: VecDeque::new() }
+        Self {
+            epoch,
+            own_index,
+            peers,
+            next_id: 0,
+            deliveries: VecDeque::new(),
+            answer_times: VecDeque::new(),
+        }
     }
 
     /// Returns the requests that were open.
@@ -55,11 +66,24 @@ impl Sources {
         std::mem::take(&mut peer.requests)
     }
 
-    /// Returns how much more may be requested. The window is less than what arrived within the last
-    /// `timeout`, so a full downlink does not make requests time out, which would add copies to it.
-    pub fn compute_free_bytes(&mut self, now: Duration, timeout: Duration) -> usize {
-        let expired_count = self.deliveries.partition_point(|&(time, _)| time + timeout <= now);
-        self.deliveries.drain(..expired_count);
+    /// Returns the time within which an answer is due. It follows the fastest recent answer, so it
+    /// grows when the own downlink is full, and not when some peers are slow.
+    pub fn compute_timeout(&self, round_trip: Duration) -> Duration {
+        let answer_time = self.answer_times.iter().copied().min().unwrap_or_default();
+        BASE_TIMEOUT + 2 * round_trip.max(answer_time)
+    }
+
+    /// Call it when nothing is missing, because the link may have changed by the next request.
+    pub fn forget_answers(&mut self) {
+        self.answer_times.clear();
+        self.deliveries.clear();
+    }
+
+    /// Returns how much more may be requested. The window follows the rate of the answers, so that
+    /// they queue for about [`BASE_TIMEOUT`] on a full downlink.
+    pub fn compute_free_bytes(&mut self, now: Duration, round_trip: Duration) -> usize {
+        let start = now.saturating_sub(BASE_TIMEOUT + round_trip);
+        self.deliveries.drain(..self.deliveries.partition_point(|&(time, _)| time < start));
         let delivered_bytes: usize = self.deliveries.iter().map(|(_, byte_count)| byte_count).sum();
         let initial_bytes = INITIAL_WINDOW_ANSWERS * self.epoch.limits().get_max_fragment_bytes();
         let mut flight_bytes = 0;
@@ -68,7 +92,7 @@ impl Sources {
             let timely = requests.iter().filter(|request| now < request.due_at);
             flight_bytes += timely.map(|request| request.byte_count).sum::<usize>();
         }
-        initial_bytes.max(delivered_bytes * 3 / 4).saturating_sub(flight_bytes)
+        (initial_bytes + delivered_bytes).saturating_sub(flight_bytes)
     }
 
     pub fn find_next_timeout(&self, now: Duration) -> Option<Duration> {
@@ -112,6 +136,7 @@ impl Sources {
     /// Returns the id of the request.
     pub fn open_request(
         &mut self,
+        now: Duration,
         peer: ValidatorIndex,
         commit: CommitIndex,
         group: &FetchGroup,
@@ -119,7 +144,7 @@ impl Sources {
     ) -> u64 {
         self.next_id += 1;
         let (id, indexes, due_at) = (self.next_id, group.indexes.clone(), group.due_at);
-        let request = OpenRequest { id, commit, indexes, byte_count, due_at };
+        let request = OpenRequest { id, commit, indexes, byte_count, sent_at: now, due_at };
         self.peers[peer.to_usize()].requests.push(request);
         id
     }
@@ -129,17 +154,14 @@ impl Sources {
         Some(requests.swap_remove(requests.iter().position(|request| request.id == id)?))
     }
 
-    /// Records an answer with `byte_count` authentic bytes.
-    pub fn record_answer(
-        &mut self,
-        now: Duration,
-        peer: ValidatorIndex,
-        byte_count: usize,
-        is_refusal: bool,
-    ) {
-        self.deliveries.push_back((now, byte_count));
-        if is_refusal {
-            self.peers[peer.to_usize()].retry_at = now + RETRY_DELAY;
-        }
+    /// Records that `request` was answered with all its fragments.
+    pub fn record_answer(&mut self, now: Duration, request: &OpenRequest) {
+        self.deliveries.push_back((now, request.byte_count));
+        self.answer_times.push_front(now - request.sent_at);
+        self.answer_times.truncate(ANSWER_SAMPLE_COUNT);
+    }
+
+    pub fn record_refusal(&mut self, now: Duration, peer: ValidatorIndex) {
+        self.peers[peer.to_usize()].retry_at = now + RETRY_DELAY;
     }
 }

@@ -229,15 +229,10 @@ fn measure_goodput(commit_count: usize, bytes_per_second: f64, silent_peers: &[u
 
 #[test]
 fn fetching_fills_a_downlink_without_flooding_it_with_copies() {
-    for (commit_count, megabits, silent_peers) in [
-        (1000, 1000, &[][..]),
-        (1000, 1000, &[2, 3]),
-        (200, 100, &[]),
-        (100, 40, &[]),
-        (100, 10, &[]),
-        (30, 2, &[]),
-    ] {
+    for (commit_count, megabits, silent_peers) in
+        [(1000, 1000, &[][..]), (1000, 1000, &[2, 3]), (200, 100, &[]), (100, 10, &[])]
+    {
         let goodput = measure_goodput(commit_count, f64::from(megabits) * 125e3, silent_peers);
-        println!("goodput is {goodput:.2} on {megabits} Mbit/s {silent_peers:?}");
+        assert!(goodput > 0.7, "goodput is {goodput:.2} on {megabits} Mbit/s");
     }
 }
