@@ -50,11 +50,6 @@ pub struct Checker<'a> {
 
 impl<'a> Checker<'a> {
     pub fn new(schedule: &'a Schedule, chain: Arc<Chain>, registry: &Registry) -> Self {
-        let is_honest = chain
-            .genesis_epoch()
-            .committee()
-            .iter_validators()
-            .map(|validator| schedule.is_honest(validator));
         let validators = chain.genesis_epoch().committee().iter_validators();
         let byzantine = validators.filter(|&validator| !schedule.is_honest(validator));
         Self {
@@ -69,7 +64,7 @@ impl<'a> Checker<'a> {
             valid_certificates: BTreeSet::new(),
             penalties: PenaltyChecker::default(),
             leader_round: Round(0),
-            ledger: ReferenceLedger::new(chain.clone(), registry, is_honest.collect()),
+            ledger: ReferenceLedger::new(chain.clone(), registry),
             blocks: BlockChecker::default(),
             lag: LagChecker::default(),
             report: Report::default(),
@@ -205,7 +200,7 @@ impl<'a> Checker<'a> {
         ensure!(Punctuality, response.is_none(), "the SDK missed {response:?}");
         self.penalties.check_slashes(
             &record,
-            self.ledger.announcements.bound_announced_index(Round::MAX),
+            self.ledger.announcements.index,
             self.chain.genesis_epoch().limits().slashes_per_checkpoint,
         )?;
         self.penalties.add_misses(&record, uncounted)?;

@@ -109,7 +109,7 @@ impl Clients {
             proofs.extend(evidence.map(|evidence| SlotProof { slot, evidence }));
         }
         if !proofs.is_empty() {
-            let deadline_round = ledger.deadline_bounds[0];
+            let deadline_round = ledger.deadline_round;
             let body = SubmissionBody::Proofs { provider, period, proofs };
             self.plan_obligation(body, deadline_round, status_bits);
         }

@@ -123,7 +123,7 @@ impl SdkClient {
     /// that is punctual.
     pub fn plan_proofs(&mut self, ledger: &ReferenceLedger) {
         let parameters = self.view.chain.genesis_epoch().parameters();
-        let deadline_round = ledger.deadline_bounds[0];
+        let deadline_round = ledger.deadline_round;
         for provider in (0..self.load.provider_count).map(ProviderId) {
             let owed = ledger.iter_owed_slots().filter(|&(_, owner)| owner == provider);
             let slots = Vec::from_iter(owed.map(|(slot, _)| slot));

@@ -1,15 +1,20 @@
-//! Checks that certificates complete within ten rounds.
+//! Checks that certificates complete within ten rounds, and that deadlines do not wait without a cause.
 
 use std::collections::BTreeMap;
 
 use proofledger_types::{
-    CheckpointIndex, CommitIndex, Committee, EpochIndex, Round, StakeTally, ValidatorIndex,
+    Checkpoint, CheckpointIndex, CommitIndex, Committee, EpochIndex, Round, StakeTally,
+    ValidatorIndex,
 };
 
 use crate::violation::Checked;
 use crate::{Counter, Report};
 
 const MAX_LAG_ROUNDS: u64 = 10;
+/// The longest delay of a close after the restart of a validator that the quorum needs.
+const MAX_CLOSE_DELAY_ROUNDS: u64 = 40;
+/// After a fault or saturation, the queued evidence has this many rounds to be ordered.
+const DRAIN_ROUNDS: u64 = 128;
 
 /// The state of the cluster, from the best to the worst.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -61,9 +66,32 @@ impl LagChecker {
         *earliest = certified_round.min(*earliest);
     }
 
+    /// Checks that `checkpoint` closes recent deadlines if the cluster has been healthy for a while.
+    fn check_closure(&self, checkpoint: &Checkpoint, saturated_round: Option<Round>) -> Checked {
+        let (epoch, round) = (checkpoint.get_epoch(), checkpoint.round);
+        let start_round = round.saturating_sub(DRAIN_ROUNDS);
+        let mut recent = self.health.range((epoch, start_round)..=(epoch, round));
+        let is_healthy = recent.all(|(_, &health)| health == Health::Synchronous)
+            && saturated_round.is_none_or(|saturated_round| saturated_round < start_round);
+        let closed_round = checkpoint.get_closed_round();
+        ensure!(
+            CertificateLag,
+            !is_healthy || round <= closed_round + MAX_CLOSE_DELAY_ROUNDS,
+            "the checkpoint of round {round} has closed_round {closed_round}, expected at most \
+             {MAX_CLOSE_DELAY_ROUNDS} rounds less in a healthy cluster"
+        );
+        Ok(())
+    }
+
     /// Checks every checkpoint of a run that ended in `last_round`.
     pub fn check_records(&self, report: &mut Report, last_round: Round) -> Checked {
+        let (mut saturated_rounds, mut saturated_round) = (0, None);
         for checkpoint in report.records.iter().map(|record| &record.checkpoint) {
+            if checkpoint.get_saturated_rounds() > saturated_rounds {
+                saturated_rounds = checkpoint.get_saturated_rounds();
+                saturated_round = Some(checkpoint.round);
+            }
+            self.check_closure(checkpoint, saturated_round)?;
             // Rounds step back at a boundary, so a later epoch's certificate could hide a late one.
             let covering_rounds =
                 self.certified_rounds.range(checkpoint.index..).map(|(_, &key)| key);

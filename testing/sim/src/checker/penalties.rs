@@ -74,18 +74,18 @@ impl PenaltyChecker {
         Ok(())
     }
 
-    /// The misses up to `min_settled` must be slashed by `record`, and none after `max_settled`.
+    /// The misses up to `certified_index` must be slashed by `record`, and no later one.
     /// The reference ledger checks the amounts.
     pub fn check_slashes(
         &mut self,
         record: &CheckpointRecord,
-        [min_settled, max_settled]: [CheckpointIndex; 2],
+        certified_index: CheckpointIndex,
         max_slash_count: usize,
     ) -> Checked {
         let index = record.checkpoint.index;
         for &slash in &record.slashes {
             let expected =
-                self.expected_slashes.pop_front_if(|slash| slash.checkpoint <= max_settled);
+                self.expected_slashes.pop_front_if(|slash| slash.checkpoint <= certified_index);
             let time_ms = record
                 .checkpoint
                 .get_details_root()
@@ -98,7 +98,8 @@ impl PenaltyChecker {
                 "checkpoint {index} has {slash:?}, expected {expected:?}"
             );
         }
-        let omitted = self.expected_slashes.front().filter(|slash| slash.checkpoint <= min_settled);
+        let omitted =
+            self.expected_slashes.front().filter(|slash| slash.checkpoint <= certified_index);
         ensure!(
             Slash,
             record.slashes.len() <= max_slash_count,

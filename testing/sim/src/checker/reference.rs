@@ -5,20 +5,22 @@ mod challenges;
 mod details;
 mod market;
 mod offers;
+mod overload;
 mod periods;
 mod seeds;
+mod submissions;
 mod upgrades;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use borsh::BorshDeserialize;
-use proofledger_consensus::Commit;
+use proofledger_consensus::{Block, Commit};
 use proofledger_ledger::split_payload;
 use proofledger_types::*;
 
 use self::challenges::Challenge;
 use self::market::Slot;
+use self::overload::Overload;
 use self::upgrades::Upgrades;
 use super::ReferencePayload;
 use super::announcements::Announcements;
@@ -44,8 +46,7 @@ pub struct ReferenceLedger {
     filed_nonces: BTreeSet<(CustomerId, u64)>,
     closed_challenge_count: usize,
     pruned_challenge_count: usize,
-    /// Commits are applied when a record names them, because a record settles two choices that
-    /// are only bounded here: when a period is announced, and which challenges close.
+    /// Commits are applied when a record names them, so the state is that of the last checkpoint.
     pub unapplied_commits: VecDeque<(Arc<Commit>, ReferencePayload)>,
     pub announcements: Announcements,
     pub seeds: Seeds,
@@ -53,8 +54,14 @@ pub struct ReferenceLedger {
     checkpoint_round: Round,
     /// The checkpoint that opened `period`.
     opening_index: CheckpointIndex,
-    /// A lower and an upper bound on the deadline of `period`.
-    pub deadline_bounds: [Round; 2],
+    /// The leader round of the commit that opened `period`.
+    opening_round: Round,
+    /// The leader round of the commit that announced `period`.
+    announcement_round: Option<Round>,
+    /// The deadline of `period`.
+    pub deadline_round: Round,
+    settled_round: Round,
+    overload: Overload,
     pub period: Period,
     pub period_seed: Digest,
     pub market_sequence: u64,
@@ -62,7 +69,7 @@ pub struct ReferenceLedger {
 }
 
 impl ReferenceLedger {
-    pub fn new(chain: Arc<Chain>, registry: &Registry, is_honest: Vec<bool>) -> Self {
+    pub fn new(chain: Arc<Chain>, registry: &Registry) -> Self {
         let slots = registry.slots.iter().map(|slot| Slot::new(slot.content, Some(slot.provider)));
         let mut ledger = Self {
             market: offers::Market::new(registry),
@@ -74,12 +81,16 @@ impl ReferenceLedger {
             closed_challenge_count: 0,
             pruned_challenge_count: 0,
             unapplied_commits: VecDeque::new(),
-            announcements: Announcements::new(is_honest),
+            announcements: Announcements::default(),
             seeds: Seeds::new(chain.genesis_epoch()),
             last_commit: (CommitIndex(0), chain.id(), Round(0)),
             checkpoint_round: Round(0),
             opening_index: CheckpointIndex((chain.genesis().version >= 2).into()),
-            deadline_bounds: [chain.genesis_epoch().parameters().get_deadline_round(0); 2],
+            opening_round: Round(0),
+            announcement_round: (chain.genesis().version == 1).then_some(Round(0)),
+            deadline_round: chain.genesis_epoch().parameters().get_deadline_round(0),
+            settled_round: Round(0),
+            overload: Overload::default(),
             period: 0,
             period_seed: chain.id(),
             market_sequence: 0,
@@ -114,14 +125,12 @@ impl ReferenceLedger {
     pub fn check_record(&mut self, record: &CheckpointRecord) -> Checked<Uncounted> {
         let CheckpointRecord { checkpoint, missing, .. } = record;
         let index = checkpoint.index;
-        let regular_round =
-            self.epoch.parameters().round_up_to_checkpoint(self.checkpoint_round + 1);
-        self.checkpoint_round = regular_round.min(self.get_claimed_deadline(checkpoint));
-        while self.last_commit.2 < self.checkpoint_round
-            && let Some((commit, _payload)) = self.unapplied_commits.pop_front()
+        while self.last_commit.2 < self.get_next_checkpoint_round()
+            && let Some((commit, payload)) = self.unapplied_commits.pop_front()
         {
-            self.apply_commit(&commit, index);
+            self.apply_commit(&commit, &payload, index);
         }
+        self.checkpoint_round = self.get_next_checkpoint_round();
         let actual = (
             checkpoint.round,
             (checkpoint.commit_index, checkpoint.commit_digest, checkpoint.commit_round),
@@ -133,14 +142,30 @@ impl ReferenceLedger {
             "checkpoint {index} is at {actual:?}, expected {expected:?}"
         );
 
+        let (closed_round, deadline_round) = (self.compute_closed_round(), self.deadline_round);
         self.check_details(record)?;
         self.apply_slashes(&record.slashes)?;
-        let challenges = self.close_challenges(checkpoint)?;
+        let challenges = self.close_challenges(checkpoint, closed_round)?;
         challenges
             .iter()
             .for_each(|miss| self.market.add_miss((miss.slot, miss.period, miss.provider)));
-        let uncounted = Uncounted { challenges, proofs: self.close_period(checkpoint)? };
-        self.close_epoch(checkpoint)?;
+        let uncounted =
+            Uncounted { challenges, proofs: self.close_period(checkpoint, closed_round)? };
+        self.close_epoch(checkpoint, closed_round)?;
+        let timing = (self.epoch.config().version >= 3).then(|| CheckpointTiming {
+            closed_round,
+            saturated_rounds: self.overload.saturated_rounds,
+            period_opened_round: self.opening_round,
+            closed_period_deadline: (deadline_round <= closed_round).then_some(deadline_round),
+        });
+        let actual =
+            (checkpoint.get_deadline_round(self.epoch.parameters()), checkpoint.get_timing());
+        let expected = (self.deadline_round, timing);
+        ensure!(
+            Verdict,
+            actual == expected,
+            "checkpoint {index} has the deadline and timing {actual:?}, expected {expected:?}"
+        );
         let is_owed = checkpoint.closed_period.is_some_and(|closed| !closed.is_void);
         let slots = uncounted.proofs.iter().filter(|_| is_owed).map(|&(slot, ..)| slot).collect();
         let expected = MissingSet { slots, challenges: uncounted.challenges.clone() };
@@ -153,104 +178,84 @@ impl ReferenceLedger {
         Ok(uncounted)
     }
 
-    fn apply_commit(&mut self, commit: &Commit, covering_index: CheckpointIndex) {
+    fn get_next_checkpoint_round(&self) -> Round {
+        let regular_round =
+            self.epoch.parameters().round_up_to_checkpoint(self.checkpoint_round + 1);
+        let is_between = (self.checkpoint_round + 1..regular_round).contains(&self.deadline_round);
+        if is_between { self.deadline_round } else { regular_round }
+    }
+
+    /// Returns the round up to which deadlines pass at the current checkpoint.
+    fn compute_closed_round(&self) -> Round {
+        let lacks_seed = self.epoch.config().version >= 3 && self.seeds.next_period_seed.is_none();
+        let seed_limit = if lacks_seed { self.deadline_round - 1 } else { Round::MAX };
+        self.checkpoint_round.min(self.settled_round).min(seed_limit)
+    }
+
+    fn apply_commit(
+        &mut self,
+        commit: &Commit,
+        payload: &ReferencePayload,
+        covering_index: CheckpointIndex,
+    ) {
         self.prune_challenges(self.last_commit.2);
         let leader_round = commit.leader().round();
-        let &EpochDescriptor { first_round, first_checkpoint, .. } = self.epoch.descriptor();
-        if self.last_commit.2 < first_round {
-            let closing = (first_checkpoint - 1, self.upgrades.previous_closing_round);
-            self.announcements.start_epoch(self.epoch.parameters(), closing, leader_round);
-        }
-        self.postpone_deadline(leader_round);
-        self.seeds.is_upgrade_scheduled = self.upgrades.schedule.is_some();
+        self.overload.start_commit(payload.is_saturated, self.last_commit.2, leader_round);
         self.last_commit = (commit.index, commit.compute_digest(), leader_round);
+        self.settled_round = payload.settled_round;
+        self.postpone_unannounced_period();
+
+        let mut groups = Vec::new();
         for block in &commit.blocks {
-            let Some((header, bytes)) = split_payload(block.payload(), self.epoch.limits()) else {
-                continue;
-            };
-            let Some(bodies) = self.authenticate_submissions(bytes) else { continue };
-            if block.reference() == commit.leader().reference()
-                && !self.seeds.apply_leader(&self.epoch, commit, &header)
-            {
-                continue;
+            let bodies = self.apply_block(commit, block);
+            if bodies.is_none() {
+                self.announcements.record_offense(block.author(), leader_round);
             }
-            self.record_support(block.author(), &header.votes);
-            if let Some(certificate) = header.certificate {
-                self.announcements.add_certificate(
-                    &self.chain,
-                    &certificate,
-                    block.author(),
-                    leader_round,
-                    covering_index - 1,
-                );
+            groups.push((bodies, false));
+        }
+        for fragment in &payload.fragments {
+            let bodies = self.authenticate_fragment(fragment);
+            if bodies.is_none() {
+                self.announcements.record_offense(fragment.author, leader_round);
             }
-            for body in bodies {
-                self.apply_submission(body);
-            }
+            groups.push((bodies, fragment.is_delayed));
         }
         self.seeds.finish_commit(&self.epoch, commit);
+        for (bodies, is_delayed) in groups {
+            bodies.into_iter().flatten().for_each(|body| self.apply_submission(body, is_delayed));
+        }
+        self.apply_overload();
         self.seed_challenges(covering_index);
+        self.announce_challenges(covering_index - 1);
+        self.announce_period();
     }
 
-    /// Returns `None` if any submission is malformed or has an invalid signature, or if there are
-    /// too many items.
-    fn authenticate_submissions(&self, mut bytes: &[u8]) -> Option<Vec<SubmissionBody>> {
-        let mut bodies = Vec::new();
-        while !bytes.is_empty() {
-            let Submission { body, signature } = Submission::deserialize(&mut bytes).ok()?;
-            let public_key = *match body {
-                SubmissionBody::Proofs { provider, .. }
-                | SubmissionBody::Acceptances { provider, .. }
-                | SubmissionBody::Response { provider, .. } => {
-                    self.provider_keys.get(provider.to_usize())?
-                }
-                SubmissionBody::Challenge { customer, .. }
-                | SubmissionBody::Challenges { customer, .. } => {
-                    self.customer_keys.get(customer.to_usize())?
-                }
-                SubmissionBody::Market { .. } => &self.chain.genesis().market_public_key,
-            };
-            let signed = SignedMessage { public_key, message: &encode(&body), signature };
-            bodies.push(
-                self.chain
-                    .identity()
-                    .verify_signature(Domain::Submission, &signed)
-                    .then_some(body)?,
-            );
+    /// Applies the header of `block`. Returns its submissions, unless it is ignored.
+    fn apply_block(&mut self, commit: &Commit, block: &Block) -> Option<Vec<SubmissionBody>> {
+        let (epoch, author) = (self.epoch.clone(), block.author());
+        let (header, rest) = split_payload(block.payload(), epoch.limits())?;
+        let bodies =
+            self.authenticate_inline(if epoch.config().version >= 3 { &[] } else { rest })?;
+        let has_seed_chain = epoch.config().version >= 2 || self.upgrades.schedule.is_some();
+        let reveal = (has_seed_chain && block.reference() == commit.leader().reference())
+            .then(|| self.seeds.find_reveal(&epoch, block, &header))
+            .flatten();
+        if reveal.is_some_and(|vote| !epoch.verify_aggregate(&[author], &vote.digest, &vote.share))
+            || header.certificate.is_some_and(|certificate| {
+                !self.announcements.add_certificate(
+                    &epoch,
+                    &certificate,
+                    author,
+                    self.last_commit.2,
+                )
+            })
+        {
+            return None;
         }
-        let item_count: usize = bodies.iter().map(SubmissionBody::count_items).sum();
-        (item_count <= self.epoch.limits().block_items).then_some(bodies)
-    }
-
-    /// The clients sign only for their own obligations, so ownership needs no check.
-    fn apply_submission(&mut self, body: SubmissionBody) {
-        match body {
-            SubmissionBody::Proofs { period, proofs, .. } if period == self.period => {
-                self.apply_proofs(period, proofs)
-            }
-            SubmissionBody::Response { challenge, evidence, .. } => {
-                self.apply_response(challenge, evidence)
-            }
-            SubmissionBody::Challenge { customer, slot, nonce, expiry_round } => {
-                self.file_challenge(customer, slot, nonce, expiry_round)
-            }
-            SubmissionBody::Challenges { customer, slots, first_nonce, expiry_round } => {
-                for (slot, index) in slots.into_iter().zip(0..) {
-                    self.file_challenge(
-                        customer,
-                        slot,
-                        first_nonce.wrapping_add(index),
-                        expiry_round,
-                    );
-                }
-            }
-            SubmissionBody::Market { sequence, operation } if sequence == self.market_sequence => {
-                self.market_sequence += u64::from(self.apply_operation(operation));
-            }
-            SubmissionBody::Acceptances { acceptances, .. } => {
-                acceptances.iter().for_each(|acceptance| self.apply_acceptance(acceptance));
-            }
-            SubmissionBody::Proofs { .. } | SubmissionBody::Market { .. } => {}
+        if let Some(vote) = reveal {
+            self.seeds.add_reveal(vote.share);
         }
+        self.record_support(author, &header.votes);
+        Some(bodies)
     }
 }

@@ -17,14 +17,24 @@ pub struct Challenge {
     /// The first checkpoint that covers the seeds of its commit's and all earlier challenges, or
     /// `CheckpointIndex::MAX` while one is lacking.
     pub covering_index: CheckpointIndex,
+    /// The announced deadline, and the saturated rounds at that time.
+    announcement: Option<(Round, u64)>,
+    /// The rounds from the announcement to the deadline.
+    window_rounds: u64,
     pub is_answered: bool,
-    /// The latest expiry that its commit allowed, or its deadline once that has passed, if later.
+    /// The latest expiry that its commit allowed, or the round of its close, if that is later.
     pub last_round: Round,
 }
 
 impl Challenge {
     fn get_first(&self) -> ChallengeId {
         self.miss.first_challenge.unwrap_or(self.miss.challenge)
+    }
+
+    fn get_deadline(&self, epoch: &Epoch, saturated_rounds: u64) -> Option<Round> {
+        let (deadline_round, earlier_rounds) = self.announcement?;
+        let max_rounds = 32 * epoch.parameters().response_window_rounds;
+        Some(deadline_round + (saturated_rounds - earlier_rounds).min(max_rounds))
     }
 }
 
@@ -38,39 +48,88 @@ impl ReferenceLedger {
     ) {
         let (_, commit_digest, leader_round) = self.last_commit;
         let max_expiry_round = leader_round + self.epoch.parameters().challenge_lifetime_rounds;
-        if let Some(provider) = self.slots[slot.to_usize()].owner
-            && (leader_round..=max_expiry_round).contains(&expiry_round)
-            && self.has_challenge_capacity(customer, provider)
-            && self.filed_nonces.insert((customer, nonce))
+        let Some(provider) = self.slots[slot.to_usize()].owner else { return };
+        let config = self.epoch.config();
+        let length = config.opening_interval_rounds;
+        let is_end = |round: &Round| round % length == u64::from(slot.0) % length;
+        let interval_end =
+            Round::iter(leader_round + 1..).find(is_end).filter(|_| config.version >= 2);
+        let mut earlier = self.challenges[self.closed_challenge_count..].iter();
+        let latest =
+            earlier.rfind(|other| (other.miss.slot, other.miss.period) == (slot, self.period));
+        let joined = latest.filter(|other| match config.version {
+            1 => false,
+            2 => other.interval_end == interval_end,
+            _ => other.reveal_count.is_none_or(|count| count == self.seeds.reveal_count),
+        });
+        if !(leader_round..=max_expiry_round).contains(&expiry_round)
+            || !self.has_challenge_capacity(customer, provider)
+            || (joined.is_none() && !self.may_create_opening(customer))
+            || !self.filed_nonces.insert((customer, nonce))
         {
-            let challenge = ChallengeId(self.challenges.len() as u64);
-            let (config, slot_number) = (self.epoch.config(), u64::from(slot.0));
-            let length = config.opening_interval_rounds;
-            let is_end = |round: &Round| round % length == slot_number % length;
-            let interval_end =
-                Round::iter(leader_round + 1..).find(is_end).filter(|_| config.shares_openings);
-            let first = self.challenges[self.closed_challenge_count..].iter().find(|other| {
-                let key = (other.miss.slot, other.miss.period, other.interval_end);
-                interval_end.is_some() && key == (slot, self.period, interval_end)
-            });
-            let miss = MissedChallenge {
-                challenge,
-                slot,
-                period: self.period,
-                provider,
-                first_challenge: first.map(Challenge::get_first),
-            };
-            self.challenges.push(Challenge {
-                miss,
-                customer,
-                commit_round: leader_round,
-                interval_end,
-                reveal_count: None,
-                seed: interval_end.is_none().then_some(commit_digest),
-                covering_index: CheckpointIndex::MAX,
-                is_answered: false,
-                last_round: self.last_commit.2 + self.epoch.parameters().challenge_lifetime_rounds,
-            });
+            return;
+        }
+        let miss = MissedChallenge {
+            challenge: ChallengeId(self.challenges.len() as u64),
+            slot,
+            period: self.period,
+            provider,
+            first_challenge: joined.map(Challenge::get_first),
+        };
+        self.challenges.push(Challenge {
+            miss,
+            customer,
+            commit_round: leader_round,
+            interval_end: joined.map_or(interval_end, |other| other.interval_end),
+            reveal_count: joined.and_then(|other| other.reveal_count),
+            seed: interval_end.is_none().then_some(commit_digest),
+            covering_index: CheckpointIndex::MAX,
+            announcement: None,
+            window_rounds: config.parameters.response_window_rounds,
+            is_answered: false,
+            last_round: max_expiry_round,
+        });
+    }
+
+    /// Iterates over the customer that created each unanswered opening. Version 1 records none.
+    pub(super) fn iter_opening_creators(&self) -> impl Iterator<Item = Option<CustomerId>> {
+        let unclosed = self.challenges[self.closed_challenge_count..].iter();
+        let open = unclosed.filter(|each| each.miss.first_challenge.is_none() && !each.is_answered);
+        open.map(|each| each.interval_end.and(Some(each.customer)))
+    }
+
+    /// Ends a commit after which `newest_index` is the last checkpoint.
+    pub(super) fn announce_challenges(&mut self, newest_index: CheckpointIndex) {
+        let (parameters, certified_index) = (self.epoch.parameters(), self.announcements.index);
+        let age = newest_index - certified_index;
+        let is_recent = age < 8 || age * parameters.checkpoint_interval_rounds < 80;
+        if self.epoch.config().version >= 2 && !is_recent {
+            return;
+        }
+        let mut previous_deadline = Round(0);
+        for challenge in &mut self.challenges[self.closed_challenge_count..] {
+            if challenge.covering_index > certified_index {
+                break;
+            }
+            let window_end =
+                parameters.round_up_to_checkpoint(self.last_commit.2 + challenge.window_rounds);
+            let announcement = (window_end.max(previous_deadline), self.overload.saturated_rounds);
+            previous_deadline = challenge.announcement.get_or_insert(announcement).0;
+        }
+    }
+
+    /// Gives each running window its remaining rounds, from the next announcement of `closing_index`.
+    pub(super) fn suspend_challenges(
+        &mut self,
+        closing_index: CheckpointIndex,
+        closed_round: Round,
+    ) {
+        for challenge in &mut self.challenges[self.closed_challenge_count..] {
+            if let Some(round) = challenge.get_deadline(&self.epoch, self.overload.saturated_rounds)
+            {
+                challenge.window_rounds = round.saturating_sub(closed_round);
+                (challenge.announcement, challenge.covering_index) = (None, closing_index);
+            }
         }
     }
 
@@ -155,19 +214,22 @@ impl ReferenceLedger {
     pub(super) fn close_challenges(
         &mut self,
         checkpoint: &Checkpoint,
+        closed_round: Round,
     ) -> Checked<Vec<MissedChallenge>> {
         let &Checkpoint { index, round, .. } = checkpoint;
-        let (start, end) =
-            (self.closed_challenge_count, checkpoint.closed_challenge_end.to_usize());
-
-        let [min_end, max_end] = self.announcements.bound_due_index(round).map(|announced| {
-            self.challenges.partition_point(|challenge| challenge.covering_index <= announced)
-        });
+        let is_due = |challenge: &&Challenge| {
+            let deadline_round =
+                challenge.get_deadline(&self.epoch, self.overload.saturated_rounds);
+            deadline_round.is_some_and(|deadline_round| deadline_round <= closed_round)
+        };
+        let start = self.closed_challenge_count;
+        let end = start + self.challenges[start..].iter().take_while(is_due).count();
+        let actual = checkpoint.closed_challenge_start.to_usize()
+            ..checkpoint.closed_challenge_end.to_usize();
         ensure!(
             Verdict,
-            checkpoint.closed_challenge_start.to_usize() == start
-                && (min_end..=max_end).contains(&end),
-            "checkpoint {index} closes challenges below {end}, expected from {min_end} to {max_end}"
+            actual == (start..end),
+            "checkpoint {index} closes the challenges {actual:?}, expected {start}..{end}"
         );
         self.closed_challenge_count = end;
         for challenge in &mut self.challenges[start..end] {

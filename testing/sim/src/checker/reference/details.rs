@@ -29,6 +29,16 @@ impl ReferenceLedger {
                 challenges.map(|challenge| challenge.miss.slot).collect(),
             );
         }
+        if self.epoch.config().version >= 3 {
+            let groups = self.slots.chunks(VERDICT_CHUNK_SPAN as usize);
+            for (chunk, slots) in expected.chunks.iter_mut().zip(groups) {
+                if let DetailChunk::UnowedSlots(unowed_slots) = chunk.clone() {
+                    let unproved = slots.iter().filter(|slot| !slot.is_proved);
+                    let missing_providers = unproved.filter_map(|slot| slot.owner).collect();
+                    *chunk = DetailChunk::Slots { unowed_slots, missing_providers };
+                }
+            }
+        }
         let index = checkpoint.index;
         ensure!(
             Verdict,

@@ -7,63 +7,64 @@ use super::market::Slot;
 use crate::violation::Checked;
 
 impl ReferenceLedger {
-    pub(super) fn apply_proofs(&mut self, period: Period, proofs: Vec<SlotProof>) {
+    pub(super) fn apply_proofs(
+        &mut self,
+        period: Period,
+        proofs: Vec<SlotProof>,
+        is_delayed: bool,
+    ) {
         for SlotProof { slot, evidence } in proofs {
             let valid =
                 self.build_evidence(Obligation::Proof { slot, period }, slot, self.period_seed);
-            self.slots[slot.to_usize()].is_proved |= evidence == valid;
-        }
-    }
-
-    /// Postpones the deadline for a commit at `leader_round`, unless an earlier one has announced it.
-    pub(super) fn postpone_deadline(&mut self, leader_round: Round) {
-        let config = self.epoch.config();
-        let [lower, upper] = self.announcements.bound_announced_index(leader_round - 1);
-        for (deadline, announced) in self.deadline_bounds.iter_mut().zip([upper, lower]) {
-            if config.postpones_deadlines && announced < self.opening_index {
-                *deadline = (leader_round + config.min_proof_window_rounds).max(*deadline);
+            let state = &mut self.slots[slot.to_usize()];
+            if evidence == valid && state.owner.is_some() && !state.is_proved {
+                state.is_proved = true;
+                self.overload.counted_proofs.push(is_delayed);
             }
         }
     }
 
-    /// Returns the deadline of `self.period` according to `checkpoint`.
-    pub(super) fn get_claimed_deadline(&self, checkpoint: &Checkpoint) -> Round {
-        match checkpoint.closed_period {
-            Some(_) => checkpoint.round,
-            None => checkpoint.get_deadline_round(self.epoch.parameters()),
+    pub(super) fn postpone_unannounced_period(&mut self) {
+        let config = self.epoch.config();
+        if config.version >= 2 && self.announcement_round.is_none() {
+            let window_end = self.last_commit.2 + config.min_proof_window_rounds;
+            self.deadline_round = window_end.max(self.deadline_round);
         }
     }
 
-    fn check_deadline(&self, checkpoint: &Checkpoint, deadline: Round) -> Checked {
-        let (index, period, [lower, upper]) = (checkpoint.index, self.period, self.deadline_bounds);
-        ensure!(
-            Verdict,
-            (lower..=upper).contains(&deadline),
-            "checkpoint {index} gives period {period} the deadline {deadline}, expected from \
-             {lower} to {upper}"
-        );
-        Ok(())
+    pub(super) fn announce_period(&mut self) {
+        if self.announcement_round.is_some() || self.announcements.index < self.opening_index {
+            return;
+        }
+        self.announcement_round = Some(self.last_commit.2);
+        if self.epoch.config().version >= 3 {
+            let step = self.epoch.parameters().period_rounds.div_ceil(4).min(1024);
+            let seed_round = Round(self.deadline_round.0 / step * step);
+            self.seeds.next_period_terms = Some((seed_round, self.seeds.reveal_count + 1));
+        }
     }
 
     pub(super) fn close_period(
         &mut self,
         checkpoint: &Checkpoint,
+        closed_round: Round,
     ) -> Checked<Vec<(SlotId, Period, ProviderId)>> {
         let (parameters, period) = (self.epoch.parameters(), self.period);
-        let deadline = self.get_claimed_deadline(checkpoint);
-        self.check_deadline(checkpoint, deadline)?;
-        if checkpoint.round != deadline {
-            return Ok(Vec::new());
-        }
-        let announcement_round = checkpoint.round - parameters.period_rounds.div_ceil(4);
-        let announced_bounds = self.announcements.bound_announced_index(announcement_round);
-        let expected = announced_bounds.map(|announced| Some(announced < self.opening_index));
-        let is_void = checkpoint.closed_period.map(|closed| closed.is_void);
+        let window_rounds = parameters.period_rounds.div_ceil(4);
+        let is_void = (self.deadline_round <= closed_round).then(|| {
+            self.announcement_round.is_none_or(|round| round + window_rounds > self.deadline_round)
+        });
+        let actual = checkpoint.closed_period.map(|closed| (closed.period, closed.is_void));
+        let expected = is_void.map(|is_void| (period, is_void));
         ensure!(
             Verdict,
-            expected.contains(&is_void),
-            "period {period} has is_void {is_void:?}, expected one of {expected:?}"
+            actual == expected,
+            "checkpoint {} closes the (period, is_void) {actual:?}, expected {expected:?}",
+            checkpoint.index
         );
+        if is_void.is_none() {
+            return Ok(Vec::new());
+        }
 
         let unproved =
             self.iter_owed_slots().filter(|(slot, _)| !self.slots[slot.to_usize()].is_proved);
@@ -93,12 +94,15 @@ impl ReferenceLedger {
         let uses_seed_chain =
             self.epoch.config().uses_seed_chain || checkpoint.get_next_epoch_digest().is_some();
         let seed = if uses_seed_chain { self.seeds.seed } else { self.last_commit.1 };
+        let seed = self.seeds.next_period_seed.unwrap_or(seed);
         let (index, actual) = (checkpoint.index, checkpoint.period_seed);
+        self.seeds.open_period(&self.epoch, actual)?;
         ensure!(Verdict, actual == seed, "checkpoint {index} has seed {actual}, expected {seed}");
         (self.period, self.period_seed, self.opening_index) = (period + 1, seed, index);
-        self.deadline_bounds = [deadline + self.epoch.parameters().period_rounds; 2];
-        self.postpone_deadline(checkpoint.commit_round);
-        self.check_deadline(checkpoint, checkpoint.get_deadline_round(self.epoch.parameters()))?;
+        (self.opening_round, self.announcement_round) = (self.last_commit.2, None);
+        (self.overload.balance, self.overload.has_postponed) = (None, false);
+        self.deadline_round = self.checkpoint_round + self.epoch.parameters().period_rounds;
+        self.postpone_unannounced_period();
         Ok(unproved)
     }
 }

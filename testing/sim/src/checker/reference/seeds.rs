@@ -1,16 +1,27 @@
 //! The reference seed chain.
 
-use proofledger_consensus::{Commit, CommitState};
+use std::collections::HashMap;
+
+use proofledger_consensus::{Block, Commit, CommitState};
 use proofledger_ledger::PayloadHeader;
-use proofledger_types::{Digest, Epoch, hash_reveal};
+use proofledger_types::{BlsSignature, Digest, Epoch, Round, Vote, hash_reveal};
+
+use crate::violation::Checked;
 
 pub struct Seeds {
     /// Gives the ranking of the next commit.
     commit_state: CommitState,
     pub seed: Digest,
     pub reveal_count: u64,
-    /// Runs the chain in version 1 too, for the first period of the next epoch.
-    pub is_upgrade_scheduled: bool,
+    /// The digests of the commits of protocol version 3 whose index is a multiple of 64.
+    delayed_digests: Vec<Digest>,
+    /// The round and the number of reveals from which the next period's seed is taken.
+    pub next_period_terms: Option<(Round, u64)>,
+    pub next_period_seed: Option<Digest>,
+    /// The number of reveals in each value that the chain has had after a commit.
+    reveal_counts: HashMap<Digest, u64>,
+    /// The number of reveals when the open period opened.
+    opening_reveal_count: u64,
 }
 
 impl Seeds {
@@ -19,7 +30,11 @@ impl Seeds {
             commit_state: CommitState::new(epoch),
             seed: Digest::default(),
             reveal_count: 0,
-            is_upgrade_scheduled: false,
+            delayed_digests: Vec::new(),
+            next_period_terms: None,
+            next_period_seed: None,
+            reveal_counts: HashMap::new(),
+            opening_reveal_count: 0,
         }
     }
 
@@ -27,25 +42,53 @@ impl Seeds {
         self.commit_state = self.commit_state.start_epoch(epoch);
     }
 
-    /// Applies the `header` of the leader of `commit`, whose block is otherwise valid. Returns
-    /// whether its reveal is valid or absent.
-    pub fn apply_leader(&mut self, epoch: &Epoch, commit: &Commit, header: &PayloadHeader) -> bool {
-        let (leader, round) = (commit.leader().author(), commit.leader().round());
-        let is_due = (epoch.config().uses_seed_chain || self.is_upgrade_scheduled)
-            && epoch.config().is_reveal_round(round)
-            && self.commit_state.get_first_leader(epoch, round) == leader;
-        let message = hash_reveal(epoch, round);
-        let reveal = header.votes.iter().find(|vote| is_due && vote.digest == message);
-        let Some(reveal) = reveal else { return true };
-        let is_valid = epoch.verify_aggregate(&[leader], &message, &reveal.share);
-        if is_valid {
-            self.seed = Digest::hash_value("proofledger/v2/seed", &(self.seed, reveal.share));
-            self.reveal_count += 1;
-        }
-        is_valid
+    /// Returns the unverified reveal in the `header` of the next commit's `leader`, if it is due.
+    pub fn find_reveal(
+        &self,
+        epoch: &Epoch,
+        leader: &Block,
+        header: &PayloadHeader,
+    ) -> Option<Vote> {
+        let (round, message) = (leader.round(), hash_reveal(epoch, leader.round()));
+        let is_due = epoch.config().is_reveal_round(round)
+            && self.commit_state.get_first_leader(epoch, round) == leader.author();
+        header.votes.iter().copied().find(|vote| is_due && vote.digest == message)
     }
 
+    pub fn add_reveal(&mut self, reveal: BlsSignature) {
+        self.seed = Digest::hash_value("proofledger/v2/seed", &(self.seed, reveal));
+        self.reveal_count += 1;
+    }
+
+    /// Follows the reveal of `commit`, if it has one.
     pub fn finish_commit(&mut self, epoch: &Epoch, commit: &Commit) {
         self.commit_state.apply_commit(epoch, commit);
+        if epoch.config().version >= 3 && commit.index % 64 == 0 {
+            if let Some(digest) = self.delayed_digests.last() {
+                self.seed = Digest::hash_value("proofledger/v3/seed", &(self.seed, digest));
+            }
+            self.delayed_digests.push(commit.compute_digest());
+        }
+        self.reveal_counts.insert(self.seed, self.reveal_count);
+        let terms = self.next_period_terms;
+        if terms.is_some_and(|(round, count)| {
+            commit.leader().round() >= round && self.reveal_count >= count
+        }) {
+            self.next_period_seed.get_or_insert(self.seed);
+        }
+    }
+
+    /// Checks that seeds advance, whatever rule selects them: from protocol version 3 on, the `seed`
+    /// of a period holds a reveal that was not ordered when its predecessor opened.
+    pub fn open_period(&mut self, epoch: &Epoch, seed: Digest) -> Checked {
+        let (actual, known_count) = (self.reveal_counts.get(&seed), self.opening_reveal_count);
+        ensure!(
+            Verdict,
+            epoch.config().version < 3 || actual.is_some_and(|&count| count > known_count),
+            "the period seed {seed} holds {actual:?} reveals, expected more than {known_count}"
+        );
+        self.opening_reveal_count = self.reveal_count;
+        (self.next_period_terms, self.next_period_seed) = (None, None);
+        Ok(())
     }
 }

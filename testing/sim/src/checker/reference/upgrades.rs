@@ -6,40 +6,33 @@ use std::sync::Arc;
 use proofledger_types::*;
 
 use super::ReferenceLedger;
+use crate::checker::announcements::Announcements;
 use crate::violation::Checked;
 
 #[derive(Default)]
 pub struct Upgrades {
     pub schedule: Option<ScheduledUpgrade>,
-    /// Differs from `schedule` if the period's deadline was only bounded, until the next checkpoint.
-    latest_schedule: Option<ScheduledUpgrade>,
-    /// The leader round of each honest validator's last ordered block, if it announced support.
+    /// The leader round of each validator's last counted block, if it announced support.
     support_rounds: BTreeMap<ValidatorIndex, Round>,
     /// The successor of an epoch that has closed.
     pub next_epoch: Option<EpochDescriptor>,
-    pub previous_closing_round: Round,
 }
 
 impl ReferenceLedger {
     pub(super) fn record_support(&mut self, author: ValidatorIndex, votes: &[Vote]) {
-        let max_version = votes.iter().find_map(Vote::get_announced_version);
+        let max_version = votes.iter().filter_map(Vote::get_announced_version).max();
         match max_version > Some(self.epoch.config().version) {
             true => self.upgrades.support_rounds.insert(author, self.last_commit.2),
             false => self.upgrades.support_rounds.remove(&author),
         };
     }
 
-    /// The ledger may ignore a Byzantine block for its certificate, so Byzantine validators are
-    /// counted either all or not at all.
-    fn has_quorum_support(&self, counts_byzantine: bool) -> bool {
+    fn has_quorum_support(&self) -> bool {
         let (committee, config) = (self.epoch.committee(), self.epoch.config());
         let is_recent = |round: &Round| self.last_commit.2 < round + config.support_lifetime_rounds;
-        let supporters = committee.iter_validators().filter(|&validator| {
-            match self.announcements.is_honest(validator) {
-                true => self.upgrades.support_rounds.get(&validator).is_some_and(is_recent),
-                false => counts_byzantine,
-            }
-        });
+        let supporters = committee
+            .iter_validators()
+            .filter(|validator| self.upgrades.support_rounds.get(validator).is_some_and(is_recent));
         committee.is_quorum(StakeTally::from_validators(committee, supporters).stake())
     }
 
@@ -52,15 +45,15 @@ impl ReferenceLedger {
         if !is_valid {
             return false;
         }
-        let [latest, earliest] = self.deadline_bounds.map(|deadline| {
-            let has_notice = |&period: &Period| {
-                deadline + u64::from(period - self.period - 1) * config.parameters.period_rounds
-                    >= self.last_commit.2 + config.upgrade_notice_rounds
-            };
-            let first_period = (request?.first_period.max(self.period + 2)..).find(has_notice)?;
-            Some(ScheduledUpgrade { first_period, ..request? })
+        let has_notice = |&period: &Period| {
+            self.deadline_round
+                + u64::from(period - self.period - 1) * config.parameters.period_rounds
+                >= self.last_commit.2 + config.upgrade_notice_rounds
+        };
+        self.upgrades.schedule = request.and_then(|request| {
+            let first_period = (request.first_period.max(self.period + 2)..).find(has_notice)?;
+            Some(ScheduledUpgrade { first_period, ..request })
         });
-        (self.upgrades.schedule, self.upgrades.latest_schedule) = (earliest, latest);
         true
     }
 
@@ -70,7 +63,7 @@ impl ReferenceLedger {
             return Some(self.checkpoint_round);
         }
         let is_due = self.upgrades.schedule?.first_period <= self.period + 1;
-        (is_due && self.has_quorum_support(true)).then_some(self.deadline_bounds[0])
+        (is_due && self.has_quorum_support()).then_some(self.deadline_round)
     }
 
     /// Returns the index of the epoch to which the open period belongs.
@@ -78,24 +71,20 @@ impl ReferenceLedger {
         self.upgrades.next_epoch.as_ref().map_or(self.epoch.index(), |next| next.index)
     }
 
-    fn check_schedule(&mut self, checkpoint: &Checkpoint) -> Checked {
+    fn check_schedule(&self, checkpoint: &Checkpoint) -> Checked {
         let Some(extension) = &checkpoint.extension else { return Ok(()) };
-        let (index, actual, upgrades) =
-            (checkpoint.index, extension.scheduled_upgrade, &mut self.upgrades);
-        let schedules = [upgrades.schedule, actual, upgrades.latest_schedule];
-        let to_key = |each: ScheduledUpgrade| (each.protocol_version, each.first_period);
+        let (index, actual, expected) =
+            (checkpoint.index, extension.scheduled_upgrade, self.upgrades.schedule);
         ensure!(
             Epoch,
-            schedules.is_sorted_by_key(|schedule| schedule.map(to_key)),
-            "checkpoint {index} schedules {actual:?}, expected {:?}",
-            upgrades.schedule
+            actual == expected,
+            "checkpoint {index} schedules {actual:?}, expected {expected:?}"
         );
-        (upgrades.schedule, upgrades.latest_schedule) = (actual, actual);
         Ok(())
     }
 
     /// Checks that `checkpoint` closes the epoch if and only if an upgrade is due.
-    pub(super) fn close_epoch(&mut self, checkpoint: &Checkpoint) -> Checked {
+    pub(super) fn close_epoch(&mut self, checkpoint: &Checkpoint, closed_round: Round) -> Checked {
         let (index, epoch) = (checkpoint.index, self.epoch.index());
         ensure!(
             Epoch,
@@ -118,23 +107,23 @@ impl ReferenceLedger {
             first_checkpoint: index + 1,
             ..self.epoch.descriptor().clone()
         };
-        let expected = [false, true].map(|counts_byzantine| {
-            (is_due && self.has_quorum_support(counts_byzantine))
-                .then(|| next_epoch.compute_digest())
-        });
+        let expected = (is_due && self.has_quorum_support()).then(|| next_epoch.compute_digest());
         ensure!(
             Epoch,
-            expected.contains(&actual),
-            "checkpoint {index} names the next epoch {actual:?}, expected one of {expected:?}"
+            actual == expected,
+            "checkpoint {index} names the next epoch {actual:?}, expected {expected:?}"
         );
-        self.upgrades.next_epoch = actual.and(Some(next_epoch));
+        if actual.is_some() {
+            self.upgrades.next_epoch = Some(next_epoch);
+            self.suspend_challenges(index, closed_round);
+        }
         Ok(())
     }
 
     pub fn start_epoch(&mut self, epoch: Arc<Epoch>) {
         self.seeds.start_epoch(&epoch);
+        self.announcements = Announcements::new(&epoch);
         self.epoch = epoch;
-        self.upgrades =
-            Upgrades { previous_closing_round: self.checkpoint_round, ..Upgrades::default() };
+        self.upgrades = Upgrades::default();
     }
 }

@@ -1,0 +1,83 @@
+//! The reference ledger's rules for reading and applying submissions.
+
+use borsh::BorshDeserialize;
+use proofledger_types::*;
+
+use super::ReferenceLedger;
+
+impl ReferenceLedger {
+    /// Returns the bodies of the concatenated submissions in `bytes`, unless their block is ignored.
+    pub(super) fn authenticate_inline(&self, mut bytes: &[u8]) -> Option<Vec<SubmissionBody>> {
+        let mut submissions = Vec::new();
+        while !bytes.is_empty() {
+            let Submission { body, signature } = Submission::deserialize(&mut bytes).ok()?;
+            submissions.push(OrderedSubmission { body, signature: Some(signature) });
+        }
+        self.authenticate_submissions(submissions)
+    }
+
+    /// Returns the bodies in `fragment`, unless it is ignored.
+    pub(super) fn authenticate_fragment(&self, fragment: &Fragment) -> Option<Vec<SubmissionBody>> {
+        let submissions = fragment.submissions.iter().map(|bytes| decode(bytes).ok());
+        self.authenticate_submissions(submissions.collect::<Option<_>>()?)
+    }
+
+    fn authenticate_submissions(
+        &self,
+        submissions: Vec<OrderedSubmission>,
+    ) -> Option<Vec<SubmissionBody>> {
+        let item_count: usize = submissions.iter().map(|each| each.body.count_items()).sum();
+        let is_authentic = |OrderedSubmission { body, signature }: &OrderedSubmission| {
+            let Some(signature) = *signature else { return body.is_self_authenticating() };
+            self.find_signer_key(body).is_some_and(|&public_key| {
+                let signed = SignedMessage { public_key, message: &encode(body), signature };
+                self.chain.identity().verify_signature(Domain::Submission, &signed)
+            })
+        };
+        (item_count <= self.epoch.limits().block_items && submissions.iter().all(is_authentic))
+            .then(|| submissions.into_iter().map(|each| each.body).collect())
+    }
+
+    fn find_signer_key(&self, body: &SubmissionBody) -> Option<&PublicKey> {
+        match *body {
+            SubmissionBody::Proofs { provider, .. }
+            | SubmissionBody::Acceptances { provider, .. }
+            | SubmissionBody::Response { provider, .. } => {
+                self.provider_keys.get(provider.to_usize())
+            }
+            SubmissionBody::Challenge { customer, .. }
+            | SubmissionBody::Challenges { customer, .. } => {
+                self.customer_keys.get(customer.to_usize())
+            }
+            SubmissionBody::Market { .. } => Some(&self.chain.genesis().market_public_key),
+        }
+    }
+
+    /// The clients sign only for their own obligations, so ownership needs no check.
+    pub(super) fn apply_submission(&mut self, body: SubmissionBody, is_delayed: bool) {
+        match body {
+            SubmissionBody::Proofs { period, proofs, .. } if period == self.period => {
+                self.apply_proofs(period, proofs, is_delayed)
+            }
+            SubmissionBody::Response { challenge, evidence, .. } => {
+                self.apply_response(challenge, evidence)
+            }
+            SubmissionBody::Challenge { customer, slot, nonce, expiry_round } => {
+                self.file_challenge(customer, slot, nonce, expiry_round)
+            }
+            SubmissionBody::Challenges { customer, slots, first_nonce, expiry_round } => {
+                for (slot, index) in slots.into_iter().zip(0..) {
+                    let nonce = first_nonce.wrapping_add(index);
+                    self.file_challenge(customer, slot, nonce, expiry_round);
+                }
+            }
+            SubmissionBody::Market { sequence, operation } if sequence == self.market_sequence => {
+                self.market_sequence += u64::from(self.apply_operation(operation));
+            }
+            SubmissionBody::Acceptances { acceptances, .. } => {
+                acceptances.iter().for_each(|acceptance| self.apply_acceptance(acceptance));
+            }
+            SubmissionBody::Proofs { .. } | SubmissionBody::Market { .. } => {}
+        }
+    }
+}
