@@ -21,7 +21,7 @@ use crate::scenario::Scenario;
 
 /// How long a running validator may take to reach the last checkpoint after the last undo.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(60);
-/// Bounds the memory for histories that are not yet compared.
+/// Bounds the memory for responses and histories that are not yet compared.
 const MAX_CONCURRENT_FETCHES: usize = 12;
 const RETRY_TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
@@ -34,17 +34,25 @@ pub(crate) async fn fetch_certified_state(
 ) -> Result<LedgerRecord> {
     let mut record = LedgerRecord::default();
     let providers: Vec<_> = scenario.market.iter_providers().collect();
-    for chunk in providers.chunks(MAX_PROVIDERS_PER_REQUEST) {
-        let response = retry_request(|| client.get_certified_status(chunk))
-            .await
-            .context("cannot fetch the balances")?;
+    let requests = providers.chunks(MAX_PROVIDERS_PER_REQUEST).map(Vec::from).map(|chunk| {
+        let client = client.clone();
+        async move { retry_request(|| client.get_certified_status(&chunk)).await }
+    });
+    let requests: Vec<_> = requests.collect();
+    let mut responses = futures::stream::iter(requests).buffered(MAX_CONCURRENT_FETCHES);
+    while let Some(response) = responses.next().await {
+        let response = response.context("cannot fetch the balances")?;
         let slash_count = response.certified.checkpoint.slash_count;
         let balances = response
             .statuses
             .iter()
             .map(|proof| Balance { collateral: proof.status.collateral, slash_count });
         record.balances.extend(balances);
-        record.certified_checkpoints = vec![response.certified];
+        let newest = record.certified_checkpoints.first();
+        if newest.is_none_or(|newest| newest.checkpoint.index < response.certified.checkpoint.index)
+        {
+            record.certified_checkpoints = vec![response.certified];
+        }
     }
     for period in 0..scenario.workload.load.periods {
         let certified = retry_request(|| client.get_period_certificate(period)).await;
