@@ -13,7 +13,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use proofledger_node::NodeConfig;
 use proofledger_types::{
-    DEFAULT_PROTOCOL_VERSION, LATEST_PROTOCOL_VERSION, MAX_PROOFS_PER_SUBMISSION, MAX_VALIDATORS,
+    LATEST_PROTOCOL_VERSION, MAX_PROOFS_PER_SUBMISSION, MAX_SAMPLE_COUNT, MAX_VALIDATORS,
     Parameters, Period, ProofScheme, ProtocolConfig, ProtocolVersion, Round, ScheduledUpgrade,
     Stake,
 };
@@ -96,8 +96,16 @@ impl Workload {
 
     fn validate_protocol(&self) -> Result<()> {
         let (protocol, version) = (&self.protocol, self.get_genesis_version());
-        check_range("protocol.proof_sample_count", protocol.proof_sample_count, 1..=64)?;
-        check_range("protocol.response_sample_count", protocol.response_sample_count, 1..=64)?;
+        check_range(
+            "protocol.proof_sample_count",
+            protocol.proof_sample_count,
+            1..=MAX_SAMPLE_COUNT,
+        )?;
+        check_range(
+            "protocol.response_sample_count",
+            protocol.response_sample_count,
+            1..=MAX_SAMPLE_COUNT,
+        )?;
         let max_version = LATEST_PROTOCOL_VERSION - u32::from(protocol.upgrade_period.is_some());
         check_range("protocol.version", version, 1..=max_version)?;
         self.derive_parameters().validate().context("[protocol]")?;
@@ -146,8 +154,7 @@ impl Workload {
     pub(crate) fn get_genesis_version(&self) -> ProtocolVersion {
         self.protocol.version.unwrap_or(match self.protocol.upgrade_period {
             Some(_) => 1,
-            None if self.protocol.proof_scheme == ProofScheme::Compact => LATEST_PROTOCOL_VERSION,
-            None => DEFAULT_PROTOCOL_VERSION,
+            None => LATEST_PROTOCOL_VERSION,
         })
     }
 

@@ -1,6 +1,7 @@
 //! `proofledger devnet`.
 
 use std::fs;
+use std::io::Cursor;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -10,8 +11,8 @@ use proofledger_devnet::{Devnet, DevnetConfig};
 use proofledger_provider::get_slot_path;
 use proofledger_types::testnet::TestnetSeed;
 use proofledger_types::{
-    CustomerId, Digest, MAX_VALIDATORS, Parameters, ProviderId, Registry, SlotContent, SlotId,
-    SlotRecord, Stake, files,
+    CustomerId, MAX_VALIDATORS, Parameters, ProofScheme, ProviderId, Registry, SlotId, SlotRecord,
+    Stake, files,
 };
 
 use crate::genesis::ProofSchemeArgument;
@@ -45,7 +46,7 @@ pub struct DevnetArguments {
     #[arg(value_parser = value_parser!(u32).range(1..=100_000))]
     slots_per_provider: u32,
     /// The evidence that proofs and responses carry
-    #[arg(long, default_value = "merkle")]
+    #[arg(long, default_value = "compact")]
     proof_scheme: ProofSchemeArgument,
     /// Set a genesis parameter; --help lists them
     #[arg(long = "set", value_name = "NAME=VALUE")]
@@ -87,8 +88,7 @@ impl DevnetArguments {
     }
 
     fn create_devnet(&self, directory: &Path) -> Result<Devnet> {
-        let defaults =
-            Parameters { proof_scheme: self.proof_scheme.into(), ..build_default_parameters() };
+        let defaults = build_default_parameters().with_scheme(self.proof_scheme.into());
         let parameters = parameters::apply_assignments(defaults, &self.assignments)?;
         fs::create_dir_all(directory)?;
         let is_empty = fs::read_dir(directory)?.next().is_none();
@@ -114,8 +114,8 @@ impl DevnetArguments {
                 rand::fill(&mut bytes[..]);
                 let slot = SlotId(registry.slots.len() as u32);
                 fs::write(get_slot_path(&slot_directory, slot), bytes)?;
-                let commitment = Digest::hash_bytes(&bytes);
-                let content = SlotContent { commitment, size_bytes: SLOT_FILE_BYTES as u64 };
+                let content =
+                    ProofScheme::from(self.proof_scheme).compute_content(Cursor::new(bytes))?;
                 registry.slots.push(SlotRecord { provider, content });
             }
         }

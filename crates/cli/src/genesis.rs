@@ -9,7 +9,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use clap::{Args, ValueEnum};
 use proofledger_types::{
-    Chain, DEFAULT_PROTOCOL_VERSION, Genesis, Parameters, ProofScheme, PublicKey, Registry,
+    Chain, Genesis, LATEST_PROTOCOL_VERSION, Parameters, ProofScheme, PublicKey, Registry,
     SignatureMode, SlotRecord, ValidatorEntry, files,
 };
 
@@ -25,7 +25,7 @@ use crate::rows::parse_public_key;
 /// order. Each option that names files takes several, or their concatenation.
 #[derive(Args)]
 #[command(after_help = "Example:
-  proofledger genesis --name archive --proof-scheme merkle \\
+  proofledger genesis --name archive \\
       --validators *.public.json --market-public-key \"$(proofledger keygen market.key)\" \\
       --providers providers.csv --slots slots.csv --customers customers.csv \\
       --set slash_amount=500 --set eviction_miss_count=3")]
@@ -33,8 +33,8 @@ pub struct GenesisArguments {
     /// The name of the network
     #[arg(long)]
     name: String,
-    /// The evidence that proofs and responses carry; it cannot be changed later
-    #[arg(long)]
+    /// The evidence that proofs and responses carry; a slot keeps its scheme
+    #[arg(long, default_value = "compact")]
     proof_scheme: ProofSchemeArgument,
     /// The public files from `keygen --validator`; their order gives the validator indexes
     #[arg(long, value_name = "FILE", required = true, num_args = 1..)]
@@ -62,6 +62,8 @@ pub struct GenesisArguments {
 
 #[derive(Clone, Copy, ValueEnum)]
 pub enum ProofSchemeArgument {
+    /// Seed-chosen 32-byte leaves of the real file, masked (448 bytes a leaf for a 1.5 GB file)
+    Compact,
     /// Seed-chosen chunks of the real file, checked against its BLAKE3 digest (about 2 KB a chunk)
     Merkle,
     /// A 32-byte hash of public values. It shows that the provider is online, NOT that it holds the data
@@ -71,6 +73,7 @@ pub enum ProofSchemeArgument {
 impl From<ProofSchemeArgument> for ProofScheme {
     fn from(argument: ProofSchemeArgument) -> Self {
         match argument {
+            ProofSchemeArgument::Compact => Self::Compact,
             ProofSchemeArgument::Merkle => Self::Merkle,
             ProofSchemeArgument::Token => Self::Token,
         }
@@ -86,14 +89,14 @@ impl GenesisArguments {
             "{} exists already; remove it or choose another --output-directory",
             genesis_file.display()
         );
-        let defaults = Parameters { proof_scheme: self.proof_scheme.into(), ..Default::default() };
+        let defaults = Parameters::default().with_scheme(self.proof_scheme.into());
         let parameters = parameters::apply_assignments(defaults, &self.assignments)?;
         let validators = read_validators(&self.validators)?;
         let registry = self.read_registry()?;
         check_unique_keys("provider", registry.providers.iter().map(|record| record.public_key))?;
         check_unique_keys("customer", registry.customers.iter().map(|record| record.public_key))?;
         let chain = Chain::new(Genesis {
-            version: DEFAULT_PROTOCOL_VERSION,
+            version: LATEST_PROTOCOL_VERSION,
             name: self.name,
             parameters,
             validators,

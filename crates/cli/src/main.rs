@@ -4,6 +4,7 @@
 mod output;
 
 mod challenge;
+mod commitment;
 mod connection;
 mod customer;
 mod demo;
@@ -55,6 +56,7 @@ enum Command {
     Keygen(keygen::KeygenArguments),
     PublicKey(keygen::PublicKeyArguments),
     Genesis(genesis::GenesisArguments),
+    Commitment(commitment::CommitmentArguments),
     Init(init::InitArguments),
     /// Run a validator until SIGINT or SIGTERM
     #[command(after_help = "Example:\n  proofledger node --config node.toml")]
@@ -81,6 +83,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Keygen(arguments) => arguments.run(),
         Command::PublicKey(arguments) => arguments.run(),
         Command::Genesis(arguments) => arguments.run(),
+        Command::Commitment(arguments) => arguments.run(),
         Command::Init(arguments) => arguments.run(),
         Command::Node(arguments) => arguments.run(),
         Command::Recover(arguments) => arguments.run(),

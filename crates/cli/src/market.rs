@@ -3,6 +3,7 @@
 mod apply;
 mod assigned;
 mod preconditions;
+mod scheme;
 mod upgrade;
 
 use std::path::PathBuf;
@@ -75,6 +76,8 @@ enum MarketCommand {
     ScheduleUpgrade(ScheduleUpgrade),
     /// Cancel the scheduled protocol version, at any time before it starts
     CancelUpgrade,
+    /// Make `compact` the scheme of new slots, on a network that was founded with another one
+    AdoptCompact(scheme::AdoptCompact),
 }
 
 impl MarketArguments {
@@ -93,6 +96,7 @@ impl MarketArguments {
             MarketCommand::ScheduleUpgrade(options) => {
                 self.change_schedule(options.to_operation()).await
             }
+            MarketCommand::AdoptCompact(options) => self.adopt_compact(options).await,
             MarketCommand::CancelUpgrade => {
                 self.change_schedule(MarketOperation::CancelUpgrade).await
             }

@@ -2,7 +2,7 @@
 //! option covers every genesis parameter.
 
 use anyhow::{Context, Result};
-use proofledger_types::Parameters;
+use proofledger_types::{Parameters, ProofScheme};
 use serde_json::{Value, json};
 use utoipa::PartialSchema;
 
@@ -24,7 +24,8 @@ fn apply_assignment(parameters: &Parameters, assignment: &str) -> Result<Paramet
 
 /// Returns the long help of `--set`.
 pub fn format_help(defaults: &Parameters) -> String {
-    let (schema, defaults) = (json!(Parameters::schema()), json!(defaults));
+    let (schema, defaults) =
+        (json!(Parameters::schema()), json!(defaults.clone().with_scheme(ProofScheme::Compact)));
     let mut help = "Set a genesis parameter; may be repeated. The defaults are:\n".to_owned();
     // The proof scheme has its own option.
     let fields = defaults.as_object().into_iter().flatten();

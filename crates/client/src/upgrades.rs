@@ -1,7 +1,7 @@
 //! Scheduled changes of the protocol version.
 
-use proofledger_types::api::NodeStatus;
-use proofledger_types::{Committee, ScheduledUpgrade, UnsupportedVersion};
+use proofledger_types::api::{NodeStatus, ProtocolStatus};
+use proofledger_types::{Committee, CompactAdoption, ScheduledUpgrade, UnsupportedVersion};
 use tokio::time::{Instant, sleep};
 
 use crate::{Client, ClientError};
@@ -16,13 +16,25 @@ impl Client {
     /// Returns the schedule that more than 1/3 of stake reports after the last operation of
     /// [`Self::apply_market_operation`].
     pub async fn get_scheduled_upgrade(&self) -> Result<Option<ScheduledUpgrade>, ClientError> {
+        self.fetch_schedule(|status| status.scheduled_upgrade).await
+    }
+
+    /// Is [`Self::get_scheduled_upgrade`] for the adoption of the `compact` scheme.
+    pub async fn get_compact_adoption(&self) -> Result<Option<CompactAdoption>, ClientError> {
+        self.fetch_schedule(|status| status.compact_adoption).await
+    }
+
+    async fn fetch_schedule<T: Clone + PartialEq + Send>(
+        &self,
+        select: fn(ProtocolStatus) -> Option<T>,
+    ) -> Result<Option<T>, ClientError> {
         let min_sequence = *self.shared.next_market_sequence.lock().await;
         let timeout = self.shared.config.retry_timeout;
         let deadline = Instant::now() + timeout;
         while Instant::now() < deadline {
             let agreed = self.fetch_agreed(Committee::exceeds_one_third, |endpoint| async move {
                 let NodeStatus { ledger, protocol, .. } = endpoint.fetch_json("/v1/status").await?;
-                Ok((ledger.market_sequence, protocol.and_then(|status| status.scheduled_upgrade)))
+                Ok((ledger.market_sequence, protocol.and_then(select)))
             });
             match agreed.await {
                 Ok((sequence, schedule)) if sequence >= min_sequence => return Ok(schedule),

@@ -18,7 +18,7 @@ use proofledger_client::{Client, ClientConfig};
 use proofledger_types::api::NodePhase;
 use proofledger_types::testnet::TestnetSeed;
 use proofledger_types::{
-    Chain, DEFAULT_PROTOCOL_VERSION, Parameters, ProtocolVersion, Registry, Stake, ValidatorIndex,
+    Chain, LATEST_PROTOCOL_VERSION, Parameters, ProtocolVersion, Registry, Stake, ValidatorIndex,
     files,
 };
 use rayon::prelude::*;
@@ -66,7 +66,7 @@ impl DevnetConfig {
             directory: directory.into(),
             binary: binary.into(),
             seed,
-            protocol_version: DEFAULT_PROTOCOL_VERSION,
+            protocol_version: LATEST_PROTOCOL_VERSION,
             parameters,
             stakes,
             node_settings: toml::Table::new(),

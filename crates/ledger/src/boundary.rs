@@ -9,7 +9,6 @@ use proofledger_types::{
 };
 
 use crate::deadlines::Closure;
-use crate::upgrades::Upgrades;
 use crate::{ItemCheck, Ledger};
 
 impl Ledger {
@@ -25,13 +24,18 @@ impl Ledger {
     /// Returns the successor of an epoch that has closed. The result does not depend on the rules of
     /// the next version, so a validator that lacks them still votes for the closing checkpoint.
     pub fn get_next_epoch(&self) -> Option<EpochDescriptor> {
-        Some(EpochDescriptor {
+        let mut descriptor = EpochDescriptor {
             protocol_version: self.state.upgrades.next_version?,
             index: EpochIndex(self.epoch.index().0 + 1),
             first_round: self.state.commit.leader_round + 1,
             first_checkpoint: self.state.checkpoint_index + 1,
             ..self.epoch.descriptor().clone()
-        })
+        };
+        if let Some(adoption) = self.get_adoption(self.state.open_period.period) {
+            let parameters = adoption.apply_to(&descriptor.parameters);
+            descriptor.set_parameters(parameters, self.state.market.count_slots());
+        }
+        Some(descriptor)
     }
 
     /// Returns a lower bound on the leader round of the epoch's last commit, whatever is ordered
@@ -39,7 +43,9 @@ impl Ledger {
     pub fn get_earliest_epoch_end(&self) -> Round {
         if self.is_closed() {
             self.state.commit.leader_round
-        } else if self.get_imminent_version().is_some() {
+        } else if self.get_imminent_version().is_some()
+            || self.get_adoption(self.state.open_period.period + 1).is_some()
+        {
             self.get_period_deadline()
         } else {
             self.get_period_deadline() + self.epoch.parameters().period_rounds
@@ -55,7 +61,7 @@ impl Ledger {
         }
     }
 
-    /// Closes the next checkpoint round, and the epoch if that opens a period of a new version.
+    /// Closes the next checkpoint round, and the epoch if that opens the first period of the next.
     pub(crate) fn close_checkpoint_or_epoch(&mut self) -> CheckpointRecord {
         let (due_version, deadline_round) = (self.get_due_version(), self.get_period_deadline());
         let mut record = self.close_checkpoint();
@@ -109,7 +115,7 @@ impl Ledger {
 
     /// Converts the state from the `previous` rules to those of the current epoch.
     fn migrate_state(&mut self, previous: &ProtocolConfig) {
-        self.state.upgrades = Upgrades::default();
+        self.state.upgrades.start_epoch(previous, self.epoch.config());
         if !previous.uses_streams {
             self.start_streams();
         }

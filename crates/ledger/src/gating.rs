@@ -31,6 +31,9 @@ impl Ledger {
                 | AssignSlot { .. }
                 | MoveSlot { .. }
                 | ReleaseSlot { .. } => Ok(()),
+                AdoptCompactScheme(_) => {
+                    require(self.epoch.config().has_compact_scheme, Rejection::InactiveKind)
+                }
                 ScheduleUpgrade { .. } | CancelUpgrade => {
                     require(self.accepts_upgrades(), Rejection::NotReady)
                 }

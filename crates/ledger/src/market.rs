@@ -167,7 +167,9 @@ impl Market {
                 check_offer(slot, provider)
             }
             MarketOperation::ReleaseSlot { slot } => check_slot(slot),
-            MarketOperation::ScheduleUpgrade { .. } | MarketOperation::CancelUpgrade => Ok(()),
+            MarketOperation::ScheduleUpgrade { .. }
+            | MarketOperation::CancelUpgrade
+            | MarketOperation::AdoptCompactScheme(_) => Ok(()),
         }
     }
 
@@ -201,7 +203,9 @@ impl Market {
                 self.assign_slot(config, accounts, slot, provider);
             }
             MarketOperation::ReleaseSlot { slot } => self.schedule_owner(accounts, slot, None),
-            MarketOperation::ScheduleUpgrade { .. } | MarketOperation::CancelUpgrade => {}
+            MarketOperation::ScheduleUpgrade { .. }
+            | MarketOperation::CancelUpgrade
+            | MarketOperation::AdoptCompactScheme(_) => {}
         }
         if self.recent_operations.len() == config.retained_operation_count {
             self.recent_operations.pop_front();

@@ -3,7 +3,7 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofledger_types::encode;
+use proofledger_types::{CompactAdoption, encode};
 
 use crate::challenges::ChallengeTimes;
 use crate::deadlines::Closure;
@@ -50,16 +50,24 @@ pub struct StreamExtension {
     overload: Overload,
     seed_schedule: SeedSchedule,
     challenge_times: ChallengeTimes,
+    compact_adoption: Option<CompactAdoption>,
 }
 
 impl StreamExtension {
     pub fn new(state: &State) -> Self {
         let &State { closure, overload, seed_schedule, .. } = state;
-        Self { closure, overload, seed_schedule, challenge_times: state.challenges.export_times() }
+        Self {
+            closure,
+            overload,
+            seed_schedule,
+            challenge_times: state.challenges.export_times(),
+            compact_adoption: state.upgrades.compact_adoption,
+        }
     }
 
     pub fn restore_state(self, state: &mut State) {
-        let Self { closure, overload, seed_schedule, challenge_times } = self;
+        let Self { closure, overload, seed_schedule, challenge_times, compact_adoption } = self;
+        state.upgrades.compact_adoption = compact_adoption;
         (state.closure, state.overload, state.seed_schedule) = (closure, overload, seed_schedule);
         state.challenges.import_times(challenge_times);
     }

@@ -1,11 +1,14 @@
-//! The validators' support for the next protocol version, and the market's schedule for it.
+//! The validators' support for the next protocol version, and the market's schedules for it and for
+//! the `compact` scheme. Either one ends the epoch.
 
 use std::collections::BTreeMap;
+use std::mem::take;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_types::api::{ProtocolStatus, Rejection};
 use proofledger_types::{
-    MarketOperation, Period, ProtocolVersion, Round, ScheduledUpgrade, Stake, ValidatorIndex,
+    CompactAdoption, MarketOperation, Period, ProofScheme, ProtocolConfig, ProtocolVersion, Round,
+    ScheduledUpgrade, Stake, ValidatorIndex,
 };
 
 use crate::Ledger;
@@ -21,6 +24,20 @@ pub struct Upgrades {
     schedule: Option<ScheduledUpgrade>,
     /// The version of the next epoch, from the closing checkpoint on.
     pub next_version: Option<ProtocolVersion>,
+    /// Snapshot format 3 appends it.
+    #[borsh(skip)]
+    pub compact_adoption: Option<CompactAdoption>,
+}
+
+impl Upgrades {
+    /// Keeps what the start of an epoch with `config` has not fulfilled.
+    pub fn start_epoch(&mut self, previous: &ProtocolConfig, config: &ProtocolConfig) {
+        let compact_adoption = self
+            .compact_adoption
+            .filter(|_| config.parameters.proof_scheme != ProofScheme::Compact);
+        let kept = if previous.version == config.version { take(self) } else { Self::default() };
+        *self = Self { next_version: None, compact_adoption, ..kept };
+    }
 }
 
 impl Ledger {
@@ -42,6 +59,8 @@ impl Ledger {
             supporting_validators: self.state.upgrades.supporters.keys().copied().collect(),
             supporting_stake: self.sum_supporting_stake(),
             total_stake: self.epoch.committee().total_stake(),
+            proof_scheme: Some(self.epoch.parameters().proof_scheme),
+            compact_adoption: self.state.upgrades.compact_adoption,
         }
     }
 
@@ -91,6 +110,13 @@ impl Ledger {
             MarketOperation::CancelUpgrade => {
                 require(self.get_scheduled_upgrade().is_some(), Rejection::NoScheduledUpgrade)
             }
+            MarketOperation::AdoptCompactScheme(adoption) => {
+                // A change of the sample counts would invalidate the responses to open challenges.
+                let parameters = self.epoch.parameters();
+                let is_valid = parameters.proof_scheme != ProofScheme::Compact
+                    && adoption.apply_to(parameters).validate().is_ok();
+                require(is_valid, Rejection::InvalidAdoption)
+            }
             _ => Ok(()),
         }
     }
@@ -103,6 +129,12 @@ impl Ledger {
                 Some(ScheduledUpgrade { protocol_version, first_period })
             }
             MarketOperation::CancelUpgrade => None,
+            MarketOperation::AdoptCompactScheme(adoption) => {
+                let first_period = adoption.first_period.max(self.compute_min_first_period());
+                self.state.upgrades.compact_adoption =
+                    Some(CompactAdoption { first_period, ..adoption });
+                return;
+            }
             _ => return,
         };
     }
@@ -122,9 +154,17 @@ impl Ledger {
         (first_period <= self.state.open_period.period + 1).then_some(protocol_version)
     }
 
+    /// Returns the adoption of `compact` if it applies to `period`.
+    pub(crate) fn get_adoption(&self, period: Period) -> Option<CompactAdoption> {
+        self.state.upgrades.compact_adoption.filter(|adoption| adoption.first_period <= period)
+    }
+
     /// Returns the next epoch's version if closing the open period in this commit ends the epoch.
     pub(crate) fn get_due_version(&self) -> Option<ProtocolVersion> {
         self.get_imminent_version()
             .filter(|_| self.epoch.committee().is_quorum(self.sum_supporting_stake()))
+            .or(self
+                .get_adoption(self.state.open_period.period + 1)
+                .map(|_| self.epoch.config().version))
     }
 }

@@ -11,7 +11,7 @@ use std::io::{self, BufRead, BufReader, Read};
 
 use blake3::Hasher;
 
-pub use index::{IndexHeader, compute_content, write_index};
+pub use index::{IndexHeader, write_index};
 pub(crate) use verifier::OpeningVerifier;
 
 use crate::Digest;

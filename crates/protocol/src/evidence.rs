@@ -4,7 +4,7 @@ use std::io::{self, Read, Seek};
 
 use macro_rules_attribute::apply;
 
-use crate::compact::{self, IndexHeader, OpeningVerifier};
+use crate::compact::{self, FileKeys, IndexHeader, OpeningVerifier, write_index};
 use crate::{Digest, Obligation, Parameters, ProofScheme, SlotContent, SlotId, encode};
 
 /// The size of a BLAKE3 chunk, which is the unit that `merkle` evidence samples.
@@ -38,6 +38,21 @@ impl Evidence {
             Self::Merkle(_) => ProofScheme::Merkle,
             Self::Compact(_) => ProofScheme::Compact,
         }
+    }
+}
+
+impl ProofScheme {
+    /// Returns the commitment and the size of `file`. `compact` reads it twice.
+    pub fn compute_content(self, mut file: impl Read + Seek) -> io::Result<SlotContent> {
+        file.rewind()?;
+        if self == Self::Compact {
+            let (keys, _) = FileKeys::derive(&mut file)?;
+            file.rewind()?;
+            return Ok(write_index(keys, file, io::empty())?.get_content());
+        }
+        let mut hasher = blake3::Hasher::new();
+        hasher.update_reader(file)?;
+        Ok(SlotContent { commitment: hasher.finalize().into(), size_bytes: hasher.count() })
     }
 }
 

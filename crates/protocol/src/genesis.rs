@@ -16,6 +16,9 @@ use crate::{
 /// The largest committee.
 pub const MAX_VALIDATORS: usize = 256;
 
+/// The most samples of one proof or response.
+pub const MAX_SAMPLE_COUNT: u32 = 64;
+
 /// The signature algorithms of a chain.
 #[apply(wire_type)]
 #[derive(Copy, Default)]
@@ -181,6 +184,7 @@ impl Parameters {
 
     pub fn validate(&self) -> Result<(), GenesisError> {
         const MAX: u64 = u32::MAX as u64;
+        let sample_counts = 1..=MAX_SAMPLE_COUNT.into();
         for (name, count) in [
             ("proof_sample_count", self.proof_sample_count),
             ("response_sample_count", self.response_sample_count),
@@ -188,10 +192,10 @@ impl Parameters {
             if count.is_some() != (self.proof_scheme == ProofScheme::Compact) {
                 return Err(GenesisError::MisplacedSampleCount(name));
             }
-            count.map_or(Ok(()), |count| check_range(name, count.into(), 1..=64))?;
+            count.map_or(Ok(()), |count| check_range(name, count.into(), sample_counts.clone()))?;
         }
         [
-            ("merkle_sample_count", self.merkle_sample_count.into(), 1..=64),
+            ("merkle_sample_count", self.merkle_sample_count.into(), sample_counts),
             ("min_round_interval_ms", self.min_round_interval_ms, 1..=60_000),
             ("period_rounds", self.period_rounds, 8..=MAX),
             ("response_window_rounds", self.response_window_rounds, 4..=MAX),

@@ -67,7 +67,7 @@ pub use receipt::*;
 pub use registry::*;
 pub use reveal::{hash_reveal, sign_reveal};
 pub use slash::*;
-pub use slot_scheme::SchemeRange;
+pub use slot_scheme::{CompactAdoption, SchemeRange};
 pub use status::*;
 pub use submission::*;
 pub use units::*;

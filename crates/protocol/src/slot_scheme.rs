@@ -5,7 +5,7 @@
 
 use macro_rules_attribute::apply;
 
-use crate::{Epoch, EpochDescriptor, ProofScheme, SlotId};
+use crate::{Epoch, EpochDescriptor, Parameters, Period, ProofScheme, SlotId};
 
 /// The scheme of the slots below `slot_end` that no earlier range covers.
 #[apply(wire_type)]
@@ -15,14 +15,36 @@ pub struct SchemeRange {
     pub scheme: ProofScheme,
 }
 
+/// The market's request that new slots be `compact`. It starts a new epoch.
+#[apply(wire_type)]
+#[derive(Copy)]
+#[serde(deny_unknown_fields)]
+pub struct CompactAdoption {
+    /// The first period of that epoch.
+    pub first_period: Period,
+    pub proof_sample_count: u32,
+    pub response_sample_count: u32,
+}
+
+impl CompactAdoption {
+    /// Returns `parameters` with the scheme and its sample counts.
+    pub fn apply_to(self, parameters: &Parameters) -> Parameters {
+        Parameters {
+            proof_scheme: ProofScheme::Compact,
+            proof_sample_count: Some(self.proof_sample_count),
+            response_sample_count: Some(self.response_sample_count),
+            ..parameters.clone()
+        }
+    }
+}
+
 impl EpochDescriptor {
-    /// Makes `scheme` that of new slots. The existing `slot_count` slots keep theirs.
-    pub fn set_default_scheme(&mut self, scheme: ProofScheme, slot_count: u32) {
-        let previous = self.parameters.proof_scheme;
-        self.parameters = self.parameters.clone().with_scheme(scheme);
-        if previous != scheme {
-            self.earlier_schemes
-                .push(SchemeRange { slot_end: SlotId(slot_count), scheme: previous });
+    /// Replaces the parameters, and so the scheme of new slots. The existing `slot_count` slots keep
+    /// theirs.
+    pub fn set_parameters(&mut self, parameters: Parameters, slot_count: u32) {
+        let scheme = std::mem::replace(&mut self.parameters, parameters).proof_scheme;
+        if scheme != self.parameters.proof_scheme {
+            self.earlier_schemes.push(SchemeRange { slot_end: SlotId(slot_count), scheme });
         }
     }
 }

@@ -3,9 +3,9 @@
 use macro_rules_attribute::apply;
 
 use crate::{
-    Amount, Chain, ChainIdentity, ChallengeId, CustomerId, CustomerRecord, Domain, Evidence,
-    Obligation, Period, ProtocolVersion, ProviderId, ProviderRecord, Round, Signature, SigningKey,
-    SlotAcceptance, SlotId, SlotRecord, encode,
+    Amount, Chain, ChainIdentity, ChallengeId, CompactAdoption, CustomerId, CustomerRecord, Domain,
+    Evidence, Obligation, Period, ProtocolVersion, ProviderId, ProviderRecord, Round, Signature,
+    SigningKey, SlotAcceptance, SlotId, SlotRecord, encode,
 };
 
 /// The most proofs under one signature.
@@ -29,6 +29,7 @@ pub enum MarketOperation {
     ReleaseSlot { slot: SlotId },
     ScheduleUpgrade { protocol_version: ProtocolVersion, first_period: Period },
     CancelUpgrade,
+    AdoptCompactScheme(CompactAdoption),
 }
 
 /// The signed part of a submission.

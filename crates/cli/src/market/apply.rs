@@ -202,7 +202,9 @@ fn plan_operation(
         )
         .and(check_identifier("provider", provider.0, *provider_count)),
         MarketOperation::ReleaseSlot { slot } => check_identifier("slot", slot.0, *slot_count),
-        MarketOperation::ScheduleUpgrade { .. } | MarketOperation::CancelUpgrade => Ok(()),
+        MarketOperation::ScheduleUpgrade { .. }
+        | MarketOperation::CancelUpgrade
+        | MarketOperation::AdoptCompactScheme(_) => Ok(()),
     }?;
     *market_sequence += 1;
     Ok(PlannedOperation { operation, sequence: *market_sequence - 1, row_number })
@@ -285,5 +287,6 @@ fn describe_operation(operation: &MarketOperation) -> String {
         ReleaseSlot { slot } => format!("Released slot {slot}"),
         ScheduleUpgrade { protocol_version, .. } => format!("Scheduled version {protocol_version}"),
         CancelUpgrade => "Cancelled the upgrade".into(),
+        AdoptCompactScheme(_) => "Scheduled the compact scheme".into(),
     }
 }

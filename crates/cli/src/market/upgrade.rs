@@ -119,7 +119,13 @@ impl MarketArguments {
 
 pub fn describe_protocol(status: &ProtocolStatus) -> String {
     let ProtocolStatus { epoch, version, supporting_stake, total_stake, .. } = status;
-    let active = format!("version {version} (epoch {epoch})");
+    let mut active = format!("version {version} (epoch {epoch})");
+    if let Some(scheme) = status.proof_scheme {
+        active += &format!(", new slots are {}", json!(scheme).as_str().unwrap_or_default());
+    }
+    if let Some(adoption) = status.compact_adoption {
+        active += &format!(", and compact from period {}", adoption.first_period);
+    }
     let schedule = match status.scheduled_upgrade {
         Some(upgrade) => format!("is scheduled for period {}", upgrade.first_period),
         None if status.supporting_validators.is_empty() => return active,

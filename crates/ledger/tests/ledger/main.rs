@@ -4,6 +4,7 @@ mod certifier;
 mod challenges;
 mod closure;
 mod collateral;
+mod compact;
 mod fragments;
 mod harness;
 mod invalid_blocks;

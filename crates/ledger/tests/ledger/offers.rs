@@ -159,7 +159,7 @@ fn key_is_registered_once_per_role_but_a_registry_may_repeat_it() {
 fn existing_slots_keep_their_scheme_when_the_default_changes() {
     let mut harness = Harness::default();
     let mut descriptor = harness.chain.genesis_epoch().descriptor().clone();
-    descriptor.set_default_scheme(ProofScheme::Merkle, 2);
+    descriptor.set_parameters(descriptor.parameters.clone().with_scheme(ProofScheme::Merkle), 2);
     let epoch = harness.chain.genesis_epoch().build_successor(descriptor).unwrap();
     harness.executor = Executor::new(epoch.into(), harness.registry.clone());
     harness.apply_operations(&[build_move(1, 0), build_assignment(3, 0)]);

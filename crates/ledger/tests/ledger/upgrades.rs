@@ -68,7 +68,7 @@ impl Harness {
         output
     }
 
-    fn start_next_epoch(&mut self) {
+    pub fn start_next_epoch(&mut self) {
         let checkpoint = self.records.last().unwrap().checkpoint.clone();
         let certificate = self.certify_checkpoint(checkpoint.index);
         let certified = CertifiedCheckpoint { checkpoint, successors: Vec::new(), certificate };

@@ -90,14 +90,6 @@ impl IndexHeader {
     }
 }
 
-/// Returns the commitment and the size of `file`, which is read twice.
-pub fn compute_content(mut file: impl Read + Seek) -> io::Result<SlotContent> {
-    file.rewind()?;
-    let (keys, _) = FileKeys::derive(&mut file)?;
-    file.rewind()?;
-    Ok(write_index(keys, file, io::empty())?.get_content())
-}
-
 /// Reads `file`, from which `keys` were derived, and writes its index to `index`. Beside 1 MiB of
 /// buffers, it holds 16 bytes for each 8 MiB of the file.
 pub fn write_index(

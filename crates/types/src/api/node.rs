@@ -4,8 +4,8 @@ use macro_rules_attribute::apply;
 use proofledger_protocol::wire_type;
 
 use crate::{
-    CheckpointIndex, CommitIndex, Digest, EpochIndex, Period, ProtocolVersion, QueueDelay, Round,
-    ScheduledUpgrade, Stake, ValidatorIndex,
+    CheckpointIndex, CommitIndex, CompactAdoption, Digest, EpochIndex, Period, ProofScheme,
+    ProtocolVersion, QueueDelay, Round, ScheduledUpgrade, Stake, ValidatorIndex,
 };
 
 #[apply(wire_type)]
@@ -147,6 +147,14 @@ pub struct ProtocolStatus {
     pub supporting_validators: Vec<ValidatorIndex>,
     pub supporting_stake: Stake,
     pub total_stake: Stake,
+    /// The scheme of new slots. Only in JSON.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub proof_scheme: Option<ProofScheme>,
+    /// The pending change of that scheme. Only in JSON.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub compact_adoption: Option<CompactAdoption>,
 }
 
 /// `GET /v1/status`. `GET /v1/validators` gives a list of [`PeerStatus`].

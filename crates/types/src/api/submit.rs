@@ -78,6 +78,8 @@ pub enum Rejection {
     InsufficientCollateral,
     #[error("the provider or the ledger has reached its limit of pending offers")]
     TooManyOffers,
+    #[error("new slots are compact already, or a sample count is not from 1 to 64")]
+    InvalidAdoption,
 
     /// Never sent. It must be the last variant.
     #[error("the validator gave a reason that this release does not know")]

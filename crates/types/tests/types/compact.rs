@@ -2,7 +2,7 @@
 
 use std::io::{self, Cursor};
 
-use proofledger_types::compact::{FileKeys, IndexHeader, compute_content, write_index};
+use proofledger_types::compact::{FileKeys, IndexHeader, write_index};
 use proofledger_types::*;
 
 use crate::fixtures::*;
@@ -104,7 +104,10 @@ fn commitments_and_openings_match_the_reference_around_every_stored_level() {
         let indexed = IndexedFile::new(build_file(size_bytes));
         let (reference, statement) = (ReferenceTree::new(&indexed.file), indexed.statement);
         assert_eq!(statement.content.commitment.0[..], reference.get_commitment(), "{size_bytes}");
-        assert_eq!(compute_content(Cursor::new(&indexed.file)).unwrap(), statement.content);
+        assert_eq!(
+            ProofScheme::Compact.compute_content(Cursor::new(&indexed.file)).unwrap(),
+            statement.content
+        );
         let response = Statement {
             obligation: Obligation::Response { challenge: ChallengeId(1) },
             ..statement

@@ -44,6 +44,7 @@ impl ReferenceLedger {
                 let request = ScheduledUpgrade { protocol_version, first_period };
                 return self.apply_schedule(Some(request));
             }
+            MarketOperation::AdoptCompactScheme(_) => unreachable!("no simulated client sends it"),
             MarketOperation::CancelUpgrade => return self.apply_schedule(None),
             MarketOperation::MoveSlot { slot, provider } => {
                 return self.assign_slot(slot, Some(provider));

@@ -1,0 +1,42 @@
+//! `proofledger commitment`.
+
+use std::fs::File;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use clap::Args;
+use proofledger_types::{ProofScheme, SlotContent};
+
+use crate::genesis::ProofSchemeArgument;
+use crate::output::Stdout;
+
+/// Compute the commitment and size of files, as their owner
+///
+/// A proof shows only that the provider holds what the commitment stands for. So compute it yourself
+/// before you hand a file over, and compare it with what `proofledger slot` shows. The output is CSV.
+#[derive(Args)]
+#[command(after_help = "Example:\n  proofledger commitment archive-*.tar > commitments.csv")]
+pub struct CommitmentArguments {
+    /// The files; `compact` reads each one twice
+    #[arg(required = true, value_name = "FILE")]
+    files: Vec<PathBuf>,
+    /// The scheme of the slot. `proofledger status` shows that of new slots
+    #[arg(long, default_value = "compact")]
+    proof_scheme: ProofSchemeArgument,
+}
+
+impl CommitmentArguments {
+    pub fn run(self) -> Result<()> {
+        let scheme = ProofScheme::from(self.proof_scheme);
+        let mut writer = csv::Writer::from_writer(Stdout);
+        writer.write_record(["commitment", "size_bytes", "file"])?;
+        for path in &self.files {
+            let SlotContent { commitment, size_bytes } = File::open(path)
+                .and_then(|file| scheme.compute_content(file))
+                .with_context(|| format!("cannot read {}", path.display()))?;
+            writer.serialize((commitment, size_bytes, path.to_string_lossy()))?;
+            writer.flush()?;
+        }
+        Ok(())
+    }
+}

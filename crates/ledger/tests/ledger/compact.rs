@@ -1,0 +1,222 @@
+//! Unsigned `compact` evidence, batches of challenges, and the adoption of the scheme.
+
+use std::io::{Cursor, Read};
+use std::sync::Arc;
+
+use proofledger_ledger::{ItemCheck, OrderedCommit};
+use proofledger_types::api::{ItemResult, Rejection};
+use proofledger_types::compact::{FileKeys, write_index};
+use proofledger_types::*;
+
+use crate::harness::*;
+
+const FILE: [u8; 40_000] = [7; _];
+
+fn compute_content() -> SlotContent {
+    ProofScheme::Compact.compute_content(Cursor::new(FILE)).unwrap()
+}
+
+fn build_evidence(harness: &Harness, statement: Statement) -> Evidence {
+    let (keys, mut index) = (FileKeys::derive(&FILE[..]).unwrap().0, Vec::new());
+    let header = write_index(keys, &FILE[..], Cursor::new(&mut index)).unwrap();
+    let evidence = statement.open_leaves(
+        harness.chain.latest_epoch().parameters(),
+        &header,
+        |offset, buffer| (&FILE[offset as usize..]).read_exact(buffer),
+        |offset, buffer| (&index[offset as usize..]).read_exact(buffer),
+    );
+    evidence.unwrap()
+}
+
+fn build_proof(harness: &Harness, provider: u32, slot: u32) -> SubmissionBody {
+    let (status, slot) = (harness.get_status(), SlotId(slot));
+    let obligation = Obligation::Proof { slot, period: status.period };
+    let statement =
+        Statement::new(obligation, status.period_seed, compute_content(), ProofScheme::Compact);
+    let proofs = vec![SlotProof { slot, evidence: build_evidence(harness, statement) }];
+    SubmissionBody::Proofs { provider: ProviderId(provider), period: status.period, proofs }
+}
+
+fn corrupt_proof(mut body: SubmissionBody) -> SubmissionBody {
+    if let SubmissionBody::Proofs { proofs, .. } = &mut body
+        && let Evidence::Compact(openings) = &mut proofs[0].evidence
+    {
+        openings.0[0] ^= 1;
+    }
+    body
+}
+
+fn start_compact() -> Harness {
+    let mut registry = build_registry();
+    registry.slots.iter_mut().for_each(|record| record.content = compute_content());
+    let parameters = build_parameters().with_scheme(ProofScheme::Compact);
+    let mut harness = Harness::start_version(3, parameters, registry);
+    harness.announce_first_period();
+    harness
+}
+
+/// Commits a fragment with `bodies` and no signature. Returns whether it is ignored.
+fn commit_unsigned(harness: &mut Harness, bodies: &[SubmissionBody]) -> bool {
+    let submissions =
+        bodies.iter().cloned().map(|body| OrderedSubmission { body, signature: None });
+    let submissions = submissions.map(|submission| encode(&submission).into()).collect();
+    let fragment = Fragment::new(FragmentBody { submissions, ..FragmentBody::default() });
+    let status = harness.get_status();
+    let commit = OrderedCommit {
+        index: status.commit_index + 1,
+        leader_round: status.commit_round + 1,
+        fragments: &[Arc::new(fragment)],
+        ..OrderedCommit::default()
+    };
+    !harness.executor.execute_commit(&commit, None, Vec::new).unwrap().ignored_blocks.is_empty()
+}
+
+#[test]
+fn unsigned_invalid_evidence_neither_counts_nor_blocks_a_later_proof() {
+    let mut harness = start_compact();
+    let valid = build_proof(&harness, 0, 0);
+    let mut of_other_slot = valid.clone();
+    if let SubmissionBody::Proofs { proofs, .. } = &mut of_other_slot {
+        proofs[0].slot = SlotId(2);
+    }
+    let invalid = [
+        corrupt_proof(valid.clone()),
+        of_other_slot,
+        replace_provider(valid.clone(), 1),
+        build_proof(&harness, 9, 1),
+    ];
+    assert!(!commit_unsigned(&mut harness, &invalid));
+    assert_eq!(harness.get_status().proved_count, 0);
+    assert!(!commit_unsigned(&mut harness, &[&invalid[..], &[valid]].concat()));
+    harness.certify_each_round(Round(120));
+    assert_eq!(harness.list_missing_slots(0), [1, 2]);
+}
+
+#[test]
+fn unsigned_response_counts_for_the_challenges_of_one_batch() {
+    let mut harness = start_compact();
+    let slots = [0, 1, 0].map(SlotId).into();
+    let batch = SubmissionBody::Challenges {
+        customer: CustomerId(0),
+        slots,
+        first_nonce: u64::MAX,
+        expiry_round: Round(40),
+    };
+    assert_eq!(harness.file_challenges(Round(12), &[batch.clone(), batch]), 3);
+    let second = build_challenge(1, 0, Round(40));
+    let filed = ItemResult::Filed { challenge: ChallengeId(1) };
+    assert_eq!(harness.check_item(&second), ItemCheck::Decided(filed));
+
+    harness.certify_each_round(Round(25));
+    let challenge = ChallengeId(0);
+    let info = harness.read_ledger().get_challenge(challenge).unwrap();
+    let evidence =
+        build_evidence(&harness, info.terms.to_statement(info.content, ProofScheme::Compact));
+    let response = SubmissionBody::Response { provider: info.provider, challenge, evidence };
+    assert!(!commit_unsigned(&mut harness, &[response]));
+    harness.certify_each_round(Round(80));
+    assert_eq!(Vec::from_iter(harness.list_missed_challenges().iter().map(|miss| miss.0)), [1]);
+}
+
+#[test]
+fn any_other_unsigned_submission_voids_its_fragment() {
+    let mut harness = Harness::with_version(3);
+    harness.announce_first_period();
+    let SubmissionBody::Proofs { provider, period, mut proofs } = build_proof(&harness, 0, 0)
+    else {
+        unreachable!()
+    };
+    let (slot, evidence) = (SlotId(0), proofs[0].evidence.clone());
+    let acceptances = vec![SlotAcceptance { slot, sequence: 0, evidence }];
+    let token = harness.build_proofs(&[2]);
+    proofs.push(SlotProof { slot: SlotId(2), evidence: token.get_evidence(0).unwrap().clone() });
+    let merkle = vec![SlotProof { slot, evidence: Evidence::Merkle(Vec::new()) }];
+    for body in [
+        token,
+        SubmissionBody::Proofs { provider, period, proofs },
+        SubmissionBody::Proofs { provider, period, proofs: merkle },
+        SubmissionBody::Proofs { provider, period, proofs: Vec::new() },
+        SubmissionBody::Acceptances { provider, period, acceptances },
+        build_challenge(0, 0, Round(40)),
+        harness.build_operations(&[MarketOperation::ReleaseSlot { slot }]).remove(0),
+    ] {
+        assert!(commit_unsigned(&mut harness, std::slice::from_ref(&body)), "{body:?}");
+    }
+    assert_eq!(harness.get_status().proved_count, 0);
+}
+
+#[test]
+fn batched_checks_equal_single_checks() {
+    let harness = start_compact();
+    let valid = build_proof(&harness, 0, 0);
+    let bodies = [
+        build_challenge(0, 0, Round(40)),
+        corrupt_proof(valid.clone()),
+        valid,
+        build_proof(&harness, 0, 1),
+    ];
+    let pending = harness.read_ledger().prepare_checks(&bodies);
+    let checks = pending.verify_evidence();
+    assert_eq!(checks, bodies.each_ref().map(|body| harness.check_item(body)));
+    assert_eq!(
+        Vec::from_iter(checks.iter().map(|check| check.is_admissible())),
+        [true, false, true, false]
+    );
+}
+
+fn build_adoption(harness: &Harness, proof_sample_count: u32) -> Vec<SubmissionBody> {
+    let adoption =
+        CompactAdoption { first_period: 0, proof_sample_count, response_sample_count: 1 };
+    harness.build_operations(&[MarketOperation::AdoptCompactScheme(adoption)])
+}
+
+#[test]
+fn version_2_ignores_a_block_with_what_its_release_cannot_decode() {
+    let mut harness = Harness::start_announced();
+    let (customer, slots) = (CustomerId(0), vec![SlotId(0)]);
+    let batch =
+        SubmissionBody::Challenges { customer, slots, first_nonce: 0, expiry_round: Round(40) };
+    let bodies =
+        [build_proof(&start_compact(), 0, 0), batch, build_adoption(&harness, 8).remove(0)];
+    let payloads = bodies.map(|body| harness.build_payload(None, &[body]));
+    assert_eq!(harness.commit_payloads(Round(12), &payloads).ignored_blocks, [0, 1, 2]);
+}
+
+#[test]
+fn adoption_starts_an_epoch_in_which_only_new_slots_are_compact() {
+    let parameters = Parameters { snapshot_interval_checkpoints: 2, ..build_parameters() };
+    let mut original = Harness::start_version(3, parameters, build_registry());
+    original.announce_first_period();
+    original.assert_rejected(&build_adoption(&original, 0)[0], Rejection::InvalidAdoption);
+    original.commit_bodies(Round(12), &build_adoption(&original, 2));
+    let snapshot = original.commit_bodies(Round(20), &[]).snapshot.unwrap();
+    let mut harness = original.start_replica();
+    harness.install_snapshot(&original.records[1].checkpoint, &snapshot).unwrap();
+    harness.records = original.records;
+
+    let assign_slot = |harness: &mut Harness, slot| {
+        let record = SlotRecord { provider: ProviderId(0), content: compute_content() };
+        let bodies = harness.build_operations(&[MarketOperation::AssignSlot { slot, record }]);
+        harness.commit_bodies(harness.get_status().commit_round + 1, &bodies);
+    };
+    harness.certify_each_round(Round(198));
+    assert_eq!(harness.read_ledger().get_earliest_epoch_end(), 200);
+    assign_slot(&mut harness, SlotId(3));
+    harness.certify_each_round(Round(200));
+    harness.start_next_epoch();
+    assign_slot(&mut harness, SlotId(4));
+
+    let epoch = harness.chain.latest_epoch().clone();
+    assert_eq!((epoch.config().version, epoch.parameters().proof_sample_count), (3, Some(2)));
+    let schemes = [0, 3, 4].map(|slot| epoch.get_slot_scheme(SlotId(slot)));
+    assert_eq!(schemes, [ProofScheme::Token, ProofScheme::Token, ProofScheme::Compact]);
+    assert!(harness.check_item(&harness.build_proofs(&[0])).is_admissible());
+    let offer = harness.read_ledger().get_offer(SlotId(4)).unwrap();
+    let evidence = build_evidence(&harness, offer.to_statement(&epoch, 2));
+    let acceptances = vec![SlotAcceptance { slot: offer.slot, sequence: offer.sequence, evidence }];
+    let acceptance =
+        SubmissionBody::Acceptances { provider: offer.provider, period: 2, acceptances };
+    assert!(harness.check_item(&acceptance).is_admissible());
+    harness.assert_rejected(&build_adoption(&harness, 8)[0], Rejection::InvalidAdoption);
+    assert_eq!(harness.read_ledger().get_earliest_epoch_end(), 400);
+}
