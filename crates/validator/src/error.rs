@@ -19,6 +19,11 @@ pub enum FatalError {
     Decode(#[from] DecodeError),
     #[error("stored commit {0} does not continue the commit before it")]
     BrokenCommitChain(CommitIndex),
+    #[error(
+        "commit {0} of more than 1/3 of stake does not continue this validator's commits; \
+         the chain has forked, or this data directory is from another run of it"
+    )]
+    ForkedCommit(CommitIndex),
     #[error("the stored handover to epoch {0} is missing or invalid")]
     MissingHandover(EpochIndex),
     #[error(

@@ -59,6 +59,9 @@ impl<Ticket> Sequencer<Ticket> {
             && !self.core.consensus.is_at_commit_limit()
             && let Some((commit, ignored_blocks)) = self.core.catch_up.take_commit(committed)
         {
+            if commit.previous_digest != self.core.consensus.commit_state().digest() {
+                return Err(FatalError::ForkedCommit(commit.index));
+            }
             self.core.consensus.apply_commit(now, &commit);
             self.check_fetched_own_blocks(now);
             self.dispatch_commit(now, commit, CommitSource::Replayed { ignored_blocks });

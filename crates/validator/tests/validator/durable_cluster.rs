@@ -83,7 +83,7 @@ impl Cluster {
         let chain = Arc::new(Chain::new(genesis).unwrap());
         let derive_keys = |index| ValidatorKeys::from_seed(&SEED.derive_validator_seed(index));
         Self {
-            max_protocol_version: DEFAULT_PROTOCOL_VERSION,
+            max_protocol_version: LATEST_PROTOCOL_VERSION,
             snapshot_threshold_commits: 2000,
             remaining_durable_writes: None,
             keys: chain.genesis_epoch().committee().iter_validators().map(derive_keys).collect(),
@@ -330,8 +330,8 @@ impl Cluster {
         SubmissionBody::Proofs { provider, period: 0, proofs }.sign(&self.chain, &key)
     }
 
-    /// Submits the valid proof for slot 0 in the open period, and returns the verified receipt.
-    pub fn obtain_receipt(&mut self, index: usize) -> Receipt {
+    /// Returns the valid proof for slot 0 in the period that is open at validator `index`.
+    pub fn sign_valid_proof(&mut self, index: usize) -> Submission {
         let api::LedgerStatus { period, period_seed: seed, .. } =
             self.get_validator(index).evaluator.ledger().read().get_status();
         let (slot, provider) = (SlotId(0), ProviderId(0));
@@ -343,8 +343,12 @@ impl Cluster {
         );
         let proofs = vec![SlotProof { slot, evidence: Evidence::Token(statement.compute_token()) }];
         let key = SEED.derive_provider_seed(provider).to_signing_key();
-        let submission =
-            SubmissionBody::Proofs { provider, period, proofs }.sign(&self.chain, &key);
+        SubmissionBody::Proofs { provider, period, proofs }.sign(&self.chain, &key)
+    }
+
+    /// Submits that proof, and returns the verified receipt.
+    pub fn obtain_receipt(&mut self, index: usize) -> Receipt {
+        let submission = self.sign_valid_proof(index);
         let response = self.submit_and_wait(index, submission);
         let receipt = response.receipt.unwrap_or_else(|| panic!("{:?}", response.results));
         receipt.verify(&self.chain).unwrap();

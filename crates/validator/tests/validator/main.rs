@@ -13,6 +13,7 @@ mod late_announcement;
 mod overload;
 mod peer_budget;
 mod peer_messages;
+mod prefixes;
 mod promises;
 mod readiness;
 mod recovery;

@@ -12,7 +12,7 @@ use crate::cluster::*;
 const TARGET: ValidatorIndex = ValidatorIndex(0);
 /// It does not run, so the quorum needs every other validator.
 const FLOODER: ValidatorIndex = ValidatorIndex(3);
-const PING: PeerMessage = PeerMessage::Replication(ReplicationMessage::Ping);
+const PING: PeerMessage = PeerMessage::Stream(StreamMessage::Ping);
 
 fn sign_block(network: &Network, signer: ValidatorIndex, byte_count: usize) -> BlockEnvelope {
     let (key, payload) = (&network.keys[signer.to_usize()].signing_key, vec![0; byte_count]);
@@ -28,10 +28,14 @@ fn sign_block(network: &Network, signer: ValidatorIndex, byte_count: usize) -> B
     .into()
 }
 
+fn sign_largest_block(network: &Network) -> BlockEnvelope {
+    sign_block(network, FLOODER, network.chain.genesis_epoch().config().max_payload_bytes)
+}
+
 /// Starts a cluster whose target holds a block of the largest size from the flooder.
 fn start_cluster(network: &Network) -> Cluster<'_> {
     let mut cluster = Cluster::start(network, 3);
-    let block = Message::Block(sign_block(network, FLOODER, MAX_PAYLOAD_BYTES));
+    let block = Message::Block(sign_largest_block(network));
     run_flood_step(&mut cluster, &PeerMessage::Consensus(block), 1);
     cluster
 }
@@ -58,7 +62,7 @@ fn list_messages(network: &Network) -> Vec<PeerMessage> {
     let query = BlockQuery { round: Round(1), author: FLOODER, digest: None };
     let forged = sign_block(network, TARGET, 0);
     let consensus = [
-        Message::Block(sign_block(network, FLOODER, MAX_PAYLOAD_BYTES)),
+        Message::Block(sign_largest_block(network)),
         Message::Block(forged.clone()),
         Message::FetchResponse(vec![forged; 3]),
         Message::FetchRequest(vec![query]),
@@ -80,6 +84,15 @@ fn list_messages(network: &Network) -> Vec<PeerMessage> {
     messages.retain(|message| matches!(message, PeerMessage::RecoveryAnswer(_)));
     messages.extend(consensus.map(PeerMessage::Consensus));
     messages.extend(replication.map(PeerMessage::Replication));
+    let body =
+        FragmentBody { author: FLOODER, submissions: vec!["".into(); 100], ..Default::default() };
+    let promises = vec![(Digest::default(), Signature([0; 64])); 10];
+    let streams = [
+        StreamMessage::Ping,
+        StreamMessage::Fragment { offset: 0, fragment: Arc::new(Fragment::new(body)) },
+        StreamMessage::Acknowledgement(StreamAcknowledgement { promises, ..Default::default() }),
+    ];
+    messages.extend(streams.map(PeerMessage::Stream));
     messages.extend([
         PeerMessage::RecoveryQuery,
         PeerMessage::CatchUpRequest(CatchUpRequest::Inventory { start: CommitIndex(1) }),
@@ -91,18 +104,24 @@ fn list_messages(network: &Network) -> Vec<PeerMessage> {
 
 #[test]
 fn flood_of_any_message_is_limited_and_throttles_only_its_sender() {
-    let network = Network::new(&[Stake(1); 4]);
+    assert_floods_are_limited(2, Duration::from_millis(280));
+    // An honest author of four may also send 50 MB of fragments in a second.
+    assert_floods_are_limited(3, Duration::from_millis(280 + 150));
+}
+
+fn assert_floods_are_limited(version: ProtocolVersion, max_cpu_time: Duration) {
+    let network = Network::with_version(version, &[Stake(1); 4], 1);
     for message in list_messages(&network) {
         let name = format!("{:.60}", format!("{message:?}"));
         let mut cluster = start_cluster(&network);
         let (start_round, end_time) = (cluster.get_round(), cluster.now + Duration::from_secs(1));
         while cluster.now < end_time {
-            let replies = run_flood_step(&mut cluster, &message, 5000);
+            let replies = run_flood_step(&mut cluster, &message, 10_000);
             let byte_count = borsh::object_length(&replies).unwrap();
             assert!(byte_count < 9 << 20, "{name} queued {byte_count} bytes at once");
         }
         let usage = get_usage(&cluster, FLOODER);
-        assert!(usage.cpu_time < Duration::from_millis(280), "{name}: {usage:?}");
+        assert!(usage.cpu_time < max_cpu_time, "{name}: {usage:?}");
         assert!(usage.throttled_time.as_millis() > 500, "{name}: {usage:?}");
         for peer in [1, 2].map(ValidatorIndex) {
             assert_eq!(get_usage(&cluster, peer).throttled_time, Duration::ZERO, "{name}");
@@ -115,10 +134,10 @@ fn flood_of_any_message_is_limited_and_throttles_only_its_sender() {
 fn burst_above_the_budget_is_delayed_and_not_lost() {
     let network = Network::new(&[Stake(1); 4]);
     let mut cluster = start_cluster(&network);
+    cluster.validators[0].sequencer.handle_connected(cluster.now, FLOODER);
     let pong_counts = Vec::from_iter((0..30).map(|step| {
         let replies = run_flood_step(&mut cluster, &PING, if step == 0 { 30_000 } else { 0 });
-        let is_pong =
-            |reply: &_| matches!(reply, PeerMessage::Replication(ReplicationMessage::Pong));
+        let is_pong = |reply: &_| matches!(reply, PeerMessage::Stream(StreamMessage::Pong));
         replies.into_iter().filter(is_pong).count()
     }));
     assert!(pong_counts[0] < 10_000, "{pong_counts:?}");
@@ -128,7 +147,8 @@ fn burst_above_the_budget_is_delayed_and_not_lost() {
 
 #[test]
 fn request_waits_until_earlier_answers_are_sent() {
-    let network = Network::new(&[Stake(1); 4]);
+    // Each answer has the flooder's block, which is large only in this version.
+    let network = Network::with_version(2, &[Stake(1); 4], 1);
     let mut cluster = start_cluster(&network);
     let query = PeerMessage::RecoveryQuery;
     assert_eq!(count_recovery_answers(&run_flood_step(&mut cluster, &query, 2)), 1);

@@ -1,282 +1,337 @@
-//! A witness keeps its promises, and its blocks count, whatever authors do and across restarts.
-//! Validator 0 is the witness among four running validators, and the tests act for the authors.
+//! Witnesses keep their promises, whatever an author does and across restarts. Four validators run,
+//! and the tests act for two authors with little stake.
 
-use std::ops::Range;
-use std::time::Duration;
+use std::sync::Arc;
 
-use proofledger_ledger::split_payload;
+use bytes::Bytes;
+use proofledger_types::api::RecoveryWait;
 use proofledger_types::*;
 use proofledger_validator::*;
 
 use crate::durable_cluster::*;
 
-const LABEL: Round = Round(14);
-const DUE_ROUND: Round = Round(LABEL.0 + 16);
-/// They hold 0.7% of stake.
-const AUTHORS: Range<usize> = 4..32;
-/// The authors whose largest prefixes fit in one label together.
-const GROUP_SIZE: usize = 14;
-
-fn build_parameters() -> Parameters {
-    Parameters { signatures: SignatureMode::Simulated, period_rounds: 100, ..Parameters::default() }
-}
-
-fn build_stakes() -> Vec<Stake> {
-    [vec![Stake(1000); AUTHORS.start], vec![Stake(1); AUTHORS.len()]].concat()
-}
+const WITNESSES: std::ops::Range<usize> = 0..4;
+const AUTHOR: usize = 4;
+const OTHER_AUTHOR: usize = 5;
+const ROUND: Round = Round(36);
+const DEADLINE: Round = Round(100);
 
 fn start_cluster() -> Cluster {
-    let mut cluster = Cluster::start(build_parameters(), &build_stakes(), AUTHORS.start);
-    cluster.run_until_round(LABEL - 1);
+    let (signatures, period_rounds) = (SignatureMode::Simulated, DEADLINE.0);
+    let parameters = Parameters { signatures, period_rounds, ..Parameters::default() };
+    let stakes = [1000, 1000, 1000, 1000, 1, 1].map(Stake);
+    let mut cluster = Cluster::start(parameters, &stakes, WITNESSES.end);
+    WITNESSES.for_each(|witness| cluster.connect_authors(witness));
+    cluster.run_until_round(ROUND - 1);
     cluster
 }
 
-fn build_fragment(round: Round, bytes: &[u8]) -> PrefixFragment {
-    let start = PayloadPosition { round, offset: 0 };
-    PrefixFragment { start, provider_count: 2, bytes: bytes.to_vec().into() }
+fn build_body(submissions: Vec<Bytes>) -> FragmentBody {
+    let author = to_validator(AUTHOR);
+    FragmentBody { author, round: ROUND, due_round: DEADLINE, submissions, ..Default::default() }
+}
+
+fn encode_ordered(submission: Submission) -> Bytes {
+    encode(&OrderedSubmission::from(submission)).into()
+}
+
+fn forge_signature(encoding: &[u8]) -> Bytes {
+    let mut bytes = encoding.to_vec();
+    *bytes.last_mut().unwrap() ^= 1;
+    bytes.into()
+}
+
+fn is_fragment(packet: &Packet) -> bool {
+    matches!(packet.message, PeerMessage::Stream(StreamMessage::Fragment { .. }))
 }
 
 impl Cluster {
-    fn encode_proofs(&self, provider: u32, period: Period, proofs: Vec<SlotProof>) -> Vec<u8> {
-        let provider = ProviderId(provider);
-        let key = SEED.derive_provider_seed(provider).to_signing_key();
-        encode(&SubmissionBody::Proofs { provider, period, proofs }.sign(&self.chain, &key))
-    }
-
-    /// Returns a submission of the smallest items. The ledger cannot judge those of a later period.
-    fn encode_empty_proofs(&self, provider: u32, period: Period, count: usize) -> Vec<u8> {
-        let proof = SlotProof { slot: SlotId(0), evidence: Evidence::Merkle(Vec::new()) };
-        self.encode_proofs(provider, period, vec![proof; count])
-    }
-
-    /// Returns whether the witness acknowledges `bytes` as the prefix labelled `round`.
-    fn request_promise(&mut self, author: usize, round: Round, bytes: &[u8]) -> bool {
-        let fragment = build_fragment(round, bytes);
-        let message =
-            PeerMessage::Replication(ReplicationMessage::Fragment { fragment, sync_delay_ms: 0 });
-        self.packets.push(Packet { epoch: EpochIndex(0), from: author, to: 0, message });
-        self.run_step();
-        self.packets.iter().filter(|packet| packet.to == author).any(
-            |Packet { message, .. }| {
-                matches!(message, PeerMessage::Replication(ReplicationMessage::Acknowledgement(_)))
-            },
-        )
-    }
-
-    /// Commits one block with `submissions` for each of `authors`, in the next round.
-    fn commit_submissions(&mut self, authors: &[usize], submissions: &[u8]) {
-        let round = self.get_consensus(0).own_round();
-        let parents = self.run_until_round(round);
-        for &author in authors {
-            self.send_block(
-                &self.sign_block(author, round + 1, 0, &parents, submissions),
-                0..AUTHORS.start,
-            );
+    fn connect_authors(&mut self, witness: usize) {
+        let now = self.now;
+        for author in [AUTHOR, OTHER_AUTHOR] {
+            self.get_validator(witness).sequencer.handle_connected(now, to_validator(author));
         }
+    }
+
+    fn encode_proof(&mut self) -> Bytes {
+        encode_ordered(self.sign_valid_proof(0))
+    }
+
+    /// Sends `body` to `witness`, and returns the acknowledgement.
+    fn send_fragment(&mut self, witness: usize, body: &FragmentBody) -> StreamAcknowledgement {
+        let (from, offset) = (body.author.to_usize(), self.now.as_micros() as u64 * 1000);
+        let fragment = Arc::new(Fragment::new(body.clone()));
+        let message = PeerMessage::Stream(StreamMessage::Fragment { offset, fragment });
+        self.packets.push(Packet { epoch: EpochIndex(0), from, to: witness, message });
+        let mut answer = None;
         self.run_until(|cluster| {
-            cluster.get_consensus(0).commit_state().leader_round() > round + 2
+            answer = cluster.packets.iter().find_map(|packet| match &packet.message {
+                PeerMessage::Stream(StreamMessage::Acknowledgement(answer))
+                    if (packet.from, packet.to) == (witness, from)
+                        && answer.synced_offset > offset =>
+                {
+                    Some(answer.clone())
+                }
+                _ => None,
+            });
+            answer.is_some()
+        });
+        answer.unwrap()
+    }
+
+    /// Returns whether `witness` gives a valid promise for `body`.
+    fn request_promise(&mut self, witness: usize, body: &FragmentBody) -> bool {
+        let promises = self.send_fragment(witness, body).promises;
+        promises.into_iter().any(|(digest, signature)| {
+            let promise = (to_validator(witness), signature);
+            assert!(self.chain.genesis_epoch().verify_promises(&digest, [promise]));
+            digest == Fragment::new(body.clone()).digest()
+        })
+    }
+
+    /// Has the author list `body` in a block of the next round.
+    fn list_fragment(&mut self, body: &FragmentBody) {
+        let round = self.get_consensus(0).own_round() + 1;
+        let parents = self.run_until_round(round);
+        let fragments = vec![Fragment::new(body.clone()).reference()];
+        let header = encode(&StreamHeader { fragments, ..StreamHeader::default() });
+        self.send_block(&self.sign_block(AUTHOR, round + 1, 0, &parents, &header), WITNESSES);
+    }
+
+    fn restart_witness(&mut self, witness: usize) {
+        self.stop_validator(witness);
+        self.start_validator(witness);
+        self.connect_authors(witness);
+    }
+
+    fn get_stream_header(&self, index: usize) -> StreamHeader {
+        let block = self.get_consensus(index).get_latest_block(to_validator(index)).unwrap();
+        decode_stream_header(block, self.chain.genesis_epoch().limits())
+    }
+
+    fn get_period(&mut self) -> Period {
+        self.get_validator(1).evaluator.ledger().read().get_status().period
+    }
+
+    /// Runs until `round` while no fragment is delivered, so that nothing can be forwarded.
+    fn run_without_fragments(&mut self, round: Round) {
+        self.run_until(|cluster| {
+            cluster.packets.retain(|packet| !is_fragment(packet));
+            cluster.get_consensus(1).own_round() >= round
         });
     }
 
-    fn restart_witness(&mut self) {
-        self.stop_validator(0);
-        self.start_validator(0);
-    }
-
-    /// Runs until the witness has proposed `round`, and returns the submissions of that block.
-    fn run_until_proposal(&mut self, round: Round) -> Vec<u8> {
-        self.run_until(|cluster| cluster.get_consensus(0).own_round() == round);
-        let block = self.get_consensus(0).get_latest_block(to_validator(0)).unwrap();
-        split_payload(block.payload(), self.chain.genesis_epoch().limits()).unwrap().1.to_vec()
-    }
-
-    fn assert_receipt_of_due_round_holds(&mut self) {
-        self.run_until_proposal(DUE_ROUND - 1);
-        self.obtain_receipt(0);
-        self.run_until_proposal(Round(130));
-        for Validator { slashes, ignored_block_count, .. } in self.validators.iter().flatten() {
-            assert_eq!((slashes.as_slice(), *ignored_block_count), (&[][..], 0));
-        }
-    }
-
-    /// Logs a prefix for every author, and no release, as version 1 could.
-    fn log_prefixes(&mut self, bytes: &[u8]) {
-        let commands = AUTHORS.map(|author| {
-            LogCommand::AppendFragment(to_validator(author), build_fragment(LABEL, bytes))
-        });
-        self.get_validator(0).writer.execute(commands.chain([LogCommand::Sync])).unwrap();
+    /// Returns whether slot 0 is slashed for period 0, once that is final.
+    fn is_slashed(&mut self) -> bool {
+        self.run_until(|cluster| cluster.get_period() > 0);
+        self.run_with_timeout(3, |_| false);
+        self.get_validator(1).slashes.iter().any(|slash| slash.period == 0)
     }
 }
 
 #[test]
-fn restart_does_not_revive_released_prefixes() {
-    for (period, is_restarted) in [(0, false), (0, true), (9, false), (9, true)] {
+fn evidence_that_its_author_never_lists_is_forwarded_only_if_it_is_promised() {
+    for due_round in [DEADLINE, Round(0)] {
         let mut cluster = start_cluster();
-        let bytes = cluster.encode_empty_proofs(1, period, 1811);
-        // Each commit frees the capacity of the label for the next group.
-        for group in Vec::from_iter(AUTHORS).chunks(GROUP_SIZE) {
-            assert!(group.iter().all(|&author| cluster.request_promise(author, LABEL, &bytes)));
-            cluster.commit_submissions(group, &bytes);
-        }
-        if is_restarted {
-            cluster.restart_witness();
-        }
-        cluster.assert_receipt_of_due_round_holds();
+        let body = FragmentBody { due_round, ..build_body(vec![cluster.encode_proof()]) };
+        assert_eq!(cluster.request_promise(0, &body), due_round > 0);
+        assert_eq!(cluster.is_slashed(), due_round == 0);
     }
 }
 
 #[test]
-fn restart_keeps_only_the_open_prefix_of_a_reused_label() {
-    let mut cluster = start_cluster();
-    let [released, open] = [1, 2].map(|count| cluster.encode_empty_proofs(1, 9, count));
-    assert!([4, 5].iter().all(|&author| cluster.request_promise(author, LABEL, &released)));
-    cluster.commit_submissions(&[4, 5], &released);
-    assert!(cluster.request_promise(4, LABEL, &open));
-    cluster.restart_witness();
-    assert_eq!(cluster.run_until_proposal(DUE_ROUND), open);
-}
-
-#[test]
-fn log_without_releases_is_reduced_by_its_commits() {
-    let mut cluster = start_cluster();
-    let bytes = cluster.encode_empty_proofs(1, 9, 1811);
-    cluster.log_prefixes(&bytes);
-    cluster.commit_submissions(&Vec::from_iter(AUTHORS.skip(1)), &bytes);
-    cluster.run_until_round(DUE_ROUND - 5);
-    cluster.restart_witness();
-    assert!(cluster.run_until_proposal(DUE_ROUND) == bytes);
-}
-
-#[test]
-fn block_that_the_ledger_would_ignore_is_not_signed() {
-    let mut cluster = start_cluster();
-    cluster.log_prefixes(&cluster.encode_empty_proofs(1, 9, 1811));
-    cluster.restart_witness();
-    cluster.assert_receipt_of_due_round_holds();
-}
-
-#[test]
-fn ignored_block_releases_no_promise() {
-    let mut cluster = start_cluster();
-    let bytes = cluster.encode_empty_proofs(1, 9, 1);
-    assert!(cluster.request_promise(4, LABEL, &bytes));
-    cluster.commit_submissions(&[4], &[&bytes[..], &[0xff]].concat());
-    assert_eq!(cluster.get_validator(0).ignored_block_count, 1);
-    assert_eq!(cluster.run_until_proposal(DUE_ROUND), bytes);
-}
-
-/// The evidence for a file of one chunk is the same for every seed, so it can be signed early. An
-/// honest author may forward it then, and later admit it while its witnesses lag by a commit.
-#[test]
-fn block_from_before_the_obligation_releases_no_promise() {
-    let file = [7; 100];
-    let mut registry = SEED.build_registry(2, 1, [ProviderId(0)]);
-    registry.slots[0].content =
-        SlotContent { commitment: Digest::hash_bytes(&file), size_bytes: 100 };
-    let parameters = Parameters {
-        proof_scheme: ProofScheme::Merkle,
-        merkle_sample_count: 1,
-        ..build_parameters()
-    };
-    let mut cluster =
-        Cluster::start_with_registry(parameters, registry, &build_stakes(), AUTHORS.start);
-    let opening = ChunkOpening([&100_u64.to_le_bytes()[..], &file].concat());
-    let proof = SlotProof { slot: SlotId(0), evidence: Evidence::Merkle(vec![opening]) };
-    let bytes = cluster.encode_proofs(0, 1, vec![proof]);
-
-    cluster.run_until_round(Round(98));
-    assert!(cluster.request_promise(4, Round(102), &bytes));
-    cluster.commit_submissions(&[4], &bytes);
-    cluster.run_until_round(Round(220));
-    let slashes = &cluster.get_validator(0).slashes;
-    assert_eq!(Vec::from_iter(slashes.iter().map(|slash| slash.period)), [0]);
-}
-
-#[test]
-fn block_below_the_label_releases_only_a_settled_prefix() {
-    for (period, is_settled) in [(0, true), (9, false)] {
-        let mut cluster = start_cluster();
-        let bytes = cluster.encode_empty_proofs(1, period, 1);
-        assert!(cluster.request_promise(4, LABEL + 1, &bytes));
-        cluster.commit_submissions(&[4], &bytes);
-        assert_eq!(cluster.request_promise(4, LABEL + 1, &bytes), is_settled);
-    }
-}
-
-#[test]
-fn fragment_that_cannot_be_forwarded_is_not_acknowledged() {
-    let mut cluster = start_cluster();
-    let valid = cluster.encode_empty_proofs(1, 9, 1);
-    let key = SEED.derive_customer_seed(CustomerId(0)).to_signing_key();
-    let challenge = crate::submissions::build_challenge(Round(50)).sign(&cluster.chain, &key);
-    for (name, bytes) in [
-        ("empty", Vec::new()),
-        ("truncated", valid[..valid.len() - 1].to_vec()),
-        ("malformed", [&valid[..], &[0xff], &valid].concat()),
-        ("challenge", encode(&challenge)),
-        ("unknown signer", cluster.encode_empty_proofs(2, 9, 1)),
+fn due_round_outside_its_limits_gets_no_promise() {
+    for (round, due_round, is_promised) in [
+        (ROUND, ROUND + 35, false),
+        (ROUND, ROUND + 36, true),
+        (ROUND - 10, ROUND + 34, false),
+        (ROUND - 10, ROUND + 54, true),
+        (ROUND - 10, ROUND + 55, false),
+        (ROUND + 3, DEADLINE, true),
+        (ROUND + 5, DEADLINE, false),
+        (Round::MAX, Round::MAX, false),
     ] {
-        assert!(!cluster.request_promise(4, LABEL, &bytes), "{name}");
+        let mut cluster = start_cluster();
+        let body = FragmentBody { round, due_round, ..build_body(vec![cluster.encode_proof()]) };
+        assert_eq!(cluster.request_promise(0, &body), is_promised, "{round} to {due_round}");
     }
-    assert!(cluster.request_promise(4, LABEL, &valid));
 }
 
 #[test]
-fn submissions_that_can_never_count_are_not_forwarded() {
+fn due_round_after_the_earliest_end_of_the_epoch_gets_no_promise() {
     let mut cluster = start_cluster();
-    let [without_items, wrong_provider, invalid_evidence, pending] =
-        [(0, 9, 0), (1, 0, 1), (0, 0, 1), (0, 9, 1)]
-            .map(|(provider, period, count)| cluster.encode_empty_proofs(provider, period, count));
-    let bytes = [without_items, wrong_provider, invalid_evidence, pending.clone()].concat();
-    assert!(cluster.request_promise(4, LABEL, &bytes));
-    assert_eq!(cluster.run_until_proposal(DUE_ROUND), pending);
+    let commit_limit = cluster.get_consensus(0).commit_limit();
+    cluster.run_until_round(commit_limit - 50);
+    let (round, commit_limit) = (commit_limit - 50, cluster.get_consensus(0).commit_limit());
+    for due_round in [round + 50, round + 51] {
+        let body = FragmentBody { round, due_round, ..build_body(Vec::new()) };
+        assert_eq!(cluster.request_promise(0, &body), due_round <= commit_limit);
+    }
 }
 
-/// Otherwise it could make the sequencer verify a whole prefix before every proposal.
+/// The restarts precede the forwarding, follow it, and follow the expiry of the fragment.
 #[test]
-fn author_of_a_forged_submission_is_suspended() {
-    let mut cluster = start_cluster();
-    let mut bytes = cluster.encode_empty_proofs(1, 9, 1);
-    *bytes.last_mut().unwrap() ^= 1;
-    assert!(cluster.request_promise(4, LABEL, &bytes));
-    assert!(cluster.run_until_proposal(DUE_ROUND).is_empty());
-    assert!(!cluster.request_promise(4, DUE_ROUND, &bytes));
-    assert!(cluster.request_promise(5, DUE_ROUND, &bytes));
+fn deadline_waits_for_a_promise_that_cannot_be_forwarded_even_after_a_restart() {
+    for restart_round in [None, Some(ROUND + 3), Some(ROUND + 50), Some(ROUND + 80)] {
+        let mut cluster = start_cluster();
+        let body = build_body(vec![cluster.encode_proof()]);
+        assert!([0, 2].into_iter().all(|witness| cluster.request_promise(witness, &body)));
+        if let Some(round) = restart_round {
+            cluster.run_without_fragments(round);
+            [0, 2].into_iter().for_each(|witness| cluster.restart_witness(witness));
+        }
+        cluster.run_without_fragments(DEADLINE + 60);
+        assert_eq!(cluster.get_stream_header(0).cleared_round, DEADLINE - 1);
+        assert_eq!(cluster.get_period(), 0);
+        // New connections stand for the end of the loss.
+        [1, 3].into_iter().for_each(|witness| cluster.restart_witness(witness));
+        assert!(!cluster.is_slashed(), "restart_round is {restart_round:?}");
+    }
 }
 
 #[test]
-fn acknowledgement_waits_for_the_sync_of_its_fragment() {
+fn evidence_of_an_ignored_fragment_is_forwarded_alone_even_after_a_restart() {
+    for is_restarted in [false, true] {
+        let mut cluster = start_cluster();
+        let proof = cluster.encode_proof();
+        let body = build_body(vec![forge_signature(&proof), proof]);
+        assert!(WITNESSES.clone().all(|witness| cluster.request_promise(witness, &body)));
+        cluster.list_fragment(&body);
+        cluster.run_until(|cluster| {
+            WITNESSES.clone().all(|index| cluster.get_validator(index).ignored_block_count == 1)
+        });
+        if is_restarted {
+            WITNESSES.for_each(|witness| cluster.restart_witness(witness));
+        }
+        assert!(!cluster.is_slashed());
+        // A restart may evaluate the author's fragment again.
+        assert!(cluster.get_validator(1).ignored_block_count <= 1);
+    }
+}
+
+#[test]
+fn promise_without_pending_evidence_does_not_delay_the_deadline() {
     let mut cluster = start_cluster();
-    let fragment = build_fragment(LABEL, &cluster.encode_empty_proofs(1, 9, 1));
-    let message = ReplicationMessage::Fragment { fragment, sync_delay_ms: 0 };
-    let now = cluster.now + Duration::from_millis(10);
-    let sequencer = &mut cluster.get_validator(0).sequencer;
-    let has_answer = |sequencer: &mut Sequencer<()>| {
-        std::iter::from_fn(|| sequencer.poll_effect())
-            .any(|effect| matches!(effect, Effect::Send { to, .. } if to == to_validator(4)))
+    let (provider, evidence) = (ProviderId(0), Evidence::Token(Digest::default()));
+    let unknown = SubmissionBody::Response { provider, challenge: ChallengeId(77), evidence };
+    let key = SEED.derive_provider_seed(provider).to_signing_key();
+    let (unknown, proof) = (unknown.sign(&cluster.chain, &key), cluster.encode_proof());
+    let nested = [&proof[..], &proof].concat().into();
+    let body = build_body(vec![encode_ordered(unknown), nested, Bytes::new()]);
+    assert!(WITNESSES.clone().all(|witness| cluster.request_promise(witness, &body)));
+    cluster.run_until_round(DEADLINE + 6);
+    assert_eq!(cluster.get_period(), 1);
+    assert!(cluster.is_slashed());
+}
+
+#[test]
+fn author_of_forged_submissions_is_suspended_in_proportion_to_their_size() {
+    let mut cluster = start_cluster();
+    let forged = forge_signature(&cluster.encode_proof());
+    assert!(cluster.request_promise(0, &build_body(vec![forged; 50])));
+    for (round, is_promised) in [(ROUND + 25, false), (ROUND + 50, true)] {
+        cluster.run_until_round(round);
+        let body = FragmentBody { round, due_round: round + 50, ..build_body(Vec::new()) };
+        assert_eq!(cluster.request_promise(0, &body), is_promised);
+        assert!(
+            cluster
+                .request_promise(0, &FragmentBody { author: to_validator(OTHER_AUTHOR), ..body })
+        );
+    }
+}
+
+#[test]
+fn author_with_an_overdue_promise_gets_no_other() {
+    let mut cluster = start_cluster();
+    let body = build_body(vec![cluster.encode_proof()]);
+    assert!(cluster.request_promise(0, &body));
+    let round = ROUND + 40;
+    cluster.run_without_fragments(round);
+    assert!(!cluster.request_promise(0, &FragmentBody { round, due_round: round + 50, ..body }));
+}
+
+#[test]
+fn list_gets_votes_only_within_the_lifetime_of_its_fragments() {
+    for (round, is_ordered) in [(ROUND, true), (ROUND + 10, false), (ROUND - 34, false)] {
+        let mut cluster = start_cluster();
+        let body = build_body(vec![cluster.encode_proof()]);
+        let body = FragmentBody { round, due_round: Round(0), ..body };
+        WITNESSES.for_each(|witness| _ = cluster.send_fragment(witness, &body));
+        cluster.list_fragment(&body);
+        assert_eq!(cluster.is_slashed(), !is_ordered, "round is {round}");
+    }
+}
+
+#[test]
+fn window_bounds_what_an_author_sends_and_reopens_after_the_expiry() {
+    let mut cluster = start_cluster();
+    let payload = Bytes::from(vec![0; MAX_SUBMIT_BYTES]);
+    let send_large_fragment = |cluster: &mut Cluster, index: u32| {
+        let round = cluster.get_consensus(0).own_round();
+        let submissions = vec![payload.clone(), encode(&index).into()];
+        let body = FragmentBody { round, due_round: Round(0), ..build_body(submissions) };
+        let answer = cluster.send_fragment(0, &body);
+        answer.limit_offset - answer.synced_offset
     };
-    sequencer.handle_message(
-        now,
-        to_validator(4),
-        PeerMessage::Replication(message).into_envelope(EpochIndex(0)),
-    );
-    sequencer.advance(now, 0);
-    assert!(!has_answer(sequencer));
-    sequencer.handle_log_synced(now);
-    assert!(has_answer(sequencer));
+    let free_bytes: Vec<_> =
+        (0..50).map(|index| send_large_fragment(&mut cluster, index)).collect();
+    let held_count =
+        cluster.get_validator(0).storage.read_stream_fragments(Round(0)).unwrap().len();
+    assert_eq!(held_count, (128 << 20) / 6 / MAX_SUBMIT_BYTES);
+    assert!(free_bytes[held_count - 1..].iter().all(|&count| count < MAX_SUBMIT_BYTES as u64));
+    cluster.run_until_round(ROUND + 110);
+    assert_eq!(send_large_fragment(&mut cluster, 50), free_bytes[0]);
 }
 
 #[test]
-fn prefix_from_a_recovery_answer_does_not_suspend_its_alleged_author() {
+fn promise_waits_for_the_sync_of_its_fragment() {
     let mut cluster = start_cluster();
-    let bytes = cluster.encode_empty_proofs(1, 9, 1);
-    cluster.restart_witness();
-    let fragments = vec![(to_validator(5), build_fragment(LABEL, &bytes))];
-    let message = PeerMessage::RecoveryAnswer(RecoveryAnswer { fragments, ..Default::default() });
-    cluster.packets.push(Packet { epoch: EpochIndex(0), from: 4, to: 0, message });
-    cluster.run_until_proposal(LABEL + 2);
-    // The log does not record that the prefix was adopted.
-    cluster.restart_witness();
-    assert_eq!(cluster.run_until_proposal(DUE_ROUND), bytes);
-    assert!(cluster.request_promise(5, DUE_ROUND, &bytes));
+    let fragment = Arc::new(Fragment::new(build_body(vec![cluster.encode_proof()])));
+    let message = PeerMessage::Stream(StreamMessage::Fragment { offset: 0, fragment });
+    let mut now = cluster.now;
+    let sequencer = &mut cluster.get_validator(0).sequencer;
+    let has_promise = |sequencer: &mut Sequencer<()>| {
+        std::iter::from_fn(|| sequencer.poll_effect()).any(|effect| {
+            let Effect::Send { envelope, .. } = effect else { return false };
+            matches!(envelope.message, PeerMessage::Stream(StreamMessage::Acknowledgement(answer))
+                if !answer.promises.is_empty())
+        })
+    };
+    sequencer.handle_message(now, to_validator(AUTHOR), message.into_envelope(EpochIndex(0)));
+    for _ in 0..3 {
+        now += std::time::Duration::from_millis(20);
+        sequencer.advance(now, 0);
+        assert!(!has_promise(sequencer));
+    }
+    sequencer.handle_log_synced(now);
+    assert!(has_promise(sequencer));
+}
+
+#[test]
+fn witness_that_lost_its_disk_signs_nothing_until_its_promises_are_settled() {
+    let mut cluster = start_cluster();
+    let body = build_body(vec![cluster.encode_proof()]);
+    assert!([0, 2, 3].into_iter().all(|witness| cluster.request_promise(witness, &body)));
+    cluster.restart_with_empty_disk(0);
+    cluster.run_without_fragments(DEADLINE + 60);
+    let wait = cluster.get_validator(0).sequencer.get_status().recovery_wait;
+    assert!(matches!(wait, Some(RecoveryWait::NetworkProgress { round }) if round > DEADLINE));
+    [1, 2].into_iter().for_each(|witness| cluster.restart_witness(witness));
+    assert!(!cluster.is_slashed());
+    cluster.run_until(|cluster| cluster.get_phase(0) == api::NodePhase::Ready);
+}
+
+#[test]
+fn rounds_slow_down_while_nothing_settles() {
+    let mut cluster = start_cluster();
+    let body = build_body(vec![cluster.encode_proof()]);
+    assert!([0, 2].into_iter().all(|witness| cluster.request_promise(witness, &body)));
+    let mut measure_round_ms = |round: Round| {
+        cluster.run_without_fragments(round);
+        let start_time = cluster.now;
+        cluster.run_without_fragments(round + 10);
+        (cluster.now - start_time).as_millis() / 10
+    };
+    let durations = [100, 150, 280].map(|round_count| measure_round_ms(DEADLINE + round_count));
+    assert_eq!(durations, [100, 250, 500]);
 }

@@ -54,7 +54,7 @@ impl Cluster {
         self.get_wait(index).unwrap()
     }
 
-    /// Stops validator 3, and runs until validators 0 to 2 have proposed round 30.
+    /// Stops validator 3, and runs until the others have proposed round 30.
     fn run_bare_quorum(&mut self) {
         self.stop_validator(3);
         self.run_until_round(Round(30));
@@ -67,17 +67,9 @@ impl Cluster {
         self.stop_validator(0);
     }
 
-    /// Runs until `index` is ready. Adoption is no guarantee, so the answers lose their fragments.
     #[track_caller]
-    fn recover_without_adoption(&mut self, index: usize) {
-        self.run_until(|cluster| {
-            for packet in &mut cluster.packets {
-                if let PeerMessage::RecoveryAnswer(answer) = &mut packet.message {
-                    answer.fragments.clear();
-                }
-            }
-            cluster.is_ready(index)
-        });
+    fn run_until_ready(&mut self, index: usize) {
+        self.run_until(|cluster| cluster.is_ready(index));
     }
 
     #[track_caller]
@@ -103,7 +95,7 @@ fn receipt_survives_successive_disk_losses() {
     let author_disk = cluster.take_backup(0);
     cluster.stop_author_after_receipt();
     cluster.start_validator(3);
-    cluster.recover_without_adoption(3);
+    cluster.run_until_ready(3);
 
     // Validator 0 may hold a block of validator 1 for the very round that the others need.
     cluster.restart_with_empty_disk(1);
@@ -113,9 +105,9 @@ fn receipt_survives_successive_disk_losses() {
     );
     // The author returns without the proof, so the receipt still rests on the witnesses alone.
     cluster.restart_with_disk(0, author_disk);
-    cluster.recover_without_adoption(1);
+    cluster.run_until_ready(1);
     cluster.restart_with_empty_disk(2);
-    cluster.recover_without_adoption(2);
+    cluster.run_until_ready(2);
     cluster.assert_receipt_holds();
 }
 
@@ -126,18 +118,20 @@ fn receipt_survives_the_loss_of_its_author_and_then_of_every_disk_in_turn() {
     cluster.stop_author_after_receipt();
     for index in [1, 2, 4, 5, 6, 3] {
         cluster.restart_with_empty_disk(index);
-        cluster.recover_without_adoption(index);
+        cluster.run_until_ready(index);
     }
     cluster.assert_receipt_holds();
 }
 
+/// Such a validator counts as Byzantine, so two of seven are the most that the fault model allows.
 #[test]
 fn receipt_survives_successive_rollbacks_that_no_block_reveals() {
-    let mut cluster = start_cluster(4);
+    let mut cluster = start_cluster(7);
+    cluster.stop_validator(4);
     cluster.run_bare_quorum();
     let backups = [1, 2].map(|index| (index, cluster.take_backup(index)));
     cluster.stop_author_after_receipt();
-    cluster.start_validator(3);
+    [3, 4].into_iter().for_each(|index| cluster.start_validator(index));
     for (index, backup) in backups {
         cluster.restart_with_disk(index, backup);
         cluster.run_step();
@@ -330,7 +324,7 @@ fn planned_recovery_reports_an_orphan_block_that_prevents_signing() {
     cluster.run_until(|cluster| cluster.get_consensus(0).commit_state().leader_round() > 40);
 }
 
-/// The answers of all peers hold up to 4 MiB of fragments, which compete with catch-up for the link.
+/// Each answer holds a block, and competes with catch-up for the link.
 #[test]
 fn running_peer_is_not_queried_every_second() {
     let mut cluster = start_cluster(4);
