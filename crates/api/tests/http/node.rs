@@ -158,6 +158,10 @@ impl TestNode {
         *self.sequencer.is_shedding.lock() = true;
     }
 
+    pub fn set_queue_delay(&self, queue_delay: QueueDelay) {
+        self.sequencer.status.lock().queue_delay = queue_delay;
+    }
+
     pub fn set_backfill_count(&self, checkpoint_count: u64) {
         self.sequencer.status.lock().backfill_checkpoint_count = checkpoint_count;
     }
@@ -172,8 +176,11 @@ impl TestNode {
         let mut header =
             PayloadHeader { votes: Vec::new(), certificate: self.unordered_certificate.take() };
         header.add_reveal(self.chain.latest_epoch(), &derive_keys().bls_key, round);
-        let mut payload = encode(&header);
-        payload.extend(submissions.iter().flat_map(encode));
+        let payload = encode(&header);
+        let order_submission =
+            |signed: &Submission| encode(&OrderedSubmission::from(signed.clone())).into();
+        let submissions = submissions.iter().map(order_submission).collect();
+        let fragments = [Fragment::new(FragmentBody { submissions, ..Default::default() }).into()];
         let commit = OrderedCommit {
             index: CommitIndex(round.0),
             digest: Digest::hash_value("commit", &round),
@@ -181,6 +188,7 @@ impl TestNode {
             time_ms: round.0 * 100,
             is_first_rank: true,
             blocks: vec![(VALIDATOR, &payload)],
+            fragments: &fragments,
             ..OrderedCommit::default()
         };
         let output = self.executor.execute_commit(&commit, None, Vec::new).unwrap();

@@ -5,6 +5,7 @@ use proofledger_validator::BatchOutcome;
 use proptest::prelude::*;
 use proptest::sample::Index;
 
+use crate::connection::build_request;
 use crate::node::{TestNode, build_certified_outcome};
 
 const JSON: &str = "application/json";
@@ -44,6 +45,71 @@ async fn a_receipt_lists_only_the_valid_items_and_metrics_count_them() {
         "\nprocess_resident_memory_bytes ",
     ] {
         assert!(metrics.contains(line), "{line} is not in {metrics}");
+    }
+}
+
+#[tokio::test]
+async fn only_a_client_that_asks_gets_certified_receipts_and_the_queue_delay() {
+    let mut node = TestNode::start("").await;
+    node.set_queue_delay(QueueDelay(7));
+    let (connection, request) =
+        (node.connect().await, build_submit_request(vec![node.sign_proofs([0])]));
+    for query in ["", "?certified=true&is_delayed=true&later_option=1"] {
+        let head = build_request("POST", &format!("/v1/submissions{query}"));
+        let reply = connection
+            .send_request(head.header("content-type", JSON), serde_json::to_vec(&request).unwrap());
+        let certify_batch = async {
+            node.tickets.recv().await.unwrap().remove(0).send(build_certified_outcome()).unwrap();
+        };
+        let answer: serde_json::Value = tokio::join!(reply, certify_batch).0.read_json().await;
+        assert_eq!(answer.as_object().unwrap().len(), if query.is_empty() { 2 } else { 4 });
+        let answer: CertifiedResponse = serde_json::from_value(answer).unwrap();
+        assert_eq!(answer.response.results, [ItemResult::Receipted]);
+        let expected = if query.is_empty() { (QueueDelay(0), 0) } else { (QueueDelay(7), 1) };
+        assert_eq!((answer.queue_delay, answer.certified_receipts.len()), expected);
+    }
+    let head =
+        build_request("POST", "/v1/submissions?certified=maybe").header("content-type", JSON);
+    connection
+        .send_request(head, "{}")
+        .await
+        .assert_error(400, "invalid_parameter", "certified")
+        .await;
+}
+
+#[tokio::test]
+async fn the_load_table_and_the_metrics_show_the_queue_delay() {
+    let node = TestNode::start("").await;
+    node.set_queue_delay(QueueDelay(35));
+    let connection = node.connect().await;
+    let table: LoadTable = connection.get_value("/v1/load").await;
+    assert_eq!(table.queue_delays, [Some(QueueDelay(35))]);
+    let metrics = connection.send_get("/metrics").await.read_text().await;
+    assert!(metrics.contains("\nproofledger_queue_delay_seconds 0.35\n"), "{metrics}");
+}
+
+#[tokio::test]
+async fn a_response_waits_for_the_commit_that_seeds_its_challenge() {
+    let (mut ahead, mut node) = (TestNode::start("").await, TestNode::start("").await);
+    ahead.commit_seeded_challenges([0]);
+    let request = build_submit_request(vec![ahead.sign_response(0), node.sign_proofs([0])]);
+    let connection = node.connect().await;
+    for expected in [build_rejection(Rejection::UnknownChallenge), ItemResult::Receipted] {
+        let certify_batches = async {
+            node.tickets.recv().await.unwrap().remove(0).send(build_certified_outcome()).unwrap();
+            if expected == ItemResult::Receipted {
+                node.commit_seeded_challenges([0]);
+                node.tickets
+                    .recv()
+                    .await
+                    .unwrap()
+                    .remove(0)
+                    .send(build_certified_outcome())
+                    .unwrap();
+            }
+        };
+        let response = tokio::join!(connection.submit_request(&request), certify_batches).0;
+        assert_eq!(response.results, [expected, ItemResult::Receipted]);
     }
 }
 

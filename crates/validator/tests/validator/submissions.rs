@@ -1,7 +1,5 @@
 //! Client requests to the first validator of a cluster.
 
-use borsh::BorshDeserialize;
-use proofledger_ledger::split_payload;
 use proofledger_types::api::*;
 use proofledger_types::*;
 use proofledger_validator::BatchOutcome;
@@ -49,13 +47,6 @@ impl Cluster<'_> {
             [Some(BatchOutcome::Refused(reason))] => Err(reason),
             ref outcomes => panic!("expected one queued or refused batch, found {outcomes:?}"),
         }
-    }
-
-    /// Returns the submissions of the latest own block.
-    pub fn list_proposed_bodies(&self) -> Vec<SubmissionBody> {
-        let block = self.validators[0].sequencer.consensus().get_latest_block(FIRST).unwrap();
-        let (_, mut unread) = split_payload(block.payload(), &Limits::default()).unwrap();
-        std::iter::from_fn(|| Some(Submission::deserialize(&mut unread).ok()?.body)).collect()
     }
 
     pub fn get_ledger_status(&self) -> LedgerStatus {

@@ -213,7 +213,7 @@ fn item_that_no_promise_covers_is_answered_at_the_commit() {
     network.author.open_challenges(0..1);
     let response = network.author.submit_body(network.author.build_response(0));
     let challenge = network.author.submit_body(build_challenge(1, 0, Round(200)));
-    network.author.own_round = network.author.get_challenge(0).terms.earliest_deadline_round - 40;
+    network.author.own_round = network.author.get_challenge(0).terms.earliest_deadline_round - 20;
     let (proof, fragment) = network.send_proof(1);
     network.promise_all(0..4);
     assert!(network.is_certified(proof));
