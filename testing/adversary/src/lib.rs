@@ -5,19 +5,21 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use proofledger_consensus::{Block, BlockEnvelope, Message};
-use proofledger_types::{BlsSignature, Digest, Epoch, Round, ValidatorIndex, ValidatorKeys, Vote};
-use proofledger_validator::PeerMessage;
+use proofledger_types::{
+    BlsSignature, Digest, Epoch, Round, StreamHeader, ValidatorIndex, ValidatorKeys, Vote, encode,
+};
+use proofledger_validator::{PeerMessage, StreamMessage, decode_stream_header};
 
 /// The behaviors that are switched on.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Behaviors {
     /// Sign receipts for submissions and drop them; hide challenges; serve a stale status.
     pub censor: bool,
-    /// Send different blocks for one round to different peers.
+    /// Send different blocks for one round, with different lists of fragments, to different peers.
     pub equivocate: bool,
-    /// Send own blocks on time to about half of the stake, and late or never to the rest.
+    /// Send own blocks and fragments on time to about half of the stake, and late or never to the rest.
     pub withhold: bool,
-    /// Send invalid signature shares, and votes for wrong checkpoints.
+    /// Send invalid signature shares and promises, and votes for wrong checkpoints.
     pub bad_votes: bool,
 }
 
@@ -48,27 +50,30 @@ impl Adversary {
         peer: ValidatorIndex,
         message: &PeerMessage,
     ) -> Option<(PeerMessage, Duration)> {
-        let envelope = match message {
+        let mut message = message.clone();
+        let round = match &mut message {
             PeerMessage::Consensus(Message::Block(envelope))
                 if envelope.block.author() == self.own_index =>
             {
-                envelope
+                let round = envelope.block.round();
+                if self.behaviors.equivocate && self.is_in_second_half(peer, round) {
+                    envelope.block = self.sign_conflicting(envelope);
+                }
+                round
             }
-            _ => return Some((message.clone(), Duration::ZERO)),
+            PeerMessage::Stream(StreamMessage::Fragment { fragment, .. }) => fragment.round,
+            PeerMessage::Stream(StreamMessage::Acknowledgement(acknowledgement))
+                if self.behaviors.bad_votes =>
+            {
+                acknowledgement.promises.iter_mut().for_each(|(_, signature)| signature.0[0] ^= 1);
+                return Some((message, Duration::ZERO));
+            }
+            _ => return Some((message, Duration::ZERO)),
         };
-        let round = envelope.block.round();
-        let mut envelope = envelope.clone();
-        if self.behaviors.equivocate && self.is_in_second_half(peer, round) {
-            envelope.block = self.sign_conflicting(&envelope);
+        if !self.behaviors.withhold || self.is_in_second_half(peer, round) {
+            return Some((message, Duration::ZERO));
         }
-        let mut delay = Duration::ZERO;
-        if self.behaviors.withhold && !self.is_in_second_half(peer, round) {
-            if round % 3 == 0 {
-                return None;
-            }
-            delay = 3 * self.epoch.parameters().min_round_interval();
-        }
-        Some((PeerMessage::Consensus(Message::Block(envelope)), delay))
+        (round % 3 != 0).then(|| (message, 3 * self.epoch.parameters().min_round_interval()))
     }
 
     /// Under `bad_votes`, replaces `vote` with one of three kinds of bad vote.
@@ -100,13 +105,24 @@ impl Adversary {
         let conflicting = self.conflicting.get_or_insert_with(|| {
             let mut header = block.header().clone();
             header.timestamp_ms ^= 1;
-            Arc::new(Block::sign_header(
-                &self.epoch,
-                &self.keys.signing_key,
-                header,
-                block.payload().clone(),
-            ))
+            let payload = remove_last_fragment(&self.epoch, block).into();
+            Arc::new(Block::sign_header(&self.epoch, &self.keys.signing_key, header, payload))
         });
         conflicting.clone()
+    }
+}
+
+/// Returns the payload of `block` without the last entry of its list, if it has one.
+fn remove_last_fragment(epoch: &Epoch, block: &Block) -> Vec<u8> {
+    let mut header = match epoch.config().uses_streams {
+        true => decode_stream_header(block, epoch.limits()),
+        false => StreamHeader::default(),
+    };
+    let header_bytes = encode(&header).len();
+    match header.fragments.pop() {
+        Some(_) => {
+            [&block.payload()[..block.payload().len() - header_bytes], &encode(&header)].concat()
+        }
+        None => block.payload().to_vec(),
     }
 }

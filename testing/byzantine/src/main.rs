@@ -60,7 +60,7 @@ impl Extension for Byzantine {
 
     fn rewrites_messages(&self) -> bool {
         let behaviors = self.get_behaviors();
-        behaviors.equivocate || behaviors.withhold
+        behaviors.equivocate || behaviors.withhold || behaviors.bad_votes
     }
 
     fn rewrite_message(

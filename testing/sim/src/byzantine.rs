@@ -3,7 +3,7 @@
 mod answers;
 mod blocks;
 mod replay;
-mod replication;
+mod streams;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,20 +11,19 @@ use std::time::Duration;
 use proofledger_adversary::{Adversary, Behaviors};
 use proofledger_consensus::Message;
 use proofledger_types::{Chain, Epoch, EpochIndex, Submission, ValidatorIndex, ValidatorKeys};
-use proofledger_validator::{PeerMessage, ReplicationMessage};
+use proofledger_validator::{PeerMessage, StreamMessage};
 
 use crate::disk::Disk;
 use crate::{Attack, Random};
 use answers::falsify_answer;
 use blocks::BlockForger;
 use replay::Replayer;
-pub use replication::FalseWitness;
-use replication::build_hostile_messages;
+pub use streams::acknowledge_fragment;
+use streams::build_hostile_messages;
 
 pub struct Attacker {
     attacks: Vec<Attack>,
     forger: BlockForger,
-    witness: FalseWitness,
     replayer: Replayer,
     /// Applies the attacks that treat each peer differently.
     pub adversary: Adversary,
@@ -34,7 +33,6 @@ impl Attacker {
     pub fn new(chain: Arc<Chain>, validator: ValidatorIndex, keys: ValidatorKeys) -> Self {
         Self {
             attacks: Vec::new(),
-            witness: FalseWitness::default(),
             replayer: Replayer::default(),
             forger: BlockForger::new(chain.genesis_epoch().clone(), keys.clone()),
             adversary: Adversary::new(chain.genesis_epoch().clone(), validator, keys),
@@ -69,18 +67,17 @@ impl Attacker {
     /// Returns the reply to `message` if an attack handles it instead of the validator.
     pub fn intercept_message(
         &mut self,
-        from: ValidatorIndex,
         epoch: EpochIndex,
         message: &PeerMessage,
     ) -> Option<PeerMessage> {
         self.record_message(epoch, message);
-        let PeerMessage::Replication(ReplicationMessage::Fragment { fragment, .. }) = message
-        else {
+        let PeerMessage::Stream(StreamMessage::Fragment { offset, fragment }) = message else {
             return None;
         };
         self.attacks.contains(&Attack::FalseWitness).then(|| {
-            let acknowledgement = self.witness.acknowledge_fragment(from, fragment);
-            PeerMessage::Replication(ReplicationMessage::Acknowledgement(acknowledgement))
+            let BlockForger { epoch, keys, .. } = &self.forger;
+            let acknowledgement = acknowledge_fragment(epoch, &keys.signing_key, *offset, fragment);
+            PeerMessage::Stream(StreamMessage::Acknowledgement(acknowledgement))
         })
     }
 
@@ -113,9 +110,14 @@ impl Attacker {
                     messages.extend(self.replayer.draw_messages(epoch, random))
                 }
                 Attack::HostileFragments => {
-                    let hostile =
-                        build_hostile_messages(envelope.block.round(), unauthorized_proof, random);
-                    messages.extend(hostile.into_iter().map(PeerMessage::Replication));
+                    let (epoch, block) = (&self.forger.epoch, &envelope.block);
+                    let position = (block.round(), block.author());
+                    messages.extend(build_hostile_messages(
+                        epoch,
+                        position,
+                        unauthorized_proof,
+                        random,
+                    ));
                 }
                 _ => {}
             }

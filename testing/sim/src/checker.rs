@@ -3,6 +3,7 @@
 mod announcements;
 mod blocks;
 mod epochs;
+mod evidence;
 mod lag;
 mod order;
 mod penalties;
@@ -11,7 +12,7 @@ mod reference;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use proofledger_consensus::Commit;
+use proofledger_consensus::{Block, Commit};
 use proofledger_types::api::{ItemResult, Rejection, SubmitResponse};
 use proofledger_types::*;
 use proofledger_validator::{ArchiveCommand, CommitSummary};
@@ -20,6 +21,7 @@ use crate::disk::ArchiveWrite;
 use crate::violation::Checked;
 use crate::{Counter, Report, Schedule};
 use blocks::BlockChecker;
+pub use evidence::{Admitted, EvidenceChecker};
 pub use lag::Health;
 use lag::LagChecker;
 pub use order::{ReferenceOrder, ReferencePayload};
@@ -42,6 +44,7 @@ pub struct Checker<'a> {
     /// The round of the last leader that any validator has committed.
     pub leader_round: Round,
     pub order: ReferenceOrder,
+    pub evidence: EvidenceChecker,
     pub ledger: ReferenceLedger,
     pub blocks: BlockChecker,
     pub lag: LagChecker,
@@ -55,6 +58,7 @@ impl<'a> Checker<'a> {
         Self {
             schedule,
             order: ReferenceOrder::new(byzantine.collect()),
+            evidence: EvidenceChecker::new(schedule, chain.clone()),
             payloads: BTreeMap::new(),
             commit_digests: BTreeMap::new(),
             commit_authors: BTreeMap::new(),
@@ -116,6 +120,7 @@ impl<'a> Checker<'a> {
         let authors = authors.chain(payload.fragments.iter().map(|fragment| fragment.author));
         self.commit_authors.insert(commit.index, authors.collect());
         self.ledger.unapplied_commits.push_back((commit.clone(), payload.clone()));
+        self.evidence.record_commit(epoch.index(), commit.index, &payload);
         self.payloads.insert(commit.index, payload);
         Ok(())
     }
@@ -130,6 +135,25 @@ impl<'a> Checker<'a> {
             "commit {index} orders the fragments {actual:?}, expected {expected:?}"
         );
         Ok(())
+    }
+
+    /// Checks a promise that has left `witness`.
+    pub fn check_promise(&mut self, witness: ValidatorIndex, digest: Digest) -> Checked {
+        let Some(fragment) = self.order.find_fragment(digest) else {
+            let is_honest = self.schedule.is_honest(witness);
+            ensure!(Coverage, !is_honest, "validator {witness} promises the unlogged {digest}");
+            return Ok(());
+        };
+        self.evidence.check_promise(witness, fragment, &mut self.report.counters)
+    }
+
+    /// Checks what a block that its author logs has cleared.
+    pub fn check_own_block(&mut self, epoch: &Epoch, block: &Block) -> Checked {
+        if !epoch.config().uses_streams {
+            return Ok(());
+        }
+        let cleared_round = order::read_stream_header(epoch, block).cleared_round;
+        self.evidence.check_cleared(block.author(), (epoch.index(), cleared_round))
     }
 
     /// Returns whether a block of `author` is ordered within `round_count` rounds of the last leader.
@@ -188,6 +212,12 @@ impl<'a> Checker<'a> {
         }
         let uncounted = self.ledger.check_record(&record)?;
         let is_void = record.checkpoint.closed_period.is_some_and(|closed| closed.is_void);
+        let proofs =
+            uncounted.proofs.iter().map(|&(slot, period, _)| Obligation::Proof { slot, period });
+        let responses = uncounted.challenges.iter();
+        let responses = responses.map(|miss| Obligation::Response { challenge: miss.challenge });
+        let payload = &self.payloads[&record.checkpoint.commit_index];
+        self.evidence.check_misses(&record.checkpoint, payload, proofs.chain(responses))?;
         let load = &self.schedule.load;
         let proof =
             uncounted.proofs.iter().find(|&&(.., provider)| !is_void && load.uses_sdk(provider));

@@ -5,6 +5,7 @@ mod blocks;
 mod boundary;
 mod moves;
 mod strategy;
+mod streams;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -12,16 +13,17 @@ use std::sync::Arc;
 use proofledger_consensus::{BlockEnvelope, BlockQuery, BlockRef, Consensus, Message};
 use proofledger_types::testnet::TestnetSeed;
 use proofledger_types::{
-    Chain, Epoch, EpochIndex, Round, Stake, StakeTally, ValidatorIndex, ValidatorKeys, Vote,
+    Chain, Epoch, EpochIndex, ProviderId, Round, Stake, StakeTally, ValidatorIndex, ValidatorKeys,
+    Vote,
 };
-use proofledger_validator::{PeerEnvelope, PeerMessage, ReplicationMessage};
+use proofledger_validator::{PeerEnvelope, PeerMessage};
 use rand::RngExt;
 use rand::seq::SliceRandom;
 
-use crate::byzantine::FalseWitness;
 use crate::{Random, choose_item};
 use blocks::BlockFactory;
 pub use strategy::*;
+use streams::{HeaderFactory, build_filler};
 
 /// The probability per round that the audiences get new members.
 const RESHUFFLE_PROBABILITY: f64 = 0.05;
@@ -49,6 +51,9 @@ pub struct Coalition {
     /// The state of the selected epoch.
     pub dag: EpochState,
     other_dags: BTreeMap<EpochIndex, EpochState>,
+    /// The encoded evidence that clients have sent to members, and that no fragment has yet.
+    evidence: Vec<Vec<u8>>,
+    filler: Vec<u8>,
     /// Each with its member and its recipient.
     actions: Vec<(ValidatorIndex, ValidatorIndex, LinkAction)>,
 }
@@ -57,12 +62,10 @@ pub struct Coalition {
 pub struct EpochState {
     epoch: Arc<Epoch>,
     pub factory: BlockFactory,
-    witness: FalseWitness,
     /// The last round whose regular blocks were signed or left out.
     round: Round,
     /// The last round to sign, until every running validator has committed the second round.
     pause: Option<(Round, Round)>,
-    fragment_label: Round,
     /// An honest vote for the closing checkpoint.
     pub closing_vote: Option<Vote>,
 }
@@ -72,10 +75,8 @@ impl EpochState {
         Self {
             epoch: epoch.clone(),
             factory,
-            witness: FalseWitness::default(),
             round: epoch.descriptor().first_round - 1,
             pause: None,
-            fragment_label: Round(0),
             closing_vote: None,
         }
     }
@@ -87,21 +88,23 @@ impl Coalition {
         seed: TestnetSeed,
         members: Vec<ValidatorIndex>,
         strategy: Strategy,
-        mut random: Random,
+        random: Random,
     ) -> Self {
         let derive_keys = |member| ValidatorKeys::from_seed(&seed.derive_validator_seed(member));
         let keys = members.iter().map(|&member| (member, derive_keys(member).signing_key));
-        let filler = match strategy.moves.contains(&Move::FillWitness) {
-            true => moves::build_filler(&chain, seed, &mut random),
-            false => Vec::new(),
-        };
+        let headers = HeaderFactory::new(strategy.streams.clone());
         let epoch = chain.genesis_epoch();
         let validators = epoch.committee().iter_validators();
         Self {
             recipients: validators.filter(|validator| !members.contains(validator)).collect(),
             connections: BTreeSet::new(),
-            dag: EpochState::new(epoch, BlockFactory::new(epoch.clone(), keys.collect(), filler)),
+            dag: EpochState::new(epoch, BlockFactory::new(epoch.clone(), keys.collect(), headers)),
             other_dags: BTreeMap::new(),
+            evidence: Vec::new(),
+            filler: build_filler(
+                &chain,
+                &seed.derive_provider_seed(ProviderId(0)).to_signing_key(),
+            ),
             actions: Vec::new(),
             chain,
             seed,
@@ -161,6 +164,7 @@ impl Coalition {
         }
         if state.own_round() > self.dag.round {
             self.dag.round = state.own_round();
+            self.send_fragments(state);
             self.send_regular_blocks(state);
         }
         moves.len()
@@ -202,30 +206,15 @@ impl Coalition {
             PeerMessage::Consensus(Message::FetchRequest(queries)) => {
                 return self.answer_queries(from, member, queries);
             }
-            PeerMessage::Replication(ReplicationMessage::Ping) => ReplicationMessage::Pong,
-            PeerMessage::Replication(ReplicationMessage::Fragment { fragment, .. }) => {
-                ReplicationMessage::Acknowledgement(
-                    self.dag.witness.acknowledge_fragment(from, fragment),
-                )
-            }
-            PeerMessage::Replication(ReplicationMessage::Acknowledgement(_))
-                if from == self.recipients[0] =>
-            {
-                let end_round = self.dag.round.max(self.dag.fragment_label) + 2;
-                self.dag.factory.filler_end_rounds.insert(member, end_round);
-                return;
+            PeerMessage::Stream(message) => {
+                self.answer_stream_message(member, message).map(PeerMessage::Stream)
             }
             PeerMessage::RecoveryQuery if self.strategy.answer_percent > 0 => {
-                return self.send_copies(
-                    member,
-                    from,
-                    PeerMessage::RecoveryAnswer(Default::default()),
-                    1,
-                );
+                Some(PeerMessage::RecoveryAnswer(Default::default()))
             }
-            _ => return,
+            _ => None,
         };
-        self.send_copies(member, from, PeerMessage::Replication(reply), 1);
+        reply.into_iter().for_each(|reply| self.send_copies(member, from, reply, 1));
     }
 
     /// Any member may supply a block, so that the coalition uses the allowances of all of them.

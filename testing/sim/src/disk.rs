@@ -197,8 +197,9 @@ impl Disk {
         self.log.push_back(LogEntry::StreamFragment { fragment, is_promised });
     }
 
-    fn has_fragment(&self, fragment: &Fragment) -> bool {
-        self.fragment_counts.get(&fragment.digest()).is_some_and(|&count| count > 0)
+    /// Returns whether the fragment with `digest` is durable.
+    pub fn has_fragment(&self, digest: Digest) -> bool {
+        self.fragment_counts.get(&digest).is_some_and(|&count| count > 0)
     }
 
     fn append_payload(&mut self, index: CommitIndex, fragments: Vec<Arc<Fragment>>) -> Checked {
@@ -209,7 +210,7 @@ impl Disk {
             "the log got payload {index} after payload {last_index} and commit {commit_index}"
         );
         for fragment in &fragments {
-            if !self.has_fragment(fragment) {
+            if !self.has_fragment(fragment.digest()) {
                 self.append_stream_fragment(fragment.clone(), false);
             }
         }
@@ -366,7 +367,9 @@ impl Store for Disk {
     ) -> StoreResult<Option<Vec<Arc<Fragment>>>> {
         Ok(self.payloads.get(&index).and_then(|fragments| {
             let selected = fragments.iter().filter(|fragment| is_selected(&fragment.digest()));
-            selected.map(|fragment| self.has_fragment(fragment).then(|| fragment.clone())).collect()
+            selected
+                .map(|fragment| self.has_fragment(fragment.digest()).then(|| fragment.clone()))
+                .collect()
         }))
     }
 

@@ -2,6 +2,7 @@
 
 mod coalition;
 mod limits;
+mod streams;
 mod upgrades;
 
 use std::time::Duration;
@@ -50,7 +51,11 @@ pub fn generate_schedule(seed: u64) -> Schedule {
         snapshot_threshold_commits: generator.choose_value([1, 10, 30, u64::MAX]),
         retained_rounds: generator.choose_value([0, 5, 30, u64::MAX]),
         load: generator.draw_load(stakes.len(), &limits),
-        genesis_version: if seed.is_multiple_of(3) { 1 } else { defaults.genesis_version },
+        genesis_version: match seed % 12 {
+            1 => 1,
+            2 => 2,
+            _ => defaults.genesis_version,
+        },
         stakes,
         parameters,
         limits,
@@ -61,13 +66,19 @@ pub fn generate_schedule(seed: u64) -> Schedule {
     if limits.fetch_response_bytes < 64 << 10 {
         schedule.snapshot_threshold_commits = schedule.snapshot_threshold_commits.min(30);
     }
+    if generator.0.random_bool(0.5) {
+        generator.lengthen_deadlines(&mut schedule);
+    }
+    if generator.0.random_bool(0.35) {
+        schedule.capacity = generator.draw_capacity(&schedule);
+    }
     if generator.0.random_bool(0.15) {
         generator.add_sdk_providers(&mut schedule);
     }
     if profile == Profile::WithheldHistory {
         schedule.parameters.period_rounds += schedule.parameters.gc_depth / 3;
     }
-    if generator.0.random_bool(0.4) {
+    if generator.0.random_bool(0.3) {
         generator.add_upgrades(&mut schedule);
     }
     schedule.faults = generator.draw_faults(&schedule, profile);
@@ -208,7 +219,6 @@ impl Generator {
             false => self.choose_value([0, faulty.len() / 2, faulty.len()]),
         };
         let (byzantine, disk_losers) = faulty.split_at(byzantine_count);
-        let interval = schedule.parameters.min_round_interval();
         let mut fault_counts = 1..=8;
         if has_coalition && !byzantine.is_empty() {
             let mut others = everyone.clone();
@@ -229,7 +239,7 @@ impl Generator {
                 _ => {
                     let (minority, subset) =
                         (self.draw_minority(&committee, false), self.draw_subset(&everyone));
-                    (self.draw_benign_kind(interval), self.choose_value([minority, subset]))
+                    (self.draw_benign_kind(schedule), self.choose_value([minority, subset]))
                 }
             };
             faults.push(self.draw_timing(schedule, kind, validators));
@@ -292,10 +302,11 @@ impl Generator {
         validators.sample(&mut self.0, size).copied().collect()
     }
 
-    fn draw_benign_kind(&mut self, interval: Duration) -> FaultKind {
+    fn draw_benign_kind(&mut self, schedule: &Schedule) -> FaultKind {
+        let interval = schedule.parameters.min_round_interval();
         let delay = interval + draw_delay(&mut self.0, 5 * interval);
         let directions = [Direction::Both, Direction::Outbound, Direction::Inbound];
-        match self.0.random_range(0..19) {
+        match self.0.random_range(0..21) {
             0..5 => FaultKind::Crash(DiskFault::PowerCut),
             5..9 => FaultKind::Partition {
                 direction: self.choose_value(directions),
@@ -307,6 +318,9 @@ impl Generator {
             13 => FaultKind::Pause,
             14 => FaultKind::Reconnect,
             15 => FaultKind::SplitVotes,
+            16..18 => FaultKind::LimitedLinks(
+                streams::estimate_link_rate(schedule) / self.choose_value([2, 10, 100]),
+            ),
             _ => FaultKind::LostBlocks,
         }
     }
@@ -360,7 +374,7 @@ impl Generator {
         let round_time =
             parameters.min_round_interval().max(schedule.delays.compute_block_delay() / 2);
         let max_delay = round_time * self.choose_value([0, 0, 1, 10]);
-        let max_duration = round_time * self.choose_value([1, 10, 20, 50]);
+        let max_duration = round_time * self.choose_value([1, 10, 20, 50, 80]);
         let duration = match kind {
             FaultKind::Crash(_) if self.0.random_bool(0.08) => round_time * LONG_ABSENCE_ROUNDS,
             _ => draw_delay(&mut self.0, max_duration),

@@ -21,7 +21,10 @@ mod time;
 
 use rand::seq::IndexedRandom;
 
-pub use coalition::{Audience, Move, Occasion, ParentSelection, Strategy};
+pub use coalition::{
+    Audience, Clearing, FragmentDefect, Listing, Move, Occasion, ParentSelection, Promising,
+    Strategy, StreamStrategy, Voting,
+};
 pub use generator::generate_schedule;
 pub use report::{Counter, Counters, Report};
 pub use schedule::*;

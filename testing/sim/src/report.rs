@@ -14,10 +14,15 @@ pub enum Counter {
     TriggerTimeouts,
     CoalitionMoves,
     ReceiptedObligations,
-    /// Batches that were receipted before their commit.
-    SecuredBatches,
+    /// Batches that got a certified receipt.
+    CertifiedBatches,
     /// Those among them whose validator was losing its blocks.
-    SecuredWithoutBlock,
+    CertifiedWithoutBlock,
+    /// Obligations in fragments that a quorum promised, by whether their author is honest.
+    HonestPromises,
+    HostilePromises,
+    /// Requests for ordered fragments.
+    FragmentRequests,
     /// Batches that were refused as `overloaded`, by admission or by the sequencer. A request counts once.
     ShedBatches,
     /// Requests that were answered at `submit_timeout_ms`.

@@ -149,10 +149,10 @@ pub enum Trigger {
     Proposal,
     /// An own block has been sent.
     Broadcast,
-    /// A fragment or its acknowledgement has been sent.
+    /// A fragment or a promise has been sent.
     Replication,
     Receipt,
-    /// A commit or a snapshot from catch-up is being applied.
+    /// A commit or a snapshot from catch-up is being applied, or fragments have been requested.
     CatchUp,
     /// A commit is written but not synced.
     Commit,
@@ -243,7 +243,7 @@ pub enum Attack {
     FastClock,
     InvalidPayload(PayloadDefect),
     FalseAnswers(AnswerDefect),
-    /// Acknowledges every fragment at once, and forwards none.
+    /// Acknowledges and promises every fragment at once, and stores none.
     FalseWitness,
     /// Sends fragments with invalid submissions, and fragments and acknowledgements out of range.
     HostileFragments,
@@ -360,6 +360,13 @@ impl Schedule {
     pub(crate) fn loses_disk(&self, validator: ValidatorIndex) -> bool {
         self.iter_fault_kinds(validator)
             .any(|kind| matches!(kind, FaultKind::Crash(disk) if *disk != DiskFault::PowerCut))
+    }
+
+    /// Returns whether `validator` is honest and is never rolled back.
+    pub(crate) fn keeps_promises(&self, validator: ValidatorIndex) -> bool {
+        !self.iter_fault_kinds(validator).any(|kind| {
+            matches!(kind, FaultKind::Byzantine(_) | FaultKind::Crash(DiskFault::Rollback { .. }))
+        })
     }
 
     /// Returns whether `validator` is Byzantine, is rolled back or never restarts.

@@ -8,6 +8,7 @@ mod host;
 mod links;
 mod process;
 mod progress;
+mod requests;
 mod routing;
 
 use std::collections::BTreeMap;

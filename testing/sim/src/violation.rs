@@ -5,6 +5,10 @@
 pub enum Property {
     /// Every obligation in an honest receipt is counted by its deadline.
     Receipt,
+    /// Evidence that a quorum has promised is never missed, and no honest witness gives it up.
+    Coverage,
+    /// No honest validator clears the deadline of uncounted evidence that it admitted in time.
+    Admission,
     /// An admitted proof is proposed again until it is counted or too late.
     Resubmission,
     /// Every ordered fragment is on the disk of each honest validator that voted for it.

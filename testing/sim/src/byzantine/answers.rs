@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_consensus::Commit;
-use proofledger_types::{CheckpointRecord, CommitIndex, Round, decode, encode};
+use proofledger_types::{
+    CheckpointRecord, CommitIndex, Fragment, FragmentBody, Round, decode, encode,
+};
 use proofledger_validator::{BlobId, CatchUpResponse, Inventory, PeerMessage, Store};
 use rand::RngExt;
 use rand::seq::IndexedMutRandom;
@@ -32,6 +34,16 @@ pub fn falsify_answer(
         PeerMessage::CatchUpResponse(CatchUpResponse::Inventory(inventory)) => {
             falsify_inventory(inventory, defect, disk)
         }
+        PeerMessage::CatchUpResponse(CatchUpResponse::Fragments(response)) => match defect {
+            AnswerDefect::Slow => return draw_delay(random, MAX_ANSWER_DELAY),
+            AnswerDefect::Empty => response.fragments.clear(),
+            AnswerDefect::InflatedClaims => response.fragments.truncate(1),
+            _ => response.fragments.choose_mut(random).into_iter().for_each(|fragment| {
+                let body = FragmentBody::clone(fragment);
+                *fragment =
+                    Fragment::new(FragmentBody { is_delayed: !body.is_delayed, ..body }).into();
+            }),
+        },
         PeerMessage::CatchUpResponse(CatchUpResponse::Chunk { blob, bytes, .. }) => {
             match (defect, blob, bytes) {
                 (AnswerDefect::Slow, ..) => return draw_delay(random, MAX_ANSWER_DELAY),

@@ -14,8 +14,8 @@ use rand::RngExt;
 use crate::{PayloadDefect, Random};
 
 pub struct BlockForger {
-    epoch: Arc<Epoch>,
-    keys: ValidatorKeys,
+    pub epoch: Arc<Epoch>,
+    pub keys: ValidatorKeys,
     /// The digest of the block that was sent in place of each own block.
     replacements: BTreeMap<Digest, Digest>,
 }

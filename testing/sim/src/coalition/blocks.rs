@@ -9,6 +9,7 @@ use proofledger_types::{Digest, Epoch, Round, SigningKey, Stake, ValidatorIndex,
 use rand::RngExt;
 use rand::seq::SliceRandom;
 
+use super::streams::HeaderFactory;
 use crate::{ParentSelection, Random};
 
 const SUPPORT_INTERVAL_ROUNDS: u64 = 7;
@@ -16,10 +17,7 @@ const SUPPORT_INTERVAL_ROUNDS: u64 = 7;
 pub struct BlockFactory {
     epoch: Arc<Epoch>,
     keys: BTreeMap<ValidatorIndex, SigningKey>,
-    /// The encoded submissions of every fragment, and of the blocks that commit them.
-    pub filler: Vec<u8>,
-    /// The round from which an author's blocks lack `filler`.
-    pub filler_end_rounds: BTreeMap<ValidatorIndex, Round>,
+    pub headers: HeaderFactory,
     /// If set, it replaces the payload of new blocks.
     pub payload_override: Option<Vec<u8>>,
     /// The blocks with a complete history, which new blocks cite by default.
@@ -33,13 +31,12 @@ impl BlockFactory {
     pub fn new(
         epoch: Arc<Epoch>,
         keys: BTreeMap<ValidatorIndex, SigningKey>,
-        filler: Vec<u8>,
+        headers: HeaderFactory,
     ) -> Self {
         Self {
             epoch,
             keys,
-            filler,
-            filler_end_rounds: BTreeMap::new(),
+            headers,
             payload_override: None,
             citable: BTreeMap::new(),
             signed: BTreeMap::new(),
@@ -49,7 +46,11 @@ impl BlockFactory {
 
     /// Returns a factory with the same keys and no blocks.
     pub fn clone_for_epoch(&self, epoch: Arc<Epoch>) -> Self {
-        Self::new(epoch, self.keys.clone(), self.filler.clone())
+        Self::new(epoch, self.keys.clone(), self.headers.clone_empty())
+    }
+
+    pub fn get_key(&self, member: ValidatorIndex) -> &SigningKey {
+        &self.keys[&member]
     }
 
     pub fn add_citable(&mut self, reference: BlockRef) {
@@ -100,8 +101,14 @@ impl BlockFactory {
         let votes =
             Vec::from_iter((round / SUPPORT_INTERVAL_ROUNDS).is_multiple_of(2).then_some(support));
         let mut payload = encode(&PayloadHeader { votes, certificate: None });
-        if self.filler_end_rounds.get(&author).is_none_or(|&end_round| round < end_round) {
-            payload.extend(&self.filler);
+        if self.epoch.config().uses_streams {
+            let (position, members) = ((round, author), self.keys.keys().copied());
+            payload.extend(encode(&self.headers.draw_header(
+                &self.epoch,
+                position,
+                members,
+                random,
+            )));
         }
         let payload = self.payload_override.clone().unwrap_or(payload).into();
         let block =

@@ -1,28 +1,21 @@
 //! The moves of a coalition. Each takes its rounds from the state of its victim.
 
 use proofledger_consensus::{BlockQuery, BlockRef, Consensus, Message};
-use proofledger_types::testnet::TestnetSeed;
 use proofledger_types::*;
 use proofledger_validator::*;
 use rand::RngExt;
-use rand::seq::{IteratorRandom, SliceRandom};
+use rand::seq::IteratorRandom;
 
 use super::Coalition;
-use crate::{Move, ParentSelection, Random, choose_item};
+use crate::{Move, ParentSelection, choose_item};
 
 const MAX_HISTORY_ROUNDS: u64 = 7;
 const MAX_BLOCKS_PER_POSITION: usize = 8;
 const MAX_FLOOD_COPIES: usize = 40;
-/// Longer fragments would only make a run slower.
-pub const MAX_FILLER_BYTES: usize = 2048;
 /// With a low `fetch_response_bytes`, a response holds one such block.
 pub const REVEALED_PAYLOAD_BYTES: usize = 8192;
 /// A shorter history is withheld further.
 const MIN_REVEALED_ROUNDS: u64 = 48;
-/// A witness accepts a label at most this far above its DAG.
-const MAX_LABEL_LEAD_ROUNDS: u64 = 4;
-/// A witness forwards a fragment at most this many rounds after its label.
-const MAX_FORWARD_ROUNDS: u64 = 16;
 
 impl Coalition {
     /// `state` is that of `victim`. A move ends early if a block that it needs cannot be signed.
@@ -57,7 +50,6 @@ impl Coalition {
                     );
                 }
             }
-            Move::FillWitness => self.fill_witness(victim, state),
             Move::Flood => self.flood_victim(victim, state),
             Move::CompleteCertificate => self.complete_certificate(victim),
             Move::RelayHandover => self.relay_handover(victim),
@@ -87,7 +79,8 @@ impl Coalition {
             return;
         }
         let citation_probability = choose_item(&[0.3, 1.0], &mut self.random);
-        self.dag.factory.payload_override = Some(vec![u8::MAX; REVEALED_PAYLOAD_BYTES]);
+        let byte_count = REVEALED_PAYLOAD_BYTES.min(self.dag.epoch.config().max_payload_bytes);
+        self.dag.factory.payload_override = Some(vec![u8::MAX; byte_count]);
         let mut previous: Vec<BlockRef> = Vec::new();
         for round in rounds {
             let candidates = std::mem::take(&mut previous);
@@ -177,30 +170,6 @@ impl Coalition {
         Some(())
     }
 
-    /// A label is used for as long as witnesses accept it. Each member repeats its fragment until
-    /// the first recipient acknowledges it.
-    fn fill_witness(&mut self, victim: ValidatorIndex, state: &Consensus) {
-        let forward_rounds = MAX_FORWARD_ROUNDS.min(self.dag.epoch.parameters().gc_depth - 1);
-        if self.dag.fragment_label + forward_rounds <= state.highest_round() {
-            self.dag.fragment_label =
-                state.highest_round() + self.random.random_range(0..=MAX_LABEL_LEAD_ROUNDS);
-            self.dag.factory.filler_end_rounds.clear();
-        }
-        let start = PayloadPosition { round: self.dag.fragment_label, offset: 0 };
-        let fragment = PrefixFragment {
-            start,
-            provider_count: 1,
-            bytes: self.dag.factory.filler.clone().into(),
-        };
-        let message = ReplicationMessage::Fragment { fragment, sync_delay_ms: 0 };
-        self.members.shuffle(&mut self.random);
-        for from in self.members.clone() {
-            if !self.dag.factory.filler_end_rounds.contains_key(&from) {
-                self.send_copies(from, victim, PeerMessage::Replication(message.clone()), 1);
-            }
-        }
-    }
-
     fn flood_victim(&mut self, victim: ValidatorIndex, state: &Consensus) {
         let (from, committee) = (self.choose_member(), self.dag.epoch.committee());
         let (round, start) = (state.commit_state().leader_round(), state.commit_state().index());
@@ -208,7 +177,7 @@ impl Coalition {
         let blob = BlobId::Commits { start, count: 1 };
         let message = match self.random.random_range(0..8) {
             0 => PeerMessage::RecoveryQuery,
-            1 => PeerMessage::Replication(ReplicationMessage::Ping),
+            1 => PeerMessage::Stream(StreamMessage::Ping),
             2 => PeerMessage::CatchUpRequest(CatchUpRequest::Inventory { start }),
             3 => PeerMessage::CatchUpRequest(CatchUpRequest::Chunk { blob, offset: 0 }),
             4 => PeerMessage::CatchUpResponse(CatchUpResponse::Chunk {
@@ -232,19 +201,4 @@ impl Coalition {
         let copy_count = self.random.random_range(1..=MAX_FLOOD_COPIES);
         self.send_copies(from, victim, message, copy_count);
     }
-}
-
-/// Returns an authentic submission with as many items as fit in a fragment that a witness may
-/// accept. Its proofs are for a period that never opens, so they neither count nor expire.
-pub fn build_filler(chain: &Chain, seed: TestnetSeed, random: &mut Random) -> Vec<u8> {
-    let (provider, limits) = (ProviderId(0), chain.genesis_epoch().limits());
-    let key = seed.derive_provider_seed(provider).to_signing_key();
-    let proof = SlotProof { slot: SlotId(0), evidence: Evidence::Merkle(Vec::new()) };
-    let encode_proofs = |proof_count| {
-        let proofs = vec![proof.clone(); proof_count];
-        encode(&SubmissionBody::Proofs { provider, period: Period::MAX, proofs }.sign(chain, &key))
-    };
-    let share = limits.forwarded_bytes / choose_item(&[3, 3, 6], random);
-    let byte_count = share.min(limits.prefix_bytes).min(MAX_FILLER_BYTES);
-    encode_proofs((byte_count.saturating_sub(encode_proofs(0).len()) / encode(&proof).len()).max(1))
 }

@@ -1,6 +1,7 @@
 //! The choices from which a coalition draws its behavior.
 
-use super::moves::{MAX_FILLER_BYTES, REVEALED_PAYLOAD_BYTES};
+use super::moves::REVEALED_PAYLOAD_BYTES;
+use super::streams::MAX_FILLER_BYTES;
 
 /// A coalition draws uniformly from each list. Short lists make one run repeat a few moves often.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -21,18 +22,87 @@ pub struct Strategy {
     /// Whether the validators outside `Audience::BareQuorum` are disconnected between messages, so
     /// that they wait for no block of a member.
     pub is_disconnecting: bool,
+    pub streams: StreamStrategy,
 }
 
 impl Strategy {
     /// Returns the heap that the coalition's traffic may add at a validator: four blocks with a
-    /// payload per member in each of the 100 retained rounds.
+    /// payload, and a fragment, per member in each of the 100 retained rounds.
     pub(crate) fn compute_heap_allowance(&self, member_count: usize) -> u64 {
-        let count_bytes =
-            |next_move, byte_count| usize::from(self.moves.contains(&next_move)) * byte_count;
-        let payload_bytes = count_bytes(Move::FillWitness, MAX_FILLER_BYTES)
-            .max(count_bytes(Move::RevealHistory, REVEALED_PAYLOAD_BYTES));
-        (member_count * 400 * payload_bytes) as u64
+        let reveals_history = self.moves.contains(&Move::RevealHistory);
+        let has_filler = self.streams.defects.contains(&FragmentDefect::UnknownObligation);
+        let round_bytes = 4 * REVEALED_PAYLOAD_BYTES * usize::from(reveals_history)
+            + 2 * MAX_FILLER_BYTES * usize::from(has_filler);
+        (member_count * 100 * round_bytes) as u64
     }
+}
+
+/// What the members do as authors and witnesses, in protocol version 3. Their fragments carry the
+/// evidence that clients have sent to them.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct StreamStrategy {
+    /// The recipients of a member's fragment, and of its grant of a window.
+    pub audiences: Vec<Audience>,
+    pub defects: Vec<FragmentDefect>,
+    /// A fragment's `round`, less the current round.
+    pub round_offsets: Vec<i64>,
+    /// A fragment's `due_round`, less its `round`.
+    pub due_offsets: Vec<u64>,
+    pub listings: Vec<Listing>,
+    pub votings: Vec<Voting>,
+    pub promisings: Vec<Promising>,
+    pub clearings: Vec<Clearing>,
+    /// Whether blocks report the longest `queue_delay`, and fragments are marked as delayed.
+    pub claims_overload: bool,
+}
+
+/// What a fragment has beside the clients' evidence.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FragmentDefect {
+    None,
+    /// A copy of the evidence with an invalid signature.
+    InvalidSignature,
+    /// Two submissions in one element.
+    Nested,
+    /// Authentic proofs for a period that never opens. Such a fragment is sent even without evidence.
+    UnknownObligation,
+}
+
+/// The fragments that a member's block lists.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Listing {
+    Nothing,
+    /// The oldest one that no block has listed in this way.
+    Once,
+    /// The newest one, twice, even before its `round`.
+    Newest,
+    /// Any one, even if it is ordered or expired.
+    Random,
+}
+
+/// The authors for whose lists a member votes. It holds none of their fragments.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Voting {
+    Nothing,
+    MembersOnly,
+    Everything,
+}
+
+/// A member's answer to a fragment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Promising {
+    Silent,
+    Everything,
+    /// An acknowledgement whose promise has an invalid signature.
+    Forged,
+}
+
+/// The `cleared_round` of a member's block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Clearing {
+    Nothing,
+    OnTime,
+    Everything,
 }
 
 /// A set of recipients. Its members change rarely.
@@ -85,8 +155,6 @@ pub enum Move {
     AnnounceFloor,
     /// Sends a new block to everyone but the victim.
     BypassVictim,
-    /// Sends fragments that fill the victim's capacity. The regular blocks then commit them.
-    FillWitness,
     /// Sends the victim many copies of a request, a block or an unsolicited response.
     Flood,
     /// Sends the members' closing votes to one validator only.

@@ -54,7 +54,6 @@ impl Generator {
                 (HideParentDigests, 0.25),
                 (AnnounceFloor, 0.4),
                 (BypassVictim, 0.6),
-                (FillWitness, 0.5),
                 (Flood, 0.15),
                 (CompleteCertificate, 0.7),
                 (RelayHandover, 0.3),
@@ -65,20 +64,22 @@ impl Generator {
             answer_percent: self.choose_value([0, 50, 100]),
             may_equivocate: self.0.random(),
             is_disconnecting: self.0.random(),
+            streams: self.draw_stream_strategy(),
         };
         match profile {
             Profile::Capacity => Strategy {
                 audiences: [self.choose_value([Everyone, Everyone, BareQuorum]); 4]
                     .map(|audience| vec![audience]),
                 occasions: vec![Broadcast, UndecidedLeader, Commit, Start],
-                moves: self.draw_each([
-                    (FillWitness, 0.9),
-                    (Flood, 0.2),
-                    (EquivocateInHistory, 0.1),
-                ]),
+                moves: self.draw_each([(Flood, 0.2), (EquivocateInHistory, 0.1)]),
                 may_equivocate: false,
                 move_percent: 100,
                 answer_percent: 100,
+                streams: StreamStrategy {
+                    audiences: vec![Everyone],
+                    defects: vec![FragmentDefect::UnknownObligation],
+                    ..strategy.streams
+                },
                 ..strategy
             },
             Profile::WithheldHistory => Strategy {
@@ -98,7 +99,7 @@ impl Generator {
     }
 
     /// Draws one to three of `values`, with replacement.
-    fn draw_list<T: Copy, const COUNT: usize>(&mut self, values: [T; COUNT]) -> Vec<T> {
+    pub(super) fn draw_list<T: Copy, const COUNT: usize>(&mut self, values: [T; COUNT]) -> Vec<T> {
         (0..self.0.random_range(1..=3)).map(|_| self.choose_value(values)).collect()
     }
 

@@ -13,6 +13,7 @@ use rand::{RngExt, SeedableRng};
 use tracing::info;
 
 use super::process::Input;
+use super::requests::Call;
 use super::{Event, Simulation};
 use crate::checker::ReferenceLedger;
 use crate::network::HostId;
@@ -110,7 +111,8 @@ impl Simulation<'_> {
                 return self.events.push(self.now + 5 * TICK_INTERVAL, Event::Api(event));
             }
             (Some(_), ApiRequest::Submit(request)) => {
-                return self.push_input(validator.into(), Input::Request(request, Some(call_id)));
+                let call = Call { call_id: Some(call_id), ..request.into() };
+                return self.push_input(validator.into(), Input::Request(call));
             }
             (Some(process), ApiRequest::CertifiedStatus) => (process.view.as_ref())
                 .map_or(ApiResponse::Failure, |view| {
@@ -130,7 +132,7 @@ impl Simulation<'_> {
         let validators = self.chain.genesis_epoch().committee().iter_validators();
         let honest = validators.filter(|&validator| self.schedule.is_honest(validator));
         match honest.choose(&mut self.random).filter(|_| censor.should_forward(&mut self.random)) {
-            Some(validator) => self.push_input(validator.into(), Input::Request(request, None)),
+            Some(validator) => self.push_input(validator.into(), Input::Request(request.into())),
             None => self.increment_counter(Counter::CensoredSdkRequests),
         }
     }

@@ -81,6 +81,7 @@ impl Simulation<'_> {
             };
         info!(status = ?sequencer.get_status(), own_round = sequencer.consensus().own_round().0, "restored");
         let mut process = Box::new(Process::new(id, sequencer, evaluator, self.now));
+        self.checker.evidence.start_counts[id.validator.to_usize()] += 1;
         self.observe_epoch(&process)?;
         for effect in effects {
             self.execute_evaluator_effect(&mut process, effect)?;
@@ -104,10 +105,15 @@ impl Simulation<'_> {
     }
 
     pub(super) fn submit_request(&mut self, validator: ValidatorIndex, request: SubmitRequest) {
-        // The clients trust no receipt, so a censor's false one needs no model.
+        if let Some(coalition) = &mut self.coalition
+            && coalition.members.contains(&validator)
+        {
+            return coalition.add_submissions(request.submissions);
+        }
+        // The clients trust no plain receipt, so a censor's false one needs no model.
         match self.get_host(validator).is_censoring() {
             true => self.increment_counter(Counter::CensoredRequests),
-            false => self.push_input(validator.into(), Input::Request(request, None)),
+            false => self.push_input(validator.into(), Input::Request(request.into())),
         }
     }
 

@@ -68,7 +68,7 @@ impl Simulation<'_> {
         departure: Duration,
     ) {
         if let Some(packet) = &chunk.packet {
-            self.record_queueing(packet, departure - packet.sent_at);
+            self.record_queueing(packet, packet.sent_at, departure);
             // The sequencer answers the next request only when the queue has room.
             if packet.class == SendClass::Response {
                 self.schedule_wake(packet.from, departure);
@@ -93,7 +93,7 @@ impl Simulation<'_> {
             (None, _) => {}
             (Some(packet), _) if is_immediate => self.deliver_packet(packet),
             (Some(packet), free_at) => {
-                self.record_queueing(&packet, free_at - self.now);
+                self.record_queueing(&packet, self.now, free_at);
                 self.events.push(free_at, Event::Deliver(packet));
             }
         }
@@ -105,11 +105,12 @@ impl Simulation<'_> {
     }
 
     /// A block that waits long for a finite link can miss its votes.
-    fn record_queueing(&mut self, packet: &Packet, delay: Duration) {
-        let is_late = 4 * delay > self.schedule.delays.compute_block_delay();
-        if is_late && packet.is_proposal && self.get_link_rate(packet.to).is_some() {
-            let round_time = self.schedule.parameters.min_round_interval();
-            self.network.congested_until = self.now + delay + round_time;
+    fn record_queueing(&mut self, packet: &Packet, start: Duration, end: Duration) {
+        let is_late = 4 * (end - start) > self.schedule.delays.compute_block_delay();
+        let rate = self.get_link_rate(packet.from.validator).or(self.get_link_rate(packet.to));
+        if is_late && packet.is_proposal && rate.is_some() {
+            let congested_until = end + self.schedule.parameters.min_round_interval();
+            self.network.congested_until = congested_until.max(self.network.congested_until);
         }
     }
 }

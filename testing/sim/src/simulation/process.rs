@@ -1,20 +1,19 @@
 //! A running validator. Each thread of the node is a queue with random service times here.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use proofledger_types::api::{ItemResult, NodePhase, Rejection, SubmitRequest};
-use proofledger_types::{Epoch, EpochIndex, Round, SubmissionBody, ValidatorIndex, decode};
+use proofledger_types::api::NodePhase;
+use proofledger_types::{Epoch, EpochIndex, ValidatorIndex, decode};
 use proofledger_validator::*;
 use tracing::{debug, trace};
 
-use super::api::ApiEvent;
+use super::requests::{Call, Requests, Ticket};
 use super::{Event, Simulation};
 use crate::disk::ArchiveWrite;
 use crate::network::HostId;
-use crate::sdk::{ApiResponse, CallId};
 use crate::time::{Clock, WorkQueue, compute_service_time, draw_delay};
 use crate::violation::Checked;
 use crate::{Counter, Occasion, Trigger, Violation};
@@ -23,30 +22,13 @@ use crate::{Counter, Occasion, Trigger, Violation};
 const CLOCK_OFFSET_MS: u64 = 3_600_000;
 /// A dropped block is broadcast again within this time.
 const REBROADCAST_TIMEOUT: Duration = Duration::from_millis(1500);
-/// The default of the API's `submit_timeout_ms`.
-const SUBMIT_TIMEOUT: Duration = Duration::from_secs(8);
-
-/// The round in which a request was admitted, and a number that is unique within the process.
-type RequestId = (Round, u64);
-/// A request, and the index of one of its batches.
-type Ticket = (RequestId, usize);
 
 #[derive(Clone)]
 pub enum Input {
     Connected(ValidatorIndex),
     Disconnected(ValidatorIndex),
     Message(ValidatorIndex, Rc<[u8]>),
-    /// The SDK gets the response if there is a `CallId`.
-    Request(SubmitRequest, Option<CallId>),
-}
-
-/// It stays until every batch has its outcome, even after the client has its response.
-struct OpenRequest {
-    /// `None` once the client has its response.
-    pending: Option<PendingRequest>,
-    outcomes: Vec<Option<BatchOutcome>>,
-    has_only_proofs: bool,
-    call_id: Option<CallId>,
+    Request(Call),
 }
 
 pub struct Process {
@@ -60,18 +42,15 @@ pub struct Process {
     /// Until when it may lack a block that it dropped over `Limits::backlog_bytes`.
     pub lossy_until: Duration,
     evaluator: Evaluator,
-    admission: Admission,
+    pub admission: Admission,
     pub evaluations: WorkQueue<EvaluatorInput>,
     pub log_syncs: WorkQueue<()>,
     archive_writes: WorkQueue<ArchiveWrite>,
-    outcomes: WorkQueue<(Ticket, BatchOutcome)>,
-    verifications: WorkQueue<(SubmitRequest, Option<CallId>)>,
-    requests: BTreeMap<RequestId, OpenRequest>,
-    /// When each request times out, earliest first.
-    request_timeouts: VecDeque<(Duration, RequestId)>,
+    pub requests: Requests,
     /// The bytes that the next sync writes.
     unsynced_bytes: usize,
-    request_count: u64,
+    /// The own blocks that it has logged.
+    pub block_count: u64,
 }
 
 impl Process {
@@ -95,24 +74,14 @@ impl Process {
             evaluations: WorkQueue::new(),
             log_syncs: WorkQueue::new(),
             archive_writes: WorkQueue::new(),
-            outcomes: WorkQueue::new(),
-            verifications: WorkQueue::new(),
-            requests: BTreeMap::new(),
-            request_timeouts: VecDeque::new(),
+            requests: Requests::new(),
             unsynced_bytes: 0,
-            request_count: 0,
+            block_count: 0,
         }
     }
 
     pub fn is_ready(&self) -> bool {
         self.sequencer.get_status().phase == NodePhase::Ready
-    }
-
-    /// Returns whether every request that was admitted before `round` has all its outcomes or, with
-    /// `may_time_out`, its response.
-    pub fn has_resolved_requests(&self, round: Round, may_time_out: bool) -> bool {
-        let mut requests = self.requests.range(..(round, 0));
-        requests.all(|(_, request)| may_time_out && request.pending.is_none())
     }
 
     pub fn get_wake_time(&self, now: Duration) -> Duration {
@@ -122,9 +91,7 @@ impl Process {
             self.evaluations.get_next_completion(),
             self.log_syncs.get_next_completion(),
             self.archive_writes.get_next_completion(),
-            self.outcomes.get_next_completion(),
-            self.verifications.get_next_completion(),
-            self.request_timeouts.front().map(|&(time, _)| time),
+            self.requests.get_next_completion(),
         ];
         completions
             .into_iter()
@@ -151,20 +118,6 @@ impl Simulation<'_> {
             self.get_host(id).disk.write_archive(write);
             self.get_host(id).disk.prune_log(retained_rounds);
         }
-        while let Some(((request_id, batch_index), outcome)) =
-            process.outcomes.pop_completed(self.now)
-        {
-            let request = process.requests.get_mut(&request_id);
-            let is_first = request
-                .is_some_and(|request| request.outcomes[batch_index].replace(outcome).is_none());
-            ensure!(Crash, is_first, "{id:?} resolved a ticket of request {request_id:?} twice");
-            self.finish_request(process, request_id)?;
-        }
-        while let Some((_, request_id)) =
-            process.request_timeouts.pop_front_if(|(time, _)| *time <= self.now)
-        {
-            self.answer_request(process, request_id)?;
-        }
         while process.log_syncs.pop_completed(self.now).is_some() {
             self.get_host(id).disk.complete_sync()?;
             process.sequencer.handle_log_synced(local_time);
@@ -172,9 +125,7 @@ impl Simulation<'_> {
         while let Some(input) = process.inbox.pop_front() {
             self.handle_input(process, local_time, input)?;
         }
-        while let Some((request, call_id)) = process.verifications.pop_completed(self.now) {
-            self.admit_request(process, request, call_id)?;
-        }
+        self.advance_requests(process)?;
         let count_unsent_bytes = |peer| self.network.count_unsent_bytes(id.validator, peer);
         process.sequencer.update_unsent_bytes(count_unsent_bytes);
         let unix_time_ms =
@@ -206,7 +157,7 @@ impl Simulation<'_> {
                 let PeerEnvelope { epoch, message } =
                     decode(&bytes).map_err(Violation::from_error)?;
                 if let Some(reply) =
-                    self.get_host(process.id).attacker.intercept_message(from, epoch, &message)
+                    self.get_host(process.id).attacker.intercept_message(epoch, &message)
                 {
                     self.send_message(process, Some(from), reply.into_envelope(epoch))?;
                 } else if let Some(message) = self.filter_leader_blocks(process, message) {
@@ -223,78 +174,9 @@ impl Simulation<'_> {
                     );
                 }
             }
-            Input::Request(request, call_id) => {
-                let byte_count = borsh::object_length(&request).map_err(Violation::from_error)?;
-                let rate = self.schedule.capacity.cpu_bytes_per_second;
-                let service_time = compute_service_time(byte_count, rate);
-                process.verifications.push(self.now, service_time, (request, call_id));
-            }
+            Input::Request(call) => self.receive_call(process, call),
         }
         Ok(())
-    }
-
-    fn admit_request(
-        &mut self,
-        process: &mut Process,
-        request: SubmitRequest,
-        call_id: Option<CallId>,
-    ) -> Checked {
-        let local_time = process.clock.to_local(self.now);
-        let mut bodies = request.submissions.iter().map(|submission| &submission.body);
-        let has_only_proofs = bodies.all(|body| matches!(body, SubmissionBody::Proofs { .. }));
-        let is_shedding = process.sequencer.is_shedding_challenges(local_time);
-        let (pending, batches) =
-            process.admission.admit_request(request, process.is_ready(), is_shedding);
-        process.request_count += 1;
-        let request_id = (self.checker.blocks.get_round(), process.request_count);
-        let (pending, outcomes) = (Some(pending), vec![None; batches.len()]);
-        process
-            .requests
-            .insert(request_id, OpenRequest { pending, outcomes, has_only_proofs, call_id });
-        process.request_timeouts.push_back((self.now + SUBMIT_TIMEOUT, request_id));
-        for (batch_index, batch) in batches.into_iter().enumerate() {
-            process.sequencer.handle_batch(local_time, batch, (request_id, batch_index));
-        }
-        self.finish_request(process, request_id)
-    }
-
-    /// Answers and forgets the request, if each of its batches has its outcome.
-    fn finish_request(&mut self, process: &mut Process, request_id: RequestId) -> Checked {
-        if process.requests[&request_id].outcomes.iter().all(Option::is_some) {
-            self.answer_request(process, request_id)?;
-            process.requests.remove(&request_id);
-        }
-        Ok(())
-    }
-
-    /// Builds and checks the response, unless the client already has it.
-    fn answer_request(&mut self, process: &mut Process, request_id: RequestId) -> Checked {
-        let is_outdated = self.is_outdated(process.id);
-        let Some(request) = process.requests.get_mut(&request_id) else { return Ok(()) };
-        let Some(pending) = request.pending.take() else { return Ok(()) };
-        let is_complete = request.outcomes.iter().all(Option::is_some);
-        self.checker.report.counters.add(Counter::TimedOutRequests, (!is_complete).into());
-        let outcomes = request.outcomes.iter().cloned();
-        let outcomes =
-            Vec::from_iter(outcomes.map(|outcome| outcome.unwrap_or(BatchOutcome::Uncertified)));
-        let response = process.admission.finish_request(pending, &outcomes);
-        let OpenRequest { has_only_proofs, call_id, .. } = *request;
-        if response.results.contains(&ItemResult::Rejected { reason: Rejection::Overloaded }) {
-            self.increment_counter(Counter::ShedBatches);
-        }
-        if let Some(receipt) = &response.receipt {
-            debug!(?request_id, ?outcomes, ?receipt.obligations, "signed a receipt");
-            self.trigger_faults(process.id.validator, Trigger::Receipt);
-        }
-        if let Some(call_id) = call_id {
-            self.transmit_api_event(ApiEvent::Response(
-                call_id,
-                ApiResponse::Results(response.results.clone()),
-            ));
-        }
-        // A validator that lacks the active version releases its clients before it stops.
-        let must_decide = has_only_proofs && is_complete && !is_outdated;
-        self.checker.check_response(process.id.validator, &response, must_decide)
     }
 
     fn execute_effect(&mut self, process: &mut Process, effect: Effect<Ticket>) -> Checked {
@@ -323,12 +205,16 @@ impl Simulation<'_> {
             }
             Effect::Resolve(ticket, outcome) => {
                 if matches!(outcome, BatchOutcome::Certified { .. }) {
-                    self.increment_counter(Counter::SecuredBatches);
+                    self.increment_counter(Counter::CertifiedBatches);
                     if self.get_host(id).impairments.loses_blocks {
-                        self.increment_counter(Counter::SecuredWithoutBlock);
+                        self.increment_counter(Counter::CertifiedWithoutBlock);
                     }
                 }
-                process.outcomes.push(self.now, self.draw_short_delay(), (ticket, outcome));
+                process.requests.outcomes.push(
+                    self.now,
+                    self.draw_short_delay(),
+                    (ticket, outcome),
+                );
             }
         }
         Ok(())
@@ -349,6 +235,11 @@ impl Simulation<'_> {
             }
             EvaluatorEffect::Archive(command) => self.write_archive(process, command)?,
             EvaluatorEffect::PublishChallenges(challenges) => {
+                let evaluator = &process.evaluator;
+                let leader = (evaluator.epoch().index(), evaluator.commit_state().leader_round());
+                for info in &challenges {
+                    self.checker.evidence.record_challenge(info.terms.challenge, leader);
+                }
                 self.stream_challenges(process.id.validator, &challenges);
                 self.clients.plan_responses(&self.checker.ledger, challenges)
             }
@@ -416,6 +307,8 @@ impl Simulation<'_> {
             LogCommand::AppendBlock(envelope) if envelope.block.author() == validator => {
                 let (round, header) = (envelope.block.round(), envelope.block.header());
                 debug!(round = round.0, ?header.parent_ages, "logged an own block");
+                process.block_count += 1;
+                self.checker.check_own_block(&process.epoch, &envelope.block)?;
                 if round > self.checker.blocks.get_epoch_round(epoch)
                     && self.schedule.is_honest(validator)
                 {
@@ -441,8 +334,11 @@ impl Simulation<'_> {
                 self.trigger_faults(validator, Trigger::Commit);
                 self.report_occasion(process.id, Occasion::Commit);
             }
-            LogCommand::AppendStreamFragment { fragment, .. } => {
-                self.checker.order.record_fragment(validator, fragment)
+            LogCommand::AppendStreamFragment { fragment, is_promised } => {
+                self.checker.order.record_fragment(validator, fragment);
+                if *is_promised {
+                    self.checker.evidence.check_new_promise(validator, fragment)?;
+                }
             }
             LogCommand::AppendPayload(index, fragments) => {
                 self.checker.check_payload(*index, fragments)?
@@ -486,6 +382,7 @@ impl Simulation<'_> {
 }
 
 fn count_evaluated_bytes(input: &EvaluatorInput) -> usize {
-    let EvaluatorInput::Commit(commit, ..) = input else { return 0 };
-    commit.blocks.iter().map(|block| block.payload().len()).sum()
+    let EvaluatorInput::Commit(commit, fragments, _) = input else { return 0 };
+    let block_bytes = commit.blocks.iter().map(|block| block.payload().len());
+    block_bytes.chain(fragments.iter().map(|fragment| fragment.count_bytes())).sum()
 }

@@ -186,9 +186,15 @@ impl Simulation<'_> {
                 "an earlier epoch",
             ),
             (process.is_ready(), "not ready"),
+            (
+                records
+                    .last()
+                    .is_some_and(|last| last.checkpoint.get_closed_round() >= target_round),
+                "a deadline that has not passed",
+            ),
             (process.sequencer.consensus().own_round() > target_round, "no new own block"),
             (
-                process.has_resolved_requests(target_round, self.is_excluded(process)),
+                process.requests.are_resolved(target_round, self.is_excluded(process)),
                 "an unresolved request",
             ),
             (

@@ -5,9 +5,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use proofledger_consensus::{BlockEnvelope, Message};
-use proofledger_types::{EpochIndex, ValidatorIndex, encode};
+use proofledger_types::{Digest, EpochIndex, ValidatorIndex, encode};
 use proofledger_validator::{
-    MAX_PEER_MESSAGE_BYTES, PeerEnvelope, PeerMessage, ReplicationMessage, SendClass,
+    CatchUpRequest, MAX_PEER_MESSAGE_BYTES, PeerEnvelope, PeerMessage, SendClass, StreamMessage,
 };
 use rand::RngExt;
 use tracing::debug;
@@ -16,7 +16,7 @@ use super::process::{Input, Process};
 use super::{Event, Simulation};
 use crate::network::{ConnectionId, HostId, Packet};
 use crate::violation::Checked;
-use crate::{Attack, FaultKind, Trigger};
+use crate::{Attack, Counter, FaultKind, Trigger};
 
 /// The longest time for a validator to notice that its peer is gone without closing the socket.
 const KEEP_ALIVE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -84,10 +84,17 @@ impl Simulation<'_> {
         let envelopes = match message {
             PeerMessage::Consensus(Message::Block(envelope)) => std::slice::from_ref(envelope),
             PeerMessage::Consensus(Message::FetchResponse(envelopes)) => envelopes,
-            PeerMessage::Replication(
-                ReplicationMessage::Fragment { .. } | ReplicationMessage::Acknowledgement(_),
-            ) => {
+            PeerMessage::Stream(StreamMessage::Fragment { .. }) => {
                 self.trigger_faults(sender, Trigger::Replication);
+                return Ok(());
+            }
+            PeerMessage::Stream(StreamMessage::Acknowledgement(acknowledgement)) => {
+                let mut digests = acknowledgement.promises.iter().map(|&(digest, _)| digest);
+                return digests.try_for_each(|digest| self.observe_promise(sender, digest));
+            }
+            PeerMessage::CatchUpRequest(CatchUpRequest::Fragments(_)) => {
+                self.increment_counter(Counter::FragmentRequests);
+                self.trigger_faults(sender, Trigger::CatchUp);
                 return Ok(());
             }
             PeerMessage::ClosingVote(_) => {
@@ -112,6 +119,16 @@ impl Simulation<'_> {
             }
         }
         Ok(())
+    }
+
+    fn observe_promise(&mut self, witness: ValidatorIndex, digest: Digest) -> Checked {
+        ensure!(
+            Coverage,
+            !self.schedule.is_honest(witness) || self.get_host(witness).disk.has_fragment(digest),
+            "validator {witness} promises fragment {digest}, which is not durable"
+        );
+        self.trigger_faults(witness, Trigger::Replication);
+        self.checker.check_promise(witness, digest)
     }
 
     pub(super) fn encode_message(&mut self, envelope: &PeerEnvelope) -> Checked<Rc<[u8]>> {

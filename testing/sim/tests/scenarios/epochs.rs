@@ -87,7 +87,7 @@ fn response_receipted_just_before_the_close_is_counted() {
         let crash = Fault::new(POWER_CUT, 0..4, CLOSE).with_trigger(Trigger::Handover);
         schedule.faults = vec![crash.with_duration_ms(100)];
     });
-    assert!(sum_counter(&reports, Counter::SecuredBatches) > 0);
+    assert!(sum_counter(&reports, Counter::CertifiedBatches) > 0);
 }
 
 /// The certificate needs the slow validator's vote, so the old DAG grows well beyond the close.

@@ -27,7 +27,7 @@ fn run_with_lost_blocks(seed_count: u64, edit_schedule: impl Fn(&mut Schedule)) 
         ];
         edit_schedule(schedule);
     });
-    assert!(reports.iter().any(|report| report.counters.get(Counter::SecuredWithoutBlock) > 0));
+    assert!(reports.iter().any(|report| report.counters.get(Counter::CertifiedWithoutBlock) > 0));
 }
 
 #[test]

@@ -1,0 +1,66 @@
+//! Draws what the streams of protocol version 3 need: long deadlines, finite machines and attackers.
+
+use rand::RngExt;
+
+use super::Generator;
+use crate::*;
+
+/// About what one validator sends to one peer in a round.
+const PEER_BYTES_PER_ROUND: u64 = 1500;
+/// The evidence of a whole period is about half of this.
+const CPU_BYTES_PER_ROUND: u64 = 40_000;
+
+/// Returns the rate of a link that the schedule's steady traffic fills.
+pub(super) fn estimate_link_rate(schedule: &Schedule) -> u64 {
+    let bytes_per_round = PEER_BYTES_PER_ROUND * schedule.stakes.len() as u64;
+    bytes_per_round * 1000 / schedule.parameters.min_round_interval_ms
+}
+
+impl Generator {
+    /// Only evidence that is at least 48 rounds before its deadline gets promises.
+    pub(super) fn lengthen_deadlines(&mut self, Schedule { parameters, load, .. }: &mut Schedule) {
+        parameters.period_rounds = self.0.random_range(55..=90);
+        parameters.response_window_rounds = self.choose_value([8, 30, 55, 70]);
+        load.late_rounds = self.choose_value([25, 60, parameters.period_rounds]);
+        load.period_count = self.0.random_range(1..=2);
+    }
+
+    pub(super) fn draw_capacity(&mut self, schedule: &Schedule) -> Capacity {
+        let cpu_rate = CPU_BYTES_PER_ROUND * 1000 / schedule.parameters.min_round_interval_ms;
+        Capacity {
+            link_bytes_per_second: Some(
+                estimate_link_rate(schedule) * self.choose_value([3, 10, 100]),
+            ),
+            disk_bytes_per_second: self.choose_value([None, Some(10 * cpu_rate)]),
+            cpu_bytes_per_second: self.choose_value([None, Some(cpu_rate)]),
+        }
+    }
+
+    pub(super) fn draw_stream_strategy(&mut self) -> StreamStrategy {
+        use Audience::*;
+        use FragmentDefect::{InvalidSignature, Nested, UnknownObligation};
+        let intact = FragmentDefect::None;
+        StreamStrategy {
+            audiences: self
+                .draw_list([Everyone, Everyone, BareQuorum, BareQuorum, Minority, Random, Nobody]),
+            defects: self.draw_list([intact, intact, InvalidSignature, Nested, UnknownObligation]),
+            round_offsets: self.draw_list([1, 1, 1, 0, 4, 5, -10, -31, 30, 1030]),
+            due_offsets: self.draw_list([36, 37, 40, 40, 48, 64, 64, 65, 4, 0, 500]),
+            listings: self.draw_list([
+                Listing::Nothing,
+                Listing::Nothing,
+                Listing::Once,
+                Listing::Newest,
+                Listing::Random,
+            ]),
+            votings: self.draw_list([Voting::Nothing, Voting::MembersOnly, Voting::Everything]),
+            promisings: self.draw_list([
+                Promising::Silent,
+                Promising::Everything,
+                Promising::Forged,
+            ]),
+            clearings: self.draw_list([Clearing::Nothing, Clearing::OnTime, Clearing::Everything]),
+            claims_overload: self.0.random_bool(0.15),
+        }
+    }
+}
