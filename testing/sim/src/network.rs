@@ -1,5 +1,6 @@
 //! Connections with latency and send queues, and the partitions that block them.
 
+mod line;
 mod send_queue;
 
 use std::collections::VecDeque;
@@ -11,7 +12,9 @@ use proofledger_validator::SendClass;
 
 use crate::time::draw_delay;
 use crate::{Delays, Random};
-pub use send_queue::Chunk;
+pub use line::Chunk;
+use line::Line;
+pub use send_queue::CHUNK_BYTES;
 use send_queue::SendQueue;
 
 /// One running copy of a validator. Only `Attack::Fork` creates a second one.
@@ -47,7 +50,8 @@ pub struct Packet {
     pub bytes: Rc<[u8]>,
     pub class: SendClass,
     pub is_proposal: bool,
-    pub sent_at: Duration,
+    /// When it entered its send queue or, later, the downlink.
+    pub queued_at: Duration,
 }
 
 /// One validator's end of its connection to a peer.
@@ -57,6 +61,8 @@ pub struct Link {
     pub connection: Option<ConnectionId>,
     pub is_cut: bool,
     pub queue: SendQueue,
+    /// The bytes that have left `queue` and have not passed the downlink.
+    pub flight_bytes: usize,
     latency: Duration,
     last_arrival: Duration,
 }
@@ -70,12 +76,12 @@ impl Link {
 }
 
 /// The access link of one validator, which all its connections share.
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub struct Interface {
     /// The peers with queued packets, in the order of their next chunks.
     pub waiting_peers: VecDeque<ValidatorIndex>,
-    pub is_sending: bool,
-    pub downlink_free_at: Duration,
+    pub uplink: Line,
+    pub downlink: Line,
 }
 
 pub struct Network {
@@ -92,7 +98,7 @@ impl Network {
             || Link { latency: draw_delay(random, delays.latency), ..Link::default() };
         let draw_row = |_| (0..validator_count).map(|_| draw_link()).collect();
         Self {
-            interfaces: vec![Interface::default(); validator_count],
+            interfaces: (0..validator_count).map(|_| Interface::default()).collect(),
             congested_until: Duration::ZERO,
             links: (0..validator_count).map(draw_row).collect(),
             connection_count: 0,

@@ -48,9 +48,10 @@ pub fn run_schedule(schedule: &Schedule) -> Result<Report, Violation> {
 
 enum Event {
     Wake(HostId),
-    UplinkFree(ValidatorIndex),
+    ServeUplink(ValidatorIndex),
+    ServeDownlink(ValidatorIndex),
     /// A chunk has reached the downlink of its recipient.
-    Arrive(ValidatorIndex, Chunk),
+    Arrive(Chunk),
     Deliver(Packet),
     Connect(ValidatorIndex, ValidatorIndex),
     /// `validator` notices that `connection` has ended.
@@ -151,8 +152,9 @@ impl<'a> Simulation<'a> {
     fn handle_event(&mut self, event: Event) -> Checked {
         match event {
             Event::Wake(id) => self.wake_host(id)?,
-            Event::UplinkFree(validator) => self.send_chunks(validator),
-            Event::Arrive(validator, chunk) => self.receive_chunk(validator, chunk),
+            Event::ServeUplink(validator) => self.serve_uplink(validator),
+            Event::ServeDownlink(validator) => self.serve_downlink(validator),
+            Event::Arrive(chunk) => self.receive_chunk(chunk),
             Event::Deliver(packet) => self.deliver_packet(packet),
             Event::Connect(first, second) => self.connect_pair(first, second),
             Event::Disconnect { validator, peer, connection } => {

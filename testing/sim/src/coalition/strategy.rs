@@ -56,6 +56,23 @@ pub struct StreamStrategy {
     pub claims_overload: bool,
 }
 
+/// The default takes no part in the streams.
+impl Default for StreamStrategy {
+    fn default() -> Self {
+        Self {
+            audiences: vec![Audience::Nobody],
+            defects: vec![FragmentDefect::None],
+            round_offsets: vec![1],
+            due_offsets: vec![40],
+            listings: vec![Listing::Nothing],
+            votings: vec![Voting::Nothing],
+            promisings: vec![Promising::Silent],
+            clearings: vec![Clearing::Nothing],
+            claims_overload: false,
+        }
+    }
+}
+
 /// What a fragment has beside the clients' evidence.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FragmentDefect {

@@ -6,19 +6,12 @@ use proofledger_validator::SendClass;
 
 use super::Packet;
 
-const CHUNK_BYTES: usize = 16 << 10;
+pub const CHUNK_BYTES: usize = 16 << 10;
 /// The share of a message in the headers of its frame, TLS, TCP and IP.
 const OVERHEAD_BYTES: usize = 40;
 const URGENT: usize = 0;
 const FRAGMENTS: usize = 1;
 const RESPONSES: usize = 2;
-
-/// The bytes that a link carries in one piece.
-pub struct Chunk {
-    pub byte_count: usize,
-    /// The packet that this chunk completes.
-    pub packet: Option<Packet>,
-}
 
 #[derive(Default)]
 pub struct SendQueue {
@@ -51,7 +44,8 @@ impl SendQueue {
         self.queues[index].push_back((packet, unsent_bytes));
     }
 
-    pub fn take_chunk(&mut self) -> Option<Chunk> {
+    /// Returns the size of the next chunk, and the packet that it completes.
+    pub fn take_chunk(&mut self) -> Option<(usize, Option<Packet>)> {
         let order = match self.is_response_next {
             true => [URGENT, RESPONSES, FRAGMENTS],
             false => [URGENT, FRAGMENTS, RESPONSES],
@@ -64,6 +58,6 @@ impl SendQueue {
         let byte_count = CHUNK_BYTES.min(*unsent_bytes);
         *unsent_bytes -= byte_count;
         let completed = self.queues[index].pop_front_if(|(_, unsent_bytes)| *unsent_bytes == 0);
-        Some(Chunk { byte_count, packet: completed.map(|(packet, _)| packet) })
+        Some((byte_count, completed.map(|(packet, _)| packet)))
     }
 }

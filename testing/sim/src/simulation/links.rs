@@ -7,7 +7,7 @@ use proofledger_validator::SendClass;
 use rand::RngExt;
 
 use super::{Event, Simulation};
-use crate::network::{Chunk, Packet};
+use crate::network::{CHUNK_BYTES, Chunk, Packet};
 use crate::time::{compute_service_time, draw_delay};
 
 impl Simulation<'_> {
@@ -30,72 +30,107 @@ impl Simulation<'_> {
     }
 
     fn resume_link(&mut self, from: ValidatorIndex, to: ValidatorIndex) {
+        if self.network.get_link(from, to).queue.is_empty() {
+            return;
+        }
         let interface = self.network.get_interface(from);
         if !interface.waiting_peers.contains(&to) {
             interface.waiting_peers.push_back(to);
         }
-        if !interface.is_sending {
-            self.send_chunks(from);
+        if !interface.uplink.is_busy {
+            self.serve_uplink(from);
         }
     }
 
     /// Sends until a chunk occupies the uplink of `from`. Its connections take turns.
-    pub(super) fn send_chunks(&mut self, from: ValidatorIndex) {
-        self.network.get_interface(from).is_sending = false;
-        while let Some(to) = self.network.get_interface(from).waiting_peers.pop_front() {
-            let link = self.network.get_link(from, to);
-            let is_usable = link.connection.is_some() && !link.is_cut;
-            let Some(chunk) = is_usable.then(|| link.queue.take_chunk()).flatten() else {
-                continue;
-            };
-            if !link.queue.is_empty() {
-                self.network.get_interface(from).waiting_peers.push_back(to);
-            }
-            let duration = compute_service_time(chunk.byte_count, self.get_link_rate(from));
-            self.propagate_chunk(from, to, chunk, self.now + duration);
-            if !duration.is_zero() {
-                self.network.get_interface(from).is_sending = true;
-                return self.events.push(self.now + duration, Event::UplinkFree(from));
+    pub(super) fn serve_uplink(&mut self, from: ValidatorIndex) {
+        let rate = self.get_link_rate(from);
+        loop {
+            let uplink = &mut self.network.get_interface(from).uplink;
+            if let Some(chunk) = uplink.pop_completed() {
+                self.propagate_chunk(chunk);
+            } else if let Some(byte_count) = uplink.start_slice(rate) {
+                if rate.is_some() {
+                    let time = self.now + compute_service_time(byte_count, rate);
+                    return self.events.push(time, Event::ServeUplink(from));
+                }
+            } else if let Some(to) = self.network.get_interface(from).waiting_peers.pop_front() {
+                self.take_chunk(from, to);
+            } else {
+                return;
             }
         }
     }
 
-    fn propagate_chunk(
-        &mut self,
-        from: ValidatorIndex,
-        to: ValidatorIndex,
-        chunk: Chunk,
-        departure: Duration,
-    ) {
+    /// Like BBR, a connection keeps little more in flight than the recipient's link takes in one
+    /// latency. The rest stays in its send queue, where blocks overtake it.
+    fn take_chunk(&mut self, from: ValidatorIndex, to: ValidatorIndex) {
+        let delay = self.schedule.delays.latency + self.schedule.delays.jitter;
+        let window = self.get_link_rate(to).map(|rate| rate * delay.as_millis() as u64 / 1000);
+        let link = self.network.get_link(from, to);
+        let is_full = window.is_some_and(|bytes| link.flight_bytes >= bytes as usize + CHUNK_BYTES);
+        if let Some(connection) = link.connection.filter(|_| !link.is_cut && !is_full)
+            && let Some((byte_count, packet)) = link.queue.take_chunk()
+        {
+            link.flight_bytes += byte_count;
+            let has_more = !link.queue.is_empty();
+            let interface = self.network.get_interface(from);
+            interface.waiting_peers.extend(has_more.then_some(to));
+            interface.uplink.push_chunk(Chunk { from, to, connection, byte_count, packet });
+        }
+    }
+
+    fn propagate_chunk(&mut self, chunk: Chunk) {
         if let Some(packet) = &chunk.packet {
-            self.record_queueing(packet, packet.sent_at, departure);
+            self.record_queueing(packet);
             // The sequencer answers the next request only when the queue has room.
             if packet.class == SendClass::Response {
-                self.schedule_wake(packet.from, departure);
+                self.schedule_wake(packet.from, self.now);
             }
         }
-        let half_fault_delay = self.get_host(from).impairments.send_delay / 2;
+        let half_fault_delay = self.get_host(chunk.from).impairments.send_delay / 2;
         let delay = half_fault_delay
             + draw_delay(&mut self.random, self.schedule.delays.jitter + half_fault_delay);
-        let arrival = self.network.get_link(from, to).reserve_arrival(departure + delay);
-        self.events.push(arrival, Event::Arrive(to, chunk));
+        let arrival = self.network.get_link(chunk.from, chunk.to).reserve_arrival(self.now + delay);
+        self.events.push(arrival, Event::Arrive(chunk));
+    }
+
+    pub(super) fn receive_chunk(&mut self, mut chunk: Chunk) {
+        chunk.packet.iter_mut().for_each(|packet| packet.queued_at = self.now);
+        let (to, downlink) = (chunk.to, &mut self.network.get_interface(chunk.to).downlink);
+        downlink.push_chunk(chunk);
+        if !downlink.is_busy {
+            self.serve_downlink(to);
+        }
     }
 
     /// The downlink is one queue without priorities.
-    pub(super) fn receive_chunk(&mut self, to: ValidatorIndex, chunk: Chunk) {
-        let duration = compute_service_time(chunk.byte_count, self.get_link_rate(to));
-        let free_at = &mut self.network.get_interface(to).downlink_free_at;
-        let is_immediate = duration.is_zero() && *free_at < self.now;
-        if !is_immediate {
-            *free_at = self.now.max(*free_at) + duration;
-        }
-        match (chunk.packet, *free_at) {
-            (None, _) => {}
-            (Some(packet), _) if is_immediate => self.deliver_packet(packet),
-            (Some(packet), free_at) => {
-                self.record_queueing(&packet, self.now, free_at);
-                self.events.push(free_at, Event::Deliver(packet));
+    pub(super) fn serve_downlink(&mut self, to: ValidatorIndex) {
+        let rate = self.get_link_rate(to);
+        loop {
+            let downlink = &mut self.network.get_interface(to).downlink;
+            if let Some(chunk) = downlink.pop_completed() {
+                self.complete_chunk(chunk);
+            } else if let Some(byte_count) = downlink.start_slice(rate) {
+                if rate.is_some() {
+                    let time = self.now + compute_service_time(byte_count, rate);
+                    return self.events.push(time, Event::ServeDownlink(to));
+                }
+            } else {
+                return;
             }
+        }
+    }
+
+    fn complete_chunk(&mut self, Chunk { from, to, connection, byte_count, packet }: Chunk) {
+        let link = self.network.get_link(from, to);
+        if link.connection == Some(connection) {
+            link.flight_bytes -= byte_count;
+            self.resume_link(from, to);
+        }
+        if let Some(packet) = packet {
+            self.record_queueing(&packet);
+            self.deliver_packet(packet);
         }
     }
 
@@ -105,12 +140,12 @@ impl Simulation<'_> {
     }
 
     /// A block that waits long for a finite link can miss its votes.
-    fn record_queueing(&mut self, packet: &Packet, start: Duration, end: Duration) {
-        let is_late = 4 * (end - start) > self.schedule.delays.compute_block_delay();
+    fn record_queueing(&mut self, packet: &Packet) {
+        let is_late =
+            4 * (self.now - packet.queued_at) > self.schedule.delays.compute_block_delay();
         let rate = self.get_link_rate(packet.from.validator).or(self.get_link_rate(packet.to));
         if is_late && packet.is_proposal && rate.is_some() {
-            let congested_until = end + self.schedule.parameters.min_round_interval();
-            self.network.congested_until = congested_until.max(self.network.congested_until);
+            self.network.congested_until = self.now + self.schedule.parameters.min_round_interval();
         }
     }
 }

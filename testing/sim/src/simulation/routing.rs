@@ -153,7 +153,8 @@ impl Simulation<'_> {
         attack_delay: Duration,
     ) {
         let Some(connection) = self.network.get_link(from.validator, to).connection else { return };
-        let packet = Packet { from, to, connection, bytes, class, is_proposal, sent_at: self.now };
+        let packet =
+            Packet { from, to, connection, bytes, class, is_proposal, queued_at: self.now };
         match attack_delay.is_zero() {
             true => self.transmit_packet(packet),
             false => self.events.push(self.now + attack_delay, Event::Deliver(packet)),

@@ -62,6 +62,7 @@ fn build_strategy(occasions: &[Occasion], moves: &[Move]) -> Strategy {
         answer_percent: 0,
         may_equivocate: false,
         is_disconnecting: false,
+        streams: Default::default(),
     }
 }
 
