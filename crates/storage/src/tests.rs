@@ -3,6 +3,7 @@
 mod damage;
 mod directory;
 mod fixtures;
+mod fragments;
 mod history;
 mod latency;
 mod log;

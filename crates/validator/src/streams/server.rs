@@ -100,3 +100,44 @@ impl RecentPayloads {
         Some(&payload.fragments)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::streams::fixtures::build_fragment;
+
+    #[test]
+    fn answer_never_exceeds_what_the_request_is_charged_for() {
+        let limits = Limits::default();
+        let [small, large] = [10, 200 << 10].map(|byte_count| build_fragment(1, byte_count));
+        let understated = FragmentRef { byte_count: 1, ..large.reference() };
+        for (fragments, expected_count) in [
+            (vec![small.reference(); 1000], FragmentRequest::MAX_FRAGMENTS),
+            (vec![large.reference(); 10], 2),
+            (vec![understated, small.reference()], 1),
+        ] {
+            let request = FragmentRequest { id: 0, commit: CommitIndex(1), fragments };
+            let response = request.build_response(&limits, |digest| {
+                [&small, &large].into_iter().find(|fragment| fragment.digest() == *digest).cloned()
+            });
+            let sizes = response.fragments.iter().map(|fragment| fragment.count_bytes());
+            assert!(sizes.sum::<usize>() <= request.count_answer_bytes(&limits));
+            assert_eq!(response.fragments.len(), expected_count);
+        }
+    }
+
+    #[test]
+    fn recent_payloads_are_limited_by_rounds_and_by_bytes() {
+        let limits = Limits { retained_bytes: 1000, ..Limits::default() };
+        let mut recent = RecentPayloads::default();
+        let steps =
+            [(1, 10, &[1][..]), (21, 400, &[1, 21]), (22, 400, &[21, 22]), (23, 400, &[22, 23])];
+        for (round, byte_count, expected) in steps {
+            let fragments = vec![build_fragment(round, byte_count)];
+            recent.push_payload(&limits, CommitIndex(round), Round(round), fragments);
+            let retained =
+                (0..30).filter(|&index| recent.get_payload(CommitIndex(index)).is_some());
+            assert_eq!(Vec::from_iter(retained), expected);
+        }
+    }
+}

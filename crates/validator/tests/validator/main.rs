@@ -7,6 +7,7 @@ mod conflicting_history_stall;
 mod corruption;
 mod durable_cluster;
 mod epochs;
+mod fetching;
 mod floor_deadlock;
 mod inactive_kinds;
 mod late_announcement;
