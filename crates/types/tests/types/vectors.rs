@@ -6,6 +6,7 @@ use borsh::BorshSerialize;
 use proofledger_types::*;
 use serde_json::{Value, json};
 
+use crate::compact::{IndexedFile, build_compact_parameters};
 use crate::fixtures::*;
 
 fn describe_value(value: &(impl BorshSerialize + serde::Serialize)) -> Value {
@@ -23,6 +24,73 @@ fn describe_evidence(size_bytes: usize) -> Value {
         "token": statement.compute_token(),
         "merkle_sample_count": parameters.merkle_sample_count,
         "merkle_evidence": open_file(&statement, &parameters, &file),
+    })
+}
+
+fn describe_compact_file(size_bytes: usize) -> Value {
+    let (indexed, parameters) =
+        (IndexedFile::new(build_file(size_bytes)), build_compact_parameters(2));
+    let (terms, _) = build_shared_challenge();
+    let content = indexed.statement.content;
+    let [proof, response] = [indexed.statement, terms.to_statement(content, ProofScheme::Compact)]
+        .map(|statement| {
+            json!({
+                "obligation": statement.obligation,
+                "seed": statement.seed,
+                "token": statement.compute_token(),
+                "leaf_indexes": Vec::from_iter(statement.iter_sample_leaves(&parameters)),
+                "evidence": describe_value(&indexed.open(&statement, &parameters).unwrap()),
+            })
+        });
+    json!({
+        "file": "byte i of the file is i % 251",
+        "content": content,
+        "proof": proof,
+        "response_slot": terms.slot,
+        "response": response,
+    })
+}
+
+/// Describes a version 3 chain with the `compact` scheme, and the submissions that it adds.
+fn describe_compact() -> Value {
+    let mut genesis = Genesis { version: 3, ..build_genesis(SignatureMode::Real, &[Stake(1)]) };
+    let adoption =
+        CompactAdoption { first_period: 9, proof_sample_count: 2, response_sample_count: 1 };
+    genesis.parameters = adoption.apply_to(&genesis.parameters);
+    let (chain, indexed) = (Chain::new(genesis).unwrap(), IndexedFile::new(build_file(10)));
+    let evidence = indexed.open(&indexed.statement, &chain.genesis().parameters).unwrap();
+    let (provider, customer, slots) = (ProviderId(2), CustomerId(0), vec![SlotId(3), SlotId(1)]);
+    let proofs = vec![SlotProof { slot: SlotId(3), evidence }];
+    let operation = MarketOperation::AdoptCompactScheme(adoption);
+    let submissions = [
+        (
+            SubmissionBody::Proofs { provider, period: 2, proofs },
+            SEED.derive_provider_seed(provider),
+        ),
+        (
+            SubmissionBody::Challenges {
+                customer,
+                slots,
+                first_nonce: 77,
+                expiry_round: Round(1300),
+            },
+            SEED.derive_customer_seed(customer),
+        ),
+        (SubmissionBody::Market { sequence: 0, operation }, SEED.derive_market_seed()),
+    ];
+    let submissions = submissions.map(|(body, seed)| {
+        let submission = body.sign(&chain, &seed.to_signing_key());
+        json!({
+            "secret_seed": seed,
+            "submission": describe_value(&submission),
+            "ordered_binary": hex::encode(encode(&OrderedSubmission::from(submission))),
+        })
+    });
+    json!({
+        "genesis": describe_value(chain.genesis()),
+        "chain_id": chain.id(),
+        "files": ([0, 10, 2500, 20_000].map(describe_compact_file)),
+        "submissions": submissions,
     })
 }
 
@@ -102,6 +170,7 @@ fn build_vectors() -> Value {
         "registry": describe_value(&build_registry()),
         "chain_id": chain.id(),
         "evidence": ([0, 10, 2500].map(describe_evidence)),
+        "compact": describe_compact(),
         "submissions": submissions.collect::<Vec<_>>(),
         "receipt": describe_value(&receipt),
         "certified_checkpoint": describe_value(&certified),
