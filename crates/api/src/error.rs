@@ -96,3 +96,12 @@ impl From<QueryRejection> for ApiError {
         ErrorCode::InvalidParameter.with_message(rejection.body_text())
     }
 }
+
+pub fn check_size(size: usize, limit: usize, unit: &str) -> ApiResult<()> {
+    if size > limit {
+        return Err(ErrorCode::BodyTooLarge.with_message(format_args!(
+            "the request has {size} {unit}, but the limit is {limit}"
+        )));
+    }
+    Ok(())
+}

@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 
 use axum::Json;
-use axum::body::Body;
+use axum::body::{Body, Bytes};
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderValue, header};
@@ -60,13 +60,15 @@ impl Format {
     }
 
     pub fn encode_response(self, value: &(impl BorshSerialize + Serialize)) -> Response {
-        match self {
-            Self::Json => Json(value).into_response(),
-            Self::Binary => {
-                let content_type = const { HeaderValue::from_static(BINARY_CONTENT_TYPE) };
-                ([(header::CONTENT_TYPE, content_type)], Body::from(encode(value))).into_response()
+        let (content_type, bytes) = match self {
+            Self::Json => {
+                (JSON_CONTENT_TYPE, serde_json::to_vec(value).expect("every key is a string"))
             }
-        }
+            Self::Binary => (BINARY_CONTENT_TYPE, encode(value)),
+        };
+        // The copy has no spare capacity, so that its length is the memory to reserve.
+        let body = Body::from(Bytes::copy_from_slice(&bytes));
+        ([(header::CONTENT_TYPE, HeaderValue::from_static(content_type))], body).into_response()
     }
 }
 

@@ -1,16 +1,17 @@
 //! Keeps one client's traffic from taking another's memory, connections or CPU time.
 //!
 //! Providers, customers and anonymous addresses are three pools with equal shares. Within a pool,
-//! shares follow the clients' weights. A client may use whatever the others leave.
+//! each client has a minimum, and the rest follows their weights. A client may use whatever the others leave.
 
 mod authentication;
 mod client;
 mod cpu_scheduler;
 mod fair_queue;
 mod resources;
+mod usage;
 mod work_queue;
 
-pub use authentication::authenticate_connection;
+pub use authentication::Authenticator;
 pub use client::Client;
 pub use cpu_scheduler::{CURRENT_CONNECTION, CpuScheduler};
 pub use resources::{Connection, Reservation, Resource, ResourceTable};

@@ -4,6 +4,7 @@
 //! Request and response bodies are defined in `proofledger_types::api`.
 
 mod config;
+mod connection;
 mod error;
 mod extract;
 mod feeds;

@@ -13,8 +13,8 @@ use std::sync::Arc;
 use axum::body::Bytes;
 use axum::extract::{Request, State};
 use axum::http::{Method, Uri, header};
-use axum::middleware::from_fn_with_state;
-use axum::response::Response;
+use axum::middleware::{from_fn, from_fn_with_state};
+use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Extension, Router};
 use prometheus_client::registry::Registry;
@@ -26,12 +26,12 @@ use utoipa::openapi::path::Operation;
 use utoipa::openapi::{self, Content, Ref, RefOr, ResponseBuilder};
 use utoipa_axum::router::OpenApiRouter;
 
+pub use self::submit::get_max_body_bytes;
 use self::submit::{SUBMIT_PATH, post_submissions};
+use crate::connection::ConnectionContext;
 use crate::error::{ApiError, ErrorCode};
 use crate::format::JSON_CONTENT_TYPE;
-use crate::isolation::{Resource, authenticate_connection};
-use crate::middleware::{limit_and_measure_request, limit_routed_request, mark_stale};
-use crate::server::ConnectionContext;
+use crate::middleware::{RouteLabel, label_route, mark_stale};
 use crate::state::{ApiState, SharedState};
 use crate::{ApiConfig, ApiContext};
 
@@ -68,25 +68,20 @@ impl Api {
         connection: Arc<ConnectionContext>,
         mut request: Request,
     ) -> Response {
-        authenticate_connection(&self.state.context, &connection, request.headers());
         // Most requests are submissions, so they skip the router (journal/api-request-cost.md).
-        if request.method() == Method::POST && request.uri().path() == SUBMIT_PATH {
-            let (state, resource) = (&self.state, Resource::SubmissionBytes);
-            let handler =
-                || post_submissions(State(state.clone()), Extension(connection.clone()), request);
-            return limit_and_measure_request(
-                state,
-                &connection,
-                resource,
-                SUBMIT_PATH.into(),
-                handler,
-            )
-            .await;
+        if is_submission(request.method(), request.uri()) {
+            let result = post_submissions(State(self.state.clone()), request).await;
+            return (Extension(RouteLabel(SUBMIT_PATH.into())), result).into_response();
         }
         request.extensions_mut().insert(connection);
         let Ok(response) = self.router.clone().call(request).await;
         response
     }
+}
+
+/// Only a submission has a body.
+pub fn is_submission(method: &Method, uri: &Uri) -> bool {
+    method == Method::POST && uri.path() == SUBMIT_PATH
 }
 
 fn build_router(state: SharedState) -> Router {
@@ -105,7 +100,7 @@ fn build_router(state: SharedState) -> Router {
         .merge(explorer::build_routes())
         .fallback(reject_path)
         .method_not_allowed_fallback(reject_method)
-        .layer(from_fn_with_state(state.clone(), limit_routed_request))
+        .layer(from_fn(label_route))
         .with_state(state)
 }
 

@@ -3,6 +3,8 @@
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 
+use axum::body::HttpBody;
+use axum::response::Response;
 use borsh::BorshSerialize;
 use prometheus_client::registry::Registry;
 use proofledger_storage::History;
@@ -136,9 +138,21 @@ impl ApiState {
             return Ok(format.encode_response(&value));
         }
         // A value takes up to twice its binary length in memory.
-        let _reservation =
+        let reservation =
             CURRENT_CONNECTION.get().reserve_resource(Resource::QueryBytes, 2 * length)?;
-        self.list_queries.run_job(move || Ok(format.encode_response(&value))).await
+        self.build_large_response(move || {
+            let _reservation = reservation;
+            Ok(format.encode_response(&value))
+        })
+        .await
+    }
+
+    pub async fn build_large_response(
+        &self,
+        job: impl FnOnce() -> ApiResult + Send + 'static,
+    ) -> ApiResult {
+        let count_bytes = |response: &Response| response.body().size_hint().lower() as usize;
+        self.list_queries.run_large_job(job, count_bytes).await
     }
 }
 

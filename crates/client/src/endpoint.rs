@@ -95,7 +95,7 @@ impl Endpoint {
     ) -> Result<Incoming, ClientError> {
         let mut builder =
             Request::builder().uri(format!("{}{path}", self.base_url)).header(ACCEPT, accept);
-        if let Some(credential) = self.credentials.get_header(self.validator) {
+        for credential in self.credentials.build_headers(self.validator) {
             builder = builder.header(CREDENTIAL_HEADER, credential);
         }
         if body.is_some() {
@@ -117,6 +117,9 @@ impl Endpoint {
         let ErrorBody { code, message } = serde_json::from_slice(&bytes).map_err(|_| {
             self.to_invalid_response(format!("status {} without an error body", head.status))
         })?;
+        if matches!(&code[..], "client_limit" | "overloaded") {
+            self.credentials.record_refusal(self.validator);
+        }
         // The text ends up in terminals and logs.
         let [code, message] = [code, message].map(|text| text.replace(char::is_control, " "));
         let (validator, status) = (self.validator, head.status.as_u16());

@@ -1,26 +1,65 @@
-//! Assigns a connection to the provider or customer whose credential it shows.
+//! Assigns a connection to the providers or customers whose credentials it shows.
 
 use std::time::SystemTime;
 
 use axum::http::HeaderMap;
-use proofledger_types::api::{Account, CREDENTIAL_HEADER, Credential};
+use proofledger_types::api::{Account, CREDENTIAL_HEADER, Credential, MAX_CREDENTIALS_PER_REQUEST};
 
+use super::Connection;
+use super::client::ClientId;
 use crate::ApiContext;
-use crate::server::ConnectionContext;
 
-/// A credential that does not verify leaves the connection as it is. It is no error, because the
-/// cause may be this validator's clock or an outdated ledger.
-pub fn authenticate_connection(
-    context: &ApiContext,
-    connection: &ConnectionContext,
-    headers: &HeaderMap,
-) -> Option<()> {
-    let header = headers.get(CREDENTIAL_HEADER)?.as_bytes();
-    let mut accepted = connection.credential.lock();
-    if *accepted == header {
-        return Some(());
+#[derive(Default)]
+pub struct Authenticator {
+    /// The last valid first credential.
+    accepted_header: Vec<u8>,
+    /// The credentials read in the current poll of the connection's task. Further ones are ignored,
+    /// because header compression lets one read repeat a credential thousands of times.
+    check_count: usize,
+}
+
+impl Authenticator {
+    pub fn start_poll(&mut self) {
+        self.check_count = 0;
     }
-    let credential = Credential::from_header(header)?;
+
+    /// The first credential names the client, and the others add their accounts' shares to it. A
+    /// credential that does not verify is ignored. It is no error, because the cause may be this
+    /// validator's clock or an outdated ledger.
+    pub fn read_credentials(
+        &mut self,
+        context: &ApiContext,
+        connection: &Connection,
+        headers: &HeaderMap,
+    ) {
+        for (index, header) in headers.get_all(CREDENTIAL_HEADER).iter().enumerate() {
+            if self.accepted_header == header.as_bytes() {
+                continue;
+            }
+            if self.check_count == MAX_CREDENTIALS_PER_REQUEST {
+                return;
+            }
+            self.check_count += 1;
+            let Some(credential) = Credential::from_header(header.as_bytes()) else { continue };
+            let account = credential.account;
+            if index == 0 {
+                if let Some(weight) = find_weight(context, &credential, false) {
+                    connection.set_account(account, weight);
+                    self.accepted_header = header.as_bytes().to_vec();
+                }
+            } else if connection.get_client().id.get_pool_index()
+                == ClientId::Account(account).get_pool_index()
+                && let Some(weight) =
+                    find_weight(context, &credential, connection.has_account(account))
+            {
+                connection.add_account(account, weight);
+            }
+        }
+    }
+}
+
+/// Returns the weight of the account, if `is_verified` or if `credential` is valid.
+fn find_weight(context: &ApiContext, credential: &Credential, is_verified: bool) -> Option<u32> {
     let (public_key, weight) = match credential.account {
         Account::Provider(provider) => {
             let account = context.ledger.read().get_provider(provider)?;
@@ -29,8 +68,6 @@ pub fn authenticate_connection(
         Account::Customer(customer) => (context.ledger.read().get_customer_key(customer)?, 1),
     };
     let validator = context.chain.latest_epoch().get_member(context.validator).id;
-    credential.is_valid(&context.chain, validator, public_key, SystemTime::now()).then(|| {
-        connection.resources.set_account(credential.account, weight);
-        *accepted = header.to_vec();
-    })
+    (is_verified || credential.is_valid(&context.chain, validator, public_key, SystemTime::now()))
+        .then_some(weight)
 }

@@ -1,14 +1,15 @@
 //! The state that all connections of one client share.
 
+use std::collections::BTreeSet;
 use std::net::{IpAddr, Ipv6Addr};
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU32, AtomicUsize};
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use proofledger_types::api::Account;
 
-use super::resources::RESOURCE_COUNT;
+use super::usage::RESOURCE_COUNT;
 use crate::ApiConfig;
 use crate::error::{ApiResult, ErrorCode};
 
@@ -42,32 +43,40 @@ impl ClientId {
 
 pub struct Client {
     pub(super) id: ClientId,
-    /// At least 1.
-    pub(super) weight: AtomicU32,
+    /// The accounts whose shares it has. A gateway has several, and an address has none.
+    pub(super) accounts: Mutex<BTreeSet<Account>>,
+    /// The sum of the weights of `accounts`.
+    pub(super) weight: AtomicU64,
     /// Changes only under the lock of the resource table.
     pub(super) usage: [AtomicUsize; RESOURCE_COUNT],
     /// Its position in each [`super::fair_queue::FairQueue`], by the queue's name.
-    pub(super) virtual_times: Mutex<Vec<(&'static str, u128)>>,
+    pub(super) virtual_times: Mutex<Vec<(&'static str, [u128; 2])>>,
     /// When the client has its whole burst again (the generic cell rate algorithm).
     pub(super) replenished_at: Mutex<Instant>,
 }
 
 impl Client {
     pub(super) fn new(id: ClientId) -> Self {
-        let (usage, virtual_times) = Default::default();
-        Self { id, weight: 1.into(), usage, virtual_times, replenished_at: Instant::now().into() }
+        let (accounts, weight, usage, virtual_times) = Default::default();
+        Self { id, accounts, weight, usage, virtual_times, replenished_at: Instant::now().into() }
+    }
+
+    /// Returns the factor of its limits, which is at least 1.
+    pub(super) fn count_accounts(&self) -> usize {
+        self.accounts.lock().len().max(1)
     }
 
     /// Returns `amount` per unit of weight, with 32 fractional bits.
     pub(super) fn divide_by_weight(&self, amount: u128) -> u128 {
-        (amount << 32) / u128::from(self.weight.load(Relaxed))
+        (amount << 32) / u128::from(self.weight.load(Relaxed).max(1))
     }
 
     /// Counts one request against the rate limit.
     pub fn admit_request(&self, config: &ApiConfig, now: Instant) -> ApiResult<()> {
         let rate = config.max_requests_per_second_per_client.get();
         let mut replenished_at = self.replenished_at.lock();
-        let next = now.max(*replenished_at) + Duration::from_secs(1) / rate;
+        let next =
+            now.max(*replenished_at) + Duration::from_secs(1) / rate / self.count_accounts() as u32;
         if next > now + BURST_DURATION {
             return Err(ErrorCode::ClientLimit.with_message(format_args!(
                 "client {} exceeds max_requests_per_second_per_client = {rate}",

@@ -15,6 +15,11 @@ use super::{Client, Connection};
 
 /// Tasks run in arrival order until they have used this much time. Then the fair queue orders them.
 const TIME_SLICE: Duration = Duration::from_millis(2);
+/// The task of a connection precedes its client's other tasks until it has used this much time. So
+/// the load on an address does not delay a handshake and a credential from the same address.
+const PRIORITY_TIME: Duration = Duration::from_millis(2);
+/// The lowest ticket of a task without that priority.
+const FIRST_ORDINARY_TICKET: Ticket = 1 << 63;
 const MAX_WAKEUPS_PER_SLICE: usize = 64;
 
 tokio::task_local! {
@@ -71,16 +76,19 @@ impl CpuScheduler {
     pub async fn run_task<F: Future>(
         &self,
         connection: &Arc<Connection>,
+        is_connection_task: bool,
         task: F,
     ) -> Option<F::Output> {
+        let mut priority_time = if is_connection_task { PRIORITY_TIME } else { Duration::ZERO };
         let (mut task, mut waiter) = (pin!(task), Waiter { scheduler: self, position: None });
         let metered_task = poll_fn(|context| {
             let client = connection.get_client();
-            ready!(waiter.poll_turn(context, &client));
+            ready!(waiter.poll_turn(context, &client, !priority_time.is_zero()));
             let started_at = Instant::now();
             let result =
                 CURRENT_CONNECTION.sync_scope(connection.clone(), || task.as_mut().poll(context));
             let (duration, mut state) = (started_at.elapsed(), self.state.lock());
+            priority_time = priority_time.saturating_sub(duration);
             state.used_time += duration;
             state.queue.charge_time(&client, duration);
             result
@@ -100,7 +108,12 @@ struct Waiter<'a> {
 }
 
 impl Waiter<'_> {
-    fn poll_turn(&mut self, context: &Context, client: &Arc<Client>) -> Poll<()> {
+    fn poll_turn(
+        &mut self,
+        context: &Context,
+        client: &Arc<Client>,
+        has_priority: bool,
+    ) -> Poll<()> {
         let (mut state, position) = (self.scheduler.state.lock(), self.position.take());
         let has_turn = match &position {
             Some((client, ticket)) => state.queue.remove_waiter(client, *ticket).is_none(),
@@ -109,7 +122,9 @@ impl Waiter<'_> {
         if has_turn && state.used_time < TIME_SLICE {
             return Poll::Ready(());
         }
-        let ticket = position.map_or_else(|| state.queue.create_ticket(), |(_, ticket)| ticket);
+        let offset = if has_priority { 0 } else { FIRST_ORDINARY_TICKET };
+        let ticket =
+            position.map_or_else(|| offset + state.queue.create_ticket(), |(_, ticket)| ticket);
         state.queue.insert_waiter(client, ticket, context.waker().clone());
         self.position = Some((client.clone(), ticket));
         self.scheduler.has_waiters.notify_one();

@@ -1,4 +1,7 @@
 //! Start-time fair queueing: first among the pools, then among the clients of a pool.
+//!
+//! A pool alternates between two orders, one by time per unit of weight and one by time per account.
+//! So a large provider gets half of its proportional share, and a small one half of an equal share.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
@@ -12,13 +15,26 @@ use super::client::{Client, ClientId, POOL_COUNT};
 pub type Ticket = u64;
 
 #[derive(Default)]
+struct Order {
+    /// The virtual time at which the last work started. An idle client saves nothing beyond it.
+    clock: u128,
+    /// Each key of `waiters` in this pool, with a lower bound on its virtual time.
+    clients: BTreeSet<(u128, Ticket, ClientId)>,
+}
+
+#[derive(Default)]
 struct Pool {
     /// The position of the pool among the pools.
     virtual_time: u128,
-    /// The virtual time at which its last work started. An idle client saves nothing beyond it.
-    clock: u128,
-    /// Each key of `waiters` in this pool, with a lower bound on its virtual time.
-    order: BTreeSet<(u128, Ticket, ClientId)>,
+    orders: [Order; 2],
+    next_order_index: usize,
+}
+
+struct WaitingClient<T> {
+    client: Arc<Client>,
+    /// Its entry in each order of its pool.
+    entries: [(u128, Ticket, ClientId); 2],
+    waiters: BTreeMap<Ticket, T>,
 }
 
 /// Every waiter holds a reservation, so the resource limits bound the queue.
@@ -26,18 +42,34 @@ pub struct FairQueue<T> {
     name: &'static str,
     pools: [Pool; POOL_COUNT],
     clock: u128,
-    waiters: HashMap<ClientId, (Arc<Client>, BTreeMap<Ticket, T>)>,
+    waiters: HashMap<ClientId, WaitingClient<T>>,
     next_ticket: Ticket,
 }
 
-fn lock_virtual_time<'a>(client: &'a Client, name: &'static str) -> MappedMutexGuard<'a, u128> {
+fn lock_virtual_times<'a>(
+    client: &'a Client,
+    name: &'static str,
+) -> MappedMutexGuard<'a, [u128; 2]> {
     MutexGuard::map(client.virtual_times.lock(), |times| {
         let index = times.iter().position(|entry| entry.0 == name).unwrap_or_else(|| {
-            times.push((name, 0));
+            times.push((name, [0; 2]));
             times.len() - 1
         });
         &mut times[index].1
     })
+}
+
+impl Order {
+    fn charge_cost(&mut self, virtual_time: &mut u128, cost: u128) {
+        let earliest_time = self.clients.first().map_or(u128::MAX, |entry| entry.0);
+        self.clock = self.clock.max(earliest_time.min(*virtual_time));
+        let is_new = *virtual_time == 0;
+        *virtual_time = self.clock.max(*virtual_time) + cost;
+        // Otherwise a stream of new addresses would hold the clock, and starve all earlier clients.
+        if is_new {
+            self.clock += cost / (self.clients.len() as u128 + 1);
+        }
+    }
 }
 
 impl<T> FairQueue<T> {
@@ -51,48 +83,55 @@ impl<T> FairQueue<T> {
     }
 
     pub fn charge_time(&mut self, client: &Client, duration: Duration) {
-        let pool = &mut self.pools[client.id.get_pool_index()];
+        let (pool, nanoseconds) =
+            (&mut self.pools[client.id.get_pool_index()], duration.as_nanos());
         self.clock = self.clock.max(pool.virtual_time);
-        pool.virtual_time = self.clock + duration.as_nanos();
-        let mut virtual_time = lock_virtual_time(client, self.name);
-        let earliest_time = pool.order.first().map_or(u128::MAX, |entry| entry.0);
-        pool.clock = pool.clock.max(earliest_time.min(*virtual_time));
-        let (cost, is_new) = (client.divide_by_weight(duration.as_nanos()), *virtual_time == 0);
-        *virtual_time = pool.clock.max(*virtual_time) + cost;
-        // Otherwise a stream of new addresses would hold the clock, and starve all earlier clients.
-        if is_new {
-            pool.clock += cost / (pool.order.len() as u128 + 1);
+        pool.virtual_time = self.clock + nanoseconds;
+        let costs = [
+            client.divide_by_weight(nanoseconds),
+            (nanoseconds << 32) / client.count_accounts() as u128,
+        ];
+        let mut virtual_times = lock_virtual_times(client, self.name);
+        for (index, order) in pool.orders.iter_mut().enumerate() {
+            order.charge_cost(&mut virtual_times[index], costs[index]);
         }
     }
 
     pub fn insert_waiter(&mut self, client: &Arc<Client>, ticket: Ticket, waiter: T) {
-        let (_, waiters) = self.waiters.entry(client.id).or_insert_with(|| {
-            let pool = &mut self.pools[client.id.get_pool_index()];
-            pool.order.insert((pool.clock, ticket, client.id));
-            (client.clone(), BTreeMap::new())
+        let waiting = self.waiters.entry(client.id).or_insert_with(|| {
+            let entries = self.pools[client.id.get_pool_index()].orders.each_mut().map(|order| {
+                order.clients.insert((order.clock, ticket, client.id));
+                (order.clock, ticket, client.id)
+            });
+            WaitingClient { client: client.clone(), entries, waiters: BTreeMap::new() }
         });
-        waiters.insert(ticket, waiter);
+        waiting.waiters.insert(ticket, waiter);
     }
 
     pub fn remove_waiter(&mut self, client: &Client, ticket: Ticket) -> Option<T> {
-        self.waiters.get_mut(&client.id)?.1.remove(&ticket)
+        self.waiters.get_mut(&client.id)?.waiters.remove(&ticket)
     }
 
     /// Removes the oldest waiter of the client that is furthest below its share.
     pub fn pop_waiter(&mut self) -> Option<T> {
         loop {
-            let pools = self.pools.iter_mut().filter(|pool| !pool.order.is_empty());
+            let pools = self.pools.iter_mut().filter(|pool| !pool.orders[0].clients.is_empty());
             let pool = pools.min_by_key(|pool| pool.virtual_time)?;
-            let &(lower_bound, ticket, id) = pool.order.first()?;
-            let (client, waiters) = self.waiters.get_mut(&id)?;
-            let virtual_time = *lock_virtual_time(client, self.name);
+            let index = pool.next_order_index;
+            let &(lower_bound, ticket, id) = pool.orders[index].clients.first()?;
+            let WaitingClient { client, entries, waiters } = self.waiters.get_mut(&id)?;
+            let virtual_time = lock_virtual_times(client, self.name)[index];
             if waiters.is_empty() {
-                pool.order.pop_first();
+                for (order, entry) in pool.orders.iter_mut().zip(entries) {
+                    order.clients.remove(entry);
+                }
                 self.waiters.remove(&id);
             } else if virtual_time > lower_bound {
-                pool.order.pop_first();
-                pool.order.insert((virtual_time, ticket, id));
+                entries[index] = (virtual_time, ticket, id);
+                pool.orders[index].clients.pop_first();
+                pool.orders[index].clients.insert(entries[index]);
             } else {
+                pool.next_order_index = 1 - index;
                 return waiters.pop_first().map(|(_, waiter)| waiter);
             }
         }
@@ -114,14 +153,14 @@ mod tests {
     }
 
     #[test]
-    fn time_is_shared_equally_by_pool_and_then_by_weight() {
-        let providers = [1, 9].map(|weight| {
-            let client = Client::new(ClientId::Account(Account::Provider(ProviderId(weight))));
+    fn time_is_shared_equally_by_pool_then_half_by_weight_and_half_equally() {
+        let providers = [100_000, 1, 1, 1, 1].into_iter().zip(0..).map(|(weight, index)| {
+            let client = Client::new(ClientId::Account(Account::Provider(ProviderId(index))));
             client.weight.store(weight, Relaxed);
             (Arc::new(client), 1)
         });
         let strangers = (0..200).map(|bits| (create_stranger(bits), 5));
-        let clients: Vec<_> = providers.into_iter().chain(strangers).collect();
+        let clients: Vec<_> = providers.chain(strangers).collect();
         let (mut queue, mut used_ms) = (FairQueue::new("test"), vec![0; clients.len()]);
         for (index, (client, _)) in clients.iter().enumerate() {
             queue.insert_waiter(client, 0, index);
@@ -133,7 +172,7 @@ mod tests {
             queue.charge_time(client, Duration::from_millis(*cost_ms));
             queue.insert_waiter(client, 0, index);
         }
-        let expected_ms = [1000, 9000].into_iter().chain([50; 200]);
+        let expected_ms = [5000, 1250, 1250, 1250, 1250].into_iter().chain([50; 200]);
         assert!(expected_ms.zip(&used_ms).all(|(ms, &used)| used.abs_diff(ms) <= 5), "{used_ms:?}");
     }
 

@@ -1,23 +1,27 @@
-//! Limits on each client and on all clients together. At a total limit, a client that is below its
-//! share displaces a connection of the client that is furthest above its own.
+//! Limits on each client and on all clients together.
+//!
+//! A resource is *reserved* before the work that needs it, and a refusal fails only that request.
+//! What a client has caused already, such as a connection or a filled buffer, is *charged*. A charge
+//! above a limit closes a connection instead.
 
-use std::cmp::Reverse;
-use std::collections::HashMap;
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Instant;
 
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
-use proofledger_types::api::Account;
+use proofledger_types::api::{Account, MAX_SUBMIT_BYTES};
 use tokio_util::sync::CancellationToken;
 
-use super::client::{Client, ClientId, POOL_COUNT};
+use super::client::{Client, ClientId};
+use super::usage::{ConnectionId, UsageIndex};
 use crate::ApiConfig;
-use crate::error::{ApiResult, ErrorCode};
+use crate::error::{ApiError, ApiResult, ErrorCode};
 
-pub const RESOURCE_COUNT: usize = 4;
+/// The memory of a connection's socket, task and HTTP buffers. TLS doubles it.
+const CONNECTION_BYTES: usize = 48 << 10;
+/// Charges may exceed a memory limit by this much, so that a client at its limit can read refusals.
+const CHARGE_HEADROOM_BYTES: usize = 8 << 20;
 
 /// Something that a client holds for a while.
 #[derive(Clone, Copy, PartialEq)]
@@ -26,9 +30,29 @@ pub enum Resource {
     Streams,
     SubmissionBytes,
     QueryBytes,
+    /// What the kernel and the HTTP library hold beyond [`CONNECTION_BYTES`].
+    TransportBytes,
 }
 
 impl Resource {
+    pub(super) const ALL: [Self; 5] = [
+        Self::Connections,
+        Self::Streams,
+        Self::SubmissionBytes,
+        Self::QueryBytes,
+        Self::TransportBytes,
+    ];
+    const MEMORY: [Self; 3] = [Self::SubmissionBytes, Self::QueryBytes, Self::TransportBytes];
+
+    /// Returns what each account can hold before weights matter. That is enough for the largest
+    /// submission with its results, so large providers cannot keep out a small one.
+    pub(super) fn get_unweighted_amount(self) -> usize {
+        match self {
+            Self::Connections | Self::Streams => 2,
+            _ => 2 * MAX_SUBMIT_BYTES,
+        }
+    }
+
     /// Returns the name of the setting, the total limit and the limit per client.
     fn get_limits(self, config: &ApiConfig) -> (&'static str, usize, usize) {
         match self {
@@ -38,7 +62,7 @@ impl Resource {
                 config.max_connections_per_client.get(),
             ),
             Self::Streams => ("max_streams", config.max_streams, config.max_streams_per_client),
-            Self::SubmissionBytes | Self::QueryBytes => (
+            _ => (
                 "max_buffered_bytes",
                 config.max_buffered_bytes,
                 config.max_buffered_bytes_per_client,
@@ -47,114 +71,74 @@ impl Resource {
     }
 }
 
-type ConnectionId = u64;
-type Usage = [usize; RESOURCE_COUNT];
-
-struct ConnectionEntry {
-    client: Arc<Client>,
-    usage: Usage,
-    closed: CancellationToken,
+pub struct ResourceTable {
+    config: ApiConfig,
+    connection_bytes: usize,
+    displaced_connections: Counter,
+    index: Mutex<UsageIndex>,
 }
 
-#[derive(Default)]
-struct State {
-    /// At most twice the clients that are connected or have used their request burst.
-    clients: HashMap<ClientId, Arc<Client>>,
-    length_after_pruning: usize,
-    connections: HashMap<ConnectionId, ConnectionEntry>,
-    connection_count: ConnectionId,
-    pool_usages: [Usage; POOL_COUNT],
-}
-
-impl State {
-    fn get_client(&mut self, id: ClientId) -> Arc<Client> {
-        if self.clients.len() > 2 * self.length_after_pruning {
-            // An entry outlives its connections, so that reconnecting does not reset the rate limit.
-            let now = Instant::now();
-            self.clients.retain(|_, client| {
-                Arc::strong_count(client) > 1 || *client.replenished_at.lock() > now
-            });
-            self.length_after_pruning = self.clients.len();
-        }
-        self.clients.entry(id).or_insert_with(|| Client::new(id).into()).clone()
+impl ResourceTable {
+    pub fn new(mut config: ApiConfig, displaced_connections: Counter) -> Arc<Self> {
+        let connection_bytes = CONNECTION_BYTES << u8::from(config.tls.is_some());
+        // Idle connections leave a quarter of their client's memory for requests.
+        let connection_count = config.max_buffered_bytes_per_client / 4 * 3 / connection_bytes;
+        config.max_connections_per_client = (config.max_connections_per_client)
+            .min(connection_count.try_into().unwrap_or(std::num::NonZeroUsize::MIN));
+        Arc::new(Self { config, connection_bytes, displaced_connections, index: Mutex::default() })
     }
 
-    fn insert_connection(&mut self, id: ConnectionId, entry: ConnectionEntry) {
-        for (index, amount) in entry.usage.into_iter().enumerate() {
-            entry.client.usage[index].fetch_add(amount, Relaxed);
-            self.pool_usages[entry.client.id.get_pool_index()][index] += amount;
-        }
-        self.connections.insert(id, entry);
+    /// Registers a connection. It is never refused, because it may be about to show a credential:
+    /// at a limit it displaces another.
+    pub fn add_connection(self: &Arc<Self>, address: IpAddr) -> Arc<Connection> {
+        let (mut index, closed) = (self.index.lock(), CancellationToken::new());
+        let client = index.get_client(ClientId::from_address(address));
+        let id = index.add_connection(client.clone(), closed.clone());
+        self.enforce_limits(&mut index, &client, Resource::Connections);
+        Arc::new(Connection { table: self.clone(), id, client: client.into(), closed })
     }
 
-    fn remove_connection(&mut self, id: ConnectionId) -> Option<ConnectionEntry> {
-        let entry = self.connections.remove(&id)?;
-        for (index, amount) in entry.usage.into_iter().enumerate() {
-            entry.client.usage[index].fetch_sub(amount, Relaxed);
-            self.pool_usages[entry.client.id.get_pool_index()][index] -= amount;
-        }
-        Some(entry)
-    }
-
-    /// Does nothing if the connection was displaced.
-    fn update_connection(&mut self, id: ConnectionId, update: impl FnOnce(&mut ConnectionEntry)) {
-        if let Some(mut entry) = self.remove_connection(id) {
-            update(&mut entry);
-            self.insert_connection(id, entry);
-        }
-    }
-
-    /// Returns the connection to close so that `client` can add `amount` of `resource`.
-    fn find_victim(
+    /// Returns whether `amount` more of `resource` exceeds the limit of `client` plus `headroom`.
+    /// All kinds of memory share one limit, and a gateway has the limits of all its accounts.
+    fn exceeds_client_limit(
         &self,
         client: &Client,
         resource: Resource,
         amount: usize,
-    ) -> Option<ConnectionId> {
-        let (index, own_pool) = (resource as usize, client.id.get_pool_index());
-        let pool = (0..POOL_COUNT).max_by_key(|&pool| {
-            (
-                self.pool_usages[pool][index] + amount * usize::from(pool == own_pool),
-                pool == own_pool,
-            )
-        })?;
-        let get_share = |client: &Client, amount: usize| {
-            client.divide_by_weight((client.usage[index].load(Relaxed) + amount) as u128)
+        headroom: usize,
+    ) -> bool {
+        let usage = match Resource::MEMORY.contains(&resource) {
+            true => {
+                Resource::MEMORY.iter().map(|&kind| client.get_usage(kind)).sum::<usize>()
+                    + client.get_usage(Resource::Connections) * self.connection_bytes
+            }
+            false => client.get_usage(resource),
         };
-        let candidates = self.connections.iter().filter(|(_, entry)| {
-            entry.usage[index] > 0 && entry.client.id.get_pool_index() == pool
-        });
-        let (share, _, Reverse(id)) = candidates
-            .map(|(&id, entry)| (get_share(&entry.client, 0), entry.usage[index], Reverse(id)))
-            .max()?;
-        // A tie displaces the oldest, so that idle connections cannot keep out a new address.
-        (pool != own_pool || share >= get_share(client, amount)).then_some(id)
-    }
-}
-
-pub struct ResourceTable {
-    config: ApiConfig,
-    displaced_connections: Counter,
-    state: Mutex<State>,
-}
-
-impl ResourceTable {
-    pub fn new(config: ApiConfig, displaced_connections: Counter) -> Arc<Self> {
-        Arc::new(Self { config, displaced_connections, state: Mutex::default() })
+        let (_, _, limit) = resource.get_limits(&self.config);
+        usage + amount > limit.saturating_mul(client.count_accounts()).saturating_add(headroom)
     }
 
-    /// Registers a connection, which holds nothing until it reserves it.
-    pub fn add_connection(self: &Arc<Self>, address: IpAddr) -> Arc<Connection> {
-        let (mut state, closed) = (self.state.lock(), CancellationToken::new());
-        state.connection_count += 1;
-        let (id, client) =
-            (state.connection_count, state.get_client(ClientId::from_address(address)));
-        let usage = Usage::default();
-        state.insert_connection(
-            id,
-            ConnectionEntry { client: client.clone(), usage, closed: closed.clone() },
-        );
-        Arc::new(Connection { table: self.clone(), id, client: client.into(), closed })
+    /// Closes connections until a charge of `resource` to `client` is within both limits.
+    fn enforce_limits(&self, index: &mut UsageIndex, client: &Client, resource: Resource) {
+        let is_memory = Resource::MEMORY.contains(&resource);
+        let headroom = if is_memory { CHARGE_HEADROOM_BYTES } else { 0 };
+        while self.exceeds_client_limit(client, resource, 0, headroom) {
+            let kinds = if is_memory { &Resource::MEMORY[..] } else { &[resource] };
+            let largest = kinds.iter().filter_map(|&kind| index.find_largest(client.id, kind));
+            let Some((_, victim)) = largest.max() else { break };
+            self.displace_connection(index, victim.0);
+        }
+        let total_limit = resource.get_limits(&self.config).1.saturating_add(headroom);
+        while index.get_total(resource) > total_limit
+            && let Some(victim) = index.find_victim(client, resource, 0)
+        {
+            self.displace_connection(index, victim);
+        }
+    }
+
+    fn displace_connection(&self, index: &mut UsageIndex, id: ConnectionId) {
+        index.close_connection(id);
+        self.displaced_connections.inc();
     }
 }
 
@@ -173,11 +157,23 @@ impl Connection {
 
     /// Moves the connection, with all that it holds, to `account`.
     pub(super) fn set_account(&self, account: Account, weight: u32) {
-        let mut state = self.table.state.lock();
-        let client = state.get_client(ClientId::Account(account));
-        client.weight.store(weight.max(1), Relaxed);
-        state.update_connection(self.id, |entry| entry.client = client.clone());
+        let mut index = self.table.index.lock();
+        let client = index.get_client(ClientId::Account(account));
+        index.assign_account(account, weight, &client);
+        index.move_connection(self.id, &client);
+        for resource in [Resource::Connections, Resource::Streams, Resource::TransportBytes] {
+            self.table.enforce_limits(&mut index, &client, resource);
+        }
         *self.client.lock() = client;
+    }
+
+    /// Moves the share of `account` to the connection's client, which must be in the same pool.
+    pub(super) fn add_account(&self, account: Account, weight: u32) {
+        self.table.index.lock().assign_account(account, weight, &self.get_client());
+    }
+
+    pub(super) fn has_account(&self, account: Account) -> bool {
+        self.table.index.lock().get_holder(account) == Some(self.get_client().id)
     }
 
     /// Counts `amount` of `resource` against both limits until the reservation is dropped.
@@ -187,13 +183,44 @@ impl Connection {
         amount: usize,
     ) -> ApiResult<Reservation> {
         let mut reservation = Reservation { connection: self.clone(), resource, amount: 0 };
-        reservation.raise_amount(amount).map(|()| reservation)
+        reservation.set_amount(amount).map(|()| reservation)
+    }
+
+    /// Replaces the connection's charge of [`Resource::TransportBytes`]. That may close it.
+    pub fn set_transport_bytes(&self, byte_count: usize) {
+        let mut index = self.table.index.lock();
+        index.update_usage(self.id, Resource::TransportBytes, |_| byte_count);
+        self.table.enforce_limits(&mut index, &self.get_client(), Resource::TransportBytes);
+    }
+
+    fn reserve_more(&self, resource: Resource, amount: usize) -> ApiResult<()> {
+        let table = &self.table;
+        let (setting, total_limit, client_limit) = resource.get_limits(&table.config);
+        let (mut index, client) = (table.index.lock(), self.get_client());
+        if table.exceeds_client_limit(&client, resource, amount, 0) {
+            return Err(ErrorCode::ClientLimit.with_message(format_args!(
+                "client {} exceeds {setting}_per_client = {client_limit}",
+                client.id
+            )));
+        }
+        let report_overload = || -> ApiError {
+            ErrorCode::Overloaded.with_message(format_args!(
+                "this validator has reached {setting} = {total_limit}, and client {} has its share",
+                client.id
+            ))
+        };
+        while !self.closed.is_cancelled() && index.get_total(resource) + amount > total_limit {
+            let victim = index.find_victim(&client, resource, amount);
+            table.displace_connection(&mut index, victim.ok_or_else(report_overload)?);
+        }
+        index.update_usage(self.id, resource, |usage| usage + amount);
+        Ok(())
     }
 }
 
 impl Drop for Connection {
     fn drop(&mut self) {
-        self.table.state.lock().remove_connection(self.id);
+        self.table.index.lock().close_connection(self.id);
     }
 }
 
@@ -204,43 +231,33 @@ pub struct Reservation {
 }
 
 impl Reservation {
-    /// Grows the reservation to `total_amount`, unless it has that much already.
-    pub fn raise_amount(&mut self, total_amount: usize) -> ApiResult<()> {
-        let amount @ 1.. = total_amount.saturating_sub(self.amount) else { return Ok(()) };
-        let (Connection { table, id, .. }, index) = (&*self.connection, self.resource as usize);
-        let (setting, total_limit, client_limit) = self.resource.get_limits(&table.config);
-        let (mut state, client) = (table.state.lock(), self.connection.get_client());
-        if client.usage[index].load(Relaxed) + amount > client_limit {
-            return Err(ErrorCode::ClientLimit.with_message(format_args!(
-                "client {} exceeds {setting}_per_client = {client_limit}",
-                client.id
-            )));
+    pub fn amount(&self) -> usize {
+        self.amount
+    }
+
+    /// Grows or shrinks the reservation. After an error it is unchanged.
+    pub fn set_amount(&mut self, amount: usize) -> ApiResult<()> {
+        if amount > self.amount {
+            self.connection.reserve_more(self.resource, amount - self.amount)?;
+        } else if amount < self.amount {
+            let Connection { table, id, .. } = &*self.connection;
+            let release = |usage| usage - (self.amount - amount);
+            table.index.lock().update_usage(*id, self.resource, release);
         }
-        while state.pool_usages.iter().map(|usage| usage[index]).sum::<usize>() + amount
-            > total_limit
-        {
-            let victim = state.find_victim(&client, self.resource, amount);
-            let victim = victim.and_then(|id| state.remove_connection(id)).ok_or_else(|| {
-                ErrorCode::Overloaded.with_message(format_args!(
-                    "this validator has reached {setting} = {total_limit}, and client {} has its share",
-                    client.id
-                ))
-            })?;
-            victim.closed.cancel();
-            table.displaced_connections.inc();
-        }
-        state.update_connection(*id, |entry| entry.usage[index] += amount);
-        self.amount = total_amount;
+        self.amount = amount;
         Ok(())
     }
 }
 
 impl Drop for Reservation {
     fn drop(&mut self) {
-        let Connection { table, id, .. } = &*self.connection;
-        let release =
-            |entry: &mut ConnectionEntry| entry.usage[self.resource as usize] -= self.amount;
-        table.state.lock().update_connection(*id, release);
+        self.set_amount(0).expect("only growth is refused");
+    }
+}
+
+impl Client {
+    pub(super) fn get_usage(&self, resource: Resource) -> usize {
+        self.usage[resource as usize].load(Relaxed)
     }
 }
 

@@ -6,9 +6,9 @@ use std::time::Instant;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-use super::Client;
 use super::cpu_scheduler::CURRENT_CONNECTION;
 use super::fair_queue::{FairQueue, Ticket};
+use super::{Client, Resource};
 use crate::error::{ApiResult, ErrorCode};
 
 type Job = (Arc<Client>, Box<dyn FnOnce() + Send>);
@@ -40,6 +40,21 @@ impl WorkQueue {
         result
             .await
             .map_err(|_| ErrorCode::NotReady.with_message("the request's job has failed"))?
+    }
+
+    /// Like [`Self::run_job`], for a result that can be large. The result may wait for its task's
+    /// turn, so the job reserves the bytes that `count_bytes` returns.
+    pub async fn run_large_job<T: Send + 'static>(
+        &self,
+        job: impl FnOnce() -> ApiResult<T> + Send + 'static,
+        count_bytes: fn(&T) -> usize,
+    ) -> ApiResult<T> {
+        let connection = CURRENT_CONNECTION.get();
+        let reserving_job = move || {
+            let result = job()?;
+            Ok((connection.reserve_resource(Resource::QueryBytes, count_bytes(&result))?, result))
+        };
+        Ok(self.run_job(reserving_job).await?.1)
     }
 
     fn queue_job(&self, client: Arc<Client>, job: Box<dyn FnOnce() + Send>) -> QueuedJob<'_> {

@@ -19,7 +19,6 @@ use utoipa_axum::routes;
 use crate::error::{ApiError, ApiResult, ErrorCode};
 use crate::extract::{PageLimit, PageQuery, Path, Query};
 use crate::format::Format;
-use crate::isolation::WorkQueue;
 use crate::middleware::{mark_final, queue_page};
 use crate::state::{ApiState, SharedState};
 
@@ -48,7 +47,7 @@ pub fn build_routes() -> OpenApiRouter<SharedState> {
 )]
 async fn get_latest_certificate(State(state): State<SharedState>, format: Format) -> ApiResult {
     state.check_caught_up()?;
-    let certified = query_history(&state, &state.point_queries, |history| {
+    let certified = query_history(&state, |history| {
         history.get_latest_checkpoint()?.ok_or_else(|| report_uncertified("checkpoint", 1))
     });
     Ok(format.encode_response(&certified.await?))
@@ -67,7 +66,7 @@ async fn get_certificate(
     if index == 0 {
         return Err(ErrorCode::NotFound.with_message("the first checkpoint has index 1"));
     }
-    let certified = query_history(&state, &state.point_queries, move |history| {
+    let certified = query_history(&state, move |history| {
         history
             .get_certified_checkpoint(index)?
             .ok_or_else(|| report_uncertified("checkpoint", index.0))
@@ -85,9 +84,7 @@ async fn get_period_certificate(
     Path(period): Path<Period>,
     format: Format,
 ) -> ApiResult {
-    let certified = query_history(&state, &state.point_queries, move |history| {
-        find_period_checkpoint(history, period)
-    });
+    let certified = query_history(&state, move |history| find_period_checkpoint(history, period));
     Ok(mark_final(format.encode_response(&certified.await?)))
 }
 
@@ -118,7 +115,7 @@ async fn list_missing_slots(
     Query(query): Query<PageQuery>,
     format: Format,
 ) -> ApiResult {
-    let response = query_history(&state, &state.list_queries, move |history| {
+    let response = query_page(&state, move |history| {
         let page = history.list_missing_slots(period, query.cursor, query.limit.0)?;
         Ok(format
             .encode_response(&page.ok_or_else(|| report_uncertified("period", period.into()))?))
@@ -222,7 +219,7 @@ async fn list_slot_history(
     }
     let caught_up = state.check_caught_up();
     // No page is final, because a slash can follow its period's verdict.
-    let response = query_history(&state, &state.list_queries, move |history| {
+    let response = query_page(&state, move |history| {
         let page = match order {
             SortOrder::Ascending => history.list_slot_history(slot, cursor.unwrap_or(0), limit)?,
             SortOrder::Descending => {
@@ -248,7 +245,7 @@ async fn get_slash(
     Path((period, slot)): Path<(Period, SlotId)>,
     format: Format,
 ) -> ApiResult {
-    let slash = query_history(&state, &state.point_queries, move |history| {
+    let slash = query_history(&state, move |history| {
         history.find_slash(slot, period)?.ok_or_else(|| {
             ErrorCode::NotCertified.with_message(format_args!(
                 "this validator has no certified slash of slot {slot} in period {period}"
@@ -351,15 +348,13 @@ async fn prove_slash(
     format: Format,
 ) -> ApiResult<Option<SlashProof>> {
     let Some(slash) = info.slash.filter(|_| format == Format::Json) else { return Ok(None) };
-    let proof =
-        query_history(state, &state.point_queries, move |history| Ok(history.prove_slash(&slash)?))
-            .await?;
+    let proof = query_history(state, move |history| Ok(history.prove_slash(&slash)?)).await?;
     info.slash.take_if(|_| proof.is_none() && info.proof.details.is_some());
     Ok(proof)
 }
 
 async fn find_verdict(state: &ApiState, obligation: Obligation) -> ApiResult<VerdictInfo> {
-    let info = query_history(state, &state.point_queries, move |history| match obligation {
+    let info = query_history(state, move |history| match obligation {
         Obligation::Proof { slot, period } => {
             find_period_checkpoint(history, period)?;
             history.get_verdict(obligation)?.ok_or_else(|| {
@@ -385,15 +380,28 @@ fn report_uncertified(kind: &str, identifier: u64) -> ApiError {
         .with_message(format_args!("this validator has no certificate for {kind} {identifier} yet"))
 }
 
-/// Runs `query` on `queue`. What a certificate covers is true in every phase, but only a validator
-/// that has caught up may report that there is no certificate.
 async fn query_history<T: Send + 'static>(
     state: &ApiState,
-    queue: &WorkQueue,
     query: impl FnOnce(&History) -> ApiResult<T> + Send + 'static,
 ) -> ApiResult<T> {
+    state.point_queries.run_job(build_history_job(state, query)).await
+}
+
+async fn query_page(
+    state: &ApiState,
+    query: impl FnOnce(&History) -> ApiResult + Send + 'static,
+) -> ApiResult {
+    state.build_large_response(build_history_job(state, query)).await
+}
+
+/// What a certificate covers is true in every phase, but only a validator that has caught up may
+/// report that there is no certificate.
+fn build_history_job<T, Query: FnOnce(&History) -> ApiResult<T>>(
+    state: &ApiState,
+    query: Query,
+) -> impl FnOnce() -> ApiResult<T> + use<T, Query> {
     let (caught_up, history) = (state.check_caught_up(), state.context.history.clone());
-    match queue.run_job(move || query(&history)).await {
+    move || match query(&history) {
         Err(error) if error.code == ErrorCode::NotCertified => caught_up.and(Err(error)),
         result => result,
     }
@@ -406,7 +414,7 @@ async fn list_history<T: BorshSerialize + Serialize>(
     list: impl FnOnce(&History) -> Result<Page<T>, HistoryError> + Send + 'static,
 ) -> ApiResult {
     let caught_up = state.check_caught_up();
-    let response = query_history(state, &state.list_queries, move |history| {
+    let response = query_page(state, move |history| {
         let page = list(history)?;
         match page.next_cursor {
             Some(_) => Ok(mark_final(format.encode_response(&page))),

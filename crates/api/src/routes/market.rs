@@ -59,14 +59,20 @@ async fn get_certified_status(
     format: Format,
 ) -> ApiResult {
     let view = get_certified_view(&state)?;
-    let mut statuses = Vec::with_capacity(query.providers.0.len());
-    for (step_index, providers) in query.providers.0.chunks(STATUS_STEP_PROVIDERS).enumerate() {
-        if step_index > 0 {
+    let mut reservation = CURRENT_CONNECTION.get().reserve_resource(Resource::QueryBytes, 0)?;
+    let (mut statuses, mut reserved_count) = (Vec::new(), 0);
+    for providers in query.providers.0.chunks(STATUS_STEP_PROVIDERS) {
+        if !statuses.is_empty() {
+            // A value takes up to twice its binary length in memory.
+            let step_bytes = borsh::object_length(&statuses[reserved_count..]).unwrap_or_default();
+            reservation.set_amount(reservation.amount() + 2 * step_bytes)?;
+            reserved_count = statuses.len();
             tokio::task::yield_now().await;
         }
         statuses
             .extend(providers.iter().filter_map(|&provider| view.statuses.prove_status(provider)));
     }
+    drop(reservation);
     let status = CertifiedStatus { certified: view.certified.clone(), statuses };
     state.encode_large_response(format, status).await
 }
@@ -262,7 +268,7 @@ pub(super) async fn scan_page<T>(
                 cursor = identifier + 1;
             }
         }
-        reservation.raise_amount(items.capacity() * size_of::<T>())?;
+        reservation.set_amount(items.capacity() * size_of::<T>())?;
         tokio::task::yield_now().await;
     }
 }

@@ -20,17 +20,19 @@ use utoipa::IntoParams;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use crate::connection::{ConnectionContext, attach_guard};
 use crate::error::{ApiResult, ErrorCode};
 use crate::extract::{ProviderList, Query};
-use crate::isolation::{Reservation, Resource};
-use crate::server::ConnectionContext;
+use crate::isolation::{CURRENT_CONNECTION, Reservation, Resource};
 use crate::state::SharedState;
 use crate::subscriptions::{SUBSCRIPTION_BYTES_PER_PROVIDER, Subscription};
 
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(4);
 const KEEP_ALIVE_COMMENT: &[u8] = b":\n\n";
 /// Bounds the time on the server's thread, and the memory that a stalled consumer holds.
-const MAX_EVENTS_PER_CHUNK: usize = 512;
+const MAX_EVENTS_PER_CHUNK: usize = 128;
+/// The memory of an unsent chunk, beside its bytes.
+const CHUNK_OVERHEAD_BYTES: usize = 512;
 
 pub fn build_routes() -> OpenApiRouter<SharedState> {
     OpenApiRouter::new().routes(routes!(stream_challenges)).routes(routes!(stream_slashes))
@@ -155,7 +157,7 @@ impl EventSource for SlashSource {
     async fn read_events(&self, cursor: u64) -> ApiResult<Vec<Slash>> {
         let history = self.0.context.history.clone();
         let list = move || Ok(history.list_slashes(None, cursor, MAX_EVENTS_PER_CHUNK)?.items);
-        self.0.list_queries.run_job(list).await
+        self.0.list_queries.run_large_job(list, |slashes| size_of_val(&slashes[..])).await
     }
 
     async fn wait_for_events(&self, cursor: u64) {
@@ -208,7 +210,7 @@ impl<Source: EventSource> EventReader<Source> {
             let chunk = self.read_chunk().await?;
             if !chunk.is_empty() {
                 self.was_stale = false;
-                return Ok(chunk.into());
+                return reserve_chunk(chunk);
             }
         }
     }
@@ -224,7 +226,7 @@ async fn start_stream(
     let mut reader =
         EventReader { source, state, was_stale: false, cursor, has_backlog: false, _reservation };
     // The first read precedes the response headers, so that its error gets an HTTP status.
-    let first_chunk = Bytes::from([KEEP_ALIVE_COMMENT, &reader.read_chunk().await?].concat());
+    let first_chunk = reserve_chunk([KEEP_ALIVE_COMMENT, &reader.read_chunk().await?].concat())?;
     let later_chunks = stream::try_unfold(reader, |mut reader| async move {
         ApiResult::Ok(Some((reader.wait_for_chunk().await?, reader)))
     });
@@ -245,6 +247,14 @@ async fn start_stream(
         (HeaderName::from_static("x-accel-buffering"), "no"),
     ];
     Ok((headers, Body::from_stream(chunks)).into_response())
+}
+
+/// Counts `chunk` as the client's memory until it is written.
+fn reserve_chunk(chunk: Vec<u8>) -> ApiResult<Bytes> {
+    let byte_count = chunk.capacity() + CHUNK_OVERHEAD_BYTES;
+    let reservation =
+        CURRENT_CONNECTION.get().reserve_resource(Resource::QueryBytes, byte_count)?;
+    Ok(attach_guard(chunk, reservation))
 }
 
 fn write_event(chunk: &mut Vec<u8>, first_line: std::fmt::Arguments, data: &impl Serialize) {

@@ -3,27 +3,25 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Extension;
-use axum::body::{Body, HttpBody};
+use axum::body::{Bytes, to_bytes};
 use axum::extract::{Query, Request, State};
+use axum::http::HeaderMap;
 use axum::response::Response;
-use futures::StreamExt;
 use proofledger_types::api::{
     CertifiedResponse, LoadTable, MAX_SUBMIT_BYTES, MAX_SUBMIT_ITEMS, NodePhase, SubmitOptions,
     SubmitRequest,
 };
 use proofledger_validator::{Batch, BatchOutcome, PendingRequest};
 use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use crate::ApiContext;
 use crate::config::to_duration;
-use crate::error::{ApiResult, ErrorCode};
+use crate::error::{ApiResult, ErrorCode, check_size};
 use crate::format::Format;
-use crate::isolation::{Reservation, Resource};
-use crate::server::ConnectionContext;
+use crate::isolation::{CURRENT_CONNECTION, Connection, Reservation, Resource};
 use crate::state::SharedState;
 
 pub const SUBMIT_PATH: &str = "/v1/submissions";
@@ -34,6 +32,8 @@ const MAX_INLINE_BYTES: usize = 24 << 10;
 /// A response waits this long for the commit that seeds its challenge, which is faster than a retry.
 const EARLY_RESPONSE_TIMEOUT: Duration = Duration::from_millis(250);
 const EARLY_RESPONSE_POLL_INTERVAL: Duration = Duration::from_millis(8);
+/// The memory of an item's result while it is pending, and in a JSON response.
+const RESULT_BYTES_PER_ITEM: usize = 128;
 
 pub fn build_routes() -> OpenApiRouter<SharedState> {
     OpenApiRouter::new().routes(routes!(post_submissions)).routes(routes!(get_load))
@@ -58,36 +58,24 @@ async fn get_load(State(state): State<SharedState>, format: Format) -> Response 
     request_body(content((SubmitRequest = "application/json"), ("application/vnd.proofledger.v1+borsh"))),
     responses((status = OK, body = CertifiedResponse))
 )]
-pub async fn post_submissions(
-    State(state): State<SharedState>,
-    Extension(connection): Extension<Arc<ConnectionContext>>,
-    request: Request,
-) -> ApiResult {
+pub async fn post_submissions(State(state): State<SharedState>, request: Request) -> ApiResult {
     let format = Format::from_content_type(request.headers())?;
     let Query(options) = Query::<SubmitOptions>::try_from_uri(request.uri())?;
     let response_format = Format::from_accept(request.headers());
-    let max_bytes = if format == Format::Json { MAX_JSON_BYTES } else { MAX_SUBMIT_BYTES };
-    let mut reservation = connection.resources.reserve_resource(Resource::SubmissionBytes, 0)?;
-    let body_timeout = to_duration(state.config.body_timeout_ms);
-    let bytes = read_body(request.into_body(), max_bytes, body_timeout, &mut reservation).await?;
+    // The connection's task has received the body, and has reserved its memory.
+    let bytes = to_bytes(request.into_body(), usize::MAX).await;
+    let bytes = bytes.map_err(|error| ErrorCode::InvalidBody.with_message(error))?;
 
-    let start = Instant::now();
-    let (pending, receivers) = if bytes.len() <= MAX_INLINE_BYTES {
-        let context = &state.context;
-        let (mut pending, mut receivers) = admit_body(context, format, bytes, options, start)?;
-        while pending.has_early_responses() && start.elapsed() < EARLY_RESPONSE_TIMEOUT {
-            sleep(EARLY_RESPONSE_POLL_INTERVAL).await;
-            let batches = context.admission.admit_early_responses(&mut pending);
-            receivers.extend(submit_batches(context, batches, options, Duration::ZERO));
-        }
-        (pending, receivers)
-    } else {
-        let job_state = state.clone();
-        state
-            .large_submissions
-            .run_job(move || admit_body(&job_state.context, format, bytes, options, start))
-            .await?
-    };
+    let (start, is_small) = (Instant::now(), bytes.len() <= MAX_INLINE_BYTES);
+    let (job_state, connection) = (state.clone(), CURRENT_CONNECTION.get());
+    let job = move || admit_body(&job_state.context, &connection, format, bytes, options, start);
+    let (mut pending, mut receivers, _reservation) =
+        if is_small { job()? } else { state.large_submissions.run_job(job).await? };
+    while is_small && pending.has_early_responses() && start.elapsed() < EARLY_RESPONSE_TIMEOUT {
+        sleep(EARLY_RESPONSE_POLL_INTERVAL).await;
+        let batches = state.context.admission.admit_early_responses(&mut pending);
+        receivers.extend(submit_batches(&state.context, batches, options, Duration::ZERO));
+    }
     let deadline = start + to_duration(state.config.submit_timeout_ms);
     let mut outcomes = Vec::with_capacity(receivers.len());
     for receiver in receivers {
@@ -108,51 +96,35 @@ pub async fn post_submissions(
     }))
 }
 
-/// Reserves memory as bytes arrive, so that a `Content-Length` alone takes none from other clients.
-async fn read_body(
-    body: Body,
-    max_bytes: usize,
-    body_timeout: Duration,
-    reservation: &mut Reservation,
-) -> ApiResult<Vec<u8>> {
-    check_size(body.size_hint().lower() as usize, max_bytes, "bytes")?;
-    let read_chunks = async {
-        let (mut chunks, mut bytes) = (body.into_data_stream(), Vec::new());
-        while let Some(chunk) = chunks.next().await {
-            let chunk = chunk.map_err(|error| ErrorCode::InvalidBody.with_message(error))?;
-            check_size(bytes.len() + chunk.len(), max_bytes, "bytes or more")?;
-            reservation.raise_amount(bytes.len() + chunk.len())?;
-            bytes.extend_from_slice(&chunk);
-        }
-        Ok(bytes)
-    };
-    timeout(body_timeout, read_chunks).await.map_err(|_| {
-        ErrorCode::BodyTimeout.with_message(format_args!(
-            "the request body did not arrive within body_timeout_ms = {}",
-            body_timeout.as_millis()
-        ))
-    })?
+pub fn get_max_body_bytes(headers: &HeaderMap) -> ApiResult<usize> {
+    Ok(match Format::from_content_type(headers)? {
+        Format::Json => MAX_JSON_BYTES,
+        Format::Binary => MAX_SUBMIT_BYTES,
+    })
 }
 
 fn admit_body(
     context: &ApiContext,
+    connection: &Arc<Connection>,
     format: Format,
-    bytes: Vec<u8>,
+    bytes: Bytes,
     options: SubmitOptions,
     received_at: Instant,
-) -> ApiResult<(PendingRequest, Vec<oneshot::Receiver<BatchOutcome>>)> {
+) -> ApiResult<(PendingRequest, Vec<oneshot::Receiver<BatchOutcome>>, Reservation)> {
     let request: SubmitRequest = format.decode_body(&bytes)?;
-    let item_count =
+    let item_count: usize =
         request.submissions.iter().map(|submission| submission.body.count_items()).sum();
     check_size(item_count, MAX_SUBMIT_ITEMS, "items")?;
     if format == Format::Json {
         let binary_length = borsh::object_length(&request).unwrap_or(usize::MAX);
         check_size(binary_length, MAX_SUBMIT_BYTES, "bytes in the binary encoding")?;
     }
+    let reservation = connection
+        .reserve_resource(Resource::SubmissionBytes, item_count * RESULT_BYTES_PER_ITEM)?;
     let is_ready = context.get_serving_phase() == NodePhase::Ready;
     let is_shedding = context.sequencing.is_shedding_challenges();
     let (pending, batches) = context.admission.admit_request(request, is_ready, is_shedding);
-    Ok((pending, submit_batches(context, batches, options, received_at.elapsed())))
+    Ok((pending, submit_batches(context, batches, options, received_at.elapsed()), reservation))
 }
 
 fn submit_batches(
@@ -171,13 +143,4 @@ fn submit_batches(
         context.sequencing.submit_batches(batches);
     }
     receivers
-}
-
-fn check_size(size: usize, limit: usize, unit: &str) -> ApiResult<()> {
-    if size > limit {
-        return Err(ErrorCode::BodyTooLarge.with_message(format_args!(
-            "the request has {size} {unit}, but the limit is {limit}"
-        )));
-    }
-    Ok(())
 }

@@ -3,6 +3,7 @@
 
 use std::time::{Duration, SystemTime};
 
+use futures::future::join_all;
 use proofledger_types::api::*;
 use proofledger_types::{CustomerId, ProviderId, ValidatorId};
 use tokio::io::AsyncWriteExt;
@@ -35,7 +36,7 @@ async fn unread_responses_refuse_no_provider() {
         unread.push((connection.send_get("/v1/providers/0/slots").await, connection));
     }
     let connection = node.connect().await;
-    connection.send_get("/v1/providers/0/slots?limit=990").await.read_text().await;
+    connection.send_get("/v1/providers/0/slots?limit=900").await.read_text().await;
     let metrics = connection.send_get("/metrics").await.read_text().await;
     assert!(!metrics.contains("proofledger_displaced_connections_total 0"), "{metrics}");
     assert_provider_is_served(&mut node).await;
@@ -43,9 +44,9 @@ async fn unread_responses_refuse_no_provider() {
 
 #[tokio::test]
 async fn incomplete_bodies_refuse_no_provider() {
-    // Exactly 200 bodies of 20,000 bytes with the overhead of their requests.
+    // 200 bodies of 20,000 bytes do not fit.
     let mut node =
-        TestNode::start("max_buffered_bytes = 4_409_600\nbody_timeout_ms = 600000").await;
+        TestNode::start("max_buffered_bytes = 4_000_000\nbody_timeout_ms = 600000").await;
     let request = format!(
         "POST /v1/submissions HTTP/1.1\r\ncontent-type: application/json\r\n\
          content-length: 20001\r\n\r\n{:20000}",
@@ -60,7 +61,7 @@ async fn incomplete_bodies_refuse_no_provider() {
     wait_until(async || {
         connection.post_body(BINARY_CONTENT_TYPE, vec![0; 5]).await.read_body(200).await;
         let metrics = connection.send_get("/metrics").await.read_text().await;
-        metrics.contains("proofledger_displaced_connections_total 1")
+        !metrics.contains("proofledger_displaced_connections_total 0")
     })
     .await;
     assert_provider_is_served(&mut node).await;
@@ -97,5 +98,43 @@ async fn only_a_fresh_credential_for_this_validator_authenticates() {
             .header(CREDENTIAL_HEADER, credential.to_header());
         let reply = node.connect().await.send_request(request, ()).await;
         reply.assert_error(429, "client_limit", &format!("client {expected_client} exceeds")).await;
+    }
+}
+
+fn sign_credential(node: &TestNode, provider: u32, signer: u32) -> String {
+    let key = SEED.derive_provider_seed(ProviderId(signer)).to_signing_key();
+    let account = Account::Provider(ProviderId(provider));
+    Credential::sign(&node.chain, ValidatorId(0), account, &key, SystemTime::now()).to_header()
+}
+
+#[tokio::test]
+async fn idle_connections_from_its_address_neither_refuse_nor_displace_a_provider() {
+    let node = TestNode::start("max_connections_per_client = 20").await;
+    let open_idle = async || join_all((0..100).map(|_| connect_stranger(&node, 1))).await;
+    let _idle = open_idle().await;
+    let connection = node.connect().await;
+    let request =
+        build_request("GET", "/v1/status").header(CREDENTIAL_HEADER, sign_credential(&node, 0, 0));
+    connection.send_request(request, ()).await.read_text().await;
+    let _idle = open_idle().await;
+    wait_until(async || {
+        let metrics = connection.send_get("/metrics").await.read_text().await;
+        metrics.contains("proofledger_displaced_connections_total 180")
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn each_valid_credential_of_a_gateway_adds_to_its_limits() {
+    let node = TestNode::start("max_streams_per_client = 1").await;
+    let (connection, mut streams) = (node.connect().await, Vec::new());
+    for (provider, signer, expected_status) in
+        [(0, 0, 200), (0, 0, 429), (1, 2, 429), (1, 1, 200), (1, 1, 429), (2, 2, 200)]
+    {
+        let request = build_request("GET", "/v1/slashes/stream")
+            .header(CREDENTIAL_HEADER, sign_credential(&node, 0, 0))
+            .header(CREDENTIAL_HEADER, sign_credential(&node, provider, signer));
+        let reply = streams.push_mut(connection.send_request(request, ()).await);
+        assert_eq!(reply.0.status(), expected_status, "provider {provider}, signer {signer}");
     }
 }

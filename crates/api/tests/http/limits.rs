@@ -18,26 +18,19 @@ async fn wait_for_success(node: &TestNode, path: &str) {
 }
 
 #[tokio::test]
-async fn a_connection_over_the_limit_is_refused_until_another_closes() {
-    for (suffix, status, code) in LIMIT_SCOPES {
-        let setting = format!("max_connections{suffix} = 1");
-        let node = TestNode::start(&setting).await;
-        let first = node.connect().await;
-        first.send_get("/health/live").await.read_text().await;
-        node.connect()
-            .await
-            .send_get("/health/live")
-            .await
-            .assert_error(status, code, &setting)
-            .await;
-        let stream = TcpStream::connect(node.address).await.unwrap();
-        let response = exchange_text(stream, "GET /health/live HTTP/1.1\r\n\r\n").await;
-        assert!(
-            response.contains("connection: close") && response.contains(&setting),
-            "{response}"
-        );
-        drop(first);
-        wait_for_success(&node, "/health/live").await;
+async fn a_connection_over_the_limit_displaces_the_oldest() {
+    for setting in [
+        "max_connections = 2",
+        "max_connections_per_client = 2",
+        "max_buffered_bytes_per_client = 150_000",
+    ] {
+        let node = TestNode::start(setting).await;
+        let oldest = TcpStream::connect(node.address).await.unwrap();
+        let newer = [node.connect().await, node.connect().await];
+        for connection in newer.iter().rev() {
+            connection.send_get("/health/live").await.read_text().await;
+        }
+        assert_eq!(exchange_text(oldest, "").await, "");
     }
 }
 
@@ -46,7 +39,7 @@ async fn a_stream_or_large_response_over_the_limit_is_refused_until_another_ends
     for (suffix, status, code) in LIMIT_SCOPES {
         for (setting, path) in [
             (format!("max_streams{suffix} = 1"), "/v1/slashes/stream"),
-            (format!("max_buffered_bytes{suffix} = 300000"), LARGE_PAGE),
+            (format!("max_buffered_bytes{suffix} = 380000"), LARGE_PAGE),
         ] {
             let node = TestNode::start(&setting).await;
             let connection = node.connect().await;
@@ -61,8 +54,8 @@ async fn a_stream_or_large_response_over_the_limit_is_refused_until_another_ends
 
 #[tokio::test]
 async fn concurrent_pages_wait_instead_of_exceeding_the_buffer_limit() {
-    // The 200 pages have 38 MB.
-    let node = TestNode::start("max_buffered_bytes_per_client = 8_000_000").await;
+    // The 200 pages have 38 MB. The limit also covers the waiting requests and the kernel's buffers.
+    let node = TestNode::start("max_buffered_bytes_per_client = 16_000_000").await;
     let connection = node.connect().await;
     let read_page = async |_| connection.send_get(LARGE_PAGE).await.read_body(200).await;
     let pages = join_all((0..200).map(read_page)).await;
@@ -89,17 +82,24 @@ async fn a_client_that_reads_a_burst_of_refusals_keeps_its_connection() {
 }
 
 #[tokio::test]
-async fn a_client_that_reads_no_refusal_is_disconnected() {
-    let node = TestNode::start("max_buffered_bytes_per_client = 100").await;
-    let stream = TokioIo::new(TcpStream::connect(node.address).await.unwrap());
-    let mut builder = http2::Builder::new(TokioExecutor::new());
-    let (mut sender, connection) =
-        builder.initial_stream_window_size(0).handshake(stream).await.unwrap();
-    let send_request =
-        |_| sender.send_request(build_request("GET", "/v1/status").body(String::new()).unwrap());
-    let _replies: Vec<_> = (0..300).map(send_request).collect();
-    let task = tokio::spawn(connection);
-    wait_until(async || task.is_finished()).await;
+async fn a_client_that_leaves_responses_unread_is_disconnected() {
+    for (settings, path, request_count) in [
+        ("max_buffered_bytes_per_client = 100\nwrite_timeout_ms = 600_000", "/v1/status", 4000),
+        ("max_buffered_bytes_per_client = 100\nwrite_timeout_ms = 100", "/v1/status", 1),
+        ("write_timeout_ms = 100", "/v1/status", 1),
+        ("write_timeout_ms = 100", "/v1/slashes/stream", 1),
+    ] {
+        let node = TestNode::start(settings).await;
+        let stream = TokioIo::new(TcpStream::connect(node.address).await.unwrap());
+        let mut builder = http2::Builder::new(TokioExecutor::new());
+        let (mut sender, connection) =
+            builder.initial_stream_window_size(0).handshake(stream).await.unwrap();
+        let send_request =
+            |_| sender.send_request(build_request("GET", path).body(String::new()).unwrap());
+        let _replies: Vec<_> = (0..request_count).map(send_request).collect();
+        let task = tokio::spawn(connection);
+        wait_until(async || task.is_finished()).await;
+    }
 }
 
 #[tokio::test]

@@ -10,6 +10,8 @@ use crate::{
 };
 
 pub const CREDENTIAL_HEADER: &str = "proofledger-credential";
+/// A gateway repeats the header, once for each account. A validator ignores further ones.
+pub const MAX_CREDENTIALS_PER_REQUEST: usize = 16;
 /// The largest difference between the time of a credential and the validator's clock.
 pub const CREDENTIAL_LIFETIME: Duration = Duration::from_secs(600);
 

@@ -1,5 +1,5 @@
 use std::net::Ipv4Addr;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use proofledger_types::ProviderId;
 
@@ -77,12 +77,77 @@ fn providers_take_back_their_pool_and_share_it_by_weight() {
     large_provider.set_account(Account::Provider(ProviderId(1)), 3);
     let reservations = reserve_all(&large_provider);
     let counts = [&strangers, &small_provider, &reservations].map(|held| count_open(held));
-    assert_eq!(counts, [100, 25, 75]);
+    assert_eq!(counts, [100, 26, 74]);
 }
 
 #[test]
 fn idle_clients_are_pruned() {
     let table = build_table("");
     (0..10_000).for_each(|bits| drop(connect_address(&table, bits)));
-    assert_eq!(table.state.lock().clients.len(), 1);
+    assert_eq!(table.index.lock().count_clients(), 1);
+}
+
+fn connect_provider(table: &Arc<ResourceTable>, provider: u32, weight: u32) -> Arc<Connection> {
+    let connection = connect_address(table, 0);
+    connection.set_account(Account::Provider(ProviderId(provider)), weight);
+    connection
+}
+
+#[test]
+fn large_providers_leave_the_smallest_a_whole_submission() {
+    let table = build_table("");
+    let fill_memory = |provider| {
+        let reservations = std::iter::from_fn(|| {
+            let connection = connect_provider(&table, provider, 100_000);
+            connection.reserve_resource(Resource::SubmissionBytes, 1 << 20).ok()
+        });
+        reservations.collect::<Vec<_>>()
+    };
+    let _held = [0, 1, 2].map(fill_memory);
+    let small_provider = connect_provider(&table, 3, 1);
+    let _submission =
+        small_provider.reserve_resource(Resource::SubmissionBytes, 2 * MAX_SUBMIT_BYTES).unwrap();
+    let _held = [0, 1, 2].map(fill_memory);
+    assert!(!small_provider.closed.is_cancelled());
+    let refusal = small_provider.reserve_resource(Resource::SubmissionBytes, 1 << 20).err();
+    assert_eq!(refusal.map(|error| error.code), Some(ErrorCode::Overloaded));
+}
+
+#[test]
+fn a_gateway_has_the_shares_of_its_providers_and_each_share_exists_once() {
+    let table = build_table("max_streams = 100\nmax_streams_per_client = 30");
+    let [first, second] = [0, 1].map(|provider| connect_provider(&table, provider, 1));
+    let count_streams = |connection: &Arc<Connection>| reserve_all(connection).len();
+    let add_providers = |connection: &Connection| {
+        [2, 3].map(|index| connection.add_account(Account::Provider(ProviderId(index)), 1))
+    };
+    add_providers(&first);
+    assert_eq!([&first, &second].map(count_streams), [90, 30]);
+    add_providers(&second);
+    assert_eq!([&first, &second].map(count_streams), [30, 90]);
+
+    let fill_streams = || {
+        let connections = std::iter::repeat_with(|| connect_provider(&table, 0, 1));
+        let streams =
+            connections.map_while(|each| each.reserve_resource(Resource::Streams, 1).ok());
+        streams.collect::<Vec<_>>()
+    };
+    let _single_provider = fill_streams();
+    assert_eq!(count_streams(&second), 75);
+}
+
+#[test]
+fn all_memory_of_a_client_has_one_limit() {
+    let table = build_table("max_buffered_bytes_per_client = 1_000_000");
+    let [first, second] = [(); 2].map(|()| connect_address(&table, 1));
+    first.set_transport_bytes(300_000);
+    let _query = second.reserve_resource(Resource::QueryBytes, 300_000).unwrap();
+    let remaining_bytes = 400_000 - 2 * CONNECTION_BYTES;
+    assert!(second.reserve_resource(Resource::SubmissionBytes, remaining_bytes + 1).is_err());
+    assert!(second.reserve_resource(Resource::SubmissionBytes, remaining_bytes).is_ok());
+
+    first.set_transport_bytes(300_000 + remaining_bytes + CHARGE_HEADROOM_BYTES);
+    assert!(!first.closed.is_cancelled());
+    second.set_transport_bytes(1);
+    assert_eq!([&first, &second].map(|each| each.closed.is_cancelled()), [true, false]);
 }

@@ -1,0 +1,178 @@
+//! Charges a client for all the memory that its connection holds.
+//!
+//! Each poll of the connection's task reads a bounded input. In the same poll, every request and
+//! every body frame leaves the HTTP library for reserved memory, or is dropped. What the library and
+//! the kernel still hold is then charged. So no buffer can grow while a handler waits.
+
+mod request;
+mod response;
+mod socket;
+
+use std::collections::HashMap;
+use std::future::poll_fn;
+use std::pin::pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use axum::BoxError;
+use futures::StreamExt;
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep};
+use tokio_util::sync::CancellationToken;
+
+pub use self::request::accept_request;
+pub use self::response::{ResponseGuard, attach_guard};
+use self::socket::NEGLIGIBLE_KERNEL_BYTES;
+pub use self::socket::Socket;
+use crate::isolation::{Authenticator, Connection};
+
+/// The task of an open request, with a refusal as its response.
+const OPEN_REQUEST_BYTES: usize = 2 << 10;
+/// The HTTP/2 library's tables never shrink. These are their entries for a stream and for a frame.
+const RETAINED_BYTES_PER_STREAM: usize = 1536;
+const RETAINED_BYTES_PER_FRAME: usize = 512;
+/// The fixed charge for a connection includes this much of the above.
+const INCLUDED_BYTES: usize = 8 << 10;
+/// The kernel's memory is measured after this much traffic, and at this interval while it can grow
+/// or shrink without waking the connection's task.
+const MEASUREMENT_TRAFFIC_BYTES: usize = 32 << 10;
+const MEASUREMENT_INTERVAL: Duration = Duration::from_secs(1);
+/// The pages that one connection may have in production or unsent. Its further requests wait.
+const MAX_ACTIVE_PAGES: usize = 32;
+
+type RequestId = u64;
+
+#[derive(Default)]
+struct RequestTable {
+    next_id: RequestId,
+    open_count: usize,
+    /// Also counts the finished requests whose last frame may be waiting for the socket.
+    held_count: usize,
+    peak_held_count: usize,
+    /// The body frames of the current poll.
+    frame_count: usize,
+    peak_frame_count: usize,
+    /// The number of unwritten chunks of each response that has any, and its last progress.
+    unwritten: HashMap<RequestId, (usize, Instant)>,
+}
+
+impl RequestTable {
+    /// Returns the memory of the requests, beside their reservations.
+    fn finish_poll(&mut self, is_write_blocked: bool) -> usize {
+        self.peak_held_count = self.peak_held_count.max(self.held_count);
+        self.peak_frame_count = self.peak_frame_count.max(std::mem::take(&mut self.frame_count));
+        if !is_write_blocked {
+            self.held_count = self.open_count;
+        }
+        self.held_count * OPEN_REQUEST_BYTES
+            + self.peak_held_count * RETAINED_BYTES_PER_STREAM
+            + self.peak_frame_count * RETAINED_BYTES_PER_FRAME
+    }
+}
+
+/// The request extension that tells a handler about its connection.
+pub struct ConnectionContext {
+    pub resources: Arc<Connection>,
+    /// Not shared within a client, so that a stalled connection delays only itself.
+    pub page_permits: Arc<Semaphore>,
+    pub shutdown: CancellationToken,
+    authenticator: Mutex<Authenticator>,
+    requests: Arc<Mutex<RequestTable>>,
+    body_readers: Mutex<FuturesUnordered<BoxFuture<'static, ()>>>,
+}
+
+impl ConnectionContext {
+    pub fn new(resources: Arc<Connection>, shutdown: CancellationToken) -> Arc<Self> {
+        let page_permits = Semaphore::new(MAX_ACTIVE_PAGES).into();
+        let (authenticator, requests, body_readers) = Default::default();
+        Arc::new(Self { resources, page_permits, shutdown, authenticator, requests, body_readers })
+    }
+
+    /// Runs `protocol`, which uses `socket` and calls [`accept_request`]. Fails if a response makes
+    /// no progress for `write_timeout`.
+    pub async fn drive_protocol(
+        &self,
+        socket: &Socket,
+        write_timeout: Duration,
+        protocol: impl Future<Output = Result<(), BoxError>>,
+    ) -> Result<(), BoxError> {
+        let (mut protocol, mut timer) = (pin!(protocol), pin!(sleep(write_timeout / 4)));
+        let (mut kernel_bytes, mut unmeasured_bytes, mut charged_bytes) = (0, 0, 0);
+        let poll_connection = |context: &mut Context| {
+            socket.start_poll();
+            self.authenticator.lock().start_poll();
+            if let Poll::Ready(result) = protocol.as_mut().poll(context) {
+                return Poll::Ready(result);
+            }
+            while let Poll::Ready(Some(())) = self.body_readers.lock().poll_next_unpin(context) {}
+
+            let (activity, now) = (socket.get_activity(), Instant::now());
+            let is_due = timer.deadline() <= now;
+            if is_due && self.has_stalled_response(now, write_timeout) {
+                return Poll::Ready(Err("a response made no progress in write_timeout_ms".into()));
+            }
+            unmeasured_bytes += activity.byte_count;
+            if is_due || unmeasured_bytes >= MEASUREMENT_TRAFFIC_BYTES {
+                (kernel_bytes, unmeasured_bytes) = (socket.measure_kernel_bytes().iter().sum(), 0);
+            }
+            let request_bytes = self.requests.lock().finish_poll(activity.is_write_blocked);
+            let byte_count = (kernel_bytes + request_bytes).saturating_sub(INCLUDED_BYTES);
+            if std::mem::replace(&mut charged_bytes, byte_count) != byte_count {
+                self.resources.set_transport_bytes(byte_count);
+            }
+
+            let is_quiet = activity.is_awaiting_input && kernel_bytes <= NEGLIGIBLE_KERNEL_BYTES;
+            let max_interval = if is_quiet { Duration::MAX } else { MEASUREMENT_INTERVAL };
+            let deadline = now + max_interval.min(write_timeout / 4);
+            if is_due || deadline < timer.deadline() {
+                timer.as_mut().reset(deadline);
+            }
+            if timer.as_mut().poll(context).is_ready() {
+                context.waker().wake_by_ref();
+            }
+            Poll::Pending
+        };
+        poll_fn(poll_connection).await
+    }
+
+    fn has_stalled_response(&self, now: Instant, write_timeout: Duration) -> bool {
+        let requests = self.requests.lock();
+        requests.unwritten.values().any(|&(_, progress_at)| progress_at + write_timeout < now)
+    }
+
+    /// Keeps the connection charged until the client has acknowledged the last response.
+    pub async fn wait_for_acknowledgement(&self, socket: &Socket) {
+        while let [received_bytes, sent_bytes] = socket.measure_kernel_bytes()
+            && sent_bytes > NEGLIGIBLE_KERNEL_BYTES
+        {
+            self.resources.set_transport_bytes(received_bytes + sent_bytes);
+            sleep(MEASUREMENT_INTERVAL).await;
+        }
+    }
+}
+
+/// Counts a request as open until it is dropped.
+struct OpenRequest {
+    id: RequestId,
+    table: Arc<Mutex<RequestTable>>,
+}
+
+impl OpenRequest {
+    fn new(table: &Arc<Mutex<RequestTable>>) -> Self {
+        let mut requests = table.lock();
+        requests.next_id += 1;
+        requests.open_count += 1;
+        requests.held_count += 1;
+        Self { id: requests.next_id, table: table.clone() }
+    }
+}
+
+impl Drop for OpenRequest {
+    fn drop(&mut self) {
+        self.table.lock().open_count -= 1;
+    }
+}

@@ -1,0 +1,142 @@
+//! A TCP stream that limits each poll's input, and reports what the kernel holds for it.
+
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use parking_lot::Mutex;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf, Take};
+use tokio::net::TcpStream;
+
+/// The HTTP/2 library decodes all available input before it hands over one request. This limit
+/// bounds the memory and the CPU time that it takes before either is charged.
+const READ_BYTES_PER_POLL: u64 = 16 << 10;
+/// Kernel memory up to this size is not worth a measurement each second, or a connection reset.
+pub const NEGLIGIBLE_KERNEL_BYTES: usize = 8 << 10;
+
+struct State {
+    stream: Take<TcpStream>,
+    activity: Activity,
+}
+
+/// What happened on a socket since [`Socket::start_poll`].
+#[derive(Clone, Copy, Default)]
+pub struct Activity {
+    pub byte_count: usize,
+    /// The kernel has no input, and will wake the task when some arrives.
+    pub is_awaiting_input: bool,
+    pub is_write_blocked: bool,
+}
+
+/// Clones share the stream.
+#[derive(Clone)]
+pub struct Socket(Arc<Mutex<State>>);
+
+impl Socket {
+    pub fn new(stream: TcpStream) -> Self {
+        Self(Arc::new(State { stream: stream.take(0), activity: Activity::default() }.into()))
+    }
+
+    pub fn start_poll(&self) {
+        let mut state = self.0.lock();
+        state.stream.set_limit(READ_BYTES_PER_POLL);
+        state.activity = Activity::default();
+    }
+
+    pub fn get_activity(&self) -> Activity {
+        self.0.lock().activity
+    }
+
+    /// Returns the kernel's memory for received and for unacknowledged bytes.
+    pub fn measure_kernel_bytes(&self) -> [usize; 2] {
+        measure_kernel_bytes(self.0.lock().stream.get_ref())
+    }
+}
+
+#[cfg(target_os = "linux")]
+#[expect(unsafe_code, reason = "no library has a safe interface to SO_MEMINFO")]
+fn measure_kernel_bytes(stream: &TcpStream) -> [usize; 2] {
+    use std::os::fd::AsRawFd;
+
+    let mut values = [0u32; 8];
+    let mut length = size_of_val(&values) as libc::socklen_t;
+    // SAFETY: `stream` is open, and the kernel writes at most `length` bytes to `values`.
+    unsafe {
+        let (descriptor, buffer) = (stream.as_raw_fd(), values.as_mut_ptr().cast());
+        libc::getsockopt(descriptor, libc::SOL_SOCKET, libc::SO_MEMINFO, buffer, &mut length);
+    }
+    [libc::SK_MEMINFO_RMEM_ALLOC, libc::SK_MEMINFO_WMEM_QUEUED]
+        .map(|index| values[index as usize] as usize)
+}
+
+#[cfg(not(target_os = "linux"))]
+fn measure_kernel_bytes(_: &TcpStream) -> [usize; 2] {
+    [0; 2]
+}
+
+impl Drop for State {
+    /// After an ordinary close, the kernel would keep unsent bytes that nobody is charged for.
+    fn drop(&mut self) {
+        let stream = self.stream.get_ref();
+        let [_, unacknowledged_bytes] = measure_kernel_bytes(stream);
+        if unacknowledged_bytes > NEGLIGIBLE_KERNEL_BYTES {
+            _ = stream.set_zero_linger();
+        }
+    }
+}
+
+impl AsyncRead for Socket {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        context: &mut Context,
+        buffer: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        let mut state = self.0.lock();
+        if state.stream.limit() == 0 {
+            context.waker().wake_by_ref();
+            return Poll::Pending;
+        }
+        let initial_length = buffer.filled().len();
+        let result = Pin::new(&mut state.stream).poll_read(context, buffer);
+        state.activity.byte_count += buffer.filled().len() - initial_length;
+        state.activity.is_awaiting_input = result.is_pending();
+        result
+    }
+}
+
+impl AsyncWrite for Socket {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        context: &mut Context,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(context, &[IoSlice::new(bytes)])
+    }
+
+    fn poll_write_vectored(
+        self: Pin<&mut Self>,
+        context: &mut Context,
+        slices: &[IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        let mut state = self.0.lock();
+        let result = Pin::new(state.stream.get_mut()).poll_write_vectored(context, slices);
+        if let Poll::Ready(Ok(byte_count)) = result {
+            state.activity.byte_count += byte_count;
+        }
+        state.activity.is_write_blocked = result.is_pending();
+        result
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(self.0.lock().stream.get_mut()).poll_shutdown(context)
+    }
+}
