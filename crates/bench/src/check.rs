@@ -1,6 +1,8 @@
 //! The checker: a pure function from a recorded history to the promises that it violates.
 
 mod certificates;
+#[cfg(test)]
+mod deadline_tests;
 mod deadlines;
 #[cfg(test)]
 mod tests;
@@ -45,6 +47,7 @@ pub(crate) struct Findings {
     pub late_start_count: u64,
     pub void_period_count: u64,
     pub postponed_rounds: u64,
+    pub close_delay_rounds_max: u64,
     pub certificate_lags: Vec<CertificateLag>,
     /// Checkpoints whose timing every validator lost in a crash before it was sampled.
     pub unmeasured_lag_count: u64,
@@ -72,7 +75,8 @@ pub(crate) fn check_history(scenario: &Scenario, chain: &Chain, history: &Histor
     certificates::check_certificates(chain, history, ledger, &mut findings);
     certificates::check_certificate_lags(chain, history, ledger, &mut findings);
     let period_count = scenario.workload.load.periods;
-    deadlines::check_deadlines(chain, period_count, &history.faults, ledger, &mut findings);
+    let causes = deadlines::Causes::new(&scenario.workload, chain, history);
+    deadlines::check_deadlines(chain, period_count, &causes, ledger, &mut findings);
     verdicts::check_verdicts(scenario, chain, history, ledger, &mut findings);
     findings
 }

@@ -1,6 +1,6 @@
 //! Everything that a run records. The checker and the report are functions of it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{BufReader, BufWriter, Read, Write};
 use std::path::Path;
@@ -109,6 +109,8 @@ pub(crate) struct FaultRecord {
     /// While a validator sent faulty blocks or votes. A censor sends correct ones.
     pub disruption_spans: Vec<RoundSpan>,
     pub no_quorum_spans: Vec<RoundSpan>,
+    /// While each validator was down, cut off, catching up or sending faulty blocks or votes.
+    pub outage_spans: BTreeMap<ValidatorIndex, Vec<RoundSpan>>,
     pub catch_up_seconds_max: f64,
 }
 

@@ -44,6 +44,8 @@ pub struct Report {
     pub void_periods: u64,
     /// How far the deadline of the load's last period moved.
     pub postponed_rounds: u64,
+    /// The most rounds by which a period or a challenge closed after its deadline's checkpoint.
+    pub close_delay_rounds_max: u64,
     pub faults_fired: u64,
     pub fault_events: Vec<String>,
     pub catch_up_seconds_max: f64,
@@ -141,6 +143,7 @@ fn build_report(scenario: &Scenario, history: &History, findings: &Findings) -> 
         late_starts: findings.late_start_count,
         void_periods: findings.void_period_count,
         postponed_rounds: findings.postponed_rounds,
+        close_delay_rounds_max: findings.close_delay_rounds_max,
         faults_fired: history.faults.fired_count,
         fault_events: history.faults.events.clone(),
         catch_up_seconds_max: compute_ratio(history.faults.catch_up_seconds_max, 1.0),

@@ -5,6 +5,7 @@ use proofledger_types::testnet::INITIAL_COLLATERAL;
 use proofledger_types::*;
 use proptest::prelude::*;
 
+use super::deadlines::Causes;
 use super::{SlashCause, Violations};
 use crate::faults::{conditions::Conditions, victims::Victims};
 use crate::history::{ObligationFlags as Flags, *};
@@ -303,7 +304,8 @@ fn postponement_needs_a_fault_before_the_announcement() {
     for (fault_round, expected_count) in [(Round(83), 1), (Round(82), 0)] {
         let (faults, mut findings) = (&mut fixture.history.faults, super::Findings::default());
         faults.disruption_spans = vec![RoundSpan { first: fault_round, last: DEADLINE_ROUND }];
-        super::deadlines::check_deadlines(&fixture.chain, 1, faults, &ledger, &mut findings);
+        let causes = Causes { faults, has_delayed_proofs: false };
+        super::deadlines::check_deadlines(&fixture.chain, 1, &causes, &ledger, &mut findings);
         assert_eq!(findings.violations.late_certificate, expected_count);
         assert_eq!(findings.postponed_rounds, 50);
     }
@@ -318,7 +320,7 @@ fn nothing_excuses_a_void_period_in_version_2() {
     super::deadlines::check_deadlines(
         &fixture.chain,
         1,
-        &fixture.history.faults,
+        &Causes { faults: &fixture.history.faults, has_delayed_proofs: false },
         &ledger,
         &mut findings,
     );

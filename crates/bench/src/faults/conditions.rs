@@ -40,6 +40,10 @@ impl Conditions<'_> {
             committee.iter_validators().any(|validator| self.disrupts_consensus(validator));
         update_spans(&mut record.no_quorum_spans, !has_quorum, round);
         update_spans(&mut record.disruption_spans, is_disrupted, round);
+        for validator in committee.iter_validators() {
+            let spans = record.outage_spans.entry(validator).or_default();
+            update_spans(spans, !connected.contains(&validator), round);
+        }
     }
 
     pub fn is_byzantine(&self) -> bool {

@@ -59,7 +59,7 @@ pub(crate) struct LoadSection {
     pub periods: Period,
     pub stampede_fraction: f64,
     pub(super) stampede_rounds: u32,
-    pub(super) deadline_margin_rounds: i32,
+    pub deadline_margin_rounds: i32,
     pub proofs_per_submission: usize,
     pub challenges_per_second: f64,
     pub challenge_distribution: Distribution,
