@@ -193,7 +193,14 @@ fn quorum_with_stale_disks_waits_for_a_peer_that_connects_later() {
 fn late_answer_stops_a_validator_that_has_trusted_a_stale_disk() {
     let mut cluster = repeat_initialization(8);
     assert!(cluster.get_consensus(0).own_round() > 20);
-    cluster.run_until(|cluster| (0..3).all(|index| cluster.get_wait(index).is_some()));
+    // The chain has forked, so any other message could stop a validator with a divergence first.
+    cluster.run_until(|cluster| {
+        cluster.packets.retain(|Packet { from, to, message, .. }| {
+            matches!(message, PeerMessage::RecoveryQuery | PeerMessage::RecoveryAnswer(_))
+                || (*from != 3 && *to != 3)
+        });
+        (0..3).all(|index| cluster.get_wait(index).is_some())
+    });
     cluster.stop_validator(3);
     cluster.stop_validator(0);
     cluster.start_validator(0);
