@@ -28,5 +28,6 @@ pub use arguments::BenchArguments;
 pub use check::{SlashCause, Violations};
 pub use report::{Outcome, Report};
 pub use run::{RunOptions, run_workload};
+pub use slot_files::SlotFiles;
 pub use supervisor::Progress;
 pub use workload::Workload;

@@ -18,7 +18,7 @@ const STORED_LEVEL_COUNT: u32 = 22;
 /// One task hashes the subtree of this level.
 const TASK_LEVEL: u32 = 13;
 
-pub(crate) struct SlotFiles {
+pub struct SlotFiles {
     seed: TestnetSeed,
     parameters: Parameters,
     /// Empty under `token`.

@@ -49,4 +49,7 @@ pub use replication::{Acknowledgement, PayloadPosition, PrefixFragment, Replicat
 pub use sequencer::{Effect, Sequencer, extract_votes};
 pub use startup::{Config, restore};
 pub use store::*;
-pub use streams::{CertifiedFragment, PromiseCheck, decode_stream_header};
+pub use streams::{
+    CertifiedFragment, OrderedList, OrderedPayload, PayloadOrder, PromiseCheck,
+    decode_stream_header,
+};

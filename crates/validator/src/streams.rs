@@ -20,7 +20,7 @@ use proofledger_types::{Digest, Fragment, Limits, Round, StreamHeader};
 
 pub(crate) use assembler::{Assembler, CompleteCommit};
 pub use forwarding::PromiseCheck;
-pub(crate) use order::{OrderedPayload, PayloadOrder};
+pub use order::{OrderedList, OrderedPayload, PayloadOrder};
 pub(crate) use promises::get_max_due_distance;
 pub(crate) use receive_window::get_reopened_bytes;
 pub use sender::CertifiedFragment;

@@ -1,14 +1,17 @@
-//! Plays the market and the live validators: signs each round's submissions, votes and blocks.
+//! Plays the market and the live validators: signs each round's submissions, fragments, votes and blocks.
 
+use std::ops::Range;
 use std::sync::Arc;
 
+use proofledger_bench::SlotFiles;
 use proofledger_consensus::{Block, CommitState};
 use proofledger_ledger::PayloadHeader;
 use proofledger_types::api::ChallengeInfo;
 use proofledger_types::{
-    Certificate, Chain, CustomerId, Evidence, Obligation, ProofScheme, ProviderId, Registry, Round,
-    SigningKey, SlotId, SlotProof, SlotRecord, Statement, SubmissionBody, ValidatorIndex,
-    ValidatorKeys, Vote, encode,
+    Bitmap, Certificate, Chain, CustomerId, Digest, Fragment, FragmentBody, Obligation,
+    OrderedSubmission, Period, ProofScheme, ProviderId, Registry, Round, SigningKey, SlotId,
+    SlotProof, SlotRecord, Statement, StreamHeader, SubmissionBody, ValidatorIndex, ValidatorKeys,
+    Vote, encode,
 };
 use rayon::prelude::*;
 
@@ -18,6 +21,8 @@ use crate::scenario::{CUSTOMER_COUNT, SEED, Scenario, derive_keys, iter_zipf};
 const STAMPEDE_ROUNDS: u64 = 3000;
 const DEADLINE_MARGIN_ROUNDS: u64 = 20;
 const CHALLENGE_EXPIRY_ROUNDS: u64 = 150;
+/// An author opens one fragment on each tick.
+const TICKS_PER_ROUND: usize = 5;
 
 /// What the authors learn from evaluation.
 #[derive(Default)]
@@ -26,6 +31,14 @@ pub struct Feedback {
     /// One validator's votes, whose checkpoints every author signs.
     pub votes: Vec<Vote>,
     pub certificate: Option<Certificate>,
+    pub second_period_seed: Option<Digest>,
+}
+
+#[derive(Default)]
+pub struct SignedRounds {
+    /// The blocks of each round.
+    pub blocks: Vec<Vec<Arc<Block>>>,
+    pub fragments: Vec<Arc<Fragment>>,
 }
 
 pub struct Authors {
@@ -33,7 +46,9 @@ pub struct Authors {
     chain: Arc<Chain>,
     registry: Arc<Registry>,
     validator_keys: Vec<(ValidatorIndex, ValidatorKeys)>,
-    provider_keys: Vec<SigningKey>,
+    files: SlotFiles,
+    /// The first round with proofs of the second period, and its seed.
+    second_period: Option<(Round, Digest)>,
     customer_keys: Vec<SigningKey>,
     challenged_slots: Box<dyn Iterator<Item = u32> + Send + Sync>,
     pub last_blocks: Vec<Arc<Block>>,
@@ -45,10 +60,13 @@ pub fn is_offline(provider: ProviderId) -> bool {
 }
 
 impl Authors {
-    pub fn new(scenario: Scenario, chain: Arc<Chain>, registry: Arc<Registry>) -> Self {
+    pub fn new(
+        scenario: Scenario,
+        chain: Arc<Chain>,
+        registry: Arc<Registry>,
+        files: SlotFiles,
+    ) -> Self {
         let authors = scenario.get_authors().map(ValidatorIndex);
-        let providers =
-            (0..scenario.providers.get()).map(|index| SEED.derive_provider_seed(ProviderId(index)));
         let customers =
             (0..CUSTOMER_COUNT).map(|index| SEED.derive_customer_seed(CustomerId(index)));
         Self {
@@ -56,7 +74,8 @@ impl Authors {
             chain,
             registry,
             validator_keys: authors.map(|author| (author, derive_keys(author))).collect(),
-            provider_keys: providers.map(|seed| seed.to_signing_key()).collect(),
+            files,
+            second_period: None,
             customer_keys: customers.map(|seed| seed.to_signing_key()).collect(),
             challenged_slots: Box::new(iter_zipf(scenario.slots, 1.0)),
             last_blocks: Vec::new(),
@@ -64,14 +83,18 @@ impl Authors {
         }
     }
 
-    /// Signs every author's block of each of `rounds`. It cites all blocks of the round before.
-    pub fn sign_rounds(&mut self, rounds: &[Round], feedback: &Feedback) -> Vec<Vec<Arc<Block>>> {
-        let mut challenges =
-            feedback.challenges.chunks(feedback.challenges.len() / rounds.len() + 1);
+    /// Signs every author's block of each of `rounds`. It cites all blocks of the round before, and
+    /// votes for their fragments.
+    pub fn sign_rounds(&mut self, rounds: &[Round], feedback: &Feedback) -> SignedRounds {
+        if let Some(seed) = feedback.second_period_seed {
+            self.second_period.get_or_insert((rounds[0], seed));
+        }
+        let mut openings = feedback.challenges.chunks(feedback.challenges.len() / rounds.len() + 1);
         let build_bodies = |&round: &Round| {
             let mut bodies = self.build_challenges(round);
-            bodies.extend(self.iter_proofs(round));
-            bodies.extend(challenges.next().into_iter().flatten().filter_map(build_response));
+            bodies.par_extend(self.iter_proofs(round));
+            let openings = openings.next().unwrap_or_default().par_iter();
+            bodies.par_extend(openings.filter_map(|info| self.build_response(info)));
             self.submission_count += bodies.len();
             (round, bodies)
         };
@@ -80,12 +103,18 @@ impl Authors {
             let feedback = if round == rounds[0] { feedback } else { &Feedback::default() };
             let payloads = self.validator_keys.par_iter().enumerate().map(|(position, author)| {
                 let own_bodies = bodies.iter().skip(position).step_by(self.validator_keys.len());
-                self.sign_payload(author, round, feedback, own_bodies)
+                let fragments = self.build_fragments(author.0, round, own_bodies);
+                (self.sign_payload(author, round, feedback, &fragments), fragments)
             });
-            (round, payloads.collect())
+            (round, payloads.unzip())
         };
-        let payloads: Vec<_> = bodies.into_par_iter().map(sign_payloads).collect();
-        payloads.into_iter().map(|(round, payloads)| self.sign_blocks(round, payloads)).collect()
+        let payloads: Vec<(_, (_, Vec<_>))> = bodies.into_par_iter().map(sign_payloads).collect();
+        let mut signed = SignedRounds::default();
+        for (round, (payloads, fragments)) in payloads {
+            signed.blocks.push(self.sign_blocks(round, payloads));
+            signed.fragments.extend(fragments.into_iter().flatten());
+        }
+        signed
     }
 
     fn sign_blocks(&mut self, round: Round, payloads: Vec<Vec<u8>>) -> Vec<Arc<Block>> {
@@ -107,12 +136,12 @@ impl Authors {
         self.last_blocks.clone()
     }
 
-    fn sign_payload<'a>(
+    fn sign_payload(
         &self,
         (author, keys): &(ValidatorIndex, ValidatorKeys),
         round: Round,
         feedback: &Feedback,
-        bodies: impl Iterator<Item = &'a SubmissionBody>,
+        fragments: &[Arc<Fragment>],
     ) -> Vec<u8> {
         let sign_vote = |vote: &Vote| {
             Vote::sign(self.chain.genesis_epoch(), &keys.bls_key, vote.index, vote.digest)
@@ -123,24 +152,34 @@ impl Authors {
         if CommitState::new(epoch).get_first_leader(epoch, round) == *author {
             header.add_reveal(epoch, &keys.bls_key, round);
         }
-        let mut payload = encode(&header);
-        for body in bodies {
-            let key = match body {
-                SubmissionBody::Proofs { provider, .. }
-                | SubmissionBody::Response { provider, .. } => {
-                    &self.provider_keys[provider.to_usize()]
-                }
-                SubmissionBody::Challenge { customer, .. }
-                | SubmissionBody::Challenges { customer, .. } => {
-                    &self.customer_keys[customer.to_usize()]
-                }
-                SubmissionBody::Market { .. } | SubmissionBody::Acceptances { .. } => {
-                    unreachable!("the registry does not change")
-                }
-            };
-            payload.extend(encode(&body.clone().sign(&self.chain, key)));
-        }
-        payload
+        let stream_header = StreamHeader {
+            fragments: fragments.iter().map(|fragment| fragment.reference()).collect(),
+            held_parents: Bitmap(vec![u8::MAX; epoch.committee().size().div_ceil(8)]),
+            cleared_round: round + epoch.config().clearing_lookahead_rounds,
+            ..StreamHeader::default()
+        };
+        encode(&(header, stream_header))
+    }
+
+    fn build_fragments<'a>(
+        &self,
+        author: ValidatorIndex,
+        round: Round,
+        bodies: impl Iterator<Item = &'a SubmissionBody>,
+    ) -> Vec<Arc<Fragment>> {
+        let encode_submission = |body: &SubmissionBody| {
+            let key = body.get_customer().map(|customer| &self.customer_keys[customer.to_usize()]);
+            let signature = key.map(|key| body.clone().sign(&self.chain, key).signature);
+            encode(&OrderedSubmission { body: body.clone(), signature }).into()
+        };
+        let submissions: Vec<_> = bodies.map(encode_submission).collect();
+        let chunks = submissions.chunks(submissions.len().div_ceil(TICKS_PER_ROUND).max(1));
+        let build_fragment = |chunk: &[_]| {
+            let body =
+                FragmentBody { author, round, submissions: chunk.to_vec(), ..Default::default() };
+            Arc::new(Fragment::new(body))
+        };
+        chunks.map(build_fragment).collect()
     }
 
     fn build_challenges(&mut self, round: Round) -> Vec<SubmissionBody> {
@@ -165,29 +204,48 @@ impl Authors {
             + (slot_count - early_count) * elapsed_rounds / stampede_rounds
     }
 
-    fn iter_proofs(&self, round: Round) -> impl Iterator<Item = SubmissionBody> {
+    /// Returns the period, its seed and the positions of the slots that are proved in `round`. The
+    /// second period starts at the rate at which the first one ends.
+    fn list_due_slots(&self, round: Round) -> (Period, Digest, Range<u64>) {
+        let Some((first_round, seed)) = self.second_period else {
+            return (
+                0,
+                self.chain.id(),
+                self.count_due_slots(round - 1)..self.count_due_slots(round),
+            );
+        };
+        let peak_round = Round(self.scenario.period_rounds - DEADLINE_MARGIN_ROUNDS);
+        let count = self.count_due_slots(peak_round) - self.count_due_slots(peak_round - 1);
+        let start = count * (round - first_round);
+        (1, seed, start..(start + count).min(self.scenario.slots.get().into()))
+    }
+
+    fn iter_proofs(&self, round: Round) -> impl ParallelIterator<Item = SubmissionBody> {
         /// A prime above any slot count, so that multiplying by it permutes the slots.
         const STRIDE: u64 = 2_654_435_761;
-        (self.count_due_slots(round - 1)..self.count_due_slots(round)).filter_map(|position| {
+        let (period, seed, positions) = self.list_due_slots(round);
+        positions.into_par_iter().filter_map(move |position| {
             let slot = SlotId((position * STRIDE % self.registry.slots.len() as u64) as u32);
             let SlotRecord { provider, content } = self.registry.slots[slot.to_usize()];
-            let obligation = Obligation::Proof { slot, period: 0 };
-            let token = Statement::new(obligation, self.chain.id(), content, ProofScheme::Token)
-                .compute_token();
-            let proofs = vec![SlotProof { slot, evidence: Evidence::Token(token) }];
-            (!is_offline(provider)).then_some(SubmissionBody::Proofs {
-                provider,
-                period: 0,
-                proofs,
+            (!is_offline(provider)).then(|| {
+                let obligation = Obligation::Proof { slot, period };
+                let statement = Statement::new(obligation, seed, content, ProofScheme::Compact);
+                let evidence = self.files.build_evidence(slot, &statement);
+                SubmissionBody::Proofs {
+                    provider,
+                    period,
+                    proofs: vec![SlotProof { slot, evidence }],
+                }
             })
         })
     }
-}
 
-fn build_response(info: &ChallengeInfo) -> Option<SubmissionBody> {
-    let ChallengeInfo { terms, content, provider, .. } = *info;
-    let challenge = terms.challenge;
-    let statement = terms.to_statement(content, ProofScheme::Token);
-    let evidence = Evidence::Token(statement.compute_token());
-    (!is_offline(provider)).then_some(SubmissionBody::Response { provider, challenge, evidence })
+    fn build_response(&self, info: &ChallengeInfo) -> Option<SubmissionBody> {
+        let ChallengeInfo { terms, content, provider, .. } = *info;
+        (!is_offline(provider)).then(|| {
+            let statement = terms.to_statement(content, ProofScheme::Compact);
+            let evidence = self.files.build_evidence(terms.slot, &statement);
+            SubmissionBody::Response { provider, challenge: terms.challenge, evidence }
+        })
+    }
 }

@@ -1,24 +1,28 @@
 //! Writes the data directory of a live validator, with the product's consensus and evaluator.
 
+use std::collections::HashMap;
 use std::fs;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use proofledger_bench::SlotFiles;
 use proofledger_consensus::{
     Block, BlockEnvelope, Commit, CommitState, Config, Consensus, DEFAULT_LEADER_TIMEOUT, Event,
     Message,
 };
 use proofledger_storage::{LogWriter, Storage};
 use proofledger_types::api::LedgerStatus;
-use proofledger_types::{Chain, Checkpoint, Limits, Registry, Round, ValidatorId, decode, encode};
+use proofledger_types::{
+    Chain, Checkpoint, Digest, Fragment, Limits, Registry, Round, ValidatorId, decode, encode,
+};
 use proofledger_validator::{
     CommitSource, CommitSummary, Evaluator, EvaluatorEffect, EvaluatorInput, EvaluatorReport,
-    LogCommand, Store, extract_votes,
+    LogCommand, PayloadOrder, Store, extract_votes,
 };
 
-use crate::authors::{Authors, Feedback, is_offline};
+use crate::authors::{Authors, Feedback, SignedRounds, is_offline};
 use crate::scenario::{ABSENT_VALIDATOR, Scenario, derive_keys};
 
 /// Client signatures are verified, and the log is synced, at one in this many commits.
@@ -41,6 +45,7 @@ pub fn open_history(
     scenario: Scenario,
     chain: &Arc<Chain>,
     registry: Registry,
+    files: SlotFiles,
 ) -> Result<(Arc<Storage>, GeneratedHistory)> {
     let (storage, log_writer) =
         Storage::open(directory, chain, ValidatorId(ABSENT_VALIDATOR.0), u64::MAX)?;
@@ -52,7 +57,8 @@ pub fn open_history(
             "{} holds an incomplete or different history",
             directory.display()
         );
-        let history = generate_history(scenario, chain, registry.into(), &storage, log_writer)?;
+        let history =
+            generate_history(scenario, chain, registry.into(), files, &storage, log_writer)?;
         fs::write(&summary_file, encode(&history))?;
     }
     Ok((storage, decode(&fs::read(summary_file)?)?))
@@ -63,6 +69,7 @@ fn generate_history(
     scenario: Scenario,
     chain: &Arc<Chain>,
     registry: Arc<Registry>,
+    files: SlotFiles,
     storage: &Storage,
     log_writer: LogWriter,
 ) -> Result<GeneratedHistory> {
@@ -75,17 +82,19 @@ fn generate_history(
     };
     let mut consensus =
         Consensus::new(config, CommitState::new(chain.genesis_epoch()), Vec::new(), Duration::ZERO);
-    let mut authors = Authors::new(scenario, chain.clone(), registry.clone());
+    let mut authors = Authors::new(scenario, chain.clone(), registry.clone(), files);
     let evaluator = Evaluator::new(chain.clone(), registry.clone(), keys.bls_key);
-    let mut recorder = Recorder { evaluator, storage, log_writer, feedback: Feedback::default() };
+    let (order, (fragments, feedback)) =
+        (PayloadOrder::new(chain.genesis_epoch()), Default::default());
+    let mut recorder = Recorder { evaluator, order, fragments, storage, log_writer, feedback };
 
     let (mut blocks, mut events) = (Vec::new(), Vec::new());
     for rounds in
         Vec::from_iter(Round::iter(Round(1)..=scenario.get_last_round())).chunks(ROUNDS_PER_STEP)
     {
         let feedback = std::mem::take(&mut recorder.feedback);
-        let outcome;
-        (outcome, (events, blocks)) = rayon::join(
+        let (outcome, fragments);
+        (outcome, (events, SignedRounds { blocks, fragments })) = rayon::join(
             || recorder.record_events(events),
             || {
                 rayon::join(
@@ -95,6 +104,9 @@ fn generate_history(
             },
         );
         outcome?;
+        recorder
+            .fragments
+            .extend(fragments.into_iter().map(|fragment| (fragment.digest(), fragment)));
     }
     events.extend(order_rounds(&mut consensus, blocks));
     recorder.record_events(events)?;
@@ -130,6 +142,9 @@ fn order_rounds(consensus: &mut Consensus, rounds: Vec<Vec<Arc<Block>>>) -> Vec<
 
 struct Recorder<'a> {
     evaluator: Evaluator,
+    order: PayloadOrder,
+    /// The fragments that no commit has ordered yet.
+    fragments: HashMap<Digest, Arc<Fragment>>,
     storage: &'a Storage,
     log_writer: LogWriter,
     feedback: Feedback,
@@ -148,6 +163,8 @@ impl Recorder<'_> {
                 _ => {}
             }
         }
+        let status = self.evaluator.ledger().read().get_status();
+        self.feedback.second_period_seed = (status.period == 1).then_some(status.period_seed);
         self.evaluate_input(EvaluatorInput::Votes(votes))
     }
 
@@ -158,8 +175,14 @@ impl Recorder<'_> {
             byte_count: borsh::object_length(&commit)? as u64,
             ignored_blocks: Vec::new(),
         };
+        let payload = self.order.apply_commit(self.evaluator.epoch(), &commit);
+        let fragments =
+            payload.iter_fragments().map(|listed| self.fragments.remove(&listed.digest));
+        let fragments: Vec<_> =
+            fragments.collect::<Option<_>>().context("a fragment was ordered twice")?;
         self.log_writer.execute([
             LogCommand::AppendCommit(commit.clone()),
+            LogCommand::AppendPayload(commit.index, fragments.clone()),
             LogCommand::AppendSummary(summary),
         ])?;
         let source = if commit.index.is_multiple_of(VERIFICATION_INTERVAL_COMMITS) {
@@ -168,7 +191,7 @@ impl Recorder<'_> {
         } else {
             CommitSource::Replayed { ignored_blocks: Vec::new() }
         };
-        self.evaluate_input(EvaluatorInput::Commit(commit, Vec::new(), source))
+        self.evaluate_input(EvaluatorInput::Commit(commit, fragments, source))
     }
 
     fn evaluate_input(&mut self, input: EvaluatorInput) -> Result<()> {

@@ -1,4 +1,4 @@
-//! Generates a period of history, then times a node process that catches up on it over sockets.
+//! Generates a history with real proofs, then times a node process that catches up on it over sockets.
 
 mod authors;
 mod generator;
@@ -69,8 +69,9 @@ async fn run_benchmark(arguments: Arguments) -> Result<()> {
     let Arguments { scenario, limits, history_dir, round_trip_ms, .. } = arguments;
     let started_at = Instant::now();
     let directory = tempfile::TempDir::with_prefix("proofledger-catch-up-")?;
+    let files = scenario.build_files();
     let (registry, stakes) =
-        (scenario.build_registry(), vec![Stake(1); scenario.validators.into()]);
+        (scenario.build_registry(&files), vec![Stake(1); scenario.validators.into()]);
     let mut config = DevnetConfig::new(
         directory.path(),
         std::env::current_exe()?,
@@ -79,12 +80,13 @@ async fn run_benchmark(arguments: Arguments) -> Result<()> {
         stakes,
     );
     config.node_settings.insert("snapshot_threshold_commits".into(), 1.into());
+    config.node_settings.insert("max_log_bytes".into(), (1_i64 << 30).into());
     let mut devnet = Devnet::create(config, &registry)?;
     let chain = devnet.chain().clone();
 
     let history_directory = history_dir.unwrap_or(directory.path().join("history"));
     eprintln!("preparing {} rounds in {}", scenario.get_last_round(), history_directory.display());
-    let (storage, history) = open_history(&history_directory, scenario, &chain, registry)?;
+    let (storage, history) = open_history(&history_directory, scenario, &chain, registry, files)?;
     println!(
         "history: {} blocks, {} submissions, {} challenges filed, {} slashes, {} MB, ready in {:.0?}",
         scenario.get_last_round().0 * history.last_blocks.len() as u64,

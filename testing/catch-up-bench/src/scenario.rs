@@ -4,8 +4,11 @@ use std::num::NonZeroU32;
 use std::ops::Range;
 
 use clap::value_parser;
+use proofledger_bench::SlotFiles;
 use proofledger_types::testnet::TestnetSeed;
-use proofledger_types::{Parameters, ProviderId, Registry, Round, ValidatorIndex, ValidatorKeys};
+use proofledger_types::{
+    Parameters, ProofScheme, ProviderId, Registry, Round, SlotId, ValidatorIndex, ValidatorKeys,
+};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand_distr::{Distribution, Zipf};
@@ -26,7 +29,10 @@ pub struct Scenario {
     /// Slots, each of which owes one proof
     #[arg(long, default_value = "2000000")]
     pub slots: NonZeroU32,
-    /// Rounds in the one period; the history continues until just before the next snapshot
+    /// The size of each slot's file, which determines the size of its `compact` proofs
+    #[arg(long, default_value_t = 1_500_000_000, value_parser = value_parser!(u64).range(1..))]
+    pub slot_bytes: u64,
+    /// Rounds in a period; the history continues into the second one, until just before a snapshot
     #[arg(long, default_value_t = 36_000, value_parser = value_parser!(u64).range(120..))]
     pub period_rounds: u64,
     /// New challenges in each round
@@ -41,21 +47,32 @@ impl Scenario {
     pub fn build_parameters(&self) -> Parameters {
         let Self { period_rounds, snapshot_interval_checkpoints, .. } = *self;
         Parameters { period_rounds, snapshot_interval_checkpoints, ..Parameters::default() }
+            .with_scheme(ProofScheme::Compact)
     }
 
-    pub fn build_registry(&self) -> Registry {
+    pub fn build_files(&self) -> SlotFiles {
+        SlotFiles::new(SEED, self.build_parameters(), self.slot_bytes)
+    }
+
+    pub fn build_registry(&self, files: &SlotFiles) -> Registry {
         let owners = iter_zipf(self.providers, 0.9).take(self.slots.get() as usize);
-        SEED.build_registry(self.providers.get(), CUSTOMER_COUNT, owners.map(ProviderId))
+        let mut registry =
+            SEED.build_registry(self.providers.get(), CUSTOMER_COUNT, owners.map(ProviderId));
+        for (record, slot) in registry.slots.iter_mut().zip(0..) {
+            record.content = files.get_content(SlotId(slot));
+        }
+        registry
     }
 
     /// Returns the last round with blocks. Its snapshot is not committed, so a snapshot install and
-    /// a restart have the most commits to replay.
+    /// a restart replay a whole snapshot interval at the peak rate.
     pub fn get_last_round(&self) -> Round {
         /// Enough to certify the period and to slash its misses.
         const SETTLEMENT_ROUNDS: u64 = 100;
         let snapshot_rounds =
             self.snapshot_interval_checkpoints * self.build_parameters().checkpoint_interval_rounds;
-        Round(self.period_rounds + SETTLEMENT_ROUNDS).next_multiple_of(snapshot_rounds)
+        Round(self.period_rounds + SETTLEMENT_ROUNDS + snapshot_rounds)
+            .next_multiple_of(snapshot_rounds)
     }
 
     pub fn get_authors(&self) -> Range<u16> {

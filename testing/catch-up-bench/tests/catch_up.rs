@@ -5,7 +5,11 @@ use std::process::{Command, Output};
 fn run_benchmark(max_memory_mib: u32) -> Output {
     Command::new(env!("CARGO_BIN_EXE_proofledger-catch-up-bench"))
         .args(["--validators=7", "--providers=100", "--slots=2000", "--period-rounds=600"])
-        .args(["--challenges-per-round=5", "--snapshot-interval-checkpoints=10"])
+        .args([
+            "--challenges-per-round=5",
+            "--snapshot-interval-checkpoints=10",
+            "--slot-bytes=100000",
+        ])
         .args(["--timeout-seconds=120", &format!("--max-memory-mib={max_memory_mib}")])
         .output()
         .unwrap()

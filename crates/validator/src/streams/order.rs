@@ -44,7 +44,7 @@ struct AuthorState {
 
 /// The fragments of one block that a commit orders.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) struct OrderedList {
+pub struct OrderedList {
     pub fragments: Vec<FragmentRef>,
     /// The honest ones among them hold `fragments`.
     pub voters: Bitmap,
@@ -52,7 +52,7 @@ pub(crate) struct OrderedList {
 
 /// What one commit orders.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct OrderedPayload {
+pub struct OrderedPayload {
     pub lists: Vec<OrderedList>,
     /// More than 1/3 of stake reports a long queue.
     pub is_saturated: bool,
@@ -72,7 +72,7 @@ impl OrderedPayload {
 /// every round is settled.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[borsh(init = index_digests)]
-pub(crate) struct PayloadOrder {
+pub struct PayloadOrder {
     version: FormatVersion,
     leader_round: Round,
     settled_round: Round,
