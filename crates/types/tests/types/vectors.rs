@@ -139,6 +139,78 @@ fn describe_details(chain: &Chain) -> Value {
     json!({ "slashes": describe_value(&record.slashes), "verdicts": verdicts })
 }
 
+/// Describes what protocol version 3 adds to checkpoints, verdicts, statuses and receipts.
+fn describe_version_3(chain: &Chain) -> Value {
+    let mut record = build_detailed_record(chain);
+    let providers = record.missing.slots.iter().map(|&slot| (slot, ProviderId(slot.0 % 3)));
+    record.details.add_missing_providers(providers);
+    let round = record.checkpoint.round;
+    let timing = CheckpointTiming {
+        closed_round: round - 3,
+        saturated_rounds: 40,
+        period_opened_round: record.checkpoint.commit_round,
+        closed_period_deadline: Some(round - 10),
+    };
+    record.checkpoint.extension = Some(CheckpointExtension {
+        protocol_version: 3,
+        details_root: Some(record.details.build_tree().root()),
+        timing: Some(timing),
+        ..Default::default()
+    });
+    let certified = certify_checkpoint(chain, &record.checkpoint, &[0, 1, 3]);
+    let obligation = Obligation::Proof { slot: SlotId(1024), period: 1 };
+    let proof = prove_verdict(&record, &certified, obligation);
+    assert_eq!(decode::<VerdictProof>(&encode(&proof)).unwrap(), proof);
+    assert_eq!(proof.find_missing_provider(obligation), Some(ProviderId(1024 % 3)));
+
+    let announcement = Some(Announcement { deadline_round: Round(1470), saturated_rounds: 25 });
+    let timing = Some(ChallengeTiming { seeded_round: Some(Round(855)), announcement });
+    let terms = OpenChallenge { timing, ..build_shared_challenge().0 };
+    assert_eq!(decode::<OpenChallenge>(&encode(&terms)).unwrap(), terms);
+    json!({
+        "verdict_proof": describe_value(&proof),
+        "verdict": proof.verify(chain).unwrap(),
+        "missing_provider": proof.find_missing_provider(obligation),
+        "open_challenge": describe_value(&terms),
+        "challenge_deadline_round":
+            terms.get_deadline_round(&record.checkpoint, &chain.genesis().parameters),
+        "certified_receipt": describe_certified_receipt(chain),
+    })
+}
+
+fn describe_certified_receipt(chain: &Chain) -> Value {
+    let sign_body = |(body, seed): (SubmissionBody, SecretSeed)| {
+        OrderedSubmission::from(body.sign(chain, &seed.to_signing_key()))
+    };
+    let submissions: Vec<_> = build_bodies().into_iter().map(sign_body).collect();
+    let body = FragmentBody {
+        author: ValidatorIndex(1),
+        round: Round(860),
+        due_round: Round(924),
+        submissions: submissions.iter().map(|submission| encode(submission).into()).collect(),
+        ..FragmentBody::default()
+    };
+    let tree = body.build_tree();
+    let header = body.build_header(&tree);
+    let sign_promise = |validator| {
+        chain.identity().sign_promise(&derive_keys(validator).signing_key, &header.compute_digest())
+    };
+    let path = SubmissionPath { request_index: 0, leaf_index: 2, siblings: tree.get_path(2) };
+    let receipt = CertifiedReceipt {
+        header,
+        submission_paths: vec![path.clone()],
+        signers: Bitmap(vec![0b1011]),
+        signatures: [0, 1, 3].map(sign_promise).into(),
+    };
+    receipt.verify_promises(chain.genesis_epoch()).unwrap();
+    assert!(receipt.contains_submission(&path, &submissions[2]));
+    json!({
+        "ordered_submission": describe_value(&submissions[2]),
+        "fragment_digest": header.compute_digest(),
+        "receipt": describe_value(&receipt),
+    })
+}
+
 fn build_vectors() -> Value {
     let chain = build_chain(SignatureMode::Real, &[Stake(4), Stake(3), Stake(2), Stake(1)]);
     let record = build_record(&chain);
@@ -186,6 +258,7 @@ fn build_vectors() -> Value {
         "shared_opening": describe_shared_opening(),
         "offer": describe_offer(&chain),
         "verdict_details": describe_details(&chain),
+        "version_3": describe_version_3(&chain),
         "owed_slots": describe_value(&list_owed_slots(ProviderId(2))),
         "status_leaf": merkle::hash_leaf(&status_proof.status),
         "status_proof": describe_value(&status_proof),
