@@ -12,7 +12,7 @@ the provider tree, because each checkpoint digest covers its root.
 ## Method
 
 ```
-RAYON_NUM_THREADS=1 cargo run --release -p proofledger-ledger --example measure_execution
+RAYON_NUM_THREADS=1 cargo run --release -p proofledger-bench --example measure_execution -- --token
 ```
 
 The defaults are 2 million slots, 40,000 providers (zipf 0.9), 1,665 submissions per commit and 10 commits per

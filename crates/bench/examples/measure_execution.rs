@@ -1,11 +1,12 @@
 //! Measures the CPU time of the executor on a synthetic market, without that of the generator.
 //!
-//! `RAYON_NUM_THREADS=1 cargo run --release -p proofledger-ledger --example measure_execution`
+//! `RAYON_NUM_THREADS=1 cargo run --release -p proofledger-bench --example measure_execution`
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use clap::Parser;
+use proofledger_bench::SlotFiles;
 use proofledger_ledger::{CommitOutput, Executor, OrderedCommit, PayloadHeader};
 use proofledger_types::testnet::TestnetSeed;
 use proofledger_types::*;
@@ -21,7 +22,8 @@ const CUSTOMER_COUNT: u32 = 2000;
 /// A prime, so that its multiples visit every slot once, in an order that defeats the caches.
 const SLOT_STRIDE: u64 = 2_654_435_761;
 
-/// The defaults are the production market in its stampede: 16,700 submissions per checkpoint.
+/// The defaults are the production market in its stampede: 16,700 items per checkpoint.
+/// For tenfold, pass `--rounds 300 --challenges-per-commit 5000 --proof-sample-count 1`.
 #[derive(Parser)]
 struct Arguments {
     #[arg(long, default_value_t = 40_000)]
@@ -33,8 +35,17 @@ struct Arguments {
     rounds: u64,
     #[arg(long, default_value_t = 500)]
     challenges_per_commit: u32,
-    #[arg(long, default_value_t = 100)]
-    blocks_per_commit: usize,
+    #[arg(long, default_value_t = 1)]
+    challenges_per_submission: u32,
+    #[arg(long, default_value_t = 500)]
+    fragments_per_commit: usize,
+    /// Use `token` evidence instead of `compact`.
+    #[arg(long)]
+    token: bool,
+    #[arg(long, default_value_t = 8)]
+    proof_sample_count: u32,
+    #[arg(long, default_value_t = 1_500_000_000)]
+    slot_bytes: u64,
     /// Verify the client signatures, as a live validator does, instead of replaying.
     #[arg(long)]
     verify_signatures: bool,
@@ -47,6 +58,7 @@ struct Generator {
     arguments: Arguments,
     chain: Arc<Chain>,
     registry: Arc<Registry>,
+    files: SlotFiles,
     provider_keys: Vec<SigningKey>,
     customer_keys: Vec<SigningKey>,
     rng: StdRng,
@@ -59,15 +71,23 @@ impl Generator {
             true => ProviderId(slot),
             false => ProviderId(sample_zipf(&mut rng, arguments.providers, 0.9)),
         });
-        let registry = Arc::new(SEED.build_registry(arguments.providers, CUSTOMER_COUNT, owners));
+        let mut registry = SEED.build_registry(arguments.providers, CUSTOMER_COUNT, owners);
+        let scheme = if arguments.token { ProofScheme::Token } else { ProofScheme::Compact };
+        let defaults = Parameters::default().with_scheme(scheme);
         let parameters = Parameters {
             signatures: match arguments.real_signatures {
                 true => SignatureMode::Real,
                 false => SignatureMode::Simulated,
             },
             period_rounds: arguments.rounds,
-            ..Parameters::default()
+            proof_sample_count: defaults.proof_sample_count.and(Some(arguments.proof_sample_count)),
+            ..defaults
         };
+        let files = SlotFiles::new(SEED, parameters.clone(), arguments.slot_bytes);
+        for (record, slot) in registry.slots.iter_mut().zip(0..) {
+            record.content = files.get_content(SlotId(slot));
+        }
+        let registry = Arc::new(registry);
         let chain =
             Chain::new(SEED.build_genesis(parameters, &[Stake(1)], &registry)).unwrap().into();
         let provider_seeds =
@@ -76,7 +96,7 @@ impl Generator {
             (0..CUSTOMER_COUNT).map(|id| SEED.derive_customer_seed(CustomerId(id)));
         let provider_keys = provider_seeds.map(|seed| seed.to_signing_key()).collect();
         let customer_keys = customer_seeds.map(|seed| seed.to_signing_key()).collect();
-        Self { arguments, chain, registry, provider_keys, customer_keys, rng }
+        Self { arguments, chain, registry, files, provider_keys, customer_keys, rng }
     }
 
     /// Returns the proofs and challenges of `round`, and responses to the `previous` challenges.
@@ -89,25 +109,33 @@ impl Generator {
         {
             let slot = SlotId((index * SLOT_STRIDE % slot_count) as u32);
             let SlotRecord { provider, content } = self.registry.slots[slot.to_usize()];
-            let evidence = build_token(Obligation::Proof { slot, period: 0 }, chain.id(), content);
+            let obligation = Obligation::Proof { slot, period: 0 };
+            let statement = Statement::new(obligation, chain.id(), content, self.files.scheme());
+            let evidence = self.files.build_evidence(slot, &statement);
             let proofs = vec![SlotProof { slot, evidence }];
             let body = SubmissionBody::Proofs { provider, period: 0, proofs };
             submissions.push(body.sign(chain, &self.provider_keys[provider.to_usize()]));
         }
-        for nonce in 0..self.arguments.challenges_per_commit.into() {
+        let batch_size = self.arguments.challenges_per_submission;
+        for offset in (0..self.arguments.challenges_per_commit).step_by(batch_size as usize) {
             let customer = CustomerId(self.rng.random_range(0..CUSTOMER_COUNT));
-            let rank = sample_zipf(&mut self.rng, self.arguments.slots, 1.0);
-            let slot = SlotId((u64::from(rank) * SLOT_STRIDE % slot_count) as u32);
-            let expiry_round = round + self.rng.random_range(140..150);
-            let body = SubmissionBody::Challenge { customer, slot, nonce, expiry_round };
+            let ranks =
+                (0..batch_size).map(|_| sample_zipf(&mut self.rng, self.arguments.slots, 1.0));
+            let slots =
+                ranks.map(|rank| SlotId((u64::from(rank) * SLOT_STRIDE % slot_count) as u32));
+            let body = SubmissionBody::Challenges {
+                customer,
+                slots: slots.collect(),
+                first_nonce: round.0 << 32 | u64::from(offset),
+                expiry_round: round + self.rng.random_range(140..150),
+            };
             submissions.push(body.sign(chain, &self.customer_keys[customer.to_usize()]));
         }
         for info in previous.new_challenges.iter().filter(|info| info.terms.challenge.0 % 1000 > 0)
         {
             let (provider, challenge) = (info.provider, info.terms.challenge);
-            let evidence = Evidence::Token(
-                info.terms.to_statement(info.content, ProofScheme::Token).compute_token(),
-            );
+            let statement = info.terms.to_statement(info.content, self.files.scheme());
+            let evidence = self.files.build_evidence(info.terms.slot, &statement);
             let body = SubmissionBody::Response { provider, challenge, evidence };
             submissions.push(body.sign(chain, &self.provider_keys[provider.to_usize()]));
         }
@@ -115,12 +143,17 @@ impl Generator {
         submissions
     }
 
-    fn build_payloads(
-        &self,
-        round: Round,
-        submissions: &[Submission],
-        previous: &CommitOutput,
-    ) -> Vec<Vec<u8>> {
+    fn build_fragments(&self, submissions: &[Submission]) -> Vec<Arc<Fragment>> {
+        let build_fragment = |group: &[Submission]| {
+            let ordered = group.iter().cloned().map(OrderedSubmission::from);
+            let submissions = ordered.map(|submission| encode(&submission).into()).collect();
+            Arc::new(Fragment::new(FragmentBody { submissions, ..FragmentBody::default() }))
+        };
+        let group_size = submissions.len().div_ceil(self.arguments.fragments_per_commit).max(1);
+        submissions.chunks(group_size).map(build_fragment).collect()
+    }
+
+    fn build_header(&self, round: Round, previous: &CommitOutput) -> Vec<u8> {
         let key = ValidatorKeys::from_seed(&SEED.derive_validator_seed(ValidatorIndex(0)));
         let certificate = previous.records.last().map(|CheckpointRecord { checkpoint, .. }| {
             let Vote { index, digest, share } = Vote::sign(
@@ -133,24 +166,12 @@ impl Generator {
         });
         let mut header = PayloadHeader { votes: Vec::new(), certificate };
         header.add_reveal(self.chain.latest_epoch(), &key.bls_key, round);
-        let header = encode(&header);
-        let block_size = submissions.len().div_ceil(self.arguments.blocks_per_commit).max(1);
-        let encode_block = |block: &[Submission]| {
-            std::iter::once(header.clone())
-                .chain(block.iter().map(encode))
-                .collect::<Vec<_>>()
-                .concat()
-        };
-        submissions.chunks(block_size).map(encode_block).collect()
+        encode(&header)
     }
 }
 
 fn sample_zipf(rng: &mut StdRng, count: u32, exponent: f64) -> u32 {
     Zipf::new(count.into(), exponent).unwrap().sample(rng) as u32 - 1
-}
-
-fn build_token(obligation: Obligation, seed: Digest, content: SlotContent) -> Evidence {
-    Evidence::Token(Statement::new(obligation, seed, content, ProofScheme::Token).compute_token())
 }
 
 /// Returns the CPU time of all threads, which excludes the time spent waiting for a core.
@@ -175,13 +196,13 @@ fn print_resident_memory(label: &str) {
 /// Executes one period, prints its timings and returns the last snapshot.
 fn run_period(generator: &mut Generator, executor: &mut Executor) -> Option<(Checkpoint, Vec<u8>)> {
     let (mut output, mut last_snapshot) = (CommitOutput::default(), None);
-    let (mut total_time, mut submission_count) = (Duration::ZERO, 0);
+    let (mut total_time, mut item_count) = (Duration::ZERO, 0);
     let mut durations: [Vec<Duration>; 4] = Default::default();
     let known_ignored = (!generator.arguments.verify_signatures).then_some(&[][..]);
     for round in 1..=generator.arguments.rounds {
         let submissions = generator.build_submissions(Round(round), &output);
-        let payloads = generator.build_payloads(Round(round), &submissions, &output);
-        let blocks = payloads.iter().map(|payload| (ValidatorIndex(0), &payload[..])).collect();
+        let header = generator.build_header(Round(round), &output);
+        let fragments = generator.build_fragments(&submissions);
         let digest = Digest::hash_value("commit", &round);
         let commit = OrderedCommit {
             index: CommitIndex(round),
@@ -189,8 +210,10 @@ fn run_period(generator: &mut Generator, executor: &mut Executor) -> Option<(Che
             leader_round: Round(round),
             time_ms: 0,
             is_first_rank: true,
-            blocks,
-            ..OrderedCommit::default()
+            blocks: vec![(ValidatorIndex(0), &header)],
+            fragments: &fragments,
+            settled_round: Round(round),
+            is_saturated: false,
         };
         let duration;
         (output, duration) =
@@ -207,16 +230,16 @@ fn run_period(generator: &mut Generator, executor: &mut Executor) -> Option<(Che
             Some(_) => checkpoints.push(duration),
         }
         total_time += duration;
-        submission_count += submissions.len() as u32;
+        item_count += submissions.iter().map(|each| each.body.count_items() as u32).sum::<u32>();
     }
-    println!("{submission_count} submissions in {total_time:.2?}");
+    println!("{item_count} items in {total_time:.2?}, or {:?} each", total_time / item_count);
     // On a loaded machine, the 5th percentile is more repeatable than the median.
     for percentile in [5, 50] {
         let [plain, checkpoint, snapshot, close] =
             durations.each_mut().map(|durations| compute_percentile(durations, percentile));
         println!(
-            "p{percentile}: submission {:?}, checkpoint {:.2?}, snapshot {:.1?}, close {close:.1?}",
-            plain / (submission_count / generator.arguments.rounds as u32),
+            "p{percentile}: item {:?}, checkpoint {:.2?}, snapshot {:.1?}, close {close:.1?}",
+            plain / (item_count / generator.arguments.rounds as u32),
             checkpoint.saturating_sub(plain),
             snapshot.saturating_sub(checkpoint),
         );
