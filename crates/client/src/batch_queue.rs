@@ -12,12 +12,13 @@ use tokio::time::sleep;
 const MAX_BATCHES_IN_FLIGHT: usize = 256;
 
 pub(crate) trait BatchEntry {
-    /// The largest total weight of a batch.
-    const BATCH_WEIGHT: usize;
     /// The largest total weight of the queue.
     const QUEUE_WEIGHT: usize;
 
     fn get_weight(&self) -> usize;
+
+    /// Returns the largest total weight of a batch that adds this entry to others.
+    fn get_batch_weight(&self) -> usize;
 }
 
 struct QueueState<T> {
@@ -77,7 +78,7 @@ impl<T: BatchEntry> BatchQueue<T> {
         state.is_draining = !state.entries.is_empty();
         let (mut count, mut weight) = (1, state.entries.front()?.get_weight());
         while let Some(entry) = state.entries.get(count)
-            && weight + entry.get_weight() <= T::BATCH_WEIGHT
+            && weight + entry.get_weight() <= entry.get_batch_weight()
         {
             (count, weight) = (count + 1, weight + entry.get_weight());
         }

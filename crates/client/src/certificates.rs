@@ -1,7 +1,8 @@
-//! Verifies each certificate once, and surveys the validators for the newest one.
+//! Verifies each certificate once, and asks all validators for the newest one.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use futures::stream::{FuturesUnordered, StreamExt};
 use proofledger_types::{CertifiedCheckpoint, Checkpoint, Digest, StakeTally, ValidatorIndex};
@@ -53,31 +54,43 @@ impl Shared {
     }
 
     /// Records an authentic `checkpoint` that a validator served as its newest.
-    pub fn observe_checkpoint(&self, checkpoint: &Checkpoint) {
-        self.update_view(|view| view.observe_checkpoint(self.get_time(), checkpoint));
-        if self.view.load().clock.is_survey_needed {
-            self.survey_request.notify_one();
+    pub fn observe_checkpoint(self: &Arc<Self>, checkpoint: &Checkpoint) {
+        let is_rolled_back = self.update_view(|view| {
+            let previous_index = view.clock.head.index;
+            view.session_count = self.session_count.load(Relaxed);
+            view.observe_checkpoint(self.get_time(), checkpoint);
+            view.clock.head.index < previous_index
+        });
+        if is_rolled_back {
+            tracing::warn!(index = %checkpoint.index, "the chain continues from a lower checkpoint");
+            self.verdict_chunks.lock().clear();
+            let shared = self.clone();
+            self.spawn_task(async move { *shared.next_market_sequence.lock().await = 0 });
+        }
+        if self.view.load().clock.needs_sync {
+            self.sync_request.notify_one();
         }
     }
 
-    pub fn request_survey(&self) {
-        if !self.view.load().clock.is_survey_needed {
-            self.update_view(|view| view.clock.is_survey_needed = true);
-            self.survey_request.notify_one();
+    pub fn request_sync(self: &Arc<Self>) {
+        self.start_pings();
+        if !self.view.load().clock.needs_sync {
+            self.update_view(|view| view.clock.needs_sync = true);
+            self.sync_request.notify_one();
         }
     }
 
-    pub async fn run_surveys(self: Arc<Self>) {
+    pub async fn run_syncs(self: Arc<Self>) {
         loop {
-            self.survey_request.notified().await;
-            while self.view.load().clock.is_survey_needed {
-                tokio::join!(self.survey_validators(), sleep(self.timing.max_lag / 2));
+            self.sync_request.notified().await;
+            while self.view.load().clock.needs_sync {
+                tokio::join!(self.sync_clock(), sleep(self.timing.max_lag / 2));
             }
         }
     }
 
     /// The requests are tasks, so that answers after the first 1/3 of stake still count.
-    async fn survey_validators(self: &Arc<Self>) {
+    async fn sync_clock(self: &Arc<Self>) {
         let (started_at, committee) = (self.get_time(), self.chain.latest_epoch().committee());
         let spawn_request = |validator| {
             let shared = self.clone();
@@ -95,12 +108,15 @@ impl Shared {
             let Ok(Ok(validator)) = result else { continue };
             tally.insert(committee, validator);
             if committee.exceeds_one_third(tally.stake()) {
-                return self.update_view(|view| view.clock.complete_survey(started_at));
+                return self.update_view(|view| view.clock.complete_sync(started_at));
             }
         }
     }
 
-    async fn observe_validator(&self, validator: ValidatorIndex) -> Result<(), ClientError> {
+    async fn observe_validator(
+        self: &Arc<Self>,
+        validator: ValidatorIndex,
+    ) -> Result<(), ClientError> {
         let endpoint = &self.get_link(validator).endpoint;
         let certified = endpoint.fetch_binary("/v1/certificates/latest", None).await?;
         self.verify_checkpoint(endpoint, &certified).await?;

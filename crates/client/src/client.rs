@@ -1,14 +1,14 @@
 //! The client and the state that its clones and sessions share.
 
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Once, OnceLock};
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use parking_lot::Mutex;
 use proofledger_types::{Chain, ValidatorIndex};
 use tokio::runtime::Handle;
-use tokio::sync::{Notify, Semaphore, broadcast};
+use tokio::sync::{Notify, Semaphore};
 use tokio::time::Instant;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
@@ -17,10 +17,9 @@ use crate::certificates::VerifiedCache;
 use crate::credentials::Credentials;
 use crate::endpoint::{Endpoint, build_connector};
 use crate::health::CheckHistory;
-use crate::policy::{Context, Health, HedgeBudget, NetworkView, Route, START_TIME, Timing};
+use crate::policy::{Context, NetworkView, Route, START_TIME, Timing};
 use crate::session::{ChunkCache, MAX_ACCEPTANCE_THREADS, SessionLinks, SessionTimers};
 use crate::submit_queue::SubmitQueues;
-use crate::trial::TrialSubmission;
 
 /// The most concurrent fetches of owed slots and verdicts by all sessions of a client.
 const MAX_SESSION_FETCHES: usize = 256;
@@ -29,7 +28,8 @@ const MAX_PROOF_THREADS: usize = 16;
 
 #[derive(Clone, Debug)]
 pub struct ClientConfig {
-    /// The validator to ask first. `None` draws one, weighted by stake.
+    /// The validator to ask first. With `None`, each session and customer draws one of those with
+    /// the lowest pings.
     pub first_choice: Option<ValidatorIndex>,
     /// Roots or servers' own certificates, trusted for `https://` in addition to Mozilla's roots.
     pub root_certificate_pem: Option<Vec<u8>>,
@@ -74,12 +74,8 @@ pub struct ClientStatistics {
 /// Everything that a client keeps per validator.
 pub(crate) struct Link {
     pub endpoint: Endpoint,
-    /// Of the requests for receipts.
     /// The form of `endpoint` that refuses stale answers.
     current_endpoint: OnceLock<Endpoint>,
-    pub health: Mutex<Health>,
-    /// Of the requests that wait for a commit.
-    pub commit_health: Mutex<Health>,
     pub checks: Mutex<CheckHistory>,
     pub submit_queues: SubmitQueues,
     pub sessions: SessionLinks,
@@ -94,11 +90,9 @@ pub(crate) struct Shared {
     /// Read for every decision and written a few times a second, so readers take no lock.
     pub view: ArcSwap<NetworkView>,
     view_writer: Mutex<()>,
-    pub budget: HedgeBudget,
-    /// Holds only the newest submission.
-    pub trials: broadcast::Sender<TrialSubmission>,
+    pub pings_started: Once,
     pub verified: VerifiedCache,
-    pub survey_request: Notify,
+    pub sync_request: Notify,
     pub session_count: AtomicU32,
     pub timers: SessionTimers,
     pub fetch_permits: Semaphore,
@@ -125,7 +119,7 @@ impl Shared {
     }
 
     pub fn with_context<T>(&self, decide: impl FnOnce(Context) -> T) -> T {
-        decide(Context { now: self.get_time(), view: &self.view.load(), budget: &self.budget })
+        decide(Context { now: self.get_time(), view: &self.view.load() })
     }
 
     pub fn update_view<T>(&self, update: impl FnOnce(&mut NetworkView) -> T) -> T {
@@ -146,7 +140,9 @@ impl Shared {
 #[derive(Clone)]
 pub struct Client {
     pub(crate) shared: Arc<Shared>,
-    pub(crate) first_choice: ValidatorIndex,
+    pub(crate) first_choice: Option<ValidatorIndex>,
+    /// Seeds the choice of validator, so that consecutive calls use the same one.
+    pub(crate) salt: u32,
     /// Only `first_choice` is asked, once.
     pub(crate) is_pinned: bool,
     refuses_stale_answers: bool,
@@ -160,8 +156,8 @@ impl Client {
     /// Outside a Tokio runtime.
     pub fn new(chain: Arc<Chain>, config: ClientConfig) -> Result<Self, ClientError> {
         let view = NetworkView::new(chain.clone(), &mut rand::rng());
-        let first_choice = config.first_choice.unwrap_or(view.get_fallback_order(0)[0]);
-        check_member(&chain, first_choice)?;
+        let first_choice = config.first_choice;
+        first_choice.map(|validator| check_member(&chain, validator)).transpose()?;
         let connector = build_connector(&config)?;
         let credentials = Arc::new(Credentials::new(chain.clone()));
         let validators = chain.latest_epoch().committee().iter_validators();
@@ -174,8 +170,6 @@ impl Client {
                 config.request_timeout,
             ),
             current_endpoint: OnceLock::new(),
-            health: Mutex::default(),
-            commit_health: Mutex::default(),
             checks: Mutex::default(),
             submit_queues: SubmitQueues::default(),
             sessions: SessionLinks::default(),
@@ -189,10 +183,9 @@ impl Client {
             timing: view.timing,
             view: ArcSwap::from_pointee(view),
             view_writer: Mutex::default(),
-            budget: HedgeBudget::default(),
-            trials: broadcast::Sender::new(1),
+            pings_started: Once::new(),
             verified: VerifiedCache::default(),
-            survey_request: Notify::new(),
+            sync_request: Notify::new(),
             session_count: AtomicU32::new(0),
             timers: SessionTimers::default(),
             fetch_permits: Semaphore::new(MAX_SESSION_FETCHES),
@@ -206,11 +199,11 @@ impl Client {
             created_at: Instant::now(),
             shutdown: shutdown.clone(),
         });
-        shared.spawn_task(shared.clone().monitor_validators());
-        shared.spawn_task(shared.clone().run_surveys());
+        shared.spawn_task(shared.clone().run_syncs());
         Ok(Self {
             shared,
             first_choice,
+            salt: rand::random(),
             is_pinned: false,
             refuses_stale_answers: false,
             _shutdown: shutdown.drop_guard().into(),
@@ -227,7 +220,7 @@ impl Client {
     /// If `validator` is not in genesis.
     pub fn with_first_choice(&self, validator: ValidatorIndex) -> Self {
         check_member(self.chain(), validator).unwrap_or_else(|error| panic!("{error}"));
-        Self { first_choice: validator, is_pinned: false, ..self.clone() }
+        Self { first_choice: Some(validator), is_pinned: false, ..self.clone() }
     }
 
     /// Returns a clone that asks only `validator`, and does not retry.
@@ -258,13 +251,13 @@ impl Client {
     }
 
     pub(crate) fn create_route(&self) -> Route {
-        Route::new(self.first_choice, rand::random())
+        Route::new(self.first_choice, self.salt)
     }
 
     /// Returns the validators that a query may use, best first.
     pub(crate) fn list_candidates(&self) -> Vec<ValidatorIndex> {
         match self.is_pinned {
-            true => vec![self.first_choice],
+            true => self.first_choice.into_iter().collect(),
             false => self.create_route().iter_candidates(&self.shared.view.load()).collect(),
         }
     }

@@ -75,12 +75,12 @@ impl Client {
         while Instant::now() < deadline {
             let clock = shared.view.load().clock;
             let age = shared.get_time().saturating_sub(clock.get_current_time(clock.head));
-            let is_usable = clock.is_anchored() && clock.head.commit_round >= min_round;
+            let is_usable = clock.is_synced() && clock.head.commit_round >= min_round;
             // Refreshing at half the age keeps a busy customer from ever waiting.
             if !is_usable || age > max_age / 2 {
-                shared.request_survey();
+                shared.request_sync();
             }
-            if is_usable && age <= max_age.max(shared.view.load().hedge_delay) {
+            if is_usable && age <= max_age.max(shared.view.load().get_hedge_delay()) {
                 return Ok(clock.head.commit_round);
             }
             sleep(timing.round_interval / 4).await;

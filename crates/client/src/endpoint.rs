@@ -15,9 +15,10 @@ use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::{Client as HttpClient, connect::HttpConnector};
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use proofledger_types::api::{
-    BINARY_CONTENT_TYPE, CREDENTIAL_HEADER, ErrorBody, STALE_HEADER, SubmitResponse,
+    BINARY_CONTENT_TYPE, CREDENTIAL_HEADER, CertifiedResponse, ErrorBody, LoadTable, STALE_HEADER,
+    SubmitOptions,
 };
-use proofledger_types::{DecodeError, ValidatorIndex};
+use proofledger_types::{DecodeError, MAX_VALIDATORS, ValidatorIndex};
 use serde::de::DeserializeOwned;
 
 use crate::credentials::Credentials;
@@ -171,9 +172,25 @@ impl Endpoint {
             .map_err(|error| self.to_invalid_response(DecodeError::from(error)))
     }
 
-    pub async fn post_submissions(&self, body: Bytes) -> Result<SubmitResponse, ClientError> {
-        let bytes = self.fetch_bytes("/v1/submissions", BINARY_CONTENT_TYPE, Some(body)).await?;
-        SubmitResponse::decode_answer(&bytes).map_err(|error| self.to_invalid_response(error))
+    pub async fn post_submissions(
+        &self,
+        body: Bytes,
+        options: SubmitOptions,
+    ) -> Result<CertifiedResponse, ClientError> {
+        let path = match (options.certified, options.is_delayed) {
+            (false, _) => "/v1/submissions",
+            (true, false) => "/v1/submissions?certified=true",
+            (true, true) => "/v1/submissions?certified=true&is_delayed=true",
+        };
+        let bytes = self.fetch_bytes(path, BINARY_CONTENT_TYPE, Some(body)).await?;
+        CertifiedResponse::decode_answer(&bytes).map_err(|error| self.to_invalid_response(error))
+    }
+
+    pub async fn fetch_load_table(&self) -> Result<LoadTable, ClientError> {
+        let mut table: LoadTable = self.fetch_binary("/v1/load", None).await?;
+        table.queue_delays.truncate(MAX_VALIDATORS);
+        table.queue_delays.shrink_to_fit();
+        Ok(table)
     }
 
     pub fn to_invalid_response(&self, cause: impl Display) -> ClientError {

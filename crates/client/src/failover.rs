@@ -9,7 +9,7 @@ use crate::{Client, ClientError};
 
 impl Client {
     /// Returns the first success of `fetch`, and tries each validator at most once. A failure
-    /// starts two more attempts, and each hedge delay doubles those in flight. A refusal, such as
+    /// starts two more attempts, and each hedge delay one more. A refusal, such as
     /// `not_found`, is final once more than 1/3 of stake has refused.
     pub(crate) async fn fetch_from_any<'a, T, F: Future<Output = Result<T, ClientError>>>(
         &'a self,
@@ -43,7 +43,7 @@ impl Client {
                 Ok(Some((validator, Err(error)))) => (validator, error),
                 Ok(None) => return Err(reported_error.expect("at least one attempt failed")),
                 Err(_) => {
-                    start_count = self.shared.budget.withdraw_sends(attempts.len(), false);
+                    start_count = 1;
                     continue;
                 }
             };

@@ -1,36 +1,47 @@
-//! Marks validators as failing, and probes them until they work again.
+//! Pings the validators, marks them as failing, and probes them until they work again.
 
+use std::fmt::Display;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use proofledger_types::ValidatorIndex;
 use proofledger_types::api::{NodePhase, NodeStatus};
 use tokio::time::sleep;
 
-use crate::ClientError;
 use crate::client::Shared;
-use crate::policy::Health;
+use crate::{Client, ClientError};
 
-const MONITOR_INTERVAL: Duration = Duration::from_millis(100);
-/// A timer that fires later than this shows that the process is short of CPU.
-const MAX_TIMER_LAG: Duration = Duration::from_millis(200);
-const STARVATION_HOLD: Duration = Duration::from_secs(2);
-/// A client with this many submissions per validator and monitor interval is a bulk sender.
-const BULK_SUBMISSION_COUNT: u64 = 100;
+/// The pause before each ping. The first opens the connection, and a busy start can delay the second.
+const PING_DELAYS_MS: [u64; 4] = [0, 0, 1000, 3000];
 const MIN_PROBE_DELAY: Duration = Duration::from_millis(200);
-const MAX_PROBE_DELAY: Duration = Duration::from_secs(10);
+/// A validator that reports `ready` but serves nothing delays its clients for one timeout in this
+/// time.
+const MAX_PROBE_DELAY: Duration = Duration::from_secs(60);
+/// A failure within this time of a passed probe multiplies the delay of the next probe.
+const REPEATED_FAILURE_INTERVAL: Duration = Duration::from_secs(10);
+
+/// A validator that the client avoids.
+#[derive(Clone, Debug)]
+#[non_exhaustive]
+pub struct ValidatorFailure {
+    pub validator: ValidatorIndex,
+    /// The last error, such as a refused connection or a rejected TLS certificate.
+    pub cause: String,
+    /// The time since the first error.
+    pub duration: Duration,
+}
 
 /// The past probes and audits of one validator.
 #[derive(Debug, Default)]
 pub(crate) struct CheckHistory {
-    /// Doubles each time that the validator passes a probe and soon fails again.
+    /// The time of the first error and the last error, while it is failing.
+    failure: Option<(Duration, String)>,
     probe_delay: Duration,
     recovered_at: Duration,
-    /// It has delayed requests that wait for a commit, so its status alone cannot clear it.
-    needs_trial: bool,
     /// When one of its challenge identifiers was last audited. `None` until an audit succeeds.
     pub audited_at: Option<Duration>,
+    /// It has answered `overloaded`, and is taken to refuse challenges until this time.
+    pub refusing_until: Duration,
 }
 
 impl CheckHistory {
@@ -45,41 +56,43 @@ impl CheckHistory {
     }
 }
 
+impl Client {
+    /// Returns the validators that the client avoids, in index order. It learns of a failure only by
+    /// a request, but a session makes one to every validator when it starts.
+    pub fn list_failures(&self) -> Vec<ValidatorFailure> {
+        let failures = self.shared.links.iter().filter_map(|link| {
+            let (failed_at, cause) = link.checks.lock().failure.clone()?;
+            let duration = self.shared.get_time() - failed_at;
+            Some(ValidatorFailure { validator: link.endpoint.validator, cause, duration })
+        });
+        failures.collect()
+    }
+}
+
 impl Shared {
-    /// Refills the hedge budget, detects congestion and finds silent validators.
-    pub async fn monitor_validators(self: Arc<Self>) {
-        let (mut starved_until, mut submission_count) = (Duration::ZERO, 0);
-        loop {
-            let due_at = self.get_time() + MONITOR_INTERVAL;
-            sleep(MONITOR_INTERVAL).await;
-            self.budget.deposit_time(MONITOR_INTERVAL);
-            let now = self.get_time();
-            let is_timer_late = now > due_at + MAX_TIMER_LAG;
-            if is_timer_late {
-                starved_until = now + STARVATION_HOLD;
+    pub fn start_pings(self: &Arc<Self>) {
+        self.pings_started.call_once(|| {
+            for link in &self.links {
+                self.spawn_task(self.clone().ping_validator(link.endpoint.validator));
             }
-            let previous_count =
-                std::mem::replace(&mut submission_count, self.submission_count.load(Relaxed));
-            let mean_count = (submission_count - previous_count) / self.links.len() as u64;
-            let outliers = self.update_view(|view| {
-                view.is_bulk_sender = mean_count >= BULK_SUBMISSION_COUNT;
-                view.session_count = self.session_count.load(Relaxed);
-                let healths = self.links.iter().map(|link| link.health.lock());
-                let outliers = view.update_health(now, healths);
-                view.is_congested |= now < starved_until;
-                outliers
-            });
-            // After a late timer, answers may have arrived that are not yet read.
-            for validator in outliers.into_iter().filter(|_| !is_timer_late) {
-                self.mark_failing(validator, &"silent or slow");
-            }
-            let healths = self.links.iter().map(|link| link.commit_health.lock());
-            let outliers = self.view.load().find_commit_outliers(now, healths);
-            for validator in outliers.into_iter().filter(|_| !is_timer_late) {
-                self.get_link(validator).checks.lock().needs_trial = true;
-                self.mark_failing(validator, &"its submissions are not committed");
+        });
+    }
+
+    async fn ping_validator(self: Arc<Self>, validator: ValidatorIndex) {
+        for delay_ms in PING_DELAYS_MS {
+            sleep(Duration::from_millis(delay_ms)).await;
+            let sent_at = self.get_time();
+            // An earlier release answers `not_found`, which takes as long.
+            match self.get_link(validator).endpoint.fetch_load_table().await {
+                Err(ClientError::Transport { .. } | ClientError::InvalidResponse { .. }) => {}
+                _ => self.record_ping(validator, sent_at),
             }
         }
+    }
+
+    fn record_ping(&self, validator: ValidatorIndex, sent_at: Duration) {
+        let round_trip_time = self.get_time() - sent_at;
+        self.update_view(|view| view.record_ping(validator, round_trip_time));
     }
 
     pub fn record_error(self: &Arc<Self>, validator: ValidatorIndex, error: &ClientError) {
@@ -89,49 +102,41 @@ impl Shared {
     }
 
     /// Makes `validator` the last choice of every call and session until a probe succeeds.
-    pub fn mark_failing(
-        self: &Arc<Self>,
-        validator: ValidatorIndex,
-        cause: &dyn std::fmt::Display,
-    ) {
-        if !self.view.load().is_failing(validator)
-            && self.update_view(|view| view.set_failing(validator, true))
-        {
+    pub fn mark_failing(self: &Arc<Self>, validator: ValidatorIndex, cause: &dyn Display) {
+        let mut checks = self.get_link(validator).checks.lock();
+        if checks.failure.is_none() {
             tracing::debug!(%validator, %cause, "avoiding validator");
-            self.spawn_task(self.clone().probe_validator(validator));
+            let now = self.get_time();
+            let is_repeated = now < checks.recovered_at + REPEATED_FAILURE_INTERVAL;
+            let delay = if is_repeated { 4 * checks.probe_delay } else { Duration::ZERO };
+            checks.probe_delay = delay.clamp(MIN_PROBE_DELAY, MAX_PROBE_DELAY);
+            checks.failure = Some((now, cause.to_string()));
+            self.update_view(|view| view.set_failing(validator, true));
+            self.spawn_task(self.clone().probe_validator(validator, checks.probe_delay));
         }
     }
 
-    async fn probe_validator(self: Arc<Self>, validator: ValidatorIndex) {
+    async fn probe_validator(self: Arc<Self>, validator: ValidatorIndex, mut delay: Duration) {
         let link = self.get_link(validator);
         self.wake_subscribers(validator);
-        let mut delay = {
-            let mut checks = link.checks.lock();
-            let is_repeated = self.get_time() < checks.recovered_at + MAX_PROBE_DELAY;
-            let delay = if is_repeated { 2 * checks.probe_delay } else { Duration::ZERO };
-            checks.probe_delay = delay.clamp(MIN_PROBE_DELAY, MAX_PROBE_DELAY);
-            checks.probe_delay
-        };
         loop {
             sleep(delay).await;
-            let status = link.endpoint.fetch_json::<NodeStatus>("/v1/status").await;
-            let needs_trial = link.checks.lock().needs_trial;
-            if status.is_ok_and(|status| status.consensus.phase == NodePhase::Ready)
-                && (!needs_trial || self.run_trial(validator).await)
-            {
-                break;
+            let sent_at = self.get_time();
+            let cause = match link.endpoint.fetch_json::<NodeStatus>("/v1/status").await {
+                Ok(status) if status.consensus.phase == NodePhase::Ready => {
+                    break self.record_ping(validator, sent_at);
+                }
+                Ok(_) => format!("validator {validator} is not ready"),
+                Err(error) => error.to_string(),
+            };
+            if let Some(failure) = &mut link.checks.lock().failure {
+                failure.1 = cause;
             }
             delay = (2 * delay).min(self.timing.poll_interval / 2).max(MIN_PROBE_DELAY);
         }
-        link.health.lock().latency = None;
-        let mut checks = link.checks.lock();
-        if std::mem::take(&mut checks.needs_trial) {
-            // The requests from before the trial may stay unanswered until their timeout.
-            *link.commit_health.lock() = Health::default();
-        }
-        checks.recovered_at = self.get_time();
-        drop(checks);
         tracing::debug!(%validator, "using validator again");
+        let mut checks = link.checks.lock();
+        (checks.failure, checks.recovered_at) = (None, self.get_time());
         self.update_view(|view| view.set_failing(validator, false));
     }
 }

@@ -30,13 +30,14 @@ mod submit;
 mod submit_outcomes;
 mod submit_queue;
 mod tls;
-mod trial;
 mod upgrades;
+mod verified_promises;
 
 pub use client::{Client, ClientConfig, ClientStatistics};
 pub use customer::MarketStatus;
 pub use error::ClientError;
 pub use event_stream::EventStream;
+pub use health::ValidatorFailure;
 pub use pager::Pager;
 pub use policy::{OfferState, PendingOffer, SessionEvent, SessionProgress};
 pub use session::{

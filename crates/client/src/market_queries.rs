@@ -1,8 +1,9 @@
 //! Queries for offers and registered keys.
 
 use proofledger_types::api::{CertifiedOffers, KeyRegistration, MAX_PAGE_ITEMS};
-use proofledger_types::{CheckpointIndex, Committee, Offer, ProviderId, PublicKey};
+use proofledger_types::{Committee, Offer, ProviderId, PublicKey};
 
+use crate::policy::CheckpointPosition;
 use crate::{Client, ClientError, Pager};
 
 impl Client {
@@ -17,14 +18,14 @@ impl Client {
         &self,
         provider: ProviderId,
     ) -> Result<CertifiedOffers, ClientError> {
-        self.fetch_certified_offers(provider, CheckpointIndex::default(), 0).await
+        self.fetch_certified_offers(provider, CheckpointPosition::default(), 0).await
     }
 
-    /// Refuses a checkpoint below `min_index`. `expected_count` scales the hedge delay.
+    /// Refuses a checkpoint older than `min_position`. `expected_count` scales the hedge delay.
     pub(crate) async fn fetch_certified_offers(
         &self,
         provider: ProviderId,
-        min_index: CheckpointIndex,
+        min_position: CheckpointPosition,
         expected_count: u32,
     ) -> Result<CertifiedOffers, ClientError> {
         let path = &format!("/v1/providers/{provider}/certified-offers");
@@ -35,8 +36,9 @@ impl Client {
                 if answer.proof.status.provider != provider {
                     return Err(endpoint.to_invalid_response("the status is of another provider"));
                 }
-                let index = answer.certified.checkpoint.index;
-                if index < min_index {
+                let position = CheckpointPosition::from(&answer.certified.checkpoint);
+                if position < min_position {
+                    let (index, min_index) = (position.index, min_position.index);
                     let cause =
                         format!("it is of checkpoint {index}, but {min_index} is certified");
                     return Err(ClientError::InvalidList(cause));

@@ -1,13 +1,13 @@
 //! What to send to which validator, and when. Nothing here reads a clock or does I/O: `now` is
 //! monotonic time, at least [`START_TIME`].
 
-mod budget;
+mod batch;
 mod chain_clock;
 mod delivery;
 mod event;
-mod health;
 mod offers;
 mod route;
+mod sender;
 mod session;
 mod status_poller;
 #[cfg(test)]
@@ -17,17 +17,17 @@ mod view;
 
 use std::time::Duration;
 
-pub use budget::HedgeBudget;
-pub use delivery::{Delivery, Fanout, is_conclusive};
+pub use batch::{Answer, Attempt, Batch, Job, MAX_BATCH_BYTES};
+pub use chain_clock::CheckpointPosition;
+pub use delivery::{Delivery, is_conclusive, select_worst_result};
 pub use event::{SessionEvent, SessionProgress};
-pub use health::Health;
 pub use offers::{OfferState, OfferTracker, PendingOffer};
 pub use route::Route;
-pub use session::{Action, BuildOutcome, Job, Session};
+pub use session::{Action, BuildOutcome, Session};
 pub use timing::Timing;
 pub use view::{NetworkView, Targets};
 
-/// The first value of `now`. It leaves room for the creation times of earlier checkpoints.
+/// The first value of `now`. It leaves room for the commit times of earlier checkpoints.
 pub const START_TIME: Duration = Duration::from_secs(1 << 32);
 
 /// The inputs of every decision that are shared by all sessions.
@@ -35,5 +35,4 @@ pub const START_TIME: Duration = Duration::from_secs(1 << 32);
 pub struct Context<'a> {
     pub now: Duration,
     pub view: &'a NetworkView,
-    pub budget: &'a HedgeBudget,
 }

@@ -3,6 +3,7 @@
 mod challenge_feed;
 mod driver;
 mod fetch;
+mod load_queue;
 mod offers;
 mod scheduled;
 mod status_queue;
@@ -12,7 +13,8 @@ use std::sync::Arc;
 
 use proofledger_types::api::Account;
 use proofledger_types::{
-    Evidence, Period, ProviderId, SigningKey, SlotId, Statement, ValidatorIndex,
+    CertifiedSubmission, Evidence, Period, ProviderId, SigningKey, SlotId, Statement,
+    ValidatorIndex,
 };
 
 pub(crate) use self::driver::Driver;
@@ -21,6 +23,7 @@ pub(crate) use self::offers::MAX_ACCEPTANCE_THREADS;
 pub use self::scheduled::{EvidenceRequest, EvidenceScheduler};
 pub(crate) use self::timers::SessionTimers;
 use crate::batch_queue::BatchQueue;
+use crate::policy::Session;
 use crate::{Client, PendingOffer, SessionEvent, SessionProgress};
 
 /// Why there is no evidence for an obligation.
@@ -36,7 +39,7 @@ pub enum EvidenceError {
 
 /// Builds proofs and responses.
 pub trait EvidenceSource: Send + Sync {
-    /// Called again for each resubmission. `statement` may come from an invented challenge, but
+    /// It can be called again for the same obligation. `statement` may come from an invented challenge, but
     /// `slot` and `statement.content` are authentic.
     fn build_evidence(
         &self,
@@ -91,6 +94,10 @@ impl EvidenceSource for TokenEvidence {
 pub trait SessionObserver: Send + Sync {
     /// Called on runtime threads, possibly concurrently. It may call the session but not block.
     fn handle_event(&self, provider: ProviderId, event: SessionEvent);
+
+    /// Receives a verified certified receipt, before the `Confirmed` events of the obligations that
+    /// it covers. The conditions of `handle_event` apply.
+    fn handle_certified_receipt(&self, _provider: ProviderId, _certified: &CertifiedSubmission) {}
 }
 
 impl<F: Fn(ProviderId, SessionEvent) + Send + Sync> SessionObserver for F {
@@ -105,9 +112,10 @@ pub struct SessionConfig {
     pub key: SigningKey,
     pub evidence: Arc<dyn EvidenceSource>,
     pub observer: Arc<dyn SessionObserver>,
-    /// The validator that is used while it works. `None` is the client's first choice.
+    /// The validator that is used while it works. `None` is the client's first choice, or else a
+    /// draw among the validators with the lowest pings.
     pub first_choice: Option<ValidatorIndex>,
-    /// The most proofs under one signature, from 1 to 4,096. Submissions are also split by size.
+    /// The most proofs under one signature, from 1 to 4,096. Submissions are also split at 32 KiB.
     pub proofs_per_submission: usize,
     /// Prove every owed slot as soon as its period is known.
     pub prove_automatically: bool,
@@ -143,11 +151,15 @@ impl Client {
     /// # Panics
     /// If `config.first_choice` is not in genesis.
     pub fn start_session(&self, config: SessionConfig) -> ProviderSession {
-        if !self.shared.view.load().clock.is_anchored() {
-            self.shared.request_survey();
+        if !self.shared.view.load().clock.is_synced() {
+            self.shared.request_sync();
         }
         self.shared.credentials.add_account(Account::Provider(config.provider), &config.key);
-        let client = self.with_first_choice(config.first_choice.unwrap_or(self.first_choice));
+        let mut client = match config.first_choice.or(self.first_choice) {
+            Some(validator) => self.with_first_choice(validator),
+            None => self.clone(),
+        };
+        client.salt = rand::random();
         let driver = Driver::new(client, config);
         driver.update_session(|_, _| ());
         ProviderSession(driver)
@@ -168,9 +180,14 @@ impl ProviderSession {
         self.0.list_offers()
     }
 
+    /// Returns the validator that the session asks first.
+    pub fn get_validator(&self) -> ValidatorIndex {
+        self.0.read_session(|session, context| session.route().get_preferred(context.view))
+    }
+
     /// Returns `None` until the first status is verified.
     pub fn get_progress(&self) -> Option<SessionProgress> {
-        self.0.update_session(|session, context| session.get_progress(context))
+        self.0.read_session(Session::get_progress)
     }
 }
 
@@ -178,5 +195,6 @@ impl ProviderSession {
 #[derive(Default)]
 pub(crate) struct SessionLinks {
     status_queue: BatchQueue<status_queue::StatusQuery>,
+    load_queue: BatchQueue<load_queue::LoadQuery>,
     challenge_feed: challenge_feed::ChallengeFeed,
 }

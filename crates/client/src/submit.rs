@@ -2,53 +2,91 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use futures::stream::{self, StreamExt, TryStreamExt};
-use proofledger_types::api::{ItemResult, Rejection, SubmitResponse};
+use proofledger_types::api::{ItemResult, Rejection, SubmitOptions, SubmitResponse};
 use proofledger_types::{Submission, SubmissionBody, ValidatorIndex};
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
-use crate::policy::{Context, Delivery, Fanout, Route, Targets};
-use crate::submit_outcomes::{GroupOutcomes, ItemOutcome, Trust, is_final, is_undecided};
-use crate::submit_queue::{Group, Lane, Outgoing, Recipient, Reply, to_rejection};
+use crate::policy::{Context, Delivery, Route, Targets};
+use crate::submit_outcomes::{
+    GroupOutcomes, ItemOutcome, Trust, is_accepted, is_final, is_undecided,
+};
+use crate::submit_queue::{Group, Outgoing, Reply, to_rejection};
 use crate::{Client, ClientError};
 
 /// The most groups of one call that are in flight together.
 const MAX_CONCURRENT_GROUPS: usize = 8;
 /// Validators shed challenges first, so a challenge is given up after this many `overloaded`, or
-/// after one while the network is overloaded.
+/// once more than 1/3 of stake has given that answer within `REFUSAL_LIFETIME`.
 const MAX_CHALLENGE_OVERLOADS: usize = 3;
+const REFUSAL_LIFETIME: Duration = Duration::from_secs(1);
 
 /// The delivery of one group outside a session.
 struct Call<'a> {
     client: &'a Client,
     trust: Trust,
     route: Route,
+    /// Selects the order of the retries.
+    nonce: u64,
     delivery: Delivery,
-    fanout: Fanout,
+    /// When the next fanout is due, unless a result makes it unnecessary.
+    due_at: Duration,
+    /// The validators that had not answered by the last fanout.
+    timed_out: Targets,
+    /// A final result that needs the support of more stake.
+    doubted_result: Option<ItemResult>,
+    rejection_count: usize,
     outcomes: GroupOutcomes,
     last_error: ClientError,
+    is_challenge: bool,
     remaining_overloads: usize,
     /// The sends that no validator has refused. Each may still be committed.
     open_send_count: usize,
 }
 
 impl Call<'_> {
-    fn start_fanout(&mut self, context: Context) -> Targets {
-        let mut targets = match self.client.is_pinned {
-            true if self.delivery.is_started() => Targets::new(),
-            true => Targets::from_slice(&[self.client.first_choice]),
-            false => self.delivery.select_targets(context.view, &self.route, self.fanout),
+    fn start_fanout(&mut self, Context { now, view }: Context) -> Targets {
+        self.timed_out = self.delivery.iter_in_flight().collect();
+        let (limit, result) = match self.doubted_result {
+            Some(result) => (usize::MAX, result),
+            None => (self.rejection_count.max(1), ItemResult::Receipted),
         };
-        if self.delivery.is_awaiting_answer(context.view) {
-            targets.truncate(context.budget.withdraw_sends(targets.len(), false));
-        }
-        self.delivery.record_fanout(context, &targets);
+        let targets = match self.client.is_pinned {
+            true if self.delivery.count_validators() > 0 => Targets::new(),
+            true => self.client.first_choice.into_iter().collect(),
+            false if self.delivery.count_validators() == 0 => {
+                Targets::from_slice(&[self.route.get_preferred(view)])
+            }
+            false => {
+                let order = self.route.iter_by_stake(view, self.nonce);
+                self.delivery.select_targets(view, order, limit, result)
+            }
+        };
+        targets.iter().for_each(|&validator| self.delivery.record_send(validator));
         self.open_send_count += targets.len();
-        // The hedge delay is for receipts, and a commit takes up to twice as long.
-        self.delivery.due_at += context.view.hedge_delay / 2;
+        self.due_at = now + view.get_timeout(false) * (1 + self.timed_out.len().min(3) as u32);
         targets
+    }
+
+    /// Brings the next fanout forward, once no validator may still answer.
+    fn schedule_retry(&mut self, Context { now, view }: Context, result: ItemResult) {
+        if !self.delivery.is_awaiting_answer(view) {
+            self.due_at = now + self.delivery.take_backoff(view, result);
+        }
+    }
+
+    /// Returns whether validators with more than 1/3 of stake are refusing challenges.
+    fn record_overload(&self, context: Context, validator: ValidatorIndex) -> bool {
+        let shared = &self.client.shared;
+        shared.get_link(validator).checks.lock().refusing_until = context.now + REFUSAL_LIFETIME;
+        let is_refusing =
+            |&other: &_| context.now < shared.get_link(other).checks.lock().refusing_until;
+        context
+            .view
+            .exceeds_one_third(context.view.committee().iter_validators().filter(is_refusing))
     }
 
     /// Returns whether the call is complete.
@@ -67,15 +105,26 @@ impl Call<'_> {
             ),
             Err(error) => {
                 self.last_error = error;
-                to_rejection(&self.last_error)
+                ItemResult::Rejected { reason: to_rejection(&self.last_error) }
             }
         };
-        self.delivery.record_result(context, validator, result);
+        self.delivery.record_result(validator, result);
+        self.schedule_retry(context, result);
+        self.rejection_count += usize::from(is_final(result));
+        if is_accepted(result) && !self.timed_out.contains(&validator) {
+            // One that still reports `ready` may order nothing, such as an equivocator.
+            for silent in
+                self.delivery.iter_in_flight().filter(|other| self.timed_out.contains(other))
+            {
+                self.client.shared.mark_failing(silent, &"another validator answered a later copy");
+            }
+        }
         if result == (ItemResult::Rejected { reason: Rejection::Overloaded }) {
-            self.remaining_overloads = match context.view.is_overloaded {
-                true => 0,
-                false => self.remaining_overloads.saturating_sub(1),
-            };
+            self.remaining_overloads =
+                match self.is_challenge && self.record_overload(context, validator) {
+                    true => 0,
+                    false => self.remaining_overloads.saturating_sub(1),
+                };
         }
         let is_audited = self.trust == Trust::OneThirdOfStake
             && is_final(result)
@@ -83,7 +132,7 @@ impl Call<'_> {
         let is_complete = self.outcomes.is_settled()
             || (is_audited && matches!(result, ItemResult::Filed { .. }));
         let is_shed = self.remaining_overloads == 0
-            && self.fanout == Fanout::Gradual
+            && self.doubted_result.is_none()
             && !self.delivery.is_awaiting_answer(context.view);
         is_complete || is_shed || self.client.is_pinned
     }
@@ -119,7 +168,7 @@ impl Call<'_> {
             }
             return true;
         }
-        let is_first = std::mem::replace(&mut self.fanout, Fanout::Wide(result)) == Fanout::Gradual;
+        let is_first = self.doubted_result.replace(result).is_none();
         is_first
             && is_filed
             && shared
@@ -158,7 +207,11 @@ impl Client {
     /// Posts `body` as an encoded `SubmitRequest`. The response is not verified.
     pub async fn submit_encoded(&self, body: Vec<u8>) -> Result<SubmitResponse, ClientError> {
         let body = bytes::Bytes::from(body);
-        self.fetch_from_any(|endpoint| endpoint.post_submissions(body.clone())).await
+        let options = SubmitOptions::default();
+        Ok(self
+            .fetch_from_any(|endpoint| endpoint.post_submissions(body.clone(), options))
+            .await?
+            .response)
     }
 
     async fn deliver_all(
@@ -183,20 +236,24 @@ impl Client {
         trust: Trust,
     ) -> Result<Vec<ItemOutcome>, ClientError> {
         let (shared, retry_timeout) = (&self.shared, self.shared.config.retry_timeout);
-        let is_challenge = matches!(group.submissions[0].body, SubmissionBody::Challenge { .. });
+        let customer = group.submissions[0].body.get_customer();
+        let is_challenge = customer.is_some();
         shared.submission_count.fetch_add(group.submissions.len() as u64, Relaxed);
-        let is_trial_source = group.lane != Lane::Receipt && !self.is_pinned;
-        let _trial_guard = is_trial_source.then(|| shared.offer_trial(&group.submissions[0]));
         let (sender, mut replies) = mpsc::unbounded_channel();
-        let outgoing = Arc::new(Outgoing { group, recipient: Recipient::Channel(sender) });
+        let group = Arc::new(group);
         let timeout_error =
             ClientError::Timeout { subject: "final result", timeout: retry_timeout };
         let mut call = Call {
             client: self,
             trust,
-            route: self.create_route(),
+            route: Route::new(self.first_choice, self.salt ^ customer.unwrap_or_default().0),
+            nonce: rand::random(),
             delivery: Delivery::default(),
-            fanout: Fanout::Gradual,
+            due_at: Duration::ZERO,
+            timed_out: Targets::new(),
+            doubted_result: None,
+            rejection_count: 0,
+            is_challenge,
             outcomes: GroupOutcomes::default(),
             last_error: timeout_error.clone(),
             remaining_overloads: if is_challenge { MAX_CHALLENGE_OVERLOADS } else { usize::MAX },
@@ -204,18 +261,21 @@ impl Client {
         };
         let deadline = shared.get_time() + retry_timeout;
         while shared.get_time() < deadline {
-            if shared.get_time() >= call.delivery.due_at {
+            if shared.get_time() >= call.due_at {
                 for validator in shared.with_context(|context| call.start_fanout(context)) {
-                    shared.enqueue_submission(validator, outgoing.clone());
+                    shared.enqueue_submission(
+                        validator,
+                        Outgoing::Call(sender.clone(), group.clone()),
+                    );
                 }
             }
-            let delay = call.delivery.due_at.min(deadline).saturating_sub(shared.get_time());
+            let delay = call.due_at.min(deadline).saturating_sub(shared.get_time());
             if let Ok(Some(reply)) = timeout(delay, replies.recv()).await
                 && shared.with_context(|context| call.handle_reply(context, reply))
             {
                 return call.into_result();
             }
         }
-        if call.fanout == Fanout::Gradual { call.into_result() } else { Err(timeout_error) }
+        if call.doubted_result.is_none() { call.into_result() } else { Err(timeout_error) }
     }
 }

@@ -6,8 +6,7 @@ use std::sync::Arc;
 use proofledger_types::api::{ItemResult, Rejection};
 use proofledger_types::{Committee, Receipt, ValidatorIndex};
 
-use crate::policy::is_conclusive;
-use crate::submit_queue::Answer;
+use crate::policy::{Answer, is_conclusive};
 
 /// One validator's result for one item.
 #[derive(Clone, Debug)]

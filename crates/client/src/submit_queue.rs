@@ -3,18 +3,24 @@
 use std::sync::{Arc, Weak};
 
 use proofledger_types::api::{
-    ItemResult, MAX_SUBMIT_BYTES, MAX_SUBMIT_ITEMS, Rejection, SubmitResponse,
+    CertifiedResponse, ItemResult, MAX_SUBMIT_BYTES, MAX_SUBMIT_ITEMS, Rejection, SubmitOptions,
+    SubmitResponse,
 };
-use proofledger_types::{Obligation, Receipt, Submission, SubmissionBody, ValidatorIndex, encode};
+use proofledger_types::{
+    CertifiedReceipt, CertifiedSubmission, Obligation, Submission, SubmissionBody, ValidatorIndex,
+    encode,
+};
 use smallvec::SmallVec;
 use tokio::sync::mpsc::UnboundedSender;
 
 use crate::ClientError;
 use crate::batch_queue::{BatchEntry, BatchQueue};
 use crate::client::Shared;
-use crate::policy::Job;
+use crate::endpoint::Endpoint;
+use crate::policy::{Answer, Attempt, MAX_BATCH_BYTES};
 use crate::session::Driver;
 use crate::submit_outcomes::is_accepted;
+use crate::verified_promises::verify_promises;
 
 /// A request also holds the number of submissions and `wait_for_commit`.
 pub(crate) const MAX_SUBMISSION_BYTES: usize = MAX_SUBMIT_BYTES - 5;
@@ -24,29 +30,44 @@ const MIN_ITEM_WEIGHT: usize = MAX_SUBMIT_BYTES / MAX_SUBMIT_ITEMS;
 /// A response waits for its slowest item, so only submissions of one lane share a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Lane {
-    /// Proofs and responses.
+    /// Proofs and responses of calls.
     Receipt,
-    /// Proofs and responses with `wait_for_commit`.
+    /// The same with `wait_for_commit`.
     CommittedReceipt,
     /// Challenges, market operations and acceptances.
     Commit,
+    /// Proofs and responses of sessions.
+    Evidence { expects_certified_receipt: bool, is_delayed: bool },
 }
 
-pub(crate) type SubmitQueues = [BatchQueue<Arc<Outgoing>>; 3];
-
-/// The results of one group, with the verified receipt of its request.
-#[derive(Debug)]
-pub(crate) struct Answer {
-    pub results: SmallVec<[ItemResult; 1]>,
-    pub receipt: Option<Arc<Receipt>>,
+impl Lane {
+    fn to_index(self) -> usize {
+        match self {
+            Self::Receipt => 0,
+            Self::CommittedReceipt => 1,
+            Self::Commit => 2,
+            Self::Evidence { expects_certified_receipt, is_delayed } => {
+                3 + 2 * usize::from(expects_certified_receipt) + usize::from(is_delayed)
+            }
+        }
+    }
 }
+
+pub(crate) type SubmitQueues = [BatchQueue<Outgoing>; 7];
 
 pub(crate) type Reply = (ValidatorIndex, Result<Answer, ClientError>);
 
-pub(crate) enum Recipient {
-    Session(Weak<Driver>, SmallVec<[Job; 1]>),
-    /// It holds at most one reply per validator.
-    Channel(UnboundedSender<Reply>),
+/// Returns the weight of `submission` in a request, or an error if no request can hold it.
+pub(crate) fn measure_submission(submission: &Submission) -> Result<usize, ClientError> {
+    let byte_count = borsh::object_length(submission).expect("lengths fit in 32 bits");
+    let item_count = submission.body.count_items();
+    if byte_count > MAX_SUBMISSION_BYTES || item_count > MAX_SUBMIT_ITEMS {
+        return Err(ClientError::InvalidArgument(format!(
+            "a submission has {byte_count} bytes and {item_count} items, \
+             but the limits are {MAX_SUBMISSION_BYTES} and {MAX_SUBMIT_ITEMS}"
+        )));
+    }
+    Ok(byte_count.max(item_count * MIN_ITEM_WEIGHT))
 }
 
 /// Submissions of one lane that stay together, in order, in one request.
@@ -66,15 +87,7 @@ impl Group {
             _ if wait_for_commit => Lane::CommittedReceipt,
             _ => Lane::Receipt,
         };
-        let byte_count = borsh::object_length(&submission).expect("lengths fit in 32 bits");
-        let item_count = submission.body.count_items();
-        if byte_count > MAX_SUBMISSION_BYTES || item_count > MAX_SUBMIT_ITEMS {
-            return Err(ClientError::InvalidArgument(format!(
-                "a submission has {byte_count} bytes and {item_count} items, \
-                 but the limits are {MAX_SUBMISSION_BYTES} and {MAX_SUBMIT_ITEMS}"
-            )));
-        }
-        let weight = byte_count.max(item_count * MIN_ITEM_WEIGHT);
+        let weight = measure_submission(&submission)?;
         Ok(Self { submissions: [submission].into(), lane, weight })
     }
 
@@ -102,52 +115,70 @@ impl Group {
     }
 }
 
-/// A group on its way to one or more validators.
-pub(crate) struct Outgoing {
-    pub group: Group,
-    pub recipient: Recipient,
+/// Submissions on their way to one validator, and who gets the reply.
+pub(crate) enum Outgoing {
+    Evidence(Weak<Driver>, Attempt),
+    Call(UnboundedSender<Reply>, Arc<Group>),
 }
 
 impl Outgoing {
+    fn get_submissions(&self) -> &[Submission] {
+        match self {
+            Self::Evidence(_, attempt) => std::slice::from_ref(&attempt.batch.submission),
+            Self::Call(_, group) => &group.submissions,
+        }
+    }
+
+    fn get_lane(&self) -> Lane {
+        match *self {
+            Self::Evidence(_, Attempt { expects_certified_receipt, is_delayed, .. }) => {
+                Lane::Evidence { expects_certified_receipt, is_delayed }
+            }
+            Self::Call(_, ref group) => group.lane,
+        }
+    }
+
     fn deliver_reply(&self, reply: Reply) {
-        match &self.recipient {
-            Recipient::Session(driver, jobs) => {
+        match self {
+            Self::Evidence(driver, attempt) => {
                 if let Some(driver) = driver.upgrade() {
-                    driver.handle_reply(jobs, reply);
+                    driver.handle_answer(attempt, reply.1);
                 }
             }
             // The receiver is gone once another validator has answered.
-            Recipient::Channel(sender) => drop(sender.send(reply)),
+            Self::Call(sender, _) => drop(sender.send(reply)),
         }
     }
 }
 
-impl BatchEntry for Arc<Outgoing> {
-    const BATCH_WEIGHT: usize = MAX_SUBMISSION_BYTES;
+impl BatchEntry for Outgoing {
     const QUEUE_WEIGHT: usize = 64 << 20;
 
     fn get_weight(&self) -> usize {
-        self.group.weight
+        match self {
+            Self::Evidence(_, attempt) => attempt.batch.byte_count,
+            Self::Call(_, group) => group.weight,
+        }
+    }
+
+    fn get_batch_weight(&self) -> usize {
+        match self {
+            Self::Evidence(..) => MAX_BATCH_BYTES,
+            Self::Call(..) => MAX_SUBMISSION_BYTES,
+        }
     }
 }
 
 /// Returns the retryable rejection that stands for a failed request.
-pub(crate) fn to_rejection(error: &ClientError) -> ItemResult {
-    let is_failure = error.is_validator_failure();
-    ItemResult::Rejected {
-        reason: if is_failure { Rejection::NotReady } else { Rejection::Overloaded },
-    }
+pub(crate) fn to_rejection(error: &ClientError) -> Rejection {
+    if error.is_validator_failure() { Rejection::NotReady } else { Rejection::Overloaded }
 }
 
 impl Shared {
     /// Sends `outgoing` to `validator`. Its recipient gets exactly one reply.
-    pub fn enqueue_submission(
-        self: &Arc<Self>,
-        validator: ValidatorIndex,
-        outgoing: Arc<Outgoing>,
-    ) {
-        let lane = outgoing.group.lane;
-        match self.get_link(validator).submit_queues[lane as usize].push_entry(outgoing) {
+    pub fn enqueue_submission(self: &Arc<Self>, validator: ValidatorIndex, outgoing: Outgoing) {
+        let lane = outgoing.get_lane();
+        match self.get_link(validator).submit_queues[lane.to_index()].push_entry(outgoing) {
             Ok(false) => {}
             Ok(true) => drop(self.runtime.spawn(self.clone().drain_submissions(validator, lane))),
             Err(outgoing) => {
@@ -162,56 +193,52 @@ impl Shared {
         let send = |batch| self.clone().send_submissions(validator, lane, batch);
         // A pause adds to the receipt latency, and saves few requests while batches are small.
         let get_interval = |length: usize| match lane {
-            // A validator verifies a request as one batch, and small batches cost more per signature.
-            Lane::Receipt if self.view.load().is_bulk_sender => {
-                let latency = link.health.lock().latency.unwrap_or_default();
-                (latency / 3).clamp(interval, interval.saturating_mul(4))
-            }
-            Lane::Receipt => interval * length.min(5) as u32 / 5,
+            Lane::Receipt | Lane::Evidence { .. } => interval * length.min(5) as u32 / 5,
             _ => interval,
         };
-        link.submit_queues[lane as usize].drain_entries(get_interval, send).await;
+        link.submit_queues[lane.to_index()].drain_entries(get_interval, send).await;
     }
 
     async fn send_submissions(
         self: Arc<Self>,
         validator: ValidatorIndex,
         lane: Lane,
-        batch: Vec<Arc<Outgoing>>,
+        batch: Vec<Outgoing>,
     ) {
-        let submissions: Vec<_> =
-            batch.iter().flat_map(|outgoing| &outgoing.group.submissions).collect();
-        let response = match self.post_submissions(validator, lane, &submissions).await {
-            Ok(response) => response,
-            Err(error) => {
-                self.record_error(validator, &error);
-                return batch
-                    .iter()
-                    .for_each(|entry| entry.deliver_reply((validator, Err(error.clone()))));
-            }
-        };
+        let submissions: Vec<_> = batch.iter().flat_map(Outgoing::get_submissions).collect();
+        let (mut certified, CertifiedResponse { response, queue_delay, .. }) =
+            match self.post_submissions(validator, lane, &submissions).await {
+                Ok(verified) => verified,
+                Err(error) => {
+                    self.record_error(validator, &error);
+                    return batch
+                        .iter()
+                        .for_each(|entry| entry.deliver_reply((validator, Err(error.clone()))));
+                }
+            };
         if response.results.contains(&ItemResult::Rejected { reason: Rejection::NotReady }) {
             self.mark_failing(validator, &Rejection::NotReady);
         }
-        if response.results.contains(&ItemResult::Rejected { reason: Rejection::Overloaded }) {
-            self.get_link(validator).health.lock().record_overload(self.get_time());
-        }
-        self.budget.deposit_results(
-            response.results.iter().filter(|&&result| is_accepted(result)).count(),
-        );
         let (mut results, receipt) = (response.results.into_iter(), response.receipt.map(Arc::new));
-        for outgoing in &batch {
-            let results = results.by_ref().take(count_items(&outgoing.group.submissions)).collect();
-            outgoing.deliver_reply((validator, Ok(Answer { results, receipt: receipt.clone() })));
+        for (index, outgoing) in batch.iter().enumerate() {
+            let answer = Answer {
+                results: results.by_ref().take(count_items(outgoing.get_submissions())).collect(),
+                receipt: receipt.clone(),
+                certified: certified.get_mut(index).and_then(Option::take),
+                queue_delay,
+            };
+            outgoing.deliver_reply((validator, Ok(answer)));
         }
     }
 
+    /// Returns the verified response. In a lane of sessions, it also returns each submission's
+    /// certified receipt.
     async fn post_submissions(
         &self,
         validator: ValidatorIndex,
         lane: Lane,
         submissions: &[&Submission],
-    ) -> Result<SubmitResponse, ClientError> {
+    ) -> Result<(Vec<Option<Arc<CertifiedSubmission>>>, CertifiedResponse), ClientError> {
         {
             let mut statistics = self.statistics.lock();
             statistics.send_count += submissions.len() as u64;
@@ -219,16 +246,43 @@ impl Shared {
         }
         // The encoding of `SubmitRequest`, without copying the submissions into one.
         let body = encode(&(submissions, lane == Lane::CommittedReceipt));
-        let (link, sent_at) = (self.get_link(validator), self.get_time());
-        let health = if lane == Lane::Receipt { &link.health } else { &link.commit_health };
-        health.lock().record_request(sent_at);
-        let result = link.endpoint.post_submissions(body.into()).await;
-        let is_sample =
-            matches!(&result, Ok(body) if body.results.iter().copied().any(is_accepted));
-        health.lock().record_response(self.get_time(), sent_at, is_sample);
-        let response = result?;
-        let verified = self.verify_response(validator, submissions, &response);
-        verified.map(|()| response).map_err(|cause| link.endpoint.to_invalid_response(cause))
+        let options = match lane {
+            Lane::Evidence { is_delayed, .. } => SubmitOptions { certified: true, is_delayed },
+            _ => SubmitOptions::default(),
+        };
+        let (endpoint, sent_at) = (&self.get_link(validator).endpoint, self.get_time());
+        let answer = endpoint.post_submissions(body.into(), options).await?;
+        self.verify_response(validator, submissions, &answer.response)
+            .map_err(|cause| endpoint.to_invalid_response(cause))?;
+        if lane == Lane::Commit && answer.response.results.iter().copied().any(is_accepted) {
+            self.with_context(|context| {
+                context.view.record_latency(context.now, context.now - sent_at, false);
+            });
+        }
+        let certified = match options.certified {
+            true => {
+                self.verify_certified(endpoint, submissions, &answer.certified_receipts).await?
+            }
+            false => Vec::new(),
+        };
+        Ok((certified, answer))
+    }
+
+    async fn verify_certified(
+        &self,
+        endpoint: &Endpoint,
+        submissions: &[&Submission],
+        receipts: &[CertifiedReceipt],
+    ) -> Result<Vec<Option<Arc<CertifiedSubmission>>>, ClientError> {
+        // This also limits the receipts to one per submission, before any signature is verified.
+        let certified = CertifiedSubmission::split_receipts(receipts, submissions)
+            .map_err(|error| endpoint.to_invalid_response(error))?;
+        for receipt in receipts {
+            endpoint.fetch_handovers(&self.chain, receipt.header.epoch).await?;
+            let epoch = self.chain.get_epoch(receipt.header.epoch).expect("it was just fetched");
+            verify_promises(epoch, receipt).map_err(|cause| endpoint.to_invalid_response(cause))?;
+        }
+        Ok(certified.into_iter().map(|certified| certified.map(Arc::new)).collect())
     }
 
     fn verify_response(

@@ -4,8 +4,9 @@ use macro_rules_attribute::apply;
 
 use crate::merkle::{compute_root, hash_leaf};
 use crate::{
-    Bitmap, ChainIdentity, Digest, Domain, Epoch, FragmentHeader, OrderedSubmission, Signature,
-    SignedMessage, SigningKey, ValidatorIndex, VerificationError,
+    Bitmap, Chain, ChainIdentity, Digest, Domain, Epoch, FragmentHeader, MAX_VALIDATORS,
+    OrderedSubmission, Signature, SignedMessage, SigningKey, Submission, ValidatorIndex,
+    VerificationError,
 };
 
 /// Shows that a submission of the request is in the fragment.
@@ -55,6 +56,65 @@ impl CertifiedReceipt {
         path.leaf_index < self.header.submission_count
             && compute_root(hash_leaf(submission), path.leaf_index as usize, &path.siblings)
                 == Some(self.header.submissions_root)
+    }
+}
+
+/// One submission with its certified receipt, which anyone with the genesis can verify.
+#[apply(wire_type)]
+pub struct CertifiedSubmission {
+    pub submission: OrderedSubmission,
+    /// It has one path, which is that of `submission`.
+    pub certified_receipt: CertifiedReceipt,
+}
+
+impl CertifiedSubmission {
+    /// Returns the certified receipt of each submission of a request, if `receipts` has one. It checks
+    /// the paths, but not the promises.
+    pub fn split_receipts(
+        receipts: &[CertifiedReceipt],
+        submissions: &[&Submission],
+    ) -> Result<Vec<Option<Self>>, VerificationError> {
+        let mut split = vec![None; submissions.len()];
+        for CertifiedReceipt { header, submission_paths, signers, signatures } in receipts {
+            let create_error = || VerificationError::InvalidSubmissionPath(header.compute_digest());
+            if submission_paths.is_empty()
+                || signatures.len() > MAX_VALIDATORS
+                || signers.0.len() > MAX_VALIDATORS
+            {
+                return Err(create_error());
+            }
+            for path in submission_paths {
+                let index = path.request_index as usize;
+                let entry = split.get_mut(index).filter(|entry| entry.is_none());
+                let entry = entry.ok_or_else(create_error)?;
+                let certified_receipt = CertifiedReceipt {
+                    header: *header,
+                    submission_paths: vec![path.clone()],
+                    signers: signers.clone(),
+                    signatures: signatures.clone(),
+                };
+                let submission = submissions[index].clone().into();
+                entry.insert(Self { submission, certified_receipt }).verify_path()?;
+            }
+        }
+        Ok(split)
+    }
+
+    fn verify_path(&self) -> Result<(), VerificationError> {
+        let receipt = &self.certified_receipt;
+        let mut paths = receipt.submission_paths.iter();
+        match paths.any(|path| receipt.contains_submission(path, &self.submission)) {
+            true => Ok(()),
+            false => Err(VerificationError::InvalidSubmissionPath(receipt.header.compute_digest())),
+        }
+    }
+
+    /// Checks that a quorum has promised a fragment with the submission. Witnesses do not read the
+    /// evidence, so this does not show that it is valid.
+    pub fn verify(&self, chain: &Chain) -> Result<(), VerificationError> {
+        self.verify_path()?;
+        let epoch = chain.get_epoch(self.certified_receipt.header.epoch);
+        self.certified_receipt.verify_promises(epoch.unwrap_or(chain.latest_epoch()))
     }
 }
 

@@ -291,6 +291,8 @@ pub enum VerificationError {
     WrongReceiptEpoch { expected: EpochIndex, actual: EpochIndex },
     #[error("the promises for fragment {0} are not one valid signature per signer")]
     InvalidPromises(Digest),
+    #[error("the certified receipt does not show the submission in fragment {0}")]
+    InvalidSubmissionPath(Digest),
 }
 
 impl Certificate {

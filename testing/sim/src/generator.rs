@@ -195,11 +195,7 @@ impl Generator {
         let Limits { block_target_bytes, round_target_bytes, .. } = Limits::default();
         *limits = Limits { block_target_bytes, round_target_bytes, ..*limits };
         let provider_count = self.0.random_range(1..=load.provider_count);
-        load.sdk = Some(SdkLoad {
-            provider_count,
-            first_choice: None,
-            is_budget_exhausted: self.0.random(),
-        });
+        load.sdk = Some(SdkLoad { provider_count, first_choice: None });
         load.challenges_per_round = self.choose_value([0, 0, 1, 2]);
         load.period_count = self.0.random_range(1..=2);
     }

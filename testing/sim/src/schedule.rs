@@ -98,8 +98,6 @@ pub struct SdkLoad {
     pub provider_count: u32,
     /// The validator that every session tries first. With `None`, each draws its own.
     pub first_choice: Option<ValidatorIndex>,
-    /// Empties the hedge budget, as the sends for thousands of further slots would.
-    pub is_budget_exhausted: bool,
 }
 
 impl Load {

@@ -9,7 +9,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use proofledger_client::policy::*;
-use proofledger_types::api::{ChallengeInfo, ItemResult, Rejection, SubmitRequest};
+use proofledger_types::api::{
+    CertifiedResponse, ChallengeInfo, LoadTable, Rejection, SubmitOptions, SubmitRequest,
+};
 use proofledger_types::testnet::TestnetSeed;
 use proofledger_types::*;
 use rand::RngExt;
@@ -25,18 +27,20 @@ pub const PUNCTUAL_MARGIN_ROUNDS: u64 = 100;
 /// Keeps a submission within the lowest valid `Limits::submit_bytes`.
 const MAX_PROOFS_PER_SUBMISSION: usize = 20;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
-const NOT_READY: ItemResult = ItemResult::Rejected { reason: Rejection::NotReady };
 
 pub type CallId = u64;
 
 pub enum ApiRequest {
-    Submit(SubmitRequest),
+    Submit(SubmitRequest, SubmitOptions),
     CertifiedStatus,
+    LatestCertificate,
+    Load,
     Readiness,
 }
 
 pub enum ApiResponse {
-    Results(Vec<ItemResult>),
+    Results(Box<CertifiedResponse>),
+    Load(LoadTable),
     CertifiedStatus(Rc<CertifiedStatuses>),
     Ready,
     Failure,
@@ -49,9 +53,11 @@ pub struct CertifiedStatuses {
 }
 
 enum Purpose {
-    Submit(ProviderId, Vec<Job>),
+    Submit(ProviderId, Attempt),
+    Load(ProviderId),
     Status(ProviderId),
-    Survey,
+    Sync,
+    Ping,
     Probe,
 }
 
@@ -74,7 +80,6 @@ pub struct SdkClient {
     random: Random,
     now: Duration,
     pub view: NetworkView,
-    budget: HedgeBudget,
     monitor: Monitor,
     providers: Vec<Provider>,
     /// The SDK verifies such a list against a certificate, so its download needs no model.
@@ -88,21 +93,16 @@ pub struct SdkClient {
 impl SdkClient {
     pub fn new(chain: Arc<Chain>, seed: TestnetSeed, load: SdkLoad, mut random: Random) -> Self {
         let mut view = NetworkView::new(chain, &mut random);
-        (view.clock.is_survey_needed, view.session_count) = (true, load.provider_count);
-        let providers = (0..load.provider_count).map(|index| {
-            let salt = random.random();
-            let first_choice = load.first_choice.unwrap_or(view.get_fallback_order(salt)[0]);
-            Provider {
-                session: Session::new(Route::new(first_choice, salt), false),
-                key: seed.derive_provider_seed(ProviderId(index)).to_signing_key(),
-                timeout_at: Duration::ZERO,
-            }
+        (view.clock.needs_sync, view.session_count) = (true, load.provider_count);
+        let providers = (0..load.provider_count).map(|index| Provider {
+            session: Session::new(Route::new(load.first_choice, random.random()), false),
+            key: seed.derive_provider_seed(ProviderId(index)).to_signing_key(),
+            timeout_at: Duration::ZERO,
         });
         Self {
             providers: providers.collect(),
             now: START_TIME,
-            budget: HedgeBudget::default(),
-            monitor: Monitor::new(view.chain.genesis_epoch().committee().size()),
+            monitor: Monitor::default(),
             owed_lists: BTreeMap::new(),
             planned_proofs: BTreeSet::new(),
             calls: BTreeMap::new(),
@@ -192,16 +192,19 @@ impl SdkClient {
         let Some(call) = self.calls.remove(&call_id) else { return };
         self.record_health(&call, &response);
         match (call.purpose, response) {
-            (Purpose::Submit(provider, jobs), response) => {
-                let results = match response {
-                    ApiResponse::Results(results) => results,
-                    _ => vec![NOT_READY; jobs.len()],
+            (Purpose::Submit(provider, attempt), response) => {
+                let answer = match response {
+                    ApiResponse::Results(response) => self.verify_answer(&attempt, *response),
+                    _ => Answer::from_rejection(Rejection::NotReady, attempt.batch.jobs.len()),
                 };
-                debug!(call_id, ?results, "the SDK got results");
+                debug!(call_id, ?answer.results, is_certified = answer.certified.is_some(), "the SDK got results");
                 self.update_session(provider, |session, context| {
-                    for (job, result) in jobs.iter().zip(results) {
-                        session.handle_result(context, job, call.validator, result);
-                    }
+                    session.handle_answer(context, &attempt, answer)
+                });
+            }
+            (Purpose::Load(provider), ApiResponse::Load(table)) => {
+                self.update_session(provider, |session, context| {
+                    session.handle_load_table(context, call.validator, table.into())
                 });
             }
             (Purpose::Status(provider), response) => {
@@ -215,7 +218,7 @@ impl SdkClient {
                     session.handle_status(context, call.validator, answer)
                 });
             }
-            (Purpose::Survey | Purpose::Probe, _) => {}
+            (Purpose::Load(_) | Purpose::Sync | Purpose::Ping | Purpose::Probe, _) => {}
         }
     }
 
@@ -224,7 +227,7 @@ impl SdkClient {
         provider: ProviderId,
         update: impl FnOnce(&mut Session, Context) -> T,
     ) -> T {
-        let context = Context { now: self.now, view: &self.view, budget: &self.budget };
+        let context = Context { now: self.now, view: &self.view };
         let Provider { session, timeout_at, .. } = &mut self.providers[provider.to_usize()];
         let output = update(session, context);
         let actions;
@@ -272,7 +275,12 @@ impl SdkClient {
                 });
             }
             Action::Subscribe(validator) => debug!(%provider, %validator, "the SDK subscribes"),
-            Action::Report(_) => {}
+            Action::Send(attempt) => self.send_attempt(provider, attempt),
+            Action::QueryLoad(validator) => {
+                self.start_call(validator, Purpose::Load(provider), ApiRequest::Load);
+            }
+            Action::Avoid(validator) => self.set_failing(validator, true),
+            Action::Report(_) | Action::ReportCertified(_) => {}
         }
     }
 
@@ -291,18 +299,34 @@ impl SdkClient {
                 SubmissionBody::Proofs { provider, period, proofs: proofs.collect() }
             }
         };
-        let submissions =
-            vec![body.sign(&self.view.chain, &self.providers[provider.to_usize()].key)];
+        let submission = body.sign(&self.view.chain, &self.providers[provider.to_usize()].key);
+        let batch = Batch::new(submission, jobs.into());
+        self.update_session(provider, |session, context| session.handle_built(context, batch));
+    }
+
+    fn send_attempt(&mut self, provider: ProviderId, attempt: Attempt) {
+        let Attempt { validator, is_delayed, .. } = attempt;
+        let (submissions, obligation) =
+            (vec![attempt.batch.submission.clone()], attempt.batch.jobs[0].statement.obligation);
         let request = SubmitRequest { submissions, wait_for_commit: false };
-        for validator in
-            self.update_session(provider, |session, context| session.handle_built(context, jobs))
-        {
-            self.start_call(
-                validator,
-                Purpose::Submit(provider, jobs.to_vec()),
-                ApiRequest::Submit(request.clone()),
-            );
-            debug!(call_id = self.call_count, %validator, %obligation, self.view.is_congested, "the SDK submits");
+        let request = ApiRequest::Submit(request, SubmitOptions { certified: true, is_delayed });
+        self.start_call(validator, Purpose::Submit(provider, attempt), request);
+        debug!(call_id = self.call_count, %validator, %obligation, "the SDK submits");
+    }
+
+    /// Only honest validators build certified receipts here, so each must verify.
+    fn verify_answer(&self, attempt: &Attempt, answer: CertifiedResponse) -> Answer {
+        let submissions = [&attempt.batch.submission];
+        let split = CertifiedSubmission::split_receipts(&answer.certified_receipts, &submissions);
+        let certified = split.expect("a path leads to its fragment's root").remove(0);
+        if let Some(certified) = &certified {
+            certified.verify(&self.view.chain).expect("a quorum has promised the fragment");
+        }
+        Answer {
+            results: answer.response.results.into(),
+            receipt: answer.response.receipt.map(Arc::new),
+            certified: certified.map(Arc::new),
+            queue_delay: answer.queue_delay,
         }
     }
 

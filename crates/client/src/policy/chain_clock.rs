@@ -1,11 +1,11 @@
 //! Dates certified checkpoints on the local monotonic clock.
 //!
-//! A *survey* asks every validator for its newest certificate, and completes when more than 1/3 of
-//! stake has answered. It anchors the clock. Later checkpoints are dated by how far the chain has
-//! advanced since, so a validator that serves every checkpoint late is recognized as stale. Only
-//! differences of commit times are used, so no wall clock needs to be right.
+//! A checkpoint's date is the earlier of its arrival and the previous date plus the time that the
+//! chain has advanced. So a validator that serves checkpoints late cannot make them look recent.
+//! Only differences of commit times are used, so no wall clock needs to be right.
 //!
-//! A client that reaches at most 1/3 of stake keeps surveying, and dates checkpoints by arrival.
+//! A *synchronization* asks every validator for its newest certificate, and completes when more
+//! than 1/3 of stake has answered. It shows that nothing newer is available, and moves no date.
 
 use std::time::Duration;
 
@@ -15,23 +15,52 @@ use super::Timing;
 
 /// Rounds from a leader to the certificate of its checkpoint, and one for the next block.
 const CERTIFICATE_LAG_ROUNDS: u64 = 4;
-/// What was receipted or streamed is in every checkpoint certified this many rounds later: one or
+/// What was committed or streamed is in every checkpoint certified this many rounds later: one or
 /// two rounds to its leader, three to the certificate, and slack.
 const INCLUSION_ROUNDS: u32 = 7;
-/// A survey after this many poll intervals bounds the error that clock drift accumulates.
-const SURVEY_INTERVAL_POLLS: u32 = 64;
+/// The local clock may run faster than the validators' by the inverse of this.
+const DRIFT_DIVISOR: u32 = 512;
+/// A synchronization after this many poll intervals bounds the error that drift accumulates.
+const SYNC_INTERVAL_POLLS: u32 = 64;
 
-/// The position of a checkpoint in the chain and in time.
-#[derive(Clone, Copy, Debug, Default)]
+/// Orders checkpoints from old to new. The time comes first, because after `proofledger recover`
+/// the chain can continue from a lower index.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct CheckpointPosition {
+    pub commit_time_ms: u64,
     pub index: CheckpointIndex,
     pub commit_round: Round,
-    pub commit_time_ms: u64,
 }
 
 impl From<&Checkpoint> for CheckpointPosition {
     fn from(&Checkpoint { index, commit_round, commit_time_ms, .. }: &Checkpoint) -> Self {
-        Self { index, commit_round, commit_time_ms }
+        Self { commit_time_ms, index, commit_round }
+    }
+}
+
+/// Extrapolates from one checkpoint, as if every round took its minimum interval.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RoundEstimate {
+    round: Round,
+    time: Duration,
+}
+
+impl RoundEstimate {
+    /// Returns the earliest time at which `margin_rounds` or fewer remain to `deadline_round`.
+    pub fn get_time_before(
+        self,
+        timing: &Timing,
+        deadline_round: Round,
+        margin_rounds: u64,
+    ) -> Duration {
+        let time = self.time + timing.get_min_duration(deadline_round.saturating_sub(self.round));
+        time.saturating_sub(timing.get_min_duration(margin_rounds))
+    }
+
+    /// Returns the highest round that the chain can have reached.
+    pub fn get_round(self, timing: &Timing, now: Duration) -> Round {
+        let elapsed = now.saturating_sub(self.time);
+        self.round + (elapsed.as_nanos() / timing.round_interval.as_nanos()) as u64
     }
 }
 
@@ -40,16 +69,15 @@ pub struct ChainClock {
     timing: Timing,
     /// The newest certified checkpoint seen.
     pub head: CheckpointPosition,
-    /// When the certificate of `head` was first available from any validator.
-    pub head_created_at: Duration,
-    /// How much longer than usual the certificate of `head` took after its commit.
-    certificate_delay: Duration,
+    /// When the certificate of `head` would have arrived without any delay.
+    pub head_date: Duration,
+    pub head_received_at: Duration,
     /// The recent duration of a round.
-    round_duration: Duration,
+    pub round_duration: Duration,
     first_observed_at: Option<Duration>,
-    /// When the last completed survey started.
-    surveyed_at: Option<Duration>,
-    pub is_survey_needed: bool,
+    /// When the last completed synchronization started, and the head that it found.
+    synced: Option<(Duration, CheckpointPosition)>,
+    pub needs_sync: bool,
 }
 
 impl ChainClock {
@@ -57,54 +85,48 @@ impl ChainClock {
         Self {
             timing,
             head: CheckpointPosition::default(),
-            head_created_at: Duration::ZERO,
-            certificate_delay: Duration::ZERO,
-            round_duration: timing.round_interval * 2,
+            head_date: Duration::ZERO,
+            head_received_at: Duration::ZERO,
+            round_duration: timing.round_interval * 3 / 2,
             first_observed_at: None,
-            surveyed_at: None,
-            is_survey_needed: false,
+            synced: None,
+            needs_sync: false,
         }
     }
 
-    pub fn is_anchored(&self) -> bool {
-        self.surveyed_at.is_some()
+    pub fn is_synced(&self) -> bool {
+        self.synced.is_some()
     }
 
-    /// Returns whether sessions can start: the first survey has completed, or has waited for
-    /// `survey_timeout` since its first answer. A stale status wastes work, but loses no proof.
-    pub fn is_usable(&self, now: Duration, survey_timeout: Duration) -> bool {
-        self.is_anchored()
-            || self.first_observed_at.is_some_and(|time| now >= time + survey_timeout)
+    /// Returns whether sessions can start: the first synchronization has completed, or has waited
+    /// for `timeout` since its first answer. A stale status wastes work, but loses no proof.
+    pub fn is_usable(&self, now: Duration, timeout: Duration) -> bool {
+        self.is_synced() || self.first_observed_at.is_some_and(|time| now >= time + timeout)
     }
 
     /// Records the newest certified checkpoint of one validator.
     pub fn observe_checkpoint(&mut self, now: Duration, position: CheckpointPosition) {
-        self.first_observed_at.get_or_insert(now);
-        if position.index > self.head.index {
+        if self.first_observed_at.is_none() {
+            self.first_observed_at = Some(now);
+            (self.head, self.head_date, self.head_received_at) = (position, now, now);
+        } else if position > self.head {
             self.advance_head(now, position);
         }
-        let survey_age = now.saturating_sub(self.surveyed_at.unwrap_or_default());
-        self.is_survey_needed |= now > self.get_current_time(self.head) + self.timing.max_lag
-            || survey_age > self.timing.poll_interval * SURVEY_INTERVAL_POLLS;
+        let sync_age = now.saturating_sub(self.synced.unwrap_or_default().0);
+        self.needs_sync |= now > self.get_current_time(self.head) + self.timing.max_lag
+            || sync_age > self.timing.poll_interval * SYNC_INTERVAL_POLLS;
     }
 
     fn advance_head(&mut self, now: Duration, position: CheckpointPosition) {
         let previous = std::mem::replace(&mut self.head, position);
-        let Some(surveyed_at) = self.surveyed_at else {
-            self.head_created_at = now;
-            return;
-        };
         let elapsed = self.measure_elapsed(previous, position);
-        let created_at = self.head_created_at.saturating_add(elapsed);
+        let date = self.head_date.saturating_add(elapsed).saturating_add(elapsed / DRIFT_DIVISOR);
         // The commit time jumped, or the local clock was suspended.
-        self.is_survey_needed |= created_at > now + self.timing.max_lag;
-        self.head_created_at = created_at.max(surveyed_at).min(now);
-        // The delay decays by 1/128 of the elapsed time, which is faster than any clock drifts.
-        self.certificate_delay = (self.certificate_delay + self.head_created_at)
-            .saturating_sub(created_at.saturating_add(elapsed / 128));
-        if position.commit_time_ms == previous.commit_time_ms {
-            self.certificate_delay = Duration::ZERO;
-        }
+        self.needs_sync |= date > now + self.timing.max_lag;
+        // While the commit time stands still, it dates nothing.
+        let is_stopped = position.commit_time_ms == previous.commit_time_ms;
+        self.head_date = if is_stopped { now } else { date.min(now) };
+        self.head_received_at = now;
 
         let round_count = position.commit_round.saturating_sub(previous.commit_round);
         if let Some(sample) = elapsed.checked_div(round_count.try_into().unwrap_or(u32::MAX)) {
@@ -113,10 +135,10 @@ impl ChainClock {
         }
     }
 
-    /// Records that more than 1/3 of stake has answered the survey that began at `started_at`.
-    pub fn complete_survey(&mut self, started_at: Duration) {
-        self.surveyed_at = self.surveyed_at.max(Some(started_at));
-        self.is_survey_needed = false;
+    /// Records that more than 1/3 of stake has answered the requests sent at `started_at`.
+    pub fn complete_sync(&mut self, started_at: Duration) {
+        self.synced = self.synced.max(Some((started_at, self.head)));
+        self.needs_sync = false;
     }
 
     /// Paced rounds are a lower bound that also holds while the commit time stands still.
@@ -126,35 +148,30 @@ impl ChainClock {
             .max(self.timing.get_min_duration(round_count))
     }
 
-    /// Returns when the certificate of `position` was first available.
-    pub fn get_creation_time(&self, position: CheckpointPosition) -> Duration {
-        self.head_created_at.saturating_sub(self.measure_elapsed(position, self.head))
+    pub fn get_date(&self, position: CheckpointPosition) -> Duration {
+        self.head_date.saturating_sub(self.measure_elapsed(position, self.head))
     }
 
     /// Returns the latest time at which `position` is known to have been the newest checkpoint.
     pub fn get_current_time(&self, position: CheckpointPosition) -> Duration {
-        let surveyed_at = self.surveyed_at.filter(|_| position.index >= self.head.index);
-        self.get_creation_time(position).max(surveyed_at.unwrap_or_default())
+        let synced = self.synced.filter(|&(_, head)| position >= head);
+        self.get_date(position).max(synced.unwrap_or_default().0)
     }
 
-    /// Returns the time until which `position` includes all that honest validators receipted or
-    /// streamed.
+    /// Returns the time until which `position` includes all that honest validators gave a plain
+    /// receipt for, or streamed.
     pub fn get_inclusion_time(&self, position: CheckpointPosition) -> Duration {
-        let delay = self.certificate_delay.min(2 * self.timing.poll_interval);
-        self.get_creation_time(position)
-            .saturating_sub(delay + self.round_duration * INCLUSION_ROUNDS)
+        self.get_date(position).saturating_sub(self.round_duration * INCLUSION_ROUNDS)
     }
 
     /// Returns whether a validator that serves `position` as its newest checkpoint is behind.
     pub fn is_stale(&self, position: CheckpointPosition) -> bool {
-        position.index + 1 < self.head.index
+        position.index + 1 != self.head.index
             && self.measure_elapsed(position, self.head) > self.timing.max_lag
     }
 
-    /// Returns the earliest time at which a new submission can miss `deadline_round`.
-    pub fn get_earliest_time(&self, deadline_round: Round) -> Duration {
-        let next_round = self.head.commit_round + CERTIFICATE_LAG_ROUNDS;
-        self.head_created_at
-            + self.timing.get_min_duration(deadline_round.saturating_sub(next_round))
+    pub fn estimate_rounds(&self, position: CheckpointPosition) -> RoundEstimate {
+        let round = position.commit_round + CERTIFICATE_LAG_ROUNDS;
+        RoundEstimate { round, time: self.get_date(position) }
     }
 }

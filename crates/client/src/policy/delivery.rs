@@ -1,4 +1,4 @@
-//! The attempts to get one submission to an honest validator.
+//! Which validators have been sent one submission, and what they answered.
 
 use std::time::Duration;
 
@@ -6,16 +6,7 @@ use proofledger_types::api::{ItemResult, Rejection};
 use proofledger_types::{Committee, Stake, ValidatorIndex};
 use smallvec::SmallVec;
 
-use super::{Context, NetworkView, Route, Targets};
-
-/// How many validators the next send goes to.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Fanout {
-    /// One at first, and more for each validator that stayed silent or gave a doubtful result.
-    Gradual,
-    /// Enough to make this result conclusive.
-    Wide(ItemResult),
-}
+use super::{NetworkView, Targets};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum AttemptState {
@@ -37,24 +28,34 @@ pub fn is_conclusive(committee: &Committee, result: ItemResult, stake: Stake) ->
     }
 }
 
+/// Returns the result that stands for several items: a retryable rejection before a final one, and
+/// that before an acceptance.
+pub fn select_worst_result(results: impl Iterator<Item = ItemResult>) -> Option<ItemResult> {
+    results.min_by_key(|result| match result {
+        ItemResult::Rejected { reason } => u8::from(!reason.is_retryable()),
+        _ => 2,
+    })
+}
+
 #[derive(Debug, Default)]
 pub struct Delivery {
-    /// At most one entry per validator.
+    /// At most one entry per validator, in the order of their last change.
     attempts: SmallVec<[(ValidatorIndex, AttemptState); 1]>,
-    /// When the last fanout was sent.
-    pub sent_at: Duration,
-    /// When the next fanout is due, unless a result makes it unnecessary.
-    pub due_at: Duration,
     failure_count: u32,
 }
 
 impl Delivery {
-    pub fn is_started(&self) -> bool {
-        !self.attempts.is_empty()
+    /// Returns the number of validators that it was sent to.
+    pub fn count_validators(&self) -> usize {
+        self.attempts.len()
     }
 
     fn iter_validators(&self, state: AttemptState) -> impl Iterator<Item = ValidatorIndex> {
         self.attempts.iter().filter(move |attempt| attempt.1 == state).map(|attempt| attempt.0)
+    }
+
+    pub fn iter_in_flight(&self) -> impl Iterator<Item = ValidatorIndex> {
+        self.iter_validators(AttemptState::InFlight)
     }
 
     /// Iterates over the validators that answered with `result`.
@@ -71,15 +72,60 @@ impl Delivery {
 
     /// Returns whether enough stake answered with `result` to make it conclusive.
     pub fn is_agreed(&self, view: &NetworkView, result: ItemResult) -> bool {
-        is_conclusive(
-            view.chain.latest_epoch().committee(),
-            result,
-            view.sum_stake(self.iter_supporters(result)),
-        )
+        is_conclusive(view.committee(), result, view.sum_stake(self.iter_supporters(result)))
     }
 
-    fn get_state(&self, validator: ValidatorIndex) -> Option<AttemptState> {
-        self.attempts.iter().find(|attempt| attempt.0 == validator).map(|attempt| attempt.1)
+    /// Returns whether a working validator may still answer.
+    pub fn is_awaiting_answer(&self, view: &NetworkView) -> bool {
+        self.iter_in_flight().any(|validator| !view.is_failing(validator))
+    }
+
+    /// Returns the delay of the retry after `result`. There is none after a final result, or while
+    /// the failed requests can all be those to faulty validators.
+    pub fn take_backoff(&mut self, view: &NetworkView, result: ItemResult) -> Duration {
+        let is_network_failing = self.attempts.len() == view.committee().size()
+            || view.exceeds_one_third(self.iter_validators(AttemptState::Failed).skip(1));
+        self.failure_count += match result {
+            ItemResult::Rejected { reason: Rejection::NotReady } if !is_network_failing => {
+                return Duration::ZERO;
+            }
+            ItemResult::Rejected { reason: Rejection::Overloaded } => 2,
+            ItemResult::Rejected { reason } if reason.is_retryable() => 1,
+            _ => return Duration::ZERO,
+        };
+        view.timing.get_backoff(self.failure_count)
+    }
+
+    pub fn is_untried(&self, validator: ValidatorIndex) -> bool {
+        self.attempts.iter().all(|attempt| attempt.0 != validator)
+    }
+
+    /// Iterates over the validators that it can be sent to: the untried ones of `order`, and then
+    /// those whose attempt failed. Failing validators come last.
+    pub fn iter_targets(
+        &self,
+        view: &NetworkView,
+        order: impl Iterator<Item = ValidatorIndex>,
+    ) -> impl Iterator<Item = ValidatorIndex> {
+        let untried = order.filter(|&validator| self.is_untried(validator));
+        let mut targets: Vec<_> =
+            untried.chain(self.iter_validators(AttemptState::Failed)).collect();
+        targets.sort_by_key(|&validator| view.is_failing(validator));
+        targets.into_iter()
+    }
+
+    /// Returns at most `limit` targets, and no more than it takes to make `result` conclusive.
+    pub fn select_targets(
+        &self,
+        view: &NetworkView,
+        order: impl Iterator<Item = ValidatorIndex>,
+        limit: usize,
+        result: ItemResult,
+    ) -> Targets {
+        let supporting_stake = view.sum_stake(self.iter_supporters(result));
+        view.select_targets(self.iter_targets(view, order), limit, |committee, stake| {
+            is_conclusive(committee, result, supporting_stake + stake)
+        })
     }
 
     fn set_state(&mut self, validator: ValidatorIndex, state: AttemptState) {
@@ -87,84 +133,14 @@ impl Delivery {
         self.attempts.push((validator, state));
     }
 
-    /// Returns whether another fanout is speculative: a working validator may still answer.
-    pub fn is_awaiting_answer(&self, view: &NetworkView) -> bool {
-        self.iter_validators(AttemptState::InFlight).any(|validator| !view.is_failing(validator))
-    }
-
-    /// Returns whether every validator has answered or is in flight.
-    pub fn is_exhausted(&self, view: &NetworkView) -> bool {
-        self.attempts.len() == view.chain.latest_epoch().committee().size()
-            && self.iter_validators(AttemptState::Failed).next().is_none()
-    }
-
-    /// Returns the validators of the next fanout. It is empty if all have answered or are in flight.
-    pub fn select_targets(&self, view: &NetworkView, route: &Route, fanout: Fanout) -> Targets {
-        let (limit, result) = match fanout {
-            Fanout::Gradual => (self.count_gradual_targets(), ItemResult::Receipted),
-            Fanout::Wide(result) => (usize::MAX, result),
-        };
-        let iter_candidates = |is_failing| {
-            let untried = route.iter_candidates(view);
-            untried
-                .filter(|&validator| self.get_state(validator).is_none())
-                .chain(self.iter_validators(AttemptState::Failed))
-                .filter(move |&validator| view.is_failing(validator) == is_failing)
-        };
-        let candidates = [false, true].into_iter().flat_map(iter_candidates);
-        let supporting_stake = view.sum_stake(self.iter_supporters(result));
-        view.select_targets(candidates, limit, |committee, stake| {
-            is_conclusive(committee, result, supporting_stake + stake)
-        })
-    }
-
-    /// A receipt that did not count adds eight targets, because each such fanout costs a checkpoint.
-    fn count_gradual_targets(&self) -> usize {
-        let weights = self.attempts.iter().map(|attempt| match attempt.1 {
-            AttemptState::Failed => 0,
-            AttemptState::Answered(ItemResult::Receipted) => 8,
-            AttemptState::InFlight | AttemptState::Answered(_) => 1,
-        });
-        weights.sum::<usize>().max(1)
-    }
-
-    pub fn record_fanout(&mut self, context: Context, targets: &[ValidatorIndex]) {
-        for &validator in targets {
-            if !matches!(self.get_state(validator), Some(AttemptState::Answered(_))) {
-                self.set_state(validator, AttemptState::InFlight);
-            }
-        }
-        let silent_count = self.iter_validators(AttemptState::InFlight).count().clamp(1, 4);
-        self.sent_at = context.now;
-        self.due_at = context.now + context.view.hedge_delay * silent_count as u32;
+    pub fn record_send(&mut self, validator: ValidatorIndex) {
+        self.set_state(validator, AttemptState::InFlight);
     }
 
     /// Records the answer of `validator`. A request that failed counts as `NotReady`.
-    pub fn record_result(
-        &mut self,
-        context: Context,
-        validator: ValidatorIndex,
-        result: ItemResult,
-    ) {
-        let Context { now, view, .. } = context;
-        let mut delay = Duration::ZERO;
-        match result {
-            ItemResult::Rejected { reason } if reason.is_retryable() => {
-                self.set_state(validator, AttemptState::Failed);
-                let failed = self.iter_validators(AttemptState::Failed);
-                let is_network_failing = view
-                    .exceeds_one_third(failed.filter(|&other| other != validator))
-                    || self.attempts.len() == view.chain.latest_epoch().committee().size();
-                if reason != Rejection::NotReady || is_network_failing {
-                    let step = if reason == Rejection::Overloaded { 2 } else { 1 };
-                    self.failure_count += if self.is_awaiting_answer(view) { 0 } else { step };
-                    delay = view.timing.get_backoff(self.failure_count);
-                }
-            }
-            _ => self.set_state(validator, AttemptState::Answered(result)),
-        }
-        if !self.is_awaiting_answer(view) {
-            self.due_at = now + delay;
-        }
+    pub fn record_result(&mut self, validator: ValidatorIndex, result: ItemResult) {
+        let is_failure = matches!(result, ItemResult::Rejected { reason } if reason.is_retryable());
+        let state = if is_failure { AttemptState::Failed } else { AttemptState::Answered(result) };
+        self.set_state(validator, state);
     }
 }

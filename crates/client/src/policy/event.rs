@@ -10,14 +10,16 @@ use proofledger_types::{
 
 #[derive(Clone, Debug)]
 pub enum SessionEvent {
-    /// A certificate shows that `period` is open and what the provider owes in it.
+    /// A certificate shows that `period` is open and what the provider owes in it. After a recovery
+    /// of the chain from an older state, a period can open again.
     PeriodOpened { period: Period, deadline_round: Round, owed_slots: Arc<[OwedSlot]> },
     /// A certified status or a validator's stream names the challenge. A stream can be wrong.
     /// Its response and its further events stand for every challenge of `opening`.
     ChallengeLearned { challenge: ChallengeId, slot: SlotId, opening: Opening },
     /// A validator signed a receipt. Every receipt is reported, also after `Confirmed`.
     Receipted { obligation: Obligation, receipt: Arc<Receipt> },
-    /// Final: a certificate, or receipts from more than 1/3 of stake, rule out a slash.
+    /// Final: a certified receipt, a certificate, or receipts from more than 1/3 of stake, rule out a
+    /// slash. If a stream gave false terms, the true challenge is learned and confirmed later.
     Confirmed { obligation: Obligation },
     /// Final: a certificate lists it as missing, or more than 1/3 of stake answered `too_late`.
     TooLate { obligation: Obligation },

@@ -1,11 +1,15 @@
 //! The order in which one sender tries the validators.
 
+use std::hash::{BuildHasher, Hash};
 use std::time::Duration;
 
+use foldhash::quality::FixedState;
 use proofledger_types::ValidatorIndex;
 
 use super::{Context, NetworkView};
 
+/// A validator is nearby if its ping exceeds the lowest by at most this.
+const NEARBY_MARGIN: Duration = Duration::from_millis(25);
 /// Suspects are cleared this many poll intervals after the last one was added.
 const SUSPICION_POLLS: u32 = 32;
 /// While certificates are stalled, a session streams from this many validators per response window.
@@ -15,65 +19,107 @@ const MIN_SOURCE_INTERVAL: Duration = Duration::from_millis(750);
 
 #[derive(Debug)]
 pub struct Route {
-    first_choice: ValidatorIndex,
-    /// Selects the fallback order, so that senders spread over the remaining validators.
+    /// Replaces the choice by ping while it works.
+    pub first_choice: Option<ValidatorIndex>,
+    /// Seeds every random choice, so that senders spread over the validators.
     pub salt: u32,
-    /// Validators that mistreated this sender. They may serve others correctly.
+    /// Validators that failed this sender, oldest first. They may serve others correctly.
     suspects: Vec<ValidatorIndex>,
     suspected_until: Duration,
 }
 
 impl Route {
-    pub fn new(first_choice: ValidatorIndex, salt: u32) -> Self {
+    pub fn new(first_choice: Option<ValidatorIndex>, salt: u32) -> Self {
         Self { first_choice, salt, suspects: Vec::new(), suspected_until: Duration::ZERO }
     }
 
-    /// Iterates over every validator once: working ones, then suspects, then failing ones.
-    pub fn iter_candidates(&self, view: &NetworkView) -> impl Iterator<Item = ValidatorIndex> {
+    fn hash_salted(&self, value: impl Hash) -> u64 {
+        FixedState::default().hash_one((self.salt, value))
+    }
+
+    pub fn is_usable(&self, view: &NetworkView, validator: ValidatorIndex) -> bool {
+        !view.is_failing(validator) && !self.suspects.contains(&validator)
+    }
+
+    /// Iterates over the usable validators that are nearby.
+    pub fn iter_nearby(&self, view: &NetworkView) -> impl Iterator<Item = ValidatorIndex> {
+        let mut usable = view.pings.iter().filter(|entry| self.is_usable(view, entry.1)).peekable();
+        let max_ping = usable.peek().map_or(Duration::ZERO, |entry| entry.0 + NEARBY_MARGIN);
+        usable.take_while(move |entry| entry.0 <= max_ping).map(|entry| entry.1)
+    }
+
+    /// Draws uniformly. With the same `nonce`, the result changes only when it leaves `candidates`
+    /// or is displaced by a new one (rendezvous hashing).
+    pub fn draw_uniformly(
+        &self,
+        nonce: u64,
+        candidates: impl Iterator<Item = ValidatorIndex>,
+    ) -> Option<ValidatorIndex> {
+        candidates.min_by_key(|&validator| self.hash_salted((nonce, validator)))
+    }
+
+    /// Iterates over every validator once, in the order by stake that `nonce` selects: usable ones,
+    /// then suspects, then failing ones.
+    pub fn iter_by_stake(
+        &self,
+        view: &NetworkView,
+        nonce: u64,
+    ) -> impl Iterator<Item = ValidatorIndex> {
+        let order = view.get_stake_order(self.hash_salted(nonce) as u32);
         let get_rank = |validator| match view.is_failing(validator) {
             true => 2,
             false => u8::from(self.suspects.contains(&validator)),
         };
         (0..=2).flat_map(move |rank| {
-            let fallbacks = view.get_fallback_order(self.salt).iter().copied();
-            std::iter::once(self.first_choice)
-                .chain(fallbacks.filter(|&validator| validator != self.first_choice))
-                .filter(move |&validator| get_rank(validator) == rank)
+            order.iter().copied().filter(move |&validator| get_rank(validator) == rank)
         })
     }
 
+    /// Returns the validator that is asked first.
     pub fn get_preferred(&self, view: &NetworkView) -> ValidatorIndex {
-        self.iter_candidates(view).next().expect("a committee is not empty")
+        (self.first_choice.filter(|&validator| self.is_usable(view, validator)))
+            .or_else(|| self.draw_uniformly(0, self.iter_nearby(view)))
+            .or_else(|| self.iter_by_stake(view, 0).next())
+            .expect("a committee is not empty")
+    }
+
+    /// Iterates over every validator once, starting with the preferred one.
+    pub fn iter_candidates(&self, view: &NetworkView) -> impl Iterator<Item = ValidatorIndex> {
+        let preferred = self.get_preferred(view);
+        let others = self.iter_by_stake(view, 0).filter(move |&other| other != preferred);
+        std::iter::once(preferred).chain(others)
     }
 
     /// Returns the validator that streams the challenges, and when to call again. No status exposes
-    /// a hidden challenge while certificates are stalled, so the source then rotates.
+    /// a hidden challenge while certificates are stalled, so the source then rotates. In version 1 a
+    /// response window can run meanwhile.
     pub fn select_stream_source(
         &self,
-        Context { now, view, .. }: Context,
+        Context { now, view }: Context,
     ) -> (ValidatorIndex, Duration) {
-        let stall_at = view.get_certificate_stall_time();
+        let window = view.timing.get_min_duration(view.config().parameters.response_window_rounds);
+        let stall_at = view.clock.head_date + (window / 2).max(4 * view.timing.checkpoint_interval);
         let Some(elapsed) = now.checked_sub(stall_at) else {
             return (self.get_preferred(view), stall_at);
         };
-        let interval = (view.get_response_window() / SOURCES_PER_WINDOW).max(MIN_SOURCE_INTERVAL);
+        let interval = (window / SOURCES_PER_WINDOW).max(MIN_SOURCE_INTERVAL);
         let step_count = (elapsed.as_nanos() / interval.as_nanos()) as u32 + 1;
         let working: Vec<_> =
             self.iter_candidates(view).filter(|&validator| !view.is_failing(validator)).collect();
         let source = working.get(step_count as usize % working.len().max(1)).copied();
-        (source.unwrap_or(self.first_choice), stall_at + interval * step_count)
+        (source.unwrap_or_else(|| self.get_preferred(view)), stall_at + interval * step_count)
     }
 
-    pub fn add_suspect(&mut self, context: Context, validator: ValidatorIndex) {
+    pub fn add_suspect(&mut self, Context { now, view }: Context, validator: ValidatorIndex) {
         if self.suspects.contains(&validator) {
             return;
         }
         // Suspects with more than 1/3 of stake cannot all be faulty.
-        if context.view.exceeds_one_third(self.suspects.iter().copied()) {
-            self.suspects.clear();
+        while view.exceeds_one_third(self.suspects.iter().copied()) {
+            self.suspects.remove(0);
         }
         self.suspects.push(validator);
-        self.suspected_until = context.now + context.view.timing.poll_interval * SUSPICION_POLLS;
+        self.suspected_until = now + view.timing.poll_interval * SUSPICION_POLLS;
     }
 
     pub fn expire_suspects(&mut self, now: Duration) {

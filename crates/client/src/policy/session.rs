@@ -1,6 +1,7 @@
 //! The state machine of one provider. After any `handle_*` call, and at the time that it returned,
 //! the host calls [`Session::advance`] and carries out the actions.
 
+mod answers;
 mod confirmation;
 mod pending;
 mod proofs;
@@ -9,34 +10,25 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use proofledger_types::api::{ItemResult, Rejection};
+use proofledger_types::api::LoadTable;
 use proofledger_types::{
-    Bitmap, ChallengeId, Digest, Obligation, OpenChallenge, OwedSlot, Period, Round, SlotId,
-    Statement, ValidatorIndex,
+    Bitmap, CertifiedSubmission, ChallengeId, Digest, EpochIndex, Obligation, OpenChallenge,
+    OwedSlot, Period, Round, SlotId, Statement, ValidatorIndex,
 };
 
-use self::pending::{Pending, PendingMap, Stage, UnconfirmedReceipts, get_urgent_time};
-use super::chain_clock::CheckpointPosition;
+use self::pending::{Pending, PendingMap, Stage};
+use super::sender::{Deadline, Sender};
 use super::status_poller::StatusPoller;
-use super::{Context, Route, SessionEvent, SessionProgress, Targets};
+use super::{Attempt, CheckpointPosition, Context, Job, Route, SessionEvent, SessionProgress};
 
 /// The most challenges that only a validator's stream vouches for.
 const MAX_UNCERTIFIED_CHALLENGES: usize = 16_384;
-/// Bounds the share of CPU that scans take under congestion, whatever the backlog.
-const SCAN_PAUSE_PER_ENTRY: Duration = Duration::from_micros(10);
-/// The shortest pause between scans in a congested or bulk client. Without it, each of thousands of
-/// sessions takes that share.
-const BUSY_SCAN_PAUSE_ROUNDS: u32 = 4;
-
-/// Evidence to build.
-#[derive(Clone, Copy, Debug)]
-pub struct Job {
-    pub slot: SlotId,
-    pub statement: Statement,
-    /// Tells a challenge apart from an earlier one with the same identifier and false terms.
-    pub version: u32,
-    pub is_resend: bool,
-}
+/// No further proof is built while the unconfirmed submissions have this size.
+const MAX_RETAINED_BYTES: usize = 16 << 20;
+/// Bounds the share of CPU that scans take, whatever the number of entries.
+const SCAN_PAUSE_PER_ENTRY: Duration = Duration::from_micros(1);
+/// How far an author's round may be ahead of the session's estimate.
+const ESTIMATE_MARGIN_ROUNDS: u64 = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum BuildOutcome {
@@ -48,8 +40,12 @@ pub enum BuildOutcome {
 pub enum Action {
     /// Build the evidence, then call `handle_built` or `handle_not_built`.
     Build(Vec<Job>),
+    /// Call `handle_answer` exactly once, also if the request fails.
+    Send(Attempt),
     /// Call `handle_status` with the verified answer.
     QueryStatus(ValidatorIndex),
+    /// Call `handle_load_table` if the validator answers.
+    QueryLoad(ValidatorIndex),
     /// Call `handle_owed_slots` with the list that has this digest.
     FetchOwedSlots {
         count: u32,
@@ -61,15 +57,22 @@ pub enum Action {
     FetchVerdicts(Vec<Obligation>),
     /// Call `handle_streamed_challenge` for the challenges that this validator streams.
     Subscribe(ValidatorIndex),
+    /// Mark the validator as failing, because it answers no request while another does.
+    Avoid(ValidatorIndex),
     Report(SessionEvent),
+    /// The receipt covers the obligations of the `Confirmed` events that follow.
+    ReportCertified(Arc<CertifiedSubmission>),
 }
 
 /// What a session keeps of its newest certified status.
 #[derive(Debug)]
 struct CertifiedState {
     position: CheckpointPosition,
+    /// The epoch that runs after the checkpoint.
+    epoch: EpochIndex,
     progress: SessionProgress,
     period_seed: Digest,
+    period_opened_round: Round,
     challenge_count: u64,
     /// The listed challenges that had no seed yet, in ascending order.
     unseeded_challenges: Box<[ChallengeId]>,
@@ -79,10 +82,10 @@ struct CertifiedState {
 
 #[derive(Debug)]
 pub struct Session {
-    route: Route,
+    sender: Sender,
     poller: StatusPoller,
     prove_automatically: bool,
-    /// The host limits the evidence in flight, so `pending` need not.
+    /// The host waits for [`Self::has_room`] after it has built a proof, instead of before.
     admits_all_proofs: bool,
     certified: Option<CertifiedState>,
     /// The last verified list, which is of an earlier period while its digest is not the certified.
@@ -90,32 +93,32 @@ pub struct Session {
     /// The identifiers of `owed_slots`, in which a binary search has fewer cache misses.
     owed_slot_ids: Box<[SlotId]>,
     owed_digest: Digest,
-    /// The last period that was reported as opened.
-    opened_period: Option<Period>,
-    /// Requested proofs that wait for their period or for room in `pending`.
+    /// `PeriodOpened` was reported for the certified period.
+    is_period_open: bool,
+    /// Requested proofs that wait for their period or for room.
     backlog: BTreeMap<Period, VecDeque<SlotId>>,
     pending: PendingMap,
-    /// The entries of `pending` that hold no evidence because it failed or their deadline passed.
-    inactive_count: usize,
+    /// The proofs that the host is building.
+    building_count: usize,
     uncertified_count: usize,
     next_version: u32,
-    /// No entry of `pending` is due before this time.
+    /// No entry of `pending` needs its evidence or its verdict requested before this time.
     next_scan_at: Duration,
     scan_allowed_at: Duration,
-    receipts: UnconfirmedReceipts,
+    /// The time of the oldest plain receipt that a new checkpoint could confirm.
+    oldest_receipt_at: Option<Duration>,
     /// When the owed slots and a verdict may next be fetched; `Duration::MAX` during the fetch.
     owed_fetch_at: Duration,
     verdict_fetch_at: Duration,
     /// The validator that streams the challenges, and since when.
     subscription: Option<(ValidatorIndex, Duration)>,
     jobs: Vec<Job>,
-    actions: Vec<Action>,
 }
 
 impl Session {
     pub fn new(route: Route, prove_automatically: bool) -> Self {
         Self {
-            route,
+            sender: Sender::new(route),
             poller: StatusPoller::default(),
             prove_automatically,
             admits_all_proofs: false,
@@ -123,29 +126,27 @@ impl Session {
             owed_slots: Arc::default(),
             owed_slot_ids: Box::default(),
             owed_digest: Digest::default(),
-            opened_period: None,
+            is_period_open: false,
             backlog: BTreeMap::new(),
             pending: PendingMap::default(),
-            inactive_count: 0,
+            building_count: 0,
             uncertified_count: 0,
             next_version: 0,
             next_scan_at: Duration::MAX,
             scan_allowed_at: Duration::ZERO,
-            receipts: UnconfirmedReceipts::default(),
+            oldest_receipt_at: None,
             owed_fetch_at: Duration::ZERO,
             verdict_fetch_at: Duration::ZERO,
             subscription: None,
             jobs: Vec::new(),
-            actions: Vec::new(),
         }
     }
 
     pub fn get_progress(&self, context: Context) -> Option<SessionProgress> {
         let certified = self.certified.as_ref()?;
-        let open = self
-            .pending
-            .values()
-            .filter(|pending| !matches!(pending.stage, Stage::Finished | Stage::Suspended));
+        let open = self.pending.values().filter(|pending| {
+            !pending.is_confirmed && !matches!(pending.stage, Stage::Finished | Stage::Suspended)
+        });
         let current_at = context.view.clock.get_current_time(certified.position);
         Some(SessionProgress {
             pending_count: open.count() + self.backlog.values().map(VecDeque::len).sum::<usize>(),
@@ -154,16 +155,39 @@ impl Session {
         })
     }
 
-    /// Requests all proofs of a period at once, for a host that limits the evidence in flight.
+    pub fn route(&self) -> &Route {
+        &self.sender.route
+    }
+
+    /// Requests all proofs of a period at once, for a host that waits for [`Self::has_room`].
     pub fn admit_all_proofs(&mut self) {
         self.admits_all_proofs = true;
     }
 
-    /// Returns a lower bound on the deadline of `job`, or `None` if its delivery has ended.
-    pub fn get_deadline_round(&mut self, context: Context, job: &Job) -> Option<Round> {
-        let window_rounds = context.view.chain.latest_epoch().parameters().response_window_rounds;
-        let streamed_round = context.view.clock.head.commit_round + window_rounds;
-        Some(find_pending(&mut self.pending, job)?.deadline_round.unwrap_or(streamed_round))
+    /// Returns whether the session can keep another proof until it is confirmed.
+    pub fn has_room(&self) -> bool {
+        self.sender.retained_bytes < MAX_RETAINED_BYTES
+    }
+
+    /// Returns a lower bound on the deadline of `job`, or `None` if its evidence is not needed.
+    pub fn get_deadline_round(&self, context: Context, job: &Job) -> Option<Round> {
+        let pending = self.pending.get(&job.statement.obligation)?;
+        (pending.stage == Stage::Building && pending.version == job.version)
+            .then(|| self.get_deadline(context, pending).round)
+    }
+
+    fn get_deadline(&self, Context { view, .. }: Context, pending: &Pending) -> Deadline {
+        let (config, rounds) = (view.config(), self.sender.rounds);
+        let margin_rounds = config.min_author_promise_rounds + ESTIMATE_MARGIN_ROUNDS;
+        let certifiable_until = match config.uses_streams {
+            true => rounds.get_time_before(&view.timing, pending.deadline_round, margin_rounds),
+            false => Duration::ZERO,
+        };
+        // If the stream was late, a status shows the true deadline.
+        let streamed_round = rounds.get_round(&view.timing, pending.learned_at)
+            + config.parameters.response_window_rounds;
+        let round = if pending.is_certified { pending.deadline_round } else { streamed_round };
+        Deadline { round, certifiable_until }
     }
 
     pub fn is_subscribed(&self, validator: ValidatorIndex) -> bool {
@@ -176,7 +200,7 @@ impl Session {
         let is_new = self.certified.as_ref().is_some_and(|certified| {
             (terms.challenge >= ChallengeId(certified.challenge_count)
                 || certified.unseeded_challenges.binary_search(&terms.challenge).is_ok())
-                && known.is_none_or(|known| known.expiry_round.is_some() && !known.has_terms(terms))
+                && known.is_none_or(|known| known.expiry_date.is_some() && !known.has_terms(terms))
         });
         if is_new
             && terms.is_seeded()
@@ -184,202 +208,176 @@ impl Session {
             && self.find_owed_index(terms.slot).is_some()
         {
             self.uncertified_count += 1;
-            self.start_response(context, terms, false);
+            self.start_response(context, terms).is_certified = false;
         }
     }
 
-    /// Returns the validators to which the submission with the evidence for `jobs` goes.
-    pub fn handle_built(&mut self, context: Context, jobs: &[Job]) -> Targets {
-        let (mut targets, mut is_budgeted) = (Targets::new(), context.view.is_congested);
-        for job in jobs {
-            let Some(pending) = find_pending(&mut self.pending, job) else { continue };
-            is_budgeted |= pending.is_speculative(context);
-            let fanout = pending.choose_fanout(context);
-            let mut selected = pending.delivery.select_targets(context.view, &self.route, fanout);
-            selected.retain(|validator| !targets.contains(validator));
-            targets.append(&mut selected);
-        }
-        if is_budgeted {
-            context.budget.limit_targets(&mut targets);
-        }
-        for job in jobs {
-            if let Some(pending) = find_pending(&mut self.pending, job) {
-                pending.record_fanout(context, &targets);
-                self.next_scan_at = self.next_scan_at.min(pending.get_due_time(context));
-            }
-        }
-        targets
-    }
-
-    pub fn handle_not_built(&mut self, context: Context, job: &Job, outcome: BuildOutcome) {
-        let Some(pending) = find_pending(&mut self.pending, job) else { return };
-        if outcome == BuildOutcome::Failed || pending.delivery.is_started() {
-            pending.record_failure(context);
-            self.next_scan_at = self.next_scan_at.min(pending.get_due_time(context));
-        } else {
-            self.finish_obligation(job.statement.obligation, None);
-        }
-    }
-
-    /// Handles the result of one item. A request that failed counts as `NotReady`.
-    pub fn handle_result(
+    pub fn handle_load_table(
         &mut self,
         context: Context,
-        job: &Job,
-        validator: ValidatorIndex,
-        result: ItemResult,
+        source: ValidatorIndex,
+        table: Arc<LoadTable>,
     ) {
-        let obligation = job.statement.obligation;
-        let Some(pending) = find_pending(&mut self.pending, job) else { return };
-        // A certified status shows that the provider is registered, so the validator is behind.
-        let result = match result {
-            ItemResult::Rejected { reason: Rejection::UnknownSigner } => {
-                ItemResult::Rejected { reason: Rejection::NotReady }
-            }
-            other => other,
-        };
-        pending.record_result(context, validator, result);
-        self.receipts.add_obligation(pending);
-        if result == ItemResult::Receipted {
-            for dissenter in pending.delivery.iter_dissenters(result) {
-                self.route.add_suspect(context, dissenter);
-            }
-        }
-        if !pending.delivery.is_agreed(context.view, result) {
-            self.next_scan_at = self.next_scan_at.min(pending.get_due_time(context));
-            return;
-        }
-        let event = match result {
-            // Validators forget old obligations, and then call even a counted one too late.
-            _ if pending.is_counted => SessionEvent::Confirmed { obligation },
-            ItemResult::Rejected { reason: Rejection::TooLate } => {
-                SessionEvent::TooLate { obligation }
-            }
-            // The stream may have lied about the terms, so the certified ones get another attempt.
-            ItemResult::Rejected { .. } if !pending.is_certified() => {
-                pending.stage = Stage::AwaitingTerms;
-                return;
-            }
-            ItemResult::Rejected { reason } => SessionEvent::Rejected { obligation, reason },
-            _ => SessionEvent::Confirmed { obligation },
-        };
-        self.finish_obligation(obligation, Some(event));
+        self.sender.handle_load_table(context, source, table);
     }
 
     /// Starts what is due.
     pub fn handle_timeout(&mut self, context: Context) {
-        self.route.expire_suspects(context.now);
+        self.sender.route.expire_suspects(context.now);
+        self.sender.handle_timeout(context);
+        self.admit_backlog(context);
         if context.now < self.next_scan_at.max(self.scan_allowed_at) {
             return;
         }
-        let mut pause = SCAN_PAUSE_PER_ENTRY * self.pending.len() as u32;
-        if !context.view.is_congested {
-            pause = pause.min(2 * context.view.timing.round_interval);
-        }
-        if context.view.is_congested || context.view.is_bulk_sender {
-            pause = pause.max(BUSY_SCAN_PAUSE_ROUNDS * context.view.timing.round_interval);
-        }
-        self.scan_allowed_at = context.now + pause;
-        (self.next_scan_at, self.inactive_count) = (Duration::MAX, 0);
-        let mut closed = Vec::new();
-        for (&obligation, pending) in &mut self.pending {
-            self.inactive_count +=
-                usize::from(pending.failure_count > 0 || pending.stage == Stage::AwaitingVerdict);
-            if pending.stage == Stage::AwaitingVerdict {
-                closed.extend((context.now >= self.verdict_fetch_at).then_some(obligation));
-                self.next_scan_at = self.next_scan_at.min(self.verdict_fetch_at);
-                continue;
+        self.scan_allowed_at = context.now + SCAN_PAUSE_PER_ENTRY * self.pending.len() as u32;
+        self.next_scan_at = Duration::MAX;
+        let (mut entries, mut closed) = (std::mem::take(&mut self.pending), Vec::new());
+        for (&obligation, pending) in &mut entries {
+            match pending.stage {
+                Stage::AwaitingVerdict if context.now >= self.verdict_fetch_at => {
+                    closed.push(obligation);
+                }
+                Stage::AwaitingVerdict => self.schedule_scan(self.verdict_fetch_at),
+                Stage::Idle(time) if context.now < time => self.schedule_scan(time),
+                Stage::Idle(_) => self.start_build(context, obligation, pending),
+                _ => {}
             }
-            if context.now >= pending.get_due_time(context) && pending.try_reserve_fanout(context) {
-                pending.start_build(context, obligation, &mut self.jobs, &mut self.actions);
-            }
-            self.next_scan_at = self.next_scan_at.min(pending.get_due_time(context));
         }
+        self.pending = entries;
         // Only adjacent proofs share a submission, and only adjacent verdicts a request.
         self.jobs.sort_by_key(|job| job.statement.obligation);
         closed.sort_unstable();
         if !closed.is_empty() {
             self.verdict_fetch_at = Duration::MAX;
-            self.actions.push(Action::FetchVerdicts(closed));
+            self.push_action(Action::FetchVerdicts(closed));
         }
     }
 
     /// Returns the actions to carry out, and when to call `handle_timeout`.
     pub fn advance(&mut self, context: Context) -> (Vec<Action>, Duration) {
-        let owed_fetch_at = self.open_period(context);
-        self.admit_backlog(context);
-        let (source, rotation_at) = self.route.select_stream_source(context);
-        if !self.is_subscribed(source) {
-            self.subscription = Some((source, context.now));
-            self.actions.push(Action::Subscribe(source));
+        let Context { now, view } = context;
+        let mut timeout_at = now + view.timing.query_interval;
+        if view.clock.is_synced() || view.clock.is_usable(now, view.get_hedge_delay()) {
+            timeout_at = self.open_period(context).min(self.poll_status(context));
+            let (source, rotation_at) = self.sender.route.select_stream_source(context);
+            if !self.is_subscribed(source) {
+                self.subscription = Some((source, now));
+                self.push_action(Action::Subscribe(source));
+            }
+            timeout_at = timeout_at.min(rotation_at).min(self.sender.send_queued(context));
         }
-        let is_period_needed = self.backlog.keys().next().copied() > self.opened_period;
-        let receipt_at =
-            self.receipts.oldest_time.filter(|_| !self.can_defer_confirmation(context));
-        let needed_since = is_period_needed.then_some(Duration::ZERO).or(receipt_at);
-        let (targets, query_at) = self.poller.poll_query(context, &self.route, needed_since);
-        self.actions.extend(targets.into_iter().map(Action::QueryStatus));
         if !self.jobs.is_empty() {
-            self.actions.push(Action::Build(std::mem::take(&mut self.jobs)));
+            let jobs = std::mem::take(&mut self.jobs);
+            self.push_action(Action::Build(jobs));
         }
         let scan_at = self.next_scan_at.max(self.scan_allowed_at);
-        (
-            std::mem::take(&mut self.actions),
-            query_at.min(scan_at).min(owed_fetch_at).min(rotation_at),
-        )
+        let timeout_at =
+            if self.can_admit_backlog(context) { now } else { timeout_at.min(scan_at) };
+        (std::mem::take(&mut self.sender.actions), timeout_at)
     }
 
-    /// Under congestion, confirmation waits for the routine refresh, unless that could come after
-    /// the urgent time or the backlog waits for room in `pending`.
-    fn can_defer_confirmation(&self, context: Context) -> bool {
-        let urgent_at = get_urgent_time(context, self.receipts.earliest_deadline_round);
-        context.view.is_congested
-            && self.backlog.is_empty()
-            && context.now + context.view.timing.poll_interval < urgent_at
+    fn poll_status(&mut self, context: Context) -> Duration {
+        let is_period_needed = self.backlog.keys().next().copied() > self.get_open_period();
+        let needed_since = is_period_needed.then_some(Duration::ZERO).or(self.oldest_receipt_at);
+        let (targets, query_at) = self.poller.poll_query(context, &self.sender.route, needed_since);
+        self.sender.actions.extend(targets.into_iter().map(Action::QueryStatus));
+        query_at
     }
 
-    fn start_response(&mut self, context: Context, terms: &OpenChallenge, is_certified: bool) {
-        let &OpenChallenge { challenge, slot, seed, earliest_deadline_round, .. } = terms;
-        let opening = terms.get_opening();
-        self.report_event(SessionEvent::ChallengeLearned { challenge, slot, opening });
+    fn create_pending(&mut self, context: Context, slot: SlotId, seed: Digest) -> Pending {
         self.next_version = self.next_version.wrapping_add(1);
-        let mut pending = Pending::new(context, slot, seed);
-        pending.version = self.next_version;
+        Pending::new(context.now, self.next_version, slot, seed)
+    }
+
+    /// Replaces any entry with the same identifier, and returns the new one.
+    fn start_response(&mut self, context: Context, terms: &OpenChallenge) -> &mut Pending {
+        let &OpenChallenge { challenge, slot, seed, .. } = terms;
+        let (obligation, opening) = (Obligation::Response { challenge }, terms.get_opening());
+        self.remove_pending(obligation);
+        self.report_event(SessionEvent::ChallengeLearned { challenge, slot, opening });
+        let mut pending = self.create_pending(context, slot, seed);
         pending.is_shared = terms.opening.is_some();
-        pending.deadline_round = is_certified.then_some(earliest_deadline_round);
+        pending.seeded_round = terms.get_seeded_round();
+        pending.deadline_round = terms.earliest_deadline_round;
         pending.content = self.find_owed_index(slot).map(|index| self.owed_slots[index].content);
-        let obligation = Obligation::Response { challenge };
         if pending.content.is_some() {
-            pending.start_build(context, obligation, &mut self.jobs, &mut self.actions);
+            self.start_build(context, obligation, &mut pending);
         } else {
             // A list of owed slots that is on its way is cheaper than one query per challenge.
-            pending.delivery.due_at = context.now + context.view.timing.query_interval;
-            self.next_scan_at = self.next_scan_at.min(pending.get_due_time(context));
+            let due_at = context.now + context.view.timing.query_interval;
+            self.set_stage(&mut pending, Stage::Idle(due_at));
         }
-        self.pending.insert(obligation, pending);
+        self.pending.entry(obligation).or_insert(pending)
     }
 
-    /// A challenge keeps its entry while a status can list it as open, so that it is learned once.
-    fn finish_obligation(&mut self, obligation: Obligation, event: Option<SessionEvent>) {
-        if let Obligation::Proof { .. } = obligation {
-            self.pending.swap_remove(&obligation);
-        } else if let Some(pending) = self.pending.get_mut(&obligation) {
-            pending.stage = Stage::Finished;
+    fn start_build(&mut self, context: Context, obligation: Obligation, pending: &mut Pending) {
+        self.set_stage(pending, Stage::Building);
+        let Pending { slot, seed, version, .. } = *pending;
+        let Some(content) = pending.content else {
+            return self.push_action(Action::FetchContent(obligation, slot));
+        };
+        let shared_slot = pending.is_shared.then_some(slot);
+        let scheme = context.view.chain.latest_epoch().get_slot_scheme(slot);
+        let statement = Statement { obligation, seed, content, scheme, shared_slot };
+        self.building_count += usize::from(matches!(obligation, Obligation::Proof { .. }));
+        self.jobs.push(Job { slot, statement, version });
+    }
+
+    /// Every change of a stage goes through here, so that the sender and the scan learn of it.
+    fn set_stage(&mut self, pending: &mut Pending, stage: Stage) {
+        if let Stage::Sending((id, _)) = std::mem::replace(&mut pending.stage, stage) {
+            self.sender.release_item(id);
         }
-        self.actions.extend(event.map(Action::Report));
+        match stage {
+            Stage::Idle(time) => self.schedule_scan(time),
+            Stage::AwaitingVerdict => self.schedule_scan(self.verdict_fetch_at),
+            _ => {}
+        }
+    }
+
+    /// Applies `update` to the entry for `obligation`, if there is one.
+    fn update_pending<T>(
+        &mut self,
+        obligation: Obligation,
+        update: impl FnOnce(&mut Self, &mut Pending) -> T,
+    ) -> Option<T> {
+        let mut entries = std::mem::take(&mut self.pending);
+        let entry = entries.get_mut(&obligation);
+        let updated = entry.map(|pending| (update(self, pending), pending.stage));
+        // A challenge keeps its entry while a status can list it as open, so that it is learned once.
+        if let (Some((_, Stage::Finished)), Obligation::Proof { .. }) = (&updated, obligation) {
+            entries.swap_remove(&obligation);
+        }
+        self.pending = entries;
+        updated.map(|(output, _)| output)
+    }
+
+    fn remove_pending(&mut self, obligation: Obligation) {
+        if let Some(mut pending) = self.pending.swap_remove(&obligation) {
+            self.set_stage(&mut pending, Stage::Finished);
+        }
+    }
+
+    fn report_confirmed(&mut self, obligation: Obligation, pending: &mut Pending, stage: Stage) {
+        self.set_stage(pending, stage);
+        if !std::mem::replace(&mut pending.is_confirmed, true) {
+            self.report_event(SessionEvent::Confirmed { obligation });
+        }
+    }
+
+    fn schedule_scan(&mut self, time: Duration) {
+        self.next_scan_at = self.next_scan_at.min(time);
     }
 
     fn find_owed_index(&self, slot: SlotId) -> Option<usize> {
         self.owed_slot_ids.binary_search(&slot).ok()
     }
 
-    fn report_event(&mut self, event: SessionEvent) {
-        self.actions.push(Action::Report(event));
+    fn push_action(&mut self, action: Action) {
+        self.sender.actions.push(action);
     }
-}
 
-/// Returns the entry for `job`, unless its delivery has ended.
-fn find_pending<'a>(pending: &'a mut PendingMap, job: &Job) -> Option<&'a mut Pending> {
-    let pending = pending.get_mut(&job.statement.obligation)?;
-    (pending.is_active() && pending.version == job.version).then_some(pending)
+    fn report_event(&mut self, event: SessionEvent) {
+        self.push_action(Action::Report(event));
+    }
 }

@@ -11,8 +11,8 @@ use proofledger_types::{Committee, ValidatorIndex};
 use super::chain_clock::CheckpointPosition;
 use super::{Context, Route, Targets};
 
-/// Per session of the client: a congested client makes about 50,000 status queries a second.
-const CONGESTED_QUERY_PAUSE: Duration = Duration::from_micros(20);
+/// Per query and session of the client, which thus makes at most about 50,000 queries a second.
+const QUERY_PAUSE: Duration = Duration::from_micros(20);
 
 #[derive(Debug, Default)]
 pub(super) struct StatusPoller {
@@ -21,6 +21,8 @@ pub(super) struct StatusPoller {
     /// The validators asked in the running check.
     asked: Vec<ValidatorIndex>,
     asked_at: Duration,
+    /// The end of the pause that the last query has incurred.
+    paused_until: Duration,
     check_started_at: Duration,
     /// How many of the best validators the next query skips.
     rotation: usize,
@@ -37,10 +39,7 @@ impl StatusPoller {
         route: &Route,
         needed_since: Option<Duration>,
     ) -> (Targets, Duration) {
-        let Context { now, view, .. } = context;
-        if !view.clock.is_usable(now, view.hedge_delay) {
-            return (Targets::new(), now + view.timing.query_interval);
-        }
+        let Context { now, view } = context;
         let due_at = self.get_due_time(context, route, needed_since);
         if now >= self.next_query_at && now < due_at {
             self.asked.clear();
@@ -48,9 +47,8 @@ impl StatusPoller {
         if now < due_at.max(self.next_query_at) {
             return (Targets::new(), due_at.max(self.next_query_at));
         }
-        let pause = (CONGESTED_QUERY_PAUSE * view.session_count).min(2 * view.timing.poll_interval);
-        if view.is_congested && now < self.asked_at + pause {
-            return (Targets::new(), self.asked_at + pause);
+        if now < self.paused_until {
+            return (Targets::new(), self.paused_until);
         }
         // A censor would delay the checkpoint that exposes its receipt, so once a confirmation is
         // late, each check starts at another validator.
@@ -80,16 +78,16 @@ impl StatusPoller {
         let (view, clock) = (context.view, &context.view.clock);
         // A certificate follows a receipt by at least two rounds.
         let since = since + 2 * view.timing.round_interval;
-        if clock.head.index > position.index && clock.head_created_at >= since {
+        if clock.head > position && clock.head_date >= since {
             return Duration::ZERO;
         }
         // While other sessions are polling, their answers reveal the next checkpoint.
-        let expected_at = since.max(clock.head_created_at + view.timing.checkpoint_interval);
+        let expected_at = since.max(clock.head_received_at + view.timing.checkpoint_interval);
         expected_at.max(view.last_status_at + view.timing.query_interval).min(refresh_at)
     }
 
     fn start_query(&mut self, context: Context, route: &Route) -> Targets {
-        let Context { now, view, .. } = context;
+        let Context { now, view } = context;
         let interval = view.timing.poll_interval;
         if self.asked.is_empty() {
             self.check_started_at = now;
@@ -98,7 +96,7 @@ impl StatusPoller {
         let overdue_at =
             refresh_at.map_or(self.check_started_at + interval, |time| time + interval / 2);
         let is_wide = !self.asked.is_empty() && now >= overdue_at;
-        if self.asked.len() == view.chain.latest_epoch().committee().size() {
+        if self.asked.len() == view.committee().size() {
             self.asked.clear();
         }
         let rotated = route.iter_candidates(view).nth(self.rotation);
@@ -111,14 +109,13 @@ impl StatusPoller {
             .chain(route.iter_candidates(view).take(self.rotation));
         let candidates = order.filter(|other| !self.asked.contains(other));
         let limit = if is_wide { usize::MAX } else { 1 };
-        let mut targets = view.select_targets(candidates, limit, Committee::exceeds_one_third);
-        if view.is_congested {
-            context.budget.limit_targets(&mut targets);
-        }
+        let targets = view.select_targets(candidates, limit, Committee::exceeds_one_third);
+        let pause = QUERY_PAUSE * view.session_count * targets.len() as u32;
+        self.paused_until = now + pause.min(2 * interval);
         self.asked.extend(&targets);
         let hedge_at = now
             + view.timing.status_batch_interval
-            + view.hedge_delay * self.asked.len().min(4) as u32;
+            + view.get_hedge_delay() * self.asked.len().min(4) as u32;
         let widen_at = if now < overdue_at { overdue_at } else { now + interval / 2 };
         (self.asked_at, self.next_query_at) = (now, hedge_at.min(widen_at));
         targets
@@ -132,24 +129,20 @@ impl StatusPoller {
         validator: ValidatorIndex,
         answer: Option<CheckpointPosition>,
     ) -> bool {
-        let Context { now, view, .. } = context;
-        let get_index =
-            |position: Option<CheckpointPosition>| position.map(|position| position.index);
-        let is_newest = get_index(answer) > get_index(self.position);
+        let Context { now, view } = context;
+        let is_newest = answer > self.position;
         if is_newest {
             self.position = answer;
         }
         let is_stale = answer.is_some_and(|position| view.clock.is_stale(position));
-        if is_stale && !view.is_congested {
+        if is_stale {
             route.add_suspect(context, validator);
         }
         let is_fresh = self.get_refresh_time(context, route).is_some_and(|time| now < time);
         if is_fresh && answer.is_some() && !is_stale {
             self.asked = Vec::new();
         }
-        // Under congestion answers are old on arrival, and asking again at once would add to it.
-        let paced_from = if view.is_congested { now } else { self.asked_at };
-        self.next_query_at = self.next_query_at.min(paced_from + view.timing.query_interval);
+        self.next_query_at = self.next_query_at.min(self.asked_at + view.timing.query_interval);
         is_newest
     }
 }

@@ -18,9 +18,10 @@ use rand::{SeedableRng, rngs::ChaCha8Rng};
 use self::scenario::{BYZANTINE_FAULTS, Fault, Scenario};
 use self::simulation::Simulation;
 use super::status_poller::StatusPoller;
-use super::{Context, HedgeBudget, NetworkView, Route, START_TIME, SessionEvent};
+use super::{Context, NetworkView, Route, START_TIME, SessionEvent};
 
 const SHORT_WINDOW: Scenario = Scenario {
+    versions: &[2, 3],
     response_window_rounds: 40,
     checkpoint_interval_rounds: 5,
     postponed_rounds: 0,
@@ -30,11 +31,9 @@ const SHORT_WINDOW: Scenario = Scenario {
     is_irregular: true,
     slow_round_ms: 0,
     loses_answers: false,
-    is_budget_empty: false,
-    is_congested: false,
     evaluation_backlog: Duration::ZERO,
-    monitors_health: false,
-    receipt_delay: Duration::ZERO,
+    avoids_failing: false,
+    queue_delay: Duration::ZERO,
     registration_round: Round(0),
     has_one_reachable_validator: false,
 };
@@ -53,16 +52,16 @@ struct Summary {
     send_count: usize,
     query_count: usize,
     missed_count: usize,
-    congested_tick_count: usize,
     /// The seed that replays it, and the obligation.
     first_missed: Option<(u64, Obligation)>,
     proof_receipt_p99: Duration,
+    confirmation_p90: Duration,
     confirmation_p99: Duration,
 }
 
-fn compute_p99(mut latencies: Vec<Duration>) -> Duration {
+fn compute_percentile(latencies: &mut [Duration], percent: usize) -> Duration {
     latencies.sort_unstable();
-    latencies[latencies.len() * 99 / 100]
+    latencies[latencies.len() * percent / 100]
 }
 
 /// Returns the time of each final event and whether it is `Confirmed`.
@@ -87,7 +86,10 @@ fn run_seeds(scenario: &Scenario) -> Summary {
     let (mut receipt_latencies, mut confirmation_latencies) = (Vec::new(), Vec::new());
     for seed in 0..seed_count {
         let mut simulation = Simulation::run_scenario(scenario, seed);
-        let outcomes = collect_outcomes(&simulation, seed);
+        // Beyond the fault model, a certificate can contradict a confirmation.
+        let is_within_model = scenario.faulty_thirds <= 1;
+        let outcomes =
+            if is_within_model { collect_outcomes(&simulation, seed) } else { BTreeMap::new() };
         for (&obligation, &started_at) in &simulation.start_times {
             let is_counted = simulation.model.counted_rounds.contains_key(&obligation);
             if !is_counted {
@@ -95,9 +97,7 @@ fn run_seeds(scenario: &Scenario) -> Summary {
                 summary.first_missed.get_or_insert((seed, obligation));
             }
             let (finished_at, is_confirmed) = outcomes.get(&obligation).copied().unzip();
-            if scenario.faulty_thirds <= 1
-                && (is_counted || matches!(obligation, Obligation::Proof { .. }))
-            {
+            if is_within_model && (is_counted || matches!(obligation, Obligation::Proof { .. })) {
                 assert_eq!(is_confirmed, Some(is_counted), "seed {seed}: {obligation}");
             }
             confirmation_latencies
@@ -110,12 +110,12 @@ fn run_seeds(scenario: &Scenario) -> Summary {
         }
         assert_eq!(simulation.get_progress().pending_count, 0, "seed {seed}");
         summary.obligation_count += simulation.start_times.len();
-        summary.congested_tick_count += simulation.congested_tick_count;
         summary.send_count += simulation.send_count;
         summary.query_count += simulation.query_count;
     }
-    summary.proof_receipt_p99 = compute_p99(receipt_latencies);
-    summary.confirmation_p99 = compute_p99(confirmation_latencies);
+    summary.proof_receipt_p99 = compute_percentile(&mut receipt_latencies, 99);
+    summary.confirmation_p90 = compute_percentile(&mut confirmation_latencies, 90);
+    summary.confirmation_p99 = compute_percentile(&mut confirmation_latencies, 99);
     println!("{summary:?}");
     summary
 }
@@ -132,44 +132,50 @@ fn byzantine_third_causes_no_miss_with_two_checkpoints_per_window() {
 }
 
 #[test]
-fn byzantine_third_causes_no_miss_while_the_client_sheds_load() {
-    assert_eq!(run_seeds(&Scenario { is_congested: true, ..SHORT_WINDOW }).first_missed, None);
+fn byzantine_third_causes_no_miss_in_a_long_window() {
+    assert_eq!(run_seeds(&Scenario { is_irregular: true, ..LONG_WINDOW }).first_missed, None);
 }
 
 #[test]
-fn silent_third_causes_no_miss_when_the_hedge_budget_is_empty() {
-    let scenario = Scenario { faults: &[Fault::Hang], is_budget_empty: true, ..SHORT_WINDOW };
-    assert_eq!(run_seeds(&scenario).first_missed, None);
-}
-
-#[test]
-fn adaptive_third_causes_no_miss_and_no_congestion_when_the_hedge_budget_is_empty() {
+fn adaptive_third_causes_no_miss() {
     let rare_checkpoints = Scenario { checkpoint_interval_rounds: 20, ..SHORT_WINDOW };
     for base in
         [SHORT_WINDOW, rare_checkpoints, Scenario { proof_margins: 20..=300, ..LONG_WINDOW }]
     {
-        let summary = run_seeds(&Scenario {
+        let scenario = Scenario {
             faults: &[Fault::Adaptive],
-            monitors_health: true,
-            is_budget_empty: true,
+            avoids_failing: true,
             is_irregular: false,
             ..base
-        });
-        assert_eq!((summary.first_missed, summary.congested_tick_count), (None, 0));
+        };
+        assert_eq!(run_seeds(&scenario).first_missed, None);
     }
 }
 
 #[test]
-fn adaptive_third_causes_no_miss_in_a_congested_network() {
+fn byzantine_third_causes_no_miss_in_an_overloaded_network() {
     let summary = run_seeds(&Scenario {
-        faults: &[Fault::Adaptive],
-        monitors_health: true,
-        receipt_delay: Duration::from_millis(1200),
-        proof_margins: 20..=300,
+        faults: &[Fault::Adaptive, Fault::Mislead],
+        avoids_failing: true,
+        queue_delay: Duration::from_millis(1200),
         ..LONG_WINDOW
     });
     assert_eq!(summary.first_missed, None);
-    assert!(summary.congested_tick_count > 0);
+}
+
+#[test]
+fn overload_causes_no_copies() {
+    let queue_delay = Duration::from_millis(1200);
+    let summary =
+        run_seeds(&Scenario { versions: &[3], faulty_thirds: 0, queue_delay, ..LONG_WINDOW });
+    assert_eq!(summary.first_missed, None);
+    assert!(summary.send_count * 100 <= summary.obligation_count * 101, "{summary:?}");
+}
+
+#[test]
+fn certified_receipts_confirm_without_a_status() {
+    let summary = run_seeds(&Scenario { versions: &[3], faulty_thirds: 0, ..LONG_WINDOW });
+    assert!(summary.confirmation_p90 <= Duration::from_millis(400), "{summary:?}");
 }
 
 #[test]
@@ -187,14 +193,6 @@ fn proofs_become_urgent_at_the_postponed_deadline_and_not_before() {
 }
 
 #[test]
-fn congested_client_confirms_receipts_before_they_become_urgent() {
-    let scenario = Scenario { faulty_thirds: 0, proof_margins: 80..=100, ..LONG_WINDOW };
-    let expected_count = run_seeds(&scenario).send_count;
-    let summary = run_seeds(&Scenario { is_congested: true, ..scenario });
-    assert!(summary.send_count * 100 <= expected_count * 101, "{summary:?}");
-}
-
-#[test]
 fn unknown_signer_does_not_end_a_certified_obligation() {
     let scenario =
         Scenario { registration_round: Round(100), proof_margins: 1100..=1170, ..LONG_WINDOW };
@@ -205,7 +203,7 @@ fn unknown_signer_does_not_end_a_certified_obligation() {
 fn one_reachable_validator_suffices() {
     let scenario = Scenario {
         faults: &[Fault::Refuse, Fault::Hang],
-        monitors_health: true,
+        avoids_failing: true,
         has_one_reachable_validator: true,
         ..LONG_WINDOW
     };
@@ -263,28 +261,17 @@ fn censors_with_more_than_a_third_of_stake_cause_misses() {
 }
 
 #[test]
-fn hedges_leave_a_reserve_and_are_refilled_by_results() {
-    let budget = HedgeBudget::default();
-    assert_eq!(budget.withdraw_sends(5000, false), 2000);
-    assert_eq!(budget.withdraw_sends(5000, true), 2000);
-    budget.deposit_results(120);
-    assert_eq!(budget.withdraw_sends(5000, false), 0);
-    assert_eq!(budget.withdraw_sends(5000, true), 10);
-}
-
-#[test]
 fn unanswered_status_check_reaches_a_third_of_stake_after_one_poll_interval() {
     let parameters = Parameters { signatures: SignatureMode::Simulated, ..Parameters::default() };
     let genesis = TestnetSeed(0).build_genesis(parameters, &[Stake(1); 100], &Registry::default());
     let mut view =
         NetworkView::new(Chain::new(genesis).unwrap().into(), &mut ChaCha8Rng::seed_from_u64(0));
-    view.clock.complete_survey(START_TIME);
-    let (route, budget) = (Route::new(ValidatorIndex(0), 0), HedgeBudget::default());
+    view.clock.complete_sync(START_TIME);
+    let route = Route::new(Some(ValidatorIndex(0)), 0);
     let (mut poller, mut asked, mut now) = (StatusPoller::default(), BTreeSet::new(), START_TIME);
     while now <= START_TIME + view.timing.poll_interval {
         let targets;
-        (targets, now) =
-            poller.poll_query(Context { now, view: &view, budget: &budget }, &route, None);
+        (targets, now) = poller.poll_query(Context { now, view: &view }, &route, None);
         asked.extend(targets);
     }
     assert!(view.exceeds_one_third(asked));

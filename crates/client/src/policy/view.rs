@@ -3,97 +3,156 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use proofledger_types::{
-    Chain, Checkpoint, Committee, MAX_VALIDATORS, Stake, UnsupportedVersion, ValidatorIndex,
+    Chain, Checkpoint, Committee, MAX_VALIDATORS, ProtocolConfig, Stake, UnsupportedVersion,
+    ValidatorIndex,
 };
 use rand::{Rng, RngExt};
 use smallvec::SmallVec;
 
-use super::chain_clock::ChainClock;
-use super::{Health, START_TIME, Timing};
+use super::Timing;
+use super::chain_clock::{ChainClock, CheckpointPosition};
 
-const FALLBACK_ORDER_COUNT: usize = 256;
+const STAKE_ORDER_COUNT: usize = 256;
+/// The shortest timeout for a receipt.
+pub(super) const MIN_TIMEOUT: Duration = Duration::from_millis(350);
+/// The latency that is assumed before the first receipt, unless pings suggest a higher one.
+const INITIAL_LATENCY: Duration = Duration::from_millis(200);
+const LATENCY_WINDOW: Duration = Duration::from_secs(1);
+/// A commit follows a certified receipt by about this many rounds.
+const COMMIT_ROUNDS: u32 = 4;
 
 /// The validators of one send or query.
 pub type Targets = SmallVec<[ValidatorIndex; 4]>;
+
+/// The lowest sample of the last two windows that had any. Slow validators cannot raise it while a
+/// fast one is in use, and it follows a slowdown of all of them, or of the client itself.
+#[derive(Clone, Copy, Debug, Default)]
+struct WindowedMinimum {
+    minimums: [Option<Duration>; 2],
+    window_end: Duration,
+}
+
+impl WindowedMinimum {
+    fn record_sample(&mut self, now: Duration, sample: Duration) {
+        if now >= self.window_end {
+            (self.minimums, self.window_end) = ([None, self.minimums[0]], now + LATENCY_WINDOW);
+        }
+        self.minimums[0] = Some(self.minimums[0].map_or(sample, |minimum| minimum.min(sample)));
+    }
+
+    fn get_minimum(&self) -> Option<Duration> {
+        self.minimums.into_iter().flatten().min()
+    }
+}
+
+#[derive(Debug, Default)]
+struct Latencies {
+    certified_receipt: WindowedMinimum,
+    commit: WindowedMinimum,
+}
 
 #[derive(Clone)]
 pub struct NetworkView {
     pub chain: Arc<Chain>,
     pub timing: Timing,
     pub clock: ChainClock,
-    /// How long a validator may be silent before a second one is asked.
-    pub hedge_delay: Duration,
-    /// Most of the stake, or this process, is slow or overloaded. Delay is then no sign of a fault,
-    /// and every additional send or query draws on the hedge budget.
-    pub is_congested: bool,
-    /// More than 1/3 of stake, and so an honest validator, has just refused items as overloaded.
-    pub is_overloaded: bool,
-    /// The client submits so much that it trades latency for CPU, its own and the validators'.
-    pub is_bulk_sender: bool,
     pub session_count: u32,
-    /// The seeded openings at the newest certified checkpoint.
-    pub opening_count: u64,
     /// According to the newest certified checkpoint.
     pub unsupported_version: Option<UnsupportedVersion>,
     /// When any validator last reported its newest checkpoint.
     pub last_status_at: Duration,
+    /// The lowest round-trip time to each validator that has answered, in ascending order.
+    pub(super) pings: Arc<Vec<(Duration, ValidatorIndex)>>,
+    initial_latency: Duration,
+    /// Shared with the clones, because every answer updates it.
+    latencies: Arc<Mutex<Latencies>>,
     is_failing: [bool; MAX_VALIDATORS],
-    fallback_orders: Arc<[Vec<ValidatorIndex>]>,
+    stake_orders: Arc<[Vec<ValidatorIndex>]>,
 }
 
 impl NetworkView {
     pub fn new(chain: Arc<Chain>, rng: &mut impl Rng) -> Self {
         let timing = Timing::new(chain.latest_epoch().parameters());
-        let orders = (0..FALLBACK_ORDER_COUNT)
-            .map(|_| shuffle_by_stake(chain.latest_epoch().committee(), rng));
-        let mut view = Self {
-            fallback_orders: orders.collect(),
+        let orders =
+            (0..STAKE_ORDER_COUNT).map(|_| shuffle_by_stake(chain.latest_epoch().committee(), rng));
+        Self {
+            stake_orders: orders.collect(),
             chain,
             timing,
             clock: ChainClock::new(timing),
-            hedge_delay: Duration::ZERO,
-            is_congested: false,
-            is_overloaded: false,
-            is_bulk_sender: false,
             session_count: 0,
-            opening_count: 0,
             unsupported_version: None,
             last_status_at: Duration::ZERO,
+            pings: Arc::default(),
+            initial_latency: INITIAL_LATENCY,
+            latencies: Arc::default(),
             is_failing: [false; MAX_VALIDATORS],
-        };
-        view.update_health(START_TIME, std::iter::empty::<&Health>());
-        view
+        }
+    }
+
+    pub fn committee(&self) -> &Committee {
+        self.chain.latest_epoch().committee()
+    }
+
+    pub fn config(&self) -> &ProtocolConfig {
+        self.chain.latest_epoch().config()
     }
 
     /// Records the newest certified checkpoint of one validator.
     pub fn observe_checkpoint(&mut self, now: Duration, checkpoint: &Checkpoint) {
         self.last_status_at = now;
-        self.opening_count = self.opening_count.max(checkpoint.get_opening_count());
-        if checkpoint.index > self.clock.head.index {
+        if CheckpointPosition::from(checkpoint) > self.clock.head {
             self.unsupported_version = checkpoint.find_unsupported_version();
         }
         self.clock.observe_checkpoint(now, checkpoint.into());
     }
 
+    pub fn record_ping(&mut self, validator: ValidatorIndex, round_trip_time: Duration) {
+        let ping = self.get_ping(validator).unwrap_or(Duration::MAX).min(round_trip_time);
+        let pings = Arc::make_mut(&mut self.pings);
+        pings.retain(|entry| entry.1 != validator);
+        pings.push((ping, validator));
+        // This also sorts `pings`. A certified receipt takes about a round trip to a quorum.
+        let committee = self.chain.latest_epoch().committee();
+        let quorum_ping = committee.find_threshold(pings, Committee::is_quorum);
+        self.initial_latency = quorum_ping.unwrap_or_default().max(INITIAL_LATENCY);
+    }
+
+    pub(super) fn get_ping(&self, validator: ValidatorIndex) -> Option<Duration> {
+        self.pings.iter().find(|entry| entry.1 == validator).map(|entry| entry.0)
+    }
+
+    /// Records the time to a certified receipt, or else to a result that needs no more than a commit.
+    pub fn record_latency(&self, now: Duration, latency: Duration, is_certified: bool) {
+        let Latencies { certified_receipt, commit } = &mut *self.latencies.lock();
+        if is_certified { certified_receipt } else { commit }.record_sample(now, latency);
+    }
+
+    /// Returns how long a validator may take for a certified receipt, or else for a commit.
+    pub fn get_timeout(&self, is_certified: bool) -> Duration {
+        let latencies = self.latencies.lock();
+        let mut latency = latencies.certified_receipt.get_minimum().unwrap_or(self.initial_latency);
+        if !is_certified {
+            let expected = latency + self.clock.round_duration * COMMIT_ROUNDS;
+            latency = latencies.commit.get_minimum().unwrap_or_default().max(expected);
+        }
+        let timeout = latency * 3 / 2 + Duration::from_millis(50);
+        timeout.min(self.timing.poll_interval).max(MIN_TIMEOUT)
+    }
+
+    /// Returns how long a validator may leave a query unanswered before another one is asked.
+    pub fn get_hedge_delay(&self) -> Duration {
+        (2 * self.get_timeout(true)).min(self.timing.poll_interval).max(MIN_TIMEOUT)
+    }
+
     /// Returns the hedge delay for `request_count` consecutive requests. A validator that serves the
     /// owed slots slowly must not use up the period.
     pub fn get_series_hedge_delay(&self, request_count: u32) -> Duration {
-        let period =
-            self.timing.get_min_duration(self.chain.latest_epoch().parameters().period_rounds);
-        (self.hedge_delay * request_count).min(self.hedge_delay.max(period / 16))
-    }
-
-    /// Returns the shortest duration of a response window.
-    pub fn get_response_window(&self) -> Duration {
-        self.timing.get_min_duration(self.chain.latest_epoch().parameters().response_window_rounds)
-    }
-
-    /// Returns when certificates count as stalled unless a newer one arrives. In version 1 a response
-    /// window can run meanwhile: validators keep no statuses for a checkpoint that is certified late.
-    pub fn get_certificate_stall_time(&self) -> Duration {
-        let timeout = (self.get_response_window() / 2).max(4 * self.timing.checkpoint_interval);
-        if self.is_congested { Duration::MAX } else { self.clock.head_created_at + timeout }
+        let period = self.timing.get_min_duration(self.config().parameters.period_rounds);
+        let delay = self.get_hedge_delay();
+        (delay * request_count).min(delay.max(period / 16))
     }
 
     pub fn is_failing(&self, validator: ValidatorIndex) -> bool {
@@ -106,21 +165,19 @@ impl NetworkView {
     }
 
     /// Returns all validators in a stake-weighted random order that `salt` selects.
-    pub fn get_fallback_order(&self, salt: u32) -> &[ValidatorIndex] {
-        &self.fallback_orders[salt as usize % FALLBACK_ORDER_COUNT]
+    pub fn get_stake_order(&self, salt: u32) -> &[ValidatorIndex] {
+        &self.stake_orders[salt as usize % STAKE_ORDER_COUNT]
     }
 
     /// Sums the stake of `validators`, which must be distinct.
     pub fn sum_stake(&self, validators: impl IntoIterator<Item = ValidatorIndex>) -> Stake {
-        validators
-            .into_iter()
-            .map(|validator| self.chain.latest_epoch().committee().get_stake(validator))
-            .sum()
+        let committee = self.committee();
+        validators.into_iter().map(|validator| committee.get_stake(validator)).sum()
     }
 
     /// Returns whether `validators`, which must be distinct, include an honest one.
     pub fn exceeds_one_third(&self, validators: impl IntoIterator<Item = ValidatorIndex>) -> bool {
-        self.chain.latest_epoch().committee().exceeds_one_third(self.sum_stake(validators))
+        self.committee().exceeds_one_third(self.sum_stake(validators))
     }
 
     /// Takes at most `limit` of `candidates`, and stops once their stake `is_enough`.
@@ -130,7 +187,7 @@ impl NetworkView {
         limit: usize,
         is_enough: impl Fn(&Committee, Stake) -> bool,
     ) -> Targets {
-        let committee = self.chain.latest_epoch().committee();
+        let committee = self.committee();
         let (mut targets, mut stake) = (Targets::new(), Stake(0));
         for validator in candidates.take(limit) {
             targets.push(validator);

@@ -50,14 +50,16 @@ impl Client {
         let mut subscribers = feed.subscribers.lock();
         subscribers.push(subscriber);
         match subscribers.len() {
-            1 => self.shared.spawn_task(self.with_validator(validator).run_challenge_feed()),
+            1 => {
+                self.shared.spawn_task(self.with_validator(validator).run_challenge_feed(validator))
+            }
             _ => feed.changed.notify_one(),
         }
     }
 
-    async fn run_challenge_feed(self) {
-        let feed = &self.shared.get_link(self.first_choice).sessions.challenge_feed;
-        let is_active = |entry: &Subscriber| find_driver(entry, self.first_choice).is_some();
+    async fn run_challenge_feed(self, validator: ValidatorIndex) {
+        let feed = &self.shared.get_link(validator).sessions.challenge_feed;
+        let is_active = |entry: &Subscriber| find_driver(entry, validator).is_some();
         loop {
             let current = {
                 let mut subscribers = feed.subscribers.lock();
@@ -70,8 +72,9 @@ impl Client {
                 return;
             }
             let chunks = current.chunks(MAX_PROVIDERS_PER_REQUEST);
-            let _streams: JoinSet<_> =
-                chunks.map(|chunk| self.clone().forward_challenges(chunk.to_vec())).collect();
+            let _streams: JoinSet<_> = chunks
+                .map(|chunk| self.clone().forward_challenges(validator, chunk.to_vec()))
+                .collect();
             sleep(REOPEN_INTERVAL).await;
             while timeout(IDLE_CHECK_INTERVAL, feed.changed.notified()).await.is_err()
                 && current.iter().any(is_active)
@@ -80,19 +83,15 @@ impl Client {
     }
 
     /// `subscribers` is sorted by provider.
-    async fn forward_challenges(self, subscribers: Vec<Subscriber>) {
+    async fn forward_challenges(self, validator: ValidatorIndex, subscribers: Vec<Subscriber>) {
         let mut providers: Vec<_> = subscribers.iter().map(|entry| entry.0).collect();
         providers.dedup();
-        // Under congestion there are many open challenges, and certified statuses list the old ones.
-        let cursor = self.shared.with_context(|context| {
-            if context.view.is_congested { context.view.opening_count } else { 0 }
-        });
-        let mut stream = self.stream_challenges(&providers, cursor);
+        let mut stream = self.stream_challenges(&providers, 0);
         loop {
             let Ok(info) = stream.receive_event().await else { continue };
             let start = subscribers.partition_point(|entry| entry.0 < info.provider);
             let entries = subscribers[start..].iter().take_while(|entry| entry.0 == info.provider);
-            for driver in entries.filter_map(|entry| find_driver(entry, self.first_choice)) {
+            for driver in entries.filter_map(|entry| find_driver(entry, validator)) {
                 driver.update_session(|session, context| {
                     session.handle_streamed_challenge(context, &info.terms);
                 });

@@ -2,34 +2,38 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
-use parking_lot::Mutex;
-use proofledger_types::api::ItemResult;
+use parking_lot::{Condvar, Mutex};
 use proofledger_types::{
     Evidence, MAX_PROOFS_PER_SUBMISSION, Obligation, Round, SlotProof, SubmissionBody,
     ValidatorIndex,
 };
-use smallvec::{SmallVec, smallvec};
+use smallvec::SmallVec;
 
+use super::load_queue::LoadQuery;
 use super::offers::AcceptorHandle;
-use super::scheduled::SendWindow;
 use super::status_queue::StatusQuery;
 use super::timers::{Tick, get_next_tick};
 use super::{EvidenceError, SessionConfig};
-use crate::policy::{Action, BuildOutcome, Context, Job, Session};
-use crate::submit_queue::{Group, MAX_SUBMISSION_BYTES, Outgoing, Recipient, Reply, to_rejection};
+use crate::policy::{
+    Action, Answer, Attempt, Batch, BuildOutcome, Context, Job, MAX_BATCH_BYTES, Session,
+};
+use crate::submit_queue::{Outgoing, measure_submission, to_rejection};
 use crate::{Client, ClientError, SessionEvent};
 
 /// Leaves room for the other fields of a submission.
-pub(super) const MAX_PROOF_LIST_BYTES: usize = MAX_SUBMISSION_BYTES - 128;
+const MAX_PROOF_LIST_BYTES: usize = MAX_BATCH_BYTES - 128;
 
 pub(crate) struct Driver {
     pub(super) client: Client,
     pub(super) config: SessionConfig,
     /// The state machine, and the tick of its earliest timer entry.
     state: Mutex<(Session, Tick)>,
-    /// Present if the evidence source is a scheduler.
-    pub(super) send_window: Option<Box<SendWindow>>,
+    /// Wakes the threads that wait for `Session::has_room`.
+    has_room: Condvar,
+    /// The proofs of a scheduler that wait for others to share their signature.
+    pub(super) unsigned_proofs: Mutex<Vec<(Job, Evidence)>>,
     /// Present once a status has shown an offer.
     pub(super) acceptor: OnceLock<AcceptorHandle>,
 }
@@ -44,24 +48,33 @@ impl Driver {
     pub(super) fn new(client: Client, config: SessionConfig) -> Arc<Self> {
         client.shared.session_count.fetch_add(1, Relaxed);
         let mut session = Session::new(client.create_route(), config.prove_automatically);
-        let send_window = config.evidence.as_scheduler().map(|_| Box::default());
-        if send_window.is_some() {
+        if config.evidence.as_scheduler().is_some() {
             session.admit_all_proofs();
         }
         Arc::new(Self {
             client,
             config,
             state: Mutex::new((session, Tick::MAX)),
-            send_window,
+            has_room: Condvar::new(),
+            unsigned_proofs: Mutex::default(),
             acceptor: OnceLock::new(),
         })
     }
 
     /// Returns `None` if the evidence for `job` is no longer needed.
     pub(super) fn get_deadline_round(&self, job: &Job) -> Option<Round> {
-        self.client
-            .shared
-            .with_context(|context| self.state.lock().0.get_deadline_round(context, job))
+        self.read_session(|session, context| session.get_deadline_round(context, job))
+    }
+
+    pub(super) fn read_session<T>(&self, read: impl FnOnce(&Session, Context) -> T) -> T {
+        self.client.shared.with_context(|context| read(&self.state.lock().0, context))
+    }
+
+    /// Returns whether the session has room for a proof within `timeout`.
+    pub(super) fn wait_for_room(&self, timeout: Duration) -> bool {
+        let mut state = self.state.lock();
+        self.has_room.wait_while_for(&mut state, |state| !state.0.has_room(), timeout);
+        state.0.has_room()
     }
 
     pub(super) fn is_subscribed(&self, validator: ValidatorIndex) -> bool {
@@ -74,8 +87,10 @@ impl Driver {
         update: impl FnOnce(&mut Session, Context) -> T,
     ) -> T {
         let shared = &self.client.shared;
+        // The time is read under the lock, so that it never decreases for the session.
+        let mut state = self.state.lock();
         let (output, actions) = shared.with_context(|context| {
-            let (session, scheduled_tick) = &mut *self.state.lock();
+            let (session, scheduled_tick) = &mut *state;
             let output = update(session, context);
             let (actions, timeout_at) = session.advance(context);
             let tick = get_next_tick(timeout_at.max(context.now));
@@ -83,8 +98,12 @@ impl Driver {
                 *scheduled_tick = tick;
                 shared.schedule_timeout(tick, Arc::downgrade(self));
             }
+            if session.has_room() {
+                self.has_room.notify_all();
+            }
             (output, actions)
         });
+        drop(state);
         actions.into_iter().for_each(|action| self.run_action(action));
         output
     }
@@ -98,25 +117,11 @@ impl Driver {
         }
     }
 
-    pub fn handle_reply(self: &Arc<Self>, jobs: &[Job], (validator, answer): Reply) {
-        let (results, receipt) = match answer {
-            Ok(answer) => (answer.results, answer.receipt),
-            Err(error) => (smallvec![to_rejection(&error); jobs.len()], None),
-        };
-        if let Some(window) = &self.send_window {
-            window.handle_results(jobs, &results);
-        }
-        for (job, result) in jobs.iter().zip(&results) {
-            if let (ItemResult::Receipted, Some(receipt)) = (result, &receipt) {
-                let (obligation, receipt) = (job.statement.obligation, receipt.clone());
-                self.report_event(SessionEvent::Receipted { obligation, receipt });
-            }
-        }
-        self.update_session(|session, context| {
-            for (job, result) in jobs.iter().zip(results) {
-                session.handle_result(context, job, validator, result);
-            }
-        });
+    pub fn handle_answer(self: &Arc<Self>, attempt: &Attempt, answer: Result<Answer, ClientError>) {
+        let item_count = attempt.batch.jobs.len();
+        let answer =
+            answer.unwrap_or_else(|error| Answer::from_rejection(to_rejection(&error), item_count));
+        self.update_session(|session, context| session.handle_answer(context, attempt, answer));
     }
 
     fn report_event(&self, event: SessionEvent) {
@@ -127,6 +132,19 @@ impl Driver {
         let (client, provider) = (&self.client, self.config.provider);
         match action {
             Action::Report(event) => self.report_event(event),
+            Action::ReportCertified(certified) => {
+                self.config.observer.handle_certified_receipt(provider, &certified);
+            }
+            Action::Send(attempt) => {
+                let (validator, driver) = (attempt.validator, Arc::downgrade(self));
+                client.shared.enqueue_submission(validator, Outgoing::Evidence(driver, attempt));
+            }
+            Action::Avoid(validator) => {
+                client.shared.mark_failing(validator, &"it does not answer")
+            }
+            Action::QueryLoad(validator) => {
+                client.shared.enqueue_load_query(validator, LoadQuery(Arc::downgrade(self)));
+            }
             Action::Build(jobs) => self.start_builds(&jobs),
             Action::QueryStatus(validator) => {
                 let query = StatusQuery(provider, Arc::downgrade(self));
@@ -177,7 +195,7 @@ impl Driver {
     pub(super) fn split_submissions<'a>(&self, jobs: &'a [Job]) -> impl Iterator<Item = &'a [Job]> {
         let is_same_submission = |left: &Job, right: &Job| {
             let get_period = |job: &Job| match job.statement.obligation {
-                Obligation::Proof { period, .. } => Some((period, job.is_resend)),
+                Obligation::Proof { period, .. } => Some(period),
                 Obligation::Response { .. } => None,
             };
             get_period(left).is_some() && get_period(left) == get_period(right)
@@ -256,18 +274,12 @@ impl Driver {
                 evidence: proofs.remove(0).evidence,
             },
         };
-        shared.submission_count.fetch_add((!first.is_resend).into(), Relaxed);
-        let group = match Group::new(body.sign(&shared.chain, &self.config.key), false) {
-            Ok(group) => group,
-            Err(error) => {
-                return self.handle_evidence_error(first, EvidenceError::Failed(error.to_string()));
-            }
-        };
-        let targets = self.update_session(|session, context| session.handle_built(context, &jobs));
-        let recipient = Recipient::Session(Arc::downgrade(self), jobs);
-        let outgoing = Arc::new(Outgoing { group, recipient });
-        for validator in targets {
-            shared.enqueue_submission(validator, outgoing.clone());
+        let submission = body.sign(&shared.chain, &self.config.key);
+        if let Err(error) = measure_submission(&submission) {
+            return self.handle_evidence_error(first, EvidenceError::Failed(error.to_string()));
         }
+        shared.submission_count.fetch_add(1, Relaxed);
+        let batch = Batch::new(submission, jobs);
+        self.update_session(|session, context| session.handle_built(context, batch));
     }
 }

@@ -5,22 +5,24 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
+use proofledger_types::api::ItemResult;
 use proofledger_types::{
-    Checkpoint, CheckpointIndex, Evidence, Offer, OfferSummary, Period, ProviderStatus,
-    SlotAcceptance, Statement, Submission, SubmissionBody,
+    Checkpoint, Evidence, Offer, OfferSummary, Period, ProviderStatus, SlotAcceptance, Statement,
+    Submission, SubmissionBody,
 };
 use rand::seq::IndexedRandom;
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
-use super::driver::MAX_PROOF_LIST_BYTES;
 use super::{Driver, EvidenceError, EvidenceRequest, SessionConfig};
 use crate::Client;
 use crate::client::Shared;
-use crate::policy::{OfferState, OfferTracker, PendingOffer};
-use crate::submit_queue::to_rejection;
+use crate::policy::{CheckpointPosition, OfferState, OfferTracker, PendingOffer};
+use crate::submit_queue::{MAX_SUBMISSION_BYTES, to_rejection};
 
+/// Leaves room for the other fields of a submission.
+const MAX_LIST_BYTES: usize = MAX_SUBMISSION_BYTES - 128;
 /// Limits the downloads of a list that keeps changing to about 1 MB/s.
 const FETCH_INTERVAL_PER_OFFER: Duration = Duration::from_micros(50);
 /// The most blocking threads on which one client builds acceptances.
@@ -29,7 +31,7 @@ pub(crate) const MAX_ACCEPTANCE_THREADS: usize = 8;
 /// What a certified status says about the offers.
 #[derive(Clone, Copy)]
 struct OfferStatus {
-    checkpoint_index: CheckpointIndex,
+    position: CheckpointPosition,
     period: Period,
     summary: Option<OfferSummary>,
     covers_another_slot: bool,
@@ -39,7 +41,7 @@ impl OfferStatus {
     fn new(client: &Client, checkpoint: &Checkpoint, status: &ProviderStatus) -> Self {
         let config = client.chain().latest_epoch().config();
         Self {
-            checkpoint_index: checkpoint.index,
+            position: checkpoint.into(),
             period: checkpoint.period,
             summary: status.offers,
             covers_another_slot: status.can_accept_offer(config),
@@ -75,7 +77,7 @@ impl Driver {
             AcceptorHandle { status: sender, tracker }
         });
         handle.status.send_if_modified(|known| {
-            let is_newer = status.checkpoint_index > known.checkpoint_index;
+            let is_newer = status.position > known.position;
             if is_newer {
                 *known = status;
             }
@@ -105,7 +107,7 @@ impl Acceptor {
     async fn accept_offers(mut self, mut statuses: watch::Receiver<OfferStatus>) {
         loop {
             let status = *statuses.borrow_and_update();
-            if status.checkpoint_index > self.status.checkpoint_index {
+            if status.position > self.status.position {
                 self.status = status;
             }
             self.update_tracker().await;
@@ -151,8 +153,8 @@ impl Acceptor {
             return None;
         }
         let _permit = client.shared.fetch_permits.acquire().await;
-        let min_index = self.status.checkpoint_index;
-        let result = client.fetch_certified_offers(provider, min_index, expected_count).await;
+        let result =
+            client.fetch_certified_offers(provider, self.status.position, expected_count).await;
         self.next_fetch_at = client.shared.get_time() + self.get_fetch_interval();
         let answer = result.inspect_err(|error| tracing::debug!(%error, "fetch failed")).ok()?;
         self.status = OfferStatus::new(client, &answer.certified.checkpoint, &answer.proof.status);
@@ -199,16 +201,15 @@ impl Acceptor {
 
     async fn send_acceptances(&mut self, acceptances: Vec<SlotAcceptance>) {
         if self.tracker.lock().take_overdue_flag() {
-            let mut candidates = self.client.list_candidates();
-            candidates.retain(|&validator| validator != self.client.first_choice);
-            if let Some(&validator) = candidates.choose(&mut rand::rng()) {
+            let candidates = self.client.list_candidates();
+            if let Some(&validator) = candidates[1..].choose(&mut rand::rng()) {
                 self.client = self.client.with_first_choice(validator);
             }
         }
         let slots: Vec<_> = acceptances.iter().map(|acceptance| acceptance.slot).collect();
         let results = match self.client.submit(self.sign_acceptances(acceptances)).await {
             Ok(outcomes) => outcomes.iter().map(|outcome| outcome.result).collect(),
-            Err(error) => vec![to_rejection(&error); slots.len()],
+            Err(error) => vec![ItemResult::Rejected { reason: to_rejection(&error) }; slots.len()],
         };
         let (shared, mut tracker) = (&self.client.shared, self.tracker.lock());
         let Shared { timing, .. } = &**shared;
@@ -225,7 +226,7 @@ impl Acceptor {
             let length = borsh::object_length(&acceptance).expect("lengths fit in 32 bits");
             byte_count += length;
             let has_room = |group: &&mut Vec<_>| {
-                group.len() < self.max_item_count && byte_count <= MAX_PROOF_LIST_BYTES
+                group.len() < self.max_item_count && byte_count <= MAX_LIST_BYTES
             };
             if let Some(group) = groups.last_mut().filter(has_room) {
                 group.push(acceptance);

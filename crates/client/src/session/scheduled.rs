@@ -1,23 +1,16 @@
 //! Evidence that is built in an order, and on threads, that its source chooses.
 
-use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use parking_lot::{Condvar, Mutex};
-use proofledger_types::api::ItemResult;
-use proofledger_types::{Evidence, Obligation, ProofScheme, ProviderId, Round, SlotId, Statement};
+use proofledger_types::{Evidence, Obligation, ProviderId, Round, SlotId, Statement};
 
 use super::offers::AcceptanceJob;
 use super::{Driver, EvidenceError, EvidenceSource};
 use crate::policy::Job;
 
-/// The most `token` proofs and responses that are built and have no receipt.
-const MAX_UNRECEIPTED_TOKENS: usize = 1 << 15;
-/// The same for the chunk openings of `merkle` evidence, which take about 2 KB each.
-const MAX_UNRECEIPTED_OPENINGS: usize = 1 << 13;
-/// How often a full send window is searched for obligations that ended without a receipt.
-const WINDOW_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// How often a thread that waits for room checks whether its evidence is still needed.
+const CANCELLATION_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// The longest time that a proof waits for others to share its signature.
 const BATCH_DELAY: Duration = Duration::from_millis(20);
 
@@ -56,7 +49,7 @@ pub struct EvidenceRequest {
 impl EvidenceRequest {
     pub(super) fn for_acceptance(acceptance: AcceptanceJob) -> Self {
         let AcceptanceJob { offer, statement, .. } = acceptance;
-        let job = Job { slot: offer.slot, statement, version: 0, is_resend: false };
+        let job = Job { slot: offer.slot, statement, version: 0 };
         Self {
             driver: Weak::new(),
             job,
@@ -94,18 +87,19 @@ impl EvidenceRequest {
         self.driver.upgrade().is_none_or(|driver| driver.get_deadline_round(&self.job).is_none())
     }
 
-    /// Sends the evidence, or reports the error. For evidence, it blocks while too much earlier
-    /// evidence has no receipt, so do not pass evidence on a runtime thread.
+    /// Sends the evidence, or reports the error. For a proof, it blocks while 16 MiB of earlier
+    /// evidence are unconfirmed, so do not pass evidence on a runtime thread.
     pub fn complete(mut self, result: Result<Evidence, EvidenceError>) {
         if let Some(acceptance) = &mut self.acceptance {
             return acceptance.complete(result);
         }
         let weak_driver = std::mem::take(&mut self.driver);
+        let is_proof = matches!(self.job.statement.obligation, Obligation::Proof { .. });
         // The strong reference is released between attempts, so that the session can stop.
         while let Some(driver) = weak_driver.upgrade() {
             match result {
                 _ if driver.get_deadline_round(&self.job).is_none() => return,
-                Ok(_) if !driver.try_enter_window(self.job) => {}
+                Ok(_) if is_proof && !driver.wait_for_room(CANCELLATION_CHECK_INTERVAL) => {}
                 Ok(evidence) => return driver.add_to_batch(self.job, evidence),
                 Err(error) => return driver.handle_evidence_error(&self.job, error),
             }
@@ -122,37 +116,8 @@ impl Drop for EvidenceRequest {
     }
 }
 
-/// Scheduled evidence between its completion and its receipt.
-#[derive(Default)]
-pub(super) struct SendWindow {
-    unreceipted: Mutex<HashMap<Obligation, Job>>,
-    shrunk: Condvar,
-    batch: Mutex<Vec<(Job, Evidence)>>,
-}
-
-impl SendWindow {
-    fn remove_jobs<'a>(&self, jobs: impl Iterator<Item = &'a Job>) {
-        let mut unreceipted = self.unreceipted.lock();
-        for job in jobs {
-            unreceipted.remove(&job.statement.obligation);
-        }
-        self.shrunk.notify_all();
-    }
-
-    pub fn handle_results(&self, jobs: &[Job], results: &[ItemResult]) {
-        let receipted =
-            jobs.iter().zip(results).filter(|(_, result)| **result == ItemResult::Receipted);
-        self.remove_jobs(receipted.map(|(job, _)| job));
-    }
-}
-
 impl Driver {
-    fn get_window(&self) -> &SendWindow {
-        self.send_window.as_ref().expect("a session with a scheduler has a send window")
-    }
-
     pub(super) fn schedule_jobs(self: &Arc<Self>, scheduler: &dyn EvidenceScheduler, jobs: &[Job]) {
-        self.get_window().remove_jobs(jobs.iter().filter(|job| job.is_resend));
         let requests = jobs.iter().filter_map(|&job| {
             let deadline_round = self.get_deadline_round(&job)?;
             Some(EvidenceRequest {
@@ -165,33 +130,12 @@ impl Driver {
         scheduler.schedule_requests(requests.collect());
     }
 
-    /// If the window is full, waits for a change and returns false.
-    fn try_enter_window(&self, job: Job) -> bool {
-        let (window, parameters) =
-            (self.get_window(), self.client.chain().latest_epoch().parameters());
-        let capacity = match self.client.chain().latest_epoch().get_largest_scheme() {
-            ProofScheme::Token | ProofScheme::Compact => MAX_UNRECEIPTED_TOKENS,
-            ProofScheme::Merkle => {
-                MAX_UNRECEIPTED_OPENINGS / parameters.merkle_sample_count as usize
-            }
-        };
-        let mut unreceipted = window.unreceipted.lock();
-        if unreceipted.len() < capacity {
-            unreceipted.insert(job.statement.obligation, job);
-            return true;
-        }
-        if window.shrunk.wait_for(&mut unreceipted, WINDOW_CHECK_INTERVAL).timed_out() {
-            unreceipted.retain(|_, job| self.get_deadline_round(job).is_some());
-        }
-        false
-    }
-
     fn add_to_batch(self: &Arc<Self>, job: Job, evidence: Evidence) {
         if let Obligation::Response { .. } = job.statement.obligation {
             return self.send_evidence([(job, evidence)].into_iter());
         }
         let proof_count = {
-            let mut batch = self.get_window().batch.lock();
+            let mut batch = self.unsigned_proofs.lock();
             batch.push((job, evidence));
             batch.len()
         };
@@ -207,8 +151,8 @@ impl Driver {
     }
 
     fn send_batch(self: &Arc<Self>) {
-        let mut batch = std::mem::take(&mut *self.get_window().batch.lock());
-        batch.sort_unstable_by_key(|(job, _)| (job.is_resend, job.slot));
+        let mut batch = std::mem::take(&mut *self.unsigned_proofs.lock());
+        batch.sort_unstable_by_key(|(job, _)| job.statement.obligation);
         let jobs: Vec<_> = batch.iter().map(|(job, _)| *job).collect();
         let mut batch = batch.into_iter();
         for jobs in self.split_submissions(&jobs) {

@@ -13,11 +13,14 @@ use crate::client::Shared;
 pub(super) struct StatusQuery(pub ProviderId, pub Weak<Driver>);
 
 impl BatchEntry for StatusQuery {
-    const BATCH_WEIGHT: usize = MAX_PROVIDERS_PER_REQUEST;
     const QUEUE_WEIGHT: usize = 1 << 18;
 
     fn get_weight(&self) -> usize {
         1
+    }
+
+    fn get_batch_weight(&self) -> usize {
+        MAX_PROVIDERS_PER_REQUEST
     }
 }
 
@@ -65,7 +68,7 @@ impl Shared {
     }
 
     async fn fetch_certified_status(
-        &self,
+        self: &Arc<Self>,
         validator: ValidatorIndex,
         providers: &[ProviderId],
     ) -> Result<CertifiedStatus, ClientError> {

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use super::Driver;
 use crate::client::Shared;
 
-/// The resolution. It also limits how often a session scans its pending obligations.
+/// The resolution.
 const TICK_MS: u64 = 10;
 const SESSIONS_PER_TASK: usize = 256;
 

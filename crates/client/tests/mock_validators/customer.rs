@@ -1,5 +1,5 @@
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use proofledger_client::{Client, ClientConfig, ClientError};
@@ -106,18 +106,14 @@ async fn market_operation_skips_a_used_sequence_and_never_signs_an_inflated_one(
 
 /// An equivocator is `ready` and accepts challenges, but its blocks are not ordered.
 #[tokio::test]
-async fn validator_that_orders_nothing_gets_only_trials_until_it_recovers() {
+async fn validator_that_orders_nothing_is_avoided_until_it_recovers() {
     let is_excluded = Arc::new(AtomicBool::new(true));
-    let answer_count = Arc::new(AtomicUsize::new(0));
-    let (is_holding, counter) = (is_excluded.clone(), answer_count.clone());
+    let is_holding = is_excluded.clone();
     let (network, _) = Network::start(move |request| match request.uri.path() {
         "/v1/submissions" if request.validator == FIRST && is_holding.load(Relaxed) => {
             Response::Hang
         }
-        "/v1/submissions" => {
-            counter.fetch_add((request.validator == FIRST).into(), Relaxed);
-            request.answer_items(ItemResult::Filed { challenge: ChallengeId(7) })
-        }
+        "/v1/submissions" => request.answer_items(ItemResult::Filed { challenge: ChallengeId(7) }),
         _ => request.answer_status(0),
     })
     .await;
@@ -130,15 +126,16 @@ async fn validator_that_orders_nothing_gets_only_trials_until_it_recovers() {
         client.submit(vec![submission]).await.unwrap()[0].validator
     };
     assert_ne!(submit_challenge().await, FIRST);
-    // Only the probe of an avoided validator requests a status.
-    let count_probes = || network.list_requests("/v1/status").len();
-    wait_until(async || count_probes() > 0).await;
-    wait_until(async || submit_challenge().await != FIRST && count_probes() > 1).await;
+    // Each probe that it passes costs one timeout, after which it is avoided four times as long.
+    for _ in 0..100 {
+        assert_ne!(submit_challenge().await, FIRST);
+    }
+    let requests = network.list_requests("/v1/submissions");
+    let held_count = requests.iter().filter(|request| request.validator == FIRST).count();
+    assert!(held_count <= 5, "{held_count} challenges went to the validator");
 
     is_excluded.store(false, Relaxed);
     wait_until(async || submit_challenge().await == FIRST).await;
-    // It was used again only after it had answered a trial, so it has answered at least twice.
-    assert!(answer_count.load(Relaxed) >= 2);
 }
 
 fn create_client_with_short_timeout(network: &Network) -> Client {

@@ -4,8 +4,10 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use proofledger_client::policy::NetworkView;
-use proofledger_types::api::{ChallengeInfo, ItemResult, Rejection};
-use proofledger_types::{Digest, Round};
+use proofledger_types::api::{
+    CertifiedResponse, ChallengeInfo, ItemResult, LoadTable, Rejection, SubmitResponse,
+};
+use proofledger_types::{Digest, QueueDelay, Round};
 use rand::RngExt;
 
 use super::{ApiRequest, ApiResponse, CertifiedStatuses};
@@ -13,7 +15,7 @@ use crate::{Random, choose_item};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Censor {
-    /// The latency of results and of statuses, in percent of the client's current hedge delay.
+    /// The latency of results and of statuses, in percent of the client's current timeout.
     delay_percents: [u32; 2],
     result: ItemResult,
     /// The probability that a submission goes to an honest validator, which keeps the client's trust.
@@ -21,6 +23,8 @@ pub struct Censor {
     /// Statuses advance only once in this many rounds.
     status_step_rounds: u64,
     stream: Stream,
+    /// What it reports for itself and for every other validator.
+    queue_delay: QueueDelay,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -46,28 +50,45 @@ impl Censor {
             forwarding_percent: choose_item(&[0, 0, 90, 100], random),
             status_step_rounds: choose_item(&[1, 1, 10, 40, 1000], random),
             stream: choose_item(&streams, random),
+            queue_delay: QueueDelay(choose_item(&[0, 0, 10, u8::MAX], random)),
         };
         // Half of the time, only the latency of results differs from an honest validator's.
         match random.random() {
             true => behavior,
             false => Self {
                 delay_percents: [behavior.delay_percents[0], 0],
-                result: ItemResult::Receipted,
-                forwarding_percent: 100,
-                status_step_rounds: 1,
-                stream: Stream::Correct,
+                ..Self::with_forwarding(100)
             },
         }
+    }
+
+    /// Returns a censor that differs from an honest validator only in `forwarding_percent`.
+    pub fn with_forwarding(forwarding_percent: u32) -> Self {
+        Self {
+            delay_percents: [0, 0],
+            result: ItemResult::Receipted,
+            forwarding_percent,
+            status_step_rounds: 1,
+            stream: Stream::Correct,
+            queue_delay: QueueDelay(0),
+        }
+    }
+
+    /// Returns whether the SDK gets the honest validator's answer to a forwarded submission, which
+    /// can have a certified receipt.
+    pub fn relays_answers(&self) -> bool {
+        self.result == ItemResult::Receipted && self.delay_percents[0] == 0
     }
 
     /// Draws one aspect again, so that what the others have built up can be exploited.
     pub fn change_behavior(&mut self, random: &mut Random) {
         let other = Self::draw_behavior(random);
-        match random.random_range(0..8) {
+        match random.random_range(0..9) {
             index @ 0..2 => self.delay_percents[index] = other.delay_percents[index],
             2 => self.result = other.result,
             3 => self.status_step_rounds = other.status_step_rounds,
             4 => self.stream = other.stream,
+            5 => self.queue_delay = other.queue_delay,
             _ => self.forwarding_percent = other.forwarding_percent,
         }
     }
@@ -83,15 +104,28 @@ impl Censor {
         view: &NetworkView,
         history: &[Rc<CertifiedStatuses>],
     ) -> (ApiResponse, Duration) {
-        let [result_delay, status_delay] =
-            self.delay_percents.map(|percent| view.hedge_delay * percent / 100);
+        let [result_delay, status_delay] = self
+            .delay_percents
+            .map(|percent| view.get_timeout(view.config().uses_streams) * percent / 100);
         match request {
-            ApiRequest::Submit(request) => {
+            ApiRequest::Submit(request, _) => {
                 let item_count =
                     request.submissions.iter().map(|each| each.body.count_items()).sum();
-                (ApiResponse::Results(vec![self.result; item_count]), result_delay)
+                let answer = CertifiedResponse {
+                    response: SubmitResponse {
+                        results: vec![self.result; item_count],
+                        receipt: None,
+                    },
+                    queue_delay: self.queue_delay,
+                    certified_receipts: Vec::new(),
+                };
+                (ApiResponse::Results(answer.into()), result_delay)
             }
-            ApiRequest::CertifiedStatus => {
+            ApiRequest::Load => {
+                let queue_delays = vec![Some(self.queue_delay); view.committee().size()];
+                (ApiResponse::Load(LoadTable { queue_delays }), status_delay)
+            }
+            ApiRequest::CertifiedStatus | ApiRequest::LatestCertificate => {
                 let round = history.last().map_or(Round(0), |newest| newest.checkpoint.round);
                 let min_round = round - round % self.status_step_rounds;
                 let served = history.iter().find(|statuses| statuses.checkpoint.round >= min_round);

@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use proofledger_types::api::ChallengeInfo;
+use proofledger_types::api::{ChallengeInfo, LoadTable};
 use proofledger_types::testnet::TestnetSeed;
 use proofledger_types::{ProviderId, ValidatorIndex};
 use proofledger_validator::CertifiedView;
@@ -110,14 +110,22 @@ impl Simulation<'_> {
                 let event = ApiEvent::Request(call_id, validator, request);
                 return self.events.push(self.now + 5 * TICK_INTERVAL, Event::Api(event));
             }
-            (Some(_), ApiRequest::Submit(request)) => {
-                let call = Call { call_id: Some(call_id), ..request.into() };
+            (Some(_), ApiRequest::Submit(request, options)) => {
+                let call = Call { request, options, call_id: Some(call_id) };
                 return self.push_input(validator.into(), Input::Request(call));
             }
-            (Some(process), ApiRequest::CertifiedStatus) => (process.view.as_ref())
-                .map_or(ApiResponse::Failure, |view| {
+            (Some(process), ApiRequest::CertifiedStatus | ApiRequest::LatestCertificate) => {
+                (process.view.as_ref()).map_or(ApiResponse::Failure, |view| {
                     ApiResponse::CertifiedStatus(self.copy_statuses(view))
-                }),
+                })
+            }
+            (Some(process), ApiRequest::Load) => {
+                let peers = process.sequencer.get_peer_statuses().into_iter();
+                let mut queue_delays = Vec::from_iter(peers.map(|peer| peer.queue_delay));
+                queue_delays[validator.to_usize()] =
+                    Some(process.sequencer.get_status().queue_delay);
+                ApiResponse::Load(LoadTable { queue_delays })
+            }
             (Some(process), ApiRequest::Readiness) if process.is_ready() => ApiResponse::Ready,
             _ => ApiResponse::Failure,
         };
@@ -127,14 +135,25 @@ impl Simulation<'_> {
     fn serve_as_censor(&mut self, call_id: CallId, request: ApiRequest) {
         let Some(Api { client, censor, history }) = &self.api else { return };
         let (response, latency) = censor.answer_request(&request, &client.view, history);
-        self.events.push(self.now + latency, Event::Api(ApiEvent::Response(call_id, response)));
-        let ApiRequest::Submit(request) = request else { return };
-        let validators = self.chain.genesis_epoch().committee().iter_validators();
-        let honest = validators.filter(|&validator| self.schedule.is_honest(validator));
-        match honest.choose(&mut self.random).filter(|_| censor.should_forward(&mut self.random)) {
-            Some(validator) => self.push_input(validator.into(), Input::Request(request.into())),
-            None => self.increment_counter(Counter::CensoredSdkRequests),
+        if let ApiRequest::Submit(request, options) = request {
+            let relayed_id = censor.relays_answers().then_some(call_id);
+            let validators = self.chain.genesis_epoch().committee().iter_validators();
+            let honest = validators.filter(|&validator| self.schedule.is_honest(validator));
+            match honest
+                .choose(&mut self.random)
+                .filter(|_| censor.should_forward(&mut self.random))
+            {
+                Some(validator) => {
+                    let call = Call { request, options, call_id: relayed_id };
+                    self.push_input(validator.into(), Input::Request(call));
+                    if relayed_id.is_some() {
+                        return;
+                    }
+                }
+                None => self.increment_counter(Counter::CensoredSdkRequests),
+            }
         }
+        self.events.push(self.now + latency, Event::Api(ApiEvent::Response(call_id, response)));
     }
 
     /// A reference to `view` would hide it from the validator's heap measurement.

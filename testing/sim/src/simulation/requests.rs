@@ -181,7 +181,7 @@ impl Simulation<'_> {
             && !self.is_outdated(process.id);
         self.checker.check_response(admitted.validator, response, must_decide)?;
         if let Some(call_id) = call.call_id {
-            let response = ApiResponse::Results(answer.response.results);
+            let response = ApiResponse::Results(answer.into());
             self.transmit_api_event(ApiEvent::Response(call_id, response));
         }
         Ok(())

@@ -279,8 +279,7 @@ fn sdk_misses_nothing_across_two_upgrades_when_its_first_choice_censors() {
         upgrade_twice(schedule);
         (schedule.parameters.period_rounds, schedule.parameters.response_window_rounds) = (110, 40);
         let first_choice = Some(ValidatorIndex(3));
-        schedule.load.sdk =
-            Some(SdkLoad { provider_count: 4, first_choice, is_budget_exhausted: false });
+        schedule.load.sdk = Some(SdkLoad { provider_count: 4, first_choice });
         schedule.faults = vec![Fault::new(FaultKind::Byzantine(Attack::Censor), [3], Round(1))];
     });
     assert!(sum_counter(&reports, Counter::CensoredSdkRequests) > 0);

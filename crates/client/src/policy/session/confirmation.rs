@@ -1,12 +1,14 @@
 //! Compares the pending obligations with what certificates show.
+//!
+//! The newest status replaces whatever the session believed: anything that it shows as open is sent
+//! again, even if a receipt or an earlier status had confirmed it. So a session also follows a chain
+//! that operators have recovered from an older state.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use proofledger_types::api::ItemResult;
 use proofledger_types::{
-    Checkpoint, Digest, Obligation, OwedSlot, ProviderStatus, Round, SlotContent, ValidatorIndex,
-    Verdict,
+    Checkpoint, EpochIndex, Obligation, ProviderStatus, ValidatorIndex, Verdict,
 };
 
 use super::pending::{Pending, Stage};
@@ -14,7 +16,9 @@ use super::{CertifiedState, Session};
 use crate::policy::{Context, SessionEvent, SessionProgress};
 
 /// An overdue streamed challenge is forgotten after this many response windows.
-const OVERDUE_WINDOWS: u64 = 4;
+const OVERDUE_WINDOWS: u32 = 4;
+/// Witnesses have forwarded a promised fragment's evidence after this many rounds.
+const PROMISE_ROUNDS: u32 = 48;
 
 /// What a certified status says about an obligation.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -44,14 +48,15 @@ fn find_obligation_state(
             return ObligationState::NotCommitted;
         }
         Obligation::Response { challenge } => {
-            status.open_challenges.binary_search_by_key(&challenge, |open| open.challenge).is_ok()
+            match status.open_challenges.binary_search_by_key(&challenge, |open| open.challenge) {
+                Ok(index) if !status.open_challenges[index].is_seeded() => {
+                    return ObligationState::NotCommitted;
+                }
+                found => found.is_ok(),
+            }
         }
     };
     if is_open { ObligationState::Open } else { ObligationState::Counted }
-}
-
-fn get_period_deadline(context: Context, checkpoint: &Checkpoint) -> Round {
-    checkpoint.get_deadline_round(context.view.chain.latest_epoch().parameters())
 }
 
 impl Session {
@@ -64,13 +69,16 @@ impl Session {
         answer: Option<(&Checkpoint, Option<&ProviderStatus>)>,
     ) {
         let position = answer.as_ref().map(|&(checkpoint, _)| checkpoint.into());
-        let is_newest = self.poller.record_answer(context, &mut self.route, validator, position);
+        let is_newest =
+            self.poller.record_answer(context, &mut self.sender.route, validator, position);
         let Some((checkpoint, Some(status))) = answer.filter(|_| is_newest) else { return };
-        self.learn_open_challenges(context, status);
+        self.sender.rounds = context.view.clock.estimate_rounds(checkpoint.into());
+        self.requeue_lost_proofs(checkpoint, status);
+        self.learn_open_challenges(context, checkpoint, status);
         self.review_pending(context, checkpoint, status);
         let progress = SessionProgress {
             period: checkpoint.period,
-            deadline_round: get_period_deadline(context, checkpoint),
+            deadline_round: checkpoint.get_deadline_round(&context.view.config().parameters),
             certified_round: checkpoint.commit_round,
             collateral: status.collateral,
             owed_count: status.owed_count,
@@ -80,10 +88,13 @@ impl Session {
             status_age: Duration::ZERO,
         };
         let unseeded = status.open_challenges.iter().filter(|terms| !terms.is_seeded());
+        let is_last_of_epoch = checkpoint.get_next_epoch_digest().is_some();
         self.certified = Some(CertifiedState {
             position: checkpoint.into(),
+            epoch: EpochIndex(checkpoint.get_epoch().0 + u32::from(is_last_of_epoch)),
             progress,
             period_seed: checkpoint.period_seed,
+            period_opened_round: checkpoint.get_period_opened_round(),
             challenge_count: checkpoint.challenge_count,
             unseeded_challenges: unseeded.map(|terms| terms.challenge).collect(),
             owed_digest: status.owed_digest,
@@ -91,39 +102,36 @@ impl Session {
         });
     }
 
-    fn learn_open_challenges(&mut self, context: Context, status: &ProviderStatus) {
+    fn learn_open_challenges(
+        &mut self,
+        context: Context,
+        checkpoint: &Checkpoint,
+        status: &ProviderStatus,
+    ) {
         for terms in status.open_challenges.iter().filter(|terms| terms.is_seeded()) {
             let obligation = Obligation::Response { challenge: terms.challenge };
-            match self.pending.get_mut(&obligation) {
-                Some(pending) if pending.has_terms(terms) => {
-                    pending.deadline_round = Some(terms.earliest_deadline_round);
-                    if matches!(pending.stage, Stage::AwaitingTerms | Stage::Suspended) {
-                        pending.restart_delivery();
-                    }
-                }
+            let pending = match self.pending.get_mut(&obligation) {
+                Some(pending) if pending.has_terms(terms) => pending,
                 _ => {
-                    let is_censored = self.suspect_stream(context);
-                    self.start_response(context, terms, true);
-                    self.pending.entry(obligation).and_modify(|new| new.is_censored = is_censored);
+                    self.suspect_stream(context);
+                    self.start_response(context, terms)
                 }
-            }
+            };
+            (pending.is_certified, pending.expiry_date) = (true, None);
+            pending.seeded_round = terms.get_seeded_round();
+            pending.deadline_round =
+                terms.get_deadline_round(checkpoint, &context.view.config().parameters);
         }
     }
 
-    /// Blames the streaming validator, unless the delay has another cause. Returns whether it did.
-    fn suspect_stream(&mut self, context: Context) -> bool {
-        if context.view.is_congested {
-            return false;
+    /// Blames the streaming validator, if it has been the source since the previous status.
+    fn suspect_stream(&mut self, context: Context) {
+        if let (Some((validator, since)), Some(previous)) = (self.subscription, &self.certified)
+            && since + context.view.get_hedge_delay()
+                < context.view.clock.get_date(previous.position)
+        {
+            self.sender.route.add_suspect(context, validator);
         }
-        let blamed =
-            self.subscription.zip(self.certified.as_ref()).filter(|((_, since), previous)| {
-                *since + context.view.hedge_delay
-                    < context.view.clock.get_creation_time(previous.position)
-            });
-        if let Some(((validator, _), _)) = blamed {
-            self.route.add_suspect(context, validator);
-        }
-        blamed.is_some()
     }
 
     fn review_pending(
@@ -133,73 +141,92 @@ impl Session {
         status: &ProviderStatus,
     ) {
         let included_until = context.view.clock.get_inclusion_time(checkpoint.into());
-        (self.receipts, self.uncertified_count) = Default::default();
-        let mut entries = std::mem::take(&mut self.pending);
-        let period_deadline = get_period_deadline(context, checkpoint);
+        let period_deadline = checkpoint.get_deadline_round(&context.view.config().parameters);
+        let (mut entries, mut batches) = (std::mem::take(&mut self.pending), BTreeMap::new());
+        self.uncertified_count = 0;
         entries.retain(|&obligation, pending| {
-            if matches!(obligation, Obligation::Proof { period, .. } if period == checkpoint.period)
-            {
-                pending.deadline_round = Some(period_deadline);
+            let state = find_obligation_state(obligation, pending, checkpoint, status);
+            if let (Obligation::Proof { .. }, ObligationState::Open) = (obligation, state) {
+                pending.deadline_round = period_deadline;
             }
-            let obligation_state = find_obligation_state(obligation, pending, checkpoint, status);
-            let is_kept = self.apply_obligation_state(
-                context,
-                obligation,
-                pending,
-                obligation_state,
-                included_until,
-            );
-            if is_kept {
-                self.uncertified_count += usize::from(!pending.is_certified());
-                self.next_scan_at = self.next_scan_at.min(pending.get_due_time(context));
+            if !self.apply_obligation_state(context, obligation, pending, state, included_until) {
+                self.set_stage(pending, Stage::Finished);
+                return false;
             }
-            if is_kept && pending.is_active() {
-                self.receipts.add_obligation(pending);
+            self.uncertified_count += usize::from(!pending.is_certified);
+            if let Stage::Sending((id, _)) = pending.stage {
+                let entry =
+                    batches.entry(id).or_insert((self.get_deadline(context, pending), false));
+                entry.1 |= state == ObligationState::Open && !pending.lacks_receipt;
             }
-            is_kept
+            true
         });
         if entries.capacity() > 4 * entries.len() {
             entries.shrink_to_fit();
         }
         self.pending = entries;
+        for (&id, &(deadline, is_receipt_unconfirmed)) in &batches {
+            let included_until = is_receipt_unconfirmed.then_some(included_until);
+            self.sender.review_batch(context, id, deadline, included_until.unwrap_or_default());
+        }
+        self.oldest_receipt_at =
+            batches.keys().filter_map(|&id| self.sender.get_receipt_time(id)).min();
     }
 
     /// Returns whether the entry is still needed. The status includes whatever an honest validator
-    /// receipted or streamed before `included_until`.
+    /// streamed before `included_until`.
     fn apply_obligation_state(
         &mut self,
         context: Context,
         obligation: Obligation,
         pending: &mut Pending,
-        obligation_state: ObligationState,
+        state: ObligationState,
         included_until: Duration,
     ) -> bool {
-        match obligation_state {
-            ObligationState::NotCommitted if pending.learned_at < included_until => {
+        match (state, pending.stage) {
+            (ObligationState::NotCommitted, _) if pending.learned_at < included_until => {
                 return self.review_overdue_challenge(context, pending, included_until);
             }
-            ObligationState::Open
-                if pending.receipted_at.is_some_and(|time| time < included_until) =>
-            {
-                for signer in pending.delivery.iter_supporters(ItemResult::Receipted) {
-                    self.route.add_suspect(context, signer);
+            (ObligationState::NotCommitted, _) => {}
+            (ObligationState::Open, stage) => {
+                let is_stopped = match stage {
+                    Stage::Confirmed(promise, time) => {
+                        promise.is_some_and(|promise| !pending.is_covered_by(promise))
+                            || time + context.view.clock.round_duration * PROMISE_ROUNDS
+                                < included_until
+                    }
+                    Stage::AwaitingTerms | Stage::Suspended | Stage::AwaitingVerdict => true,
+                    _ => false,
+                };
+                pending.is_counted = false;
+                if is_stopped {
+                    self.set_stage(pending, Stage::Idle(context.now));
                 }
-                (pending.receipted_at, pending.is_censored) = (None, true);
-                pending.delivery.due_at = context.now;
             }
-            ObligationState::NotCommitted | ObligationState::Open => {}
-            _ if matches!(pending.stage, Stage::Finished | Stage::AwaitingTerms) => return false,
-            ObligationState::Closed if !pending.is_counted => {
-                pending.stage = Stage::AwaitingVerdict;
-                self.next_scan_at = context.now;
+            (_, Stage::Finished | Stage::AwaitingTerms | Stage::Confirmed(..)) => return false,
+            (ObligationState::Closed, _) if !pending.is_counted => {
+                self.set_stage(pending, Stage::AwaitingVerdict);
             }
-            ObligationState::Counted | ObligationState::Closed if pending.lacks_receipt() => {
-                pending.request_receipt();
-            }
-            ObligationState::Counted | ObligationState::Closed => {
-                self.report_event(SessionEvent::Confirmed { obligation });
-                return false;
-            }
+            _ => return self.confirm_counted(context, obligation, pending),
+        }
+        true
+    }
+
+    /// Returns whether the entry is still needed, because the provider is owed a receipt. Its
+    /// validator may have ordered the submission and then failed.
+    fn confirm_counted(
+        &mut self,
+        context: Context,
+        obligation: Obligation,
+        pending: &mut Pending,
+    ) -> bool {
+        pending.is_counted = true;
+        if !pending.lacks_receipt || pending.failure_count > 0 {
+            self.report_confirmed(obligation, pending, Stage::Finished);
+            return false;
+        }
+        if !pending.is_active() {
+            self.set_stage(pending, Stage::Idle(context.now));
         }
         true
     }
@@ -211,79 +238,35 @@ impl Session {
         pending: &mut Pending,
         included_until: Duration,
     ) -> bool {
-        let certified_round = context.view.clock.head.commit_round;
-        if let Some(expiry_round) = pending.expiry_round {
-            return certified_round < expiry_round;
+        if let Some(expiry_date) = pending.expiry_date {
+            return included_until < expiry_date;
         }
-        // A receipt suggests that the challenge is real and its commit is late.
-        let overdue_at = pending.learned_at + 4 * context.view.timing.poll_interval;
-        if pending.receipted_at.is_some() && included_until <= overdue_at {
+        // The challenge may be real, with a late commit or beyond the end of a full status.
+        let (view, parameters) = (context.view, &context.view.config().parameters);
+        if included_until <= pending.learned_at + 4 * view.timing.poll_interval {
             return true;
         }
         self.suspect_stream(context);
-        let window_rounds = context.view.chain.latest_epoch().parameters().response_window_rounds;
-        pending.expiry_round = Some(certified_round + OVERDUE_WINDOWS * window_rounds);
+        let window = view.clock.round_duration.mul_f64(parameters.response_window_rounds as f64);
+        pending.expiry_date = Some(included_until + window * OVERDUE_WINDOWS);
         if pending.is_active() {
-            pending.stage = Stage::Suspended;
+            self.set_stage(pending, Stage::Suspended);
         }
-        pending.delivery.is_started()
-    }
-
-    /// Handles the verified answer to `Action::FetchOwedSlots`, or `None` if there is none.
-    pub fn handle_owed_slots(
-        &mut self,
-        context: Context,
-        digest: Digest,
-        owed_slots: Option<Arc<[OwedSlot]>>,
-    ) {
-        self.owed_fetch_at = context.now + context.view.timing.query_interval;
-        let Some(owed_slots) = owed_slots else { return };
-        for pending in self.pending.values_mut().filter(|pending| pending.content.is_none()) {
-            let index = owed_slots.binary_search_by_key(&pending.slot, |owed| owed.slot);
-            pending.content = index.ok().map(|index| owed_slots[index].content);
-        }
-        self.owed_slot_ids = owed_slots.iter().map(|owed| owed.slot).collect();
-        (self.owed_slots, self.owed_digest) = (owed_slots, digest);
-    }
-
-    /// Handles the answer to `Action::FetchContent`, or `None` if there is none.
-    pub fn handle_content(
-        &mut self,
-        context: Context,
-        obligation: Obligation,
-        content: Option<SlotContent>,
-    ) {
-        let entry = self.pending.get_mut(&obligation);
-        let Some(pending) = entry.filter(|pending| pending.stage == Stage::Building) else {
-            return;
-        };
-        pending.content = pending.content.or(content);
-        if pending.content.is_some() {
-            pending.start_build(context, obligation, &mut self.jobs, &mut self.actions);
-        } else {
-            pending.record_failure(context);
-            self.next_scan_at = self.next_scan_at.min(pending.get_due_time(context));
-        }
+        true
     }
 
     /// Handles the verified answers to `Action::FetchVerdicts`. Absent ones are fetched again.
     pub fn handle_verdicts(&mut self, context: Context, verdicts: Vec<(Obligation, Verdict)>) {
         self.verdict_fetch_at = context.now + context.view.timing.checkpoint_interval;
-        self.next_scan_at = self.next_scan_at.min(self.verdict_fetch_at);
+        self.schedule_scan(self.verdict_fetch_at);
         for (obligation, verdict) in verdicts {
-            self.inactive_count = self.inactive_count.saturating_sub(1);
-            if let Some(pending) = self.pending.get_mut(&obligation)
-                && verdict != Verdict::Missing
-                && pending.lacks_receipt()
-            {
-                pending.request_receipt();
-                self.next_scan_at = context.now;
-                continue;
-            }
-            self.pending.swap_remove(&obligation);
-            self.report_event(match verdict {
-                Verdict::Missing => SessionEvent::TooLate { obligation },
-                _ => SessionEvent::Confirmed { obligation },
+            self.update_pending(obligation, |session, pending| match verdict {
+                _ if pending.stage != Stage::AwaitingVerdict => {}
+                Verdict::Missing => {
+                    session.set_stage(pending, Stage::Finished);
+                    session.report_event(SessionEvent::TooLate { obligation });
+                }
+                _ => _ = session.confirm_counted(context, obligation, pending),
             });
         }
     }

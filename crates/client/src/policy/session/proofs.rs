@@ -1,20 +1,24 @@
 //! Opens each period and starts its proofs.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use proofledger_types::api::Rejection;
-use proofledger_types::{Obligation, Period, ProofScheme, SlotId};
+use proofledger_types::{Checkpoint, Digest, Obligation, OwedSlot, Period, ProviderStatus, SlotId};
 
-use super::pending::{Pending, Stage};
+use super::pending::Stage;
 use super::{Action, Session};
 use crate::policy::{Context, SessionEvent, SessionProgress};
 
-/// The most unconfirmed `token` obligations. Further proofs wait in the backlog.
-const MAX_PENDING_TOKENS: usize = 1 << 20;
-/// The same for the chunk openings of `merkle` evidence, which take about 2 KB each.
-const MAX_PENDING_OPENINGS: usize = 1 << 15;
+/// The most samples of the proofs that are being built. Each takes up to about 2 KB.
+const MAX_BUILDING_SAMPLES: usize = 1 << 15;
 
 impl Session {
+    /// Returns the certified period, once its owed slots are known.
+    pub(super) fn get_open_period(&self) -> Option<Period> {
+        Some(self.certified.as_ref().filter(|_| self.is_period_open)?.progress.period)
+    }
+
     /// Fetches the owed slots of a new period, then reports it. Returns when to call again.
     pub(super) fn open_period(&mut self, context: Context) -> Duration {
         let Some(certified) = &self.certified else { return Duration::MAX };
@@ -22,27 +26,65 @@ impl Session {
         if self.owed_digest != certified.owed_digest {
             if context.now >= self.owed_fetch_at {
                 self.owed_fetch_at = Duration::MAX;
-                self.actions.push(Action::FetchOwedSlots { count, digest: certified.owed_digest });
+                self.push_action(Action::FetchOwedSlots { count, digest: certified.owed_digest });
             }
             return self.owed_fetch_at;
         }
-        if self.opened_period.replace(period) != Some(period) {
+        if !std::mem::replace(&mut self.is_period_open, true) {
             let owed_slots = self.owed_slots.clone();
-            if self.prove_automatically {
-                let slots = owed_slots.iter().map(|owed| owed.slot);
-                self.backlog.entry(period).or_default().extend(slots);
+            if self.prove_automatically && !owed_slots.is_empty() {
+                self.backlog.insert(period, self.owed_slot_ids.iter().copied().collect());
             }
             self.report_event(SessionEvent::PeriodOpened { period, deadline_round, owed_slots });
         }
         Duration::MAX
     }
 
+    /// Handles the verified answer to `Action::FetchOwedSlots`, or `None` if there is none.
+    pub fn handle_owed_slots(
+        &mut self,
+        context: Context,
+        digest: Digest,
+        owed_slots: Option<Arc<[OwedSlot]>>,
+    ) {
+        self.owed_fetch_at = context.now + context.view.timing.query_interval;
+        let Some(owed_slots) = owed_slots else { return };
+        for pending in self.pending.values_mut().filter(|pending| pending.content.is_none()) {
+            let index = owed_slots.binary_search_by_key(&pending.slot, |owed| owed.slot);
+            pending.content = index.ok().map(|index| owed_slots[index].content);
+        }
+        self.owed_slot_ids = owed_slots.iter().map(|owed| owed.slot).collect();
+        (self.owed_slots, self.owed_digest) = (owed_slots, digest);
+    }
+
+    /// Notices a new period, and returns to the backlog what a recovery of the chain has undone.
+    pub(super) fn requeue_lost_proofs(&mut self, checkpoint: &Checkpoint, status: &ProviderStatus) {
+        let Some(previous) = &self.certified else { return };
+        let mut lost = Vec::new();
+        if (previous.progress.period, previous.period_seed, previous.owed_digest)
+            != (checkpoint.period, checkpoint.period_seed, status.owed_digest)
+        {
+            self.is_period_open = false;
+            lost.extend(self.pending.keys().filter_map(|&obligation| match obligation {
+                Obligation::Proof { slot, period } if period >= checkpoint.period => {
+                    Some((slot, period))
+                }
+                _ => None,
+            }));
+        } else if self.is_period_open && previous.proved != status.proved {
+            let indexes = previous.proved.iter_ones();
+            let unproved = indexes.filter(|&index| !status.proved.contains(index));
+            lost.extend(unproved.map(|index| (self.owed_slot_ids[index], checkpoint.period)));
+        }
+        for (slot, period) in lost {
+            self.remove_pending(Obligation::Proof { slot, period });
+            self.backlog.entry(period).or_default().push_back(slot);
+        }
+    }
+
     pub fn handle_proof_request(&mut self, context: Context, period: Period, slots: &[SlotId]) {
         for &slot in slots {
-            if self.backlog.is_empty()
-                && Some(period) <= self.opened_period
-                && self.has_capacity(context)
-            {
+            if self.backlog.is_empty() && self.can_start_proof(context, period) {
                 self.start_proof(context, period, slot);
             } else {
                 self.backlog.entry(period).or_default().push_back(slot);
@@ -50,42 +92,49 @@ impl Session {
         }
     }
 
-    fn has_capacity(&self, context: Context) -> bool {
-        let parameters = context.view.chain.latest_epoch().parameters();
-        let capacity = match context.view.chain.latest_epoch().get_largest_scheme() {
-            ProofScheme::Token | ProofScheme::Compact => MAX_PENDING_TOKENS,
-            ProofScheme::Merkle if self.admits_all_proofs => MAX_PENDING_TOKENS,
-            ProofScheme::Merkle => MAX_PENDING_OPENINGS / parameters.merkle_sample_count as usize,
-        };
-        self.pending.len() < capacity + self.inactive_count + self.uncertified_count
+    fn can_start_proof(&self, context: Context, period: Period) -> bool {
+        let parameters = &context.view.config().parameters;
+        let sample_count =
+            parameters.merkle_sample_count.max(parameters.proof_sample_count.unwrap_or(1));
+        Some(period) <= self.get_open_period()
+            && (self.admits_all_proofs
+                || self.has_room()
+                    && self.building_count * (sample_count as usize) < MAX_BUILDING_SAMPLES)
+    }
+
+    pub(super) fn can_admit_backlog(&self, context: Context) -> bool {
+        self.backlog.keys().next().is_some_and(|&period| self.can_start_proof(context, period))
     }
 
     pub(super) fn admit_backlog(&mut self, context: Context) {
-        while self.has_capacity(context)
+        while self.can_admit_backlog(context)
             && let Some(mut entry) = self.backlog.first_entry()
-            && Some(*entry.key()) <= self.opened_period
         {
-            let period = *entry.key();
-            match entry.get_mut().pop_front() {
-                Some(slot) => self.start_proof(context, period, slot),
-                None => drop(entry.remove()),
+            let (period, slot) = (*entry.key(), entry.get_mut().pop_front());
+            if entry.get().is_empty() {
+                entry.remove();
             }
+            self.start_proof(context, period, slot.expect("an empty entry is removed"));
         }
     }
 
     fn start_proof(&mut self, context: Context, period: Period, slot: SlotId) {
         let obligation = Obligation::Proof { slot, period };
-        if self.pending.contains_key(&obligation) {
-            return;
+        match self.pending.get(&obligation) {
+            Some(known) if known.is_confirmed => {
+                return self.report_event(SessionEvent::Confirmed { obligation });
+            }
+            Some(_) => return,
+            None => {}
         }
-        let certified = self.certified.as_ref().expect("a period was opened");
-        let mut pending = Pending::new(context, slot, certified.period_seed);
-        pending.deadline_round = Some(certified.progress.deadline_round);
+        let mut pending = self.create_pending(context, slot, Digest::default());
+        let certified = self.certified.as_ref().expect("a period is open");
+        pending.seed = certified.period_seed;
+        pending.seeded_round = Some(certified.period_opened_round);
+        pending.deadline_round = certified.progress.deadline_round;
         match self.find_owed_index(slot) {
             _ if period < certified.progress.period => {
-                pending.stage = Stage::AwaitingVerdict;
-                self.inactive_count += 1;
-                self.next_scan_at = context.now;
+                self.set_stage(&mut pending, Stage::AwaitingVerdict);
             }
             None => {
                 let reason = Rejection::WrongProvider;
@@ -97,7 +146,7 @@ impl Session {
             Some(index) => {
                 pending.content = Some(self.owed_slots[index].content);
                 pending.owed_index = index;
-                pending.start_build(context, obligation, &mut self.jobs, &mut self.actions);
+                self.start_build(context, obligation, &mut pending);
             }
         }
         self.pending.insert(obligation, pending);

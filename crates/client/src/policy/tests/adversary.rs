@@ -22,8 +22,8 @@ pub const FALSE_REJECTIONS: [Rejection; 4] = [
 /// The strategy of one run.
 pub struct Adversary {
     rng: ChaCha8Rng,
-    /// The delay of an answer, as a multiple of the client's hedge delay. Above 1/3, each answer
-    /// raises the hedge delay.
+    /// The delay of an answer, as a multiple of the client's timeout. Above 2/3, each answer raises
+    /// the timeout.
     delay_factor: f64,
     /// The probability that it orders a submission, which keeps the client from suspecting it.
     ordering_probability: f64,
@@ -52,7 +52,7 @@ impl Adversary {
     }
 
     pub fn choose_delay(&self, view: &NetworkView) -> Duration {
-        view.hedge_delay.mul_f64(self.delay_factor).min(REQUEST_TIMEOUT)
+        view.get_timeout(view.config().uses_streams).mul_f64(self.delay_factor).min(REQUEST_TIMEOUT)
     }
 
     fn get_attack_round(&self, model: &ChainModel, round: Round) -> Round {

@@ -1,24 +1,24 @@
 //! A response window runs while no validator serves a newer certified status.
 
-use proofledger_types::api::ItemResult;
 use proofledger_types::{ChallengeId, OpenChallenge};
 
-use super::chain_model::list_owed_slots;
+use super::chain_model::{build_batch, build_receipt_answer, list_owed_slots};
 use super::*;
 use crate::policy::{Action, Session};
 
 #[test]
 fn streams_and_responses_reach_an_honest_validator_without_certificates() {
     let mut rng = ChaCha8Rng::seed_from_u64(0);
-    let mut view = NetworkView::new(LONG_WINDOW.build_chain(&mut rng), &mut rng);
-    let model = LONG_WINDOW.build_model(view.chain.genesis_epoch().parameters(), &mut rng);
+    let mut view = NetworkView::new(LONG_WINDOW.build_chain(1, &mut rng), &mut rng);
+    let model = LONG_WINDOW.build_model(view.config(), &mut rng);
     let (checkpoint, censor) = (model.build_checkpoint(Round(23)), ValidatorIndex(0));
-    let (status, budget) = (model.build_status(&checkpoint), HedgeBudget::default());
+    let status = model.build_status(&checkpoint);
     view.observe_checkpoint(START_TIME, &checkpoint);
+    view.clock.complete_sync(START_TIME);
     assert!(!view.exceeds_one_third([censor]));
 
-    let mut session = Session::new(Route::new(censor, 0), false);
-    let mut context = Context { now: START_TIME, view: &view, budget: &budget };
+    let mut session = Session::new(Route::new(Some(censor), 0), false);
+    let mut context = Context { now: START_TIME, view: &view };
     let owed_slots = list_owed_slots(0);
     let terms =
         OpenChallenge { slot: owed_slots[0].slot, ..model.get_terms(ChallengeId(0)).unwrap() };
@@ -27,16 +27,18 @@ fn streams_and_responses_reach_an_honest_validator_without_certificates() {
     session.handle_streamed_challenge(context, &terms);
 
     let (mut sources, mut recipients) = (BTreeSet::new(), BTreeSet::new());
-    while context.now < START_TIME + view.get_response_window() {
+    while context.now
+        < START_TIME + view.timing.get_min_duration(LONG_WINDOW.response_window_rounds)
+    {
         session.handle_timeout(context);
         for action in session.advance(context).0 {
             match action {
                 Action::Subscribe(validator) => _ = sources.insert(validator),
-                Action::Build(jobs) => {
-                    for validator in session.handle_built(context, &jobs) {
-                        session.handle_result(context, &jobs[0], validator, ItemResult::Receipted);
-                        recipients.insert(validator);
-                    }
+                Action::Build(jobs) => session.handle_built(context, build_batch(jobs[0])),
+                Action::Send(attempt) => {
+                    let answer = build_receipt_answer(&attempt.batch, None);
+                    session.handle_answer(context, &attempt, answer);
+                    recipients.insert(attempt.validator);
                 }
                 _ => {}
             }

@@ -8,7 +8,7 @@ use proofledger_types::api::{ItemResult, Rejection};
 use proofledger_types::testnet::TestnetSeed;
 use proofledger_types::*;
 
-use crate::policy::Job;
+use crate::policy::{Answer, Batch, Job};
 
 /// A submission that arrives in round `r` is ordered by the leader of round `r + 2`.
 pub const ORDERING_ROUNDS: u64 = 2;
@@ -21,6 +21,7 @@ const OWED_SLOT_COUNT: u32 = 6;
 
 pub struct ChainModel {
     pub parameters: Parameters,
+    pub uses_streams: bool,
     /// The postponement of the first deadline, and so of all.
     pub postponed_rounds: u64,
     /// When each round starts.
@@ -31,6 +32,36 @@ pub struct ChainModel {
     pub challenge_rounds: Vec<Round>,
     /// The leader round at which each fulfilled obligation was counted.
     pub counted_rounds: BTreeMap<Obligation, Round>,
+}
+
+pub fn build_batch(job: Job) -> Arc<Batch> {
+    let (provider, evidence) = (ProviderId(0), Evidence::Token(job.statement.compute_token()));
+    let body = match job.statement.obligation {
+        Obligation::Proof { slot, period } => {
+            SubmissionBody::Proofs { provider, period, proofs: vec![SlotProof { slot, evidence }] }
+        }
+        Obligation::Response { challenge } => {
+            SubmissionBody::Response { provider, challenge, evidence }
+        }
+    };
+    Batch::new(Submission { body, signature: Signature([0; 64]) }, [job].into())
+}
+
+/// Returns a plain receipt's answer, with a certified receipt for the `round` and `due_round` in
+/// `rounds`. The host verifies signatures and paths, so it has none.
+pub fn build_receipt_answer(batch: &Batch, rounds: Option<(Round, Round)>) -> Answer {
+    let certified = rounds.map(|(round, due_round)| {
+        let body = FragmentBody { round, due_round, ..FragmentBody::default() };
+        let certified_receipt = CertifiedReceipt {
+            header: body.build_header(&body.build_tree()),
+            submission_paths: Vec::new(),
+            signers: Bitmap::default(),
+            signatures: Vec::new(),
+        };
+        let submission = batch.submission.clone().into();
+        Arc::new(CertifiedSubmission { submission, certified_receipt })
+    });
+    Answer { results: [ItemResult::Receipted].into(), certified, ..Answer::default() }
 }
 
 /// The provider gains one slot and loses another in each period.
@@ -56,6 +87,10 @@ impl ChainModel {
         self.parameters.get_deadline_round(period) + self.postponed_rounds
     }
 
+    fn get_opening_round(&self, period: Period) -> Round {
+        period.checked_sub(1).map_or(Round(0), |previous| self.get_period_deadline(previous))
+    }
+
     pub fn get_terms(&self, challenge: ChallengeId) -> Option<OpenChallenge> {
         let round = *self.challenge_rounds.get(challenge.to_usize())?;
         let slot = SlotId(self.get_period(round - 1) + challenge.0 as u32 % OWED_SLOT_COUNT);
@@ -67,7 +102,9 @@ impl ChainModel {
             seed,
             earliest_deadline_round,
             opening: None,
-            timing: None,
+            timing: self
+                .uses_streams
+                .then_some(ChallengeTiming { seeded_round: Some(round), announcement: None }),
         };
         Some(OpenChallenge { opening: Some(terms.get_opening()), ..terms })
     }
@@ -87,6 +124,28 @@ impl ChainModel {
                 parameters.round_up_to_checkpoint(announced + parameters.response_window_rounds)
             }
         }
+    }
+
+    /// Like [`Self::get_deadline`], also for an invented challenge.
+    pub fn get_final_deadline(&self, obligation: Obligation) -> Round {
+        match obligation {
+            Obligation::Response { challenge } if self.get_terms(challenge).is_none() => {
+                Round(u64::MAX / 2)
+            }
+            _ => self.get_deadline(obligation),
+        }
+    }
+
+    /// Returns the `due_round` of an honest fragment of `round`, if there is time for a promise.
+    pub fn find_due_round(&self, obligation: Obligation, round: Round) -> Option<Round> {
+        let deadline = match obligation {
+            Obligation::Proof { .. } => self.get_deadline(obligation),
+            Obligation::Response { challenge } => {
+                self.get_terms(challenge)?.earliest_deadline_round
+            }
+        };
+        let is_new = !self.counted_rounds.contains_key(&obligation);
+        (self.uses_streams && is_new && deadline >= round + 48).then(|| deadline.min(round + 64))
     }
 
     fn is_counted(&self, obligation: Obligation, round: Round) -> bool {
@@ -146,7 +205,12 @@ impl ChainModel {
             closed_challenge_end: ChallengeId(
                 self.iter_challenges().take_while(is_closed).count() as u64
             ),
-            extension: (self.postponed_rounds > 0).then(|| CheckpointExtension {
+            extension: Some(CheckpointExtension {
+                timing: self.uses_streams.then(|| CheckpointTiming {
+                    closed_round: Round(round),
+                    period_opened_round: self.get_opening_round(self.get_period(Round(round))),
+                    ..CheckpointTiming::default()
+                }),
                 postponed_rounds: self.postponed_rounds.min(round),
                 ..CheckpointExtension::default()
             }),

@@ -25,6 +25,8 @@ pub enum Fault {
     Refuse,
     /// Receipts and drops submissions, hides challenges, and serves statuses with a steady delay.
     Censor,
+    /// Gives certified receipts that cover nothing, and reports an overload of the whole network.
+    Mislead,
     /// Rejects submissions, falsifies and invents challenges, and serves statuses ever later.
     Lie,
     /// Draws another fault for each request.
@@ -33,11 +35,20 @@ pub enum Fault {
     Adaptive,
 }
 
-pub const BYZANTINE_FAULTS: &[Fault] =
-    &[Fault::None, Fault::Hang, Fault::Refuse, Fault::Censor, Fault::Lie, Fault::Random];
+pub const BYZANTINE_FAULTS: &[Fault] = &[
+    Fault::None,
+    Fault::Hang,
+    Fault::Refuse,
+    Fault::Censor,
+    Fault::Mislead,
+    Fault::Lie,
+    Fault::Random,
+];
 
 #[derive(Clone, Debug)]
 pub struct Scenario {
+    /// The protocol versions, which alternate between seeds.
+    pub versions: &'static [ProtocolVersion],
     pub response_window_rounds: u64,
     pub checkpoint_interval_rounds: u64,
     pub postponed_rounds: u64,
@@ -52,16 +63,12 @@ pub struct Scenario {
     pub slow_round_ms: u64,
     /// From 10 rounds before each deadline to 30 after it, the answers to submissions are lost.
     pub loses_answers: bool,
-    /// Other sessions of the client use up the hedge budget.
-    pub is_budget_empty: bool,
-    /// The client believes that the network is congested.
-    pub is_congested: bool,
     /// In every other 15 s, evaluation and therefore certificates fall up to this far behind.
     pub evaluation_backlog: Duration,
-    /// The client measures the validators and avoids outliers, as `Client` does.
-    pub monitors_health: bool,
-    /// Added to each answer of an honest validator to a submission.
-    pub receipt_delay: Duration,
+    /// Requests time out, and the client avoids a validator after an error, as `Client` does.
+    pub avoids_failing: bool,
+    /// The time that evidence waits at each honest validator, which reports it.
+    pub queue_delay: Duration,
     /// Until this round, honest validators reject every submission as `unknown_signer`.
     pub registration_round: Round,
     /// Only the last validator in the provider's order that has at most 1/3 of stake is not faulty.
@@ -80,7 +87,7 @@ pub struct ValidatorModel {
 }
 
 impl Scenario {
-    pub fn build_chain(&self, rng: &mut ChaCha8Rng) -> Arc<Chain> {
+    pub fn build_chain(&self, version: ProtocolVersion, rng: &mut ChaCha8Rng) -> Arc<Chain> {
         let parameters = Parameters {
             signatures: SignatureMode::Simulated,
             min_round_interval_ms: ROUND_INTERVAL_MS,
@@ -94,7 +101,7 @@ impl Scenario {
             .map(|_| Stake(1 << rng.random_range(0..=max_exponent)))
             .collect();
         let genesis = TestnetSeed(0).build_genesis(parameters, &stakes, &Registry::default());
-        Arc::new(Chain::new(genesis).unwrap())
+        Arc::new(Chain::new(Genesis { version, ..genesis }).unwrap())
     }
 
     /// The adversary knows `order`, in which the provider tries the validators, and takes the first.
@@ -128,7 +135,8 @@ impl Scenario {
         committee.iter_validators().map(build).collect()
     }
 
-    pub fn build_model(&self, parameters: &Parameters, rng: &mut ChaCha8Rng) -> ChainModel {
+    pub fn build_model(&self, config: &ProtocolConfig, rng: &mut ChaCha8Rng) -> ChainModel {
+        let parameters = &config.parameters;
         let postponed_rounds = self.postponed_rounds;
         let last_round = parameters.get_deadline_round(PERIOD_COUNT - 1) + postponed_rounds;
         let max_round_ms = *[1, 2].choose(rng).unwrap() * ROUND_INTERVAL_MS;
@@ -154,6 +162,7 @@ impl Scenario {
         challenge_rounds.sort_unstable();
         let (parameters, counted_rounds) = (parameters.clone(), Default::default());
         ChainModel {
+            uses_streams: config.uses_streams,
             parameters,
             postponed_rounds,
             round_times,

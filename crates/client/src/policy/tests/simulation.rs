@@ -1,10 +1,10 @@
 //! Runs one session against modeled validators in virtual time. No other session helps, and
-//! without `Scenario::monitors_health` no validator is ever marked as failing.
+//! without `Scenario::avoids_failing` no validator is ever marked as failing.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use proofledger_types::api::{ItemResult, Rejection};
+use proofledger_types::api::{ItemResult, LoadTable, Rejection};
 use proofledger_types::testnet::TestnetSeed;
 use proofledger_types::*;
 use rand::rngs::ChaCha8Rng;
@@ -12,7 +12,7 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
 use super::adversary::{Adversary, FALSE_REJECTIONS};
-use super::chain_model::{COMMIT_ROUNDS, ChainModel, ORDERING_ROUNDS, list_owed_slots};
+use super::chain_model::*;
 use super::scenario::{BYZANTINE_FAULTS, Fault, PERIOD_COUNT, Scenario, ValidatorModel};
 use crate::policy::*;
 
@@ -20,7 +20,8 @@ const TICK: Duration = Duration::from_millis(10);
 const START_ROUND: usize = 20;
 /// A fetch with failover, whose first validator hangs.
 const FETCH_DELAY: Duration = Duration::from_millis(600);
-const MONITOR_INTERVAL: Duration = Duration::from_millis(100);
+/// From a fragment to a quorum of promises.
+const PROMISE_DELAY: Duration = Duration::from_millis(100);
 const PROBE_DELAY: Duration = Duration::from_millis(200);
 pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -34,32 +35,30 @@ pub struct Simulation {
     pub honest_receipt_times: BTreeMap<Obligation, Duration>,
     pub send_count: usize,
     pub query_count: usize,
-    pub congested_tick_count: usize,
     now: Duration,
     rng: ChaCha8Rng,
     validators: Vec<ValidatorModel>,
     /// How far a censor's statuses are behind.
     censor_delay: Duration,
     adversary: Adversary,
-    healths: Vec<Health>,
     scenario: Scenario,
     view: NetworkView,
-    budget: HedgeBudget,
     session: Session,
     timeout_at: Duration,
-    next_survey_at: Duration,
-    /// The validators that have answered each survey, by its start time.
-    surveys: BTreeMap<Duration, Vec<ValidatorIndex>>,
+    next_sync_at: Duration,
+    /// The validators that have answered each synchronization, by its start time.
+    syncs: BTreeMap<Duration, Vec<ValidatorIndex>>,
     callbacks: BTreeMap<Duration, Vec<Callback>>,
 }
 
 impl Simulation {
     pub fn run_scenario(scenario: &Scenario, seed: u64) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let view = NetworkView::new(scenario.build_chain(&mut rng), &mut rng);
-        let salt = rng.random();
-        let order = view.get_fallback_order(salt);
-        let model = scenario.build_model(view.chain.genesis_epoch().parameters(), &mut rng);
+        let version = scenario.versions[seed as usize % scenario.versions.len()];
+        let view = NetworkView::new(scenario.build_chain(version, &mut rng), &mut rng);
+        let route = Route::new(None, rng.random());
+        let order = &Vec::from_iter(route.iter_candidates(&view));
+        let model = scenario.build_model(view.config(), &mut rng);
         let mut simulation = Self {
             now: model.round_times[START_ROUND],
             model,
@@ -68,9 +67,7 @@ impl Simulation {
             honest_receipt_times: BTreeMap::new(),
             send_count: 0,
             query_count: 0,
-            congested_tick_count: 0,
             adversary: Adversary::new(seed),
-            healths: vec![Health::default(); order.len()],
             validators: scenario.build_validators(
                 view.chain.genesis_epoch().committee(),
                 order,
@@ -78,22 +75,17 @@ impl Simulation {
             ),
             censor_delay: view.timing.poll_interval * (1 << rng.random_range(0..6)) / 4,
             scenario: scenario.clone(),
-            session: Session::new(Route::new(order[0], salt), false),
+            session: Session::new(route, false),
             rng,
             view,
-            budget: HedgeBudget::default(),
             timeout_at: Duration::ZERO,
-            next_survey_at: Duration::ZERO,
-            surveys: BTreeMap::new(),
+            next_sync_at: Duration::ZERO,
+            syncs: BTreeMap::new(),
             callbacks: BTreeMap::new(),
         };
-        simulation.view.clock.is_survey_needed = true;
-        simulation.view.is_congested = scenario.is_congested;
+        simulation.view.clock.needs_sync = true;
         simulation.schedule_load(scenario);
         simulation.run_tick();
-        if scenario.monitors_health {
-            simulation.monitor_health();
-        }
         let end = simulation.model.round_times[simulation.model.round_times.len() - START_ROUND];
         while let Some((time, callbacks)) = simulation.callbacks.pop_first()
             && time < end
@@ -146,23 +138,19 @@ impl Simulation {
     }
 
     fn run_tick(&mut self) {
-        self.budget.deposit_time(TICK);
-        if self.scenario.is_budget_empty {
-            self.budget.withdraw_sends(usize::MAX, true);
-        }
         if self.now >= self.timeout_at {
             self.update_session(Session::handle_timeout);
         }
-        if self.view.clock.is_survey_needed && self.now >= self.next_survey_at {
+        if self.view.clock.needs_sync && self.now >= self.next_sync_at {
             let started_at = self.now;
-            self.next_survey_at = started_at + self.view.timing.max_lag / 2;
+            self.next_sync_at = started_at + self.view.timing.max_lag / 2;
             for validator in self.view.chain.genesis_epoch().committee().iter_validators() {
                 self.request_checkpoint(validator, move |simulation, checkpoint| {
-                    let responders = simulation.surveys.entry(started_at).or_default();
+                    let responders = simulation.syncs.entry(started_at).or_default();
                     let was_complete = simulation.view.exceeds_one_third(responders.clone());
                     responders.extend(checkpoint.map(|_| validator));
                     if !was_complete && simulation.view.exceeds_one_third(responders.clone()) {
-                        simulation.view.clock.complete_survey(started_at);
+                        simulation.view.clock.complete_sync(started_at);
                     }
                 });
             }
@@ -170,29 +158,21 @@ impl Simulation {
         self.schedule_callback(self.now + TICK, Self::run_tick);
     }
 
-    fn monitor_health(&mut self) {
-        let outliers = self.view.update_health(self.now, &self.healths);
-        self.congested_tick_count += usize::from(self.view.is_congested);
-        outliers.into_iter().for_each(|validator| self.mark_failing(validator));
-        self.schedule_callback(self.now + MONITOR_INTERVAL, Self::monitor_health);
-    }
-
     /// A validator that answers status queries passes its first probe.
     fn mark_failing(&mut self, validator: ValidatorIndex) {
         let status_fault = self.validators[validator.to_usize()].status_fault;
-        if self.scenario.monitors_health
+        if self.scenario.avoids_failing
             && self.view.set_failing(validator, true)
             && !matches!(status_fault, Fault::Hang | Fault::Refuse)
         {
             self.schedule_callback(self.now + PROBE_DELAY, move |simulation| {
-                simulation.healths[validator.to_usize()].latency = None;
                 simulation.view.set_failing(validator, false);
             });
         }
     }
 
     fn update_session<T>(&mut self, update: impl FnOnce(&mut Session, Context) -> T) -> T {
-        let context = Context { now: self.now, view: &self.view, budget: &self.budget };
+        let context = Context { now: self.now, view: &self.view };
         let output = update(&mut self.session, context);
         let actions;
         (actions, self.timeout_at) = self.session.advance(context);
@@ -217,12 +197,14 @@ impl Simulation {
                     }
                 });
             }
-            Action::Subscribe(_) => {}
+            Action::Subscribe(_) | Action::ReportCertified(_) => {}
+            Action::Avoid(validator) => self.mark_failing(validator),
+            Action::Send(attempt) => self.send_attempt(attempt),
+            Action::QueryLoad(validator) => self.request_load_table(validator),
             Action::Build(jobs) => {
                 for job in jobs {
-                    let targets = self
-                        .update_session(|session, context| session.handle_built(context, &[job]));
-                    targets.into_iter().for_each(|validator| self.submit_job(validator, job));
+                    let batch = build_batch(job);
+                    self.update_session(|session, context| session.handle_built(context, batch));
                 }
             }
             Action::QueryStatus(validator) => {
@@ -281,14 +263,14 @@ impl Simulation {
         let mut answered_at = self.now + 2 * latency;
         let delay = match self.resolve_fault(status_fault) {
             Fault::None => Some(lag + backlog),
-            Fault::Censor => Some(self.censor_delay),
+            Fault::Censor | Fault::Mislead => Some(self.censor_delay),
             Fault::Lie => Some((self.now - START_TIME) / 10),
             Fault::Refuse => None,
             Fault::Adaptive => {
                 answered_at = self.now + self.adversary.choose_delay(&self.view);
                 Some(self.adversary.choose_status_age(&self.view, &self.model, self.now))
             }
-            Fault::Hang if self.scenario.monitors_health => {
+            Fault::Hang if self.scenario.avoids_failing => {
                 answered_at = self.now + REQUEST_TIMEOUT;
                 None
             }
@@ -306,57 +288,87 @@ impl Simulation {
         });
     }
 
-    fn submit_job(&mut self, validator: ValidatorIndex, job: Job) {
+    fn request_load_table(&mut self, validator: ValidatorIndex) {
+        let ValidatorModel { latency, submit_fault, .. } = self.validators[validator.to_usize()];
+        let honest_delay = QueueDelay::from_duration(self.scenario.queue_delay);
+        let delay = match self.resolve_fault(submit_fault) {
+            Fault::Hang | Fault::Refuse => return,
+            Fault::Mislead => QueueDelay(u8::MAX),
+            Fault::Adaptive => *[QueueDelay(0), QueueDelay(u8::MAX)].choose(&mut self.rng).unwrap(),
+            _ => honest_delay,
+        };
+        let table = LoadTable { queue_delays: vec![Some(delay); self.validators.len()] };
+        self.schedule_update(self.now + 2 * latency, move |session, context| {
+            session.handle_load_table(context, validator, table.into())
+        });
+    }
+
+    /// Returns the answer of an honest validator, and when it arrives.
+    fn answer_honestly(&mut self, attempt: &Attempt) -> (Answer, Duration) {
+        let ValidatorModel { latency, lag, .. } = self.validators[attempt.validator.to_usize()];
+        let (job, queue_delay) = (attempt.batch.jobs[0], self.scenario.queue_delay);
+        let (round, obligation) =
+            (self.model.get_round(self.now + latency + queue_delay), job.statement.obligation);
+        let mut answered_at = self.now + 2 * latency;
+        if round < self.scenario.registration_round {
+            return (Answer::from_rejection(Rejection::UnknownSigner, 1), answered_at);
+        }
+        let due_round = self.model.find_due_round(obligation, round + 1);
+        let mut result = self.model.submit_item(&job, round);
+        if self.scenario.loses_answers && (round + 10) % self.model.parameters.period_rounds < 40 {
+            result = ItemResult::Rejected { reason: Rejection::Undecided };
+        }
+        if let ItemResult::Rejected { reason } = result {
+            return (Answer::from_rejection(reason, 1), answered_at);
+        }
+        answered_at += queue_delay + PROMISE_DELAY;
+        if due_round.is_none() {
+            let round = round + ORDERING_ROUNDS + self.rng.random_range(1..=COMMIT_ROUNDS);
+            answered_at = self.model.round_times[round.0 as usize] + lag + latency;
+        }
+        self.honest_receipt_times.entry(obligation).or_insert(answered_at);
+        let answer = build_receipt_answer(&attempt.batch, due_round.map(|due| (round + 1, due)));
+        (Answer { queue_delay: QueueDelay::from_duration(queue_delay), ..answer }, answered_at)
+    }
+
+    fn send_attempt(&mut self, attempt: Attempt) {
         self.send_count += 1;
-        let ValidatorModel { latency, lag, submit_fault, .. } =
-            self.validators[validator.to_usize()];
-        // A faulty validator gains the most by answering just before it would be hedged.
-        let mut answered_at = self.now + self.view.hedge_delay.mul_f64(self.rng.random());
-        let round = self.model.get_round(self.now + latency);
-        let result = match self.resolve_fault(submit_fault) {
-            Fault::None if round < self.scenario.registration_round => {
-                ItemResult::Rejected { reason: Rejection::UnknownSigner }
-            }
+        let ValidatorModel { latency, submit_fault, .. } =
+            self.validators[attempt.validator.to_usize()];
+        // A faulty validator gains the most by answering just before its timeout.
+        let timeout = self.view.get_timeout(attempt.expects_certified_receipt);
+        let mut answered_at = self.now + timeout.mul_f64(self.rng.random());
+        let (job, round) = (attempt.batch.jobs[0], self.model.get_round(self.now + latency));
+        let answer = match self.resolve_fault(submit_fault) {
             Fault::None => {
-                let mut result = self.model.submit_item(&job, round);
-                if self.scenario.loses_answers
-                    && (round + 10) % self.model.parameters.period_rounds < 40
-                {
-                    result = ItemResult::Rejected { reason: Rejection::Undecided };
-                }
-                answered_at = self.now + 2 * latency;
-                if result == ItemResult::Receipted {
-                    let round = round + ORDERING_ROUNDS + self.rng.random_range(1..=COMMIT_ROUNDS);
-                    answered_at = self.model.round_times[round.0 as usize] + lag + latency;
-                    self.honest_receipt_times
-                        .entry(job.statement.obligation)
-                        .or_insert(answered_at);
-                }
-                answered_at += self.scenario.receipt_delay;
-                result
+                let answer;
+                (answer, answered_at) = self.answer_honestly(&attempt);
+                answer
             }
             Fault::Adaptive => {
                 answered_at = self.now + self.adversary.choose_delay(&self.view);
-                self.adversary.choose_result(&mut self.model, &job, round)
+                let result = self.adversary.choose_result(&mut self.model, &job, round);
+                Answer { results: [result].into(), ..Answer::default() }
             }
-            Fault::Censor => ItemResult::Receipted,
+            Fault::Censor => build_receipt_answer(&attempt.batch, None),
+            Fault::Mislead => {
+                let late_round = self.model.get_final_deadline(job.statement.obligation) + 1;
+                let choices = [(Round(0), round), (round + 1, Round(0)), (round + 1, late_round)];
+                let rounds = choices.choose(&mut self.rng).filter(|_| self.model.uses_streams);
+                let answer = build_receipt_answer(&attempt.batch, rounds.copied());
+                Answer { queue_delay: QueueDelay(u8::MAX), ..answer }
+            }
             Fault::Lie => {
-                ItemResult::Rejected { reason: *FALSE_REJECTIONS.choose(&mut self.rng).unwrap() }
+                Answer::from_rejection(*FALSE_REJECTIONS.choose(&mut self.rng).unwrap(), 1)
             }
-            Fault::Refuse => ItemResult::Rejected { reason: Rejection::NotReady },
-            Fault::Hang if self.scenario.monitors_health => {
+            Fault::Refuse => Answer::from_rejection(Rejection::NotReady, 1),
+            Fault::Hang | Fault::Random => {
                 answered_at = self.now + REQUEST_TIMEOUT;
-                ItemResult::Rejected { reason: Rejection::NotReady }
+                Answer::from_rejection(Rejection::NotReady, 1)
             }
-            Fault::Hang | Fault::Random => return,
         };
-        let (sent_at, has_receipt) = (self.now, result == ItemResult::Receipted);
-        self.healths[validator.to_usize()].record_request(sent_at);
-        self.schedule_callback(answered_at, move |Self { healths, now, .. }| {
-            healths[validator.to_usize()].record_response(*now, sent_at, has_receipt)
-        });
         self.schedule_update(answered_at, move |session, context| {
-            session.handle_result(context, &job, validator, result)
+            session.handle_answer(context, &attempt, answer)
         });
     }
 
@@ -373,7 +385,7 @@ impl Simulation {
             (Fault::Lie, 2) => terms.challenge.0 += 1,
             (Fault::Lie, 3) => terms.challenge.0 = u64::MAX - challenge.0,
             (Fault::Lie, 4) => terms.opening = None,
-            (Fault::Lie, _) => terms.earliest_deadline_round = Round::MAX,
+            (Fault::Lie, _) => terms.earliest_deadline_round = Round(0),
             _ => return,
         }
         self.update_session(|session, context| session.handle_streamed_challenge(context, &terms));

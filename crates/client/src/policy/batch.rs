@@ -1,0 +1,73 @@
+//! A signed submission with evidence, its sends, and their answers.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use proofledger_types::api::{ItemResult, Rejection};
+use proofledger_types::{
+    CertifiedSubmission, QueueDelay, Receipt, SlotId, Statement, Submission, ValidatorIndex,
+};
+use smallvec::{SmallVec, smallvec};
+
+/// The largest submission and request of a session, unless one proof is larger.
+pub const MAX_BATCH_BYTES: usize = 32 << 10;
+
+/// Identifies a batch within its session.
+pub(super) type BatchId = u64;
+
+/// Evidence to build.
+#[derive(Clone, Copy, Debug)]
+pub struct Job {
+    pub slot: SlotId,
+    pub statement: Statement,
+    /// Tells an obligation apart from an earlier one with the same identifier and other terms.
+    pub version: u32,
+}
+
+/// One response, or proofs of one period.
+#[derive(Debug)]
+pub struct Batch {
+    pub submission: Submission,
+    /// One per item of `submission`.
+    pub jobs: SmallVec<[Job; 1]>,
+    pub byte_count: usize,
+}
+
+impl Batch {
+    pub fn new(submission: Submission, jobs: SmallVec<[Job; 1]>) -> Arc<Self> {
+        let byte_count = borsh::object_length(&submission).expect("lengths fit in 32 bits");
+        Arc::new(Self { submission, jobs, byte_count })
+    }
+}
+
+/// One send of a batch to one validator.
+#[derive(Clone, Debug)]
+pub struct Attempt {
+    pub validator: ValidatorIndex,
+    pub batch: Arc<Batch>,
+    /// The value of `SubmitOptions::is_delayed`.
+    pub is_delayed: bool,
+    /// An honest validator answers before the commit, so the request should hold no item that waits
+    /// for one.
+    pub expects_certified_receipt: bool,
+    pub(super) id: BatchId,
+    pub(super) sent_at: Duration,
+    /// The bytes that the session had in flight, including these.
+    pub(super) flight_bytes: usize,
+}
+
+/// A validator's verified answer to some submissions of a request.
+#[derive(Clone, Debug, Default)]
+pub struct Answer {
+    pub results: SmallVec<[ItemResult; 1]>,
+    pub receipt: Option<Arc<Receipt>>,
+    pub certified: Option<Arc<CertifiedSubmission>>,
+    pub queue_delay: QueueDelay,
+}
+
+impl Answer {
+    /// Returns the answer that stands for a failed request.
+    pub fn from_rejection(reason: Rejection, item_count: usize) -> Self {
+        Self { results: smallvec![ItemResult::Rejected { reason }; item_count], ..Self::default() }
+    }
+}

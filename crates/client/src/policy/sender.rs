@@ -1,0 +1,333 @@
+//! Delivers the batches of one session: each is kept, and sent again, until the session releases
+//! all its items.
+
+mod load;
+mod retry;
+mod uplink;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use proofledger_types::api::{ItemResult, LoadTable, Rejection};
+use proofledger_types::{Obligation, QueueDelay, Round, ValidatorIndex};
+use smallvec::SmallVec;
+
+use self::load::LoadView;
+use self::uplink::Uplink;
+use super::batch::BatchId;
+use super::chain_clock::RoundEstimate;
+use super::{Action, Answer, Attempt, Batch, Context, Delivery, Route, is_conclusive};
+
+/// Evidence that is sent this long after it was ready is marked as delayed.
+const DELAYED_AFTER: Duration = QueueDelay::SATURATED.to_duration();
+
+/// What the session knows of a batch's deadline.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Deadline {
+    /// A lower bound.
+    pub round: Round,
+    /// Until this time, an honest validator gives a certified receipt.
+    pub certifiable_until: Duration,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Step {
+    /// It waits for a window, with this key in `Sender::queue`.
+    Queued(Round),
+    /// It is queued again at `step_end`.
+    Backoff,
+    /// It times out at `step_end`.
+    Sent,
+    /// It has timed out, and waits for this validator's load table until `step_end`.
+    Checking(ValidatorIndex),
+    /// A plain receipt has stopped the timer, and a status has to confirm it.
+    Receipted,
+}
+
+/// A batch on its way.
+#[derive(Debug)]
+struct Transfer {
+    batch: Arc<Batch>,
+    unreleased_count: usize,
+    deadline: Deadline,
+    ready_at: Duration,
+    step: Step,
+    step_end: Duration,
+    /// The key in `Sender::timers`.
+    timer_at: Duration,
+    delivery: Delivery,
+    /// The results of each validator that has answered.
+    answers: Vec<(ValidatorIndex, SmallVec<[ItemResult; 1]>)>,
+    /// The first target of the last send.
+    validator: ValidatorIndex,
+    /// The time of the last plain receipt that no status has contradicted.
+    receipted_at: Option<Duration>,
+    /// The time of the last fallback.
+    fallback_at: Option<Duration>,
+    timeout_count: u32,
+    /// The load tables requested since the last send.
+    check_count: u32,
+    is_in_flight: bool,
+}
+
+#[derive(Debug)]
+pub(super) struct Sender {
+    pub route: Route,
+    /// From the session's newest status. So only a checkpoint that confirms or contradicts a plain
+    /// receipt can postpone the fallback.
+    pub rounds: RoundEstimate,
+    pub actions: Vec<Action>,
+    pub retained_bytes: usize,
+    transfers: BTreeMap<BatchId, Box<Transfer>>,
+    next_id: BatchId,
+    queue: BTreeSet<(Round, BatchId)>,
+    timers: BTreeSet<(Duration, BatchId)>,
+    /// The batches that wait for each validator's load table.
+    checks: BTreeSet<(ValidatorIndex, BatchId)>,
+    /// The batches near their deadline, which any table of an idle network releases.
+    urgent_checks: BTreeSet<BatchId>,
+    next_wide_query_at: Duration,
+    load: LoadView,
+    uplink: Uplink,
+}
+
+impl Sender {
+    pub fn new(route: Route) -> Self {
+        Self {
+            route,
+            rounds: RoundEstimate::default(),
+            actions: Vec::new(),
+            retained_bytes: 0,
+            transfers: BTreeMap::new(),
+            next_id: 0,
+            queue: BTreeSet::new(),
+            timers: BTreeSet::new(),
+            checks: BTreeSet::new(),
+            urgent_checks: BTreeSet::new(),
+            next_wide_query_at: Duration::ZERO,
+            load: LoadView::default(),
+            uplink: Uplink::default(),
+        }
+    }
+
+    /// Queues `batch`, of which `item_count` items are needed. Call [`Self::release_item`] for each.
+    pub fn add_batch(
+        &mut self,
+        now: Duration,
+        batch: Arc<Batch>,
+        item_count: usize,
+        deadline: Deadline,
+    ) -> BatchId {
+        self.next_id += 1;
+        self.retained_bytes += batch.byte_count;
+        self.queue.insert((deadline.round, self.next_id));
+        let transfer = Transfer {
+            batch,
+            unreleased_count: item_count,
+            deadline,
+            ready_at: now,
+            step: Step::Queued(deadline.round),
+            step_end: Duration::MAX,
+            timer_at: Duration::MAX,
+            delivery: Delivery::default(),
+            answers: Vec::new(),
+            validator: ValidatorIndex(0),
+            receipted_at: None,
+            fallback_at: None,
+            timeout_count: 0,
+            check_count: 0,
+            is_in_flight: false,
+        };
+        self.transfers.insert(self.next_id, transfer.into());
+        self.next_id
+    }
+
+    pub fn release_item(&mut self, id: BatchId) {
+        let transfer = self.transfers.get_mut(&id).expect("a batch outlives its items");
+        transfer.unreleased_count -= 1;
+        if transfer.unreleased_count == 0 {
+            let mut transfer = self.transfers.remove(&id).expect("it was just found");
+            self.retained_bytes -= transfer.batch.byte_count;
+            self.timers.remove(&(transfer.timer_at, id));
+            self.urgent_checks.remove(&id);
+            self.set_step(id, &mut transfer, Step::Receipted, Duration::MAX);
+            self.set_in_flight(&mut transfer, false);
+        }
+    }
+
+    /// Applies `update` if the batch is still needed, and sets its timer.
+    fn update_transfer(
+        &mut self,
+        context: Context,
+        id: BatchId,
+        update: impl FnOnce(&mut Self, &mut Transfer),
+    ) {
+        let Some(mut transfer) = self.transfers.remove(&id) else { return };
+        update(self, &mut transfer);
+        self.timers.remove(&(transfer.timer_at, id));
+        transfer.timer_at = self.get_timer(context, &transfer);
+        self.timers.insert((transfer.timer_at, id));
+        self.transfers.insert(id, transfer);
+    }
+
+    fn set_step(&mut self, id: BatchId, transfer: &mut Transfer, step: Step, end: Duration) {
+        match std::mem::replace(&mut transfer.step, step) {
+            Step::Queued(round) => _ = self.queue.remove(&(round, id)),
+            Step::Checking(source) => _ = self.checks.remove(&(source, id)),
+            _ => {}
+        }
+        match step {
+            Step::Queued(round) => _ = self.queue.insert((round, id)),
+            Step::Checking(source) => _ = self.checks.insert((source, id)),
+            _ => {}
+        }
+        transfer.step_end = end;
+    }
+
+    fn set_in_flight(&mut self, transfer: &mut Transfer, is_in_flight: bool) {
+        match (std::mem::replace(&mut transfer.is_in_flight, is_in_flight), is_in_flight) {
+            (false, true) => self.uplink.flight_bytes += transfer.batch.byte_count,
+            (true, false) => self.uplink.flight_bytes -= transfer.batch.byte_count,
+            _ => {}
+        }
+    }
+
+    /// Sends to `targets`, and restarts the timer.
+    fn send_batch(
+        &mut self,
+        Context { now, view }: Context,
+        id: BatchId,
+        transfer: &mut Transfer,
+        targets: &[ValidatorIndex],
+    ) {
+        let expects_certified_receipt = now < transfer.deadline.certifiable_until;
+        let timeout = view.get_timeout(expects_certified_receipt) + self.uplink.get_queue_time();
+        let timeout = timeout * (1 << transfer.timeout_count.min(3));
+        let timeout_at = self.limit_timeout(Context { now, view }, transfer, now + timeout);
+        self.set_step(id, transfer, Step::Sent, timeout_at);
+        let Some(&first) = targets.first() else { return };
+        self.set_in_flight(transfer, true);
+        (transfer.validator, transfer.check_count) = (first, 0);
+        for &validator in targets {
+            transfer.delivery.record_send(validator);
+            self.load.get_window(validator).flight_bytes += transfer.batch.byte_count;
+            self.actions.push(Action::Send(Attempt {
+                validator,
+                batch: transfer.batch.clone(),
+                is_delayed: now >= transfer.ready_at + DELAYED_AFTER,
+                expects_certified_receipt,
+                id,
+                sent_at: now,
+                flight_bytes: self.uplink.flight_bytes,
+            }));
+        }
+    }
+
+    /// Sends what the windows allow, in deadline order. Returns when to call `handle_timeout`.
+    pub fn send_queued(&mut self, context: Context) -> Duration {
+        while let Some(&(_, id)) = self.queue.first().filter(|_| self.uplink.has_room()) {
+            let Transfer { batch, delivery, .. } = &*self.transfers[&id];
+            let target = if delivery.count_validators() > 0 {
+                let order = self.route.iter_by_stake(context.view, id);
+                delivery.iter_targets(context.view, order).next()
+            } else {
+                let byte_counts = (batch.byte_count, self.uplink.flight_bytes);
+                let obligation = batch.jobs[0].statement.obligation;
+                let is_response = matches!(obligation, Obligation::Response { .. });
+                match self.load.choose_validator(context, &self.route, byte_counts, is_response) {
+                    None => break,
+                    choice => choice,
+                }
+            };
+            self.update_transfer(context, id, |sender, transfer| {
+                sender.send_batch(context, id, transfer, target.as_slice());
+            });
+        }
+        if context.view.config().uses_streams && self.load.take_refresh_request(context.now) {
+            // Drawn by stake, so that the preferred validator cannot keep the others looking busy.
+            let source = self.draw_table_source(context);
+            self.actions.push(Action::QueryLoad(source));
+        }
+        let retry_at = self.queue.first().map(|_| context.now + context.view.timing.round_interval);
+        let timer_at = self.timers.first().map(|timer| timer.0);
+        retry_at.into_iter().chain(timer_at).min().unwrap_or(Duration::MAX)
+    }
+
+    /// Updates the windows, and stores the results for [`Self::is_agreed`].
+    pub fn record_answer(&mut self, context: Context, attempt: &Attempt, answer: &Answer) {
+        let Context { now, view } = context;
+        let has_result = |result| answer.results.contains(&result);
+        let is_refused = |reason| has_result(ItemResult::Rejected { reason });
+        let (window, byte_count) =
+            (self.load.get_window(attempt.validator), attempt.batch.byte_count);
+        if is_refused(Rejection::Overloaded) || is_refused(Rejection::Undecided) {
+            window.record_report(now, byte_count, QueueDelay::SATURATED);
+        } else if has_result(ItemResult::Receipted) {
+            window.record_report(now, byte_count, answer.queue_delay);
+            let latency = now - attempt.sent_at;
+            view.record_latency(now, latency, answer.certified.is_some());
+            let link_latency = latency.saturating_sub(answer.queue_delay.to_duration());
+            self.uplink.record_receipt(attempt.flight_bytes, link_latency);
+        }
+        window.flight_bytes -= byte_count;
+        let Some(transfer) = self.transfers.get_mut(&attempt.id) else { return };
+        transfer.answers.retain(|entry| entry.0 != attempt.validator);
+        transfer.answers.push((attempt.validator, answer.results.clone()));
+        if has_result(ItemResult::Receipted) {
+            for validator in transfer.delivery.iter_in_flight() {
+                // Another validator has answered a later request, so the silence is not the client's.
+                if std::mem::take(&mut self.load.get_window(validator).is_silent) {
+                    self.actions.push(Action::Avoid(validator));
+                }
+            }
+            for dissenter in transfer.delivery.iter_dissenters(ItemResult::Receipted) {
+                self.route.add_suspect(context, dissenter);
+            }
+        }
+    }
+
+    /// Returns whether enough stake gave the final `result` for an item to make it conclusive.
+    pub fn is_agreed(
+        &self,
+        context: Context,
+        (id, item_index): (BatchId, usize),
+        result: ItemResult,
+    ) -> bool {
+        let answers = self.transfers[&id].answers.iter();
+        let supporters = answers.filter(|entry| entry.1[item_index] == result);
+        let stake = context.view.sum_stake(supporters.map(|entry| entry.0));
+        !matches!(result, ItemResult::Rejected { reason } if reason.is_retryable())
+            && is_conclusive(context.view.committee(), result, stake)
+    }
+
+    /// Returns the time of the batch's last plain receipt that no status has contradicted.
+    pub fn get_receipt_time(&self, id: BatchId) -> Option<Duration> {
+        self.transfers.get(&id)?.receipted_at
+    }
+
+    pub fn handle_load_table(
+        &mut self,
+        context: Context,
+        source: ValidatorIndex,
+        table: Arc<LoadTable>,
+    ) {
+        self.load.record_table(context.now, source, table);
+        let mut ids = BTreeSet::from_iter(self.iter_checks(source).map(|(_, id)| id));
+        if !self.urgent_checks.is_empty() && self.load.is_network_idle(context) {
+            ids.append(&mut self.urgent_checks);
+        }
+        for id in ids {
+            self.update_transfer(context, id, |sender, transfer| {
+                sender.decide_retry(context, id, transfer);
+            });
+        }
+    }
+
+    fn iter_checks(
+        &self,
+        source: ValidatorIndex,
+    ) -> impl Iterator<Item = (ValidatorIndex, BatchId)> {
+        self.checks.range((source, 0)..=(source, BatchId::MAX)).copied()
+    }
+}

@@ -1,0 +1,166 @@
+//! The load of the validators as one session knows it, and the choice of a validator with room.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use proofledger_types::api::LoadTable;
+use proofledger_types::{QueueDelay, ValidatorIndex};
+
+use crate::policy::{Context, MAX_BATCH_BYTES, Route};
+
+/// New evidence avoids a validator with this much queue, if another has less.
+const AVOIDED_DELAY: QueueDelay = QueueDelay(5);
+/// A report is forgotten after this time, so that a session returns to its preferred validator.
+const REPORT_LIFETIME: Duration = Duration::from_secs(10);
+/// A session that cannot use its preferred validator reads a load table this often.
+const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
+/// A session with more than this in flight draws a validator for every so many bytes of proofs.
+const BYTES_PER_DRAW: usize = 8 << 10;
+
+/// The congestion window for one validator, and what that validator last said about itself.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Window {
+    limit_bytes: usize,
+    pub flight_bytes: usize,
+    queue_delay: QueueDelay,
+    reported_at: Duration,
+    /// It has answered nothing since a request for its load table timed out.
+    pub is_silent: bool,
+}
+
+impl Default for Window {
+    fn default() -> Self {
+        Self {
+            limit_bytes: MAX_BATCH_BYTES,
+            flight_bytes: 0,
+            queue_delay: QueueDelay(0),
+            reported_at: Duration::ZERO,
+            is_silent: false,
+        }
+    }
+}
+
+impl Window {
+    /// Records the validator's report in an answer to `byte_count` bytes, which are still in flight.
+    pub fn record_report(&mut self, now: Duration, byte_count: usize, queue_delay: QueueDelay) {
+        if queue_delay >= QueueDelay::SATURATED {
+            self.limit_bytes = self.limit_bytes.saturating_sub(byte_count / 2);
+        } else if 2 * self.flight_bytes >= self.limit_bytes {
+            self.limit_bytes += byte_count;
+        }
+        (self.queue_delay, self.reported_at, self.is_silent) = (queue_delay, now, false);
+    }
+
+    /// An empty window has room for any one submission.
+    fn has_room(&self, byte_count: usize) -> bool {
+        self.flight_bytes == 0 || self.flight_bytes + byte_count <= self.limit_bytes
+    }
+}
+
+#[derive(Debug, Default)]
+pub(super) struct LoadView {
+    windows: BTreeMap<ValidatorIndex, Box<Window>>,
+    table: Option<(Arc<LoadTable>, Duration)>,
+    next_refresh_at: Duration,
+    needs_refresh: bool,
+    /// The last draw, and the bytes that it may still take.
+    drawn: Option<(ValidatorIndex, usize)>,
+    draw_count: u64,
+}
+
+impl LoadView {
+    pub fn get_window(&mut self, validator: ValidatorIndex) -> &mut Window {
+        self.windows.entry(validator).or_default()
+    }
+
+    pub fn record_table(&mut self, now: Duration, source: ValidatorIndex, table: Arc<LoadTable>) {
+        self.windows.entry(source).and_modify(|window| window.is_silent = false);
+        (self.table, self.next_refresh_at) = (Some((table, now)), now + REFRESH_INTERVAL);
+    }
+
+    /// Returns the newest report on `validator`: zero without one, and `None` if it makes no blocks.
+    pub fn get_queue_delay(&self, now: Duration, validator: ValidatorIndex) -> Option<QueueDelay> {
+        let window = self.windows.get(&validator);
+        let own = window.map(|window| (window.reported_at, Some(window.queue_delay)));
+        let listed = self.table.as_ref().map(|(table, received_at)| {
+            (*received_at, table.queue_delays.get(validator.to_usize()).copied().flatten())
+        });
+        let newest = own.max(listed).filter(|(time, _)| now < *time + REPORT_LIFETIME);
+        newest.map_or(Some(QueueDelay(0)), |(_, delay)| delay)
+    }
+
+    fn is_below(&self, now: Duration, validator: ValidatorIndex, bound: QueueDelay) -> bool {
+        self.get_queue_delay(now, validator).is_some_and(|delay| delay < bound)
+    }
+
+    pub fn iter_idle(&self, context: Context) -> impl Iterator<Item = ValidatorIndex> {
+        let (now, validators) = (context.now, context.view.committee().iter_validators());
+        validators.filter(move |&validator| self.is_below(now, validator, QueueDelay::BUSY))
+    }
+
+    /// Returns whether more than half of the stake is idle.
+    pub fn is_network_idle(&self, context: Context) -> bool {
+        context.view.sum_stake(self.iter_idle(context)) * 2 > context.view.committee().total_stake()
+    }
+
+    /// Returns whether to read a load table now, because a choice lacked a recent one.
+    pub fn take_refresh_request(&mut self, now: Duration) -> bool {
+        let is_due = std::mem::take(&mut self.needs_refresh) && now >= self.next_refresh_at;
+        if is_due {
+            self.next_refresh_at = now + REFRESH_INTERVAL;
+        }
+        is_due
+    }
+
+    /// Returns the validator for a first send, or `None` if it has to wait for a window.
+    ///
+    /// A response is not spread: the preferred validator has streamed its challenge, and another one
+    /// may not know it yet.
+    pub fn choose_validator(
+        &mut self,
+        Context { now, view }: Context,
+        route: &Route,
+        (byte_count, flight_bytes): (usize, usize),
+        is_response: bool,
+    ) -> Option<ValidatorIndex> {
+        let has_room = |validator| {
+            self.windows.get(&validator).is_none_or(|window| window.has_room(byte_count))
+        };
+        let is_eligible = |validator, bound| {
+            route.is_usable(view, validator)
+                && self.is_below(now, validator, bound)
+                && has_room(validator)
+        };
+        let preferred = route.get_preferred(view);
+        let is_spread =
+            flight_bytes >= BYTES_PER_DRAW && !is_response && route.first_choice.is_none();
+        if !is_spread && is_eligible(preferred, AVOIDED_DELAY) {
+            return Some(preferred);
+        }
+        if let Some((validator, remaining_bytes @ 1..)) = self.drawn
+            && is_eligible(validator, AVOIDED_DELAY)
+        {
+            self.drawn = Some((validator, remaining_bytes.saturating_sub(byte_count)));
+            return Some(validator);
+        }
+        let nonce = self.draw_count + 1;
+        let draw_from_all = |bound| {
+            let validators = view.committee().iter_validators();
+            route.draw_uniformly(nonce, validators.filter(|&other| is_eligible(other, bound)))
+        };
+        // A queue at the drawn validator sends the evidence anywhere. A second draw among the nearby
+        // ones would overload them all.
+        let nearby = route.iter_nearby(view).filter(|&validator| has_room(validator));
+        let nearby = route.draw_uniformly(nonce, nearby);
+        let nearby = nearby.filter(|&validator| is_eligible(validator, AVOIDED_DELAY));
+        let choice = nearby
+            .or_else(|| draw_from_all(AVOIDED_DELAY))
+            .or_else(|| has_room(preferred).then_some(preferred))
+            .or_else(|| draw_from_all(QueueDelay::SATURATED));
+        self.needs_refresh |= nearby.is_none() || !self.is_below(now, preferred, AVOIDED_DELAY);
+        self.drawn = choice.map(|choice| (choice, BYTES_PER_DRAW.saturating_sub(byte_count)));
+        self.draw_count = nonce;
+        choice
+    }
+}

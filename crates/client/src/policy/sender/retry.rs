@@ -1,0 +1,276 @@
+//! When a batch without a covering receipt is sent again, and to whom.
+//!
+//! A timeout alone cannot tell a censor from an overload, in which copies make things worse. So it
+//! only starts the reading of load tables, which decide. The fallback ignores them: it bounds the
+//! time that false tables, and any other answers, can cost.
+
+use std::time::Duration;
+
+use proofledger_types::api::{ItemResult, Rejection};
+use proofledger_types::{Committee, QueueDelay, ValidatorIndex};
+
+use super::{BatchId, Deadline, Sender, Step, Transfer};
+use crate::policy::view::MIN_TIMEOUT;
+use crate::policy::{Action, Attempt, Context, Targets};
+
+/// The time between the first two load tables. It doubles four times.
+const CHECK_INTERVAL: Duration = Duration::from_millis(200);
+/// All of this many validators, drawn by stake, are faulty with a probability below 1/27.
+const RETRY_TARGET_COUNT: usize = 3;
+/// The first fallback comes this many rounds after the evidence was ready, at the earliest.
+const FALLBACK_AGE_ROUNDS: u32 = 40;
+const FALLBACK_INTERVAL_ROUNDS: u32 = 8;
+/// The rounds before the deadline from which the fallback goes to more than 1/3 of stake, and from
+/// which it goes to every validator.
+const FALLBACK_MARGIN_ROUNDS: [u64; 2] = [56, 32];
+
+impl Sender {
+    /// Handles the worst result of an answer, among the items that it has not confirmed.
+    pub fn handle_result(&mut self, context: Context, attempt: &Attempt, result: ItemResult) {
+        let (Context { now, view }, id) = (context, attempt.id);
+        self.update_transfer(context, id, |sender, transfer| {
+            transfer.delivery.record_result(attempt.validator, result);
+            sender.set_in_flight(transfer, false);
+            let is_first_send = transfer.delivery.count_validators() == 1;
+            match result {
+                ItemResult::Receipted => {
+                    transfer.receipted_at = Some(now);
+                    // Copies of evidence that has counted get only plain receipts.
+                    match attempt.expects_certified_receipt && is_first_send {
+                        true => sender.check_load(context, id, transfer),
+                        false => sender.set_step(id, transfer, Step::Receipted, Duration::MAX),
+                    }
+                }
+                _ if transfer.step == Step::Receipted => {}
+                // An honest validator still has the batch in its queue.
+                ItemResult::Rejected { reason: Rejection::Undecided } if is_first_send => {
+                    sender.check_load(context, id, transfer);
+                }
+                _ if transfer.delivery.is_awaiting_answer(view) => {}
+                ItemResult::Rejected { reason } if reason.is_retryable() => {
+                    let retry_at = now + transfer.delivery.take_backoff(view, result);
+                    let retry_at = sender.limit_timeout(context, transfer, retry_at);
+                    sender.set_step(id, transfer, Step::Backoff, retry_at);
+                }
+                _ => {
+                    let limit = transfer.delivery.count_validators().max(RETRY_TARGET_COUNT);
+                    sender.send_by_stake(context, id, transfer, limit, result);
+                }
+            }
+        });
+    }
+
+    /// Applies a new status that still lacks an item of the batch. It includes whatever had an
+    /// honest plain receipt before `included_until`.
+    pub fn review_batch(
+        &mut self,
+        context: Context,
+        id: BatchId,
+        deadline: Deadline,
+        included_until: Duration,
+    ) {
+        self.update_transfer(context, id, |sender, transfer| {
+            transfer.deadline = deadline;
+            if transfer.receipted_at.take_if(|time| *time < included_until).is_some() {
+                for signer in transfer.delivery.iter_supporters(ItemResult::Receipted) {
+                    sender.route.add_suspect(context, signer);
+                }
+                sender.send_by_stake(context, id, transfer, usize::MAX, ItemResult::Receipted);
+            }
+        });
+    }
+
+    pub fn handle_timeout(&mut self, context: Context) {
+        let expired = self.timers.range(..=(context.now, BatchId::MAX)).map(|timer| timer.1);
+        for id in Vec::from_iter(expired) {
+            self.update_transfer(context, id, |sender, transfer| {
+                if context.now >= sender.get_fallback_time(context, transfer) {
+                    sender.send_fallback(context, id, transfer);
+                } else if context.now >= sender.get_step_end(context, transfer) {
+                    sender.end_step(context, id, transfer);
+                }
+            });
+        }
+    }
+
+    pub(super) fn get_timer(&self, context: Context, transfer: &Transfer) -> Duration {
+        self.get_step_end(context, transfer).min(self.get_fallback_time(context, transfer))
+    }
+
+    /// Returns when it becomes too late to wait for a timeout or a status, and to retry gradually.
+    fn get_urgent_time(&self, context: Context, transfer: &Transfer) -> Duration {
+        let timing = &context.view.timing;
+        self.rounds.get_time_before(timing, transfer.deadline.round, timing.urgent_margin_rounds)
+    }
+
+    /// Shortens a wait until `time` that would end after the urgent time.
+    pub(super) fn limit_timeout(
+        &self,
+        context: Context,
+        transfer: &Transfer,
+        time: Duration,
+    ) -> Duration {
+        let earliest = context.now + MIN_TIMEOUT + self.uplink.get_queue_time();
+        time.min(self.get_urgent_time(context, transfer).max(earliest))
+    }
+
+    fn get_step_end(&self, context: Context, transfer: &Transfer) -> Duration {
+        match transfer.step {
+            Step::Receipted if self.queue.is_empty() => self.get_urgent_time(context, transfer),
+            Step::Receipted => self.defer_copies(context, self.get_urgent_time(context, transfer)),
+            _ => transfer.step_end,
+        }
+    }
+
+    /// Copies of receipted evidence must not displace first sends from a slow link.
+    fn defer_copies(&self, context: Context, time: Duration) -> Duration {
+        time.max(context.now + context.view.timing.round_interval)
+    }
+
+    fn end_step(&mut self, context: Context, id: BatchId, transfer: &mut Transfer) {
+        let is_urgent = context.now >= self.get_urgent_time(context, transfer);
+        match transfer.step {
+            Step::Backoff if !is_urgent => {
+                self.set_step(id, transfer, Step::Queued(transfer.deadline.round), Duration::MAX);
+            }
+            Step::Checking(source) if source == transfer.validator => {
+                self.load.get_window(source).is_silent = true;
+                self.decide_retry(context, id, transfer);
+            }
+            Step::Checking(_) => self.decide_retry(context, id, transfer),
+            _ => self.check_load(context, id, transfer),
+        }
+    }
+
+    /// Returns a validator drawn by stake. The batches that time out together share it.
+    pub(super) fn draw_table_source(&self, context: Context) -> ValidatorIndex {
+        let nonce = (context.now.as_millis() / CHECK_INTERVAL.as_millis()) as u64;
+        self.route.iter_by_stake(context.view, nonce).next().expect("a committee is not empty")
+    }
+
+    /// Requests a load table: the 2nd, 4th, 8th and so on from a validator drawn by stake.
+    fn check_load(&mut self, context: Context, id: BatchId, transfer: &mut Transfer) {
+        let Context { now, view } = context;
+        transfer.check_count += 1;
+        if !view.config().uses_streams || view.is_failing(transfer.validator) {
+            return self.decide_retry(context, id, transfer);
+        }
+        if now >= self.get_urgent_time(context, transfer) {
+            self.urgent_checks.insert(id);
+            self.query_third_of_stake(context);
+        }
+        let is_drawn = transfer.check_count > 1 && transfer.check_count.is_power_of_two();
+        let source = if is_drawn { self.draw_table_source(context) } else { transfer.validator };
+        if self.iter_checks(source).next().is_none() {
+            self.actions.push(Action::QueryLoad(source));
+        }
+        let timeout = view.get_timeout(true) / 2
+            + view.get_ping(source).unwrap_or_default().min(MIN_TIMEOUT)
+            + self.uplink.get_queue_time();
+        self.set_step(id, transfer, Step::Checking(source), now + timeout);
+    }
+
+    /// One of them is honest, so false tables cannot make urgent evidence wait.
+    fn query_third_of_stake(&mut self, Context { now, view }: Context) {
+        if now >= self.next_wide_query_at {
+            self.next_wide_query_at = now + CHECK_INTERVAL;
+            let order = self.route.iter_by_stake(view, self.next_id);
+            let sources = view.select_targets(order, usize::MAX, Committee::exceeds_one_third);
+            self.actions.extend(sources.into_iter().map(Action::QueryLoad));
+        }
+    }
+
+    pub(super) fn decide_retry(&mut self, context: Context, id: BatchId, transfer: &mut Transfer) {
+        let (Context { now, view }, validator) = (context, transfer.validator);
+        let is_busy = self.load.get_queue_delay(now, validator) >= Some(QueueDelay::BUSY)
+            && !self.load.get_window(validator).is_silent
+            && !view.is_failing(validator);
+        let is_network_idle = self.load.is_network_idle(context);
+        if is_network_idle {
+            self.urgent_checks.remove(&id);
+        }
+        // A busy validator that has answered may have dropped the batch.
+        let is_holding = transfer.receipted_at.is_some()
+            || transfer.delivery.iter_in_flight().next().is_some()
+            || transfer.check_count < 4;
+        if is_busy && !is_network_idle && is_holding {
+            let interval = CHECK_INTERVAL * (1 << (transfer.check_count.clamp(1, 5) - 1));
+            return self.set_step(id, transfer, Step::Sent, now + interval);
+        }
+        transfer.timeout_count += 1;
+        let is_urgent = now >= self.get_urgent_time(context, transfer);
+        let limit = match (is_network_idle, is_urgent) {
+            (false, _) => 1,
+            (true, true) => usize::MAX,
+            (true, false) => RETRY_TARGET_COUNT,
+        };
+        if is_network_idle && !is_urgent {
+            let is_candidate = |&other: &_| {
+                self.route.is_usable(view, other) && transfer.delivery.is_untried(other)
+            };
+            let idle = self.load.iter_idle(context).filter(is_candidate);
+            // Only once, because faulty validators can be the most numerous.
+            if let Some(target) = self.route.draw_uniformly(id, idle)
+                && is_busy
+                && transfer.timeout_count == 1
+            {
+                return self.send_batch(context, id, transfer, &[target]);
+            }
+            self.route.add_suspect(context, validator);
+        }
+        self.send_by_stake(context, id, transfer, limit, ItemResult::Receipted);
+    }
+
+    /// Sends to at most `limit` validators, and no more than it takes to make `result` conclusive.
+    fn send_by_stake(
+        &mut self,
+        context: Context,
+        id: BatchId,
+        transfer: &mut Transfer,
+        limit: usize,
+        result: ItemResult,
+    ) {
+        let order = self.route.iter_by_stake(context.view, id);
+        let targets = transfer.delivery.select_targets(context.view, order, limit, result);
+        self.send_batch(context, id, transfer, &targets);
+    }
+
+    fn get_fallback_time(&self, context: Context, transfer: &Transfer) -> Duration {
+        let (timing, round_duration) = (&context.view.timing, context.view.clock.round_duration);
+        if transfer.delivery.count_validators() == 0 {
+            return Duration::MAX;
+        }
+        let (earliest, margin_rounds) = match transfer.fallback_at {
+            None => (
+                transfer.ready_at + round_duration * FALLBACK_AGE_ROUNDS,
+                FALLBACK_MARGIN_ROUNDS[0],
+            ),
+            Some(time) => {
+                (time + round_duration * FALLBACK_INTERVAL_ROUNDS, FALLBACK_MARGIN_ROUNDS[1])
+            }
+        };
+        let time = self
+            .rounds
+            .get_time_before(timing, transfer.deadline.round, margin_rounds)
+            .max(earliest);
+        let is_first_wait = transfer.delivery.count_validators() == 1
+            && (transfer.step, transfer.check_count) == (Step::Sent, 0);
+        match transfer.step {
+            // Evidence that has waited long for a window gets its first timeout.
+            _ if is_first_wait => time.max(transfer.step_end),
+            Step::Receipted if !self.queue.is_empty() => self.defer_copies(context, time),
+            _ => time,
+        }
+    }
+
+    fn send_fallback(&mut self, context: Context, id: BatchId, transfer: &mut Transfer) {
+        if transfer.fallback_at.replace(context.now).is_none() {
+            return self.send_by_stake(context, id, transfer, usize::MAX, ItemResult::Receipted);
+        }
+        // A validator that has restarted resets the connection at this request.
+        self.actions.extend(transfer.delivery.iter_in_flight().map(Action::QueryLoad));
+        let validators = context.view.committee().iter_validators();
+        let targets: Targets = transfer.delivery.iter_targets(context.view, validators).collect();
+        self.send_batch(context, id, transfer, &targets);
+    }
+}
