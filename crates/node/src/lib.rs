@@ -13,6 +13,7 @@
 mod arguments;
 mod config;
 mod control;
+mod evaluation_priority;
 mod extension;
 mod frames;
 mod handle;

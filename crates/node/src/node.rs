@@ -25,7 +25,7 @@ use crate::peer_metrics::PeerMetrics;
 use crate::sequencer_loop::SequencerLoop;
 use crate::supervisor::Supervisor;
 use crate::watchdog::run_watchdog;
-use crate::workers::{RoutedEffects, WorkerContext, lower_thread_priority};
+use crate::workers::{RoutedEffects, WorkerContext};
 use crate::{Extension, NodeConfig};
 
 /// The replay at start-up writes to the archive in groups of this many commands.
@@ -41,7 +41,6 @@ pub(crate) fn run<E: Extension>(config: &NodeConfig, control_stdin: bool) -> any
     rayon::ThreadPoolBuilder::new()
         .num_threads(config.verifier_thread_count.get())
         .thread_name(|_| "verifier".into())
-        .start_handler(|_| lower_thread_priority())
         .build_global()?;
 
     let identity =

@@ -143,7 +143,7 @@ impl<E: Extension> SequencerLoop<E> {
         }
         self.sequencer.set_archive_busy(!self.archive_commands.is_empty());
         if !evaluator_inputs.is_empty() {
-            self.workers.evaluator.send(evaluator_inputs)?;
+            self.workers.evaluator.send((Instant::now(), evaluator_inputs))?;
         }
         Ok(())
     }

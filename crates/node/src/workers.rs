@@ -1,8 +1,9 @@
 //! The threads that do the sequencer's disk and ledger work.
 
+use std::iter::repeat;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use proofledger_api::Feeds;
 use proofledger_storage::{LogWriter, Storage};
@@ -15,6 +16,7 @@ use proofledger_validator::{
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::Extension;
+use crate::evaluation_priority::EvaluationPriority;
 use crate::frames::encode_frame;
 use crate::handle::{Completion, SequencerHandle};
 use crate::supervisor::Supervisor;
@@ -26,7 +28,8 @@ const MAX_QUEUED_ARCHIVE_GROUPS: usize = 256;
 /// and the peer budgets bound `server`.
 pub(crate) struct Workers {
     pub log: Sender<Vec<LogCommand>>,
-    pub evaluator: Sender<Vec<EvaluatorInput>>,
+    /// Each group of inputs has the time at which it was queued.
+    pub evaluator: Sender<(Instant, Vec<EvaluatorInput>)>,
     pub archive: SyncSender<Vec<ArchiveCommand>>,
     pub server: Sender<(ValidatorIndex, CatchUpRequest, EpochIndex)>,
 }
@@ -86,7 +89,6 @@ impl WorkerContext {
         let ((input_sender, inputs), context) = (mpsc::channel(), self.clone());
         let workers = Workers { log, evaluator: input_sender, archive: archive.clone(), server };
         supervisor.spawn_thread("evaluator", move || {
-            lower_thread_priority();
             context.run_evaluator(&mut evaluator, &inputs, &archive, &*extension)
         })?;
         Ok(workers)
@@ -138,13 +140,15 @@ impl WorkerContext {
     fn run_evaluator(
         &self,
         evaluator: &mut Evaluator,
-        groups: &Receiver<Vec<EvaluatorInput>>,
+        groups: &Receiver<(Instant, Vec<EvaluatorInput>)>,
         archive: &SyncSender<Vec<ArchiveCommand>>,
         extension: &impl Extension,
     ) -> anyhow::Result<()> {
-        for input in groups.iter().flatten() {
+        let mut priority = EvaluationPriority::new()?;
+        let inputs = groups.iter().flat_map(|(queued_at, group)| repeat(queued_at).zip(group));
+        for (queued_at, input) in inputs {
             let task = self.sequencer.heartbeats.evaluator.start_task();
-            let mut effects = evaluator.handle_input(input)?;
+            let mut effects = priority.run_input(queued_at, || evaluator.handle_input(input))?;
             extension.rewrite_effects(&mut effects);
             let mut routed = RoutedEffects::default();
             effects.into_iter().for_each(|effect| routed.route_effect(&self.feeds, effect));
@@ -158,11 +162,4 @@ impl WorkerContext {
         }
         Ok(())
     }
-}
-
-/// Lets the threads on the receipt path run first when cores are scarce. Linux applies a nice value
-/// to the calling thread alone.
-pub(crate) fn lower_thread_priority() {
-    const NICE_INCREMENT: i32 = 10;
-    rustix::process::nice(NICE_INCREMENT).expect("any thread may lower its priority");
 }

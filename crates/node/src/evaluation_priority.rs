@@ -1,0 +1,64 @@
+//! Evaluation fills the gaps on busy cores while it keeps up, and competes for them when it does not.
+//!
+//! A receipt does not wait for evaluation, so a low priority shortens receipts. But an evaluator that
+//! starves slows the rounds, and holds the ledger's lock, which admission needs, while it waits for
+//! a core. A thread cannot raise its priority again, so each priority has its own threads.
+
+use std::time::{Duration, Instant};
+
+use rayon::{ThreadPool, ThreadPoolBuildError, ThreadPoolBuilder};
+
+const NICE_INCREMENT: i32 = 10;
+/// An input is late if it is finished this long after it was queued.
+const MAX_DELAY: Duration = Duration::from_millis(300);
+/// Evaluation keeps the normal priority for this long after a late input.
+const NORMAL_PRIORITY_DURATION: Duration = Duration::from_secs(5);
+
+pub(crate) struct EvaluationPriority {
+    background_pool: ThreadPool,
+    normal_until: Instant,
+}
+
+impl EvaluationPriority {
+    /// Creates as many background threads as the global pool has.
+    pub fn new() -> Result<Self, ThreadPoolBuildError> {
+        let background_pool = ThreadPoolBuilder::new()
+            .num_threads(rayon::current_num_threads())
+            .thread_name(|_| "background".into())
+            // Linux applies a nice value to the calling thread alone.
+            .start_handler(|_| {
+                rustix::process::nice(NICE_INCREMENT).expect("any thread may lower its priority");
+            })
+            .build()?;
+        Ok(Self { background_pool, normal_until: Instant::now() })
+    }
+
+    /// Calls `evaluate` for an input that was queued at `queued_at`.
+    pub fn run_input<T: Send>(
+        &mut self,
+        queued_at: Instant,
+        evaluate: impl FnOnce() -> T + Send,
+    ) -> T {
+        let result = match queued_at < self.normal_until {
+            true => evaluate(),
+            false => self.background_pool.install(evaluate),
+        };
+        if queued_at.elapsed() >= MAX_DELAY {
+            self.normal_until = Instant::now() + NORMAL_PRIORITY_DURATION;
+        }
+        result
+    }
+}
+
+#[test]
+fn late_input_restores_the_normal_priority_for_a_while() {
+    let read_nice_value = || rustix::process::nice(0).unwrap();
+    let mut priority = EvaluationPriority::new().unwrap();
+    let background_value = (read_nice_value() + NICE_INCREMENT).min(19);
+    let queued_at = Instant::now();
+    std::thread::sleep(MAX_DELAY);
+    assert_eq!(priority.run_input(queued_at, read_nice_value), background_value);
+    assert_eq!(priority.run_input(queued_at, read_nice_value), read_nice_value());
+    let expired_at = Instant::now() + NORMAL_PRIORITY_DURATION;
+    assert_eq!(priority.run_input(expired_at, read_nice_value), background_value);
+}
