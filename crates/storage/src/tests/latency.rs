@@ -1,10 +1,11 @@
-//! Measures the sync before an own block, with 100 validators at the peak rate on one disk.
+//! Measures the log's syncs at the peak rate, while snapshots are saved and segments are pruned.
 
+use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use proofledger_consensus::BlockEnvelope;
-use proofledger_types::Round;
+use proofledger_types::{CommitIndex, Fragment, FragmentBody, Round, ValidatorIndex};
 use proofledger_validator::{ArchiveCommand, LogCommand};
 
 use super::fixtures::*;
@@ -62,11 +63,67 @@ fn measure_sync_latency_of_a_hundred_validators() {
     });
     for second in 0..DURATION_SECONDS as usize {
         let rounds = second * ROUNDS_PER_SECOND as usize..(second + 1) * ROUNDS_PER_SECOND as usize;
-        let mut sorted: Vec<_> =
-            latencies.iter().flat_map(|validator| &validator[rounds.clone()]).collect();
-        sorted.sort();
-        let [p50, p99, max] =
-            [50, 99, 100].map(|percent| sorted[(sorted.len() - 1) * percent / 100]);
-        println!("second {second:2}: p50 {p50:9.2?} p99 {p99:9.2?} max {max:9.2?}");
+        let latencies = latencies.iter().flat_map(|validator| &validator[rounds.clone()]);
+        println!("second {second:2}: {}", describe_latencies(latencies.copied()));
     }
+}
+
+/// One validator logs 59 MB/s of fragments with a sync every 20 ms. Its archive thread saves a
+/// snapshot every 10 s and prunes the log to 512 MiB.
+#[test]
+#[ignore = "prints timings and writes 4 GB; run it with --nocapture"]
+fn measure_sync_latency_with_fragments_and_pruning() {
+    const TICK: Duration = Duration::from_millis(20);
+    const TICKS_PER_ROUND: u64 = 5;
+    let directory = DataDirectory::new();
+    let (storage, mut writer) = Storage::open(directory.path(), &CHAIN, OWNER, 512 << 20).unwrap();
+    let build_fragment = |round, tick: u64, author| {
+        let submissions = vec![vec![tick as u8; 11_800].into()];
+        let body = FragmentBody { round, author, submissions, ..FragmentBody::default() };
+        Arc::new(Fragment::with_tree(body).0)
+    };
+    let (snapshot_rounds, receiver) = mpsc::channel();
+    let archive = storage.clone();
+    let archiver = thread::spawn(move || {
+        for round in receiver {
+            let snapshot = build_snapshot_at(round, SNAPSHOT_BYTES);
+            archive.archive(vec![ArchiveCommand::SaveSnapshot(snapshot)]).unwrap();
+        }
+    });
+    let (start, mut latencies) = (Instant::now(), Vec::new());
+    for round in Round::iter(Round(1)..=Round(600)) {
+        let (mut payload, mut commands) = (Vec::new(), Vec::new());
+        for tick in round.0 * TICKS_PER_ROUND..(round.0 + 1) * TICKS_PER_ROUND {
+            for fragment in
+                (0..100).map(|author| build_fragment(round, tick, ValidatorIndex(author)))
+            {
+                payload.push(fragment.clone());
+                commands.push(LogCommand::AppendStreamFragment { fragment, is_promised: false });
+            }
+            if (tick + 1) % TICKS_PER_ROUND == 0 {
+                commands.extend(build_log_commands(round..=round, 10_000));
+                commands.pop();
+                commands.push(LogCommand::AppendPayload(CommitIndex(round.0), payload.clone()));
+            }
+            sleep_until(start + TICK * tick as u32);
+            let tick_start = Instant::now();
+            writer.execute(commands.drain(..).chain([LogCommand::Sync])).unwrap();
+            latencies.push(tick_start.elapsed());
+        }
+        if round.is_multiple_of(100) {
+            snapshot_rounds.send(round).unwrap();
+            let megabytes = storage.measure_used_bytes().unwrap() / 1_000_000;
+            println!("round {round}: {}, {megabytes} MB", describe_latencies(latencies.drain(..)));
+        }
+    }
+    drop(snapshot_rounds);
+    archiver.join().unwrap();
+    println!("pruning ended after {:.1?}", start.elapsed());
+}
+
+fn describe_latencies(latencies: impl Iterator<Item = Duration>) -> String {
+    let mut sorted: Vec<_> = latencies.collect();
+    sorted.sort();
+    let [p50, p99, max] = [50, 99, 100].map(|percent| sorted[(sorted.len() - 1) * percent / 100]);
+    format!("p50 {p50:9.2?} p99 {p99:9.2?} max {max:9.2?}")
 }
