@@ -21,7 +21,7 @@ pub const CHECKSUM_EXTENSION: &str = "checksums";
 pub const HANDOVER_EXTENSION: &str = "handover";
 pub const SEGMENT_EXTENSION: &str = "segment";
 pub const SNAPSHOT_EXTENSION: &str = "snapshot";
-/// Added to the name of a file while it is being written or removed.
+/// Added to the name of a file while it is being written or removed, or awaits reuse.
 const PARTIAL_EXTENSION: &str = "partial";
 /// Freeing blocks occupies the disk if the file system discards them, so it is done in steps.
 const REMOVAL_STEP_BYTES: u64 = 1 << 20;
@@ -195,11 +195,16 @@ impl Directory {
 
     /// Removes a file slowly and durably. A power loss cannot reorder removals.
     pub fn remove_file(&self, number: u64, extension: &str) -> Result<()> {
+        remove_in_steps(&self.retire_file(number, extension)?)
+    }
+
+    /// Durably gives a file a name under which the next start removes it, and returns that path.
+    pub fn retire_file(&self, number: u64, extension: &str) -> Result<PathBuf> {
         let path = self.get_file_path(number, extension);
         let partial_path = path.with_added_extension(PARTIAL_EXTENSION);
         access_path(&path, || fs::rename(&path, &partial_path))?;
         self.sync_entries()?;
-        remove_in_steps(&partial_path)
+        Ok(partial_path)
     }
 
     /// Creates the file at `path` atomically. `write` must create and sync the file that it is given.

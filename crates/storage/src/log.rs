@@ -6,6 +6,7 @@ mod recovery;
 mod writer;
 
 use std::collections::VecDeque;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
@@ -17,7 +18,7 @@ use proofledger_validator::{CommitSummary, LoggedFragment, PrefixFragment};
 
 use self::format::*;
 pub use self::writer::Appender;
-use crate::directory::{Directory, SEGMENT_EXTENSION};
+use crate::directory::{Directory, SEGMENT_EXTENSION, remove_in_steps};
 use crate::error::Result;
 use crate::record_file::RecordFile;
 
@@ -35,6 +36,9 @@ struct Catalog {
     active: SegmentContents,
     /// The most recently loaded indexes of sealed segments.
     cached_indexes: VecDeque<(u32, SegmentIndex)>,
+    /// The files of pruned segments. New segments overwrite them, because freeing and allocating
+    /// their blocks can take as long as filling them.
+    spare_paths: Vec<PathBuf>,
 }
 
 impl Catalog {
@@ -221,7 +225,7 @@ impl Log {
         Ok(found)
     }
 
-    /// Deletes the oldest segments while the log exceeds its limit. It keeps every commit after
+    /// Prunes the oldest segments while the log exceeds its limit. It keeps every commit after
     /// `commit_index`, every block and fragment from `min_round` up, and every open promise.
     pub fn prune_segments(&self, commit_index: CommitIndex, min_round: Round) -> Result<()> {
         let find_prunable_segment = |catalog: &Catalog| {
@@ -231,15 +235,29 @@ impl Log {
             let is_needed = oldest.commit_index > commit_index
                 || oldest.max_block_round >= min_round
                 || oldest.has_needed_fragment(min_round, &catalog.active.state);
-            (!is_needed && sealed_bytes + self.segment_bytes > self.max_bytes)
+            // The limit also covers the active segment and a spare file.
+            (!is_needed && sealed_bytes + 2 * self.segment_bytes > self.max_bytes)
                 .then_some(oldest.segment)
         };
         let mut guard = self.pruning_lock.upgradable_read();
         loop {
-            let Some(segment) = find_prunable_segment(&self.catalog.lock()) else { return Ok(()) };
+            let Some(segment) = find_prunable_segment(&self.catalog.lock()) else { break };
             guard.with_upgraded(|()| self.catalog.lock().sealed.pop_front());
-            self.directory.remove_file(segment.into(), SEGMENT_EXTENSION)?;
+            let path = self.directory.retire_file(segment.into(), SEGMENT_EXTENSION)?;
+            self.catalog.lock().spare_paths.push(path);
         }
+        drop(guard);
+        self.remove_surplus_spares()
+    }
+
+    /// Keeps one spare file. The caller has other work, so a call frees `MAX_SEGMENT_BYTES` at most.
+    fn remove_surplus_spares(&self) -> Result<()> {
+        let surplus_paths: Vec<_> = {
+            let paths = &mut self.catalog.lock().spare_paths;
+            let max_count = (MAX_SEGMENT_BYTES / self.segment_bytes) as usize;
+            paths.drain(..max_count.min(paths.len().saturating_sub(1))).collect()
+        };
+        surplus_paths.iter().try_for_each(|path| remove_in_steps(path))
     }
 
     fn open_segment(&self, segment: u32) -> Result<RecordFile> {

@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_types::decode;
@@ -13,6 +13,8 @@ use crate::error::{Result, access_path, report_corruption};
 
 /// The length of the body and its checksum, as little-endian `u32` values.
 pub const HEADER_BYTES: usize = 8;
+/// The unit in which the kernel writes a file, and which a power loss can damage.
+pub const SECTOR_BYTES: u64 = 4096;
 
 /// A record's checksum also covers its offset and the `seed` of its file, so a misplaced record is
 /// invalid. Peers do not know the seed, so no part of a block can pass for a record.
@@ -91,6 +93,8 @@ pub struct RecordWriter {
     buffer: Vec<u8>,
     /// The file offset of the start of `buffer`.
     buffer_offset: u64,
+    /// Each write is padded with zeros to a multiple of this.
+    write_alignment: u64,
 }
 
 impl RecordWriter {
@@ -102,11 +106,20 @@ impl RecordWriter {
             let file = File::options().write(true).create(true).truncate(false).open(&path)?;
             file.set_len(offset).map(|()| file)
         })?;
-        Ok(Self {
-            file: RecordFile { path, file, seed },
-            buffer: Vec::new(),
-            buffer_offset: offset,
-        })
+        let file = RecordFile { path, file, seed };
+        Ok(Self { file, buffer: Vec::new(), buffer_offset: offset, write_alignment: 1 })
+    }
+
+    /// Moves the file at `old_path` to `path`, and overwrites it from its start. Its old records
+    /// must have another `seed`. Whole sectors are written, which spares the kernel from reading
+    /// their old contents.
+    pub fn reuse(old_path: &Path, path: PathBuf, seed: u64) -> Result<Self> {
+        let file = access_path(old_path, || {
+            std::fs::rename(old_path, &path)?;
+            File::options().write(true).open(&path)
+        })?;
+        let file = RecordFile { path, file, seed };
+        Ok(Self { file, buffer: Vec::new(), buffer_offset: 0, write_alignment: SECTOR_BYTES })
     }
 
     /// Returns the offset of the next record.
@@ -126,8 +139,11 @@ impl RecordWriter {
     }
 
     pub fn flush_buffer(&mut self) -> Result<()> {
+        let end = self.get_offset();
+        self.buffer
+            .resize((end.next_multiple_of(self.write_alignment) - self.buffer_offset) as usize, 0);
         self.file.access_file(|file| file.write_all_at(&self.buffer, self.buffer_offset))?;
-        self.buffer_offset = self.get_offset();
+        self.buffer_offset = end;
         self.buffer.clear();
         Ok(())
     }
@@ -137,9 +153,10 @@ impl RecordWriter {
         self.file.access_file(File::sync_data)
     }
 
-    /// Moves the next record to a multiple of `alignment`. The buffer must have been flushed.
-    pub fn align_offset(&mut self, alignment: u64) {
+    /// Moves the next record to a new sector, so that a torn write cannot damage a synced one. The
+    /// buffer must have been flushed.
+    pub fn align_offset(&mut self) {
         assert!(self.buffer.is_empty(), "buffered records have fixed offsets");
-        self.buffer_offset = self.buffer_offset.next_multiple_of(alignment);
+        self.buffer_offset = self.buffer_offset.next_multiple_of(SECTOR_BYTES);
     }
 }

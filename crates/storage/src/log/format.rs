@@ -9,10 +9,10 @@ use proofledger_types::{CommitIndex, Digest, EpochIndex, Fragment, Round, Valida
 use proofledger_validator::{CommitSummary, PrefixFragment};
 
 use crate::error::Result;
-use crate::record_file::{HEADER_BYTES, RecordFile};
+use crate::record_file::{HEADER_BYTES, RecordFile, SECTOR_BYTES};
 
-/// Writes after a sync start at a multiple of this, so a torn write cannot damage a synced sector.
-pub const SECTOR_BYTES: u64 = 4096;
+/// The length of a [`Record::Synced`], with its header.
+const MARKER_BYTES: usize = HEADER_BYTES + 1 + size_of::<u64>();
 
 /// The position of a record, including its header.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -248,9 +248,13 @@ pub fn scan_segment(
         None => file.read_contents()?,
     };
     let find_body = |offset: u64| file.find_body(offset, bytes.get(offset as usize..)?);
-    let find_marker = |offset| match decode(find_body(offset)?) {
-        Ok(Record::Synced { end }) => Some((offset, end)),
-        _ => None,
+    // A reused file holds old payloads, whose bytes can look like the header of a long record.
+    let find_marker = |offset: u64| {
+        let marker = bytes[offset as usize..].first_chunk::<MARKER_BYTES>()?;
+        match decode(file.find_body(offset, marker)?) {
+            Ok(Record::Synced { end }) => Some((offset, end)),
+            _ => None,
+        }
     };
     let mut offset = 0;
     loop {

@@ -10,7 +10,7 @@ use proofledger_validator::{CommitSummary, PrefixFragment};
 use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
 
 use super::Log;
-use super::format::{Location, Record, SECTOR_BYTES, SegmentContents};
+use super::format::{Location, Record, SegmentContents};
 use crate::directory::SEGMENT_EXTENSION;
 use crate::error::{Result, report_corruption};
 use crate::record_file::RecordWriter;
@@ -195,7 +195,7 @@ impl Appender {
             self.log.directory.sync_entries()?;
         }
         self.log.catalog.lock().add_synced(&mut self.pending);
-        self.writer.align_offset(SECTOR_BYTES);
+        self.writer.align_offset();
         self.log.directory.add_written_bytes(self.writer.get_offset() - state.end_offset);
         // The marker is flushed at once so that it survives a crash of the process.
         self.write_record(Record::Synced { end: state.end_offset })?;
@@ -219,7 +219,12 @@ impl Appender {
 
 fn open_segment_writer(log: &Log, segment: u32, offset: u64) -> Result<RecordWriter> {
     let path = log.directory.get_file_path(segment.into(), SEGMENT_EXTENSION);
-    let writer = RecordWriter::open(path, log.directory.get_file_seed(segment.into()), offset)?;
+    let seed = log.directory.get_file_seed(segment.into());
+    let spare_path = log.catalog.lock().spare_paths.pop_if(|_| offset == 0);
+    let writer = match spare_path {
+        Some(spare_path) => RecordWriter::reuse(&spare_path, path, seed)?,
+        None => RecordWriter::open(path, seed, offset)?,
+    };
     // A sync that allocates no blocks has a much lower tail latency.
     let flags = FallocateFlags::empty();
     writer.file.access_file(|file| Ok(fallocate(file, flags, 0, log.segment_bytes)?))?;

@@ -68,27 +68,31 @@ fn measure_sync_latency_of_a_hundred_validators() {
     }
 }
 
-/// One validator logs 59 MB/s of fragments with a sync every 20 ms. Its archive thread saves a
-/// snapshot every 10 s and prunes the log to 512 MiB.
+/// One validator logs 59 MB/s of fragments with a sync every 20 ms. Its archive thread runs
+/// every second, saves a snapshot every 10 s and prunes the log to 1.5 GiB.
 #[test]
 #[ignore = "prints timings and writes 4 GB; run it with --nocapture"]
 fn measure_sync_latency_with_fragments_and_pruning() {
     const TICK: Duration = Duration::from_millis(20);
     const TICKS_PER_ROUND: u64 = 5;
     let directory = DataDirectory::new();
-    let (storage, mut writer) = Storage::open(directory.path(), &CHAIN, OWNER, 512 << 20).unwrap();
+    let (storage, mut writer) = Storage::open(directory.path(), &CHAIN, OWNER, 1536 << 20).unwrap();
     let build_fragment = |round, tick: u64, author| {
         let submissions = vec![vec![tick as u8; 11_800].into()];
         let body = FragmentBody { round, author, submissions, ..FragmentBody::default() };
         Arc::new(Fragment::with_tree(body).0)
     };
-    let (snapshot_rounds, receiver) = mpsc::channel();
+    let (checkpoint_rounds, receiver) = mpsc::channel();
     let archive = storage.clone();
     let archiver = thread::spawn(move || {
-        for round in receiver {
-            let snapshot = build_snapshot_at(round, SNAPSHOT_BYTES);
-            archive.archive(vec![ArchiveCommand::SaveSnapshot(snapshot)]).unwrap();
-        }
+        let archive_round = |round: Round| {
+            let snapshot =
+                round.is_multiple_of(100).then(|| build_snapshot_at(round, SNAPSHOT_BYTES));
+            let start = Instant::now();
+            archive.archive(Vec::from_iter(snapshot.map(ArchiveCommand::SaveSnapshot))).unwrap();
+            start.elapsed()
+        };
+        Vec::from_iter(receiver.into_iter().map(archive_round))
     });
     let (start, mut latencies) = (Instant::now(), Vec::new());
     for round in Round::iter(Round(1)..=Round(600)) {
@@ -110,15 +114,17 @@ fn measure_sync_latency_with_fragments_and_pruning() {
             writer.execute(commands.drain(..).chain([LogCommand::Sync])).unwrap();
             latencies.push(tick_start.elapsed());
         }
+        if round.is_multiple_of(10) {
+            checkpoint_rounds.send(round).unwrap();
+        }
         if round.is_multiple_of(100) {
-            snapshot_rounds.send(round).unwrap();
             let megabytes = storage.measure_used_bytes().unwrap() / 1_000_000;
             println!("round {round}: {}, {megabytes} MB", describe_latencies(latencies.drain(..)));
         }
     }
-    drop(snapshot_rounds);
-    archiver.join().unwrap();
-    println!("pruning ended after {:.1?}", start.elapsed());
+    drop(checkpoint_rounds);
+    let durations = archiver.join().unwrap().split_off(30);
+    println!("archive calls of the last 30 s: {}", describe_latencies(durations.into_iter()));
 }
 
 fn describe_latencies(latencies: impl Iterator<Item = Duration>) -> String {

@@ -354,7 +354,30 @@ fn pruning_keeps_the_limit_and_what_a_restart_needs() {
     }
 
     storage.archive(vec![ArchiveCommand::SaveSnapshot(build_snapshot_at(Round(500), 10))]).unwrap();
-    assert_eq!(directory.list_files("segment").len() as u64, MAX_LOG_BYTES / (32 << 10));
+    let file_counts = ["segment", "partial"].map(|extension| directory.list_files(extension).len());
+    assert_eq!(file_counts, [(MAX_LOG_BYTES / (32 << 10)) as usize - 1, 1]);
+}
+
+#[test]
+fn old_records_of_a_reused_file_stay_invisible() {
+    let directory = DataDirectory::new();
+    let (storage, mut writer) = directory.open_storage().unwrap();
+    // Equal blocks put the old records of a file at the offsets that the new ones will have.
+    let build_append = |round| LogCommand::AppendBlock(build_block(Round(round), 0, 3000).into());
+    let mut reused_count = 0;
+    for round in 1..=200 {
+        let spare_count = directory.list_files("partial").len();
+        writer.execute([build_append(round), LogCommand::Sync]).unwrap();
+        reused_count += spare_count - directory.list_files("partial").len();
+        let restarted = directory.copy_files();
+        let blocks = restarted.open_storage().unwrap().0.read_blocks(Round(0)).unwrap();
+        let rounds = blocks.iter().rev().map(|logged| logged.block.round().0);
+        assert!(rounds.eq((1..=round).rev().take(blocks.len().max(1))), "round {round}");
+        storage
+            .archive(vec![ArchiveCommand::SaveSnapshot(build_snapshot_at(Round(900), 10))])
+            .unwrap();
+    }
+    assert!(reused_count > 10, "only {reused_count} files were reused");
 }
 
 #[test]
