@@ -122,7 +122,7 @@ define_limits! {
     /// The checkpoints of one backfill request. It also bounds the hash chain in the evidence for a
     /// backfilled verdict, if any peer has the certificates for that.
     backfill_checkpoints: 1..=32,
-    /// The summaries of one inventory, and the items of one blob.
+    /// The summaries of one summary page, and the items of one blob.
     catch_up_items: backfill_checkpoints + 1..=512,
     /// The length of every chunk of a blob except the last, which is shorter.
     blob_chunk_bytes: (backfill_checkpoints + 1) * MAX_CHECKPOINT_BYTES..=2 << 20,

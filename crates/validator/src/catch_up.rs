@@ -21,8 +21,8 @@ use tracing::{debug, info};
 
 use crate::sequence_state::SequenceState;
 use crate::{
-    ArchiveCommand, BlobId, CatchUpRequest, CatchUpResponse, Config, HistoryGap, Inventory,
-    Snapshot,
+    ArchiveCommand, BlobId, CatchUpRequest, CatchUpResponse, Config, HistoryGap, Snapshot,
+    SummaryPage,
 };
 use backfill::Backfill;
 use commits::CommitFetch;
@@ -31,16 +31,16 @@ use round_trips::RoundTrips;
 pub use server::serve_request;
 use snapshot::SnapshotFetch;
 
-/// The interval between inventory requests for the same commits while the DAG is behind.
+/// The interval between summary requests for the same commits while the DAG is behind.
 const BEHIND_PROBE_INTERVAL: Duration = Duration::from_millis(300);
 /// Without a commit for this long, plus four round intervals, peers are asked whether they have any.
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 const PROGRESS_LOG_INTERVAL: Duration = Duration::from_secs(2);
 /// One more chunk is in flight for each such part of the round trip, which sustains 4 MiB/s.
 const CHUNK_INTERVAL: Duration = Duration::from_millis(500);
-/// The same for inventories, which sustains 85 commits a second.
-const INVENTORY_INTERVAL: Duration = Duration::from_secs(6);
-/// The most consecutive inventories that one probe requests.
+/// The same for summary pages, which sustains 85 commits a second.
+const SUMMARY_PAGE_INTERVAL: Duration = Duration::from_secs(6);
+/// The most consecutive summary pages that one probe requests.
 const MAX_PROBE_DEPTH: usize = 6;
 
 /// How requests adapt to the distance from the network.
@@ -58,7 +58,8 @@ impl Link {
     }
 
     fn get_probe_depth(self) -> usize {
-        MAX_PROBE_DEPTH.min(1 + (self.round_trip.as_secs() / INVENTORY_INTERVAL.as_secs()) as usize)
+        MAX_PROBE_DEPTH
+            .min(1 + (self.round_trip.as_secs() / SUMMARY_PAGE_INTERVAL.as_secs()) as usize)
     }
 }
 
@@ -74,7 +75,7 @@ pub(crate) struct LocalIndexes {
 /// A blob that is needed, and the most bytes that it can have.
 type BlobRequest = (BlobId, u64);
 
-/// The unverified claims of a peer's last inventory.
+/// The unverified claims of a peer's last summary page.
 #[derive(Clone, Copy, Default)]
 struct PeerClaims {
     last_commit_index: CommitIndex,
@@ -178,8 +179,8 @@ impl CatchUp {
     ) {
         self.has_new_response = true;
         let (blob, offset, chunk) = match response {
-            CatchUpResponse::Inventory(inventory) => {
-                return self.handle_inventory(now, peer, inventory);
+            CatchUpResponse::Summaries(page) => {
+                return self.handle_summary_page(now, peer, page);
             }
             CatchUpResponse::Chunk { blob, offset, bytes } => (blob, offset, bytes),
             CatchUpResponse::Fragments(_) => return,
@@ -206,8 +207,8 @@ impl CatchUp {
         }
     }
 
-    fn handle_inventory(&mut self, now: Duration, peer: ValidatorIndex, inventory: Inventory) {
-        let Inventory { last_commit_index, snapshot_commit_index, summaries } = inventory;
+    fn handle_summary_page(&mut self, now: Duration, peer: ValidatorIndex, page: SummaryPage) {
+        let SummaryPage { last_commit_index, snapshot_commit_index, summaries } = page;
         self.claims[peer.to_usize()] = PeerClaims { last_commit_index, snapshot_commit_index };
         self.network = PeerClaims {
             last_commit_index: self.find_backed_claim(|claims| claims.last_commit_index),
@@ -319,7 +320,7 @@ impl CatchUp {
             Some(start) if is_probe_due || start >= last_end => {
                 self.last_probe = (start, now);
                 for _ in 0..link.get_probe_depth() {
-                    self.request_inventories(now, self.last_probe.0, &mut requests);
+                    self.request_summary_pages(now, self.last_probe.0, &mut requests);
                     self.last_probe.0 += self.epoch.limits().catch_up_items as u64;
                 }
             }
@@ -327,7 +328,7 @@ impl CatchUp {
             // If the attested commits were pruned, only a new claim reveals the snapshot after them.
             None if is_probe_due && (has_late_chunk || is_stalled) => {
                 self.last_probe.1 = now;
-                self.request_inventories(now, CommitIndex(0), &mut requests);
+                self.request_summary_pages(now, CommitIndex(0), &mut requests);
             }
             _ => {}
         }
@@ -350,7 +351,7 @@ impl CatchUp {
     }
 
     /// Asks every peer to attest the commits from `start`.
-    fn request_inventories(
+    fn request_summary_pages(
         &mut self,
         now: Duration,
         start: CommitIndex,
@@ -358,7 +359,7 @@ impl CatchUp {
     ) {
         let peers = self.downloader.iter_connected_peers();
         let peers = peers.filter(|&peer| self.round_trips.try_open_request(now, peer));
-        requests.extend(peers.map(|peer| (peer, CatchUpRequest::Inventory { start })));
+        requests.extend(peers.map(|peer| (peer, CatchUpRequest::Summaries { start })));
     }
 }
 

@@ -88,7 +88,7 @@ impl PeerMessage {
         match self {
             Self::Consensus(Message::Block(envelope)) => SendClass::Block(envelope.block.digest()),
             Self::Stream(StreamMessage::Fragment { .. }) => SendClass::Fragment,
-            Self::CatchUpResponse(CatchUpResponse::Inventory(_)) => SendClass::Urgent,
+            Self::CatchUpResponse(CatchUpResponse::Summaries(_)) => SendClass::Urgent,
             Self::CatchUpResponse(_) => SendClass::Response,
             _ => SendClass::Urgent,
         }
@@ -159,7 +159,7 @@ pub enum BlobId {
 /// A request that [`crate::serve_request`] can answer from disk.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum CatchUpRequest {
-    Inventory { start: CommitIndex },
+    Summaries { start: CommitIndex },
     Chunk { blob: BlobId, offset: u64 },
     Fragments(FragmentRequest),
 }
@@ -181,7 +181,7 @@ pub struct FragmentResponse {
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum CatchUpResponse {
-    Inventory(Inventory),
+    Summaries(SummaryPage),
     /// `bytes` is `None` if the sender lacks the blob.
     Chunk {
         blob: BlobId,
@@ -193,7 +193,7 @@ pub enum CatchUpResponse {
 
 /// What a validator can serve.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct Inventory {
+pub struct SummaryPage {
     pub last_commit_index: CommitIndex,
     /// The commit index of the latest snapshot, or 0.
     pub snapshot_commit_index: CommitIndex,

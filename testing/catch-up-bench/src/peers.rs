@@ -67,10 +67,10 @@ impl Peers {
         };
         let mut reply =
             serve_request(&*self.storage, &request, self.chain.genesis_epoch().limits())?;
-        if let PeerMessage::CatchUpResponse(CatchUpResponse::Inventory(inventory)) = &mut reply
+        if let PeerMessage::CatchUpResponse(CatchUpResponse::Summaries(page)) = &mut reply
             && !self.offers_snapshot.load(Ordering::Relaxed)
         {
-            inventory.snapshot_commit_index = CommitIndex(0);
+            page.snapshot_commit_index = CommitIndex(0);
         }
         Ok(Some(reply))
     }

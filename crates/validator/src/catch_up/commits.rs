@@ -11,7 +11,7 @@ use proofledger_types::{CommitIndex, Epoch, ValidatorIndex};
 use super::{BlobRequest, Link, MAX_PROBE_DEPTH, decode_items, measure_blob};
 use crate::{BlobId, CommitSummary};
 
-/// An inventory extends the previous ones of its peer only while they name fewer ignored blocks.
+/// A summary page extends the previous ones of its peer only while they name fewer ignored blocks.
 const MAX_RETAINED_IGNORED_BLOCKS: usize = 1 << 18;
 
 /// Consecutive commits that form one blob.
@@ -24,7 +24,7 @@ struct CommitRange {
 
 pub(super) struct CommitFetch {
     epoch: Arc<Epoch>,
-    /// The summaries in the last consecutive inventories of each validator.
+    /// The summaries in the last consecutive summary pages of each validator.
     attestations: Vec<Vec<CommitSummary>>,
     ranges: VecDeque<CommitRange>,
     /// The attested summaries that follow `ranges`.

@@ -1,4 +1,4 @@
-//! Measures the round trip to the network with inventory requests, which peers answer in order.
+//! Measures the round trip to the network with summary requests, which peers answer in order.
 
 use std::cmp::Reverse;
 use std::collections::VecDeque;
@@ -8,7 +8,7 @@ use proofledger_types::{Committee, ValidatorIndex};
 
 /// The longest round trip that timeouts follow. A request is forgotten after twice as long.
 const MAX_ROUND_TRIP: Duration = Duration::from_secs(60);
-/// A peer with this many unanswered inventory requests gets no further one.
+/// A peer with this many unanswered summary requests gets no further one.
 const MAX_OPEN_REQUESTS: usize = 16;
 
 #[derive(Clone, Default)]

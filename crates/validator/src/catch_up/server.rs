@@ -2,7 +2,9 @@
 
 use proofledger_types::{CheckpointIndex, CommitIndex, Limits, encode};
 
-use crate::{BlobId, CatchUpRequest, CatchUpResponse, Inventory, PeerMessage, Store, StoreResult};
+use crate::{
+    BlobId, CatchUpRequest, CatchUpResponse, PeerMessage, Store, StoreResult, SummaryPage,
+};
 
 /// Builds the answer to `request`. It reads the disk, so it belongs off the sequencer's thread.
 pub fn serve_request(
@@ -11,11 +13,11 @@ pub fn serve_request(
     limits: &Limits,
 ) -> StoreResult<PeerMessage> {
     let response = match *request {
-        CatchUpRequest::Inventory { start } => {
+        CatchUpRequest::Summaries { start } => {
             let snapshot = store.read_snapshot_checkpoint()?;
             let snapshot_commit_index =
                 snapshot.map_or(CommitIndex(0), |certified| certified.checkpoint.commit_index);
-            CatchUpResponse::Inventory(Inventory {
+            CatchUpResponse::Summaries(SummaryPage {
                 summaries: store.read_summaries(start, limits.catch_up_items)?,
                 last_commit_index: store.get_last_summary_index().max(snapshot_commit_index),
                 snapshot_commit_index,

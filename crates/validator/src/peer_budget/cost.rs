@@ -32,7 +32,7 @@ const SUBMISSION_COST: Cost = 200;
 const MIN_SUBMISSION_BYTES: usize = 90;
 /// A BLS signature.
 const PAIRING_COST: Cost = 1_500_000;
-/// Looking up the blocks of one request, or the summaries of one inventory.
+/// Looking up the blocks of one request, or the summaries of one summary page.
 const LOOKUP_COST: Cost = 100_000;
 /// A TLS handshake, and the latest own block that follows it.
 pub(crate) const CONNECTION_COST: Cost = 2_000_000;
@@ -86,7 +86,7 @@ pub(super) fn estimate_message(message: &PeerMessage, byte_count: usize) -> Cost
         | PeerMessage::Consensus(Message::ProbeResponse(_)) => 0,
         PeerMessage::Consensus(Message::Equivocation(_)) => 2 * SIGNATURE_COST,
         PeerMessage::Replication(_) | PeerMessage::Consensus(Message::Floor(_)) => REPLICATION_COST,
-        PeerMessage::CatchUpResponse(CatchUpResponse::Inventory(_)) => LOOKUP_COST + field_cost,
+        PeerMessage::CatchUpResponse(CatchUpResponse::Summaries(_)) => LOOKUP_COST + field_cost,
         PeerMessage::CatchUpResponse(CatchUpResponse::Chunk { .. }) => LOOKUP_COST,
         PeerMessage::Consensus(
             Message::FetchRequest(_) | Message::HistoryRequest { .. } | Message::ProbeRequest(_),
@@ -118,7 +118,7 @@ pub(crate) fn estimate_answer(byte_count: usize) -> Cost {
 /// Returns the size that is reserved for the answer to `request` before it is read from disk.
 pub fn estimate_answer_bytes(limits: &Limits, request: &CatchUpRequest) -> usize {
     match request {
-        CatchUpRequest::Inventory { .. } => limits.catch_up_items * SUMMARY_BYTES,
+        CatchUpRequest::Summaries { .. } => limits.catch_up_items * SUMMARY_BYTES,
         CatchUpRequest::Chunk { .. } => limits.blob_chunk_bytes,
         CatchUpRequest::Fragments(request) => request.count_answer_bytes(limits),
     }

@@ -107,12 +107,12 @@ pub fn check_catch_up_request(history: &Network, request: CatchUpRequest) {
     let limits = Limits::default();
     match (request.clone(), serve_request(&*history.storage, &request, &limits).unwrap()) {
         (
-            CatchUpRequest::Inventory { start },
-            PeerMessage::CatchUpResponse(CatchUpResponse::Inventory(inventory)),
+            CatchUpRequest::Summaries { start },
+            PeerMessage::CatchUpResponse(CatchUpResponse::Summaries(page)),
         ) => {
-            let indexes = inventory.summaries.iter().map(|summary| summary.index);
-            let expected = CommitIndex::iter(start..=inventory.last_commit_index)
-                .take_while(|&index| index > 0);
+            let indexes = page.summaries.iter().map(|summary| summary.index);
+            let expected =
+                CommitIndex::iter(start..=page.last_commit_index).take_while(|&index| index > 0);
             assert!(indexes.eq(expected.take(limits.catch_up_items)));
         }
         (

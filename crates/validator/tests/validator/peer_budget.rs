@@ -95,7 +95,7 @@ fn list_messages(network: &Network) -> Vec<PeerMessage> {
     messages.extend(streams.map(PeerMessage::Stream));
     messages.extend([
         PeerMessage::RecoveryQuery,
-        PeerMessage::CatchUpRequest(CatchUpRequest::Inventory { start: CommitIndex(1) }),
+        PeerMessage::CatchUpRequest(CatchUpRequest::Summaries { start: CommitIndex(1) }),
         PeerMessage::CatchUpRequest(CatchUpRequest::Chunk { blob, offset: 0 }),
         PeerMessage::CatchUpResponse(CatchUpResponse::Chunk { blob, offset: 0, bytes: None }),
     ]);

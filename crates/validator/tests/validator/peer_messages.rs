@@ -40,7 +40,7 @@ fn generate_blob() -> impl Strategy<Value = BlobId> {
 fn generate_catch_up_request() -> impl Strategy<Value = CatchUpRequest> {
     prop_oneof![
         generate_integer()
-            .prop_map(|start| CatchUpRequest::Inventory { start: CommitIndex(start) }),
+            .prop_map(|start| CatchUpRequest::Summaries { start: CommitIndex(start) }),
         (generate_blob(), generate_integer())
             .prop_map(|(blob, offset)| CatchUpRequest::Chunk { blob, offset }),
     ]
@@ -55,8 +55,8 @@ fn generate_catch_up_response() -> impl Strategy<Value = CatchUpResponse> {
             ignored_blocks,
         },
     );
-    let inventory = (generate_integer(), generate_integer(), vec(summary, 0..4)).prop_map(
-        |(last_commit_index, snapshot_commit_index, summaries)| Inventory {
+    let page = (generate_integer(), generate_integer(), vec(summary, 0..4)).prop_map(
+        |(last_commit_index, snapshot_commit_index, summaries)| SummaryPage {
             last_commit_index: CommitIndex(last_commit_index),
             snapshot_commit_index: CommitIndex(snapshot_commit_index),
             summaries,
@@ -64,7 +64,7 @@ fn generate_catch_up_response() -> impl Strategy<Value = CatchUpResponse> {
     );
     let chunk = (generate_blob(), generate_integer(), any::<Option<Vec<u8>>>())
         .prop_map(|(blob, offset, bytes)| CatchUpResponse::Chunk { blob, offset, bytes });
-    prop_oneof![inventory.prop_map(CatchUpResponse::Inventory), chunk]
+    prop_oneof![page.prop_map(CatchUpResponse::Summaries), chunk]
 }
 
 fn generate_replication() -> impl Strategy<Value = ReplicationMessage> {

@@ -49,7 +49,7 @@ fn check_restart(missed_rounds: u64, is_disk_erased: bool, max_round_trips: u64)
 
 #[test]
 fn validator_behind_a_12_s_link_catches_up_by_commits() {
-    // One round trip measures the link, one brings all inventories and one all commits.
+    // One round trip measures the link, one brings all summary pages and one all commits.
     check_restart(1600, false, 4);
 }
 

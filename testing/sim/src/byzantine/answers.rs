@@ -7,7 +7,7 @@ use proofledger_consensus::Commit;
 use proofledger_types::{
     CheckpointRecord, CommitIndex, Fragment, FragmentBody, Round, decode, encode,
 };
-use proofledger_validator::{BlobId, CatchUpResponse, Inventory, PeerMessage, Store};
+use proofledger_validator::{BlobId, CatchUpResponse, PeerMessage, Store, SummaryPage};
 use rand::RngExt;
 use rand::seq::IndexedMutRandom;
 
@@ -31,8 +31,8 @@ pub fn falsify_answer(
             answer.round =
                 if defect == AnswerDefect::InflatedClaims { Round::MAX } else { Round(0) };
         }
-        PeerMessage::CatchUpResponse(CatchUpResponse::Inventory(inventory)) => {
-            falsify_inventory(inventory, defect, disk)
+        PeerMessage::CatchUpResponse(CatchUpResponse::Summaries(page)) => {
+            falsify_summary_page(page, defect, disk)
         }
         PeerMessage::CatchUpResponse(CatchUpResponse::Fragments(response)) => match defect {
             AnswerDefect::Slow => return draw_delay(random, MAX_ANSWER_DELAY),
@@ -72,10 +72,10 @@ pub fn falsify_answer(
     Duration::ZERO
 }
 
-fn falsify_inventory(inventory: &mut Inventory, defect: AnswerDefect, disk: &Disk) {
+fn falsify_summary_page(page: &mut SummaryPage, defect: AnswerDefect, disk: &Disk) {
     match defect {
         AnswerDefect::ForgedCommits => {
-            for summary in &mut inventory.summaries {
+            for summary in &mut page.summaries {
                 let Ok(Some(bytes)) = disk.read_commit(summary.index) else { continue };
                 let forged = forge_commit(decode(&bytes).expect("a stored commit decodes"));
                 (summary.digest, summary.byte_count) =
@@ -83,16 +83,15 @@ fn falsify_inventory(inventory: &mut Inventory, defect: AnswerDefect, disk: &Dis
             }
         }
         AnswerDefect::FalseIgnoredBlocks => {
-            inventory.summaries.iter_mut().for_each(|summary| summary.ignored_blocks = vec![0, 1]);
+            page.summaries.iter_mut().for_each(|summary| summary.ignored_blocks = vec![0, 1]);
         }
         AnswerDefect::InflatedClaims => {
-            (inventory.last_commit_index, inventory.snapshot_commit_index) =
+            (page.last_commit_index, page.snapshot_commit_index) =
                 (CommitIndex::MAX, CommitIndex::MAX);
         }
         AnswerDefect::Empty => {
-            (inventory.last_commit_index, inventory.snapshot_commit_index) =
-                (CommitIndex(0), CommitIndex(0));
-            inventory.summaries.clear();
+            (page.last_commit_index, page.snapshot_commit_index) = (CommitIndex(0), CommitIndex(0));
+            page.summaries.clear();
         }
         AnswerDefect::OmittedSlashes | AnswerDefect::FlippedBit | AnswerDefect::Slow => {}
     }

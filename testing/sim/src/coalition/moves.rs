@@ -178,7 +178,7 @@ impl Coalition {
         let message = match self.random.random_range(0..8) {
             0 => PeerMessage::RecoveryQuery,
             1 => PeerMessage::Stream(StreamMessage::Ping),
-            2 => PeerMessage::CatchUpRequest(CatchUpRequest::Inventory { start }),
+            2 => PeerMessage::CatchUpRequest(CatchUpRequest::Summaries { start }),
             3 => PeerMessage::CatchUpRequest(CatchUpRequest::Chunk { blob, offset: 0 }),
             4 => PeerMessage::CatchUpResponse(CatchUpResponse::Chunk {
                 blob,

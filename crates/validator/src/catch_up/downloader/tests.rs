@@ -50,7 +50,7 @@ enum Attack {
     FalseSnapshot,
 }
 
-/// Returns a downloader whose faulty peers have answered inventory requests fastest.
+/// Returns a downloader whose faulty peers have answered summary requests fastest.
 fn connect_committee() -> Downloader {
     let mut downloader = Downloader::new(&Committee::new(vec![Stake(1); 100]), CHUNK_BYTES);
     for peer in (0..100).map(ValidatorIndex) {
