@@ -107,6 +107,17 @@ describe("the explorer", () => {
     }
   });
 
+  test("returns from page 25 to the first", async () => {
+    const { items: slots } = await waitForJson("periods/0/missing?limit=400");
+    await page.goto(`${baseUrl}/#/period/0`);
+    const panel = getPanel("Missing proofs");
+    for (let step = 1; step <= 48; step++) {
+      await panel.getByRole("button", { name: step <= 24 ? "Next" : "Previous" }).click();
+      const name = String(slots[15 * Math.min(step, 48 - step)]);
+      await panel.getByRole("link", { name, exact: true }).waitFor();
+    }
+  });
+
   test("explains a slashed slot with evidence that verifies", async () => {
     const { slot, provider } = await waitForOutageSlash();
     await page.goto(`${baseUrl}/#/slot/${slot}/0`);

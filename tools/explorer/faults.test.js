@@ -31,6 +31,34 @@ describe("after every slot is evicted", () => {
     await getPanel("Challenges filed").getByText("0", { exact: true }).waitFor();
   });
 
+  test("a provider's page marks its evictions, debt and pending deposit", async () => {
+    const path = "v1/providers/0";
+    const json = await (await devnet.waitForResponse(path)).json();
+    await page.route(`**/${path}`, (route) =>
+      route.fulfill({ json: { ...json, debt: 700, pending_deposit: 1200 } }),
+    );
+    await openView("provider/0");
+    await getPanel("Slashes").getByText("evicted").first().waitFor();
+    await getPanel("Collateral").getByText("debt of 700").waitFor();
+    await getPanel("Collateral").getByText("1,200 deposited").waitFor();
+  });
+
+  test("a period without providers does not read as fully proved", async () => {
+    await openView("period/1");
+    await getPanel("Certificate")
+      .getByText(/^\d+ slots had no provider$/)
+      .waitFor();
+    assert.doesNotMatch(await getPanel("Certificate").innerText(), /0 of \d+ slots/);
+  });
+
+  test("the overview shows saturation", async () => {
+    const peers = await (await devnet.waitForResponse("v1/validators")).json();
+    for (const index of [2, 3]) peers[index].queue_delay = 45;
+    await page.route("**/v1/validators", (route) => route.fulfill({ json: peers }));
+    await page.getByText("evidence waits at validators with 50% of stake").waitFor();
+    await getPanel("Validators").getByText("450 ms").first().waitFor();
+  });
+
   test("the verdict of a closed period shows a slash for a challenge", async () => {
     const path = "v1/periods/0/slots/0/explanation";
     const json = await (await devnet.waitForResponse(path)).json();

@@ -50,6 +50,11 @@ describe("in a period that stays open", () => {
     await getPanel("State").getByText("only this challenge").waitFor();
     await getPanel("Verdict").getByText("burned 100 of the collateral of provider 0").waitFor();
     await getPanel("Verdict").getByRole("link", { name: "Slot 4" }).waitFor();
+    for (const path of ["slot/4", "customer/0"]) {
+      await openView(path);
+      const name = new RegExp(`^${ledger.challenge_count} 4 0 missing `);
+      await getPanel("Closed challenges").getByRole("row", { name }).waitFor();
+    }
   });
 
   test("a slot view announces a release", async () => {

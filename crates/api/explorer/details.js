@@ -1,6 +1,6 @@
 // The views that a search leads to.
 
-/** @import { CertifiedCheckpoint, ChallengeInfo, CustomerAccount, Explanation, Offer, ProviderAccount, Slash, SlotHistoryEntry, SlotInfo } from "openapi-schema" */
+/** @import { CertifiedCheckpoint, ChallengeInfo, ClosedChallenge, CustomerAccount, Explanation, Offer, Page_SlotHistoryEntry, PeriodSummary, ProviderAccount, Slash, SlotHistoryEntry, SlotInfo } from "openapi-schema" */
 /** @import { Columns } from "./components.js" */
 /** @import { Network } from "./main.js" */
 /** @typedef {SlotInfo & { slash: Slash | null }} SlotState a slot with its slash in the open period */
@@ -46,6 +46,25 @@ const HISTORY_COLUMNS = {
   Verdict: (entry) => renderVerdictBadge(entry),
   Closed: (entry) => formatDateTime(entry.time_ms),
   Slashed: ({ slash }) => (slash ? formatNumber(slash.amount) : "–"),
+  Provider: ({ provider }) => (provider == null ? "–" : createLink("provider", provider)),
+};
+
+/** @type {Columns<Slash & { is_eviction: boolean }>} */
+const PROVIDER_SLASH_COLUMNS = {
+  ...SLASH_COLUMNS,
+  Slot: ({ slot, is_eviction }) =>
+    is_eviction
+      ? createElement("span", {}, createLink("slot", slot), " ", createBadge("bad", "evicted"))
+      : createLink("slot", slot),
+};
+
+/** @type {Columns<ClosedChallenge>} */
+const CLOSED_CHALLENGE_COLUMNS = {
+  Challenge: (entry) => createLink("challenge", entry.challenge),
+  Slot: (entry) => createLink("slot", entry.slot),
+  Customer: ({ customer }) => (customer == null ? "–" : createLink("customer", customer)),
+  Verdict: (entry) => renderVerdictBadge(entry),
+  Closed: (entry) => formatDateTime(entry.time_ms),
 };
 
 /** @type {Columns<ChallengeInfo>} */
@@ -84,7 +103,11 @@ export async function renderProvider(network, provider) {
       name: "slashes",
       title: "Slashes",
       path: `slashes?provider=${provider}&order=descending&`,
-      columns: SLASH_COLUMNS,
+      columns: PROVIDER_SLASH_COLUMNS,
+      fetchRow: async (/** @type {Slash} */ slash) => ({
+        ...slash,
+        is_eviction: await hasCausedEviction(network, slash),
+      }),
     }),
     renderPagedPanel({
       name: "slots",
@@ -111,6 +134,12 @@ export async function renderProvider(network, provider) {
       "Collateral",
       formatNumber(account.collateral),
       renderCollateralWarning(network, account),
+      account.pending_deposit
+        ? `${formatNumber(account.pending_deposit)} deposited, and added when period ${account.period + 1} opens`
+        : "",
+      account.debt
+        ? createBadge("bad", `debt of ${formatNumber(account.debt)}, which covers no slot`)
+        : "",
     ),
     createStatistic(
       "Proofs counted",
@@ -133,6 +162,34 @@ export async function renderProvider(network, provider) {
 }
 
 /**
+ * Returns whether `slash` completes the misses that evict a slot, which its provider no longer holds.
+ * @param {Network} network
+ * @param {Slash} slash
+ */
+async function hasCausedEviction({ genesis }, { slot, period, provider }) {
+  const missCount = genesis.parameters.eviction_miss_count;
+  if (!missCount || (await fetchJson(`slots/${slot}`)).provider === provider) return false;
+  /** @type {Page_SlotHistoryEntry} */
+  const { items } = await fetchJson(
+    `slots/${slot}/history?order=descending&cursor=${period}&limit=${missCount}`,
+  );
+  const misses = items.filter(
+    (entry) => entry.verdict === "missing" && entry.provider === provider,
+  );
+  return misses.length === missCount && misses[0].period === period;
+}
+
+/** @param {string} filter a query parameter */
+function renderClosedChallenges(filter) {
+  return renderPagedPanel({
+    name: "challenges",
+    title: "Closed challenges",
+    path: `challenges?${filter}&order=descending&`,
+    columns: CLOSED_CHALLENGE_COLUMNS,
+  });
+}
+
+/**
  * @param {Network} _network
  * @param {number} customer
  */
@@ -148,6 +205,7 @@ export async function renderCustomer(_network, customer) {
   return [
     createBlock("note", "Public key ", createCode(account.public_key)),
     createBlock("statistics", quota, filed),
+    await renderClosedChallenges(`customer=${customer}`),
   ];
 }
 
@@ -186,6 +244,7 @@ export async function renderSlot(network, slot, lastPeriod) {
     ...(await Promise.all(verdicts)),
     olderPeriod < 0 ? "" : createVerdictLink(slot, olderPeriod, "Earlier periods"),
     await history,
+    await renderClosedChallenges(`slot=${slot}`),
   ];
 }
 
@@ -278,7 +337,7 @@ async function renderCertificate({ genesis }, path) {
       `${closed?.period}${closed?.is_void ? " (void)" : ""}`,
     ),
     "Missing proofs": closed
-      ? `${formatNumber(checkpoint.missing_proof_count)} of ${formatNumber(closed.slot_count)} slots`
+      ? formatMissingProofs(await fetchJson(`periods/${closed.period}`))
       : "–",
     "Missed challenges": `${formatNumber(checkpoint.missed_challenge_count)} of the ${formatNumber(closedChallengeCount)} due at this checkpoint`,
     "Missing root": createCode(checkpoint.missing_root),
@@ -293,6 +352,20 @@ async function renderCertificate({ genesis }, path) {
     fields,
     createBlock("actions", createDownloadLink(path, "Download certificate")),
   );
+}
+
+/** @param {PeriodSummary} summary */
+function formatMissingProofs({ missing_count, owed_count, slot_count }) {
+  if (owed_count == null) {
+    return `${formatNumber(missing_count)} of ${formatNumber(slot_count)} slots, with or without a provider`;
+  }
+  const text = `${formatNumber(missing_count)} of ${formatNumber(owed_count)} slots`;
+  if (owed_count === slot_count) return text;
+  const unowed = createBadge(
+    "warning",
+    `${formatNumber(slot_count - owed_count)} slots had no provider`,
+  );
+  return owed_count === 0 ? unowed : createElement("span", {}, text, " ", unowed);
 }
 
 /**
@@ -372,9 +445,10 @@ function renderProofState({ provider, is_proved, slash }) {
  * @param {Network} network
  * @param {ProviderAccount} account
  */
-function renderCollateralWarning({ genesis }, { collateral, owed_count }) {
-  const coveredCount = BigInt(collateral) / BigInt(genesis.parameters.slash_amount);
-  if (coveredCount === 0n) return createBadge("bad", "less than one slash");
+function renderCollateralWarning({ genesis }, { collateral, debt, owed_count }) {
+  const coveredCount =
+    (BigInt(collateral) - BigInt(debt ?? 0)) / BigInt(genesis.parameters.slash_amount);
+  if (coveredCount <= 0n) return createBadge("bad", "less than one slash");
   const text = `covers ${formatNumber(Number(coveredCount))} of ${formatNumber(owed_count)} slots`;
   return coveredCount < owed_count ? createBadge("bad", text) : "";
 }

@@ -9,6 +9,9 @@ import { formatName, formatNumber, formatPercentage, sumStake } from "./format.j
 
 /** A connected validator whose latest block is more than this many rounds old is lagging. */
 const MAX_LAG_ROUNDS = 10;
+/** A `queue_delay` counts in this unit. From `SATURATED_QUEUE_DELAY`, a validator is saturated. */
+const QUEUE_DELAY_UNIT_MS = 10;
+const SATURATED_QUEUE_DELAY = 30;
 const MAX_NAMED_VALIDATORS = 8;
 
 /** @satisfies {Record<string, Tone>} in descending order of severity */
@@ -138,5 +141,30 @@ export function renderUnknownDeadline({ status: { consensus, ledger } }) {
       ? "no quorum"
       : `this validator is ${formatName(consensus.phase)}`,
     `closes at round ${formatNumber(ledger.deadline_round)}`,
+  );
+}
+
+/** @param {number | null | undefined} queueDelay */
+export function renderQueueDelay(queueDelay) {
+  if (queueDelay == null) return "–";
+  const text = `${formatNumber(queueDelay * QUEUE_DELAY_UNIT_MS)} ms`;
+  return queueDelay < SATURATED_QUEUE_DELAY ? text : createBadge("warning", text);
+}
+
+/**
+ * Explains why deadlines move, while more than 1/3 of stake is saturated.
+ * @param {Network} network
+ */
+export function renderSaturation({ genesis, peers }) {
+  const totalStake = sumStake(genesis);
+  const stake = sumStake(
+    genesis,
+    (index) => (peers[index].queue_delay ?? 0) >= SATURATED_QUEUE_DELAY,
+  );
+  if (3 * stake <= totalStake) return "";
+  return createBlock(
+    "message warning",
+    `The network is saturated: evidence waits at validators with ${formatPercentage(stake, totalStake)} ` +
+      "of stake. Deadlines are postponed, and new challenges may be refused.",
   );
 }

@@ -1,6 +1,6 @@
 // The live overview of the network.
 
-/** @import { CertifiedCheckpoint, Page_CheckpointInfo, Page_ProgressSample, Page_Slash } from "openapi-schema" */
+/** @import { CertifiedCheckpoint, Page_CheckpointInfo, Page_ProgressSample, Page_Slash, PeriodSummary } from "openapi-schema" */
 /** @import { ProgressSample } from "./chart.js" */
 /** @import { Network } from "./main.js" */
 
@@ -25,7 +25,12 @@ import {
   formatTime,
   sumStake,
 } from "./format.js";
-import { rankValidators, renderUnknownDeadline } from "./health.js";
+import {
+  rankValidators,
+  renderQueueDelay,
+  renderSaturation,
+  renderUnknownDeadline,
+} from "./health.js";
 import { renderUpgrade } from "./upgrade.js";
 
 const RECENT_ROW_COUNT = 8;
@@ -50,6 +55,7 @@ export async function renderOverview(network) {
     createBlock("owed", "owed"),
   );
   return [
+    renderSaturation(network),
     renderStatistics(network),
     ...renderUpgrade(network),
     createPanel("Proofs received", legend, chart),
@@ -144,25 +150,38 @@ function renderValidators(network) {
     Name: (peer) => peer.name,
     Stake: (peer) => `${formatNumber(peer.stake)} (${formatPercentage(peer.stake, totalStake)})`,
     Round: (peer) => formatNumber(peer.round),
+    Queue: ({ validator, queue_delay }) =>
+      renderQueueDelay(
+        validator === network.status.validator ? network.status.consensus.queue_delay : queue_delay,
+      ),
     Health: (peer) => createBadge(peer.tone, peer.health),
   });
   table.classList.add("limited");
   return createBlock("validators", summary, table);
 }
 
+/**
+ * @param {number} period
+ * @returns {Promise<(CertifiedCheckpoint & { summary: PeriodSummary }) | null>}
+ */
+async function fetchClosing(period) {
+  const certified = await fetchOptionalJson(`periods/${period}/certificate`, "not_certified");
+  return certified && { ...certified, summary: await fetchJson(`periods/${period}`) };
+}
+
 /** @param {Network} network */
 async function renderPeriods({ genesis, status: { ledger } }) {
   const requests = Array.from({ length: Math.min(ledger.period, RECENT_PERIOD_COUNT) }, (_, age) =>
-    fetchOptionalJson(`periods/${ledger.period - 1 - age}/certificate`, "not_certified"),
+    fetchClosing(ledger.period - 1 - age),
   );
-  /** @type {(CertifiedCheckpoint | null)[]} */
   const closings = await Promise.all(requests);
   return createTable(
     closings.filter((closing) => closing !== null),
     {
       Period: ({ checkpoint }) => createLink("period", checkpoint.closed_period?.period),
       Closed: ({ checkpoint }) => formatTime(checkpoint.commit_time_ms),
-      Slots: ({ checkpoint }) => formatNumber(checkpoint.closed_period?.slot_count ?? 0),
+      "Owed proofs": ({ summary: { owed_count } }) =>
+        owed_count == null ? "–" : formatNumber(owed_count),
       "Signed stake": ({ certificate }) => formatSignedStake(genesis, certificate),
       "Missing proofs": ({ checkpoint }) =>
         checkpoint.closed_period?.is_void

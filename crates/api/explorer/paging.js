@@ -1,4 +1,4 @@
-// Lists that show one page at a time. The URL holds the position of each.
+// Lists that show one page at a time. The URL holds the cursors of each, from the newest.
 
 /** @import { Columns } from "./components.js" */
 
@@ -14,8 +14,6 @@ import {
 import { isIdentifier, parseRoute } from "./route.js";
 
 const PAGE_ROW_COUNT = 15;
-/** The most cursors in a URL: that of the page, then those of the pages before it. */
-const MAX_CURSOR_COUNT = 20;
 /** Stands for the first page, which has no cursor. */
 const FIRST_PAGE = "first";
 
@@ -39,7 +37,9 @@ export async function renderPagedPanel({ name, title, path, columns, fetchRow })
     const cursorParameter = isFirstPage ? "" : `&cursor=${cursors[0]}`;
     const page = await fetchJson(`${path}limit=${PAGE_ROW_COUNT}${cursorParameter}`);
     const rows = fetchRow ? await Promise.all(page.items.map(fetchRow)) : page.items;
-    content = createTable(rows, columns, isFirstPage ? "None" : "No further rows");
+    const lastPageText = isFirstPage ? "None" : "No further rows";
+    const emptyText = page.next_cursor === null ? lastPageText : "None in this range";
+    content = createTable(rows, columns, emptyText);
     if (page.next_cursor !== null) targets.Next = [String(page.next_cursor), ...cursors];
   } catch (error) {
     content = createErrorMessage(error);
@@ -71,7 +71,7 @@ function createPageButton(text, name, cursors) {
   // The `disabled` attribute would take the focus from "Next" on the last page.
   if (cursors.length === 0) return createElement("button", { ariaDisabled: "true" }, text);
   const { path, parameters } = parseRoute();
-  parameters.set(name, cursors.slice(0, MAX_CURSOR_COUNT).join("-"));
+  parameters.set(name, cursors.join("-"));
   parameters.delete(name, FIRST_PAGE);
   const value = parameters.size === 0 ? `#/${path}` : `#/${path}?${parameters}`;
   return createElement("button", { value }, text);

@@ -77,7 +77,7 @@ impl IntoResponse for ApiError {
 
 impl From<HistoryError> for ApiError {
     fn from(error: HistoryError) -> Self {
-        if let HistoryError::Gap { .. } = error {
+        if let HistoryError::Gap { .. } | HistoryError::ChallengeNotRecorded(_) = error {
             return ErrorCode::HistoryIncomplete.with_message(error);
         }
         tracing::error!(%error, "a history query failed");

@@ -148,6 +148,12 @@ fn register_status(registry: &mut Registry, state: &ApiState) {
         ("period", "Open period", ledger.period.into()),
         ("deadline_round", "Deadline of the open period", ledger.deadline_round.0),
         ("postponed_rounds", "Rounds by which deadlines have moved", ledger.postponed_rounds),
+        ("closed_round", "Round through which deadlines have closed", ledger.closed_round.0),
+        (
+            "saturated_rounds",
+            "Rounds by which saturation has moved challenges",
+            ledger.saturated_rounds,
+        ),
         ("owed_proofs", "Proofs owed in the open period", ledger.owed_count.into()),
         ("counted_proofs", "Proofs counted in the open period", ledger.proved_count.into()),
         ("connected_stake", "Stake of this validator and its connected peers", connected_stake.0),

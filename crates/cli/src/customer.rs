@@ -1,4 +1,4 @@
-//! `proofledger history` and `proofledger quota`.
+//! `proofledger history`, `proofledger challenges` and `proofledger quota`.
 
 use anyhow::Result;
 use clap::Subcommand;
@@ -21,12 +21,32 @@ pub enum CustomerCommand {
     /// List a slot's verdict and slash in each period
     ///
     /// Certificates prove each verdict and slash, and that no period is omitted. The time is that
-    /// of the deadline. `proofledger explain` writes the offline evidence of one row.
+    /// of the deadline, and the provider is the one that missed the proof or was slashed.
+    /// `proofledger explain` writes the offline evidence of one row.
     #[command(after_help = "Example:\n  proofledger history --slot 7 --csv > slot-7.csv")]
     History {
         /// The slot's identifier
         #[arg(long)]
         slot: SlotId,
+        #[command(flatten)]
+        list: ListOptions,
+        #[command(flatten)]
+        network: NetworkOptions,
+    },
+    /// List the challenges of a slot or a customer, with their verdicts
+    ///
+    /// Validators keep the last 67 million challenges; `missing --challenges` has every miss.
+    /// The list is one validator's claim. `proofledger explain --challenge ID` verifies a row.
+    #[command(
+        after_help = "Example:\n  proofledger challenges --customer 0 --csv > challenges.csv"
+    )]
+    Challenges {
+        /// Only the challenges against this slot
+        #[arg(long)]
+        slot: Option<SlotId>,
+        /// Only the challenges of this customer
+        #[arg(long)]
+        customer: Option<CustomerId>,
         #[command(flatten)]
         list: ListOptions,
         #[command(flatten)]
@@ -47,6 +67,10 @@ impl CustomerCommand {
     pub async fn run(self) -> Result<()> {
         match self {
             Self::History { slot, list, network } => print_history(slot, list, network).await,
+            Self::Challenges { slot, customer, list, network } => {
+                let client = network.connect().await?.current_client;
+                list.print_list(client.list_challenges(slot, customer)).await
+            }
             Self::Quota { customer, options } => print_quota(customer, options).await,
         }
     }
@@ -100,8 +124,7 @@ async fn find_first_period(
 async fn fetch_entry(client: &Client, slot: SlotId, period: Period) -> Result<SlotHistoryEntry> {
     let mut info = client.get_verdict(Obligation::Proof { slot, period }).await?;
     verify_slash(client, &mut info).await?;
-    let time_ms = info.proof.certified.checkpoint.commit_time_ms;
-    Ok(SlotHistoryEntry { period, verdict: info.verdict, time_ms, slash: info.slash })
+    Ok(SlotHistoryEntry::new(period, &info.proof, info.slash))
 }
 
 async fn print_quota(customer: CustomerId, options: QueryOptions) -> Result<()> {

@@ -17,9 +17,7 @@ use crate::connection::find_latest_certificate;
 use crate::output::print_json;
 use crate::query::QueryOptions;
 use crate::slashes::{CertifiedSlashReader, retry_false_answers};
-use crate::verify::{
-    EVIDENCE_FILE_VERSION, EvidenceFile, Verifier, check_slash, find_broken_receipts, read_receipt,
-};
+use crate::verify::{EvidenceFile, Verifier, check_slash, find_broken_receipts, read_receipt};
 
 /// A slash is certified one or two checkpoints after its verdict.
 const SLASH_TIMEOUT: Duration = Duration::from_secs(10);
@@ -176,7 +174,8 @@ pub async fn report_verdict(
     }
     let chain = client.chain();
     let mut sentences = info.explain_verdict(chain);
-    let evidence = EvidenceFile { version: EVIDENCE_FILE_VERSION, proof: info.proof, receipts };
+    let version = info.proof.certified.checkpoint.get_protocol_version();
+    let evidence = EvidenceFile { version, proof: info.proof, receipts };
     let mut verifier = Verifier::new(chain);
     verifier.verify_evidence(&evidence)?;
     let broken_receipts = find_broken_receipts(&verifier.findings);

@@ -6,7 +6,7 @@ use anyhow::Result;
 use clap::Args;
 use proofledger_client::Pager;
 use proofledger_types::api::{
-    MAX_PAGE_ITEMS, ProviderAccount, SlotHistoryEntry, SlotInfo, format_time,
+    ClosedChallenge, MAX_PAGE_ITEMS, ProviderAccount, SlotHistoryEntry, SlotInfo, format_time,
 };
 use proofledger_types::{MissedChallenge, Offer, Slash, SlotId};
 use serde::Serialize;
@@ -55,16 +55,26 @@ impl ListOptions {
         self.limit.map_or(if is_export { usize::MAX } else { DEFAULT_TEXT_ROW_COUNT }, Into::into)
     }
 
-    pub async fn print_list<T: ListItem>(&self, mut pager: Pager<T>) -> Result<()> {
+    pub async fn print_list<T: ListItem>(&self, pager: Pager<T>) -> Result<()> {
+        self.print_selected(pager, self.cursor, |_| true).await
+    }
+
+    pub async fn print_selected<T: ListItem>(
+        &self,
+        mut pager: Pager<T>,
+        first_cursor: u64,
+        is_selected: impl Fn(&T) -> bool,
+    ) -> Result<()> {
         let mut remaining_count = self.get_row_limit(false);
-        let (mut next_cursor, mut writer) = (Some(self.cursor), None);
+        let (mut next_cursor, mut writer) = (Some(first_cursor), None);
         while let Some(cursor) = next_cursor {
             if remaining_count == 0 {
                 print_diagnostic!("More rows follow: continue with --cursor {cursor}");
                 break;
             }
             pager = pager.with_cursor(cursor).with_limit(remaining_count.min(MAX_PAGE_ITEMS));
-            let page = pager.fetch_page().await?;
+            let mut page = pager.fetch_page().await?;
+            page.items.retain(&is_selected);
             // No header precedes an error, so that a failed export does not look like an empty one.
             let writer = match &mut writer {
                 Some(writer) => writer,
@@ -104,7 +114,11 @@ impl ListWriter<'_> {
             return Ok(writeln!(self.output, "{}", cells.join(","))?);
         }
         for (cell, column) in cells.iter_mut().zip(columns) {
-            let longest_text = if *column == "verdict" { "not_missing" } else { column };
+            let longest_text = match *column {
+                "verdict" => "not_missing",
+                "time" => "2000-01-01T00:00:00Z",
+                _ => column,
+            };
             *cell = format!("{cell:width$}", width = longest_text.len().max(MIN_COLUMN_WIDTH));
         }
         Ok(writeln!(self.output, "{}", cells.join("  ").trim_end())?)
@@ -135,10 +149,14 @@ list_fields!(SlotHistoryEntry: period, verdict;
     slash = |entry: &Self| entry.slash.map(|slash| slash.sequence);
     amount = |entry: &Self| entry.slash.map(|slash| slash.amount);
     challenge = |entry: &Self| entry.slash.map(|slash| slash.challenge);
+    time = |entry: &Self| format_time(entry.time_ms);
+    provider = |entry: &Self| entry.provider);
+list_fields!(ClosedChallenge: challenge, slot, customer, verdict, checkpoint;
     time = |entry: &Self| format_time(entry.time_ms));
 list_fields!(MissedChallenge: challenge, period, slot, provider);
 list_fields!(SlotInfo: slot, period, is_proved, provider, next_provider);
-list_fields!(ProviderAccount: provider, owed_count, proved_count, open_challenge_count, collateral);
+list_fields!(ProviderAccount: provider, owed_count, proved_count, open_challenge_count, collateral,
+    pending_deposit, debt);
 
 impl ListItem for SlotId {
     const COLUMNS: &[&str] = &["slot"];

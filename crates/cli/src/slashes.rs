@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use clap::Args;
 use proofledger_client::{Client, ClientError};
-use proofledger_types::{Checkpoint, ProviderId, Slash};
+use proofledger_types::{Checkpoint, Period, ProviderId, Slash};
 
 pub use self::certified::{CertifiedSlashReader, retry_false_answers};
 use crate::connection::{Connection, find_latest_certificate, warn_stale};
@@ -27,12 +27,16 @@ const LARGE_DOWNLOAD_SLASH_COUNT: u64 = 5_000_000;
 #[derive(Args)]
 #[command(after_help = "Examples:
   proofledger slashes --provider 2
-  proofledger slashes --csv > slashes.csv
+  proofledger slashes --period 12 --csv > slashes.csv
   proofledger slashes --follow --json --cursor 1500")]
 pub struct SlashesArguments {
     /// Only the slashes of this provider
     #[arg(long)]
     provider: Option<ProviderId>,
+    /// Only the slashes for obligations of this period. A missed challenge can add one until the
+    /// period's last challenge has closed
+    #[arg(long)]
+    period: Option<Period>,
     /// Keep running, and print new slashes as they are certified
     #[arg(long, conflicts_with = "limit")]
     follow: bool,
@@ -61,19 +65,30 @@ impl SlashesArguments {
                 .await
             }
             (true, false) => {
-                self.list
-                    .print_list(connect().await?.current_client.list_slashes(self.provider))
-                    .await
+                let client = connect().await?.current_client;
+                let (pager, cursor) =
+                    (client.list_slashes(self.provider), self.find_cursor(&client).await);
+                self.list.print_selected(pager, cursor, |slash| self.is_selected(slash)).await
             }
         }
     }
 
     fn is_selected(&self, slash: &Slash) -> bool {
         self.provider.is_none_or(|provider| provider == slash.provider)
+            && self.period.is_none_or(|period| period == slash.period)
+    }
+
+    /// Returns `--cursor`, or skips the slashes that precede `--period` if a certificate shows them.
+    async fn find_cursor(&self, client: &Client) -> u64 {
+        let Some(previous_period) = self.period.and_then(|period| period.checked_sub(1)) else {
+            return self.list.cursor;
+        };
+        let certified = client.get_period_certificate(previous_period).await;
+        certified.map_or(0, |certified| certified.checkpoint.slash_count).max(self.list.cursor)
     }
 
     async fn print_stream(&self, client: &Client) -> Result<()> {
-        let mut stream = client.stream_slashes(self.list.cursor);
+        let mut stream = client.stream_slashes(self.find_cursor(client).await);
         let mut writer = self.list.start_list::<Slash>()?;
         loop {
             match stream.receive_event().await {
@@ -89,13 +104,14 @@ impl SlashesArguments {
             Err(error) if is_before_first_certificate(&error) => Checkpoint::default(),
             result => result?.checkpoint,
         };
-        let slash_count = head.slash_count.saturating_sub(self.list.cursor);
+        let cursor = self.find_cursor(&connection.client).await;
+        let slash_count = head.slash_count.saturating_sub(cursor);
         if self.provider.is_some() && slash_count >= LARGE_DOWNLOAD_SLASH_COUNT {
             print_diagnostic!(
                 "Verifying up to {slash_count} slashes of all providers; --cursor or --no-verify is faster."
             );
         }
-        let mut reader = CertifiedSlashReader::new(&connection.client, self.list.cursor);
+        let mut reader = CertifiedSlashReader::new(&connection.client, cursor);
         let mut remaining_count = self.list.get_row_limit(self.verify);
         // No header precedes an error, so that a failed export does not look like an empty one.
         let mut batch = reader.read_slashes(&head).await?;
@@ -120,7 +136,7 @@ impl SlashesArguments {
     async fn follow_certified_slashes(&self) -> Result<()> {
         let client = self.network.create_checked_client().await?;
         let current_client = client.refuse_stale_answers();
-        let mut reader = CertifiedSlashReader::new(&client, self.list.cursor);
+        let mut reader = CertifiedSlashReader::new(&client, self.find_cursor(&client).await);
         let mut writer = self.list.start_list::<Slash>()?;
         // Returns why the slashes that it printed may not be the last.
         let mut print_new_slashes = async || {

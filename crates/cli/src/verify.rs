@@ -9,7 +9,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
-use proofledger_types::{CertifiedCheckpoint, Chain, Receipt, SignatureMode, VerdictProof, files};
+use proofledger_types::{
+    CertifiedCheckpoint, Chain, ProtocolVersion, Receipt, SignatureMode, VerdictProof, files,
+};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, from_value};
@@ -22,13 +24,13 @@ pub use self::slash::check_slash;
 use crate::network::GenesisOption;
 use crate::output::print_json;
 
-pub const EVIDENCE_FILE_VERSION: u32 = 1;
-
 /// A certified verdict, with any receipts for the same obligation.
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct EvidenceFile {
-    pub version: u32,
+    /// The protocol version of `proof`, so that a release that lacks it says so. Earlier releases
+    /// always wrote 1.
+    pub version: ProtocolVersion,
     pub proof: VerdictProof,
     pub receipts: Vec<Receipt>,
 }

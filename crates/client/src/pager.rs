@@ -11,6 +11,8 @@ use crate::{Client, ClientError};
 
 /// The most memory that [`Pager::fetch_all`] fills.
 const MAX_LIST_BYTES: usize = 1 << 30;
+/// A scan of all retained challenges has 32 pages.
+const MAX_EMPTY_PAGES: usize = 1024;
 
 /// A query for a list. Its items are one validator's claim.
 #[derive(Clone)]
@@ -21,6 +23,7 @@ pub struct Pager<T> {
     cursor: u64,
     limit: usize,
     is_binary: bool,
+    is_scan: bool,
     item_type: PhantomData<fn() -> T>,
 }
 
@@ -33,6 +36,7 @@ impl<T: BorshDeserialize + DeserializeOwned> Pager<T> {
             cursor: 0,
             limit: MAX_PAGE_ITEMS,
             is_binary: false,
+            is_scan: false,
             item_type: PhantomData,
         }
     }
@@ -40,6 +44,11 @@ impl<T: BorshDeserialize + DeserializeOwned> Pager<T> {
     /// For long lists of certified items, which only a protocol version can change.
     pub(crate) fn with_binary_encoding(self) -> Self {
         Self { is_binary: true, ..self }
+    }
+
+    /// For a filtered scan, in which a page before the last can be empty.
+    pub(crate) fn with_empty_pages(self) -> Self {
+        Self { is_scan: true, ..self }
     }
 
     /// Starts the list at `cursor`, which is an identifier or an earlier page's `next_cursor`.
@@ -77,7 +86,8 @@ impl<T: BorshDeserialize + DeserializeOwned> Pager<T> {
             false => endpoint.fetch_json(&path).await?,
         };
         let (count, next_cursor) = (page.items.len(), page.next_cursor);
-        if count > self.limit || next_cursor.is_some_and(|next| next <= cursor || count == 0) {
+        let is_stuck = |next| next <= cursor || (count == 0 && !self.is_scan);
+        if count > self.limit || next_cursor.is_some_and(is_stuck) {
             let message = format!("{count} items and next_cursor {next_cursor:?} for {path}");
             return Err(endpoint.to_invalid_response(message));
         }
@@ -90,10 +100,16 @@ impl<T: BorshDeserialize + DeserializeOwned> Pager<T> {
         fetch: impl Fn(u64) -> F,
     ) -> Result<Vec<T>, ClientError> {
         let (mut items, mut next_cursor) = (Vec::new(), Some(self.cursor));
+        let mut empty_page_count = 0;
         while let Some(cursor) = next_cursor {
             let page = fetch(cursor).await?;
+            empty_page_count += usize::from(page.items.is_empty());
             items.extend(page.items);
             next_cursor = page.next_cursor;
+            if empty_page_count > MAX_EMPTY_PAGES {
+                let message = format!("it has more than {MAX_EMPTY_PAGES} empty pages");
+                return Err(ClientError::InvalidList(message));
+            }
             if items.len() > max_count {
                 return Err(ClientError::InvalidList(format!(
                     "it has more than {max_count} items"

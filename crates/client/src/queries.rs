@@ -1,8 +1,8 @@
 //! One call per endpoint. A result is one validator's claim unless the call says that it verifies.
 
 use proofledger_types::api::{
-    CertifiedStatus, ChallengeInfo, CheckpointInfo, CustomerAccount, NodeStatus, PeerStatus,
-    ProviderAccount, SlotHistoryEntry, SlotInfo, VerdictInfo,
+    CertifiedStatus, ChallengeInfo, CheckpointInfo, ClosedChallenge, CustomerAccount, NodeStatus,
+    PeerStatus, ProviderAccount, SlotHistoryEntry, SlotInfo, VerdictInfo,
 };
 use proofledger_types::{
     CertifiedCheckpoint, ChallengeId, Checkpoint, CheckpointIndex, CustomerId, MissedChallenge,
@@ -213,6 +213,17 @@ impl Client {
     /// Lists the verdict and slash of `slot` in each certified period. A cursor is a period.
     pub fn list_slot_history(&self, slot: SlotId) -> Pager<SlotHistoryEntry> {
         Pager::new(self, format!("/v1/slots/{slot}/history?"))
+    }
+
+    /// Lists the recent challenges whose verdict is certified: all, or those of `slot` and `customer`.
+    pub fn list_challenges(
+        &self,
+        slot: Option<SlotId>,
+        customer: Option<CustomerId>,
+    ) -> Pager<ClosedChallenge> {
+        let slot = slot.map(|slot| format!("slot={slot}&")).unwrap_or_default();
+        let customer = customer.map(|customer| format!("customer={customer}&")).unwrap_or_default();
+        Pager::new(self, format!("/v1/challenges?{slot}{customer}")).with_empty_pages()
     }
 
     pub fn list_checkpoints(&self) -> Pager<CheckpointInfo> {

@@ -6,6 +6,7 @@ mod encoding;
 mod openings;
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_types::{
@@ -168,6 +169,19 @@ impl ChallengeQueue {
     /// `id` must be retained.
     pub fn get_slot(&self, id: ChallengeId) -> SlotId {
         self.get_opening(id).target.slot
+    }
+
+    /// Returns the first of `ids` that is retained and has a customer, and the customers from there on.
+    /// Only the challenges of protocol version 1 have none.
+    pub fn list_customers(
+        &self,
+        ids: Range<ChallengeId>,
+    ) -> Option<(ChallengeId, Vec<CustomerId>)> {
+        let members = (ids.start.0.max(self.first_id.0)..ids.end.0)
+            .map(|id| self.get_member(ChallengeId(id)));
+        let customers: Vec<_> = members.filter_map(|member| member.customer).collect();
+        let first = ChallengeId(ids.end.0 - customers.len() as u64);
+        (!customers.is_empty()).then_some((first, customers))
     }
 
     pub fn find_request(&self, request: ChallengeRequest) -> Option<ChallengeId> {

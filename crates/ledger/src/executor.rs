@@ -5,8 +5,8 @@ use std::sync::Arc;
 use parking_lot::{RwLock, RwLockWriteGuard};
 use proofledger_types::api::ChallengeInfo;
 use proofledger_types::{
-    Certificate, Checkpoint, CheckpointIndex, CheckpointRecord, CommitIndex, Digest, Epoch,
-    EpochDescriptor, Fragment, Registry, Round, ValidatorIndex,
+    Certificate, ChallengeId, Checkpoint, CheckpointIndex, CheckpointRecord, CommitIndex,
+    CustomerId, Digest, Epoch, EpochDescriptor, Fragment, Registry, Round, ValidatorIndex,
 };
 
 use crate::checkpoint_log::CheckpointLog;
@@ -74,6 +74,9 @@ pub struct CommitOutput {
     pub ordered_certificates: Vec<Certificate>,
     /// One record for each checkpoint round that the commit crossed.
     pub records: Vec<CheckpointRecord>,
+    /// For each record that closes challenges with known customers, the first of those and their
+    /// customers. No checkpoint covers them.
+    pub challenge_customers: Vec<(ChallengeId, Vec<CustomerId>)>,
     /// The provider statuses at the last record.
     pub status_view: Option<Arc<StatusView>>,
     /// The provider statuses at the first record, whose certificate announces `new_challenges`.
@@ -288,6 +291,9 @@ impl Executor {
             if record.checkpoint.closed_period.is_some() || record.checkpoint.index == 1 {
                 output.opening_view = Some((record.checkpoint.index, self.status_view.clone()));
             }
+            let closed =
+                record.checkpoint.closed_challenge_start..record.checkpoint.closed_challenge_end;
+            output.challenge_customers.extend(ledger.state.challenges.list_customers(closed));
             output.records.push(record);
             output.first_view.get_or_insert_with(|| self.status_view.clone());
             output.status_view = Some(self.status_view.clone());

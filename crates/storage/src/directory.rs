@@ -6,15 +6,16 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofledger_types::{Digest, ValidatorId};
+use proofledger_types::{Digest, ProtocolVersion, ValidatorId};
 
 use crate::StorageError;
 use crate::error::{Result, access_path, report_corruption};
 use crate::import::remove_plan;
 use crate::record_file::{RecordFile, RecordWriter};
 
-/// The version of every format in the directory.
-const FORMAT_VERSION: u32 = 1;
+/// The highest format version that this release reads. The releases of protocol versions 1 and 2
+/// read only format version 1, so a directory keeps that while its validator can return to them.
+const MAX_FORMAT_VERSION: u32 = 3;
 const IDENTITY_FILE: &str = "identity";
 pub const HISTORY_FILE: &str = "history.redb";
 pub const CHECKSUM_EXTENSION: &str = "checksums";
@@ -50,6 +51,9 @@ pub fn remove_in_steps(path: &Path) -> Result<()> {
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Identity {
+    /// It has a record of its own, which every release can read.
+    #[borsh(skip)]
+    format_version: u32,
     chain_id: Digest,
     validator: ValidatorId,
     checksum_seed: u64,
@@ -60,14 +64,14 @@ impl Identity {
         let path = directory.to_owned();
         let file = RecordFile::open(path.join(IDENTITY_FILE), 0)?;
         let (actual, offset) = file.read_record(0)?;
-        if actual != FORMAT_VERSION {
+        if !(1..=MAX_FORMAT_VERSION).contains(&actual) {
             return Err(StorageError::UnsupportedVersion {
                 path,
-                expected: FORMAT_VERSION,
+                expected: MAX_FORMAT_VERSION,
                 actual,
             });
         }
-        Ok(file.read_record(offset)?.0)
+        Ok(Self { format_version: actual, ..file.read_record(offset)?.0 })
     }
 }
 
@@ -102,7 +106,12 @@ impl Directory {
         let is_new = !directory.contains_file(IDENTITY_FILE)?;
         if is_new {
             let checksum_seed = rand::random();
-            directory.initialize_identity(&Identity { chain_id, validator, checksum_seed })?;
+            directory.initialize_identity(&Identity {
+                format_version: 1,
+                chain_id,
+                validator,
+                checksum_seed,
+            })?;
         }
         directory.checksum_seed = directory.read_identity(chain_id, validator)?.checksum_seed;
         for path in directory.list_paths(PARTIAL_EXTENSION)? {
@@ -137,7 +146,19 @@ impl Directory {
         }
         self.sync_entries()?;
         finish()?;
-        self.write_identity(&Identity { checksum_seed: source.checksum_seed, ..identity })
+        let Identity { format_version, checksum_seed, .. } = Identity::read_file(&source.path)?;
+        self.write_identity(&Identity { format_version, checksum_seed, ..identity })
+    }
+
+    /// Makes the releases that lack `protocol_version` refuse the directory by its format version,
+    /// instead of reporting data that they cannot decode as corrupt.
+    pub fn require_protocol_version(&self, protocol_version: ProtocolVersion) -> Result<()> {
+        let identity = Identity::read_file(&self.path)?;
+        let format_version = protocol_version.min(MAX_FORMAT_VERSION);
+        match identity.format_version < format_version {
+            true => self.write_identity(&Identity { format_version, ..identity }),
+            false => Ok(()),
+        }
     }
 
     fn list_data_paths(&self) -> Result<Vec<PathBuf>> {
@@ -244,7 +265,7 @@ impl Directory {
     fn write_identity(&self, identity: &Identity) -> Result<()> {
         self.create_file(&self.path.join(IDENTITY_FILE), |path| {
             let mut writer = RecordWriter::open(path, 0, 0)?;
-            writer.append_record(&FORMAT_VERSION)?;
+            writer.append_record(&identity.format_version)?;
             writer.append_record(identity)?;
             writer.sync_records()
         })

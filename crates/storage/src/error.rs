@@ -3,7 +3,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
-use proofledger_types::{CheckpointIndex, Digest, ValidatorId};
+use proofledger_types::{ChallengeId, CheckpointIndex, Digest, ValidatorId};
 
 /// A history query or write failed.
 #[derive(Debug, thiserror::Error)]
@@ -11,6 +11,12 @@ pub enum HistoryError {
     /// The answer depends on records that a snapshot install skipped and backfill will fetch.
     #[error("this validator has not yet fetched the history of checkpoints {first} to {last}")]
     Gap { first: CheckpointIndex, last: CheckpointIndex },
+    #[error(
+        "this validator has no record of the slot or customer of challenge {0}, which has expired, \
+         precedes an upgrade or was closed while it caught up; ask another validator, or start at a \
+         later cursor"
+    )]
+    ChallengeNotRecorded(ChallengeId),
     #[error("the history database is corrupt: row {key} of table {table} is missing or damaged")]
     Corrupt { table: &'static str, key: String },
     #[error(
@@ -47,7 +53,11 @@ pub enum StorageError {
     AlreadyInitialized(PathBuf),
     #[error("an earlier write to the block log failed")]
     PreviousFailure,
-    #[error("{} has format version {actual}, but this build reads version {expected}", path.display())]
+    #[error(
+        "{} has format version {actual}, but this release reads versions up to {expected}; start the \
+         release that wrote it",
+        path.display()
+    )]
     UnsupportedVersion { path: PathBuf, expected: u32, actual: u32 },
     #[error("{} belongs to chain {actual}, but genesis describes chain {expected}", path.display())]
     WrongChain { path: PathBuf, expected: Digest, actual: Digest },

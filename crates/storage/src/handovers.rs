@@ -7,6 +7,7 @@ use crate::error::Result;
 use crate::record_file::RecordWriter;
 
 pub fn save_handover(directory: &Directory, handover: &Handover) -> Result<()> {
+    directory.require_protocol_version(handover.next_epoch.protocol_version)?;
     let number = handover.next_epoch.index.0.into();
     directory.create_file(&directory.get_file_path(number, HANDOVER_EXTENSION), |path| {
         let mut writer = RecordWriter::open(path, directory.get_file_seed(number), 0)?;

@@ -1,5 +1,6 @@
 //! The permanent history: checkpoints, certificates, verdicts and slashes.
 
+mod challenge_list;
 mod checksummed_file;
 mod details;
 mod records;
@@ -20,6 +21,7 @@ use proofledger_types::{
 };
 use redb::{Database, ReadableDatabase};
 
+pub use self::challenge_list::ChallengeFilter;
 use self::schema::*;
 use self::view::{Coverage, Sequence, View, flatten_rows, join_chunks};
 pub use self::writer::HistoryWriter;
@@ -36,6 +38,8 @@ pub struct History {
     database: Database,
     /// The checkpoint of the snapshot from which evaluation last started.
     snapshot_checkpoint: Mutex<Option<Checkpoint>>,
+    /// Before it was opened, only the release of protocol version 1 had written the database.
+    pub(crate) was_of_first_release: bool,
 }
 
 impl History {
@@ -47,7 +51,9 @@ impl History {
     /// file is renamed, and replaced with an empty one.
     pub fn open(path: &Path) -> Result<Self> {
         let database = repair::open_database(path)?;
-        let history = Self { database, snapshot_checkpoint: Mutex::new(None) };
+        let was_of_first_release = is_of_first_release(&database.begin_read()?)?;
+        let history =
+            Self { database, snapshot_checkpoint: Mutex::new(None), was_of_first_release };
         let writer = history.begin_write()?;
         create_tables(&writer.0)?;
         writer.commit_durably()?;

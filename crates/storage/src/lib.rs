@@ -18,6 +18,6 @@ mod storage;
 mod tests;
 
 pub use error::{HistoryError, StorageError};
-pub use history::{History, HistoryWriter};
+pub use history::{ChallengeFilter, History, HistoryWriter};
 pub use progress::count_archive_steps;
 pub use storage::{LogWriter, Storage};

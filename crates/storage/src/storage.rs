@@ -7,7 +7,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use proofledger_consensus::BlockEnvelope;
 use proofledger_types::{
     Certificate, CertifiedCheckpoint, Chain, Checkpoint, CheckpointIndex, CheckpointRecord,
-    CommitIndex, Digest, EpochIndex, Fragment, Handover, Round, ValidatorId, ValidatorIndex,
+    CommitIndex, Digest, EpochDescriptor, EpochIndex, Fragment, Handover, Round, ValidatorId,
+    ValidatorIndex,
 };
 use proofledger_validator::{
     ArchiveCommand, CommitSummary, HistoryGap, LogCommand, LoggedFragment, PrefixFragment,
@@ -37,12 +38,22 @@ pub struct Storage {
     directory: Arc<Directory>,
 }
 
+/// A directory of protocol version 2 keeps its format version, because the release of that version
+/// reads only format version 1.
+fn update_format_version(directory: &Directory, epoch: &EpochDescriptor) -> Result<()> {
+    match epoch.protocol_version {
+        ..=2 => Ok(()),
+        version => directory.require_protocol_version(version),
+    }
+}
+
 impl Storage {
     /// Prepares `directory` for a new network, whose validator has signed nothing.
     pub fn initialize(directory: &Path, chain: &Chain, validator: ValidatorId) -> Result<()> {
         let (locked, true) = Directory::open(directory, chain.id(), validator)? else {
             return Err(StorageError::AlreadyInitialized(directory.to_owned()));
         };
+        update_format_version(&locked, chain.genesis_epoch().descriptor())?;
         let log = Log::open(Arc::new(locked), 0)?;
         let mut appender =
             Appender::open(Arc::new(log), chain.genesis_epoch().parameters().gc_depth)?;
@@ -59,6 +70,11 @@ impl Storage {
     ) -> Result<(Arc<Self>, LogWriter)> {
         let directory = Arc::new(Directory::open(directory, chain.id(), validator)?.0);
         let handovers = read_handovers(&directory)?;
+        let last_epoch = handovers.last().map(|handover| &handover.next_epoch);
+        update_format_version(
+            &directory,
+            last_epoch.unwrap_or(chain.genesis_epoch().descriptor()),
+        )?;
         let gc_depths = handovers.iter().map(|handover| handover.next_epoch.parameters.gc_depth);
         let gc_depth = gc_depths.fold(chain.genesis_epoch().parameters().gc_depth, u64::max);
         let snapshots = Snapshots::open(directory.clone())?;
@@ -70,6 +86,9 @@ impl Storage {
             directory.create_file(&history_path, |path| Ok(History::create_file(&path)?))?;
         }
         let history = Arc::new(History::open(&history_path)?);
+        if history.was_of_first_release {
+            directory.require_protocol_version(2)?;
+        }
         if let Some(certified) = snapshots.get_latest_checkpoint() {
             history.set_snapshot_checkpoint(certified.checkpoint);
         }
@@ -109,6 +128,9 @@ impl Storage {
         for command in commands {
             match command {
                 ArchiveCommand::AddRecord(record) => writer.insert_record(&record)?,
+                ArchiveCommand::AddChallengeCustomers { first, customers } => {
+                    writer.insert_challenge_customers(first, &customers)?
+                }
                 ArchiveCommand::AddCertificate { certificate, timing } => {
                     writer.insert_certificate(&certificate)?;
                     timing

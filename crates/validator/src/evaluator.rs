@@ -240,6 +240,10 @@ impl Evaluator {
             self.unsettled.retain(|entry| entry.checkpoint.index > certificate.index);
             self.send_report(EvaluatorReport::Settled(certificate.index));
         }
+        for (first, customers) in output.challenge_customers {
+            let command = ArchiveCommand::AddChallengeCustomers { first, customers };
+            self.effects.push(EvaluatorEffect::Archive(command));
+        }
         let mut first_view = output.first_view;
         for record in output.records {
             self.vote_for_checkpoint(&record.checkpoint, closed_round);

@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_consensus::{BlockEnvelope, Commit};
 use proofledger_types::api::CertificateTiming;
 use proofledger_types::{
-    Certificate, CertifiedCheckpoint, Checkpoint, CheckpointIndex, CheckpointRecord, CommitIndex,
-    Digest, EpochIndex, Fragment, Handover, Round, ValidatorIndex,
+    Certificate, CertifiedCheckpoint, ChallengeId, Checkpoint, CheckpointIndex, CheckpointRecord,
+    CommitIndex, CustomerId, Digest, EpochIndex, Fragment, Handover, Round, ValidatorIndex,
 };
 
 use crate::{PrefixFragment, RecoveryPlan};
@@ -93,6 +93,8 @@ pub enum LogCommand {
 pub enum ArchiveCommand {
     /// Records arrive in ascending order, except for those that fill a [`HistoryGap`].
     AddRecord(Box<CheckpointRecord>),
+    /// The customers of the challenges from `first` on, which a following record closes.
+    AddChallengeCustomers { first: ChallengeId, customers: Vec<CustomerId> },
     /// Adds a verified certificate. The first certificate and the first timing of an index stay.
     AddCertificate { certificate: Certificate, timing: Option<CertificateTiming> },
     /// Makes every earlier command durable, then saves the snapshot unless a newer one is stored.

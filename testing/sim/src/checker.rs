@@ -184,8 +184,13 @@ impl<'a> Checker<'a> {
         Ok(())
     }
 
-    pub fn check_archive_command(&mut self, command: ArchiveCommand) -> Checked<ArchiveWrite> {
-        Ok(match command {
+    pub fn check_archive_command(
+        &mut self,
+        command: ArchiveCommand,
+    ) -> Checked<Option<ArchiveWrite>> {
+        Ok(Some(match command {
+            // Only the API reads them.
+            ArchiveCommand::AddChallengeCustomers { .. } => return Ok(None),
             ArchiveCommand::AddRecord(record) => ArchiveWrite::Record(self.check_record(*record)?),
             ArchiveCommand::AddCertificate { certificate, timing } => {
                 self.check_certificate(&certificate)?;
@@ -196,7 +201,7 @@ impl<'a> Checker<'a> {
                 ArchiveWrite::Certificate(certificate)
             }
             ArchiveCommand::SaveSnapshot(snapshot) => ArchiveWrite::Snapshot(snapshot),
-        })
+        }))
     }
 
     /// Returns the agreed record, which equals `record`.

@@ -3,19 +3,21 @@
 use axum::extract::State;
 use axum::middleware::from_fn;
 use borsh::BorshSerialize;
-use proofledger_storage::{History, HistoryError};
+use proofledger_storage::{ChallengeFilter, History, HistoryError};
 use proofledger_types::api::{
-    CheckpointInfo, Explanation, Page, SlashProof, SlotHistoryEntry, VerdictInfo,
+    CheckpointInfo, ClosedChallenge, Explanation, Page, PeriodSummary, SlashProof,
+    SlotHistoryEntry, VerdictInfo,
 };
 use proofledger_types::{
-    CertifiedCheckpoint, ChallengeId, CheckpointIndex, MissedChallenge, Obligation, Period,
-    ProviderId, Slash, SlotId,
+    CertifiedCheckpoint, ChallengeId, CheckpointIndex, CustomerId, MissedChallenge, Obligation,
+    Period, ProviderId, Slash, SlotId,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use super::market::{find_customer, find_slot};
 use crate::error::{ApiError, ApiResult, ErrorCode};
 use crate::extract::{PageLimit, PageQuery, Path, Query};
 use crate::format::Format;
@@ -29,7 +31,9 @@ pub fn build_routes() -> OpenApiRouter<SharedState> {
         .routes(routes!(list_missed_challenges))
         .routes(routes!(list_slashes))
         .routes(routes!(list_slot_history))
+        .routes(routes!(list_challenges))
         .route_layer(from_fn(queue_page))
+        .routes(routes!(get_period))
         .routes(routes!(get_latest_certificate))
         .routes(routes!(get_certificate))
         .routes(routes!(get_period_certificate))
@@ -86,6 +90,24 @@ async fn get_period_certificate(
 ) -> ApiResult {
     let certified = query_history(&state, move |history| find_period_checkpoint(history, period));
     Ok(mark_final(format.encode_response(&certified.await?)))
+}
+
+/// Get the counts of owed and missing proofs of a certified period.
+#[utoipa::path(
+    get, path = "/v1/periods/{period}", tag = "history",
+    params(("period" = u32, Path)), responses((status = OK, body = PeriodSummary))
+)]
+async fn get_period(
+    State(state): State<SharedState>,
+    Path(period): Path<Period>,
+    format: Format,
+) -> ApiResult {
+    let summary = query_history(&state, move |history| {
+        history
+            .get_period_summary(period)?
+            .ok_or_else(|| report_uncertified("period", period.into()))
+    });
+    Ok(mark_final(format.encode_response(&summary.await?)))
 }
 
 /// List the certified checkpoints.
@@ -232,6 +254,48 @@ async fn list_slot_history(
         Ok(format.encode_response(&page))
     });
     response.await
+}
+
+#[derive(Default, Deserialize, IntoParams)]
+#[serde(default, deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+struct ChallengeQuery {
+    /// The challenge at which the page starts; by default, the first in `order`.
+    cursor: Option<u64>,
+    #[param(inline)]
+    order: SortOrder,
+    #[param(inline)]
+    limit: PageLimit,
+    /// List only the challenges against this slot.
+    slot: Option<SlotId>,
+    /// List only the challenges of this customer.
+    customer: Option<CustomerId>,
+}
+
+/// List the recent challenges whose verdict is certified. A page has at most 1,000 items.
+#[utoipa::path(
+    get, path = "/v1/challenges", tag = "history",
+    params(ChallengeQuery), responses((status = OK, body = Page<ClosedChallenge>))
+)]
+async fn list_challenges(
+    State(state): State<SharedState>,
+    Query(query): Query<ChallengeQuery>,
+    format: Format,
+) -> ApiResult {
+    let ChallengeQuery { cursor, order, limit: PageLimit(limit), slot, customer } = query;
+    if matches!(order, SortOrder::Descending) {
+        state.check_caught_up()?;
+    }
+    slot.map(|slot| find_slot(&state, slot)).transpose()?;
+    customer.map(|customer| find_customer(&state, customer)).transpose()?;
+    let filter = ChallengeFilter { slot, customer };
+    list_history(&state, format, move |history| match order {
+        SortOrder::Ascending => history.list_challenges(filter, cursor.unwrap_or(0), limit),
+        SortOrder::Descending => {
+            history.list_challenges_descending(filter, cursor.unwrap_or(u64::MAX), limit)
+        }
+    })
+    .await
 }
 
 /// Get the slash of a slot in a period. A missed challenge is slashed while its period is open.

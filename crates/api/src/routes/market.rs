@@ -24,8 +24,8 @@ use crate::state::{ApiState, SharedState};
 
 /// The items that a list reads before it releases the ledger lock and the server's thread.
 const SCAN_STEP_ITEMS: usize = 512;
-/// The Merkle paths that one request computes before it releases the server's thread.
-const STATUS_STEP_PROVIDERS: usize = 64;
+/// The most Merkle paths that a request computes on the server's thread.
+const MAX_INLINE_STATUSES: usize = 64;
 
 pub fn build_routes() -> OpenApiRouter<SharedState> {
     OpenApiRouter::new()
@@ -58,23 +58,19 @@ async fn get_certified_status(
     Query(query): Query<StatusQuery>,
     format: Format,
 ) -> ApiResult {
-    let view = get_certified_view(&state)?;
-    let mut reservation = CURRENT_CONNECTION.get().reserve_resource(Resource::QueryBytes, 0)?;
-    let (mut statuses, mut reserved_count) = (Vec::new(), 0);
-    for providers in query.providers.0.chunks(STATUS_STEP_PROVIDERS) {
-        if !statuses.is_empty() {
-            // A value takes up to twice its binary length in memory.
-            let step_bytes = borsh::object_length(&statuses[reserved_count..]).unwrap_or_default();
-            reservation.set_amount(reservation.amount() + 2 * step_bytes)?;
-            reserved_count = statuses.len();
-            tokio::task::yield_now().await;
+    let ProviderList(providers) = query.providers;
+    let (is_small, job_state) = (providers.len() <= MAX_INLINE_STATUSES, state.clone());
+    let build_status = move || {
+        let view = get_certified_view(&job_state)?;
+        let statuses = providers.iter().filter_map(|&id| view.statuses.prove_status(id)).collect();
+        ApiResult::Ok(CertifiedStatus { certified: view.certified.clone(), statuses })
+    };
+    match is_small {
+        true => state.encode_large_response(format, build_status()?).await,
+        false => {
+            state.build_large_response(move || Ok(format.encode_response(&build_status()?))).await
         }
-        statuses
-            .extend(providers.iter().filter_map(|&provider| view.statuses.prove_status(provider)));
     }
-    drop(reservation);
-    let status = CertifiedStatus { certified: view.certified.clone(), statuses };
-    state.encode_large_response(format, status).await
 }
 
 /// List the providers.
@@ -175,11 +171,7 @@ async fn get_customer(
     Path(customer): Path<CustomerId>,
     format: Format,
 ) -> ApiResult {
-    state.check_caught_up()?;
-    let account = state.context.ledger.read().get_customer(customer).ok_or_else(|| {
-        ErrorCode::NotFound.with_message(format_args!("customer {customer} is not registered"))
-    })?;
-    Ok(format.encode_response(&account))
+    Ok(format.encode_response(&find_customer(&state, customer)?))
 }
 
 /// Get a slot's commitment, its provider and whether it is proved in the open period.
@@ -192,12 +184,7 @@ async fn get_slot(
     Path(slot): Path<SlotId>,
     format: Format,
 ) -> ApiResult {
-    state.check_caught_up()?;
-    let info = state.context.ledger.read().get_slot(slot);
-    let info = info.ok_or_else(|| {
-        ErrorCode::NotFound.with_message(format_args!("slot {slot} does not exist"))
-    })?;
-    Ok(format.encode_response(&info))
+    Ok(format.encode_response(&find_slot(&state, slot)?))
 }
 
 /// Get a challenge, until shortly after its deadline.
@@ -234,6 +221,19 @@ pub(super) fn find_provider(state: &ApiState, provider: ProviderId) -> ApiResult
     account.ok_or_else(|| {
         ErrorCode::NotFound.with_message(format_args!("provider {provider} is not registered"))
     })
+}
+
+pub(super) fn find_customer(state: &ApiState, customer: CustomerId) -> ApiResult<CustomerAccount> {
+    state.check_caught_up()?;
+    state.context.ledger.read().get_customer(customer).ok_or_else(|| {
+        ErrorCode::NotFound.with_message(format_args!("customer {customer} is not registered"))
+    })
+}
+
+pub(super) fn find_slot(state: &ApiState, slot: SlotId) -> ApiResult<SlotInfo> {
+    state.check_caught_up()?;
+    let info = state.context.ledger.read().get_slot(slot);
+    info.ok_or_else(|| ErrorCode::NotFound.with_message(format_args!("slot {slot} does not exist")))
 }
 
 /// Ascending identifiers, each with its item unless a filter excludes it.

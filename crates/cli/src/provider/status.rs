@@ -10,6 +10,7 @@ use proofledger_provider::{
     SlashHistory, describe_collateral_risk, describe_unsupported_version, format_slots,
     is_challenge_at_risk,
 };
+use proofledger_types::api::ProviderAccount;
 use proofledger_types::{OpenChallenge, Parameters, ProviderId, Round, Slash};
 use serde_json::{Value, json};
 
@@ -41,6 +42,8 @@ pub struct StatusArguments {
 struct StatusReport<'a> {
     parameters: &'a Parameters,
     account: Account,
+    /// No certificate covers its debt and its pending deposit.
+    balances: ProviderAccount,
     history: SlashHistory,
     offers: Vec<ExplainedOffer>,
     collateral_risk: Option<String>,
@@ -55,12 +58,14 @@ impl StatusArguments {
             self.options.network.connect().await?;
         let (latest, age_reason) = find_latest_certificate(client).await?;
         let account = Account::fetch(client, self.provider).await?;
+        let balances = client.get_provider(self.provider).await?;
         let (index, latest_index) = (account.checkpoint.index, latest.checkpoint.index);
         let lag_reason = (index + 1 < latest_index).then(|| {
             format!("the status is of checkpoint {index}, but {latest_index} is certified")
         });
         let (config, provider_status) = (client.chain().latest_epoch().config(), &account.status);
         let report = StatusReport {
+            balances,
             offers: fetch_offers(client, provider_status, self.state_directory.as_deref()).await?,
             collateral_risk: describe_collateral_risk(
                 config,
@@ -132,6 +137,8 @@ impl StatusReport<'_> {
             "provider": status.provider,
             "stale_reason": self.stale_reason,
             "collateral": status.collateral,
+            "pending_deposit": self.balances.pending_deposit,
+            "debt": self.balances.debt,
             "is_collateral_low": self.collateral_risk.is_some(),
             "offers": self.offers,
             "unsupported_version": checkpoint.find_unsupported_version().map(|found| found.get_version()),
@@ -174,6 +181,18 @@ impl StatusReport<'_> {
             ("certified at", format!("round {} ({currency})", checkpoint.round)),
             ("collateral", status.collateral.to_string()),
         ];
+        let ProviderAccount { pending_deposit, debt, period, .. } = self.balances;
+        if pending_deposit.0 > 0 {
+            let text =
+                format!("{pending_deposit}, which is added when period {} opens", period + 1);
+            fields.push(("pending deposit", text));
+        }
+        if debt.0 > 0 {
+            let text = format!(
+                "{debt}, which slashes could not take; that much collateral covers no slot"
+            );
+            fields.push(("debt", text));
+        }
         fields.extend(self.collateral_risk.clone().map(|risk| ("", risk)));
         let unsupported = checkpoint.find_unsupported_version();
         fields.extend(unsupported.map(|found| ("UPGRADE", describe_unsupported_version(found))));

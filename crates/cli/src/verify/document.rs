@@ -5,14 +5,15 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use proofledger_types::api::{CertifiedStatus, ItemResult, SlashProof, VerdictInfo};
 use proofledger_types::{
-    Certificate, CertifiedCheckpoint, Chain, Checkpoint, Receipt, Slash, Verdict, VerdictProof,
+    Certificate, CertifiedCheckpoint, Chain, Checkpoint, LATEST_PROTOCOL_VERSION, Receipt, Slash,
+    Verdict, VerdictProof,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use super::fork::CertifiedSegment;
-use super::{EVIDENCE_FILE_VERSION, EvidenceFile, Finding, check_slash};
+use super::{EvidenceFile, Finding, check_slash};
 
 /// The body of the verdict and explanation endpoints.
 #[derive(Serialize, Deserialize)]
@@ -32,6 +33,19 @@ struct ResponseFile {
     receipt: Receipt,
 }
 
+/// Fails for an evidence file of a later release, whose other fields may have another form.
+fn check_format_version(text: &str) -> Result<()> {
+    let value: Value = serde_json::from_str(text).unwrap_or_default();
+    if let Some(version) = value.get("receipts").and(value["version"].as_u64()) {
+        ensure!(
+            (1..=LATEST_PROTOCOL_VERSION.into()).contains(&version),
+            "it has format version {version}, but this release reads versions 1 to \
+             {LATEST_PROTOCOL_VERSION}"
+        );
+    }
+    Ok(())
+}
+
 pub struct Verifier<'a> {
     chain: &'a Chain,
     file: String,
@@ -47,7 +61,9 @@ impl<'a> Verifier<'a> {
     pub fn verify_file(mut self, path: &Path) -> Result<Self> {
         self.file = path.display().to_string();
         let text = std::fs::read_to_string(path).with_context(|| self.file.clone())?;
-        let result = self.verify_text(text.trim_start_matches('\u{feff}'));
+        let text = text.trim_start_matches('\u{feff}');
+        check_format_version(text).with_context(|| format!("cannot check {}", self.file))?;
+        let result = self.verify_text(text);
         result.with_context(|| format!("{} is NOT valid", self.file))?;
         Ok(self)
     }
@@ -118,11 +134,7 @@ impl<'a> Verifier<'a> {
     }
 
     pub fn verify_evidence(&mut self, evidence: &EvidenceFile) -> Result<()> {
-        let EvidenceFile { version, proof, receipts } = evidence;
-        ensure!(
-            *version == EVIDENCE_FILE_VERSION,
-            "the evidence file has format version {version}, expected {EVIDENCE_FILE_VERSION}"
-        );
+        let EvidenceFile { proof, receipts, .. } = evidence;
         self.verify_proof(proof)?;
         receipts.iter().try_for_each(|receipt| self.verify_receipt(receipt))
     }

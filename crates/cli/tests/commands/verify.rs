@@ -123,7 +123,7 @@ fn altered_files_are_refused() {
     let directory = WorkingDirectory::new();
     let evidence = build_evidence(&directory, 1);
     for (pointer, value, expected) in [
-        ("/version", json!(2), "format version 2"),
+        ("/version", json!(9), "format version 9"),
         ("/proof/chunk/slots", json!([]), "Merkle path"),
         ("/proof/obligation/proof/period", json!(1), "does not decide"),
         ("/proof/certified/checkpoint/round", json!(5), "does not have the digest"),

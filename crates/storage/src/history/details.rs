@@ -2,19 +2,21 @@
 
 use std::ops::Range;
 
+use borsh::{BorshDeserialize, BorshSerialize};
+use proofledger_types::api::PeriodSummary;
 use proofledger_types::{
-    Checkpoint, CheckpointRecord, DetailProof, Obligation, SlotId, VERDICT_CHUNK_SPAN,
-    VerdictDetails,
+    ChallengeId, Checkpoint, CheckpointRecord, DetailChunk, DetailProof, Obligation, Period,
+    SlotId, VERDICT_CHUNK_SPAN, VerdictDetails,
 };
 
 use super::schema::*;
 use super::view::View;
-use super::{HistoryWriter, Result};
+use super::{History, HistoryWriter, Result};
 
-/// Their slots take 256 MiB. At 5,000 challenges a second, they last 3.7 hours.
+/// Their slots and customers take 512 MiB. At 5,000 challenges a second, they last 3.7 hours.
 const RETAINED_CHALLENGE_COUNT: u64 = 1 << 26;
-/// A row of this many slots fits in 4 KiB.
-const SLOTS_PER_ROW: usize = 1000;
+/// A row of this many slots or customers fits in 4 KiB.
+const CHALLENGES_PER_ROW: usize = 1000;
 
 impl HistoryWriter {
     pub(super) fn insert_details(&self, record: &CheckpointRecord) -> Result<()> {
@@ -25,17 +27,50 @@ impl HistoryWriter {
                 ChunkGroup { chunks: chunks.to_vec(), path: get_group_path(&tree, group_index) };
             groups.insert_row((checkpoint.index, group_index as u64), &group)?;
         }
-        let mut rows = CHALLENGED_SLOTS.open_mut(&self.0)?;
-        let keys = (checkpoint.closed_challenge_start.0..).step_by(SLOTS_PER_ROW);
-        for (slots, key) in details.challenged_slots.chunks(SLOTS_PER_ROW).zip(keys) {
-            rows.insert_row(key, &slots.to_vec())?;
+        let (first, slots) = (checkpoint.closed_challenge_start, &details.challenged_slots);
+        self.insert_recent_values(CHALLENGED_SLOTS, first, slots)
+    }
+
+    /// Stores one value for each challenge from `first` on, and removes the expired rows.
+    pub(super) fn insert_recent_values<T: BorshSerialize + BorshDeserialize + Clone>(
+        &self,
+        schema: Schema<u64, Vec<T>>,
+        first: ChallengeId,
+        values: &[T],
+    ) -> Result<()> {
+        let mut rows = schema.open_mut(&self.0)?;
+        for (row, key) in
+            values.chunks(CHALLENGES_PER_ROW).zip((first.0..).step_by(CHALLENGES_PER_ROW))
+        {
+            rows.insert_row(key, &row.to_vec())?;
         }
         let last_key = rows.iter_rows(..)?.next_back().transpose()?.map_or(0, |(key, _)| key);
         let expired_keys =
-            ..last_key.saturating_sub(RETAINED_CHALLENGE_COUNT + SLOTS_PER_ROW as u64);
+            ..last_key.saturating_sub(RETAINED_CHALLENGE_COUNT + CHALLENGES_PER_ROW as u64);
         let expired_keys: Vec<_> =
             rows.iter_rows(expired_keys)?.map(|row| Ok(row?.0)).collect::<Result<_>>()?;
         expired_keys.into_iter().try_for_each(|key| rows.remove_row(key))
+    }
+}
+
+impl History {
+    /// Returns `None` if `period` is not certified yet.
+    pub fn get_period_summary(&self, period: Period) -> Result<Option<PeriodSummary>> {
+        let view = self.begin_read()?;
+        let Some(index) = view.find_closing_index(period)? else { return Ok(None) };
+        let checkpoint = HEADERS.open(&view.transaction)?.get_value(index)?.checkpoint;
+        let slot_count = checkpoint.closed_period.map_or(0, |closed| closed.slot_count);
+        let count_unowed = |chunk: &DetailChunk| match chunk {
+            DetailChunk::UnowedSlots(unowed_slots) | DetailChunk::Slots { unowed_slots, .. } => {
+                unowed_slots.iter_ones().count() as u32
+            }
+            DetailChunk::ChallengedSlots(_) => 0,
+        };
+        let unowed_count: u32 =
+            view.read_details(&checkpoint)?.chunks.iter().map(count_unowed).sum();
+        let owed_count = checkpoint.get_details_root().map(|_| slot_count - unowed_count);
+        let missing_count = checkpoint.missing_proof_count;
+        Ok(Some(PeriodSummary { period, slot_count, owed_count, missing_count }))
     }
 }
 
@@ -77,7 +112,7 @@ impl View {
     ) -> Result<Vec<SlotId>> {
         let first = checkpoint.closed_challenge_start.0;
         let end = first.saturating_add(offsets.end).min(checkpoint.closed_challenge_end.0);
-        let skipped_count = offsets.start % SLOTS_PER_ROW as u64;
+        let skipped_count = offsets.start % CHALLENGES_PER_ROW as u64;
         let (first_key, mut slots) = (first + offsets.start - skipped_count, Vec::new());
         for row in CHALLENGED_SLOTS.open(&self.transaction)?.iter_rows(first_key..end)? {
             slots.extend(row?.1);

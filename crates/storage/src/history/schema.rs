@@ -8,8 +8,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_types::api::CertificateTiming;
 use proofledger_types::merkle::{MerkleTree, hash_leaf};
 use proofledger_types::{
-    Certificate, Checkpoint, CheckpointIndex, DetailChunk, Digest, Period, Slash, SlotId,
-    VerdictChunk, decode, encode,
+    Certificate, Checkpoint, CheckpointIndex, CustomerId, DetailChunk, Digest, Period, Slash,
+    SlotId, VerdictChunk, decode, encode,
 };
 use redb::{ReadTransaction, ReadableTable, TableDefinition, TableHandle, WriteTransaction};
 
@@ -50,10 +50,13 @@ pub const PROVIDER_SLASHES: Schema<(u32, u64), Vec<Slash>> = Schema::new("provid
 pub const DETAILS: Schema<(CheckpointIndex, u64), ChunkGroup<DetailChunk>> = Schema::new("details");
 /// The slots of consecutive recent challenges, keyed by the first of them.
 pub const CHALLENGED_SLOTS: Schema<u64, Vec<SlotId>> = Schema::new("challenged_slots");
+/// Their customers, keyed in the same way. Records do not have them, so a backfill leaves gaps.
+pub const CHALLENGE_CUSTOMERS: Schema<u64, Vec<CustomerId>> = Schema::new("challenge_customers");
 /// The checkpoint and the path of one group of a slash tree, keyed by the group's last slash.
 pub const SLASH_PATHS: Schema<u64, (CheckpointIndex, Vec<Digest>)> = Schema::new("slash_paths");
-/// A database of release 0.1 lacks these, without being damaged.
-const LATER_TABLE_NAMES: [&str; 3] = [DETAILS.0, CHALLENGED_SLOTS.0, SLASH_PATHS.0];
+/// A database of an earlier release can lack these, without being damaged.
+const LATER_TABLE_NAMES: [&str; 4] =
+    [DETAILS.0, CHALLENGED_SLOTS.0, CHALLENGE_CUSTOMERS.0, SLASH_PATHS.0];
 
 macro_rules! for_each_table {
     ($method:ident($transaction:expr)) => {
@@ -70,6 +73,7 @@ macro_rules! for_each_table {
         PROVIDER_SLASHES.$method($transaction)?;
         DETAILS.$method($transaction)?;
         CHALLENGED_SLOTS.$method($transaction)?;
+        CHALLENGE_CUSTOMERS.$method($transaction)?;
         SLASH_PATHS.$method($transaction)?;
     };
 }
@@ -78,6 +82,12 @@ macro_rules! for_each_table {
 pub fn create_tables(transaction: &WriteTransaction) -> Result<()> {
     for_each_table!(open_mut(transaction));
     Ok(())
+}
+
+/// Returns whether only the release of protocol version 1 has written the database.
+pub fn is_of_first_release(transaction: &ReadTransaction) -> Result<bool> {
+    let names: Vec<_> = transaction.list_tables()?.map(|table| table.name().to_owned()).collect();
+    Ok(!names.is_empty() && !names.iter().any(|name| name == DETAILS.0))
 }
 
 /// Checks the checksum of every row.

@@ -60,11 +60,6 @@ impl View {
         let period = period as Period;
         let obligation = Obligation::Proof { slot, period };
         let Some(proof) = self.prove_verdict(obligation)? else { return Ok(None) };
-        Ok(Some(SlotHistoryEntry {
-            period,
-            verdict: proof.get_verdict(obligation),
-            time_ms: proof.certified.checkpoint.commit_time_ms,
-            slash: self.find_slash(slot, period)?,
-        }))
+        Ok(Some(SlotHistoryEntry::new(period, &proof, self.find_slash(slot, period)?)))
     }
 }

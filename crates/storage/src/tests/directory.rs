@@ -3,11 +3,13 @@
 use std::fs;
 
 use proofledger_types::testnet::TestnetSeed;
-use proofledger_types::{Round, ValidatorId};
+use proofledger_types::{Chain, Genesis, Handover, Round, ValidatorId};
 use proofledger_validator::{RecoveryPlan, Store};
 
 use super::fixtures::*;
-use crate::record_file::RecordWriter;
+use crate::directory::Directory;
+use crate::handovers::save_handover;
+use crate::record_file::{RecordFile, RecordWriter};
 use crate::{Storage, StorageError};
 
 #[test]
@@ -51,11 +53,35 @@ fn another_chain_validator_or_version_is_refused() {
     assert!(matches!(outcome, Err(StorageError::WrongChain { .. })));
 
     let mut writer = RecordWriter::open(directory.path().join("identity"), 0, 0).unwrap();
-    writer.append_record(&2_u32).and_then(|()| writer.flush_buffer()).unwrap();
+    writer.append_record(&4_u32).and_then(|()| writer.flush_buffer()).unwrap();
     assert!(matches!(
         directory.open_storage(),
-        Err(StorageError::UnsupportedVersion { actual: 2, .. })
+        Err(StorageError::UnsupportedVersion { actual: 4, .. })
     ));
+}
+
+#[test]
+fn the_format_version_rises_only_when_an_earlier_release_cannot_read_the_data() {
+    let read_version = |directory: &DataDirectory| {
+        let file = RecordFile::open(directory.path().join("identity"), 0).unwrap();
+        file.read_record::<u32>(0).unwrap().0
+    };
+    for (protocol_version, expected) in [(1, 1), (2, 1), (3, 3)] {
+        let chain =
+            Chain::new(Genesis { version: protocol_version, ..CHAIN.genesis().clone() }).unwrap();
+        let directory = DataDirectory::new();
+        Storage::initialize(directory.path(), &chain, OWNER).unwrap();
+        assert_eq!(read_version(&directory), expected);
+        drop(Storage::open(directory.path(), &chain, OWNER, 0).unwrap());
+        assert_eq!(read_version(&directory), expected);
+
+        let (locked, _) = Directory::open(directory.path(), chain.id(), OWNER).unwrap();
+        let mut next_epoch = chain.genesis_epoch().descriptor().clone();
+        next_epoch.protocol_version += 1;
+        let certified = build_snapshot_at(Round(1), 1).certified.clone();
+        save_handover(&locked, &Handover { certified, next_epoch }).unwrap();
+        assert_eq!(read_version(&directory), (protocol_version + 1).min(3));
+    }
 }
 
 #[test]

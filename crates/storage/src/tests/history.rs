@@ -9,7 +9,7 @@ use proofledger_types::*;
 use proofledger_validator::{ArchiveCommand, HistoryGap, LogCommand, Store};
 
 use super::fixtures::*;
-use crate::{History, HistoryError, Storage};
+use crate::{ChallengeFilter, History, HistoryError, Storage};
 
 /// Its missing trees have up to three groups, of which the last is short.
 const MARKET: Market = Market {
@@ -308,6 +308,70 @@ fn slot_history_has_each_period_in_which_the_slot_existed() {
     }
 }
 
+/// Archives the customers of the challenges of `records`. Challenge `i` is of customer `i % 7`.
+fn archive_customers(storage: &Storage, records: &[CheckpointRecord]) {
+    for CheckpointRecord { checkpoint, .. } in records {
+        let (first, end) = (checkpoint.closed_challenge_start, checkpoint.closed_challenge_end);
+        let customers = (first.0..end.0).map(|id| CustomerId(id as u32 % 7)).collect();
+        storage.archive(vec![ArchiveCommand::AddChallengeCustomers { first, customers }]).unwrap();
+    }
+}
+
+#[test]
+fn challenges_are_listed_by_slot_and_customer_in_both_orders() {
+    let (_directory, storage) = create_storage(&RECORDS);
+    archive_customers(&storage, &RECORDS);
+    let history = storage.history();
+    let mut all = Vec::new();
+    for CheckpointRecord { checkpoint, details, missing, .. } in RECORDS.iter() {
+        for (&slot, id) in
+            details.challenged_slots.iter().zip(checkpoint.closed_challenge_start.0..)
+        {
+            let is_missed = missing.challenges.iter().any(|miss| miss.challenge.0 == id);
+            all.push(api::ClosedChallenge {
+                challenge: ChallengeId(id),
+                slot,
+                customer: Some(CustomerId(id as u32 % 7)),
+                verdict: if is_missed { Verdict::Missing } else { Verdict::Answered },
+                checkpoint: checkpoint.index,
+                time_ms: checkpoint.commit_time_ms,
+            });
+        }
+    }
+    assert!(all.iter().any(|entry| entry.verdict == Verdict::Missing));
+    let (slot, customer) = (Some(all[100].slot), all[100].customer);
+    for (slot, customer, limit) in
+        [(None, None, 999), (slot, None, 1), (None, customer, 300), (slot, customer, 1)]
+    {
+        let mut expected = all.clone();
+        expected.retain(|entry| {
+            slot.is_none_or(|slot| slot == entry.slot)
+                && (customer.is_none() || customer == entry.customer)
+        });
+        let filter = ChallengeFilter { slot, customer };
+        let ascending = collect_pages(|cursor| history.list_challenges(filter, cursor, limit));
+        assert_eq!(ascending, (expected.clone(), None));
+        expected.reverse();
+        let get_page = |cursor| history.list_challenges_descending(filter, cursor, limit);
+        assert_eq!(collect_pages_from(u64::MAX, get_page), (expected, None));
+    }
+}
+
+#[test]
+fn a_list_by_customer_stops_at_challenges_whose_customer_is_unknown() {
+    let (_directory, storage) = create_storage(&RECORDS[..8]);
+    archive_customers(&storage, &RECORDS[..6]);
+    let unknown = RECORDS[6].checkpoint.closed_challenge_start;
+    let list = |customer, cursor| {
+        storage.history().list_challenges(ChallengeFilter { slot: None, customer }, cursor, 100)
+    };
+    let page = list(Some(CustomerId(0)), unknown.0 - 70).unwrap();
+    assert_eq!((page.items.len(), page.next_cursor), (10, Some(unknown.0)));
+    let result = list(Some(CustomerId(0)), unknown.0);
+    assert!(matches!(result, Err(HistoryError::ChallengeNotRecorded(id)) if id == unknown));
+    assert_eq!(list(None, unknown.0).unwrap().items[0].customer, None);
+}
+
 #[test]
 fn old_challenges_lose_their_slots_but_keep_their_verdicts() {
     let (_directory, storage) = create_storage(&RECORDS[..6]);
@@ -337,7 +401,9 @@ fn database_without_the_later_tables_is_not_damaged() {
     }
     transaction.commit().unwrap();
     drop(database);
-    assert_lists(directory.open_storage().unwrap().0.history(), &RECORDS[..2], None);
+    let (storage, _) = directory.open_storage().unwrap();
+    assert_lists(storage.history(), &RECORDS[..2], None);
+    assert!(storage.history().was_of_first_release);
 }
 
 #[test]

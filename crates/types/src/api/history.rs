@@ -14,8 +14,8 @@ use proofledger_protocol::wire_type;
 
 use crate::merkle::{compute_root, hash_leaf};
 use crate::{
-    Certificate, CertifiedCheckpoint, Chain, Checkpoint, Digest, Period, Round, Slash, Verdict,
-    VerdictProof, VerificationError,
+    Certificate, CertifiedCheckpoint, Chain, ChallengeId, Checkpoint, CheckpointIndex, CustomerId,
+    Digest, Period, ProviderId, Round, Slash, SlotId, Verdict, VerdictProof, VerificationError,
 };
 
 /// When one validator saw a checkpoint close and become certified.
@@ -59,6 +59,52 @@ pub struct SlotHistoryEntry {
     pub time_ms: u64,
     /// For a missing proof or a missed challenge.
     pub slash: Option<Slash>,
+    /// Who missed the proof or was slashed. No certificate names the provider of a proof that
+    /// counted. Only in JSON.
+    #[borsh(skip)]
+    #[serde(default)]
+    pub provider: Option<ProviderId>,
+}
+
+impl SlotHistoryEntry {
+    /// `proof` is that of a slot in `period`.
+    pub fn new(period: Period, proof: &VerdictProof, slash: Option<Slash>) -> Self {
+        let provider = proof.find_missing_provider(proof.obligation);
+        Self {
+            period,
+            verdict: proof.get_verdict(proof.obligation),
+            time_ms: proof.certified.checkpoint.commit_time_ms,
+            slash,
+            provider: provider.or(slash.map(|slash| slash.provider)),
+        }
+    }
+}
+
+/// `GET /v1/challenges?slot=&customer=` gives a page of these, by identifier.
+#[apply(wire_type)]
+#[derive(Copy)]
+pub struct ClosedChallenge {
+    pub challenge: ChallengeId,
+    pub slot: SlotId,
+    /// Null if this validator did not evaluate the commit that closed the challenge.
+    pub customer: Option<CustomerId>,
+    pub verdict: Verdict,
+    /// The checkpoint that certifies the verdict.
+    pub checkpoint: CheckpointIndex,
+    /// Unix time of that checkpoint's commit.
+    pub time_ms: u64,
+}
+
+/// `GET /v1/periods/{period}`: the counts of a certified period.
+#[apply(wire_type)]
+#[derive(Copy)]
+pub struct PeriodSummary {
+    pub period: Period,
+    /// Includes the slots without a provider.
+    pub slot_count: u32,
+    /// The slots whose proof was owed. Protocol version 1 does not record it.
+    pub owed_count: Option<u32>,
+    pub missing_count: u32,
 }
 
 /// Shows offline that a checkpoint lists `slashes`.

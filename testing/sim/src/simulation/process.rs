@@ -367,7 +367,7 @@ impl Simulation<'_> {
             self.trigger_faults(process.id.validator, Trigger::ClosingCheckpoint);
         }
         let period = self.checker.ledger.period;
-        let write = self.checker.check_archive_command(command)?;
+        let Some(write) = self.checker.check_archive_command(command)? else { return Ok(()) };
         if self.checker.ledger.period > period {
             self.plan_proofs();
         }

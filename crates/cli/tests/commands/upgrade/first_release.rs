@@ -36,7 +36,8 @@ impl StoredNetwork {
         });
         let history = directory.run_command("history --slot 0");
         assert_contains(&history, "not_missing");
-        let time_offsets: BTreeSet<_> = history.lines().map(|line| line.rfind(' ')).collect();
+        let find_time = |line: &str| line.find("time").or_else(|| Some(line.find('-')? - 4));
+        let time_offsets: BTreeSet<_> = history.lines().map(find_time).collect();
         assert_eq!(time_offsets.len(), 1, "the columns are misaligned:\n{history}");
         // From some cursor, a page of checkpoints spans both epochs.
         for cursor in 0..slashes.len() {
