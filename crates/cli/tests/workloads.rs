@@ -135,7 +135,16 @@ fn every_challenge_of_a_burst_is_counted_and_has_the_verdict_of_its_opening() {
 
 #[test]
 fn upgrade_under_load_breaks_no_promise() {
-    run_repository_workload("upgrade", 7);
+    assert_eq!(run_repository_workload("upgrade", 7)["protocol_version"], 3);
+}
+
+#[test]
+fn regional_clients_with_real_proofs_get_their_verdicts_beside_hostile_clients() {
+    let report = run_repository_workload("regions", 4);
+    let p99s = report["receipt_p99_by_client_region_ms"].as_array().unwrap();
+    // Region 4 has clients and no validator, so its receipts take at least its round trip.
+    assert!(p99s.len() == 5 && p99s[4].as_f64() > Some(80.0) && p99s[1] == 0.0, "{report:#}");
+    assert!(report["slashes"]["expected"].as_u64() > Some(40), "{report:#}");
 }
 
 #[test]
@@ -192,7 +201,9 @@ fn validator_that_exits_by_itself_fails_the_run_with_its_log() {
 #[test]
 fn separate_hosts_and_generators_give_one_checked_history() {
     let fault = "[[fault]]\nkind = 'kill'\nat_round = 50\nduration_seconds = 1\nstake_fraction = 0.3\nselect = 'next_leaders'";
-    let bench = Bench::new(&format!("{SHORT_WORKLOAD}{fault}"));
+    let bench = Bench::new(&format!(
+        "{SHORT_WORKLOAD}network = {{ regions = 2, client_regions = [1, 1] }}\n{fault}"
+    ));
     let are_ports_free =
         |base: &u16| (0..8).all(|offset| TcpListener::bind(("127.0.0.1", base + offset)).is_ok());
     let base_port =
@@ -200,16 +211,20 @@ fn separate_hosts_and_generators_give_one_checked_history() {
     let roles = [
         "validator --index 0 --listen-ip 127.0.0.1 --linger-seconds 8",
         "validator --index 1 --listen-ip 127.0.0.1 --linger-seconds 8",
-        "generator --shard 0/2 --history 0.bin",
-        "generator --shard 1/2 --history 1.bin",
+        "generator --client-region 0 --history 0.bin",
+        "generator --client-region 1 --shard 0/2 --history 1.bin",
+        "generator --client-region 1 --shard 1/2 --history 2.bin",
     ];
     let children = roles.map(|role| {
-        let arguments =
-            format!("--hosts 127.0.0.1,127.0.0.1 --base-port {base_port} --role {role}");
+        let arguments = format!(
+            "--hosts 127.0.0.1,127.0.0.1 --base-port {base_port} --no-emulated-delay --role {role}"
+        );
         bench.build_command(&arguments).spawn().unwrap()
     });
     for output in children.map(|child| child.wait_with_output().unwrap()) {
         assert_exit_code(&output, 0);
     }
-    assert_exercised(&bench.run_for_report("--role check --history 0.bin 1.bin", 0), 1, 4);
+    let incomplete = bench.build_command("--role check --history 1.bin 2.bin").output().unwrap();
+    assert_exit_code(&incomplete, 1);
+    assert_exercised(&bench.run_for_report("--role check --history 0.bin 1.bin 2.bin", 0), 1, 4);
 }
