@@ -12,7 +12,7 @@ use std::sync::Arc;
 use parking_lot::{Mutex, RwLock};
 use proofledger_consensus::BlockEnvelope;
 use proofledger_types::{
-    CommitIndex, Digest, EpochIndex, Fragment, Round, ValidatorIndex, decode, encode,
+    CommitIndex, EpochIndex, Fragment, FragmentRef, Round, ValidatorIndex, decode, encode,
 };
 use proofledger_validator::{CommitSummary, LoggedFragment, PrefixFragment};
 
@@ -152,7 +152,7 @@ impl Log {
     pub fn read_payload(
         &self,
         index: CommitIndex,
-        mut is_selected: impl FnMut(&Digest) -> bool,
+        mut is_selected: impl FnMut(&FragmentRef) -> bool,
     ) -> Result<Option<Vec<Arc<Fragment>>>> {
         let _guard = self.pruning_lock.read();
         let extract_entries = |record| match record {
@@ -168,7 +168,12 @@ impl Log {
         else {
             return Ok(None);
         };
-        let selected = entries.into_iter().filter(|(digest, _)| is_selected(digest));
+        let selected = entries.into_iter().filter(|&(digest, location)| {
+            is_selected(&FragmentRef {
+                digest,
+                byte_count: location.byte_count - FRAGMENT_OVERHEAD_BYTES,
+            })
+        });
         let locations: Vec<_> = selected.map(|(_, location)| location).collect();
         self.read_bodies(&locations, |body| match decode(body) {
             Ok(Record::StreamFragment { fragment, .. }) => Some(fragment),

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use proofledger_consensus::BlockEnvelope;
 use proofledger_types::{
     Certificate, CertifiedCheckpoint, Chain, Checkpoint, CheckpointIndex, CheckpointRecord,
-    CommitIndex, Digest, EpochDescriptor, EpochIndex, Fragment, Handover, Round, ValidatorId,
+    CommitIndex, EpochDescriptor, EpochIndex, Fragment, FragmentRef, Handover, Round, ValidatorId,
     ValidatorIndex,
 };
 use proofledger_validator::{
@@ -261,7 +261,7 @@ impl Store for Storage {
     fn read_payload(
         &self,
         index: CommitIndex,
-        is_selected: impl FnMut(&Digest) -> bool,
+        is_selected: impl FnMut(&FragmentRef) -> bool,
     ) -> StoreResult<Option<Vec<Arc<Fragment>>>> {
         Ok(self.log.read_payload(index, is_selected)?)
     }

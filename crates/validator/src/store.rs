@@ -7,7 +7,8 @@ use proofledger_consensus::{BlockEnvelope, Commit};
 use proofledger_types::api::CertificateTiming;
 use proofledger_types::{
     Certificate, CertifiedCheckpoint, ChallengeId, Checkpoint, CheckpointIndex, CheckpointRecord,
-    CommitIndex, CustomerId, Digest, EpochIndex, Fragment, Handover, Round, ValidatorIndex,
+    CommitIndex, CustomerId, Digest, EpochIndex, Fragment, FragmentRef, Handover, Round,
+    ValidatorIndex,
 };
 
 use crate::{PrefixFragment, RecoveryPlan};
@@ -147,11 +148,11 @@ pub trait Store {
     /// ones whose `due_round` is above the promise floor, in log order. A digest may repeat.
     fn read_stream_fragments(&self, min_round: Round) -> StoreResult<Vec<LoggedFragment>>;
 
-    /// Returns, in the commit's order, the fragments of its payload whose digest is selected.
+    /// Returns, in the commit's order, the fragments of its payload that are selected.
     fn read_payload(
         &self,
         index: CommitIndex,
-        is_selected: impl FnMut(&Digest) -> bool,
+        is_selected: impl FnMut(&FragmentRef) -> bool,
     ) -> StoreResult<Option<Vec<Arc<Fragment>>>>;
 
     /// Returns the encoding of the [`Commit`].

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use proofledger_consensus::{Block, BlockEnvelope, Commit};
 use proofledger_types::{
     Certificate, CertifiedCheckpoint, Checkpoint, CheckpointIndex, CheckpointRecord, CommitIndex,
-    Digest, EpochIndex, Fragment, Handover, ProtocolConfig, Round, ValidatorIndex, decode, encode,
+    Digest, EpochIndex, Fragment, FragmentRef, Handover, ProtocolConfig, Round, ValidatorIndex,
+    decode, encode,
 };
 use proofledger_validator::{
     CommitSummary, HistoryGap, LogCommand, LoggedFragment, PrefixFragment, Snapshot, Store,
@@ -363,10 +364,10 @@ impl Store for Disk {
     fn read_payload(
         &self,
         index: CommitIndex,
-        mut is_selected: impl FnMut(&Digest) -> bool,
+        mut is_selected: impl FnMut(&FragmentRef) -> bool,
     ) -> StoreResult<Option<Vec<Arc<Fragment>>>> {
         Ok(self.payloads.get(&index).and_then(|fragments| {
-            let selected = fragments.iter().filter(|fragment| is_selected(&fragment.digest()));
+            let selected = fragments.iter().filter(|fragment| is_selected(&fragment.reference()));
             selected
                 .map(|fragment| self.has_fragment(fragment.digest()).then(|| fragment.clone()))
                 .collect()

@@ -11,6 +11,8 @@ use proofledger_validator::{CommitSummary, PrefixFragment};
 use crate::error::Result;
 use crate::record_file::{HEADER_BYTES, RecordFile, SECTOR_BYTES};
 
+/// What a [`Record::StreamFragment`] adds to its fragment: the header, the tag and `is_promised`.
+pub const FRAGMENT_OVERHEAD_BYTES: u32 = HEADER_BYTES as u32 + 2;
 /// The length of a [`Record::Synced`], with its header.
 const MARKER_BYTES: usize = HEADER_BYTES + 1 + size_of::<u64>();
 

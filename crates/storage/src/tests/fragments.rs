@@ -82,9 +82,9 @@ fn payload_is_visible_once_synced_and_can_be_empty_or_read_in_part() {
     writer.execute([LogCommand::Sync]).unwrap();
     assert_eq!(read_payload(&storage, 2), Some(Vec::new()));
 
-    let selected = build_payload(1)[1].digest();
-    let fragments = storage.read_payload(CommitIndex(1), |digest| *digest == selected).unwrap();
-    assert_eq!(fragments.map(list_digests), Some(vec![selected]));
+    let selected = build_payload(1)[1].reference();
+    let fragments = storage.read_payload(CommitIndex(1), |entry| *entry == selected).unwrap();
+    assert_eq!(fragments.map(list_digests), Some(vec![selected.digest]));
     let error =
         writer.execute([LogCommand::AppendPayload(CommitIndex(2), Vec::new())]).unwrap_err();
     assert!(error.to_string().contains("payload 2 cannot follow payload 2"), "{error}");

@@ -43,17 +43,17 @@ impl FragmentRequest {
         FragmentResponse { request_id: self.id, fragments: fragments.collect() }
     }
 
-    /// Builds the answer from the log, without hashing a fragment.
+    /// Builds the answer from the log. It reads only fragments of the stated size, and hashes none.
     pub(crate) fn read_response(
         &self,
         store: &impl Store,
         limits: &Limits,
     ) -> StoreResult<FragmentResponse> {
-        let requested: HashSet<_> = self.iter_served(limits).map(|entry| entry.digest).collect();
+        let requested: HashSet<_> = self.iter_served(limits).collect();
         let mut digests = Vec::new();
-        let fragments = store.read_payload(self.commit, |digest| {
-            let is_requested = requested.contains(digest);
-            digests.extend(is_requested.then_some(*digest));
+        let fragments = store.read_payload(self.commit, |reference| {
+            let is_requested = requested.contains(reference);
+            digests.extend(is_requested.then_some(reference.digest));
             is_requested
         })?;
         let mut found: HashMap<_, _> =
