@@ -25,6 +25,8 @@ use crate::record_file::RecordFile;
 /// Opening scans the last few segments, and pruning frees one at a time.
 const MAX_SEGMENT_BYTES: u64 = 32 << 20;
 const MIN_SEGMENT_BYTES: u64 = 32 << 10;
+/// Enough for the segments that are filled between two prunings.
+const MAX_SPARE_COUNT: u64 = 8;
 const CACHED_INDEX_COUNT: usize = 8;
 /// Records of one commit that are at most this far apart are fetched with one read.
 const MAX_READ_GAP_BYTES: u32 = 32 << 10;
@@ -64,6 +66,8 @@ pub struct Log {
     directory: Arc<Directory>,
     max_bytes: u64,
     segment_bytes: u64,
+    /// The spare files that are kept, within `max_bytes`.
+    spare_count: u64,
     /// Never held during I/O, because every sync takes it.
     catalog: Mutex<Catalog>,
     /// Readers share it, so that no segment is pruned during a read. It is taken before `catalog`.
@@ -74,7 +78,15 @@ impl Log {
     pub fn open(directory: Arc<Directory>, max_bytes: u64) -> Result<Self> {
         let catalog = Mutex::new(recovery::read_catalog(&directory)?);
         let segment_bytes = (max_bytes / 8).clamp(MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES);
-        Ok(Self { directory, max_bytes, segment_bytes, catalog, pruning_lock: RwLock::new(()) })
+        let spare_count = (max_bytes / segment_bytes / 8).clamp(1, MAX_SPARE_COUNT);
+        Ok(Self {
+            directory,
+            max_bytes,
+            segment_bytes,
+            spare_count,
+            catalog,
+            pruning_lock: RwLock::new(()),
+        })
     }
 
     pub fn get_signing_floor(&self) -> Option<Round> {
@@ -240,9 +252,8 @@ impl Log {
             let is_needed = oldest.commit_index > commit_index
                 || oldest.max_block_round >= min_round
                 || oldest.has_needed_fragment(min_round, &catalog.active.state);
-            // The limit also covers the active segment and a spare file.
-            (!is_needed && sealed_bytes + 2 * self.segment_bytes > self.max_bytes)
-                .then_some(oldest.segment)
+            let reserved_bytes = (1 + self.spare_count) * self.segment_bytes;
+            (!is_needed && sealed_bytes + reserved_bytes > self.max_bytes).then_some(oldest.segment)
         };
         let mut guard = self.pruning_lock.upgradable_read();
         loop {
@@ -255,12 +266,14 @@ impl Log {
         self.remove_surplus_spares()
     }
 
-    /// Keeps one spare file. The caller has other work, so a call frees `MAX_SEGMENT_BYTES` at most.
+    /// The caller has other work, so a call frees `MAX_SEGMENT_BYTES` at most.
     fn remove_surplus_spares(&self) -> Result<()> {
         let surplus_paths: Vec<_> = {
             let paths = &mut self.catalog.lock().spare_paths;
             let max_count = (MAX_SEGMENT_BYTES / self.segment_bytes) as usize;
-            paths.drain(..max_count.min(paths.len().saturating_sub(1))).collect()
+            paths
+                .drain(..max_count.min(paths.len().saturating_sub(self.spare_count as usize)))
+                .collect()
         };
         surplus_paths.iter().try_for_each(|path| remove_in_steps(path))
     }
