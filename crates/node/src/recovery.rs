@@ -38,18 +38,25 @@ pub fn recover(config: &NodeConfig, mut request: RecoveryRequest) -> Result<Stri
         "{own_path} is neither empty nor known to be stale, so it needs no recovery; \
          start `proofledger node`, which checks it against the other validators"
     );
-    let (own_commit_index, mut newest) = replay_log(config, &identity, &own)?;
+    let (own_indexes, mut newest) = replay_log(config, &identity, &own)?;
     let (mut source, mut owner) = (None, identity.own_id);
     if let Some(path) = &request.source_directory {
         // Each directory must hold the handovers that its own state needs.
         identity.chain = Arc::new(identity.chain.clone_at_genesis());
         let (storage, source_owner) = Storage::open_source(path, &identity.chain)
             .with_context(|| format!("cannot recover from {}", path.display()))?;
-        let (commit_index, source_newest) = replay_log(config, &identity, &storage)?;
+        let (indexes, source_newest) = replay_log(config, &identity, &storage)?;
+        let (commit_index, own_commit_index) = (indexes.logged, own_indexes.logged);
         ensure!(
             commit_index >= own_commit_index,
             "{} ends at commit {commit_index}, but {own_path} already holds commit {own_commit_index}",
             path.display()
+        );
+        ensure!(
+            indexes.evaluated >= own_indexes.evaluated,
+            "{} lacks fragments of commit {}, but {own_path} holds them",
+            path.display(),
+            indexes.evaluated + 1
         );
         request.certificates.extend(newest.map(|certified| certified.certificate));
         (source, owner, newest) = (Some(storage), source_owner, source_newest);
@@ -95,18 +102,26 @@ fn build_plan(identity: &Config, excluded: Vec<ValidatorId>) -> Result<RecoveryP
     Ok(RecoveryPlan { excluded_validators: excluded.into_iter().collect() })
 }
 
-/// Returns the last commit and the newest certified checkpoint of `storage`. The replay checks the
+/// The last commits of a log. The fragments of the commits after `evaluated` are incomplete.
+struct LogIndexes {
+    logged: CommitIndex,
+    evaluated: CommitIndex,
+}
+
+/// Returns the last commits and the newest certified checkpoint of `storage`. The replay checks the
 /// log, and restores the end of the history, which a crash can lose.
 fn replay_log(
     config: &NodeConfig,
     identity: &Config,
     storage: &Storage,
-) -> Result<(CommitIndex, Option<CertifiedCheckpoint>)> {
-    let (_, evaluator) = restore_state(config, identity.clone(), storage, &Feeds::default())?;
+) -> Result<(LogIndexes, Option<CertifiedCheckpoint>)> {
+    let (sequencer, evaluator) =
+        restore_state(config, identity.clone(), storage, &Feeds::default())?;
     let certified =
         [storage.read_snapshot_checkpoint()?, storage.history().get_latest_checkpoint()?];
     let newest = certified.into_iter().flatten().max_by_key(|certified| certified.checkpoint.index);
-    Ok((evaluator.commit_state().index(), newest))
+    let logged = sequencer.consensus().commit_state().index();
+    Ok((LogIndexes { logged, evaluated: evaluator.commit_state().index() }, newest))
 }
 
 /// Returns the checkpoint of `storage` that `certificate` certifies.
