@@ -55,7 +55,7 @@ impl Default for NodeConfig {
             max_log_bytes: 16 << 30,
             leader_timeout_ms: NonZeroU64::new(250).expect("250 is not zero"),
             receipt_target_ms: 270,
-            snapshot_threshold_commits: 2000,
+            snapshot_threshold_commits: 200,
             api_thread_count: NonZeroUsize::MIN,
             verifier_thread_count: NonZeroUsize::MIN,
             log_format: LogFormat::Text,

@@ -93,7 +93,7 @@ impl Default for Parameters {
             period_rounds: 36_000,
             response_window_rounds: 600,
             checkpoint_interval_rounds: 10,
-            snapshot_interval_checkpoints: 120,
+            snapshot_interval_checkpoints: 20,
             gc_depth: 60,
             reputation_interval_commits: 20,
             challenge_lifetime_rounds: 300,
