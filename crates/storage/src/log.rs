@@ -125,16 +125,22 @@ impl Log {
         Ok(fragments)
     }
 
-    pub fn read_stream_fragments(&self, min_round: Round) -> Result<Vec<LoggedFragment>> {
-        let (latest, mut fragments) = (self.catalog.lock().active.state, Vec::new());
+    pub fn scan_stream_fragments(
+        &self,
+        min_round: Round,
+        mut handle_fragment: impl FnMut(LoggedFragment),
+    ) -> Result<()> {
+        let latest = self.catalog.lock().active.state;
         let is_scanned = |state: &LogState| state.has_needed_fragment(min_round, &latest);
         self.scan_records(is_scanned, |_, record| {
-            if let Record::StreamFragment { is_promised, fragment } = record {
-                let floor = latest.streams.promise_floor;
-                fragments.extend(LoggedFragment::select(fragment, is_promised, min_round, floor));
+            let floor = latest.streams.promise_floor;
+            if let Record::StreamFragment { is_promised, fragment } = record
+                && let Some(logged) =
+                    LoggedFragment::select(fragment, is_promised, min_round, floor)
+            {
+                handle_fragment(logged);
             }
-        })?;
-        Ok(fragments)
+        })
     }
 
     /// Returns the encoding of a `Commit`, unless it or one of its blocks is absent or pruned.

@@ -254,8 +254,12 @@ impl Store for Storage {
         Ok(self.log.read_fragments(min_round)?)
     }
 
-    fn read_stream_fragments(&self, min_round: Round) -> StoreResult<Vec<LoggedFragment>> {
-        Ok(self.log.read_stream_fragments(min_round)?)
+    fn scan_stream_fragments(
+        &self,
+        min_round: Round,
+        handle_fragment: impl FnMut(LoggedFragment),
+    ) -> StoreResult<()> {
+        Ok(self.log.scan_stream_fragments(min_round, handle_fragment)?)
     }
 
     fn read_payload(

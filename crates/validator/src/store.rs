@@ -41,7 +41,7 @@ pub struct LoggedFragment {
 }
 
 impl LoggedFragment {
-    /// Returns what [`Store::read_stream_fragments`] makes of a logged fragment.
+    /// Returns what [`Store::scan_stream_fragments`] makes of a logged fragment.
     pub fn select(
         fragment: Arc<Fragment>,
         is_promised: bool,
@@ -144,9 +144,13 @@ pub trait Store {
         min_round: Round,
     ) -> StoreResult<Vec<(ValidatorIndex, PrefixFragment)>>;
 
-    /// Returns the fragments of the log's epoch whose round is at least `min_round`, and the promised
+    /// Visits the fragments of the log's epoch whose round is at least `min_round`, and the promised
     /// ones whose `due_round` is above the promise floor, in log order. A digest may repeat.
-    fn read_stream_fragments(&self, min_round: Round) -> StoreResult<Vec<LoggedFragment>>;
+    fn scan_stream_fragments(
+        &self,
+        min_round: Round,
+        handle_fragment: impl FnMut(LoggedFragment),
+    ) -> StoreResult<()>;
 
     /// Returns, in the commit's order, the fragments of its payload that are selected.
     fn read_payload(

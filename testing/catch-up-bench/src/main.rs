@@ -27,7 +27,7 @@ use crate::scenario::{ABSENT_VALIDATOR, SEED, Scenario};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// Times a node that catches up on generated history by replay, restarts, and catches up by snapshot.
+/// Times a node that catches up on generated history by replay, then by snapshot, and restarts.
 #[derive(Parser)]
 struct Arguments {
     #[command(flatten)]
@@ -40,6 +40,12 @@ struct Arguments {
     /// Emulated round trip between the node and its peers
     #[arg(long, default_value_t = 0)]
     round_trip_ms: u64,
+    /// Skip the replay of the whole history
+    #[arg(long)]
+    snapshot_only: bool,
+    /// The `proofledger` binary to measure [default: the node code in this binary]
+    #[arg(long, value_name = "FILE")]
+    executable: Option<PathBuf>,
     #[command(subcommand)]
     node_command: Option<NodeCommand>,
 }
@@ -66,7 +72,9 @@ fn main() -> Result<()> {
 
 #[tokio::main(flavor = "current_thread")]
 async fn run_benchmark(arguments: Arguments) -> Result<()> {
-    let Arguments { scenario, limits, history_dir, round_trip_ms, .. } = arguments;
+    let Arguments {
+        scenario, limits, history_dir, round_trip_ms, snapshot_only, executable, ..
+    } = arguments;
     let started_at = Instant::now();
     let directory = tempfile::TempDir::with_prefix("proofledger-catch-up-")?;
     let files = scenario.build_files();
@@ -74,7 +82,7 @@ async fn run_benchmark(arguments: Arguments) -> Result<()> {
         (scenario.build_registry(&files), vec![Stake(1); scenario.validators.into()]);
     let mut config = DevnetConfig::new(
         directory.path(),
-        std::env::current_exe()?,
+        executable.map_or_else(std::env::current_exe, Ok)?,
         SEED,
         scenario.build_parameters(),
         stakes,
@@ -112,23 +120,29 @@ async fn run_benchmark(arguments: Arguments) -> Result<()> {
     let client = Client::new(chain, ClientConfig::default())?.with_validator(ABSENT_VALIDATOR);
     let observer = Observer { client, expected: history, limits };
     tokio::select! {
-        outcome = measure_catch_up(&observer, &peers, &mut devnet) => outcome,
+        outcome = measure_catch_up(&observer, &peers, &mut devnet, snapshot_only) => outcome,
         Some(peer_failure) = peer_outcomes.recv() => peer_failure,
     }
 }
 
-async fn measure_catch_up(observer: &Observer, peers: &Peers, devnet: &mut Devnet) -> Result<()> {
+async fn measure_catch_up(
+    observer: &Observer,
+    peers: &Peers,
+    devnet: &mut Devnet,
+    snapshot_only: bool,
+) -> Result<()> {
     let node = devnet.get_validator(ABSENT_VALIDATOR);
-    observer.measure_start("replay", node).await?;
-    // An idle node syncs its log within a second, so the restart needs nothing from the peers.
-    tokio::time::sleep(Duration::from_secs(1)).await;
-    node.kill()?;
-    observer.measure_start("restart", node).await?;
-    node.wipe_data()?;
+    if !snapshot_only {
+        observer.measure_start("replay", node).await?;
+        node.wipe_data()?;
+    }
     peers.offers_snapshot.store(true, Ordering::Relaxed);
     observer.measure_start("snapshot", node).await?;
     let install_count =
         std::fs::read_to_string(node.get_log_file())?.matches("installing a snapshot").count();
     ensure!(install_count == 1, "the node installed {install_count} snapshots, expected 1");
-    Ok(())
+    // An idle node syncs its log within a second, so the restart needs nothing from the peers.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    node.kill()?;
+    observer.measure_start("restart", node).await
 }

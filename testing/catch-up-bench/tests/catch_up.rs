@@ -21,7 +21,7 @@ fn node_reaches_the_generated_state_in_each_way() {
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     let report = String::from_utf8(output.stdout).unwrap();
     let names: Vec<_> = report.lines().filter_map(|line| line.split(':').next()).collect();
-    assert_eq!(names, ["history", "replay", "restart", "snapshot"]);
+    assert_eq!(names, ["history", "replay", "snapshot", "restart"]);
 }
 
 #[test]

@@ -348,7 +348,11 @@ impl Store for Disk {
         Ok(fragments.collect())
     }
 
-    fn read_stream_fragments(&self, min_round: Round) -> StoreResult<Vec<LoggedFragment>> {
+    fn scan_stream_fragments(
+        &self,
+        min_round: Round,
+        handle_fragment: impl FnMut(LoggedFragment),
+    ) -> StoreResult<()> {
         let fragments = self.iter_epoch_entries().filter_map(|entry| match entry {
             LogEntry::StreamFragment { fragment, is_promised } => LoggedFragment::select(
                 fragment.clone(),
@@ -358,7 +362,8 @@ impl Store for Disk {
             ),
             _ => None,
         });
-        Ok(fragments.collect())
+        fragments.for_each(handle_fragment);
+        Ok(())
     }
 
     fn read_payload(

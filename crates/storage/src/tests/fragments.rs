@@ -48,7 +48,8 @@ fn read_payload(storage: &Storage, round: u64) -> Option<Vec<Digest>> {
 
 /// Returns the round of each fragment that a restart would restore, and whether it is promised.
 fn read_restored(storage: &Storage, min_round: u64) -> Vec<(u64, bool)> {
-    let fragments = storage.read_stream_fragments(Round(min_round)).unwrap();
+    let mut fragments = Vec::new();
+    storage.scan_stream_fragments(Round(min_round), |logged| fragments.push(logged)).unwrap();
     fragments.iter().map(|logged| (logged.fragment.round.0, logged.is_promised)).collect()
 }
 

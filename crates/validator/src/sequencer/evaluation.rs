@@ -108,7 +108,7 @@ impl<Ticket> Sequencer<Ticket> {
             .poll_complete(|digest| self.core.witness.get_fragment(digest).cloned())
         {
             if self.core.epoch.config().uses_streams {
-                self.append_payload(&commit, &fragments);
+                self.append_payload(&commit, &fragments, &source);
             }
             self.evaluation.start_commit(fragments.clone());
             self.forward_votes();
@@ -117,13 +117,21 @@ impl<Ticket> Sequencer<Ticket> {
         }
     }
 
-    fn append_payload(&mut self, commit: &Commit, fragments: &[Arc<Fragment>]) {
+    fn append_payload(
+        &mut self,
+        commit: &Commit,
+        fragments: &[Arc<Fragment>],
+        source: &CommitSource,
+    ) {
         let EpochCore { epoch, witness, recent_payloads, .. } = &mut self.core;
         let references = fragments.iter().map(|fragment| fragment.reference());
         let fetched = references.filter(|entry| witness.get_fragment(&entry.digest).is_none());
         self.log.add_bytes(fetched.map(|entry| entry.byte_count as usize).sum());
         let (index, leader_round) = (commit.index, commit.leader().round());
-        recent_payloads.push_payload(epoch.limits(), index, leader_round, fragments.to_vec());
+        // Peers have evaluated a commit that catch-up fetched, so they will not ask for it.
+        if let CommitSource::Decided { .. } = source {
+            recent_payloads.push_payload(epoch.limits(), index, leader_round, fragments.to_vec());
+        }
         self.effects.push_back(Effect::Log(LogCommand::AppendPayload(index, fragments.to_vec())));
     }
 

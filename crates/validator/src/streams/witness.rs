@@ -81,7 +81,7 @@ impl Witness {
     ) -> StoreResult<()> {
         let lifetime_rounds = self.epoch.config().payload_lifetime_rounds;
         let min_round = self.leader_round.saturating_sub(2 * lifetime_rounds);
-        for LoggedFragment { fragment, is_promised } in store.read_stream_fragments(min_round)? {
+        store.scan_stream_fragments(min_round, |LoggedFragment { fragment, is_promised }| {
             if is_promised && fragment.due_round > order.settled_round() {
                 self.promises.open_promise(&fragment);
             }
@@ -90,8 +90,7 @@ impl Witness {
             } else if self.is_needed(&fragment) {
                 self.hold_fragment(fragment);
             }
-        }
-        Ok(())
+        })
     }
 
     /// Starts the offsets of `author` at 0, and makes an acknowledgement due that opens its window.

@@ -275,8 +275,8 @@ fn window_bounds_what_an_author_sends_and_reopens_after_the_expiry() {
     };
     let free_bytes: Vec<_> =
         (0..50).map(|index| send_large_fragment(&mut cluster, index)).collect();
-    let held_count =
-        cluster.get_validator(0).storage.read_stream_fragments(Round(0)).unwrap().len();
+    let mut held_count = 0;
+    cluster.get_validator(0).storage.scan_stream_fragments(Round(0), |_| held_count += 1).unwrap();
     assert_eq!(held_count, (128 << 20) / 6 / MAX_SUBMIT_BYTES);
     assert!(free_bytes[held_count - 1..].iter().all(|&count| count < MAX_SUBMIT_BYTES as u64));
     cluster.run_until_round(ROUND + 110);
