@@ -87,7 +87,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Init(arguments) => arguments.run(),
         Command::Node(arguments) => arguments.run(),
         Command::Recover(arguments) => arguments.run(),
-        Command::Provider(command) => run_async(command.run()),
+        Command::Provider(command) => command.run(),
         Command::Market(arguments) => run_async(arguments.run()),
         Command::Challenge(arguments) => run_async(arguments.run()),
         Command::Explain(arguments) => run_async(arguments.run()),

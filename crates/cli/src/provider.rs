@@ -7,14 +7,23 @@ mod run;
 mod scrub;
 mod status;
 
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
+use std::process::Command;
+use std::sync::{Arc, Barrier};
+use std::time::Duration;
 
 use anyhow::Result;
 use clap::Subcommand;
 use proofledger_types::ProviderId;
 
 use crate::listing::ListOptions;
-use crate::network::NetworkOptions;
+use crate::network::{NetworkOptions, run_async};
+
+/// Worker processes do the hashing, so a few threads suffice for the rest.
+const RUNTIME_THREADS: usize = 4;
+/// For the two receipt logs, the other files of the state directory, and name resolution.
+const BLOCKING_THREADS: usize = 6;
 
 /// Serve slot files as a storage provider, and query providers
 #[derive(Subcommand)]
@@ -23,9 +32,9 @@ pub enum ProviderCommand {
     Status(status::StatusArguments),
     Index(index::IndexArguments),
     Scrub(scrub::ScrubArguments),
-    /// Find out for `run` which files hang
+    /// Start the disk workers of another `provider` command
     #[command(hide = true)]
-    Probe,
+    Workers,
     /// List the slots that a provider owes in the open period
     #[command(after_help = "Example:\n  proofledger provider slots --provider 2 --due")]
     Slots {
@@ -51,24 +60,46 @@ pub enum ProviderCommand {
 }
 
 impl ProviderCommand {
-    pub async fn run(self) -> Result<()> {
+    pub fn run(self) -> Result<()> {
         match self {
-            Self::Run(arguments) => arguments.run().await,
-            Self::Status(arguments) => arguments.run().await,
-            Self::Index(arguments) => arguments.run().await,
-            Self::Scrub(arguments) => arguments.run().await,
-            Self::Probe => proofledger_provider::serve_probe(),
-            Self::Slots { provider, due, list, network } => {
+            Self::Run(arguments) => run_disk_command(arguments.run()),
+            Self::Status(arguments) => run_async(arguments.run()),
+            Self::Index(arguments) => run_disk_command(arguments.run()),
+            Self::Scrub(arguments) => run_disk_command(arguments.run()),
+            Self::Workers => Ok(proofledger_provider::serve_workers()?),
+            Self::Slots { provider, due, list, network } => run_async(async {
                 list.print_list(
                     network.connect().await?.current_client.list_owed_slots(provider, due),
                 )
                 .await
-            }
-            Self::List { list, network } => {
+            }),
+            Self::List { list, network } => run_async(async {
                 list.print_list(network.connect().await?.current_client.list_providers()).await
-            }
+            }),
         }
     }
+}
+
+/// Starts every thread at once, because the disk workers may later take all of a task limit.
+fn run_disk_command(command: impl Future<Output = Result<()>>) -> Result<()> {
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    builder.worker_threads(RUNTIME_THREADS).thread_keep_alive(Duration::from_secs(u32::MAX.into()));
+    let (runtime, barrier) =
+        (builder.enable_all().build()?, Arc::new(Barrier::new(BLOCKING_THREADS)));
+    for barrier in std::iter::repeat_n(barrier, BLOCKING_THREADS) {
+        runtime.spawn_blocking(move || barrier.wait());
+    }
+    let result = runtime.block_on(command);
+    // A read from a failed disk must not delay the exit.
+    runtime.shutdown_background();
+    result
+}
+
+fn build_launcher_command() -> Command {
+    // Unlike the path of the executable, this link survives an upgrade.
+    let mut command = Command::new("/proc/self/exe");
+    command.arg0("proofledger").args(["provider", "workers"]);
+    command
 }
 
 fn print_failures(failures: &[(PathBuf, anyhow::Error)]) {

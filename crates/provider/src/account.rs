@@ -83,6 +83,13 @@ impl<'a> AccountMonitor<'a> {
             if checked.is_some_and(|checked| !needs_check(&checked, &progress)) {
                 continue;
             }
+            if checked
+                .take_if(|checked| progress.certified_round < checked.certified_round)
+                .is_some()
+            {
+                // The validators were recovered from an earlier checkpoint, which voids later slashes.
+                self.history = SlashHistory::default();
+            }
             query_count += 1;
             let client = self.client.with_first_choice(validators[query_count % validators.len()]);
             let previous = self.reported;
@@ -158,6 +165,7 @@ impl<'a> AccountMonitor<'a> {
 
     async fn report_slashes(&mut self, client: &Client, checkpoint: &Checkpoint) -> Result<()> {
         let Self { history, reported, metrics, observer, .. } = self;
+        reported.next_slash_sequence = reported.next_slash_sequence.min(checkpoint.slash_count);
         let (mut count, mut amount, mut slots, mut periods) =
             (0, Amount(0), BTreeSet::new(), BTreeSet::new());
         let fetch =
@@ -213,8 +221,9 @@ impl<'a> AccountMonitor<'a> {
 
 /// At zero collateral, a slash changes nothing in the status.
 fn needs_check(checked: &SessionProgress, current: &SessionProgress) -> bool {
-    current.certified_round > checked.certified_round
-        && ((current.period, current.collateral) != (checked.period, checked.collateral)
+    current.certified_round != checked.certified_round
+        && (current.certified_round < checked.certified_round
+            || (current.period, current.collateral) != (checked.period, checked.collateral)
             || current.collateral == 0
             || current.open_challenge_count + checked.open_challenge_count > 0)
 }

@@ -4,20 +4,34 @@
 //! synced and damaged lines are skipped.
 
 use std::collections::HashSet;
-use std::ffi::OsStr;
 use std::fs::{self, File, Metadata};
 use std::io::{self, BufRead, BufReader, BufWriter, Seek, SeekFrom, Write};
-use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use proofledger_types::Digest;
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use borsh::{BorshDeserialize, BorshSerialize};
+use proofledger_types::{Digest, SlotContent};
+use serde::{Deserialize, Serialize};
+
+use crate::content_key::ContentKey;
+use crate::disk::ProgressReader;
+use crate::wire_path::WirePath;
 
 /// The metadata that changes when a file is written or replaced.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    Hash,
+    Serialize,
+    Deserialize,
+    BorshSerialize,
+    BorshDeserialize,
+)]
 pub struct FileVersion {
     pub size_bytes: u64,
     inode: u64,
@@ -43,29 +57,27 @@ impl FileVersion {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 pub struct FileRecord {
-    #[serde(serialize_with = "serialize_path", deserialize_with = "deserialize_path")]
-    pub path: Arc<Path>,
+    pub path: WirePath,
+    /// The file's BLAKE3 digest, which is its commitment under `merkle` and `token`.
     pub commitment: Digest,
     pub version: FileVersion,
 }
 
-/// A path that is not UTF-8 is an array of bytes.
-fn serialize_path<S: Serializer>(path: &Path, serializer: S) -> Result<S::Ok, S::Error> {
-    match path.to_str() {
-        Some(text) => serializer.serialize_str(text),
-        None => serializer.serialize_bytes(path.as_os_str().as_bytes()),
+impl FileRecord {
+    /// Returns the digest and the size of the file.
+    pub fn get_content(&self) -> SlotContent {
+        SlotContent { commitment: self.commitment, size_bytes: self.version.size_bytes }
+    }
+
+    pub fn list_keys(&self) -> [ContentKey; 2] {
+        ContentKey::list_for_file(self.get_content())
     }
 }
 
-fn deserialize_path<'a, D: Deserializer<'a>>(deserializer: D) -> Result<Arc<Path>, D::Error> {
-    let bytes = std::ffi::CString::deserialize(deserializer)?;
-    Ok(Path::new(OsStr::from_bytes(bytes.as_bytes())).into())
-}
-
 /// How much of the catalog a reader has seen.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 pub struct CatalogCursor {
     inode: u64,
     offset: u64,
@@ -73,17 +85,18 @@ pub struct CatalogCursor {
 
 #[derive(Clone)]
 pub struct Catalog {
-    pub path: PathBuf,
+    pub path: Arc<Path>,
 }
 
 impl Catalog {
     pub fn new(state_directory: &Path) -> Self {
-        Self { path: state_directory.join("files-v1.jsonl") }
+        Self { path: state_directory.join("files-v1.jsonl").into() }
     }
 
     /// The lock excludes appends during a compaction. It is released when the file is dropped.
-    fn open_lock_file(&self) -> io::Result<File> {
-        File::options().append(true).create(true).open(self.path.with_extension("lock"))
+    /// NFS grants a shared lock only on a readable descriptor, and an exclusive one on a writable one.
+    pub fn open_lock_file(&self) -> io::Result<File> {
+        File::options().read(true).append(true).create(true).open(self.path.with_extension("lock"))
     }
 
     pub fn append_record(&self, record: &FileRecord) -> Result<()> {
@@ -109,7 +122,7 @@ impl Catalog {
             }
             file.seek(SeekFrom::Start(cursor.offset))?;
             let (mut reader, mut line, mut records) =
-                (BufReader::new(file), Vec::new(), Vec::new());
+                (BufReader::new(ProgressReader(file)), Vec::new(), Vec::new());
             while reader.read_until(b'\n', &mut line)? > 0 && line.ends_with(b"\n") {
                 cursor.offset += line.len() as u64;
                 records.extend(serde_json::from_slice::<FileRecord>(&line));
@@ -120,15 +133,16 @@ impl Catalog {
         read_lines().with_context(|| format!("cannot read {}", self.path.display()))
     }
 
-    /// Rewrites the catalog without `obsolete` commitments and superseded records.
-    pub fn compact_records(&self, obsolete: &HashSet<Digest>) -> Result<()> {
+    /// Rewrites the catalog without `obsolete` content and superseded records.
+    pub fn compact_records(&self, obsolete: &HashSet<ContentKey>) -> Result<()> {
         let lock_file = self.open_lock_file()?;
         lock_file.lock()?;
         let records = self.read_records(&mut CatalogCursor::default())?;
         let mut seen = HashSet::new();
         let mut newest_first: Vec<_> = records.iter().rev().collect();
         newest_first.retain(|&record| {
-            !obsolete.contains(&record.commitment) && seen.insert((&record.path, record.commitment))
+            !obsolete.contains(&ContentKey(record.commitment))
+                && seen.insert((&record.path.0, record.commitment))
         });
         let partial_path = self.path.with_extension("partial");
         let mut writer = BufWriter::new(File::create(&partial_path)?);
@@ -136,6 +150,6 @@ impl Catalog {
             writeln!(writer, "{}", serde_json::to_string(record)?)?;
         }
         writer.into_inner()?.sync_all()?;
-        Ok(fs::rename(partial_path, &self.path)?)
+        Ok(fs::rename(partial_path, &*self.path)?)
     }
 }

@@ -3,48 +3,70 @@
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_types::SlotId;
 
-use crate::scheduler::IoTimer;
+use crate::disk::report_progress;
+use crate::receipts::{CERTIFIED_RECEIPT_DIRECTORY, RECEIPT_DIRECTORY};
+use crate::trees::{SUMMARY_DIRECTORY, TREE_DIRECTORY};
+use crate::wire_path::WirePath;
 
 /// The contents of a state directory, which may be inside a slot directory.
-const STATE_NAMES: [&str; 5] =
-    ["trees-v1", "receipts-v1", "files-v1.jsonl", "files-v1.lock", "account-v1.json"];
+const STATE_NAMES: [&str; 9] = [
+    TREE_DIRECTORY,
+    SUMMARY_DIRECTORY,
+    RECEIPT_DIRECTORY,
+    CERTIFIED_RECEIPT_DIRECTORY,
+    "files-v1.jsonl",
+    "files-v1.lock",
+    "files-v1.partial",
+    "account-v1.json",
+    "offers-v1.json",
+];
+/// A slot's file may have this name too, except beside one of `STATE_NAMES`.
+pub const STATE_LOCK_NAME: &str = "lock";
 
 /// Returns the path at which the daemon finds `slot` without hashing any file.
 pub fn get_slot_path(directory: &Path, slot: SlotId) -> PathBuf {
     directory.join(slot.to_string())
 }
 
+#[derive(BorshSerialize, BorshDeserialize)]
 pub struct DirectoryEntry {
-    pub name: PathBuf,
+    pub name: WirePath,
     /// For a symbolic link, its target, so that the scheduler sees which disk holds it.
-    pub path: Arc<Path>,
+    pub path: WirePath,
     /// The slot whose identifier is the entry's name.
     pub slot: Option<SlotId>,
-    pub file_type: fs::FileType,
+    /// False for a link to a directory.
+    pub is_directory: bool,
 }
 
-/// `directory` is canonical. Names that start with a dot are skipped.
-pub fn list_directory(directory: &Path, timer: &IoTimer) -> io::Result<Vec<DirectoryEntry>> {
-    let (mut reader, mut entries) = (timer.time_call(|| fs::read_dir(directory))?, Vec::new());
-    while let Some(entry) = timer.time_call(|| reader.next()).transpose()? {
+/// `directory` is canonical. Names that start with a dot, and the daemon's own files, are skipped.
+pub fn list_directory(directory: &Path) -> io::Result<Vec<DirectoryEntry>> {
+    let (mut entries, mut is_state_directory) = (Vec::new(), false);
+    for entry in fs::read_dir(directory)? {
+        report_progress();
+        let entry = entry?;
         let (name, mut path) = (entry.file_name(), entry.path());
         let text = name.to_string_lossy();
-        if text.starts_with('.') || text == "lost+found" || STATE_NAMES.contains(&&*text) {
+        let is_state_name = STATE_NAMES.contains(&&*text);
+        is_state_directory |= is_state_name;
+        if text.starts_with('.') || text == "lost+found" || is_state_name {
             continue;
         }
         // These calls fail if the entry has just been removed.
-        let Ok(file_type) = timer.time_call(|| entry.file_type()) else { continue };
+        let Ok(file_type) = entry.file_type() else { continue };
         if file_type.is_symlink()
-            && let Ok(target) = timer.time_call(|| fs::read_link(&path))
+            && let Ok(target) = fs::read_link(&path)
         {
             path = directory.join(target);
         }
         let slot = text.parse().ok().filter(|slot: &SlotId| slot.to_string() == text);
-        entries.push(DirectoryEntry { name: name.into(), path: path.into(), slot, file_type });
+        let [name, path] = [name.into(), path].map(|path: PathBuf| WirePath(path.into()));
+        entries.push(DirectoryEntry { name, path, slot, is_directory: file_type.is_dir() });
     }
+    entries.retain(|entry| !is_state_directory || entry.name.as_os_str() != STATE_LOCK_NAME);
     Ok(entries)
 }

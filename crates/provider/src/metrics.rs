@@ -39,6 +39,7 @@ define_metrics! {
     deadline_at_risk: Gauge = "1 while a deadline is at risk; the log names the cause",
     status_stale: Gauge = "1 while the gauges of the certified status are old or unset",
     chain_halted: Gauge = "1 while validators answer but certify no new checkpoint",
+    failing_validators: Gauge = "Validators that the daemon avoids; the log names the causes",
     wrong_chain: Gauge = "1 while the validators run another chain than the genesis file's",
     unsupported_version: Gauge = "The scheduled or active protocol version that this release lacks, or 0",
     unsupported_version_period: Gauge = "The period that needs that version, or 0",
@@ -54,11 +55,11 @@ define_metrics! {
     offers_without_collateral: Gauge = "Pending offers that the collateral does not cover",
     accepted_offers: Gauge = "Accepted slots that are owed from the next period",
     unavailable_files: Gauge = "Owed files that are not found, damaged or unreadable",
-    queued_disk_tasks: Gauge = "Disk tasks that wait for a thread or for their file",
-    stalled_disk_tasks: Gauge = "Running disk tasks that another thread has replaced",
-    failed_probes: Gauge = "Files of a hung directory whose last probe timed out",
-    tree_summaries: Gauge = "Files above 1 MiB that can be sampled without the state directory",
-    longest_disk_call_seconds: Gauge = "The age of the oldest read in progress",
+    queued_disk_tasks: Gauge = "Disk tasks that wait for a worker",
+    stalled_disk_tasks: Gauge = "Workers that repeat a job after a timeout, or were killed and cannot exit",
+    failed_probes: Gauge = "Paths whose last call timed out",
+    tree_summaries: Gauge = "Files above 256 KiB that can be sampled without the state directory",
+    longest_disk_call_seconds: Gauge = "The longest time for which the calls on one path have timed out",
     hashed_bytes: Counter = "Bytes of slot files that were read to build trees",
     state_errors: Counter = "Failed reads and writes in the state directory",
     confirmed_proofs: Counter = "Proofs that a certificate shows as counted",
@@ -67,6 +68,7 @@ define_metrics! {
     rejected_obligations: Counter = "Proofs and responses that validators refused",
     evidence_failures: Counter = "Attempts that found a slot file unreadable or damaged",
     receipts: Counter = "Verified receipts",
+    certified_receipts: Counter = "Verified certified receipts",
     lost_receipts: Counter = "Receipts that could not be stored",
 }
 
@@ -75,8 +77,9 @@ impl Metrics {
     pub fn report_state_result(&self, result: anyhow::Result<()>) {
         let Err(error) = result else { return };
         self.state_errors.inc();
-        if self.state_log_limit.admit_line(&error.to_string()) {
-            tracing::error!("{error:#}; check the disk of the state directory");
+        let message = format!("{error:#}");
+        if self.state_log_limit.admit_line(message.split(": ").next().unwrap_or_default()) {
+            tracing::error!("{message}; check the disk of the state directory");
         }
     }
 }

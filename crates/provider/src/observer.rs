@@ -6,7 +6,9 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use proofledger_client::{SessionEvent, SessionObserver};
 use proofledger_types::api::Rejection;
-use proofledger_types::{Obligation, OwedSlot, Period, ProviderId, Receipt, Signature};
+use proofledger_types::{
+    CertifiedSubmission, Obligation, OwedSlot, Period, ProviderId, Receipt, Signature,
+};
 use tokio::sync::{Notify, mpsc::Sender};
 use tracing::{debug, error, info, warn};
 
@@ -19,12 +21,17 @@ use crate::slashes::format_slots;
 const RECENT_RECEIPT_COUNT: usize = 256;
 const RECENT_PERIOD_COUNT: usize = 64;
 
+pub struct ReceiptQueues {
+    pub plain: Sender<Arc<Receipt>>,
+    pub certified: Sender<CertifiedSubmission>,
+}
+
 pub struct Observer {
     prover: Arc<Prover>,
     /// The last periods that the session opened, newest first, and the slots owed in the newest.
     periods: Mutex<(VecDeque<Period>, Arc<[OwedSlot]>)>,
     metrics: Metrics,
-    receipt_sender: Mutex<Option<Sender<Arc<Receipt>>>>,
+    receipt_queues: Mutex<Option<ReceiptQueues>>,
     recent_receipts: Mutex<VecDeque<Signature>>,
     evidence_log_limit: LogLimit,
     verdict_log_limit: LogLimit,
@@ -32,12 +39,12 @@ pub struct Observer {
 }
 
 impl Observer {
-    pub fn new(prover: Arc<Prover>, sender: Sender<Arc<Receipt>>, metrics: Metrics) -> Self {
+    pub fn new(prover: Arc<Prover>, queues: ReceiptQueues, metrics: Metrics) -> Self {
         Self {
             prover,
             periods: Mutex::default(),
             metrics,
-            receipt_sender: Mutex::new(Some(sender)),
+            receipt_queues: Mutex::new(Some(queues)),
             recent_receipts: Mutex::default(),
             evidence_log_limit: LogLimit::default(),
             verdict_log_limit: LogLimit::default(),
@@ -50,8 +57,8 @@ impl Observer {
         self.key_rejected.notified().await;
     }
 
-    pub fn close_receipt_queue(&self) {
-        self.receipt_sender.lock().take();
+    pub fn close_receipt_queues(&self) {
+        self.receipt_queues.lock().take();
     }
 
     pub fn has_opened_period(&self, period: Period) -> bool {
@@ -85,18 +92,22 @@ impl Observer {
         recent_receipts.push_front(receipt.signature);
         recent_receipts.truncate(RECENT_RECEIPT_COUNT);
         self.metrics.receipts.inc();
-        if self
-            .receipt_sender
-            .lock()
-            .as_ref()
-            .is_none_or(|sender| sender.try_send(receipt).is_err())
-        {
+        self.queue_receipt(|queues| queues.plain.try_send(receipt).is_ok());
+    }
+
+    fn queue_receipt(&self, try_send: impl FnOnce(&ReceiptQueues) -> bool) {
+        if !self.receipt_queues.lock().as_ref().is_some_and(try_send) {
             self.metrics.lost_receipts.inc();
         }
     }
 }
 
 impl SessionObserver for Observer {
+    fn handle_certified_receipt(&self, _provider: ProviderId, certified: &CertifiedSubmission) {
+        self.metrics.certified_receipts.inc();
+        self.queue_receipt(|queues| queues.certified.try_send(certified.clone()).is_ok());
+    }
+
     fn handle_event(&self, _provider: ProviderId, event: SessionEvent) {
         match event {
             SessionEvent::PeriodOpened { period, deadline_round, owed_slots } => {

@@ -1,222 +1,213 @@
-//! Turns the session's evidence requests into disk tasks.
+//! Turns the session's evidence requests into disk jobs.
 
-mod hedging;
+mod hashing;
+mod request;
 mod search;
+mod summaries;
 
+use std::collections::HashSet;
 use std::convert::Infallible;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::Context;
 use parking_lot::Mutex;
 use proofledger_client::{EvidenceError, EvidenceRequest, EvidenceScheduler};
-use proofledger_types::{OwedSlot, Round};
+use proofledger_types::{Evidence, OwedSlot, Parameters};
+use tokio::runtime::Handle;
+use tokio::sync::{Semaphore, mpsc};
 
-use self::hedging::{OpenRequests, SharedRequest};
+use self::hashing::HashHistory;
+use self::request::Request;
 use self::search::SearchState;
-use crate::catalog::CatalogCursor;
+use self::summaries::SummaryCache;
+use crate::catalog::Catalog;
 use crate::cleanup::remove_obsolete_state;
+use crate::disk::Scheduler;
+use crate::file_index::FileIndex;
 use crate::log_limit::LogLimit;
-use crate::probe::ProbeLauncher;
-use crate::scheduler::{DiskScheduler, IoTimer, STALL_CHECK_INTERVAL, Task, TaskClass, TaskCounts};
-use crate::slot_files::{SampleError, SlotFiles};
+use crate::metrics::Metrics;
+use crate::state_disk::StateDisk;
+use crate::trees::TreeStore;
+use crate::walk::{DirectoryWalk, walk_directories};
 
-const SHORT_TASK_LIMITS: TaskCounts = TaskCounts { running: 1024, active: 32 };
-const LONG_TASK_LIMITS: TaskCounts = TaskCounts { running: 256, active: 8 };
-/// A hung task holds two descriptors, and sockets need the rest.
-const DESCRIPTORS_PER_THREAD: u64 = 4;
 const CANCELLATION_INTERVAL: Duration = Duration::from_secs(2);
-const HUNG_CALL_DURATION: Duration = Duration::from_secs(3);
+const REPORT_INTERVAL: Duration = Duration::from_millis(250);
+/// A path is logged once its calls have timed out for this long.
+const HUNG_PATH_DURATION: Duration = Duration::from_secs(3);
+/// Evidence that waits for room in the session. A further request keeps its worker.
+const MAX_QUEUED_EVIDENCE: usize = 64;
+/// The records and trees that wait for the state directory. Further ones are not stored.
+const MAX_QUEUED_WRITE_BYTES: usize = 128 << 20;
+
+/// Returns the parameters of the newest known epoch.
+pub type ParameterSource = Box<dyn Fn() -> Parameters + Send + Sync>;
 
 pub struct Prover {
-    files: SlotFiles,
     slot_directories: Vec<PathBuf>,
-    scheduler: Arc<DiskScheduler>,
-    /// Locked before `files.index`. No request is completed or dropped under either lock.
+    scheduler: Arc<Scheduler>,
+    state_disk: StateDisk,
+    store: TreeStore,
+    catalog: Catalog,
+    get_parameters: ParameterSource,
+    metrics: Metrics,
+    /// Locked before `index`.
     search: Mutex<SearchState>,
-    open_requests: Mutex<OpenRequests>,
-    catalog_cursor: Mutex<CatalogCursor>,
+    index: Mutex<FileIndex>,
+    hashes: Mutex<HashHistory>,
+    summaries: Mutex<SummaryCache>,
+    write_permits: Arc<Semaphore>,
+    /// These limit the background jobs that load summaries and rebuild trees.
+    preload_permits: Semaphore,
+    restore_permits: Semaphore,
+    /// The files outside the slot directories that gave evidence: the new and the checked ones.
+    outside_paths: Mutex<[HashSet<Arc<Path>>; 2]>,
     is_cleaning_up: AtomicBool,
+    evidence_sender: mpsc::Sender<(EvidenceRequest, Evidence)>,
+    runtime: Handle,
     weak_self: Weak<Self>,
-}
-
-/// One attempt to build evidence from the first of `candidates`.
-struct SampleTask {
-    prover: Arc<Prover>,
-    request: Arc<SharedRequest>,
-    candidates: Vec<Arc<Path>>,
-    class: TaskClass,
-    /// Why the earlier candidates failed.
-    failures: Vec<String>,
-}
-
-impl SampleTask {
-    fn new(prover: Arc<Prover>, request: Arc<SharedRequest>, candidates: Vec<Arc<Path>>) -> Self {
-        request.replace_path(None, candidates.first());
-        Self { prover, request, candidates, class: TaskClass::Short, failures: Vec::new() }
-    }
-
-    fn into_entry(self) -> (Arc<Path>, Round, Self) {
-        (self.candidates[0].clone(), self.request.deadline_round, self)
-    }
-
-    fn requeue_as(self, class: TaskClass) {
-        let scheduler = self.prover.scheduler.clone();
-        scheduler.push_tasks(class, vec![Self { class, ..self }.into_entry()]);
-    }
-}
-
-impl Task for SampleTask {
-    fn is_cancelled(&self) -> bool {
-        self.request.is_cancelled()
-    }
-
-    fn list_read_offsets(&self) -> Vec<u64> {
-        self.prover.files.list_sample_offsets(&self.request.statement)
-    }
-
-    fn run(mut self: Box<Self>, timer: &IoTimer) {
-        let (slot, statement) = (self.request.slot, self.request.statement);
-        let (prover, path) = (&self.prover, &self.candidates[0]);
-        let sample_file = match self.request.is_acceptance {
-            true => SlotFiles::sample_intact_file,
-            false => SlotFiles::sample_file,
-        };
-        let error = match sample_file(&prover.files, path, slot, &statement, self.class, timer) {
-            Ok(Some(evidence)) => {
-                prover.search.lock().record_success(statement.content);
-                return self.request.complete(Ok(evidence));
-            }
-            Ok(None) => return self.requeue_as(TaskClass::Long),
-            Err(error) => error,
-        };
-        if matches!(error, SampleError::NotRegular | SampleError::WrongSize { .. }) {
-            prover.search.lock().record_wrong_name(slot);
-        }
-        let path = self.candidates.remove(0);
-        self.failures.push(format!("{}: {error}", path.display()));
-        let attempt_count = self.request.replace_path(Some(&path), self.candidates.first());
-        if !self.candidates.is_empty() {
-            return self.requeue_as(TaskClass::Short);
-        }
-        prover.search.lock().record_failure(statement.content, self.request.is_acceptance);
-        // Another attempt may be only slow.
-        if attempt_count == 0 {
-            self.request.complete(Err(EvidenceError::Failed(self.failures.join("; "))));
-        }
-    }
 }
 
 impl EvidenceScheduler for Prover {
     fn schedule_requests(&self, requests: Vec<EvidenceRequest>) {
-        let Some(prover) = self.weak_self.upgrade().filter(|_| !requests.is_empty()) else {
-            return;
-        };
-        let mut tasks = Vec::with_capacity(requests.len());
+        let Some(prover) = self.weak_self.upgrade() else { return };
         for request in requests {
-            let (content, mut search) = (request.statement().content, self.search.lock());
-            let mut candidates =
-                self.files.index.lock().list_candidates(request.slot(), content.commitment);
-            candidates.sort_by_cached_key(|path| self.scheduler.is_hung(path));
-            if candidates.is_empty() {
-                search.add_waiting_request(request);
-                continue;
-            }
-            let request = self.open_requests.lock().share_request(request);
-            tasks.push(SampleTask::new(prover.clone(), request, candidates).into_entry());
+            self.runtime.spawn(prover.clone().serve_request(request));
         }
-        self.scheduler.push_tasks(TaskClass::Short, tasks);
     }
 }
 
 impl Prover {
-    pub fn new(
-        files: SlotFiles,
+    /// `slot_directories` are absolute.
+    pub fn start(
+        scheduler: Arc<Scheduler>,
         slot_directories: Vec<PathBuf>,
-        descriptor_limit: u64,
-        launcher: ProbeLauncher,
+        state_directory: &Path,
+        get_parameters: ParameterSource,
+        metrics: Metrics,
     ) -> std::io::Result<Arc<Self>> {
-        let mut short_limits = SHORT_TASK_LIMITS;
-        let max_thread_count = (descriptor_limit / DESCRIPTORS_PER_THREAD) as usize;
-        short_limits.running = short_limits.running.min(max_thread_count);
-        let long_limits = TaskCounts {
-            running: LONG_TASK_LIMITS.running.min(max_thread_count),
-            ..LONG_TASK_LIMITS
-        };
-        let (scheduler, log_limit) =
-            (DiskScheduler::new(short_limits, long_limits), LogLimit::default());
-        scheduler.enable_quarantine(move |targets, timeout| {
-            launcher.probe_targets(targets, timeout).unwrap_or_else(|error| {
-                if log_limit.admit_line("") {
-                    tracing::warn!("reading files of a hung directory without a probe: {error:#}");
-                }
-                vec![true; targets.len()]
-            })
+        let (evidence_sender, mut receiver) =
+            mpsc::channel::<(EvidenceRequest, _)>(MAX_QUEUED_EVIDENCE);
+        std::thread::Builder::new().name("evidence".into()).spawn(move || {
+            while let Some((request, evidence)) = receiver.blocking_recv() {
+                request.complete(Ok(evidence));
+            }
         })?;
-        Ok(Arc::new_cyclic(|weak_self| Self {
-            files,
+        let parameters = get_parameters();
+        let shortest_window = parameters.period_rounds.min(parameters.response_window_rounds);
+        let state_timeout = parameters.compute_min_duration(shortest_window / 4);
+        let prover = Arc::new_cyclic(|weak_self| Self {
             slot_directories,
+            state_disk: StateDisk::new(scheduler.clone(), metrics.clone(), state_timeout),
             scheduler,
-            open_requests: Mutex::default(),
+            store: TreeStore::new(state_directory),
+            catalog: Catalog::new(state_directory),
+            get_parameters,
+            metrics,
             search: Mutex::default(),
-            catalog_cursor: Mutex::default(),
+            index: Mutex::default(),
+            hashes: Mutex::default(),
+            summaries: Mutex::default(),
+            write_permits: Semaphore::new(MAX_QUEUED_WRITE_BYTES).into(),
+            preload_permits: Semaphore::new(1),
+            restore_permits: Semaphore::new(2),
+            outside_paths: Mutex::default(),
             is_cleaning_up: AtomicBool::new(false),
+            evidence_sender,
+            runtime: Handle::current(),
             weak_self: weak_self.clone(),
-        }))
+        });
+        tokio::spawn(prover.clone().run_scans());
+        tokio::spawn(prover.clone().report_outside_paths());
+        Ok(prover)
+    }
+
+    async fn serve_request(self: Arc<Self>, request: EvidenceRequest) {
+        let wait_for_cancellation = async {
+            while !request.is_cancelled() {
+                tokio::time::sleep(CANCELLATION_INTERVAL).await;
+            }
+        };
+        let result = tokio::select! {
+            result = self.build_evidence(Request::from(&request)) => result,
+            () = wait_for_cancellation => return,
+        };
+        match result {
+            Ok((evidence, _lease)) => drop(self.evidence_sender.send((request, evidence)).await),
+            Err(message) => request.complete(Err(EvidenceError::Failed(message))),
+        }
     }
 
     pub fn open_period(self: &Arc<Self>, owed_slots: Arc<[OwedSlot]>) {
-        self.search.lock().open_period(owed_slots.clone());
-        self.files.summaries.open_period(&owed_slots);
-        self.scheduler.remove_unused_paths(&self.slot_directories);
+        let mut search = self.search.lock();
+        search.open_period(owed_slots.clone());
+        let summary_count = self.summaries.lock().open_period(|key| search.is_needed(key));
+        self.metrics.tree_summaries.set(summary_count as u64);
+        drop(search);
+        self.scheduler.remove_unused_paths();
         if self.is_cleaning_up.swap(true, Relaxed) {
             return;
         }
         let prover = self.clone();
-        tokio::task::spawn_blocking(move || {
+        self.runtime.spawn_blocking(move || {
             let result =
-                remove_obsolete_state(&prover.files, &prover.slot_directories, &owed_slots);
-            prover
-                .files
-                .metrics
-                .report_state_result(result.context("cannot remove obsolete trees"));
+                remove_obsolete_state(&prover.store, &prover.slot_directories, &owed_slots);
+            let result = result.map(|obsolete| prover.index.lock().remove_keys(&obsolete));
+            prover.metrics.report_state_result(result.context("cannot remove obsolete trees"));
             prover.is_cleaning_up.store(false, Relaxed);
         });
     }
 
-    /// Drives the timeouts of the scheduler and the search, and reports hung files.
-    pub async fn run_timers(self: &Arc<Self>) -> Infallible {
-        let (metrics, log_limit) = (&self.files.metrics, LogLimit::default());
-        let mut cancelled_at = Instant::now();
+    /// Updates the gauges of the disks, and logs hung files.
+    pub async fn monitor_disks(&self) -> Infallible {
+        let (metrics, log_limit) = (&self.metrics, LogLimit::default());
         loop {
-            tokio::time::sleep(STALL_CHECK_INTERVAL).await;
-            self.hedge_requests();
-            self.advance_search();
-            if cancelled_at.elapsed() > CANCELLATION_INTERVAL {
-                self.scheduler.remove_cancelled_tasks();
-                cancelled_at = Instant::now();
-            }
-            self.files.state_disk.scheduler.detect_stalls();
-            self.files.summaries.scheduler.detect_stalls();
-            let statistics = self.scheduler.detect_stalls();
-            metrics.queued_disk_tasks.set(statistics.queued_count as u64);
-            metrics.stalled_disk_tasks.set(statistics.stalled_count as u64);
-            metrics.failed_probes.set(statistics.failed_probe_count as u64);
-            let (duration, path) = statistics.longest_call.unzip();
-            metrics.longest_disk_call_seconds.set(duration.unwrap_or_default().as_secs());
-            if let Some(path) = path.filter(|_| duration > Some(HUNG_CALL_DURATION))
+            tokio::time::sleep(REPORT_INTERVAL).await;
+            let (duration, path) = self.scheduler.update_metrics(metrics).unzip();
+            let duration = duration.unwrap_or_default();
+            metrics.longest_disk_call_seconds.set(duration.as_secs());
+            if let Some(path) = path.filter(|_| duration > HUNG_PATH_DURATION)
                 && log_limit.admit_line(&path.to_string_lossy())
             {
                 tracing::warn!(
-                    stalled_count = statistics.stalled_count,
-                    failed_probe_count = statistics.failed_probe_count,
-                    "{} hangs: a read has not returned for {:.0?}; check its disk",
+                    hung_count = metrics.failed_probes.get(),
+                    "{} hangs: a read has not returned for {duration:.0?}; check its disk",
                     path.display(),
-                    duration.unwrap_or_default()
+                );
+            }
+        }
+    }
+
+    /// Warns of files that only the catalog leads to, because their disk may be about to be erased.
+    async fn report_outside_paths(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(CANCELLATION_INTERVAL).await;
+            let mut paths = {
+                let [unchecked, checked] = &mut *self.outside_paths.lock();
+                unchecked
+                    .drain()
+                    .filter(|path| checked.insert(path.clone()))
+                    .collect::<HashSet<_>>()
+            };
+            if paths.is_empty() {
+                continue;
+            }
+            let DirectoryWalk { files, .. } =
+                walk_directories(&self.scheduler, &self.slot_directories, HUNG_PATH_DURATION).await;
+            files.iter().for_each(|file| _ = paths.remove(&file.path));
+            if let Some(path) = paths.iter().min() {
+                tracing::warn!(
+                    "{} files are proved from outside the slot directories, such as {}; keep them \
+                     until `proofledger provider scrub` finds intact copies inside",
+                    paths.len(),
+                    path.display()
                 );
             }
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

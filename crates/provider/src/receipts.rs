@@ -1,18 +1,20 @@
-//! The receipt log: numbered segment files with one JSON receipt per line.
+//! The receipt logs: numbered segment files with one JSON receipt per line.
 
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use proofledger_types::{Obligation, Receipt};
-use tokio::sync::mpsc::Receiver;
+use serde::Serialize;
+use tokio::sync::mpsc::{self, Receiver, Sender};
+use tokio::task::{JoinHandle, spawn_blocking};
 
 use crate::metrics::Metrics;
 
-const DIRECTORY_NAME: &str = "receipts-v1";
+pub const RECEIPT_DIRECTORY: &str = "receipts-v1";
+pub const CERTIFIED_RECEIPT_DIRECTORY: &str = "certified-receipts-v1";
 /// The size limit is divided into this many segments.
 const SEGMENT_COUNT: u64 = 16;
 const MAX_RECEIPTS_PER_SYNC: usize = 256;
@@ -25,12 +27,22 @@ pub struct ReceiptLog {
 }
 
 impl ReceiptLog {
-    pub fn new(state_directory: &Path, max_bytes: u64) -> Self {
-        Self { directory: state_directory.join(DIRECTORY_NAME), max_bytes, segment: None }
+    pub fn new(directory: PathBuf, max_bytes: u64) -> Self {
+        Self { directory, max_bytes, segment: None }
+    }
+
+    /// Returns a queue of `capacity` receipts, and the task that stores them until it closes.
+    pub fn start_writer<T: Serialize + Send + 'static>(
+        self,
+        capacity: usize,
+        metrics: &Metrics,
+    ) -> (Sender<T>, JoinHandle<()>) {
+        let ((sender, receiver), metrics) = (mpsc::channel(capacity), metrics.clone());
+        (sender, spawn_blocking(move || self.write_receipts(receiver, &metrics)))
     }
 
     /// Blocks until `receiver` closes. A write error loses receipts, but does not stop proving.
-    pub fn write_receipts(mut self, mut receiver: Receiver<Arc<Receipt>>, metrics: &Metrics) {
+    fn write_receipts(mut self, mut receiver: Receiver<impl Serialize>, metrics: &Metrics) {
         let message = format!("cannot store receipts in {}", self.directory.display());
         metrics.report_state_result(fs::create_dir_all(&self.directory).context(message.clone()));
         let mut receipts = Vec::new();
@@ -42,11 +54,21 @@ impl ReceiptLog {
         }
     }
 
-    fn append_receipts(&mut self, receipts: &[Arc<Receipt>]) -> io::Result<()> {
+    fn append_receipts(&mut self, receipts: &[impl Serialize]) -> io::Result<()> {
         let mut lines = String::new();
         for receipt in receipts {
-            lines += &(serde_json::to_string(receipt)? + "\n");
+            let line = serde_json::to_string(receipt)? + "\n";
+            if !lines.is_empty()
+                && (lines.len() + line.len()) as u64 > self.max_bytes / SEGMENT_COUNT
+            {
+                self.append_lines(&std::mem::take(&mut lines))?;
+            }
+            lines += &line;
         }
+        self.append_lines(&lines)
+    }
+
+    fn append_lines(&mut self, lines: &str) -> io::Result<()> {
         let segment_bytes = (self.max_bytes / SEGMENT_COUNT).max(lines.len() as u64);
         let is_usable = |metadata: fs::Metadata| {
             metadata.nlink() > 0 && metadata.len() + lines.len() as u64 <= segment_bytes
@@ -97,7 +119,7 @@ fn list_segments(directory: &Path) -> io::Result<Vec<(u64, PathBuf)>> {
 /// Returns the stored receipts that list `obligation`, without verifying them. The agent may be
 /// running, so torn lines and segments that have just been deleted are skipped.
 pub fn find_receipts(state_directory: &Path, obligation: Obligation) -> Result<Vec<Receipt>> {
-    let directory = state_directory.join(DIRECTORY_NAME);
+    let directory = state_directory.join(RECEIPT_DIRECTORY);
     let pattern = serde_json::to_string(&obligation)?;
     let search_segments = || -> io::Result<Vec<Receipt>> {
         let mut receipts = Vec::new();

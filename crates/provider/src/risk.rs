@@ -1,9 +1,10 @@
 //! Reports progress, and warns while there is still time to act.
 
+use std::collections::HashSet;
 use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
-use proofledger_client::{Client, ProviderSession, SessionProgress};
+use proofledger_client::{Client, ProviderSession, SessionProgress, ValidatorFailure};
 use proofledger_types::{Amount, OpenChallenge, Parameters, ProtocolConfig, Round};
 
 use crate::log_limit::LogLimit;
@@ -100,6 +101,32 @@ pub async fn monitor_chain(client: &Client, metrics: &Metrics) -> Infallible {
                          --genesis is corrected"
                     );
                 }
+            }
+        }
+    }
+}
+
+/// Logs why validators fail. A cause that all of them share, such as a rejected TLS certificate, is
+/// usually on the provider's side.
+pub async fn monitor_validators(client: &Client, metrics: &Metrics) -> Infallible {
+    let (log_limit, mut reported) = (LogLimit::default(), HashSet::new());
+    loop {
+        tokio::time::sleep(CHAIN_CHECK_INTERVAL).await;
+        let mut failures = client.list_failures();
+        failures.retain(|failure| failure.duration >= CHAIN_CHECK_INTERVAL);
+        metrics.failing_validators.set(failures.len() as u64);
+        let (failure_count, is_stale) = (failures.len(), metrics.status_stale.get() == 1);
+        let current = failures.iter().map(|failure| (failure.validator, failure.cause.clone()));
+        let previous = std::mem::replace(&mut reported, current.collect());
+        for ValidatorFailure { validator, cause, .. } in failures {
+            let advice = match cause.contains("peer certificate") {
+                true => "; its TLS certificate is rejected: check --root-certificate and the clock",
+                false => "",
+            };
+            let line = format!("validator {validator} fails: {cause}{advice}");
+            if (is_stale || !previous.contains(&(validator, cause))) && log_limit.admit_line(&line)
+            {
+                tracing::warn!(failure_count, "{line}");
             }
         }
     }

@@ -1,22 +1,20 @@
 //! Reads whole files and compares them with the commitments of their slots.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Error, Result};
-use proofledger_types::{OwedSlot, SlotContent, SlotId};
-use rustix::fs::{Advice, fadvise};
+use proofledger_types::{Epoch, OwedSlot, ProofScheme, SlotContent, SlotId};
 use serde::Serialize;
 
-use crate::batch::{BatchRunner, DirectoryWalk};
-use crate::catalog::{Catalog, CatalogCursor};
-use crate::file_index::FileIndex;
-use crate::indexer::compute_content;
-use crate::slot_files::{SampleError, open_file};
-
-const MAX_STALLED_TASKS: usize = 256;
+use crate::content_key::ContentKey;
+use crate::disk::{JobError, Scheduler, run_batch};
+use crate::indexer::{FileSource, run_index_job};
+use crate::jobs::{IndexFile, IndexedFile};
+use crate::walk::walk_directories;
+use crate::wire_path::WirePath;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, derive_more::Display)]
 #[serde(rename_all = "snake_case")]
@@ -43,75 +41,140 @@ pub struct ScrubReport {
     pub failures: Vec<(PathBuf, Error)>,
 }
 
-type FileContents = HashMap<Arc<Path>, Result<SlotContent>>;
+type FileContents = HashMap<Arc<Path>, Result<IndexedFile>>;
 
-/// Finds files as the daemon does. It writes nothing, so the daemon may be running.
-pub fn scrub_slots(
+/// Reads only the files below the directories of `source`, and the targets of the links there. It
+/// writes nothing, so the daemon may be running. `epoch` gives the scheme of each slot.
+pub async fn scrub_slots(
+    source: FileSource<'_>,
+    epoch: &Epoch,
     slots: &[OwedSlot],
-    directories: &[PathBuf],
-    state_directory: Option<&Path>,
-    timeout: Duration,
 ) -> Result<ScrubReport> {
-    let runner = BatchRunner { max_stalled_count: MAX_STALLED_TASKS, timeout };
-    let DirectoryWalk { files, failures } = runner.walk_directories(directories);
-    let mut index = FileIndex::default();
-    if let Some(state_directory) = state_directory {
-        index.extend(Catalog::new(state_directory).read_records(&mut CatalogCursor::default())?);
+    let scheduler = Scheduler::start(source.build_launcher_command)?;
+    let walk = walk_directories(&scheduler, source.directories, source.timeout).await;
+    let mut index = source.read_catalog()?;
+    let mut paths_by_name: HashMap<_, Vec<_>> = HashMap::new();
+    for file in &walk.files {
+        file.slot.map(|slot| index.insert_name(slot, &file.path));
+        paths_by_name.entry(file.path.file_name()).or_default().push(&file.path);
     }
-    for (slot, path) in files.iter().filter_map(|file| Some((file.slot?, &file.path))) {
-        index.insert_name(slot, path);
+    let sizes: HashMap<_, _> =
+        walk.files.iter().map(|file| (&file.path, file.version.size_bytes)).collect();
+    let is_inside = |path: &Arc<Path>| {
+        sizes.contains_key(path)
+            || path.parent().is_some_and(|parent| walk.directories.contains(parent))
+            || path.ancestors().any(|ancestor| walk.failed_paths.contains(ancestor))
+    };
+    // A copy of a file that the catalog knows elsewhere is recognized by its name.
+    let find_inside =
+        |path: Arc<Path>| match paths_by_name.get(&path.file_name()).map(Vec::as_slice) {
+            _ if is_inside(&path) => Some(path),
+            Some(&[copy]) => Some(copy.clone()),
+            _ => None,
+        };
+    let list_candidates = |owed: &OwedSlot| -> Vec<_> {
+        let key =
+            ContentKey::from_commitment(epoch.get_slot_scheme(owed.slot), owed.content.commitment);
+        index.list_candidates(owed.slot, key).into_iter().filter_map(find_inside).collect()
+    };
+    let is_compact = |owed: &OwedSlot| epoch.get_slot_scheme(owed.slot) == ProofScheme::Compact;
+    let mut reader =
+        FileReader { scheduler, timeout: source.timeout, contents: HashMap::new(), read_bytes: 0 };
+    let mut faulty = slots.to_vec();
+
+    let mut likely_files = HashMap::new();
+    for (owed, path) in slots
+        .iter()
+        .flat_map(|owed| list_candidates(owed).into_iter().map(move |path| (owed, path)))
+    {
+        let size_bytes = sizes.get(&path).copied().unwrap_or(owed.content.size_bytes);
+        likely_files.entry(path).or_insert((size_bytes, false)).1 |= is_compact(owed);
     }
-    let list_candidates =
-        |owed: &OwedSlot| index.list_candidates(owed.slot, owed.content.commitment);
-    let (mut contents, mut faulty) = (FileContents::new(), slots.to_vec());
-    read_files(&runner, slots.iter().flat_map(list_candidates), &mut contents, &mut faulty);
+    reader.read_files(likely_files, &mut faulty).await;
 
-    let sizes: HashSet<_> = faulty.iter().map(|owed| owed.content.size_bytes).collect();
-    let others = files.into_iter().filter(|file| sizes.contains(&file.version.size_bytes));
-    read_files(&runner, others.map(|file| file.path), &mut contents, &mut faulty);
+    let mut faulty_sizes = HashMap::new();
+    for owed in &faulty {
+        *faulty_sizes.entry(owed.content.size_bytes).or_default() |= is_compact(owed);
+    }
+    let faulty_keys: HashSet<_> = faulty
+        .iter()
+        .flat_map(|owed| ContentKey::list_for_commitment(owed.content.commitment))
+        .collect();
+    // A file that was read for a `merkle` slot may hold a `compact` one too.
+    let may_match = |result: &Result<IndexedFile>| {
+        let get_key = |file: &IndexedFile| ContentKey::from_file(ProofScheme::Compact, file.plain);
+        result
+            .as_ref()
+            .is_ok_and(|file| file.plain == file.content && faulty_keys.contains(&get_key(file)))
+    };
+    let other_files =
+        sizes.iter().filter(|&(&path, _)| reader.contents.get(path).is_none_or(may_match));
+    let other_files = other_files.filter_map(|(&path, &size_bytes)| {
+        Some((path.clone(), (size_bytes, *faulty_sizes.get(&size_bytes)?)))
+    });
+    reader.read_files(other_files.collect(), &mut faulty).await;
 
-    let faults = faulty.iter().map(|owed| describe_fault(owed, &list_candidates(owed), &contents));
-    let read_bytes = contents.values().flatten().map(|content| content.size_bytes).sum();
-    Ok(ScrubReport { read_bytes, faults: faults.collect(), failures })
+    let describe =
+        |owed| describe_fault(owed, is_compact(owed), &list_candidates(owed), &reader.contents);
+    let faults = faulty.iter().map(describe).collect();
+    Ok(ScrubReport { read_bytes: reader.read_bytes, faults, failures: walk.failures })
 }
 
-/// Adds `paths` to `contents`, and removes the slots that they hold from `faulty`.
-fn read_files(
-    runner: &BatchRunner,
-    paths: impl Iterator<Item = Arc<Path>>,
-    contents: &mut FileContents,
-    faulty: &mut Vec<OwedSlot>,
-) {
-    let mut seen = HashSet::new();
-    let paths: Vec<_> =
-        paths.filter(|path| !contents.contains_key(path) && seen.insert(path.clone())).collect();
-    let results =
-        runner.run_tasks(paths.iter().map(|path| (path.clone(), ())), |path, (), timer| {
-            let (file, _) = open_file(path, timer)?;
-            // The page cache would hide damage on the disk. Not every file system takes the advice.
-            let _ = timer.time_call(|| fadvise(&file, 0, None, Advice::DontNeed));
-            Ok(compute_content(timer.wrap_reader(file))?)
-        });
-    let get_key = |content: &SlotContent| (content.commitment, content.size_bytes);
-    let intact: HashSet<_> = results.iter().flatten().map(get_key).collect();
-    faulty.retain(|owed| !intact.contains(&get_key(&owed.content)));
-    contents.extend(paths.into_iter().zip(results));
+struct FileReader {
+    scheduler: Arc<Scheduler>,
+    timeout: Duration,
+    contents: FileContents,
+    read_bytes: u64,
+}
+
+impl FileReader {
+    /// Reads each of `files`, given with its size and whether a `compact` commitment is needed, and
+    /// removes the slots that they hold from `faulty`.
+    async fn read_files(
+        &mut self,
+        files: HashMap<Arc<Path>, (u64, bool)>,
+        faulty: &mut Vec<OwedSlot>,
+    ) {
+        let read_file = async |(path, &(size_bytes, is_compact)): (&Arc<Path>, &(u64, bool))| {
+            let scheme = if is_compact { ProofScheme::Compact } else { ProofScheme::Merkle };
+            let job = IndexFile {
+                bypasses_cache: true,
+                ..IndexFile::new(WirePath(path.clone()), scheme)
+            };
+            run_index_job(&self.scheduler, size_bytes, &job).await
+        };
+        let files: BTreeMap<_, _> = files.into_iter().collect();
+        let results = run_batch(&self.scheduler, self.timeout, files.iter().map(read_file)).await;
+        let get_key = |content: SlotContent| (content.commitment, content.size_bytes);
+        let contents = results.iter().flatten().flat_map(|file| [file.plain, file.content]);
+        let intact: HashSet<_> = contents.map(get_key).collect();
+        faulty.retain(|owed| !intact.contains(&get_key(owed.content)));
+        self.read_bytes += results.iter().flatten().map(|file| file.plain.size_bytes).sum::<u64>();
+        self.contents.extend(files.into_keys().zip(results));
+    }
 }
 
 fn is_not_found(error: &Error) -> bool {
-    matches!(error.downcast_ref(), Some(SampleError::Io(cause)) if cause.kind() == std::io::ErrorKind::NotFound)
+    matches!(error.downcast_ref(), Some(JobError::Failed { is_not_found: true, .. }))
 }
 
-fn describe_fault(owed: &OwedSlot, candidates: &[Arc<Path>], contents: &FileContents) -> SlotFault {
+fn describe_fault(
+    owed: &OwedSlot,
+    is_compact: bool,
+    candidates: &[Arc<Path>],
+    contents: &FileContents,
+) -> SlotFault {
     let describe = |content: &SlotContent| {
-        format!("{} bytes with digest {}", content.size_bytes, content.commitment)
+        let name = if is_compact { "commitment" } else { "digest" };
+        format!("{} bytes with {name} {}", content.size_bytes, content.commitment)
     };
     let expected = describe(&owed.content);
     let existing =
         candidates.iter().find(|&path| !contents[path].as_ref().is_err_and(is_not_found));
     let (kind, cause) = match existing.map(|path| &contents[path]) {
-        Some(Ok(actual)) => {
-            (FaultKind::Damaged, format!("it has {}, expected {expected}", describe(actual)))
+        Some(Ok(file)) => {
+            let actual = describe(if is_compact { &file.content } else { &file.plain });
+            (FaultKind::Damaged, format!("it has {actual}, expected {expected}"))
         }
         Some(Err(error)) => (FaultKind::Unreadable, error.to_string()),
         None => (FaultKind::Missing, format!("no readable file has {expected}")),

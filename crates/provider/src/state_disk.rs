@@ -1,77 +1,95 @@
-//! Runs the state directory's I/O on threads of its own, so that a proof can give up on it.
+//! The daemon's access to the state directory. Proofs continue without it while it hangs.
 
-use std::collections::HashMap;
 use std::path::Path;
-use std::sync::{Arc, Weak, mpsc};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow};
+use anyhow::anyhow;
 use parking_lot::Mutex;
-use proofledger_types::Round;
 
-use crate::scheduler::{DiskScheduler, IoTimer, TaskClass, TaskCounts};
+use crate::disk::{Demand, Job, JobError, Lease, Scheduler};
+use crate::metrics::Metrics;
 
-const TASK_LIMITS: TaskCounts = TaskCounts { running: 256, active: 64 };
-/// After this many timeouts without a finished task, the whole disk counts as hung.
-const MAX_CONSECUTIVE_TIMEOUTS: usize = 8;
-
-/// The timeouts since a task last finished.
-#[derive(Default)]
-struct Outage {
-    timeout_count: usize,
-    /// When the first task that timed out was queued.
-    started_at: Option<Instant>,
-}
-
-impl Outage {
-    /// The tasks of one outage share `timeout`. The first ones get a part of it anyway, because the
-    /// cause may be a single file.
-    fn shorten_timeout(&self, timeout: Duration) -> Duration {
-        let elapsed = self.started_at.map_or(Duration::ZERO, |time| time.elapsed());
-        let is_disk_hung = self.timeout_count >= MAX_CONSECUTIVE_TIMEOUTS;
-        timeout.saturating_sub(elapsed).max(if is_disk_hung { Duration::ZERO } else { timeout / 8 })
-    }
-}
+/// How often an essential call checks whether an outage has ended.
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 pub struct StateDisk {
-    pub scheduler: Arc<DiskScheduler>,
-    outage: Arc<Mutex<Outage>>,
-    /// Per path, the last task that timed out. While it exists, the path gets no other.
-    overdue_tasks: Mutex<HashMap<Arc<Path>, Weak<()>>>,
+    scheduler: Arc<Scheduler>,
+    metrics: Metrics,
+    /// How long after the start of an outage essential calls wait for its end.
+    timeout: Duration,
+    /// If the last call timed out: the start of the outage, and the time of the next *probe*. No
+    /// other call is made, because each may leave a worker that cannot be killed.
+    outage: Mutex<Option<(Instant, Instant)>>,
 }
 
 impl StateDisk {
-    pub fn new() -> Self {
-        let scheduler = DiskScheduler::new(TASK_LIMITS, TaskCounts::default());
-        Self { scheduler, outage: Arc::default(), overdue_tasks: Mutex::default() }
+    pub fn new(scheduler: Arc<Scheduler>, metrics: Metrics, timeout: Duration) -> Self {
+        Self { scheduler, metrics, timeout, outage: Mutex::default() }
     }
 
-    /// On a hung disk, it queues `task` as a probe and fails without waiting.
-    pub fn run_task<T: Send + 'static>(
+    /// Returns `None` if the job fails, or is skipped because the disk hangs. A call is *essential*
+    /// if the alternative is to hash a large file. After an error, call [`Self::wait_for_probe`].
+    pub async fn call<J: Job>(
         &self,
-        path: &Path,
-        timeout: Duration,
-        task: impl FnOnce() -> Result<T> + Send + 'static,
-    ) -> Result<T> {
-        let fail = || Err(anyhow!("{}", path.display()).context("the state directory hangs"));
-        if self.overdue_tasks.lock().get(path).is_some_and(|task| task.strong_count() > 0) {
-            return fail();
+        lease: &mut Lease,
+        (path, job): (&Arc<Path>, &J),
+        is_essential: bool,
+    ) -> Result<Option<J::Output>, JobError> {
+        let outage = *self.outage.lock();
+        if let Some((started_at, _)) = outage.filter(|outage| Instant::now() < outage.1) {
+            if is_essential && started_at.elapsed() < self.timeout {
+                return Err(JobError::TimedOut);
+            }
+            self.metrics
+                .report_state_result(Err(anyhow!("the state directory hangs: {}", path.display())));
+            return Ok(None);
         }
-        let (timeout, queued_at) = (self.outage.lock().shorten_timeout(timeout), Instant::now());
-        let ((sender, receiver), token) = (mpsc::sync_channel(1), Arc::new(()));
-        let (weak_token, outage) = (Arc::downgrade(&token), self.outage.clone());
-        let run = move |timer: &IoTimer| {
-            let result = timer.time_call(task);
-            *outage.lock() = Outage::default();
-            drop((sender.send(result), token));
+        let result = if let Some((started_at, _)) = outage {
+            *self.outage.lock() = Some((started_at, Instant::now() + self.timeout / 2));
+            lease.call_with_timeout(path, job, self.timeout / 2).await
+        } else {
+            lease.call(path, job).await
         };
-        self.scheduler.push_tasks(TaskClass::Short, vec![(path.into(), Round(0), run)]);
-        receiver.recv_timeout(timeout).unwrap_or_else(|_| {
-            let mut outage = self.outage.lock();
-            outage.timeout_count += 1;
-            outage.started_at.get_or_insert(queued_at);
-            self.overdue_tasks.lock().insert(path.into(), weak_token);
-            fail()
-        })
+        let (mut outage, now) = (self.outage.lock(), Instant::now());
+        if let Err(JobError::TimedOut) = result {
+            let started_at = outage.map_or(now, |(started_at, _)| started_at);
+            *outage = Some((started_at, now + (now - started_at) / 2));
+            return Err(JobError::TimedOut);
+        }
+        *outage = None;
+        Ok(result.map_err(|error| self.metrics.report_state_result(Err(error.into()))).ok())
+    }
+
+    pub fn is_hung(&self) -> bool {
+        self.outage.lock().is_some()
+    }
+
+    /// Waits until an essential call can have another result.
+    pub async fn wait_for_probe(&self) {
+        let is_waiting = |(started_at, probe_at): (Instant, Instant)| {
+            Instant::now() < probe_at.min(started_at + self.timeout)
+        };
+        while self.outage.lock().is_some_and(is_waiting) {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Repeats an essential call until it returns or is skipped.
+    pub async fn run_job<J: Job>(
+        &self,
+        path: &Arc<Path>,
+        mut demand: Demand,
+        job: &J,
+    ) -> Option<J::Output> {
+        loop {
+            let mut lease = self.scheduler.acquire_worker(path, demand).await;
+            if let Ok(output) = self.call(&mut lease, (path, job), true).await {
+                return output;
+            }
+            drop(lease);
+            demand.record_timeout();
+            self.wait_for_probe().await;
+        }
     }
 }

@@ -1,121 +1,174 @@
-//! The cache of Bao outboard trees. A tree is 1/16 of the size of its file.
+//! The stored trees and summaries. Every function here blocks.
+//!
+//! Nothing is synced, and the directories may be deleted at any time: a Bao tree is verified against
+//! its commitment, and every other file ends with a checksum.
 
-use std::fs::{self, Permissions};
-use std::io::{self, BufReader, Read, Seek, Write};
+use std::fs::{self, File, Permissions};
+use std::io::{self, BufReader, Read, Write};
 use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use proofledger_types::{Digest, SlotContent, SlotId};
-use rustix::fs::{FallocateFlags, fallocate};
-use rustix::io::Errno;
-use tempfile::SpooledTempFile;
+use borsh::{BorshDeserialize, BorshSerialize};
+use proofledger_types::compact::IndexHeader;
+use proofledger_types::{Digest, ProofScheme, SlotContent, SlotId, encode};
+use tempfile::NamedTempFile;
 
-/// The encoder makes five system calls per KiB of content when it writes to a file, so trees up to
-/// this size (files up to 2 GiB) are built in memory.
-const MAX_IN_MEMORY_TREE_BYTES: usize = 128 << 20;
+use crate::content_key::ContentKey;
+use crate::disk::{ProgressReader, report_progress};
+use crate::fingerprint::FingerprintBuilder;
+use crate::outboard::{SEGMENT_BYTES, visit_outboard};
+use crate::summary::{GroupHashes, Summary, SummaryNodes};
+use crate::wire_path::WirePath;
+
+pub const TREE_DIRECTORY: &str = "trees-v1";
+pub const SUMMARY_DIRECTORY: &str = "summaries-v1";
+/// Reading all of a file up to this size takes no longer than sampling it, so it has no summary.
+pub const MAX_SMALL_FILE_BYTES: u64 = 256 << 10;
 /// A partial tree of this age was left by a process that was killed.
 const MAX_PARTIAL_TREE_AGE: Duration = Duration::from_secs(3600);
 
-#[derive(Clone, Copy, derive_more::Display)]
+#[derive(Clone, Copy, derive_more::Display, BorshSerialize, BorshDeserialize)]
 pub enum TreeName {
-    Commitment(Digest),
+    Content(ContentKey),
     /// Version 0.1 named trees by slot. `provider index` still creates these names, as links.
     Slot(SlotId),
 }
 
-pub struct Tree {
-    pub content: SlotContent,
-    pub outboard: SpooledTempFile,
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct TreeStore {
+    pub state_directory: WirePath,
 }
 
-/// Nothing is synced, and the directory may be deleted at any time: the reader verifies what it
-/// gets from a tree.
-#[derive(Clone)]
-pub struct TreeCache {
-    pub directory: PathBuf,
-}
-
-impl TreeCache {
+impl TreeStore {
     pub fn new(state_directory: &Path) -> Self {
-        Self { directory: state_directory.join("trees-v1") }
+        Self { state_directory: WirePath(state_directory.into()) }
     }
 
-    pub fn get_path(&self, name: TreeName) -> PathBuf {
-        self.directory.join(name.to_string())
+    pub fn get_tree_path(&self, name: TreeName) -> Arc<Path> {
+        self.state_directory.join(TREE_DIRECTORY).join(name.to_string()).into()
     }
 
-    /// A failure shows when a tree is written.
-    pub fn create_directory(&self) {
-        let _ = fs::create_dir_all(&self.directory);
+    pub fn get_summary_path(&self, key: ContentKey) -> Arc<Path> {
+        self.state_directory.join(SUMMARY_DIRECTORY).join(key.to_string()).into()
     }
 
-    /// Fails if the tree of a file of `size_bytes` cannot be stored, which saves reading the file.
-    pub fn check_free_space(&self, size_bytes: u64) -> Result<()> {
-        self.create_directory();
-        let allocate_file = || -> io::Result<()> {
-            let mut file = tempfile::tempfile_in(&self.directory)?;
-            file.write_all(&[0])?;
-            match fallocate(&file, FallocateFlags::empty(), 0, size_bytes / 16) {
-                Err(error @ (Errno::NOSPC | Errno::DQUOT)) => Err(error.into()),
-                _ => Ok(()),
-            }
-        };
-        allocate_file().with_context(|| format!("cannot write to {}", self.directory.display()))
+    /// Stores `summary`, and the tree if `summary` has all of it.
+    pub fn store_summary(&self, scheme: ProofScheme, summary: &Summary) -> Result<()> {
+        let key = ContentKey::from_commitment(scheme, summary.content.commitment);
+        if summary.content.size_bytes > MAX_SMALL_FILE_BYTES {
+            write_file(&self.get_summary_path(key), &encode(summary), true)?;
+        }
+        let SummaryNodes::Tree(tree) = &summary.nodes else { return Ok(()) };
+        write_file(
+            &self.get_tree_path(TreeName::Content(key)),
+            tree,
+            scheme == ProofScheme::Compact,
+        )
     }
 
-    /// Reads all of `file`. Above 2 GiB, the directory must exist.
-    pub fn build_tree(&self, file: impl Read) -> io::Result<Tree> {
-        let mut outboard = tempfile::spooled_tempfile_in(MAX_IN_MEMORY_TREE_BYTES, &self.directory);
-        let mut encoder = bao::encode::Encoder::new_outboard(&mut outboard);
-        let size_bytes = io::copy(&mut BufReader::with_capacity(1 << 18, file), &mut encoder)?;
-        let content = SlotContent { commitment: encoder.finalize()?.into(), size_bytes };
-        Ok(Tree { content, outboard })
+    pub fn read_summary(&self, key: ContentKey) -> io::Result<Summary> {
+        borsh::from_slice(&read_checked_file(&self.get_summary_path(key))?)
     }
 
-    pub fn store_tree(&self, tree: &mut Tree) -> Result<()> {
-        self.create_directory();
-        let mut write_file = || -> io::Result<()> {
-            let mut file = tempfile::Builder::new()
-                .suffix(".partial")
-                .permissions(Permissions::from_mode(0o666))
-                .tempfile_in(&self.directory)?;
-            tree.outboard.rewind()?;
-            io::copy(&mut tree.outboard, file.as_file_mut())?;
-            file.persist(self.get_path(TreeName::Commitment(tree.content.commitment)))?;
-            Ok(())
-        };
-        write_file().with_context(|| format!("cannot write to {}", self.directory.display()))
+    /// Reads the upper nodes of the Bao tree `name`, which is all that release 0.1 stored.
+    pub fn summarize_outboard(&self, name: TreeName, content: SlotContent) -> io::Result<Summary> {
+        let mut groups = GroupHashes::new(content.size_bytes);
+        let mut fingerprint = FingerprintBuilder::new(content.size_bytes);
+        let outboard = ProgressReader(File::open(self.get_tree_path(name))?);
+        visit_outboard(BufReader::with_capacity(64, outboard), content, |subtree, hash| {
+            groups.visit_subtree(subtree, hash) | fingerprint.visit_subtree(subtree, hash)
+        })?;
+        let (fingerprint, nodes) = (fingerprint.finish(), SummaryNodes::Groups(groups));
+        Ok(Summary { content, fingerprint, nodes })
     }
 
-    /// Replaces an earlier link, but no stored tree, which an owed slot may need.
+    /// Reads the whole tree of the file with the digest and size `file`. Returns its content under
+    /// `scheme` if the tree is intact.
+    pub fn verify_tree(&self, scheme: ProofScheme, file: SlotContent) -> io::Result<SlotContent> {
+        let key = ContentKey::from_file(scheme, file);
+        let path = self.get_tree_path(TreeName::Content(key));
+        if scheme == ProofScheme::Compact {
+            let content = IndexHeader::read(&read_checked_file(&path)?[..])?.get_content();
+            let is_expected = ContentKey::from_commitment(scheme, content.commitment) == key;
+            return is_expected.then_some(content).ok_or(io::ErrorKind::InvalidData.into());
+        }
+        let capacity = SEGMENT_BYTES.min(file.size_bytes / 16) as usize;
+        let outboard = BufReader::with_capacity(capacity, ProgressReader(File::open(path)?));
+        visit_outboard(outboard, file, |_, _| true).map(|()| file)
+    }
+
+    /// Replaces an earlier link, but no stored tree, which an owed slot may need. It does nothing
+    /// unless `commitment` has a Bao tree.
     pub fn link_tree(&self, slot: SlotId, commitment: Digest) -> io::Result<()> {
-        let path = self.get_path(TreeName::Slot(slot));
-        if path.is_symlink() {
+        let path = self.get_tree_path(TreeName::Slot(slot));
+        if !self.get_tree_path(TreeName::Content(ContentKey(commitment))).exists() {
+            return Ok(());
+        } else if path.is_symlink() {
             fs::remove_file(&path)?;
         } else if path.exists() {
             return Ok(());
         }
-        symlink(TreeName::Commitment(commitment).to_string(), path)
+        symlink(commitment.to_string(), path)
     }
 
-    /// Also deletes abandoned partial trees.
-    pub fn list_trees(&self) -> io::Result<Vec<TreeName>> {
-        fs::create_dir_all(&self.directory)?;
-        let mut names = Vec::new();
-        for entry in fs::read_dir(&self.directory)? {
-            let entry = entry?;
-            let name = entry.file_name().into_string().unwrap_or_default();
-            names.extend(name.parse().map(TreeName::Commitment));
-            names.extend(name.parse().map(TreeName::Slot));
-            if name.ends_with(".partial")
-                && let Ok(modified_at) = entry.metadata().and_then(|metadata| metadata.modified())
-                && modified_at.elapsed().is_ok_and(|age| age > MAX_PARTIAL_TREE_AGE)
-            {
-                fs::remove_file(entry.path())?;
+    /// Returns the name and the path of each tree and summary, and deletes abandoned partial ones.
+    pub fn list_files(&self) -> io::Result<Vec<(TreeName, PathBuf)>> {
+        let mut files = Vec::new();
+        for directory in [TREE_DIRECTORY, SUMMARY_DIRECTORY] {
+            let directory = self.state_directory.join(directory);
+            fs::create_dir_all(&directory)?;
+            for entry in fs::read_dir(directory)? {
+                report_progress();
+                let entry = entry?;
+                let name = entry.file_name().into_string().unwrap_or_default();
+                let key = name.parse().map(|digest| TreeName::Content(ContentKey(digest))).ok();
+                let tree_name = key.or(name.parse().map(TreeName::Slot).ok());
+                files.extend(tree_name.map(|tree_name| (tree_name, entry.path())));
+                if name.ends_with(".partial")
+                    && let Ok(modified_at) = entry.metadata().and_then(|data| data.modified())
+                    && modified_at.elapsed().is_ok_and(|age| age > MAX_PARTIAL_TREE_AGE)
+                {
+                    fs::remove_file(entry.path())?;
+                }
             }
         }
-        Ok(names)
+        Ok(files)
     }
+}
+
+/// The file is deleted when it is dropped, unless it gets its final name.
+pub fn create_partial_file(directory: &Path) -> io::Result<NamedTempFile> {
+    let mut builder = tempfile::Builder::new();
+    builder.suffix(".partial").permissions(Permissions::from_mode(0o666));
+    builder.tempfile_in(directory).or_else(|_| {
+        fs::create_dir_all(directory)?;
+        builder.tempfile_in(directory)
+    })
+}
+
+fn write_file(path: &Path, bytes: &[u8], has_checksum: bool) -> Result<()> {
+    let directory = path.parent().expect("the file is in a state directory");
+    let write = || -> io::Result<()> {
+        let mut file = create_partial_file(directory)?;
+        file.as_file_mut().write_all(bytes)?;
+        if has_checksum {
+            file.as_file_mut().write_all(&Digest::hash_bytes(bytes).0)?;
+        }
+        report_progress();
+        Ok(file.persist(path).map(drop)?)
+    };
+    write().with_context(|| format!("cannot write to {}", directory.display()))
+}
+
+/// Returns the bytes before the checksum.
+fn read_checked_file(path: &Path) -> io::Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    BufReader::with_capacity(1 << 16, ProgressReader(File::open(path)?)).read_to_end(&mut bytes)?;
+    let checksum = bytes.split_off(bytes.len().saturating_sub(size_of::<Digest>()));
+    (checksum == Digest::hash_bytes(&bytes).0)
+        .then_some(bytes)
+        .ok_or(io::ErrorKind::InvalidData.into())
 }

@@ -33,13 +33,28 @@ impl<'a> AssignedContents<'a> {
         &mut self,
         &SlotRecord { provider, content }: &SlotRecord,
     ) -> Result<bool> {
+        let count = self
+            .get_slot_counts(provider)
+            .await?
+            .get_mut(&(content.commitment, content.size_bytes));
+        Ok(count.filter(|count| **count > 0).map(|count| *count -= 1).is_some())
+    }
+
+    pub async fn list_commitments(&mut self, provider: ProviderId) -> Result<Vec<Digest>> {
+        Ok(self
+            .get_slot_counts(provider)
+            .await?
+            .keys()
+            .map(|&(commitment, _)| commitment)
+            .collect())
+    }
+
+    async fn get_slot_counts(&mut self, provider: ProviderId) -> Result<&mut SlotCounts> {
         if !self.providers.contains_key(&provider) {
             let counts = self.fetch_slot_counts(provider).await?;
             self.providers.insert(provider, counts);
         }
-        let counts = self.providers.entry(provider).or_default();
-        let count = counts.get_mut(&(content.commitment, content.size_bytes));
-        Ok(count.filter(|count| **count > 0).map(|count| *count -= 1).is_some())
+        Ok(self.providers.entry(provider).or_default())
     }
 
     async fn fetch_slot_counts(&mut self, provider: ProviderId) -> Result<SlotCounts> {

@@ -8,10 +8,14 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use proofledger_provider::{FoundFile, IndexReport, index_directories, link_slot_trees};
+use proofledger_client::Client;
+use proofledger_provider::{
+    FileSource, FoundFile, IndexReport, index_directories, link_slot_trees,
+};
 use proofledger_types::files::FileError;
-use proofledger_types::{ProviderId, SlotContent, SlotId, SlotRecord};
+use proofledger_types::{Digest, ProofScheme, ProviderId, SlotContent, SlotId, SlotRecord};
 
+use crate::genesis::ProofSchemeArgument;
 use crate::market::AssignedContents;
 use crate::network::NetworkOptions;
 use crate::output::Stdout;
@@ -31,8 +35,12 @@ pub struct IndexArguments {
     /// The provider that stores the files
     #[arg(long)]
     provider: ProviderId,
-    /// Store each file's location and Merkle tree here, so that neither `provider run` nor a later
-    /// `provider index` reads it again
+    /// The scheme of new slots, on which their commitments depend [default: the network's, or
+    /// merkle before there is a genesis file]
+    #[arg(long)]
+    proof_scheme: Option<ProofSchemeArgument>,
+    /// Store each file's location and tree here, so that neither `provider run` nor a later
+    /// `provider index` reads it again. Damaged trees are rebuilt
     #[arg(long, value_name = "DIRECTORY")]
     state_directory: Option<PathBuf>,
     /// List every file, without asking the network
@@ -54,9 +62,20 @@ pub struct IndexArguments {
 
 impl IndexArguments {
     pub async fn run(self) -> Result<()> {
-        let timeout = Duration::from_secs(self.read_timeout_seconds);
-        let IndexReport { mut files, failures } =
-            index_directories(&self.directories, self.state_directory.as_deref(), timeout)?;
+        let (scheme, commitments) = self.fetch_schemes().await;
+        let source = FileSource {
+            directories: &self.directories,
+            state_directory: self.state_directory.as_deref(),
+            timeout: Duration::from_secs(self.read_timeout_seconds),
+            build_launcher_command: super::build_launcher_command,
+        };
+        let IndexReport { mut files, failures, repaired_count } =
+            index_directories(source, scheme, commitments.into_iter()).await?;
+        if repaired_count > 0 {
+            print_diagnostic!(
+                "Rebuilt the trees of {repaired_count} files, which were absent or damaged."
+            );
+        }
         super::print_failures(&failures);
         let file_count = files.len();
         ensure!(file_count > 0, "found no files to index in {:?}", self.directories);
@@ -82,6 +101,28 @@ impl IndexArguments {
         }
         ensure!(failures.is_empty(), "{} paths are not indexed", failures.len());
         Ok(())
+    }
+
+    /// Returns the scheme of new slots, and the commitments of the provider's slots, which may have
+    /// other schemes. `remove_assigned_files` reports a network that does not answer.
+    async fn fetch_schemes(&self) -> (ProofScheme, Vec<Digest>) {
+        let get_scheme = |client: &Client| client.chain().latest_epoch().parameters().proof_scheme;
+        let (mut scheme, mut commitments) =
+            (self.network.create_client().as_ref().map(get_scheme).ok(), Vec::new());
+        if !self.all
+            && let Ok(connection) = self.network.connect().await
+        {
+            let (client, slot_count) =
+                (connection.current_client, connection.status.ledger.slot_count);
+            let mut assigned = AssignedContents::new(&client, slot_count);
+            commitments = assigned.list_commitments(self.provider).await.unwrap_or_default();
+            scheme = Some(get_scheme(&client));
+        }
+        let scheme = self.proof_scheme.map(Into::into).or(scheme).unwrap_or_else(|| {
+            print_diagnostic!("These commitments are for `merkle` and `token`. For `compact`, pass --proof-scheme compact.");
+            ProofScheme::Merkle
+        });
+        (scheme, commitments)
     }
 
     /// Returns the network's slot count, unless there is no answer.

@@ -2,7 +2,6 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::process::Command;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -23,7 +22,7 @@ const EXIT_TIMEOUT: Duration = Duration::from_secs(3);
 /// Prove slots and answer challenges until stopped
 ///
 /// The daemon learns from certificates what the provider owes, proves as soon as a period opens,
-/// and sends each proof and response until a certificate confirms it. It can be restarted at any
+/// and sends each proof and response until it has a certified receipt or has counted. It can be restarted at any
 /// time. A file that cannot be read is logged and retried until the deadline.
 #[derive(Args)]
 #[command(after_help = "Example:
@@ -39,13 +38,17 @@ pub struct RunArguments {
     /// Holds the files or symbolic links, under any names and in any subdirectories; may be repeated
     #[arg(long = "slot-directory", value_name = "DIRECTORY", required = true)]
     slot_directories: Vec<PathBuf>,
-    /// Holds receipts, and Merkle trees of 1/16 of the size of the slot files
+    /// Holds receipts, and trees: 1/16 of the size of the slot files, or 1/500 under `compact`
     #[arg(long, value_name = "DIRECTORY")]
     state_directory: PathBuf,
     /// The oldest receipts are deleted above this size
     #[arg(long, value_name = "MIB", default_value_t = 1024)]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
     max_receipt_mib: u32,
+    /// The same for certified receipts, which include their proofs and responses
+    #[arg(long, value_name = "MIB", default_value_t = 1024)]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..))]
+    max_certified_receipt_mib: u32,
     /// Serve Prometheus metrics at http://IP:PORT/metrics
     #[arg(long, value_name = "IP:PORT")]
     metrics_address: Option<SocketAddr>,
@@ -81,16 +84,10 @@ impl RunArguments {
             slot_directories: self.slot_directories,
             state_directory: self.state_directory,
             max_receipt_bytes: u64::from(self.max_receipt_mib) << 20,
+            max_certified_receipt_bytes: u64::from(self.max_certified_receipt_mib) << 20,
             metrics_address: self.metrics_address,
-            build_probe_command,
+            build_launcher_command: super::build_launcher_command,
         };
         run_agent(&self.network.create_client()?, config, listen_for_shutdown()?).await
     }
-}
-
-fn build_probe_command() -> Command {
-    // Unlike the path of the executable, this link survives an upgrade.
-    let mut command = Command::new("/proc/self/exe");
-    command.args(["provider", "probe"]).env("TOKIO_WORKER_THREADS", "1");
-    command
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::Args;
-use proofledger_provider::{ScrubReport, SlotFault, scrub_slots};
+use proofledger_provider::{FileSource, ScrubReport, SlotFault, scrub_slots};
 use proofledger_types::ProviderId;
 use serde_json::json;
 
@@ -15,8 +15,8 @@ use crate::query::QueryOptions;
 
 /// Read every owed file in full, and compare it with its slot's commitment
 ///
-/// Prints each slot that has no intact file, and then exits with code 1. It writes nothing, and
-/// may run beside the daemon.
+/// Prints each slot that has no intact file, and then exits with code 1. Only files below the
+/// given directories count. It writes nothing, and may run beside the daemon.
 #[derive(Args)]
 #[command(after_help = "Example:
   proofledger provider scrub --provider 2 --slot-directory /srv/slots --state-directory provider-state")]
@@ -42,9 +42,14 @@ impl ScrubArguments {
     pub async fn run(self) -> Result<()> {
         let client = self.options.network.connect().await?.current_client;
         let slots = fetch_owed_slots(&client, self.provider).await?;
-        let timeout = Duration::from_secs(self.read_timeout_seconds);
+        let source = FileSource {
+            directories: &self.slot_directories,
+            state_directory: self.state_directory.as_deref(),
+            timeout: Duration::from_secs(self.read_timeout_seconds),
+            build_launcher_command: super::build_launcher_command,
+        };
         let ScrubReport { read_bytes, faults, failures } =
-            scrub_slots(&slots, &self.slot_directories, self.state_directory.as_deref(), timeout)?;
+            scrub_slots(source, client.chain().latest_epoch(), &slots).await?;
         super::print_failures(&failures);
         let (slot_count, intact_count) = (slots.len(), slots.len() - faults.len());
         if self.options.json {

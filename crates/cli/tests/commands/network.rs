@@ -43,8 +43,7 @@ impl Network {
         let (directory, seed) = (WorkingDirectory::new(), TestnetSeed(rand::random()));
         let mut registry = seed.build_registry(2, 1, []);
         for (provider, name, contents) in slot_files {
-            let (commitment, size_bytes) = (Digest::hash_bytes(&contents), contents.len() as u64);
-            let content = SlotContent { commitment, size_bytes };
+            let content = proof_scheme.compute_content(std::io::Cursor::new(&contents)).unwrap();
             registry.slots.push(SlotRecord { provider, content });
             directory.write_file(&name, contents);
         }
@@ -56,13 +55,12 @@ impl Network {
             files::write_key_file(&directory.get_path(name), &secret_seed).unwrap();
         }
         let parameters = Parameters {
-            proof_scheme,
             min_round_interval_ms: 50,
             period_rounds: 160,
             response_window_rounds: 60,
             checkpoint_interval_rounds: 5,
             slash_amount: Amount(100),
-            ..Default::default()
+            ..Parameters::default().with_scheme(proof_scheme)
         };
         let mut config =
             DevnetConfig::new(directory.get_path(""), BINARY, seed, parameters, vec![Stake(1); 4]);

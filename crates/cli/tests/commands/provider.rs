@@ -2,8 +2,10 @@
 
 mod disks;
 mod files;
+mod moves;
 mod offers;
 mod reports;
+mod schemes;
 
 use std::io::{Read, Write};
 use std::net::TcpStream;

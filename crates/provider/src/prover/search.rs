@@ -1,102 +1,176 @@
-//! Finds the files of owed content in the slot directories.
+//! Finds the files of needed content in the slot directories.
 //!
 //! A scan runs only while some content is *missing*: it has no known file, or its files fail. The
-//! scan reads the catalog, lists the directories, and hashes unknown files of a missing size. Each
-//! directory and file is a task of its own, so one that hangs hides no other.
+//! scan reads the catalog and lists the directories. A large file of a missing size is recognized by
+//! its fingerprint, and only a file that stays unknown is hashed. Each directory and file is a task
+//! of its own, so one that hangs hides no other.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
-use std::fs;
-use std::path::{Path, PathBuf};
+use std::collections::{HashMap, HashSet};
+use std::ffi::OsString;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures::future::{BoxFuture, FutureExt, join_all};
 use parking_lot::Mutex;
-use proofledger_client::{EvidenceError, EvidenceRequest, EvidenceScheduler};
-use proofledger_types::{Digest, OwedSlot, Round, SlotContent, SlotId};
+use proofledger_types::{Digest, OwedSlot, ProofScheme, Round, SlotId};
+use tokio::sync::watch;
 
 use super::Prover;
-use crate::catalog::{FileRecord, FileVersion};
-use crate::directory::list_directory;
+use super::request::Request;
+use crate::catalog::{CatalogCursor, FileRecord, FileVersion};
+use crate::content_key::ContentKey;
+use crate::disk::{Demand, JobClass, JobError};
 use crate::file_index::FileIndex;
+use crate::jobs::{
+    FindSlotTrees, ListDirectory, PathKind, ReadCatalog, ReadFingerprint, ReadMetadata,
+};
 use crate::log_limit::LogLimit;
-use crate::scheduler::{IoTimer, TaskClass};
-use crate::slot_files::{SampleError, may_hash_file, open_file, read_first_byte};
+use crate::summary::Summary;
+use crate::trees::MAX_SMALL_FILE_BYTES;
+use crate::wire_path::WirePath;
 
 const MIN_SCAN_INTERVAL: Duration = Duration::from_millis(200);
 /// Bounds the share of time that scans take while a file stays lost.
-const SCAN_INTERVAL_PER_ENTRY: Duration = Duration::from_micros(50);
-/// How long a request waits for its file before the failure is reported, without and with a scan
-/// in progress. The session then repeats the request.
-const IDLE_WAIT_TIMEOUT: Duration = Duration::from_secs(1);
-const SCAN_WAIT_TIMEOUT: Duration = Duration::from_secs(10);
+const SCAN_INTERVAL_PER_ENTRY: Duration = Duration::from_micros(100);
+/// For this long, content with a fingerprint is searched only by that.
+const FINGERPRINT_SEARCH_DURATION: Duration = Duration::from_secs(1);
+
+/// A file is tried for at most this many contents with its fingerprint, and is hashed otherwise.
+const MAX_MATCHES_PER_FILE: usize = 4;
+
+struct MissingContent {
+    /// The last request that failed.
+    request: Request,
+    is_owed: bool,
+    since: Instant,
+    /// `None` until its summary was looked for.
+    fingerprint: Option<Option<Digest>>,
+}
+
+struct FileFingerprint {
+    version: FileVersion,
+    fingerprint: Digest,
+    /// The content of which the file has become a candidate.
+    matched_keys: Vec<ContentKey>,
+}
 
 /// Every set is bounded by the owed slots, the offers, the open challenges or the slot directories.
 #[derive(Default)]
 pub(super) struct SearchState {
     owed_slots: Arc<[OwedSlot]>,
-    owed_commitments: HashSet<Digest>,
-    /// The size and commitment of missing content, and whether an obligation needs it.
-    missing: BTreeMap<(u64, Digest), bool>,
+    owed_keys: HashSet<ContentKey>,
+    missing: HashMap<ContentKey, MissingContent>,
+    /// The number of entries of `missing` with each size.
+    missing_sizes: HashMap<u64, usize>,
+    /// The key of each slot that was missing in this period.
+    missing_slots: HashMap<SlotId, ContentKey>,
+    /// Tells the requests of some content that a file was found, with its summary if it was hashed.
+    watchers: HashMap<ContentKey, watch::Sender<Option<Arc<Summary>>>>,
     /// Slots whose identifier is the name of something else.
     wrong_names: HashSet<SlotId>,
     /// Without such trees, each file has to be hashed anyway, so its name is no reason to skip it.
     has_slot_named_trees: bool,
-    /// Files whose recorded content is not owed, and that were hashed again to check the record.
-    rechecked_paths: HashSet<Arc<Path>>,
-    /// Requests without a candidate file, and since when they wait.
-    waiting: HashMap<Digest, (Instant, Vec<EvidenceRequest>)>,
-    /// The commitment of each slot in `waiting`. Other entries are removed once a period.
-    waiting_slots: HashMap<SlotId, Digest>,
+    fingerprints: HashMap<Arc<Path>, FileFingerprint>,
+    /// The hashes of unknown files that are queued or running.
+    pending_hash_count: usize,
     /// The steps that are queued or running. A later scan does not repeat them.
-    pending_steps: HashSet<(Arc<Path>, ScanStep)>,
-    next_scan_at: Option<Instant>,
-    next_expiry_at: Option<Instant>,
+    pending_steps: HashSet<(Arc<Path>, Step)>,
+    /// The entries that were listed since the last scan began.
+    entry_count: u32,
     log_limit: LogLimit,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-enum ScanStep {
-    ReadCatalog,
-    ListDirectory,
-    IdentifyFile(TaskClass),
+enum Step {
+    List,
+    Identify,
 }
 
-/// The canonical directories that one scan has listed. Links can form cycles.
-type VisitedDirectories = Arc<Mutex<HashSet<PathBuf>>>;
+/// What one scan looks for.
+#[derive(Default)]
+struct Scan {
+    /// Each key is listed without a file name, and with the name of each file that it had.
+    keys_by_fingerprint: HashMap<(Digest, Option<OsString>), Vec<ContentKey>>,
+    /// The sizes of the unknown files to hash, and whether to do that under `compact`.
+    hashed_sizes: HashMap<u64, bool>,
+    /// The canonical directories that it has listed. Links can form cycles.
+    visited: Mutex<HashSet<Arc<Path>>>,
+}
 
 impl SearchState {
     pub fn open_period(&mut self, owed_slots: Arc<[OwedSlot]>) {
-        self.owed_commitments = owed_slots.iter().map(|owed| owed.content.commitment).collect();
+        let commitments = owed_slots.iter().map(|owed| owed.content.commitment);
+        self.owed_keys = commitments.flat_map(ContentKey::list_for_commitment).collect();
         self.owed_slots = owed_slots;
-        self.missing.retain(|(_, commitment), _| self.waiting.contains_key(commitment));
-        self.waiting_slots.retain(|_, commitment| self.waiting.contains_key(commitment));
+        self.remove_unused_watchers();
+        let ended = self.missing.keys().filter(|key| !self.watchers.contains_key(key));
+        ended.copied().collect::<Vec<_>>().into_iter().for_each(|key| self.record_found(key));
+        self.missing_slots.retain(|_, key| self.missing.contains_key(key));
         self.wrong_names.clear();
     }
 
-    pub fn record_success(&mut self, content: SlotContent) {
-        self.missing.remove(&(content.size_bytes, content.commitment));
+    fn remove_unused_watchers(&mut self) {
+        self.watchers.retain(|_, sender| !sender.is_closed());
     }
 
-    pub fn record_failure(&mut self, content: SlotContent, is_acceptance: bool) {
-        *self.missing.entry((content.size_bytes, content.commitment)).or_default() |=
-            !is_acceptance;
+    pub fn watch_content(&mut self, key: ContentKey) -> watch::Receiver<Option<Arc<Summary>>> {
+        self.watchers.entry(key).or_default().subscribe()
+    }
+
+    /// Restarts the requests for `key`.
+    pub fn announce_content(&mut self, key: ContentKey, summary: Option<Arc<Summary>>) {
+        self.record_found(key);
+        self.watchers.get(&key).map(|sender| sender.send(summary));
+    }
+
+    pub fn is_missing(&self, key: ContentKey) -> bool {
+        self.missing.contains_key(&key)
+    }
+
+    /// Returns whether the content is owed, offered or challenged.
+    pub fn is_needed(&self, key: ContentKey) -> bool {
+        self.owed_keys.contains(&key) || self.is_missing(key) || self.watchers.contains_key(&key)
+    }
+
+    pub fn record_found(&mut self, key: ContentKey) {
+        if let Some(MissingContent { request, .. }) = self.missing.remove(&key) {
+            let size_bytes = request.statement.content.size_bytes;
+            if self.missing_sizes.get_mut(&size_bytes).is_some_and(|count| {
+                *count -= 1;
+                *count == 0
+            }) {
+                self.missing_sizes.remove(&size_bytes);
+            }
+        }
+    }
+
+    pub fn record_missing(&mut self, &request: &Request) {
+        self.missing_slots.insert(request.slot, request.key);
+        let entry = self.missing.entry(request.key).or_insert_with(|| {
+            *self.missing_sizes.entry(request.statement.content.size_bytes).or_default() += 1;
+            let fingerprint = (!request.is_large()).then_some(None);
+            MissingContent { request, is_owed: false, since: Instant::now(), fingerprint }
+        });
+        entry.is_owed |= !request.is_acceptance;
+    }
+
+    pub fn report_failure(&self, path: &Path, error: &JobError) {
+        let line = format!("cannot read {}: {error}", path.display());
+        if self.log_limit.admit_line(&line) {
+            tracing::warn!("{line}");
+        }
     }
 
     pub fn record_wrong_name(&mut self, slot: SlotId) {
         self.wrong_names.insert(slot);
     }
 
-    pub fn add_waiting_request(&mut self, request: EvidenceRequest) {
-        let content = request.statement().content;
-        self.record_failure(content, request.is_acceptance());
-        self.waiting_slots.insert(request.slot(), content.commitment);
-        let entry = self.waiting.entry(content.commitment);
-        entry.or_insert_with(|| (Instant::now(), Vec::with_capacity(1))).1.push(request);
-    }
-
-    fn is_size_missing(&self, size_bytes: u64) -> bool {
-        let first = self.missing.range((size_bytes, Digest::default())..).next();
-        first.is_some_and(|(key, _)| key.0 == size_bytes)
+    /// Returns whether `path` is the file from which some owed content is being proved.
+    fn is_serving(&self, index: &FileIndex, path: &Path, key: ContentKey) -> bool {
+        self.owed_keys.contains(&key)
+            && !self.is_missing(key)
+            && index.get_paths(key).first().is_some_and(|first| **first == *path)
     }
 
     /// Returns false for a file that is presumed to serve an owed slot.
@@ -106,216 +180,282 @@ impl SearchState {
         path: &Path,
         name: Option<SlotId>,
     ) -> bool {
-        if let Some(&FileRecord { commitment, version, .. }) = index.get_record(path) {
-            return !self.owed_commitments.contains(&commitment)
-                || self.missing.contains_key(&(version.size_bytes, commitment))
-                || index.get_paths(commitment).first().is_none_or(|first| **first != *path);
+        if let Some(keys) = index.get_record(path).map(FileRecord::list_keys) {
+            return keys.iter().any(|&key| self.is_missing(key))
+                || !keys.iter().any(|&key| self.is_serving(index, path, key));
         }
         let owed_index = name
             .filter(|_| self.has_slot_named_trees)
             .filter(|&slot| !self.wrong_names.contains(&slot) && index.is_name_unique(slot))
             .and_then(|slot| self.owed_slots.binary_search_by_key(&slot, |owed| owed.slot).ok());
         owed_index.is_none_or(|owed_index| {
-            !index.get_paths(self.owed_slots[owed_index].content.commitment).is_empty()
+            let key = ContentKey(self.owed_slots[owed_index].content.commitment);
+            index.get_paths(key).iter().any(|other| **other != *path)
         })
+    }
+
+    fn plan_scan(&self, index: &FileIndex) -> Scan {
+        let mut scan = Scan::default();
+        for (&key, missing) in &self.missing {
+            let (statement, Some(fingerprint)) = (missing.request.statement, missing.fingerprint)
+            else {
+                continue;
+            };
+            if let Some(fingerprint) = fingerprint {
+                let names = index.get_paths(key).iter().map(|path| path.file_name());
+                for name in names.chain([None]) {
+                    let entry = scan.keys_by_fingerprint.entry((fingerprint, name.map(Into::into)));
+                    entry.or_default().push(key);
+                }
+            }
+            if fingerprint.is_none() || missing.since.elapsed() > FINGERPRINT_SEARCH_DURATION {
+                let is_compact =
+                    scan.hashed_sizes.entry(statement.content.size_bytes).or_insert(true);
+                *is_compact &= statement.scheme == ProofScheme::Compact;
+            }
+        }
+        scan
     }
 }
 
 impl Prover {
-    /// Starts a scan if one is due, and fails the requests that have waited too long.
-    pub(super) fn advance_search(self: &Arc<Self>) {
-        let (now, mut search) = (Instant::now(), self.search.lock());
-        let mut expired = Vec::new();
-        let is_scanning = !search.pending_steps.is_empty();
-        if Some(now) >= search.next_expiry_at {
-            search.next_expiry_at = Some(now + MIN_SCAN_INTERVAL);
-            let timeout = if is_scanning { SCAN_WAIT_TIMEOUT } else { IDLE_WAIT_TIMEOUT };
-            let entries = search.waiting.extract_if(|_, (since, _)| now > *since + timeout);
-            expired.extend(entries.flat_map(|(_, (_, requests))| requests));
-            let owed_count = search.missing.values().filter(|&&is_owed| is_owed).count();
-            self.files.metrics.unavailable_files.set(owed_count as u64);
-        }
-        let is_scan_due = !search.missing.is_empty() && Some(now) >= search.next_scan_at;
-        if is_scan_due {
-            search.next_scan_at = Some(now + MIN_SCAN_INTERVAL);
-        }
-        drop(search);
-        if is_scan_due {
-            let step = (Path::new("").into(), ScanStep::ReadCatalog);
-            self.push_steps(TaskClass::Short, vec![step], &VisitedDirectories::default());
-        }
-        for request in expired {
-            let SlotContent { commitment, size_bytes } = request.statement().content;
-            let progress = if is_scanning { " so far; the search continues" } else { "" };
-            request.complete(Err(EvidenceError::Failed(format!(
-                "found no file of {size_bytes} bytes with digest {commitment} in {:?}{progress}",
-                self.slot_directories
-            ))));
+    pub(super) fn is_searching(&self) -> bool {
+        let search = self.search.lock();
+        search.pending_steps.len() + search.pending_hash_count > 0
+    }
+
+    pub(super) async fn run_scans(self: Arc<Self>) {
+        let (mut cursor, mut has_listed_trees) = (CatalogCursor::default(), false);
+        let (demand, catalog_step) =
+            (Demand::new(JobClass::Short, Round(0)), (self.catalog.path.clone(), Step::List));
+        loop {
+            tokio::time::sleep(MIN_SCAN_INTERVAL).await;
+            let entry_count = std::mem::take(&mut self.search.lock().entry_count);
+            tokio::time::sleep(SCAN_INTERVAL_PER_ENTRY * entry_count).await;
+            {
+                let mut search = self.search.lock();
+                search.remove_unused_watchers();
+                let owed_count = search.missing.values().filter(|missing| missing.is_owed).count();
+                self.metrics.unavailable_files.set(owed_count as u64);
+                if search.missing.is_empty() {
+                    continue;
+                }
+                search.pending_steps.insert(catalog_step.clone());
+            }
+            let job = ReadCatalog(cursor);
+            if let Some((records, next_cursor)) =
+                self.state_disk.run_job(&self.catalog.path, demand, &job).await
+            {
+                cursor = next_cursor;
+                self.add_records(records);
+            }
+            if !has_listed_trees && !self.search.lock().missing.is_empty() {
+                let job = FindSlotTrees(self.store.clone());
+                let output =
+                    self.state_disk.run_job(&self.store.state_directory, demand, &job).await;
+                has_listed_trees = output.is_some();
+                self.search.lock().has_slot_named_trees = output == Some(true);
+            }
+            self.load_fingerprints().await;
+            let scan = Arc::new(self.search.lock().plan_scan(&self.index.lock()));
+            if !self.search.lock().missing.is_empty() {
+                for root in &self.slot_directories {
+                    self.start_step(root.as_path().into(), Step::List, &scan);
+                }
+            }
+            self.search.lock().pending_steps.remove(&catalog_step);
         }
     }
 
-    fn push_steps(
-        self: &Arc<Self>,
-        class: TaskClass,
-        mut steps: Vec<(Arc<Path>, ScanStep)>,
-        visited: &VisitedDirectories,
-    ) {
-        steps.retain(|step| self.search.lock().pending_steps.insert(step.clone()));
-        let tasks = steps.into_iter().map(|(path, step)| {
-            let (prover, visited) = (self.clone(), visited.clone());
-            // Hashing yields to the proofs of files that are known.
-            let is_hashing = matches!(step, ScanStep::IdentifyFile(..));
-            (
-                path.clone(),
-                if is_hashing { Round::MAX } else { Round(0) },
-                move |timer: &IoTimer| {
-                    prover.run_step(path, step, &visited, timer);
-                },
-            )
-        });
-        self.scheduler.push_tasks(class, tasks.collect());
+    fn add_records(&self, records: Vec<FileRecord>) {
+        let mut keys = Vec::new();
+        for record in records {
+            let mut index = self.index.lock();
+            if index.get_record(&record.path) != Some(&record) {
+                keys.extend(record.list_keys());
+                index.extend([record]);
+            }
+        }
+        for key in keys {
+            self.announce_missing(key);
+        }
+    }
+
+    fn announce_missing(&self, key: ContentKey) {
+        let mut search = self.search.lock();
+        if search.is_missing(key) || search.watchers.contains_key(&key) {
+            search.announce_content(key, None);
+        }
+    }
+
+    async fn load_fingerprints(&self) {
+        let requests: Vec<_> = {
+            let search = self.search.lock();
+            let unknown = search.missing.values().filter(|missing| missing.fingerprint.is_none());
+            unknown.map(|missing| missing.request).collect()
+        };
+        let load = async |request: &Request| {
+            let summary = self.load_summary(request, request.deadline_round).await;
+            if let Some(missing) = self.search.lock().missing.get_mut(&request.key) {
+                missing.fingerprint = Some(summary.map(|summary| summary.fingerprint));
+            }
+        };
+        join_all(requests.iter().map(load)).await;
+    }
+
+    fn start_step(self: &Arc<Self>, path: Arc<Path>, step: Step, scan: &Arc<Scan>) {
+        if self.search.lock().pending_steps.insert((path.clone(), step)) {
+            tokio::spawn(self.clone().run_step(path, step, scan.clone()));
+        }
     }
 
     fn run_step(
-        self: &Arc<Self>,
+        self: Arc<Self>,
         path: Arc<Path>,
-        step: ScanStep,
-        visited: &VisitedDirectories,
-        timer: &IoTimer,
-    ) {
-        let result = match step {
-            ScanStep::ReadCatalog => {
-                self.read_catalog(visited);
-                Ok(())
+        step: Step,
+        scan: Arc<Scan>,
+    ) -> BoxFuture<'static, ()> {
+        let run = async move {
+            let result = match step {
+                Step::List => self.scan_directory(&path, &scan).await,
+                Step::Identify => self.identify_file(&path, &scan).await,
+            };
+            let mut search = self.search.lock();
+            if let Err(error) = result {
+                search.report_failure(&path, &error);
             }
-            ScanStep::ListDirectory => self.scan_directory(&path, visited, timer),
-            ScanStep::IdentifyFile(class) => self.identify_file(&path, class, visited, timer),
+            search.pending_steps.remove(&(path, step));
         };
-        let mut search = self.search.lock();
-        if let Err(error) = result {
-            let line = format!("cannot search {}: {error}", path.display());
-            if search.log_limit.admit_line(&line) {
-                tracing::warn!("{line}");
-            }
-        }
-        search.pending_steps.remove(&(path, step));
+        run.boxed()
     }
 
-    fn read_catalog(self: &Arc<Self>, visited: &VisitedDirectories) {
-        let (catalog, mut cursor) = (self.files.catalog.clone(), *self.catalog_cursor.lock());
-        let read = move || Ok((catalog.read_records(&mut cursor)?, cursor));
-        let result = self.files.state_disk.run_task(
-            &self.files.catalog.path,
-            self.files.state_timeout,
-            read,
-        );
-        self.files.metrics.report_state_result(result.map(|(records, cursor)| {
-            *self.catalog_cursor.lock() = cursor;
-            let commitments = records.iter().map(|record| record.commitment).collect();
-            self.files.index.lock().extend(records);
-            self.resume_requests(commitments);
-        }));
-        if !self.search.lock().missing.is_empty() {
-            let has_slot_named_trees = self.files.has_slot_named_trees();
-            self.search.lock().has_slot_named_trees = has_slot_named_trees;
-            let roots = self.slot_directories.iter();
-            let steps = roots.map(|root| (root.as_path().into(), ScanStep::ListDirectory));
-            self.push_steps(TaskClass::Short, steps.collect(), visited);
-        }
-    }
-
-    fn scan_directory(
-        self: &Arc<Self>,
-        path: &Path,
-        visited: &VisitedDirectories,
-        timer: &IoTimer,
-    ) -> Result<(), SampleError> {
-        let directory = timer.time_call(|| fs::canonicalize(path))?;
-        if !visited.lock().insert(directory.clone()) {
-            return Ok(());
-        }
-        let entries = list_directory(&directory, timer)?;
-        let (mut steps, mut commitments) = (Vec::new(), Vec::new());
-        for entry in &entries {
-            let (mut search, mut index) = (self.search.lock(), self.files.index.lock());
-            if entry.file_type.is_dir() {
-                steps.push((entry.path.clone(), ScanStep::ListDirectory));
-                continue;
-            }
-            if let Some(slot) = entry.slot {
-                index.insert_name(slot, &entry.path);
-                commitments.extend(search.waiting_slots.remove(&slot));
-            }
-            if search.may_hold_missing_content(&index, &entry.path, entry.slot) {
-                steps.push((entry.path.clone(), ScanStep::IdentifyFile(TaskClass::Short)));
-            }
-        }
-        if let Some(time) = &mut self.search.lock().next_scan_at {
-            *time += SCAN_INTERVAL_PER_ENTRY * (entries.len() + steps.len()) as u32;
-        }
-        self.resume_requests(commitments);
-        self.push_steps(TaskClass::Short, steps, visited);
-        Ok(())
-    }
-
-    fn identify_file(
+    async fn scan_directory(
         self: &Arc<Self>,
         path: &Arc<Path>,
-        class: TaskClass,
-        visited: &VisitedDirectories,
-        timer: &IoTimer,
-    ) -> Result<(), SampleError> {
-        if self.search.lock().missing.is_empty() {
+        scan: &Arc<Scan>,
+    ) -> Result<(), JobError> {
+        let demand = Demand::new(JobClass::Short, Round(0));
+        let (directory, entries) = self.scheduler.run_job(path, demand, &ListDirectory).await?;
+        if !scan.visited.lock().insert(directory.0) {
             return Ok(());
         }
-        let metadata = timer.time_call(|| fs::metadata(path))?;
-        if metadata.is_dir() {
-            self.push_steps(
-                TaskClass::Short,
-                vec![(path.clone(), ScanStep::ListDirectory)],
-                visited,
-            );
+        for entry in entries {
+            let (mut search, mut index) = (self.search.lock(), self.index.lock());
+            if let Some(slot) = entry.slot
+                && index.insert_name(slot, &entry.path)
+                && let Some(&key) = search.missing_slots.get(&slot)
+            {
+                search.announce_content(key, None);
+            }
+            // A request or an earlier step is retrying a hung file.
+            let is_skipped = !entry.is_directory
+                && (!search.may_hold_missing_content(&index, &entry.path, entry.slot)
+                    || self.scheduler.is_hung(&entry.path));
+            search.entry_count += if is_skipped { 1 } else { 2 };
+            drop((index, search));
+            if !is_skipped {
+                let step = if entry.is_directory { Step::List } else { Step::Identify };
+                self.start_step(entry.path.0, step, scan);
+            }
         }
-        if !metadata.is_file() || !self.search.lock().is_size_missing(metadata.len()) {
-            return Ok(());
-        }
-        let version = FileVersion::from(&metadata);
-        let known_commitment = self.files.index.lock().find_commitment(path, version);
-        // A disk can return wrong bytes once, and files on two disks can have equal metadata.
-        let is_trusted = |commitment: &Digest| {
-            let search = self.search.lock();
-            search.owed_commitments.contains(commitment)
-                || search.missing.contains_key(&(version.size_bytes, *commitment))
-                || search.rechecked_paths.contains(path)
-        };
-        let commitment = if let Some(commitment) = known_commitment.filter(is_trusted) {
-            self.files.store_record(FileRecord { path: path.clone(), commitment, version }, None);
-            commitment
-        } else if may_hash_file(class, version.size_bytes) {
-            let (file, version) = open_file(path, timer)?;
-            let (commitment, _) = self.files.hash_file(path, &file, version, timer)?;
-            self.search.lock().rechecked_paths.extend(known_commitment.map(|_| path.clone()));
-            commitment
-        } else {
-            read_first_byte(&open_file(path, timer)?.0, timer)?;
-            let step = (path.clone(), ScanStep::IdentifyFile(TaskClass::Long));
-            self.push_steps(TaskClass::Long, vec![step], visited);
-            return Ok(());
-        };
-        self.resume_requests(vec![commitment]);
         Ok(())
     }
 
-    /// Schedules the requests that wait for one of `commitments`.
-    fn resume_requests(&self, commitments: Vec<Digest>) {
-        let (mut search, mut requests) = (self.search.lock(), Vec::new());
-        for commitment in commitments {
-            if let Some((_, waiting)) = search.waiting.remove(&commitment) {
-                search.record_success(waiting[0].statement().content);
-                requests.extend(waiting);
-            }
+    async fn identify_file(
+        self: &Arc<Self>,
+        path: &Arc<Path>,
+        scan: &Arc<Scan>,
+    ) -> Result<(), JobError> {
+        // The proofs of known files go first.
+        let demand = Demand::new(JobClass::Short, Round::MAX);
+        let version = match self.scheduler.run_job(path, demand, &ReadMetadata).await? {
+            PathKind::File(version) => version,
+            PathKind::Directory => return Ok(self.start_step(path.clone(), Step::List, scan)),
+            PathKind::Other => return Ok(()),
+        };
+        let size_bytes = version.size_bytes;
+        let is_size_missing = || self.search.lock().missing_sizes.contains_key(&size_bytes);
+        if !is_size_missing() || self.reuse_digest(path, version) {
+            return Ok(());
         }
-        drop(search);
-        self.schedule_requests(requests);
+        let is_large = size_bytes > MAX_SMALL_FILE_BYTES;
+        if is_large && self.match_fingerprint(path, version, scan).await? {
+            return Ok(());
+        }
+        let Some(&is_compact) = scan.hashed_sizes.get(&size_bytes) else { return Ok(()) };
+        if self.hashes.lock().try_start(path, version, Instant::now()) {
+            let scheme = if is_compact { ProofScheme::Compact } else { ProofScheme::Merkle };
+            let demand = if is_large { Demand::new(JobClass::Long, Round::MAX) } else { demand };
+            let (prover, path) = (self.clone(), path.clone());
+            // Later scans still compare the fingerprint while the hash waits.
+            self.search.lock().pending_hash_count += 1;
+            tokio::spawn(async move {
+                let is_needed = || {
+                    let (search, index) = (prover.search.lock(), prover.index.lock());
+                    let mut matched_keys = search
+                        .fingerprints
+                        .get(&path)
+                        .into_iter()
+                        .flat_map(|known| &known.matched_keys);
+                    search.missing_sizes.contains_key(&size_bytes)
+                        && !matched_keys.any(|&key| search.is_serving(&index, &path, key))
+                        && search.may_hold_missing_content(&index, &path, None)
+                };
+                prover.hash_file(&path, scheme, demand, is_needed).await;
+                prover.search.lock().pending_hash_count -= 1;
+            });
+        }
+        Ok(())
+    }
+
+    /// Returns whether the digest of this version of the file is known and trusted.
+    fn reuse_digest(self: &Arc<Self>, path: &Arc<Path>, version: FileVersion) -> bool {
+        let Some(commitment) = self.index.lock().find_commitment(path, version) else {
+            return false;
+        };
+        let record = FileRecord { path: WirePath(path.clone()), commitment, version };
+        let keys = record.list_keys();
+        // A disk can return wrong bytes once, and files on two disks can have equal metadata.
+        let is_needed = keys.iter().any(|&key| self.search.lock().is_needed(key));
+        if !is_needed && !self.hashes.lock().has_finished(path) {
+            return false;
+        }
+        let is_new = |&key: &ContentKey| !self.index.lock().get_paths(key).contains(path);
+        let new_keys: Vec<_> = keys.into_iter().filter(is_new).collect();
+        if !new_keys.is_empty() || self.index.lock().get_record(path) != Some(&record) {
+            self.store_record(record);
+        }
+        new_keys.into_iter().for_each(|key| self.announce_missing(key));
+        true
+    }
+
+    /// Makes the file a candidate of the missing content that has its fingerprint. Returns whether
+    /// it is a new one, whose stored tree is then tried.
+    async fn match_fingerprint(
+        &self,
+        path: &Arc<Path>,
+        version: FileVersion,
+        scan: &Scan,
+    ) -> Result<bool, JobError> {
+        if self.search.lock().fingerprints.get(path).is_none_or(|known| known.version != version) {
+            let demand = Demand::new(JobClass::Short, Round::MAX);
+            let fingerprint = self.scheduler.run_job(path, demand, &ReadFingerprint).await?;
+            let new = FileFingerprint { version, fingerprint, matched_keys: Vec::new() };
+            self.search.lock().fingerprints.insert(path.clone(), new);
+        }
+        let mut search = self.search.lock();
+        let Some(known) = search.fingerprints.get_mut(path) else { return Ok(false) };
+        let mut lookups = [path.file_name().map(Into::into), None].into_iter();
+        let keys =
+            lookups.find_map(|name| scan.keys_by_fingerprint.get(&(known.fingerprint, name)));
+        let mut new_keys: Vec<_> =
+            keys.into_iter().flatten().take(MAX_MATCHES_PER_FILE).copied().collect();
+        new_keys.retain(|key| !known.matched_keys.contains(key));
+        known.matched_keys.extend(&new_keys);
+        for &key in &new_keys {
+            self.index.lock().insert_path(key, path);
+            search.announce_content(key, None);
+        }
+        Ok(!new_keys.is_empty())
     }
 }

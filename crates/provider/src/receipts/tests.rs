@@ -7,7 +7,7 @@ use super::*;
 fn append_receipt(log: &mut ReceiptLog, challenge: u64) {
     let obligations = vec![Obligation::Response { challenge: ChallengeId(challenge) }];
     let receipt = Receipt { validator: ValidatorId(0), obligations, signature: Signature([0; 64]) };
-    log.append_receipts(&[Arc::new(receipt)]).unwrap();
+    log.append_receipts(&[receipt]).unwrap();
 }
 
 fn count_receipts(directory: &TempDir, challenge: u64) -> usize {
@@ -18,7 +18,7 @@ fn count_receipts(directory: &TempDir, challenge: u64) -> usize {
 #[test]
 fn oldest_receipts_are_deleted_at_the_size_limit() {
     let directory = TempDir::new().unwrap();
-    let mut log = ReceiptLog::new(directory.path(), 16_000);
+    let mut log = ReceiptLog::new(directory.path().join(RECEIPT_DIRECTORY), 16_000);
     for challenge in 0..200 {
         append_receipt(&mut log, challenge);
         let segments = list_segments(&log.directory).unwrap();
@@ -29,16 +29,26 @@ fn oldest_receipts_are_deleted_at_the_size_limit() {
     assert!((140..200).all(|challenge| count_receipts(&directory, challenge) == 1));
 }
 
+#[test]
+fn burst_of_receipts_stays_within_the_size_limit() {
+    let directory = TempDir::new().unwrap();
+    let mut log = ReceiptLog::new(directory.path().into(), 16_000);
+    log.append_receipts(&vec!["x".repeat(500); MAX_RECEIPTS_PER_SYNC]).unwrap();
+    let segments = list_segments(&log.directory).unwrap();
+    let total_bytes: u64 = segments.iter().map(|(_, path)| path.metadata().unwrap().len()).sum();
+    assert!((8000..=16_000).contains(&total_bytes), "{total_bytes}");
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(24))]
 
     #[test]
     fn torn_tail_hides_no_receipt_before_or_after_it(tail: Vec<u8>) {
         let directory = TempDir::new().unwrap();
-        let mut log = ReceiptLog::new(directory.path(), 1 << 20);
+        let mut log = ReceiptLog::new(directory.path().join(RECEIPT_DIRECTORY), 1 << 20);
         append_receipt(&mut log, 1);
         log.segment.unwrap().write_all(&tail).unwrap();
-        append_receipt(&mut ReceiptLog::new(directory.path(), 1 << 20), 10);
+        append_receipt(&mut ReceiptLog::new(directory.path().join(RECEIPT_DIRECTORY), 1 << 20), 10);
         prop_assert_eq!([1, 10, 2].map(|challenge| count_receipts(&directory, challenge)), [1, 1, 0]);
     }
 }

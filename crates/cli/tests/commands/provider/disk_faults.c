@@ -1,8 +1,10 @@
 // An LD_PRELOAD library. A fault applies to every path that contains "faulty", while its control
 // file exists in the working directory:
 //   hang   statx, open64, opendir and read block
+//   hang-reads  only read blocks
 //   slow   each read takes 50 ms
 //   error  each read fails with EIO after a second
+//   stop-long-reads  a process blocks once it has read 1 MiB through one descriptor
 // While the control file "full" exists, each write or creation below "state" fails with ENOSPC.
 // While "hang-state" exists, the calls below "state" block.
 #define _GNU_SOURCE
@@ -20,6 +22,8 @@ enum { MAX_DESCRIPTORS = 1 << 20, SLOW_READ_US = 50000, POLL_INTERVAL_US = 20000
 enum { OTHER_FILE, FAULTY_FILE, STATE_FILE };
 
 static _Atomic char descriptor_kinds[MAX_DESCRIPTORS];
+
+static size_t read_counts[MAX_DESCRIPTORS];
 
 static bool is_active(const char *control_file) { return access(control_file, F_OK) == 0; }
 
@@ -50,7 +54,7 @@ int open64(const char *path, int flags, ...) {
     return -1;
   }
   int descriptor = syscall(SYS_openat, AT_FDCWD, path, flags, mode);
-  if (descriptor >= 0) descriptor_kinds[descriptor] = classify_path(path);
+  if (descriptor >= 0) descriptor_kinds[descriptor] = classify_path(path), read_counts[descriptor] = 0;
   return descriptor;
 }
 
@@ -68,6 +72,9 @@ int close(int descriptor) {
 ssize_t read(int descriptor, void *buffer, size_t size) {
   if (descriptor_kinds[descriptor] == FAULTY_FILE) {
     wait_for_disk(FAULTY_FILE);
+    while (is_active("hang-reads")) usleep(POLL_INTERVAL_US);
+    read_counts[descriptor] += size;
+    while (read_counts[descriptor] > 1 << 20 && is_active("stop-long-reads")) usleep(POLL_INTERVAL_US);
     if (is_active("slow")) usleep(SLOW_READ_US);
     if (is_active("error")) {
       sleep(1);

@@ -8,7 +8,7 @@ use proofledger_types::*;
 use rustix::process::{Resource, Rlimit};
 
 use super::{fetch_metric, get_metrics_address};
-use crate::harness::{Process, wait_until};
+use crate::harness::{BINARY, Process, wait_until};
 use crate::network::Network;
 
 /// Slots below `faulty_count` are in `slots-0/faulty`, and the others in `intact`.
@@ -37,7 +37,7 @@ fn start_network_with(
     start_network_of_files(files, proof_scheme, configure)
 }
 
-fn start_network_of_files(
+pub fn start_network_of_files(
     files: impl Iterator<Item = (ProviderId, String, Vec<u8>)>,
     proof_scheme: ProofScheme,
     configure: impl FnOnce(&mut Parameters),
@@ -52,22 +52,29 @@ fn start_network_of_files(
     })
 }
 
-fn index_files(network: &Network) {
+pub fn index_files(network: &Network) {
     let command = "provider index slots-0 intact --provider 0 --state-directory state-0 --all";
     network.directory.run_command(command);
 }
 
-fn start_agent(network: &Network) -> Process {
+pub fn start_agent(network: &Network) -> Process {
+    start_agent_with(network, "env")
+}
+
+/// `wrapper` is a command that runs its last arguments.
+fn start_agent_with(network: &Network, wrapper: &str) -> Process {
     let arguments = "provider run --provider 0 --key provider-0.key --state-directory state-0 \
                      --slot-directory slots-0 --slot-directory intact --metrics-address 127.0.0.1:0";
-    let mut agent = network.directory.spawn_configured(arguments, |command| {
+    let (program, options) = wrapper.split_once(' ').unwrap_or((wrapper, ""));
+    let arguments = format!("{options} {BINARY} {arguments}");
+    let mut agent = network.directory.spawn_program(program, &arguments, |command| {
         command.env("LD_PRELOAD", network.directory.get_path("faults.so"));
     });
     agent.wait_for_output("period opened");
     agent
 }
 
-fn fetch_period(agent: &Process) -> Period {
+pub fn fetch_period(agent: &Process) -> Period {
     agent
         .read_output()
         .rsplit("period opened period=")
@@ -80,7 +87,7 @@ fn fetch_period(agent: &Process) -> Period {
         .unwrap()
 }
 
-fn list_missing_slots(network: &Network, period: Period) -> Vec<u32> {
+pub fn list_missing_slots(network: &Network, period: Period) -> Vec<u32> {
     network.wait_for_deadline(period);
     let lines =
         network.directory.run_command(&format!("missing --period {period} --json --validator 0"));
@@ -168,9 +175,56 @@ fn thousands_of_hung_files_cost_no_slot_in_their_directory() {
     }
 }
 
-fn assert_challenge_is_answered(network: &Network, slot: u32) {
+pub fn assert_challenge_is_answered(network: &Network, slot: u32) {
     let command = format!("{} --slot {slot}", super::CHALLENGE_COMMAND);
     assert_eq!(network.directory.query_json(&command)["verdict"], "answered");
+}
+
+/// Forks fail as they do at a container's task limit, because the daemon lacks the descriptors.
+#[test]
+fn hung_directory_costs_no_other_slot_when_few_workers_can_start() {
+    let network = start_network(600, 300, ProofScheme::Merkle, 120);
+    index_files(&network);
+    let mut agent = start_agent(&network);
+    agent.wait_for_output("confirms every proof");
+    drop(agent);
+    network.directory.write_file("hang", "");
+    let agent = start_agent_with(&network, "prlimit --nofile=64");
+    let first_period = fetch_period(&agent) + 1;
+    for period in first_period..first_period + 2 {
+        assert_eq!(list_missing_slots(&network, period), Vec::from_iter(0..300));
+    }
+    assert!(fetch_metric(&agent, "stalled_disk_tasks") <= 32);
+}
+
+/// A process that starts inherits the open files of its parent and closes them, and on FUSE closing
+/// a hung file hangs too.
+#[test]
+fn no_process_that_starts_workers_has_a_slot_file_open() {
+    let network = start_network(200, 100, ProofScheme::Merkle, 36_000);
+    index_files(&network);
+    network.directory.write_file("hang-reads", "");
+    let agent = start_agent(&network);
+    wait_until(|| {
+        fetch_metric(&agent, "proved_slots") == 100 && fetch_metric(&agent, "failed_probes") >= 100
+    });
+    let processes: Vec<_> = procfs::process::all_processes().unwrap().flatten().collect();
+    let list_children = |pid| {
+        processes.iter().filter(move |process| process.stat().is_ok_and(|stat| stat.ppid == pid))
+    };
+    let has_slot_file = |process: &procfs::process::Process| {
+        let mut descriptors = process.fd().into_iter().flatten().flatten();
+        descriptors.any(|descriptor| format!("{:?}", descriptor.target).contains("faulty"))
+    };
+    let daemon = procfs::process::Process::new(agent.get_pid().as_raw_pid()).unwrap();
+    let launchers: Vec<_> = list_children(daemon.pid).collect();
+    assert_eq!(launchers.len(), 1);
+    assert!(!has_slot_file(&daemon) && !has_slot_file(launchers[0]));
+    let workers: Vec<_> = list_children(launchers[0].pid).collect();
+    assert!(workers.iter().any(|worker| has_slot_file(worker)));
+
+    drop(agent);
+    wait_until(|| !workers.iter().any(|worker| worker.is_alive()));
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! `provider index`, `provider scrub`, and how the daemon finds files.
 
+use std::collections::BTreeMap;
 use std::ffi::OsStr;
 use std::fs;
 use std::os::unix::ffi::OsStrExt;
@@ -8,11 +9,11 @@ use std::os::unix::fs::symlink;
 use proofledger_types::*;
 
 use super::fetch_metric;
-use crate::harness::{WorkingDirectory, assert_contains};
+use crate::harness::{WorkingDirectory, assert_contains, wait_until};
 use crate::network::{Network, generate_contents};
 
 /// Returns `slot:file` for each row.
-fn summarize_rows(table: &str) -> Vec<String> {
+pub fn summarize_rows(table: &str) -> Vec<String> {
     let rows = csv::Reader::from_reader(table.as_bytes()).into_records().map(Result::unwrap);
     rows.map(|row| format!("{}:{}", &row[0], &row[4])).collect()
 }
@@ -86,6 +87,81 @@ fn trees_of_numbered_files_are_also_named_by_slot() {
 }
 
 #[test]
+fn index_skips_the_files_of_a_state_directory() {
+    let network = Network::start(ProofScheme::Merkle);
+    let directory = &network.directory;
+    for state_directory in ["slots-0", "slots-0/state"] {
+        let mut agent = directory.spawn_command(&format!(
+            "provider run --provider 0 --key provider-0.key --slot-directory slots-0 \
+             --state-directory {state_directory}"
+        ));
+        agent.wait_for_output("confirms every proof");
+        wait_until(|| directory.get_path(state_directory).join("offers-v1.json").exists());
+    }
+    directory.write_file("slots-0/data/lock", "a slot's file");
+    let rows = summarize_rows(&directory.run_command("provider index slots-0 --provider 0 --all"));
+    assert_eq!(rows, [":slots-0/0", ":slots-0/1", ":slots-0/2", ":slots-0/data/lock"]);
+}
+
+#[test]
+fn index_repairs_trees_and_summaries() {
+    for scheme in ["merkle", "compact"] {
+        let directory = WorkingDirectory::new();
+        directory.write_file("data/small", generate_contents(0));
+        directory.write_file("data/large", generate_contents(1).repeat(100));
+        let command = format!(
+            "provider index data --provider 0 --state-directory state --proof-scheme {scheme}"
+        );
+        let table = directory.run_command(&command);
+        let read_state = || -> BTreeMap<_, _> {
+            let list = |name| {
+                fs::read_dir(directory.get_path(name)).unwrap().map(|entry| entry.unwrap().path())
+            };
+            let paths = list("state/trees-v1").chain(list("state/summaries-v1"));
+            paths.map(|path| (path.clone(), fs::read(path).unwrap())).collect()
+        };
+        let (expected, catalog) = (read_state(), directory.read_file("state/files-v1.jsonl"));
+        assert_eq!(expected.len(), 3);
+        for (path, bytes) in &expected {
+            let mut flipped = bytes.clone();
+            flipped[bytes.len() - 1] ^= 1;
+            for damaged in [&flipped[..], &bytes[..bytes.len() / 2], &[]] {
+                fs::write(path, damaged).unwrap();
+                let output = directory.build_command(&command).output().unwrap();
+                assert_contains(str::from_utf8(&output.stderr).unwrap(), "trees of 1 files");
+                assert_eq!(output.stdout, table.as_bytes());
+                assert!(read_state() == expected);
+            }
+        }
+        assert_eq!(directory.read_file("state/files-v1.jsonl"), catalog);
+    }
+}
+
+/// The tree of this file takes 94 MB.
+#[test]
+fn index_of_a_large_file_needs_little_memory() {
+    let directory = WorkingDirectory::new();
+    directory.write_file("data/large", "start");
+    let file = fs::File::options().write(true).open(directory.get_path("data/large")).unwrap();
+    file.set_len(1_500_000_000).unwrap();
+    let mut index =
+        directory.spawn_command("provider index data --provider 0 --state-directory state");
+    let (pid, mut peak_kib) = (index.get_pid().as_raw_pid(), 0);
+    wait_until(|| {
+        let processes = procfs::process::all_processes().unwrap().flatten();
+        let statuses: Vec<_> = processes.filter_map(|process| process.status().ok()).collect();
+        let launcher_pid =
+            statuses.iter().find(|status| status.ppid == pid).map(|status| status.pid);
+        let own =
+            statuses.iter().filter(|status| status.pid == pid || Some(status.ppid) == launcher_pid);
+        peak_kib = own.filter_map(|status| status.vmhwm).fold(peak_kib, u64::max);
+        index.read_output().contains("data/large")
+    });
+    index.wait_for_output(",1500000000,");
+    assert!((1..64 << 10).contains(&peak_kib), "{peak_kib} KiB");
+}
+
+#[test]
 fn added_and_renamed_files_are_found_by_commitment_and_scrubbed() {
     let network =
         Network::start_with(ProofScheme::Merkle, |config| config.parameters.period_rounds = 80);
@@ -131,8 +207,8 @@ fn check_scrub(directory: &WorkingDirectory) {
     contents[1_000_000] ^= 1;
     directory.write_file("slots-0/old/large.tar", contents);
     fs::remove_file(directory.get_path("slots-0/2")).unwrap();
-    let output =
-        directory.build_command(&format!("{command} --state-directory state-0")).output().unwrap();
+    let command = format!("{command} --slot-directory elsewhere --state-directory state-0");
+    let output = directory.build_command(&command).output().unwrap();
     assert_eq!(output.status.code(), Some(1));
     for expected in
         ["slot 2 is missing", "slot 8 is damaged", "old/large.tar: it has", "3 of 5 slots"]

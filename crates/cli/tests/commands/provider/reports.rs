@@ -1,8 +1,10 @@
 //! What the log, the metrics and `provider status` tell a provider.
 
 use std::io::Write;
+use std::net::TcpListener;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
+use std::sync::Arc;
 
 use proofledger_types::testnet::INITIAL_COLLATERAL;
 use proofledger_types::*;
@@ -88,6 +90,33 @@ fn genesis_of_another_chain_is_reported_and_every_alert_has_its_metric() {
     for command in [STATUS_COMMAND, "provider slots --provider 0", "provider list"] {
         network.directory.assert_error(&format!("{command} --genesis other.json"), expected);
     }
+}
+
+#[test]
+fn rejected_tls_certificate_is_reported() {
+    let network = Network::start(ProofScheme::Token);
+    let rcgen::CertifiedKey { cert, signing_key } =
+        rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
+    let key = signing_key.serialize_der().try_into().unwrap();
+    let provider = rustls::crypto::aws_lc_rs::default_provider();
+    let builder = rustls::ServerConfig::builder_with_provider(provider.into());
+    let config = builder.with_safe_default_protocol_versions().unwrap().with_no_client_auth();
+    let config = Arc::new(config.with_single_cert(vec![cert.der().clone()], key).unwrap());
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut genesis = network.devnet.chain().genesis().clone();
+    for validator in &mut genesis.validators {
+        validator.api_url = format!("https://{}", listener.local_addr().unwrap());
+    }
+    std::thread::spawn(move || {
+        for mut stream in listener.incoming().flatten() {
+            let _ = rustls::ServerConnection::new(config.clone()).unwrap().complete_io(&mut stream);
+        }
+    });
+    files::write_json(&network.directory.get_path("tls.json"), &genesis).unwrap();
+    let mut agent = network.start_agent(0, &format!("{METRICS_OPTION} --genesis tls.json"));
+    agent.wait_for_output("UnknownIssuer");
+    agent.wait_for_output("its TLS certificate is rejected: check --root-certificate");
+    wait_until(|| fetch_metric(&agent, "failing_validators") == 4);
 }
 
 #[test]

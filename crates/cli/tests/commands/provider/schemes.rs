@@ -1,0 +1,69 @@
+//! The daemon and its commands under the `compact` scheme.
+
+use std::fs;
+
+use proofledger_types::*;
+
+use super::disks::assert_challenge_is_answered;
+use super::fetch_metric;
+use super::files::summarize_rows;
+use crate::harness::{assert_contains, wait_until};
+use crate::network::{Network, generate_contents};
+
+const SCRUB_COMMAND: &str = "provider scrub --provider 0 --slot-directory slots-0";
+
+fn read_certified_receipts(network: &Network) -> Vec<CertifiedSubmission> {
+    let entries =
+        fs::read_dir(network.directory.get_path("state-0/certified-receipts-v1")).unwrap();
+    let text: String =
+        entries.map(|entry| fs::read_to_string(entry.unwrap().path()).unwrap()).collect();
+    text.lines().filter_map(|line| serde_json::from_str(line).ok()).collect()
+}
+
+#[test]
+fn daemon_proves_real_files_under_compact_with_certified_receipts_by_default() {
+    let network = Network::start_with(ProofScheme::Compact, |config| {
+        config.parameters.response_window_rounds = 160
+    });
+    let directory = &network.directory;
+    let _other_agent = network.start_agent(1, "");
+    let mut agent = network.start_agent(0, "--metrics-address 127.0.0.1:0");
+    agent.wait_for_output("proved_count=3");
+
+    directory.write_file("slots-0/new/large.tar", generate_contents(6).repeat(400));
+    let table = directory.run_command("provider index slots-0 --provider 0");
+    assert_eq!(summarize_rows(&table), [":slots-0/new/large.tar"]);
+    let owner_table =
+        directory.run_command("commitment slots-0/new/large.tar --proof-scheme compact");
+    assert_contains(&table, owner_table.lines().nth(1).unwrap());
+    directory.write_file("new.csv", table);
+    directory.run_command("market assign --from-csv new.csv");
+    agent.wait_for_output("proved_count=4");
+    assert_challenge_is_answered(&network, 6);
+
+    let has_kind = |is_response: bool| {
+        read_certified_receipts(&network).iter().any(|certified| {
+            certified.verify(network.devnet.chain()).unwrap();
+            let text = serde_json::to_string(&certified.submission).unwrap();
+            text.contains("\"compact\"") && text.contains("\"challenge\"") == is_response
+        })
+    };
+    wait_until(|| has_kind(false) && has_kind(true));
+    assert!(fetch_metric(&agent, "certified_receipts_total") >= 2);
+    assert_eq!(fetch_metric(&agent, "lost_receipts_total"), 0);
+    let period = fetch_metric(&agent, "period") as Period;
+    assert_eq!(network.collect_slashes(period), []);
+
+    directory.assert_output(SCRUB_COMMAND, "4 of 4 slots are intact");
+    let mut contents = directory.read_file("slots-0/new/large.tar");
+    contents[5_000_000] ^= 1;
+    directory.write_file("slots-0/new/large.tar", contents);
+    let output = directory
+        .build_command(&format!("{SCRUB_COMMAND} --state-directory state-0"))
+        .output()
+        .unwrap();
+    assert_contains(str::from_utf8(&output.stdout).unwrap(), "slot 6 is damaged");
+    directory.write_file("slots-0/1", vec![0; generate_contents(1).len()]);
+    agent.wait_for_output("slots-0/1: the file has digest");
+    agent.wait_for_output("is certified as missing");
+}

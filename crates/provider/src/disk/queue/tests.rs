@@ -1,0 +1,140 @@
+use proptest::prelude::*;
+
+use super::*;
+
+const WORKER_COUNT: usize = 32;
+
+/// Each task is its deadline.
+struct Fixture {
+    queue: FairQueue<Round>,
+    next_sequence: u64,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        Self { queue: FairQueue::default(), next_sequence: 0 }
+    }
+
+    fn push_task(&mut self, path: &str, deadline_round: Round, duration_class: u32) -> Rank {
+        self.next_sequence += 1;
+        let rank = Rank { deadline_round, duration_class, sequence: self.next_sequence };
+        self.queue.push_task(&Path::new(path).into(), rank, deadline_round);
+        rank
+    }
+
+    fn start_task(&mut self) -> Option<(Arc<Path>, Round)> {
+        let path = self.queue.get_next_path()?.clone();
+        self.queue.start_task(&path).map(|deadline_round| (path, deadline_round))
+    }
+
+    /// Runs until hung tasks hold every worker, and returns the number of finished tasks.
+    fn run_tasks(&mut self) -> usize {
+        let mut finished_count = 0;
+        while self.queue.worker_count < WORKER_COUNT
+            && let Some((path, _)) = self.start_task()
+        {
+            if !path.to_string_lossy().contains("hung") {
+                self.queue.release_worker(&path);
+                finished_count += 1;
+            }
+        }
+        finished_count
+    }
+}
+
+#[test]
+fn earliest_deadline_overtakes_a_backlog() {
+    let mut fixture = Fixture::new();
+    for index in 0..1000 {
+        fixture.push_task(&format!("/slots/{}", index % 100), Round(2400), 0);
+    }
+    for index in 0..100 {
+        fixture.push_task(&format!("/slots/{index}"), Round(100), 0);
+    }
+    for _ in 0..100 {
+        let (path, deadline_round) = fixture.start_task().unwrap();
+        assert_eq!(deadline_round, 100);
+        fixture.queue.release_worker(&path);
+    }
+}
+
+#[test]
+fn hung_file_with_earlier_deadlines_blocks_no_other_and_its_queue_can_be_cancelled() {
+    let mut fixture = Fixture::new();
+    let ranks: Vec<_> =
+        (0..5000).map(|round| fixture.push_task("/slots/hung", Round(round), 0)).collect();
+    fixture.push_task("/slots/intact", Round(9000), 0);
+    assert_eq!(fixture.run_tasks(), 1);
+
+    let removed = ranks[..4999]
+        .iter()
+        .filter(|&&rank| fixture.queue.remove_task(Path::new("/slots/hung"), rank));
+    assert_eq!(removed.count(), 4999 - WORKER_COUNT);
+    assert_eq!(fixture.start_task().unwrap().1, 4999);
+    assert!(fixture.start_task().is_none());
+}
+
+#[test]
+fn hung_directory_blocks_no_other_in_every_layout() {
+    let layouts: [fn(usize) -> String; 3] = [
+        |index| format!("{index}"),
+        |index| format!("{index}/data"),
+        |index| format!("{}/{}/{index}", index % 16, index / 16 % 16),
+    ];
+    for format_name in layouts {
+        let mut fixture = Fixture::new();
+        for (directory, deadline_round) in [("/srv/hung", 1), ("/srv", 2), ("/mnt", 2)] {
+            for index in 0..1000 {
+                fixture.push_task(
+                    &format!("{directory}/{}", format_name(index)),
+                    Round(deadline_round),
+                    0,
+                );
+            }
+        }
+        assert_eq!(fixture.run_tasks(), 2000);
+    }
+}
+
+#[test]
+fn slow_directory_with_earlier_deadlines_leaves_workers_for_another() {
+    let mut fixture = Fixture::new();
+    for index in 0..100 {
+        fixture.push_task(&format!("/slow/{index}"), Round(1), 0);
+        fixture.push_task(&format!("/fast/{index}"), Round(2), 0);
+    }
+    let fast_count = (0..WORKER_COUNT).filter(|_| fixture.start_task().unwrap().1 == 2).count();
+    assert!(fast_count >= WORKER_COUNT / 4, "{fast_count}");
+}
+
+#[test]
+fn file_that_was_slow_starts_last_among_equal_deadlines() {
+    let mut fixture = Fixture::new();
+    fixture.push_task("/slow", Round(2), 3);
+    fixture.push_task("/fast", Round(2), 0);
+    assert_eq!(&*fixture.start_task().unwrap().0, "/fast");
+}
+
+proptest! {
+    #[test]
+    fn every_task_starts_once_and_leaves_no_node(
+        steps in prop::collection::vec(("(/[abc]){0,3}", 0..4u64, 0..3u8), 0..200),
+    ) {
+        let (mut fixture, mut running, mut released_count) = (Fixture::new(), Vec::new(), 0);
+        for (path, deadline_round, action) in &steps {
+            fixture.push_task(path, Round(*deadline_round), 0);
+            if *action > 0 {
+                running.extend(fixture.start_task());
+            }
+            if *action > 1 {
+                fixture.queue.release_worker(&running.remove(0).0);
+                released_count += 1;
+            }
+            prop_assert_eq!(fixture.queue.worker_count, running.len());
+        }
+        running.extend(std::iter::from_fn(|| fixture.start_task()));
+        prop_assert_eq!(released_count + running.len(), steps.len());
+        running.iter().for_each(|(path, _)| fixture.queue.release_worker(path));
+        prop_assert!(fixture.queue.children.is_empty() && fixture.queue.ready_children.is_empty());
+    }
+}

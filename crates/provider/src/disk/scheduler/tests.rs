@@ -1,0 +1,134 @@
+use std::ops::Range;
+
+use rustix::process::{Pid, Signal, kill_process};
+use tempfile::NamedTempFile;
+use tokio::task::JoinSet;
+
+use super::*;
+use crate::test_support::{WaitForRemoval, start_scheduler, wait_until};
+
+/// Its jobs hang until it is dropped.
+struct Outage(NamedTempFile);
+
+impl Outage {
+    fn start() -> Self {
+        Self(NamedTempFile::new().unwrap())
+    }
+}
+
+fn start_jobs(
+    scheduler: &Arc<Scheduler>,
+    class: JobClass,
+    paths: impl Iterator<Item = PathBuf>,
+    outage: Option<&Outage>,
+) -> JoinSet<u32> {
+    let control_file = outage.map_or(String::new(), |outage| outage.0.path().display().to_string());
+    let run_job = |path: PathBuf| {
+        let (scheduler, job) = (scheduler.clone(), WaitForRemoval(control_file.clone()));
+        let demand = Demand::new(class, Round(0));
+        async move { scheduler.run_job(&path.into(), demand, &job).await.unwrap() }
+    };
+    paths.map(run_job).collect()
+}
+
+fn collect_metrics(scheduler: &Scheduler) -> Metrics {
+    let metrics = Metrics::default();
+    scheduler.update_metrics(&metrics);
+    metrics
+}
+
+fn list_paths(names: Range<u32>) -> impl Iterator<Item = PathBuf> {
+    names.map(|name| format!("/srv/{name}").into())
+}
+
+#[tokio::test]
+async fn hung_jobs_block_no_other_and_finish_after_the_outage() {
+    let (scheduler, outage) = (start_scheduler(), Outage::start());
+    let hung = start_jobs(&scheduler, JobClass::Short, list_paths(0..200), Some(&outage));
+    let intact = start_jobs(&scheduler, JobClass::Short, list_paths(200..300), None);
+    assert_eq!(intact.join_all().await.len(), 100);
+    wait_until(|| collect_metrics(&scheduler).failed_probes.get() == 200).await;
+    drop(outage);
+    assert_eq!(hung.join_all().await.len(), 200);
+    assert_eq!(collect_metrics(&scheduler).failed_probes.get(), 0);
+}
+
+#[tokio::test]
+async fn long_jobs_delay_no_short_one_and_cancelled_jobs_free_everything() {
+    let (scheduler, outage) = (start_scheduler(), Outage::start());
+    let mut long = start_jobs(&scheduler, JobClass::Long, list_paths(0..100), Some(&outage));
+    let short = start_jobs(&scheduler, JobClass::Short, list_paths(0..100), None);
+    assert_eq!(short.join_all().await.len(), 100);
+    assert!(collect_metrics(&scheduler).queued_disk_tasks.get() >= 88);
+    long.shutdown().await;
+    wait_until(|| collect_metrics(&scheduler).stalled_disk_tasks.get() == 0).await;
+    assert_eq!(collect_metrics(&scheduler).queued_disk_tasks.get(), 0);
+    assert!(scheduler.state.lock().running_counts == [0; LANES.len()]);
+}
+
+#[tokio::test]
+async fn hung_files_take_few_workers_in_every_layout_and_in_successive_outages() {
+    let layouts: [fn(u32) -> String; 3] = [
+        |index| format!("/srv/{index}"),
+        |index| format!("/srv/{index}/data"),
+        |index| format!("/srv/{}/{}/{index}", index % 3, index / 3 % 16),
+    ];
+    for format_name in layouts {
+        let (scheduler, outage, mut hung) = (start_scheduler(), Outage::start(), Vec::new());
+        let start_files = |extension, count, outage| {
+            let paths =
+                (0..count).map(|index| Path::new(&format_name(index)).with_extension(extension));
+            start_jobs(&scheduler, JobClass::Short, paths, outage)
+        };
+        for extension in ["first", "second"] {
+            hung.push(start_files(extension, 3000, Some(&outage)));
+            let mut intact = start_files("intact", 100, None);
+            while let Some(result) = intact.join_next().await {
+                result.unwrap();
+                assert!(scheduler.state.lock().worker_count <= 256);
+            }
+        }
+        drop(outage);
+        for jobs in hung {
+            assert_eq!(jobs.join_all().await.len(), 3000);
+        }
+    }
+}
+
+#[tokio::test]
+async fn dead_launcher_is_replaced() {
+    let scheduler = start_scheduler();
+    let worker_id =
+        start_jobs(&scheduler, JobClass::Short, list_paths(0..1), None).join_all().await[0];
+    let launcher_id = procfs::process::Process::new(worker_id as i32).unwrap().stat().unwrap().ppid;
+    kill_process(Pid::from_raw(launcher_id).unwrap(), Signal::KILL).unwrap();
+    let (path, job) = (Path::new("/srv/0").into(), WaitForRemoval(String::new()));
+    let mut replaced_count = 0;
+    while replaced_count < 100 {
+        let result = scheduler.run_job(&path, Demand::new(JobClass::Short, Round(0)), &job).await;
+        let process = result.ok().and_then(|id| procfs::process::Process::new(id as i32).ok());
+        let parent_id = process.and_then(|process| Some(process.stat().ok()?.ppid));
+        replaced_count += usize::from(parent_id.is_some_and(|id| id != launcher_id));
+    }
+}
+
+/// The leases that are kept stand for workers that cannot be killed.
+#[tokio::test]
+async fn dead_mount_leaves_reserved_workers_for_another() {
+    let scheduler = start_scheduler();
+    wait_until(|| scheduler.state.lock().idle_workers.len() > RESERVED_WORKERS).await;
+    scheduler.state.lock().worker_count += MAX_WORKERS;
+    let (demand, mut leases) = (Demand::new(JobClass::Short, Round(0)), Vec::new());
+    for _ in 0..1 + RESERVED_WORKERS / 3 {
+        leases.push(scheduler.acquire_worker(&Path::new("/proc/dead").into(), demand).await);
+    }
+    let mut dead = start_jobs(
+        &scheduler,
+        JobClass::Short,
+        (0..100).map(|name| format!("/proc/dead/{name}").into()),
+        None,
+    );
+    let intact = start_jobs(&scheduler, JobClass::Short, list_paths(0..100), None);
+    assert_eq!(intact.join_all().await.len(), 100);
+    assert!(dead.try_join_next().is_none());
+}

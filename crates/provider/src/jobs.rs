@@ -1,0 +1,169 @@
+//! The blocking work that runs in worker processes.
+
+mod hash;
+mod sample;
+
+use std::fs::{self, File};
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use borsh::{BorshDeserialize, BorshSerialize};
+use proofledger_types::{Digest, ProofScheme, SlotContent, SlotId};
+
+pub use self::hash::{HashFile, HashedFile, IndexFile, IndexedFile};
+pub use self::sample::{FindTree, SampleFile, TreeSource};
+use crate::catalog::{Catalog, CatalogCursor, FileRecord, FileVersion};
+use crate::content_key::ContentKey;
+use crate::directory::{DirectoryEntry, list_directory};
+use crate::disk::{Job, ProgressReader, report_progress, run_encoded};
+use crate::fingerprint::FingerprintBuilder;
+use crate::summary::Summary;
+use crate::trees::{TreeName, TreeStore};
+use crate::wire_path::WirePath;
+
+/// Runs the encoded `job`, whose type has the name `name`.
+pub fn run_named_job(name: &str, path: &Arc<Path>, job: &[u8]) -> io::Result<Vec<u8>> {
+    macro_rules! try_jobs {
+        ($($job:ty),*) => {
+            $(if name == std::any::type_name::<$job>() {
+                return run_encoded::<$job>(path, job);
+            })*
+        };
+    }
+    try_jobs!(FindTree, SampleFile, HashFile, IndexFile, ListDirectory, ReadMetadata);
+    try_jobs!(ReadFingerprint, LoadSummary, StoreSummary, ReadCatalog, AppendRecord, FindSlotTrees);
+    #[cfg(test)]
+    try_jobs!(crate::test_support::WaitForRemoval);
+    Err(io::Error::other(format!("unknown job {name}")))
+}
+
+fn open_file(path: &Path) -> Result<(File, FileVersion)> {
+    // Opening a named pipe would block forever.
+    let metadata = fs::metadata(path)?;
+    ensure!(metadata.is_file(), "not a regular file");
+    report_progress();
+    Ok((File::open(path).inspect(|_| report_progress())?, FileVersion::from(&metadata)))
+}
+
+/// Returns the canonical path of a directory, and its entries.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct ListDirectory;
+
+impl Job for ListDirectory {
+    type Output = (WirePath, Vec<DirectoryEntry>);
+
+    fn run(self, path: &Arc<Path>) -> Result<Self::Output> {
+        let directory = fs::canonicalize(path)?;
+        Ok((WirePath(directory.as_path().into()), list_directory(&directory)?))
+    }
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub enum PathKind {
+    File(FileVersion),
+    Directory,
+    /// A pipe, a socket or a device.
+    Other,
+}
+
+/// Follows links.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct ReadMetadata;
+
+impl Job for ReadMetadata {
+    type Output = PathKind;
+
+    fn run(self, path: &Arc<Path>) -> Result<PathKind> {
+        Ok(match fs::metadata(path)? {
+            metadata if metadata.is_file() => PathKind::File(FileVersion::from(&metadata)),
+            metadata if metadata.is_dir() => PathKind::Directory,
+            _ => PathKind::Other,
+        })
+    }
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct ReadFingerprint;
+
+impl Job for ReadFingerprint {
+    type Output = Digest;
+
+    fn run(self, path: &Arc<Path>) -> Result<Digest> {
+        let (file, version) = open_file(path)?;
+        Ok(FingerprintBuilder::new(version.size_bytes).read_file(ProgressReader(file))?)
+    }
+}
+
+/// Returns the stored summary of a large file. Without one, it derives one from a Bao tree.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct LoadSummary {
+    pub store: TreeStore,
+    pub slot: SlotId,
+    pub scheme: ProofScheme,
+    pub content: SlotContent,
+}
+
+impl Job for LoadSummary {
+    type Output = Option<Summary>;
+
+    fn run(self, _: &Arc<Path>) -> Result<Self::Output> {
+        let Self { store, slot, scheme, content } = self;
+        let key = ContentKey::from_commitment(scheme, content.commitment);
+        Ok(store.read_summary(key).ok().or_else(|| {
+            let mut names = [TreeName::Content(key), TreeName::Slot(slot)].into_iter();
+            let summary = names.find_map(|name| store.summarize_outboard(name, content).ok())?;
+            // A read-only state directory still serves proofs.
+            let _ = store.store_summary(scheme, &summary);
+            Some(summary)
+        }))
+    }
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct StoreSummary(pub TreeStore, pub ProofScheme, pub Arc<Summary>);
+
+impl Job for StoreSummary {
+    type Output = ();
+
+    fn run(self, _: &Arc<Path>) -> Result<()> {
+        self.0.store_summary(self.1, &self.2)
+    }
+}
+
+/// Returns whether any tree is named by its slot.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct FindSlotTrees(pub TreeStore);
+
+impl Job for FindSlotTrees {
+    type Output = bool;
+
+    fn run(self, _: &Arc<Path>) -> Result<bool> {
+        Ok(self.0.list_files()?.iter().any(|(name, _)| matches!(name, TreeName::Slot(_))))
+    }
+}
+
+/// Its path is that of the catalog.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct ReadCatalog(pub CatalogCursor);
+
+impl Job for ReadCatalog {
+    type Output = (Vec<FileRecord>, CatalogCursor);
+
+    fn run(mut self, path: &Arc<Path>) -> Result<Self::Output> {
+        Ok((Catalog { path: path.clone() }.read_records(&mut self.0)?, self.0))
+    }
+}
+
+/// Its path is that of the catalog.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct AppendRecord(pub FileRecord);
+
+impl Job for AppendRecord {
+    type Output = ();
+
+    fn run(self, path: &Arc<Path>) -> Result<()> {
+        Catalog { path: path.clone() }.append_record(&self.0)
+    }
+}

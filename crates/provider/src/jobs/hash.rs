@@ -1,0 +1,222 @@
+//! Jobs that read all of a file.
+
+use std::fs::File;
+use std::io::{self, Cursor, Read, Seek, Write};
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use borsh::{BorshDeserialize, BorshSerialize};
+use proofledger_types::compact::{FileKeys, write_index};
+use proofledger_types::{Digest, ProofScheme, SlotContent};
+use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
+use rustix::io::Errno;
+
+use super::open_file;
+use crate::catalog::{Catalog, FileRecord, FileVersion};
+use crate::content_key::ContentKey;
+use crate::disk::{Job, ProgressReader};
+use crate::fingerprint::FingerprintBuilder;
+use crate::outboard::write_outboard;
+use crate::summary::{GroupHashes, Summary, SummaryNodes};
+use crate::trees::{
+    MAX_SMALL_FILE_BYTES, TREE_DIRECTORY, TreeName, TreeStore, create_partial_file,
+};
+use crate::wire_path::WirePath;
+
+const MODIFIED_MESSAGE: &str = "the file changed while it was read";
+
+/// Reads one version of a file. It fails at the first read after a change, so a file that is still
+/// being written costs little.
+struct VersionReader {
+    file: ProgressReader<File>,
+    version: FileVersion,
+}
+
+impl VersionReader {
+    fn open(path: &Path) -> Result<Self> {
+        open_file(path).map(|(file, version)| Self { file: ProgressReader(file), version })
+    }
+
+    /// Returns the digest of the file, and its summary under `scheme`. The Bao tree of a large file
+    /// goes to `outboard`.
+    fn summarize_file(
+        &mut self,
+        scheme: ProofScheme,
+        outboard: impl Write + Seek,
+    ) -> io::Result<(Digest, Summary)> {
+        let (size_bytes, mut tree) = (self.version.size_bytes, Cursor::new(Vec::new()));
+        let (digest, commitment, nodes) = if scheme == ProofScheme::Compact {
+            let (keys, digest) = FileKeys::derive(&mut *self)?;
+            self.file.rewind()?;
+            let content = write_index(keys, &mut *self, &mut tree)?.get_content();
+            (digest, content.commitment, SummaryNodes::Tree(tree.into_inner()))
+        } else if size_bytes <= MAX_SMALL_FILE_BYTES {
+            let digest = write_outboard(&mut *self, size_bytes, &mut tree, |_, _| {})?;
+            (digest, digest, SummaryNodes::Tree(tree.into_inner()))
+        } else {
+            let mut groups = GroupHashes::new(size_bytes);
+            let digest = write_outboard(&mut *self, size_bytes, outboard, |subtree, hash| {
+                groups.visit_subtree(subtree, hash);
+            })?;
+            (digest, digest, SummaryNodes::Groups(groups))
+        };
+        let fingerprint = match size_bytes {
+            ..=MAX_SMALL_FILE_BYTES => Digest::default(),
+            _ => FingerprintBuilder::new(size_bytes).read_file(&mut self.file)?,
+        };
+        Ok((
+            digest,
+            Summary { content: SlotContent { commitment, size_bytes }, fingerprint, nodes },
+        ))
+    }
+}
+
+impl Read for VersionReader {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let byte_count = self.file.read(buffer)?;
+        let is_unchanged = FileVersion::from(&self.file.0.metadata()?) == self.version;
+        is_unchanged.then_some(byte_count).ok_or_else(|| io::Error::other(MODIFIED_MESSAGE))
+    }
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct HashedFile {
+    pub record: FileRecord,
+    pub summary: Arc<Summary>,
+}
+
+/// Builds the summary of a file, without touching the state directory.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct HashFile(pub ProofScheme);
+
+impl Job for HashFile {
+    type Output = HashedFile;
+
+    fn run(self, path: &Arc<Path>) -> Result<HashedFile> {
+        let mut reader = VersionReader::open(path)?;
+        let (commitment, summary) = reader.summarize_file(self.0, io::empty())?;
+        let record =
+            FileRecord { path: WirePath(path.clone()), commitment, version: reader.version };
+        Ok(HashedFile { record, summary: summary.into() })
+    }
+}
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct IndexedFile {
+    /// The content under `merkle` and `token`.
+    pub plain: SlotContent,
+    /// The content under the job's scheme.
+    pub content: SlotContent,
+    /// Whether the stored tree and summary were intact, so that the file was not read.
+    pub was_stored: bool,
+}
+
+/// Computes the content of `file` under `scheme`.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct IndexFile {
+    pub file: WirePath,
+    pub scheme: ProofScheme,
+    /// Receives the record, the tree and the summary, unless it has intact ones.
+    pub store: Option<TreeStore>,
+    /// The catalog's record of the file as it is now.
+    pub known: Option<FileRecord>,
+    /// The digest and size that the file should have. If present, the job fails and stores nothing for other content.
+    pub expected: Option<SlotContent>,
+    /// Reads from the disk, because the page cache would hide damage there.
+    pub bypasses_cache: bool,
+}
+
+impl IndexFile {
+    /// Returns a job that stores nothing.
+    pub fn new(file: WirePath, scheme: ProofScheme) -> Self {
+        Self { file, scheme, store: None, known: None, expected: None, bypasses_cache: false }
+    }
+
+    /// Restores a lost tree or summary from the other one, if that is possible without the file.
+    fn repair_stored_files(&self, store: &TreeStore, plain: SlotContent) -> Option<IndexedFile> {
+        let (scheme, key) = (self.scheme, ContentKey::from_file(self.scheme, plain));
+        let content = store.verify_tree(scheme, plain);
+        let summary = (plain.size_bytes > MAX_SMALL_FILE_BYTES).then(|| store.read_summary(key));
+        let summary = match (content, summary) {
+            (Ok(content), None | Some(Ok(_))) => {
+                return Some(IndexedFile { plain, content, was_stored: true });
+            }
+            (Ok(content), _) => store.summarize_outboard(TreeName::Content(key), content).ok()?,
+            (Err(_), Some(Ok(summary @ Summary { nodes: SummaryNodes::Tree(_), .. }))) => summary,
+            (Err(_), _) => return None,
+        };
+        store.store_summary(scheme, &summary).ok()?;
+        Some(IndexedFile { plain, content: summary.content, was_stored: false })
+    }
+
+    fn store_file(&self, store: &TreeStore, mut reader: VersionReader) -> Result<IndexedFile> {
+        let (version, directory) = (reader.version, store.state_directory.join(TREE_DIRECTORY));
+        let describe_failure = || format!("cannot write to {}", directory.display());
+        let mut outboard = None;
+        if self.scheme != ProofScheme::Compact && version.size_bytes > MAX_SMALL_FILE_BYTES {
+            let file = create_partial_file(&directory).with_context(describe_failure)?;
+            // A full disk shows before the file is read.
+            let flags = FallocateFlags::KEEP_SIZE;
+            if let Err(error @ (Errno::NOSPC | Errno::DQUOT)) =
+                fallocate(&file, flags, 0, version.size_bytes / 16)
+            {
+                return Err(error).with_context(describe_failure);
+            }
+            outboard = Some(file);
+        }
+        let (commitment, summary) = match &outboard {
+            Some(outboard) => reader.summarize_file(self.scheme, outboard.as_file())?,
+            None => reader.summarize_file(self.scheme, io::empty())?,
+        };
+        let (content, path) = (summary.content, self.file.clone());
+        ensure!(
+            self.expected.is_none_or(|expected| expected.commitment == commitment),
+            "the file is damaged"
+        );
+        // The daemon deletes a tree that has no record.
+        let record = FileRecord { path, commitment, version };
+        if self.known.as_ref() != Some(&record) {
+            Catalog::new(&store.state_directory).append_record(&record)?;
+        }
+        store.store_summary(self.scheme, &summary)?;
+        if let Some(outboard) = outboard {
+            let path = store.get_tree_path(TreeName::Content(ContentKey(commitment)));
+            outboard.persist(&path).with_context(describe_failure)?;
+        }
+        Ok(IndexedFile { plain: record.get_content(), content, was_stored: false })
+    }
+}
+
+impl Job for IndexFile {
+    type Output = IndexedFile;
+
+    fn run(self, _: &Arc<Path>) -> Result<IndexedFile> {
+        if let Some(store) = &self.store
+            && let Some(plain) = self.expected.or(self.known.as_ref().map(FileRecord::get_content))
+            && let Some(indexed) = self.repair_stored_files(store, plain)
+        {
+            return Ok(indexed);
+        }
+        let mut reader = VersionReader::open(&self.file)?;
+        if self.bypasses_cache {
+            // Not every file system takes the advice.
+            let _ = fadvise(&reader.file.0, 0, None, Advice::DontNeed);
+        }
+        if let Some(store) = &self.store {
+            return self.store_file(store, reader);
+        }
+        let size_bytes = reader.version.size_bytes;
+        let (digest, commitment) = if self.scheme == ProofScheme::Compact {
+            let (keys, digest) = FileKeys::derive(&mut reader)?;
+            reader.file.rewind()?;
+            (digest, write_index(keys, reader, io::empty())?.get_content().commitment)
+        } else {
+            let digest = blake3::Hasher::new().update_reader(reader)?.finalize().into();
+            (digest, digest)
+        };
+        let [plain, content] =
+            [digest, commitment].map(|commitment| SlotContent { commitment, size_bytes });
+        Ok(IndexedFile { plain, content, was_stored: false })
+    }
+}

@@ -1,0 +1,173 @@
+//! Reads whole files, and limits how often a file that yields nothing of use is read.
+
+use std::collections::HashMap;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use proofledger_types::ProofScheme;
+
+use super::Prover;
+use super::request::Request;
+use crate::catalog::{FileRecord, FileVersion};
+use crate::content_key::ContentKey;
+use crate::disk::{Demand, JobClass, JobError};
+use crate::jobs::{AppendRecord, HashFile, HashedFile};
+
+/// After a hash, a file must stay unchanged for this long, or for `DELAY_FACTOR` times the duration
+/// of the hash, before the next one. Each further hash that yields no needed content multiplies
+/// that by `DELAY_FACTOR`. So neither a download nor challenges to a damaged file keep a disk busy.
+const MIN_REHASH_DELAY: Duration = Duration::from_secs(1);
+const DELAY_FACTOR: u32 = 4;
+/// A disk can return wrong bytes once, so every period allows this many attempts.
+const MIN_HASHES_PER_PERIOD: u64 = 8;
+
+struct HashEntry {
+    is_running: bool,
+    has_finished: bool,
+    version: FileVersion,
+    /// When the last hash ended or `version` was first seen, whichever is later.
+    unchanged_since: Instant,
+    delay: Duration,
+    error: Option<String>,
+}
+
+/// The files that this process has hashed or is hashing.
+#[derive(Default)]
+pub(super) struct HashHistory(HashMap<Arc<Path>, HashEntry>);
+
+impl HashHistory {
+    pub fn is_running(&self, path: &Path) -> bool {
+        self.0.get(path).is_some_and(|entry| entry.is_running)
+    }
+
+    pub fn has_finished(&self, path: &Path) -> bool {
+        self.0.get(path).is_some_and(|entry| entry.has_finished)
+    }
+
+    pub fn get_error(&self, path: &Path) -> Option<String> {
+        self.0.get(path)?.error.clone()
+    }
+
+    /// Returns whether a hash of `path`, which now has `version`, may start, and then records that.
+    pub fn try_start(&mut self, path: &Arc<Path>, version: FileVersion, now: Instant) -> bool {
+        let (unchanged_since, delay) = (now, Duration::ZERO);
+        let new = HashEntry {
+            is_running: false,
+            has_finished: false,
+            version,
+            unchanged_since,
+            delay,
+            error: None,
+        };
+        let entry = self.0.entry(path.clone()).or_insert(new);
+        if std::mem::replace(&mut entry.version, version) != version {
+            entry.unchanged_since = now;
+        }
+        now >= entry.unchanged_since + entry.delay
+            && !std::mem::replace(&mut entry.is_running, true)
+    }
+}
+
+impl Prover {
+    /// Returns whether the large file at `path` is now being hashed.
+    pub(super) fn start_hash(
+        self: &Arc<Self>,
+        path: &Arc<Path>,
+        version: FileVersion,
+        request: &Request,
+    ) -> bool {
+        let mut hashes = self.hashes.lock();
+        if hashes.try_start(path, version, Instant::now()) {
+            let (prover, path, request) = (self.clone(), path.clone(), *request);
+            let demand = Demand::new(JobClass::Long, request.deadline_round);
+            // It runs to its end, because later periods need the tree.
+            tokio::spawn(async move {
+                let is_needed = || prover.search.lock().is_missing(request.key);
+                prover.hash_file(&path, request.statement.scheme, demand, is_needed).await;
+            });
+        }
+        hashes.is_running(path)
+    }
+
+    /// Runs the hash that [`HashHistory::try_start`] allowed, if it `is_needed` when a worker is free.
+    pub(super) async fn hash_file(
+        self: &Arc<Self>,
+        path: &Arc<Path>,
+        scheme: ProofScheme,
+        mut demand: Demand,
+        is_needed: impl Fn() -> bool,
+    ) {
+        let (result, duration) = loop {
+            self.scheduler.wait_for_exits(path).await;
+            let mut lease = self.scheduler.acquire_worker(path, demand).await;
+            if !is_needed() {
+                return self
+                    .hashes
+                    .lock()
+                    .0
+                    .get_mut(path)
+                    .into_iter()
+                    .for_each(|entry| entry.is_running = false);
+            }
+            let started_at = Instant::now();
+            match lease.call(path, &HashFile(scheme)).await {
+                Err(JobError::TimedOut) => demand.record_timeout(),
+                result => break (result, started_at.elapsed()),
+            }
+        };
+        if let Err(error) = &result {
+            self.search.lock().report_failure(path, error);
+        }
+        let is_useful = result.as_ref().is_ok_and(|hashed| self.record_hash(scheme, hashed));
+        let parameters = (self.get_parameters)();
+        let max_delay =
+            parameters.compute_min_duration(parameters.period_rounds / MIN_HASHES_PER_PERIOD);
+        let keys = result.iter().flat_map(|hashed| hashed.record.list_keys());
+        let needs_other_tree =
+            !is_useful && keys.into_iter().any(|key| self.search.lock().is_missing(key));
+        let max_delay = if needs_other_tree { Duration::ZERO } else { max_delay };
+        if let Some(entry) = self.hashes.lock().0.get_mut(path) {
+            let previous = if is_useful { Duration::ZERO } else { entry.delay };
+            entry.delay =
+                (previous.max(duration) * DELAY_FACTOR).max(MIN_REHASH_DELAY).min(max_delay);
+            (entry.is_running, entry.has_finished) = (false, true);
+            entry.unchanged_since = Instant::now();
+            entry.error = result.as_ref().err().map(JobError::to_string);
+        }
+        if let Ok(HashedFile { record, summary }) = result {
+            for key in record.list_keys() {
+                let has_summary = key == ContentKey::from_file(scheme, record.get_content());
+                self.search.lock().announce_content(key, has_summary.then(|| summary.clone()));
+            }
+        }
+    }
+
+    /// Records a hashed file, and has its tree stored if its content is needed. Returns whether it is.
+    pub(super) fn record_hash(self: &Arc<Self>, scheme: ProofScheme, hashed: &HashedFile) -> bool {
+        let HashedFile { record, summary } = hashed;
+        self.count_hashed_bytes(scheme, record.version.size_bytes);
+        self.store_record(record.clone());
+        let is_needed =
+            self.search.lock().is_needed(ContentKey::from_file(scheme, record.get_content()));
+        if is_needed {
+            self.store_summary(scheme, summary.clone());
+            self.restore_outboard(&record.path, summary);
+        }
+        is_needed
+    }
+
+    pub(super) fn count_hashed_bytes(&self, scheme: ProofScheme, size_bytes: u64) {
+        let pass_count = if scheme == ProofScheme::Compact { 2 } else { 1 };
+        self.metrics.hashed_bytes.inc_by(pass_count * size_bytes);
+    }
+
+    pub(super) fn store_record(self: &Arc<Self>, record: FileRecord) {
+        let mut index = self.index.lock();
+        let is_new = index.get_record(&record.path) != Some(&record);
+        index.extend([record.clone()]);
+        if is_new {
+            self.start_write(self.catalog.path.clone(), 0, AppendRecord(record));
+        }
+    }
+}

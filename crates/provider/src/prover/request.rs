@@ -1,0 +1,319 @@
+//! Builds the evidence of one request, from whichever copy of the file gives it first.
+//!
+//! Every copy is tried with the stored tree and with the summary before any is hashed. No request
+//! waits for one file only: a new copy, or a finished hash, restarts it.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use proofledger_client::EvidenceRequest;
+use proofledger_types::{Evidence, ProofScheme, Round, SlotContent, SlotId, Statement};
+use tokio::time::{Instant, timeout};
+
+use super::Prover;
+use crate::catalog::{FileRecord, FileVersion};
+use crate::content_key::ContentKey;
+use crate::disk::{Demand, JobClass, JobError, Lease};
+use crate::jobs::{FindTree, HashFile, PathKind, ReadMetadata, SampleFile, TreeSource};
+use crate::summary::Summary;
+use crate::trees::{MAX_SMALL_FILE_BYTES, TreeName};
+
+/// How long a request waits for the search before its failure is reported. The session then
+/// repeats it.
+const SEARCH_TIMEOUT: Duration = Duration::from_secs(1);
+/// The same, if no file is known yet and a scan is in progress.
+const SCAN_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Copy)]
+pub(super) struct Request {
+    pub slot: SlotId,
+    pub statement: Statement,
+    pub key: ContentKey,
+    pub deadline_round: Round,
+    /// Then the whole file must have been hashed since its last change, because a tree also opens
+    /// the intact parts of a damaged file.
+    pub is_acceptance: bool,
+}
+
+impl From<&EvidenceRequest> for Request {
+    fn from(request: &EvidenceRequest) -> Self {
+        let statement = *request.statement();
+        Self {
+            slot: request.slot(),
+            statement,
+            key: ContentKey::from_commitment(statement.scheme, statement.content.commitment),
+            deadline_round: request.deadline_round(),
+            is_acceptance: request.is_acceptance(),
+        }
+    }
+}
+
+impl Request {
+    pub fn is_large(&self) -> bool {
+        self.statement.content.size_bytes > MAX_SMALL_FILE_BYTES
+    }
+
+    /// Fails if the file of `record` has other content.
+    fn check_record(&self, record: &FileRecord) -> Result<(), Failure> {
+        let (actual, expected) = (record.commitment, self.statement.content.commitment);
+        match self.statement.scheme {
+            scheme if ContentKey::from_file(scheme, record.get_content()) == self.key => Ok(()),
+            ProofScheme::Compact => Err(Failure::Wrong(format!(
+                "the file has digest {actual}, which does not yield commitment {expected}"
+            ))),
+            _ => Err(Failure::Wrong(format!("the file has digest {actual}, expected {expected}"))),
+        }
+    }
+
+    /// Fails if the summary of the right file shows that the commitment is not of that file.
+    fn check_summary(&self, summary: &Summary) -> Result<(), Failure> {
+        let (actual, expected) = (summary.content.commitment, self.statement.content.commitment);
+        let fail =
+            || Failure::Wrong(format!("the file has commitment {actual}, expected {expected}"));
+        (actual == expected).then_some(()).ok_or_else(fail)
+    }
+}
+
+/// Why one file gave no evidence.
+enum Failure {
+    TimedOut,
+    /// Only hashing this version of the file can give evidence, or show why it gives none.
+    NeedsHash(FileVersion),
+    Wrong(String),
+}
+
+impl From<JobError> for Failure {
+    fn from(error: JobError) -> Self {
+        match error {
+            JobError::TimedOut => Self::TimedOut,
+            JobError::Failed { message, .. } => Self::Wrong(message),
+        }
+    }
+}
+
+type Failures = Vec<(Arc<Path>, Failure)>;
+
+impl Prover {
+    /// The lease bounds the evidence that waits for the session.
+    pub(super) async fn build_evidence(
+        self: &Arc<Self>,
+        request: Request,
+    ) -> Result<(Evidence, Lease), String> {
+        let mut changes = self.search.lock().watch_content(request.key);
+        let first_demand = Demand::new(JobClass::Short, request.deadline_round);
+        let (mut demand, mut has_waited) = (first_demand, false);
+        loop {
+            let summary = changes.borrow_and_update().clone();
+            let failures = tokio::select! {
+                result = self.try_candidates(&request, demand, summary) => match result {
+                    Ok(output) => return Ok(output),
+                    Err(failures) => failures,
+                },
+                _ = changes.changed() => {
+                    demand = first_demand;
+                    continue;
+                }
+            };
+            self.search.lock().record_missing(&request);
+            let (mut messages, mut hashed_paths, mut is_hung) = (Vec::new(), Vec::new(), false);
+            for (path, failure) in failures {
+                match failure {
+                    Failure::TimedOut => is_hung = true,
+                    Failure::NeedsHash(version) => {
+                        let cause = self.explain_mismatch(&request, &path, version);
+                        if (cause.is_none() || !has_waited)
+                            && self.start_hash(&path, version, &request)
+                        {
+                            hashed_paths.push(path);
+                        } else {
+                            let cause =
+                                cause.unwrap_or("the file is damaged or being modified".into());
+                            messages.push(format!("{}: {cause}", path.display()));
+                        }
+                    }
+                    Failure::Wrong(cause) => messages.push(format!("{}: {cause}", path.display())),
+                }
+            }
+            if is_hung {
+                demand.record_timeout();
+                if request.is_large() && self.summaries.lock().get_summary(request.key).is_none() {
+                    self.state_disk.wait_for_probe().await;
+                }
+                continue;
+            }
+            (demand, has_waited) = (first_demand, has_waited || !hashed_paths.is_empty());
+            let started_at = Instant::now();
+            while timeout(SEARCH_TIMEOUT, changes.changed()).await.is_err() {
+                let is_scanning = self.is_searching();
+                if !hashed_paths.is_empty() {
+                    if !hashed_paths.iter().all(|path| self.hashes.lock().is_running(path)) {
+                        break;
+                    }
+                } else if !messages.is_empty() {
+                    return Err(messages.join("; "));
+                } else if !is_scanning || started_at.elapsed() > SCAN_TIMEOUT {
+                    return Err(self.describe_absence(&request, is_scanning));
+                }
+            }
+        }
+    }
+
+    fn describe_absence(&self, request: &Request, is_scanning: bool) -> String {
+        let SlotContent { commitment, size_bytes } = request.statement.content;
+        let is_compact = request.statement.scheme == ProofScheme::Compact;
+        format!(
+            "found no file of {size_bytes} bytes with {} {commitment} in {:?}{}",
+            if is_compact { "commitment" } else { "digest" },
+            self.slot_directories,
+            if is_scanning { " so far; the search continues" } else { "" }
+        )
+    }
+
+    /// Returns what the last hash of the file has shown to be wrong.
+    fn explain_mismatch(
+        &self,
+        request: &Request,
+        path: &Path,
+        version: FileVersion,
+    ) -> Option<String> {
+        let record = self.find_record(path, version);
+        match record.map(|record| request.check_record(&record)) {
+            Some(Err(Failure::Wrong(cause))) => Some(cause),
+            _ => self.hashes.lock().get_error(path),
+        }
+    }
+
+    fn find_record(&self, path: &Path, version: FileVersion) -> Option<FileRecord> {
+        self.index.lock().get_record(path).filter(|record| record.version == version).cloned()
+    }
+
+    async fn try_candidates(
+        self: &Arc<Self>,
+        request: &Request,
+        demand: Demand,
+        summary: Option<Arc<Summary>>,
+    ) -> Result<(Evidence, Lease), Failures> {
+        let mut candidates = self.index.lock().list_candidates(request.slot, request.key);
+        candidates.sort_by_cached_key(|path| self.scheduler.is_hung(path));
+        let mut failures = Vec::new();
+        for path in candidates {
+            if self.scheduler.is_hung(&path) {
+                self.search.lock().record_missing(request);
+            }
+            self.scheduler.wait_for_exits(&path).await;
+            let mut lease = self.scheduler.acquire_worker(&path, demand).await;
+            // Boxing keeps the many requests that wait for a worker small.
+            match Box::pin(self.sample_file(&mut lease, request, &path, summary.clone())).await {
+                Ok(evidence) => {
+                    self.record_success(request, &path);
+                    return Ok((evidence, lease));
+                }
+                Err(failure) => failures.push((path, failure)),
+            }
+        }
+        Err(failures)
+    }
+
+    fn record_success(&self, request: &Request, path: &Arc<Path>) {
+        self.search.lock().record_found(request.key);
+        self.index.lock().insert_path(request.key, path);
+        if !self.slot_directories.iter().any(|directory| path.starts_with(directory)) {
+            self.outside_paths.lock()[0].insert(path.clone());
+        }
+    }
+
+    /// `summary` is that of a hash that has just finished.
+    async fn sample_file(
+        self: &Arc<Self>,
+        lease: &mut Lease,
+        request: &Request,
+        path: &Arc<Path>,
+        summary: Option<Arc<Summary>>,
+    ) -> Result<Evidence, Failure> {
+        let &Request { slot, statement, key, .. } = request;
+        if request.is_acceptance {
+            let version = self.read_version(lease, request, path).await?;
+            // An offer has no deadline, so hashing an unchanged file again would never end.
+            match self.find_record(path, version) {
+                Some(record) => request.check_record(&record)?,
+                None => return self.hash_and_sample(lease, request, path, version).await,
+            }
+        }
+        let parameters = (self.get_parameters)();
+        let sample = |tree| SampleFile { statement, parameters: parameters.clone(), tree };
+        let mut summary = summary.or_else(|| self.summaries.lock().get_summary(key));
+        let tree_path = self.store.get_tree_path(TreeName::Content(key));
+        let job =
+            FindTree { store: self.store.clone(), slot, statement, parameters: parameters.clone() };
+        let is_essential = summary.is_none() && request.is_large();
+        if let Some(Some(tree)) =
+            self.state_disk.call(lease, (&tree_path, &job), is_essential).await?
+            && let Some(evidence) = lease.call(path, &sample(tree)).await?
+        {
+            if is_essential {
+                self.preload_summary(*request);
+            }
+            return Ok(evidence);
+        }
+        let version = self.read_version(lease, request, path).await?;
+        if is_essential {
+            let (summary_path, job) = self.build_load_job(request);
+            summary = self
+                .state_disk
+                .call(lease, (&summary_path, &job), true)
+                .await?
+                .flatten()
+                .map(Arc::new);
+        }
+        if let Some(summary) = summary {
+            request.check_summary(&summary)?;
+            if let Some(evidence) =
+                lease.call(path, &sample(TreeSource::Summary(summary.clone()))).await?
+            {
+                self.restore_tree(statement.scheme, path, summary);
+                return Ok(evidence);
+            }
+        }
+        self.hash_and_sample(lease, request, path, version).await
+    }
+
+    /// Fails unless `path` is a file of the slot's size.
+    async fn read_version(
+        &self,
+        lease: &mut Lease,
+        request: &Request,
+        path: &Arc<Path>,
+    ) -> Result<FileVersion, Failure> {
+        let expected = request.statement.content.size_bytes;
+        let cause = match lease.call(path, &ReadMetadata).await? {
+            PathKind::File(version) if version.size_bytes == expected => return Ok(version),
+            PathKind::File(version) => {
+                format!("the file has {} bytes, expected {expected}", version.size_bytes)
+            }
+            _ => "not a regular file".into(),
+        };
+        self.search.lock().record_wrong_name(request.slot);
+        Err(Failure::Wrong(cause))
+    }
+
+    /// Leaves a large file to a job of its own.
+    async fn hash_and_sample(
+        self: &Arc<Self>,
+        lease: &mut Lease,
+        request: &Request,
+        path: &Arc<Path>,
+        version: FileVersion,
+    ) -> Result<Evidence, Failure> {
+        if request.is_large() {
+            return Err(Failure::NeedsHash(version));
+        }
+        let (statement, parameters) = (request.statement, (self.get_parameters)());
+        let hashed = lease.call(path, &HashFile(statement.scheme)).await?;
+        self.record_hash(statement.scheme, &hashed);
+        request.check_record(&hashed.record)?;
+        request.check_summary(&hashed.summary)?;
+        let job = SampleFile { statement, parameters, tree: TreeSource::Summary(hashed.summary) };
+        lease.call(path, &job).await?.ok_or(Failure::Wrong("the file is being modified".into()))
+    }
+}

@@ -1,0 +1,346 @@
+use std::fs;
+use std::io::Cursor;
+
+use proofledger_types::*;
+use proptest::prelude::*;
+use tempfile::TempDir;
+
+use super::*;
+use crate::catalog::CatalogCursor;
+use crate::content_key::ContentKey;
+use crate::test_support::{start_scheduler, wait_until};
+use crate::trees::{MAX_SMALL_FILE_BYTES, TreeName};
+
+const SLOT: SlotId = SlotId(7);
+const SCHEMES: [ProofScheme; 3] = [ProofScheme::Merkle, ProofScheme::Token, ProofScheme::Compact];
+const LARGE_BYTES: usize = 3_000_000;
+
+/// The slot's file is `slots/7`, and the state directory is `state`.
+struct Fixture {
+    directory: TempDir,
+    parameters: Parameters,
+    prover: Arc<Prover>,
+    contents: Vec<u8>,
+    content: SlotContent,
+}
+
+fn start_prover(directory: &TempDir, parameters: &Parameters) -> Arc<Prover> {
+    let ([slots, state], parameters) =
+        (["slots", "state"].map(|name| directory.path().join(name)), parameters.clone());
+    let get_parameters = Box::new(move || parameters.clone());
+    Prover::start(start_scheduler(), vec![slots], &state, get_parameters, Metrics::default())
+        .unwrap()
+}
+
+impl Fixture {
+    fn new(scheme: ProofScheme, size_bytes: usize) -> Self {
+        let (directory, parameters) =
+            (TempDir::new().unwrap(), Parameters::default().with_scheme(scheme));
+        let contents: Vec<_> = (0..size_bytes).map(|index| (index % 251) as u8).collect();
+        let content = scheme.compute_content(Cursor::new(&contents)).unwrap();
+        for name in ["slots", "state/trees-v1"] {
+            fs::create_dir_all(directory.path().join(name)).unwrap();
+        }
+        fs::write(directory.path().join("slots/7"), &contents).unwrap();
+        Self {
+            prover: start_prover(&directory, &parameters),
+            directory,
+            parameters,
+            contents,
+            content,
+        }
+    }
+
+    /// Returns a fixture whose state directory is complete, and whose prover has just started.
+    async fn restart_after_proof(scheme: ProofScheme, size_bytes: usize) -> Self {
+        let mut fixture = Self::new(scheme, size_bytes);
+        fixture.prove_period(0).await.unwrap();
+        fixture.wait_for_stored_state().await;
+        fixture.prover = start_prover(&fixture.directory, &fixture.parameters);
+        fixture
+    }
+
+    async fn wait_for_writes(&self) {
+        wait_until(|| self.prover.write_permits.available_permits() == MAX_QUEUED_WRITE_BYTES)
+            .await;
+    }
+
+    async fn wait_for_stored_state(&self) {
+        self.wait_for_writes().await;
+        wait_until(|| self.get_tree_path().exists()).await;
+    }
+
+    fn get_path(&self, name: &str) -> PathBuf {
+        self.directory.path().join(name)
+    }
+
+    fn get_key(&self) -> ContentKey {
+        ContentKey::from_commitment(self.parameters.proof_scheme, self.content.commitment)
+    }
+
+    fn get_tree_path(&self) -> Arc<Path> {
+        self.prover.store.get_tree_path(TreeName::Content(self.get_key()))
+    }
+
+    /// Returns the failure message. Panics if the evidence would not count.
+    async fn build_evidence(&self, period: Period, is_acceptance: bool) -> Result<(), String> {
+        let (obligation, scheme) =
+            (Obligation::Proof { slot: SLOT, period }, self.parameters.proof_scheme);
+        let statement = Statement::new(obligation, Digest([1; 32]), self.content, scheme);
+        let request = Request {
+            slot: SLOT,
+            statement,
+            key: self.get_key(),
+            deadline_round: Round(1),
+            is_acceptance,
+        };
+        let (evidence, _) = self.prover.build_evidence(request).await?;
+        assert!(statement.verify_evidence(&self.parameters, &evidence));
+        Ok(())
+    }
+
+    async fn prove_period(&self, period: Period) -> Result<(), String> {
+        self.build_evidence(period, false).await
+    }
+
+    /// Keeps the job that rebuilds trees from hashing anything.
+    fn block_rebuilds(&self) {
+        self.prover.restore_permits.forget_permits(usize::MAX);
+    }
+}
+
+#[tokio::test]
+async fn files_of_every_size_are_proved_and_accepted_under_every_scheme() {
+    let small_limit = MAX_SMALL_FILE_BYTES as usize;
+    for scheme in SCHEMES {
+        for size_bytes in [0, 1, 1024, 1025, small_limit, small_limit + 1, 40 << 20] {
+            let fixture = Fixture::new(scheme, size_bytes);
+            for period in 0..3 {
+                assert_eq!(fixture.build_evidence(period, period == 1).await, Ok(()));
+                fixture.wait_for_stored_state().await;
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn cached_tree_does_not_hide_a_lost_file() {
+    for (scheme, size_bytes) in
+        SCHEMES.into_iter().flat_map(|scheme| [(scheme, 50_000), (scheme, LARGE_BYTES)])
+    {
+        let fixture = Fixture::restart_after_proof(scheme, size_bytes).await;
+        let path = fixture.get_path("slots/7");
+        fs::write(&path, vec![0; size_bytes]).unwrap();
+        assert!(fixture.prove_period(0).await.unwrap_err().contains("the file has digest"));
+        fs::write(&path, "short").unwrap();
+        assert!(
+            fixture
+                .prove_period(0)
+                .await
+                .unwrap_err()
+                .contains(&format!("5 bytes, expected {size_bytes}"))
+        );
+        fs::remove_file(&path).unwrap();
+        assert!(fixture.prove_period(0).await.unwrap_err().contains("No such file"));
+
+        fs::write(&path, &fixture.contents).unwrap();
+        assert_eq!(fixture.prove_period(0).await, Ok(()));
+    }
+}
+
+#[tokio::test]
+async fn partial_loss_is_detected_at_the_documented_rate() {
+    let fixture = Fixture::restart_after_proof(ProofScheme::Merkle, 100 * 1024).await;
+    let mut damaged = fixture.contents.clone();
+    damaged[..10 * 1024].fill(0);
+    fs::write(fixture.get_path("slots/7"), damaged).unwrap();
+
+    let results =
+        futures::future::join_all((0..1000).map(|period| fixture.prove_period(period))).await;
+    let failure_count = results.iter().filter(|result| result.is_err()).count();
+    // 1 - 0.9^8 is 57%, and three standard deviations are 47.
+    assert!((523..=617).contains(&failure_count), "{failure_count} failures");
+}
+
+#[tokio::test]
+async fn tree_is_removed_only_when_its_content_is_neither_owed_nor_stored() {
+    for scheme in [ProofScheme::Merkle, ProofScheme::Compact] {
+        let fixture = Fixture::restart_after_proof(scheme, LARGE_BYTES).await;
+        let Prover { store, catalog, slot_directories, .. } = &*fixture.prover;
+        let paths = [
+            fixture.get_tree_path(),
+            store.get_tree_path(TreeName::Slot(SLOT)),
+            store.get_summary_path(fixture.get_key()),
+        ];
+        fs::copy(&paths[0], &paths[1]).unwrap();
+        let count_after_cleanup = |owed_slots: &[OwedSlot]| {
+            remove_obsolete_state(store, slot_directories, owed_slots).unwrap();
+            let records = catalog.read_records(&mut CatalogCursor::default()).unwrap();
+            (paths.iter().filter(|path| path.exists()).count(), records.len())
+        };
+        assert_eq!(count_after_cleanup(&[]), (3, 1));
+        fs::remove_file(fixture.get_path("slots/7")).unwrap();
+        assert_eq!(
+            count_after_cleanup(&[OwedSlot { slot: SLOT, content: fixture.content }]),
+            (3, 1)
+        );
+        assert_eq!(count_after_cleanup(&[]), (0, 0));
+    }
+}
+
+#[tokio::test]
+async fn tree_that_is_named_by_slot_is_still_used() {
+    for size_bytes in [50_000, LARGE_BYTES] {
+        let fixture = Fixture::new(ProofScheme::Merkle, size_bytes);
+        let outboard = bao::encode::outboard(&fixture.contents).0;
+        fs::write(fixture.get_path("state/trees-v1/7"), outboard).unwrap();
+        fixture
+            .prover
+            .search
+            .lock()
+            .open_period([OwedSlot { slot: SLOT, content: fixture.content }].into());
+        fixture.prove_period(0).await.unwrap();
+        assert_eq!(fixture.prover.metrics.hashed_bytes.get(), 0);
+    }
+}
+
+#[tokio::test]
+async fn deleted_tree_cache_is_rebuilt_and_an_unwritable_one_costs_no_proof() {
+    let fixture = Fixture::new(ProofScheme::Merkle, 50_000);
+    fs::remove_dir_all(fixture.get_path("state/trees-v1")).unwrap();
+    fixture.prove_period(0).await.unwrap();
+    fixture.wait_for_stored_state().await;
+
+    fs::remove_dir_all(fixture.get_path("state/trees-v1")).unwrap();
+    fs::write(fixture.get_path("state/trees-v1"), "not a directory").unwrap();
+    fixture.prove_period(1).await.unwrap();
+    fixture.wait_for_writes().await;
+    assert_eq!(fixture.prover.metrics.state_errors.get(), 1);
+}
+
+#[tokio::test]
+async fn large_file_is_hashed_once_without_a_state_directory_and_gets_its_tree_later() {
+    for (scheme, pass_count) in [(ProofScheme::Merkle, 1), (ProofScheme::Compact, 2)] {
+        let fixture = Fixture::new(scheme, LARGE_BYTES);
+        fs::remove_dir_all(fixture.get_path("state")).unwrap();
+        fs::write(fixture.get_path("state"), "not a directory").unwrap();
+        for period in 0..5 {
+            fixture.prove_period(period).await.unwrap();
+        }
+        assert_eq!(fixture.prover.metrics.hashed_bytes.get(), pass_count * LARGE_BYTES as u64);
+
+        fixture.wait_for_writes().await;
+        fs::remove_file(fixture.get_path("state")).unwrap();
+        fixture.prover.open_period([OwedSlot { slot: SLOT, content: fixture.content }].into());
+        fixture.prove_period(5).await.unwrap();
+        fixture.wait_for_stored_state().await;
+    }
+}
+
+#[tokio::test]
+async fn copied_file_is_proved_without_hashing() {
+    for scheme in SCHEMES {
+        // Release 0.1 stored no summaries, and the catalog may be lost.
+        for lost_name in ["", "summaries-v1", "files-v1.jsonl"] {
+            let fixture = Fixture::restart_after_proof(scheme, LARGE_BYTES).await;
+            if !lost_name.is_empty()
+                && (scheme, lost_name) != (ProofScheme::Compact, "summaries-v1")
+            {
+                fs::rename(fixture.get_path("state").join(lost_name), fixture.get_path("lost"))
+                    .unwrap();
+            }
+            fs::create_dir(fixture.get_path("slots/other-disk")).unwrap();
+            fs::write(fixture.get_path("slots/other-disk/new-name"), &fixture.contents).unwrap();
+            fs::remove_file(fixture.get_path("slots/7")).unwrap();
+            assert_eq!(fixture.prove_period(1).await, Ok(()));
+            assert_eq!(fixture.prover.metrics.hashed_bytes.get(), 0);
+        }
+    }
+}
+
+#[tokio::test]
+async fn intact_copy_is_used_while_the_hash_of_a_damaged_one_waits() {
+    for scheme in SCHEMES {
+        let fixture = Fixture::restart_after_proof(scheme, LARGE_BYTES).await;
+        let (path, mut leases) = (Path::new("").into(), Vec::new());
+        for _ in 0..8 {
+            let demand = crate::disk::Demand::new(crate::disk::JobClass::Long, Round(0));
+            leases.push(fixture.prover.scheduler.acquire_worker(&path, demand).await);
+        }
+        for (name, contents) in [("7", &vec![0; LARGE_BYTES]), ("copy", &fixture.contents)] {
+            fs::write(fixture.get_path("slots").join(name), contents).unwrap();
+        }
+        assert_eq!(fixture.prove_period(1).await, Ok(()));
+    }
+}
+
+#[tokio::test]
+async fn damaged_tree_or_summary_costs_no_hash_after_a_restart() {
+    let damages: [fn(&mut Vec<u8>); 4] =
+        [Vec::clear, |bytes| bytes.fill(0), |bytes| bytes[40] ^= 1, |bytes| bytes.truncate(100)];
+    for (scheme, damage) in
+        SCHEMES.into_iter().flat_map(|scheme| damages.map(|damage| (scheme, damage)))
+    {
+        for is_tree in [true, false] {
+            let fixture = Fixture::restart_after_proof(scheme, LARGE_BYTES).await;
+            fixture.block_rebuilds();
+            let path = if is_tree {
+                fixture.get_tree_path()
+            } else {
+                fixture.prover.store.get_summary_path(fixture.get_key())
+            };
+            let mut bytes = fs::read(&path).unwrap();
+            damage(&mut bytes);
+            fs::write(&path, bytes).unwrap();
+            assert_eq!(fixture.prove_period(1).await, Ok(()));
+            assert_eq!(fixture.prover.metrics.hashed_bytes.get(), 0);
+        }
+    }
+}
+
+#[tokio::test]
+async fn acceptance_needs_the_whole_file_and_the_whole_commitment() {
+    for (scheme, size_bytes) in
+        SCHEMES.into_iter().flat_map(|scheme| [(scheme, 50_000), (scheme, LARGE_BYTES)])
+    {
+        let mut fixture = Fixture::restart_after_proof(scheme, size_bytes).await;
+        if scheme == ProofScheme::Compact {
+            fixture.content.commitment.0[31] ^= 1;
+            assert!(
+                fixture
+                    .build_evidence(0, true)
+                    .await
+                    .unwrap_err()
+                    .contains("the file has commitment")
+            );
+            fixture.content.commitment.0[31] ^= 1;
+        }
+        fixture.contents[size_bytes / 2] ^= 1;
+        fs::write(fixture.get_path("slots/7"), &fixture.contents).unwrap();
+        assert!(fixture.build_evidence(0, true).await.unwrap_err().contains("the file has digest"));
+    }
+}
+
+#[tokio::test]
+async fn catalog_lock_is_readable_and_writable() {
+    let fixture = Fixture::new(ProofScheme::Merkle, 1);
+    let flags = rustix::fs::fcntl_getfl(fixture.prover.catalog.open_lock_file().unwrap()).unwrap();
+    assert!(flags.contains(rustix::fs::OFlags::RDWR));
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(32))]
+
+    #[test]
+    fn damaged_tree_of_a_small_file_is_rebuilt(
+        scheme in prop::sample::select(&SCHEMES[..]),
+        tree in prop::collection::vec(any::<u8>(), 0..5000),
+    ) {
+        tokio::runtime::Runtime::new()?.block_on(async {
+            let fixture = Fixture::new(scheme, 10_000);
+            fs::write(fixture.get_tree_path(), &tree).unwrap();
+            assert_eq!(fixture.prove_period(0).await, Ok(()));
+            wait_until(|| fs::read(fixture.get_tree_path()).unwrap() != tree).await;
+        });
+    }
+}

@@ -1,0 +1,99 @@
+//! A second source of openings for one file, small enough to stay in memory.
+//!
+//! For a large Bao tree it is one level: the hash of each *group* of chunks. Opening a chunk then
+//! reads and hashes its group. Any other tree is copied whole.
+
+use std::io::{self, Read, Seek, SeekFrom};
+
+use blake3::hazmat::ChainingValue;
+use borsh::{BorshDeserialize, BorshSerialize};
+use proofledger_types::{CHUNK_BYTES, ChunkOpening, Digest, SlotContent};
+
+use crate::outboard::{Subtree, hash_subtree};
+
+/// A file has at most this many groups, each of at least 16 KiB.
+const MAX_GROUP_COUNT: u64 = 1024;
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct Summary {
+    pub content: SlotContent,
+    pub fingerprint: Digest,
+    pub nodes: SummaryNodes,
+}
+
+impl Summary {
+    pub fn count_bytes(&self) -> usize {
+        borsh::object_length(self).expect("lengths fit in 32 bits")
+    }
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub enum SummaryNodes {
+    Tree(Vec<u8>),
+    Groups(GroupHashes),
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct GroupHashes {
+    size_bytes: u64,
+    group_bytes: u64,
+    hashes: Vec<ChainingValue>,
+}
+
+impl GroupHashes {
+    /// `size_bytes` exceeds one group.
+    pub fn new(size_bytes: u64) -> Self {
+        let group_bytes = size_bytes.div_ceil(MAX_GROUP_COUNT).max(16 << 10).next_power_of_two();
+        let hashes = vec![ChainingValue::default(); size_bytes.div_ceil(group_bytes) as usize];
+        Self { size_bytes, group_bytes, hashes }
+    }
+
+    /// Returns the index of the group that `subtree` is, if it is one.
+    fn find_group(&self, subtree: &Subtree) -> Option<usize> {
+        let (start, size) = (subtree.range.start, subtree.get_size());
+        (start % self.group_bytes == 0 && size == self.group_bytes.min(self.size_bytes - start))
+            .then_some((start / self.group_bytes) as usize)
+    }
+
+    /// Keeps `hash` if `subtree` is a group. Returns whether it is larger than one.
+    pub fn visit_subtree(&mut self, subtree: &Subtree, hash: ChainingValue) -> bool {
+        if let Some(index) = self.find_group(subtree) {
+            self.hashes[index] = hash;
+        }
+        subtree.get_size() > self.group_bytes
+    }
+
+    /// If `subtree` is only part of a group, `group` has the bytes of that group.
+    fn compute_hash(&self, subtree: &Subtree, group: &[u8]) -> ChainingValue {
+        if let Some(index) = self.find_group(subtree) {
+            self.hashes[index]
+        } else if subtree.get_size() > self.group_bytes {
+            subtree.merge_children(&subtree.split().map(|child| self.compute_hash(&child, group)))
+        } else {
+            hash_subtree(subtree.range.start, self.slice_group(group, subtree))
+        }
+    }
+
+    fn slice_group<'a>(&self, group: &'a [u8], subtree: &Subtree) -> &'a [u8] {
+        &group[(subtree.range.start % self.group_bytes) as usize..][..subtree.get_size() as usize]
+    }
+
+    /// The opening is invalid if the group at `offset` is damaged.
+    pub fn open_chunk(&self, mut file: impl Read + Seek, offset: u64) -> io::Result<ChunkOpening> {
+        let start = file.seek(SeekFrom::Start(offset - offset % self.group_bytes))?;
+        let mut group = vec![0; self.group_bytes.min(self.size_bytes - start) as usize];
+        file.read_exact(&mut group)?;
+        let mut opening = self.size_bytes.to_le_bytes().to_vec();
+        let mut subtree = Subtree::new_root(self.size_bytes);
+        while subtree.get_size() > CHUNK_BYTES {
+            for child in subtree.split() {
+                opening.extend(self.compute_hash(&child, &group));
+                if child.range.contains(&offset) {
+                    subtree = child;
+                }
+            }
+        }
+        opening.extend(self.slice_group(&group, &subtree));
+        Ok(ChunkOpening(opening))
+    }
+}
