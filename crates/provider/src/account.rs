@@ -5,23 +5,24 @@
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use proofledger_client::{Client, ProviderSession, SessionProgress};
-use proofledger_types::api::CertifiedStatus;
+use proofledger_types::api::{CertifiedStatus, ProviderAccount};
 use proofledger_types::{Amount, Checkpoint, Digest, ProviderId, ProviderStatus, files};
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinHandle;
-use tracing::{debug, error, warn};
+use tracing::{debug, error, info, warn};
 
 use crate::log_limit::LogLimit;
 use crate::metrics::Metrics;
 use crate::observer::Observer;
-use crate::risk::{describe_collateral_risk, is_challenge_at_risk};
+use crate::risk::{Funds, describe_collateral_risk, is_challenge_at_risk};
 use crate::slashes::{SlashHistory, format_slots};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+const DEPOSIT_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 const READ_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// What has been reported. If the file is lost, old slashes are reported again.
@@ -77,10 +78,16 @@ impl<'a> AccountMonitor<'a> {
             self.client.chain().latest_epoch().committee().iter_validators().collect();
         let mut query_count = self.reported.provider.to_usize();
         let mut checked: Option<SessionProgress> = None;
+        let mut checked_at = Instant::now();
         loop {
             tokio::time::sleep(CHECK_INTERVAL).await;
             let Some(progress) = session.get_progress() else { continue };
-            if checked.is_some_and(|checked| !needs_check(&checked, &progress)) {
+            // A pending deposit does not show in the status.
+            let is_short = self.metrics.collateral_low.get()
+                + self.metrics.offers_without_collateral.get()
+                > 0;
+            let awaits_deposit = is_short && checked_at.elapsed() > DEPOSIT_CHECK_INTERVAL;
+            if !awaits_deposit && checked.is_some_and(|checked| !needs_check(&checked, &progress)) {
                 continue;
             }
             if checked
@@ -90,7 +97,7 @@ impl<'a> AccountMonitor<'a> {
                 // The validators were recovered from an earlier checkpoint, which voids later slashes.
                 self.history = SlashHistory::default();
             }
-            query_count += 1;
+            (query_count, checked_at) = (query_count + 1, Instant::now());
             let client = self.client.with_first_choice(validators[query_count % validators.len()]);
             let previous = self.reported;
             match self.check_account(&client, &progress).await {
@@ -115,7 +122,7 @@ impl<'a> AccountMonitor<'a> {
     }
 
     async fn check_account(&mut self, client: &Client, progress: &SessionProgress) -> Result<()> {
-        self.report_collateral(progress);
+        self.report_collateral(progress, &client.get_provider(self.reported.provider).await?);
         let CertifiedStatus { certified, statuses } =
             client.get_certified_status(&[self.reported.provider]).await?;
         let (checkpoint, min_round) = (certified.checkpoint, progress.certified_round);
@@ -128,14 +135,25 @@ impl<'a> AccountMonitor<'a> {
     fn report_collateral(
         &mut self,
         &SessionProgress { collateral, owed_count, .. }: &SessionProgress,
+        account: &ProviderAccount,
     ) {
         let previous = std::mem::replace(&mut self.reported.collateral, collateral);
         if collateral < previous {
             warn!("collateral fell by {}, from {previous} to {collateral}", previous - collateral);
         }
+        let funds @ Funds { debt, .. } = Funds::new(collateral, account);
+        let pending_deposit = account.pending_deposit;
+        if self.metrics.pending_deposit.set(pending_deposit.0) < pending_deposit.0 {
+            info!("a deposit of {pending_deposit} is pending until the next period opens");
+        }
+        if self.metrics.debt.set(debt.0) < debt.0 {
+            warn!(
+                "{debt} is a debt that slashes could not take; that much collateral covers no slot"
+            );
+        }
         let risk = describe_collateral_risk(
             self.client.chain().latest_epoch().config(),
-            collateral,
+            funds,
             owed_count,
         );
         self.metrics.collateral_low.set(risk.is_some().into());

@@ -62,7 +62,7 @@ pub use crate::offers::OfferReasons;
 use crate::prover::Prover;
 pub use crate::receipts::find_receipts;
 use crate::receipts::{CERTIFIED_RECEIPT_DIRECTORY, RECEIPT_DIRECTORY, ReceiptLog};
-pub use crate::risk::{describe_collateral_risk, is_challenge_at_risk};
+pub use crate::risk::{Funds, describe_collateral_risk, is_challenge_at_risk};
 pub use crate::scrub::{FaultKind, ScrubReport, SlotFault, scrub_slots};
 pub use crate::slashes::{SlashHistory, format_slots};
 use crate::state_lock::lock_state_directory;

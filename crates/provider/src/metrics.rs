@@ -34,6 +34,8 @@ define_metrics! {
     proved_slots: Gauge = "Proofs of the open period that a certificate shows as counted",
     open_challenges: Gauge = "Challenges without a counted response",
     collateral: Gauge = "Certified collateral",
+    pending_deposit: Gauge = "Collateral that is added when the next period opens",
+    debt: Gauge = "What slashes could not take; that much collateral covers no slot",
     deadline_earliest_seconds: Gauge = "The period's deadline cannot pass sooner than this",
     status_age_seconds: Gauge = "The age of the newest certified status",
     deadline_at_risk: Gauge = "1 while a deadline is at risk; the log names the cause",

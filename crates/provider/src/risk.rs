@@ -5,6 +5,7 @@ use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
 use proofledger_client::{Client, ProviderSession, SessionProgress, ValidatorFailure};
+use proofledger_types::api::ProviderAccount;
 use proofledger_types::{Amount, OpenChallenge, Parameters, ProtocolConfig, Round};
 
 use crate::log_limit::LogLimit;
@@ -137,13 +138,37 @@ pub fn is_challenge_at_risk(parameters: &Parameters, open: &OpenChallenge, round
     open.earliest_deadline_round.saturating_sub(round) < parameters.response_window_rounds / 2
 }
 
-/// Returns a warning if one missed period would exhaust `collateral` or release a slot.
+/// A provider's collateral, and what changes the part of it that covers slots.
+#[derive(Clone, Copy, Default)]
+pub struct Funds {
+    pub collateral: Amount,
+    pub pending_deposit: Amount,
+    pub debt: Amount,
+}
+
+impl Funds {
+    /// Takes `collateral` from a certified status. Only the uncertified `account` has the rest.
+    pub fn new(collateral: Amount, account: &ProviderAccount) -> Self {
+        // If a period has opened between the two, `account.collateral` has the deposit instead.
+        let pending_deposit =
+            account.pending_deposit.saturating_add(account.collateral.saturating_sub(collateral));
+        Self { collateral, pending_deposit, debt: account.debt }
+    }
+
+    /// Returns the amount that covers slots when the next period opens.
+    pub fn compute_cover(&self) -> Amount {
+        self.collateral.saturating_add(self.pending_deposit).saturating_sub(self.debt)
+    }
+}
+
+/// Returns a warning if one missed period would exhaust `funds` or release a slot.
 pub fn describe_collateral_risk(
     config: &ProtocolConfig,
-    collateral: Amount,
+    funds: Funds,
     owed_count: u32,
 ) -> Option<String> {
-    let (covered_count, owed_count) = (config.count_covered_slots(collateral), owed_count.into());
+    let (covered_count, owed_count) =
+        (config.count_covered_slots(funds.compute_cover()), owed_count.into());
     let consequence = match (covered_count.checked_sub(owed_count), config.requires_collateral) {
         (Some(0), true) if owed_count > 0 => "the next slash releases a slot".to_owned(),
         (Some(spare_count), true) if spare_count < owed_count => {
@@ -157,8 +182,15 @@ pub fn describe_collateral_risk(
         ),
     };
     let period_cost = config.compute_required_collateral(owed_count);
+    let mut amount = funds.collateral.to_string();
+    if funds.pending_deposit > 0 {
+        amount += &format!(" plus a pending deposit of {}", funds.pending_deposit);
+    }
+    if funds.debt > 0 {
+        amount += &format!(" less a debt of {}", funds.debt);
+    }
     Some(format!(
-        "collateral is low: {collateral}, and one missed period costs {period_cost}; {consequence}"
+        "collateral is low: {amount}, and one missed period costs {period_cost}; {consequence}"
     ))
 }
 

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::Result;
 use proofledger_client::{Client, OfferState};
-use proofledger_provider::{OfferReasons, format_slots};
+use proofledger_provider::{Funds, OfferReasons, format_slots};
 use proofledger_types::api::CertifiedOffers;
 use proofledger_types::{Offer, OfferOrigin, ProviderStatus, SlotContent};
 use serde::Serialize;
@@ -23,6 +23,7 @@ pub struct ExplainedOffer {
 pub async fn fetch_offers(
     client: &Client,
     status: &ProviderStatus,
+    funds: Funds,
     state_directory: Option<&Path>,
 ) -> Result<Vec<ExplainedOffer>> {
     if status.offers.is_none() {
@@ -30,7 +31,10 @@ pub async fn fetch_offers(
     }
     let CertifiedOffers { proof, offers, .. } =
         client.get_certified_offers(status.provider).await?;
-    let is_covered = proof.status.can_accept_offer(client.chain().latest_epoch().config());
+    let covered_count =
+        client.chain().latest_epoch().config().count_covered_slots(funds.compute_cover());
+    let accepted_count = offers.iter().filter(|offer| offer.is_accepted).count() as u64;
+    let is_covered = covered_count > u64::from(proof.status.owed_count) + accepted_count;
     let stored = state_directory.map(|path| OfferReasons::read_file(path, client.chain().id()));
     let mut reasons = stored.unwrap_or_default().reasons;
     let explain_offer = |offer: Offer| {

@@ -7,7 +7,7 @@ use anyhow::Result;
 use clap::Args;
 use proofledger_client::Client;
 use proofledger_provider::{
-    SlashHistory, describe_collateral_risk, describe_unsupported_version, format_slots,
+    Funds, SlashHistory, describe_collateral_risk, describe_unsupported_version, format_slots,
     is_challenge_at_risk,
 };
 use proofledger_types::api::ProviderAccount;
@@ -64,14 +64,12 @@ impl StatusArguments {
             format!("the status is of checkpoint {index}, but {latest_index} is certified")
         });
         let (config, provider_status) = (client.chain().latest_epoch().config(), &account.status);
+        let funds = Funds::new(provider_status.collateral, &balances);
         let report = StatusReport {
             balances,
-            offers: fetch_offers(client, provider_status, self.state_directory.as_deref()).await?,
-            collateral_risk: describe_collateral_risk(
-                config,
-                provider_status.collateral,
-                provider_status.owed_count,
-            ),
+            offers: fetch_offers(client, provider_status, funds, self.state_directory.as_deref())
+                .await?,
+            collateral_risk: describe_collateral_risk(config, funds, provider_status.owed_count),
             parameters: client.chain().latest_epoch().parameters(),
             history: fetch_history(client, &account).await?,
             round: status.consensus.round.max(account.checkpoint.commit_round),

@@ -93,6 +93,44 @@ fn genesis_of_another_chain_is_reported_and_every_alert_has_its_metric() {
 }
 
 #[test]
+fn collateral_warning_includes_debt_and_pending_deposits() {
+    let network = Network::start_with(ProofScheme::Token, |config| {
+        (config.parameters.period_rounds, config.parameters.response_window_rounds) = (100, 250);
+        config.parameters.slash_amount = INITIAL_COLLATERAL / 3;
+    });
+    // The challenge expires after the missed period has taken all collateral.
+    let directory = &network.directory;
+    directory.run_command(&format!("{CHALLENGE_COMMAND} --slot 0 --no-wait"));
+    wait_until(|| directory.query_json(STATUS_COMMAND)["debt"] != 0);
+    let debt = directory.query_json(STATUS_COMMAND)["debt"].as_u64().unwrap();
+    let mut agent = network.start_agent(0, METRICS_OPTION);
+    agent.wait_for_output(&format!("{debt} is a debt"));
+    assert_eq!(fetch_metric(&agent, "debt"), debt);
+
+    directory.run_command(&format!("market add-collateral --provider 0 --amount {}", debt / 2 * 5));
+    agent.wait_for_output(&format!(" less a debt of {debt}, and one missed period"));
+    directory.assert_output(STATUS_COMMAND, &format!(" less a debt of {debt}"));
+}
+
+#[test]
+fn pending_deposit_ends_the_collateral_warning() {
+    let network = Network::start_with(ProofScheme::Token, |config| {
+        config.parameters.period_rounds = 36_000;
+        config.parameters.slash_amount = INITIAL_COLLATERAL / 4;
+    });
+    let (directory, mut agent) = (&network.directory, network.start_agent(0, METRICS_OPTION));
+    agent.wait_for_output("collateral is low");
+    directory.run_command("market add-collateral --provider 0 --amount 7");
+    agent.wait_for_output("plus a pending deposit of 7, and one missed period");
+    directory.assert_output(STATUS_COMMAND, "plus a pending deposit of 7");
+    directory
+        .run_command(&format!("market add-collateral --provider 0 --amount {INITIAL_COLLATERAL}"));
+    wait_until(|| fetch_metric(&agent, "collateral_low") == 0);
+    assert_eq!(fetch_metric(&agent, "pending_deposit"), INITIAL_COLLATERAL.0 + 7);
+    assert_eq!(directory.query_json(STATUS_COMMAND)["is_collateral_low"], false);
+}
+
+#[test]
 fn rejected_tls_certificate_is_reported() {
     let network = Network::start(ProofScheme::Token);
     let rcgen::CertifiedKey { cert, signing_key } =
