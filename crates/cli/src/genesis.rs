@@ -9,14 +9,17 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use clap::{Args, ValueEnum};
 use proofledger_types::{
-    Chain, Genesis, LATEST_PROTOCOL_VERSION, Parameters, ProofScheme, PublicKey, Registry,
+    Chain, Digest, Genesis, LATEST_PROTOCOL_VERSION, Parameters, ProofScheme, PublicKey, Registry,
     SignatureMode, SlotRecord, ValidatorEntry, files,
 };
 
 use self::input::{Identifiers, read_records, read_validators};
 use self::market_checks::{check_unique_keys, warn_about_uncovered_slots};
 use crate::parameters;
-use crate::rows::parse_public_key;
+use crate::rows::{CsvRecord, parse_hex, parse_public_key};
+
+/// Before a network exists, `provider index` prints this column beside the BLAKE3 digest.
+const COMPACT_COLUMN: &str = "compact_commitment";
 
 /// Found a network: write genesis.json and registry.bin
 ///
@@ -33,9 +36,9 @@ pub struct GenesisArguments {
     /// The name of the network
     #[arg(long)]
     name: String,
-    /// The evidence that proofs and responses carry; a slot keeps its scheme
-    #[arg(long, default_value = "compact")]
-    proof_scheme: ProofSchemeArgument,
+    /// The evidence that proofs and responses carry; a slot keeps its scheme [default: compact]
+    #[arg(long)]
+    proof_scheme: Option<ProofSchemeArgument>,
     /// The public files from `keygen --validator`; their order gives the validator indexes
     #[arg(long, value_name = "FILE", required = true, num_args = 1..)]
     validators: Vec<PathBuf>,
@@ -45,7 +48,8 @@ pub struct GenesisArguments {
     /// CSV files with the columns provider, public_key, collateral
     #[arg(long, value_name = "FILE", num_args = 1..)]
     providers: Vec<PathBuf>,
-    /// CSV files from `provider index`: provider, commitment, size_bytes and optionally slot
+    /// CSV files from `provider index`: provider, commitment, size_bytes and optionally slot.
+    /// Under `compact`, a column compact_commitment replaces commitment
     #[arg(long, value_name = "FILE", num_args = 1.., requires = "providers")]
     slots: Vec<PathBuf>,
     /// CSV files with the columns customer, public_key, challenge_quota
@@ -89,10 +93,11 @@ impl GenesisArguments {
             "{} exists already; remove it or choose another --output-directory",
             genesis_file.display()
         );
-        let defaults = Parameters::default().with_scheme(self.proof_scheme.into());
+        let scheme = self.proof_scheme.map_or(ProofScheme::Compact, Into::into);
+        let defaults = Parameters::default().with_scheme(scheme);
         let parameters = parameters::apply_assignments(defaults, &self.assignments)?;
         let validators = read_validators(&self.validators)?;
-        let registry = self.read_registry()?;
+        let registry = self.read_registry(parameters.proof_scheme)?;
         check_unique_keys("provider", registry.providers.iter().map(|record| record.public_key))?;
         check_unique_keys("customer", registry.customers.iter().map(|record| record.public_key))?;
         let chain = Chain::new(Genesis {
@@ -114,18 +119,29 @@ impl GenesisArguments {
         print_summary(&chain, &registry)
     }
 
-    fn read_registry(&self) -> Result<Registry> {
-        let providers = read_records(&self.providers, Identifiers::Required, |_| Ok(()))?;
-        let customers = read_records(&self.customers, Identifiers::Required, |_| Ok(()))?;
-        let slots = read_records(
-            &self.slots,
-            Identifiers::Optional,
-            |&SlotRecord { provider, .. }| {
-                let is_known = provider.to_usize() < providers.len();
-                ensure!(is_known, "provider {provider} is not in the --providers file");
-                Ok(())
-            },
-        )?;
+    fn read_registry(&self, scheme: ProofScheme) -> Result<Registry> {
+        let providers = read_records(&self.providers, Identifiers::Required, CsvRecord::parse_row)?;
+        let customers = read_records(&self.customers, Identifiers::Required, CsvRecord::parse_row)?;
+        let mut unlabeled_count = 0;
+        let slots = read_records(&self.slots, Identifiers::Optional, |row| {
+            let mut record = SlotRecord::parse_row(row)?;
+            let (provider, is_known) =
+                (record.provider, record.provider.to_usize() < providers.len());
+            ensure!(is_known, "provider {provider} is not in the --providers file");
+            if scheme == ProofScheme::Compact && row.has_value(COMPACT_COLUMN) {
+                record.content.commitment = Digest(row.parse_field(COMPACT_COLUMN, parse_hex)?);
+            } else {
+                unlabeled_count += 1;
+            }
+            Ok(record)
+        })?;
+        if self.proof_scheme.is_none() && unlabeled_count > 0 {
+            print_diagnostic!(
+                "warning: {unlabeled_count} slots have no {COMPACT_COLUMN}, so their commitment is \
+                 taken as one of the compact scheme. If it is a BLAKE3 digest, they will be slashed: \
+                 index the files again, or pass --proof-scheme merkle"
+            );
+        }
         Ok(Registry { providers, customers, slots })
     }
 }

@@ -61,7 +61,7 @@ pub fn parse_public_key(text: &str) -> Result<PublicKey> {
     Ok(public_key)
 }
 
-fn parse_hex(text: &str) -> Result<[u8; 32]> {
+pub fn parse_hex(text: &str) -> Result<[u8; 32]> {
     let mut bytes = [0; 32];
     let result = hex::decode_to_slice(text, &mut bytes);
     ensure!(result.is_ok(), "expected 64 hexadecimal digits");

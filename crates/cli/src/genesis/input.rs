@@ -10,7 +10,7 @@ use proofledger_types::ValidatorEntry;
 
 use crate::keygen::{parse_api_url, parse_peer_address};
 use crate::rows::CsvRecord;
-use crate::table::{BYTE_ORDER_MARK, read_table};
+use crate::table::{BYTE_ORDER_MARK, Row, read_table};
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Identifiers {
@@ -46,7 +46,7 @@ fn read_validator_file(path: &Path) -> Result<Vec<ValidatorEntry>> {
 pub fn read_records<T: CsvRecord>(
     paths: &[PathBuf],
     identifiers: Identifiers,
-    check_record: impl Fn(&T) -> Result<()>,
+    mut parse_row: impl FnMut(&Row) -> Result<T>,
 ) -> Result<Vec<T>> {
     let (column, is_required) = (T::COLUMNS[0], identifiers == Identifiers::Required);
     let required_columns = if is_required { T::COLUMNS } else { &T::COLUMNS[1..] };
@@ -55,8 +55,7 @@ pub fn read_records<T: CsvRecord>(
         read_table(path, required_columns, |row| {
             let is_numbered = is_required || row.has_value(column);
             let identifier = is_numbered.then(|| row.parse_integer::<u32>(column)).transpose()?;
-            let record = T::parse_row(row)?;
-            check_record(&record)?;
+            let record = parse_row(row)?;
             match identifier {
                 Some(identifier) => numbered.push((identifier as usize, path, row.number, record)),
                 None => unnumbered.push(record),
