@@ -14,6 +14,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::ClientError;
 use crate::certificates::VerifiedCache;
+use crate::challenge_batches::ChallengeQueues;
 use crate::credentials::Credentials;
 use crate::endpoint::{Endpoint, build_connector};
 use crate::health::CheckHistory;
@@ -40,6 +41,9 @@ pub struct ClientConfig {
     /// The pause after a request with five or more submissions to one validator, during which the
     /// next request fills. Fewer proofs or responses give a proportionally shorter pause.
     pub batch_interval: Duration,
+    /// The pause after a batch of a customer's challenges, during which its next ones collect under
+    /// one signature. A single challenge gives half of it.
+    pub challenge_batch_interval: Duration,
     /// For how long a validator's word for a challenge identifier is accepted after more than 1/3
     /// of stake has confirmed one of its answers. With zero, every identifier is confirmed.
     pub challenge_audit_interval: Duration,
@@ -53,6 +57,7 @@ impl Default for ClientConfig {
             request_timeout: Duration::from_secs(10),
             retry_timeout: Duration::from_secs(30),
             batch_interval: Duration::from_millis(10),
+            challenge_batch_interval: Duration::from_millis(200),
             challenge_audit_interval: Duration::from_secs(5),
         }
     }
@@ -99,6 +104,7 @@ pub(crate) struct Shared {
     pub proof_permits: Semaphore,
     pub acceptance_permits: Semaphore,
     pub verdict_chunks: ChunkCache,
+    pub challenge_queues: ChallengeQueues,
     /// A lower bound. The lock serializes this client's market operations.
     pub next_market_sequence: tokio::sync::Mutex<u64>,
     /// Apart from `statistics`, because it changes with every submission.
@@ -192,6 +198,7 @@ impl Client {
             proof_permits: Semaphore::new(MAX_PROOF_THREADS),
             acceptance_permits: Semaphore::new(MAX_ACCEPTANCE_THREADS),
             verdict_chunks: ChunkCache::default(),
+            challenge_queues: ChallengeQueues::default(),
             next_market_sequence: tokio::sync::Mutex::new(0),
             submission_count: AtomicU64::new(0),
             statistics: Mutex::default(),

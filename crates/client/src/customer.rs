@@ -8,7 +8,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::submit_outcomes::{Trust, is_undecided};
 use crate::submit_queue::Group;
-use crate::{Client, ClientError};
+use crate::{Client, ClientError, ItemOutcome};
 
 /// What the next market operation depends on. Each count is also the next unused identifier.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -21,7 +21,8 @@ pub struct MarketStatus {
 
 impl Client {
     /// Files a challenge against `slot`, and returns its identifier once it is committed. Pass
-    /// `Obligation::Response { challenge }` to [`Self::wait_for_verdict`] to follow it.
+    /// `Obligation::Response { challenge }` to [`Self::wait_for_verdict`] to follow it. A customer's
+    /// concurrent calls share signatures.
     ///
     /// A rejection needs more than 1/3 of stake, except `overloaded`. So does the identifier,
     /// except as `ClientConfig::challenge_audit_interval` allows. After
@@ -38,9 +39,9 @@ impl Client {
         let mut min_round = Round(0);
         loop {
             let round = self.wait_for_recent_round(min_round, deadline).await?;
-            let (nonce, expiry_round) = (rand::random(), round + lifetime);
-            let body = SubmissionBody::Challenge { customer, slot, nonce, expiry_round };
-            match self.deliver_agreed(body, key).await {
+            let (result, expiry_round) =
+                self.deliver_challenge(customer, key, slot, round + lifetime).await;
+            match result.and_then(require_acceptance) {
                 Ok(ItemResult::Filed { challenge }) => return Ok(challenge),
                 Ok(other) => unreachable!("{other:?} passed as the result of a challenge"),
                 Err(ClientError::Rejected(Rejection::TooLate)) if Instant::now() < deadline => {
@@ -101,7 +102,9 @@ impl Client {
         loop {
             let sequence = self.get_market_status().await?.market_sequence.max(*next_sequence);
             let body = SubmissionBody::Market { sequence, operation: operation.clone() };
-            let result = match self.deliver_agreed(body, key).await {
+            let outcomes = self.deliver_agreed(body, key).await;
+            let result = match outcomes.and_then(|outcomes| require_acceptance(outcomes[0].result))
+            {
                 Ok(_) => Ok(()),
                 Err(error) => Err(self.classify_market_error(sequence, error).await),
             };
@@ -164,16 +167,20 @@ impl Client {
         }
     }
 
-    async fn deliver_agreed(
+    pub(crate) async fn deliver_agreed(
         &self,
         body: SubmissionBody,
         key: &SigningKey,
-    ) -> Result<ItemResult, ClientError> {
+    ) -> Result<Vec<ItemOutcome>, ClientError> {
         let group = Group::new(body.sign(self.chain(), key), false)?;
-        match self.deliver_group(group, Trust::OneThirdOfStake).await?[0].result {
-            ItemResult::Rejected { reason } => Err(ClientError::Rejected(reason)),
-            result => Ok(result),
-        }
+        self.deliver_group(group, Trust::OneThirdOfStake).await
+    }
+}
+
+fn require_acceptance(result: ItemResult) -> Result<ItemResult, ClientError> {
+    match result {
+        ItemResult::Rejected { reason } => Err(ClientError::Rejected(reason)),
+        result => Ok(result),
     }
 }
 

@@ -10,6 +10,7 @@
 
 mod batch_queue;
 mod certificates;
+mod challenge_batches;
 mod client;
 mod credentials;
 mod customer;

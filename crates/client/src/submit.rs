@@ -166,6 +166,8 @@ impl Call<'_> {
             for supporter in self.delivery.iter_supporters(result).filter(|_| is_filed) {
                 shared.get_link(supporter).checks.lock().audited_at = Some(context.now);
             }
+            // Another item of the group may still lack support.
+            self.doubted_result = None;
             return true;
         }
         let is_first = self.doubted_result.replace(result).is_none();

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use proofledger_types::api::{ItemResult, Rejection};
-use proofledger_types::{Committee, Receipt, ValidatorIndex};
+use proofledger_types::{ChallengeId, Committee, Digest, Receipt, ValidatorIndex, encode};
 
 use crate::policy::{Answer, is_conclusive};
 
@@ -38,6 +38,11 @@ pub(crate) fn is_undecided(result: ItemResult) -> bool {
     matches!(result, ItemResult::Rejected { reason: Rejection::Undecided | Rejection::Unknown })
 }
 
+fn digest_results(results: &[ItemResult]) -> ItemResult {
+    let digest = Digest::hash_bytes(&encode(results));
+    ItemResult::Filed { challenge: ChallengeId(u64::from_le_bytes(digest.0.as_chunks().0[0])) }
+}
+
 #[derive(Default)]
 pub(crate) struct GroupOutcomes {
     /// The last answer of each validator.
@@ -48,6 +53,8 @@ pub(crate) struct GroupOutcomes {
 
 impl GroupOutcomes {
     /// Returns the result that stands for the group: the worst for any item that was not settled.
+    /// If that is a filed challenge, its identifier is a digest of all results, so that two
+    /// validators support each other only if they agree on every identifier.
     pub fn add_answer(
         &mut self,
         committee: &Committee,
@@ -78,7 +85,10 @@ impl GroupOutcomes {
                 None => self.items.push(item),
             }
         }
-        worst
+        match worst {
+            ItemResult::Filed { .. } => digest_results(&answer.results),
+            _ => worst,
+        }
     }
 
     pub fn is_settled(&self) -> bool {

@@ -8,6 +8,15 @@ use proofledger_types::*;
 
 use crate::network::*;
 
+fn answer_certificate(request: &Request) -> Response {
+    let (index, commit_round) = (CheckpointIndex(1), Round(50));
+    encode_response(&request.certify_checkpoint(Checkpoint {
+        index,
+        commit_round,
+        ..Default::default()
+    }))
+}
+
 async fn start_network(
     first_result: ItemResult,
     honest_result: ItemResult,
@@ -15,11 +24,7 @@ async fn start_network(
     Network::start(move |request| match request.uri.path() {
         "/v1/submissions" if request.validator == FIRST => request.answer_items(first_result),
         "/v1/submissions" => request.answer_items(honest_result),
-        _ => encode_response(&request.certify_checkpoint(Checkpoint {
-            index: CheckpointIndex(1),
-            commit_round: Round(50),
-            ..Default::default()
-        })),
+        _ => answer_certificate(request),
     })
     .await
 }
@@ -185,4 +190,45 @@ async fn market_operation_is_rejected_only_if_it_cannot_be_applied() {
         assert_eq!(message.contains("was rejected"), is_final, "{message}");
         assert_eq!(message.contains("market sequence above 3"), !is_final, "{message}");
     }
+}
+
+/// Files challenges to slots 0 to 39 at once. An honest validator refuses slot 5 if `has_rejection`,
+/// and gives any other the identifier of its slot. The first choice lies about the last item of a batch.
+async fn file_concurrent_challenges(has_rejection: bool) {
+    let (network, client) = Network::start(move |request| {
+        if request.uri.path() != "/v1/submissions" {
+            return answer_certificate(request);
+        }
+        let results = request.submissions.iter().flat_map(|Submission { body, .. }| {
+            (0..body.count_items()).map(|index| match body.get_challenge(index).unwrap().slot.0 {
+                5 if has_rejection => ItemResult::Rejected { reason: Rejection::UnknownSlot },
+                _ if request.validator == FIRST && index > 0 && index == body.count_items() - 1 => {
+                    ItemResult::Filed { challenge: ChallengeId(999) }
+                }
+                slot => ItemResult::Filed { challenge: ChallengeId(slot.into()) },
+            })
+        });
+        encode_response(&SubmitResponse { results: results.collect(), receipt: None })
+    })
+    .await;
+    let key = derive_client_key();
+    // The second pass would believe the first choice if the first pass had counted as its audit.
+    for _ in 0..2 {
+        let calls = (0..40).map(|slot| client.file_challenge(CustomerId(0), &key, SlotId(slot)));
+        for (result, slot) in futures::future::join_all(calls).await.into_iter().zip(0..) {
+            match result {
+                Err(ClientError::Rejected(Rejection::UnknownSlot)) => assert_eq!(slot, 5),
+                result => assert_eq!(result.unwrap(), ChallengeId(slot)),
+            }
+        }
+    }
+    let requests = network.list_requests("/v1/submissions");
+    let submissions = requests.iter().flat_map(|request| &request.submissions);
+    assert_eq!(submissions.map(|submission| submission.body.count_items()).max(), Some(16));
+}
+
+#[tokio::test]
+async fn batched_challenges_get_their_own_results_past_a_false_identifier() {
+    file_concurrent_challenges(false).await;
+    file_concurrent_challenges(true).await;
 }
