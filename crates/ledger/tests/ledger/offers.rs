@@ -86,6 +86,9 @@ fn acceptance_needs_the_evidence_of_its_provider_offer_and_period() {
     assert_ne!(compute_token(offer), compute_token(Offer { provider: ProviderId(0), ..offer }));
     harness.assert_rejected(&forge_evidence(first.clone()), Rejection::InvalidEvidence);
     harness.assert_rejected(&replace_provider(first.clone(), 0), Rejection::UnknownOffer);
+    harness
+        .commit_in_next_round(&[forge_evidence(first.clone()), replace_provider(first.clone(), 0)]);
+    assert_eq!(harness.get_offer(3), Some(offer));
 
     let renewal = harness.build_operations(&[ReleaseSlot { slot: SlotId(3) }, build_move(3, 1)]);
     harness.commit_in_next_round(&[renewal, vec![first.clone()]].concat());

@@ -1,13 +1,15 @@
-//! Protocol version 1 gives the results of release 0.1.0, bit for bit.
+//! Protocol versions 1 and 2 give the results of their releases, bit for bit.
 //!
-//! That release computed [`EXPECTED_DIGESTS`] from the same histories, so neither they nor the
-//! generator may change.
+//! Those releases computed the expected digests from the same histories, so neither the digests nor
+//! the generator may change.
 
+use proofledger_ledger::PayloadHeader;
 use proofledger_types::*;
 
 use crate::harness::*;
 
 const COMMIT_COUNT: usize = 1500;
+/// Computed by b134e3c.
 const EXPECTED_DIGESTS: [&str; 6] = [
     "1655b7feeaf941949455965c662f8fe5e9ccf3efc379376af4276123d51c9f14",
     "9c4ea42b04c59517786be924b6a7651b5d54b3d646bca93cb43dc28d39a095c1",
@@ -15,6 +17,16 @@ const EXPECTED_DIGESTS: [&str; 6] = [
     "611147ecb05fd42342ecad5582e5c8b15cd949d6f0e48f29c754ea01bdc134c0",
     "fbafa9c2925454b9cdef1ab306bb3a457fdc43a898c62118a5dfa1239e8c4bfa",
     "549892b071de137dabf189eb48cf18754271b4ce06a1727e8bc092a6d3821a71",
+];
+
+/// Computed by 3e8063d.
+const EXPECTED_UPGRADE_DIGESTS: [&str; 6] = [
+    "b6c28871e387def1d97774e032cf80d97ebcf62629f2bb4785eef782466d9715",
+    "26f183b30a8fc8f392eddf3f63d00d886d3ae6778d906c40c00e37f1fa3b0ea5",
+    "47a4c02ba3df62d709be199e135087d27c895176fd99965cd5e634f223eb77ec",
+    "2bf0fb701038c72b2d535d92c2397e1560e969d790140270d47df5be631040b1",
+    "e528fa2002369a4494d09bf17ac0e45fd635cfede743e852f4229b0e140de9c3",
+    "9cf31f32cb572217a84e316af723230f2b2fcf78fcdf00bee4bfe84da4d81a33",
 ];
 
 /// Returns a chain that starts in `version`, with four validators of the given `stakes`.
@@ -36,7 +48,7 @@ struct History {
 }
 
 impl History {
-    fn new(seed: u64) -> Self {
+    fn new(version: ProtocolVersion, seed: u64) -> Self {
         let parameters = Parameters {
             period_rounds: 8 + 13 * seed,
             response_window_rounds: 60 - 11 * seed,
@@ -48,7 +60,7 @@ impl History {
         let mut registry = SEED.build_registry(3, 2, (0..20).map(|slot| ProviderId(slot % 3)));
         registry.providers[0].collateral = Amount(1050);
         registry.customers[1].challenge_quota = 1;
-        let harness = start_in_version(1, parameters, [7, 1, 1, 1], registry);
+        let harness = start_in_version(version, parameters, [7, 1, 1, 1], registry);
         Self { random_state: Digest::hash_value("seed", &seed), harness }
     }
 
@@ -143,31 +155,89 @@ impl History {
         payloads
     }
 
-    /// Returns a digest of every ignored block and checkpoint. Checkpoints cover the verdicts, the
-    /// slashes, the provider statuses and the snapshots.
+    /// Executes a commit, and returns a digest of `previous` and of its results. Its checkpoint covers
+    /// the verdicts, the slashes, the provider statuses and the snapshots.
+    fn hash_commit(&mut self, previous: Digest, extra_payload: Option<Vec<u8>>) -> Digest {
+        let max_gap = match self.draw_below(200) {
+            0 => 400,
+            1..6 => 60,
+            _ => 2,
+        };
+        let gap = u64::from(1 + self.draw_below(max_gap));
+        let round = self.harness.get_status().commit_round + gap;
+        let mut payloads = self.generate_payloads();
+        payloads.extend(extra_payload);
+        let output = self.harness.commit_payloads(round, &payloads);
+        let checkpoint = output.records.last().map(|record| &record.checkpoint);
+        Digest::hash_value(
+            "commit",
+            &(previous, output.ignored_blocks, checkpoint, output.snapshot),
+        )
+    }
+
     fn compute_digest(mut self) -> Digest {
-        let mut digest = Digest::default();
-        for _ in 0..COMMIT_COUNT {
-            let max_gap = match self.draw_below(200) {
-                0 => 400,
-                1..6 => 60,
-                _ => 2,
-            };
-            let gap = u64::from(1 + self.draw_below(max_gap));
-            let round = self.harness.get_status().commit_round + gap;
-            let payloads = self.generate_payloads();
-            let output = self.harness.commit_payloads(round, &payloads);
-            let checkpoint = output.records.last().map(|record| &record.checkpoint);
-            let results = (digest, output.ignored_blocks, checkpoint, output.snapshot);
-            digest = Digest::hash_value("commit", &results);
-        }
+        let digest =
+            (0..COMMIT_COUNT).fold(Digest::default(), |digest, _| self.hash_commit(digest, None));
         assert!(self.harness.list_slashes().len() > 100, "the history must be eventful");
         digest
+    }
+
+    /// Returns a payload that announces the next version, accepts an offer and, if `is_due`, schedules
+    /// that version.
+    fn generate_upgrade_payload(&mut self, is_due: bool) -> Vec<u8> {
+        let slot = SlotId(self.draw_below(self.harness.get_status().slot_count));
+        let ledger = self.harness.read_ledger();
+        let (period, protocol_version) =
+            (ledger.get_status().period, ledger.epoch().config().version + 1);
+        let mut bodies = Vec::from_iter(ledger.get_offer(slot).map(|offer| {
+            let evidence =
+                Evidence::Token(offer.to_statement(ledger.epoch(), period).compute_token());
+            let acceptances = vec![SlotAcceptance { slot, sequence: offer.sequence, evidence }];
+            SubmissionBody::Acceptances { provider: offer.provider, period, acceptances }
+        }));
+        if is_due && ledger.get_scheduled_upgrade().is_none() {
+            let operation = MarketOperation::ScheduleUpgrade { protocol_version, first_period: 0 };
+            let sequence = ledger.get_status().market_sequence;
+            bodies.push(SubmissionBody::Market { sequence, operation });
+        }
+        let votes = vec![Vote::announce_version(protocol_version)];
+        let header_length = encode(&PayloadHeader::default()).len();
+        let submissions = &self.harness.build_payload(None, &bodies)[header_length..];
+        [&encode(&PayloadHeader { votes, certificate: None }), submissions].concat()
+    }
+
+    /// Like [`Self::compute_digest`], up to the checkpoint that ends version 2.
+    fn compute_upgrade_digest(mut self) -> Digest {
+        let mut digest = Digest::default();
+        loop {
+            let next_epoch = (0..).find_map(|commit_count| {
+                self.harness.is_revealing = self.draw_below(4) > 0;
+                let payload = self.generate_upgrade_payload(commit_count > COMMIT_COUNT / 2);
+                digest = self.hash_commit(digest, Some(payload));
+                self.harness.executor.get_next_epoch()
+            });
+            if next_epoch.unwrap().protocol_version == 3 {
+                assert!(
+                    self.harness.list_missed_challenges().len() > 20,
+                    "the history must be eventful"
+                );
+                return digest;
+            }
+            self.harness.start_next_epoch();
+        }
     }
 }
 
 #[test]
 fn pseudo_random_histories_have_the_digests_of_the_first_release() {
-    let digests = [0, 1, 2, 3, 4, 5].map(|seed| History::new(seed).compute_digest().to_string());
+    let digests = [0, 1, 2, 3, 4, 5].map(|seed| History::new(1, seed).compute_digest().to_string());
     assert_eq!(digests, EXPECTED_DIGESTS);
+}
+
+#[test]
+fn histories_up_to_version_3_have_the_digests_of_the_second_release() {
+    let start_history = |seed: u64| History::new(1 + seed as u32 % 2, seed);
+    let digests =
+        [0, 1, 2, 3, 4, 5].map(|seed| start_history(seed).compute_upgrade_digest().to_string());
+    assert_eq!(digests, EXPECTED_UPGRADE_DIGESTS);
 }
