@@ -9,6 +9,7 @@ mod postponement;
 mod random;
 mod receipts;
 mod restart;
+mod rollback;
 mod witnesses;
 
 use std::collections::BTreeSet;
