@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 /// TLS and the limits of the client API.
 ///
-/// A client is one IPv4 address or one IPv6 /64 prefix. The defaults let one client be the gateway
-/// of thousands of providers.
+/// A client is a provider or a customer that has shown its credential, or else one IPv4 address or
+/// IPv6 /64 prefix. A gateway has the limits per client once for each account that it has shown.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ApiConfig {
@@ -18,8 +18,9 @@ pub struct ApiConfig {
     /// Open server-sent event streams.
     pub max_streams: usize,
     pub max_streams_per_client: usize,
-    /// Memory for the bodies of unanswered submissions and of large responses not yet sent.
+    /// The memory for submissions, again for queries, and again for the buffers of connections.
     pub max_buffered_bytes: usize,
+    /// All of one client's memory, including a fixed amount for each connection.
     pub max_buffered_bytes_per_client: usize,
     /// The sustained request rate. A client may send two seconds' worth at once.
     pub max_requests_per_second_per_client: NonZeroU32,
@@ -28,7 +29,7 @@ pub struct ApiConfig {
     pub header_timeout_ms: NonZeroU32,
     /// The time for a whole request body.
     pub body_timeout_ms: NonZeroU32,
-    /// A connection whose client accepts no response bytes for this long is closed.
+    /// A connection with a response that makes no progress for this long is closed.
     pub write_timeout_ms: NonZeroU32,
     /// A submitted item without a result after this long is reported as `undecided`.
     pub submit_timeout_ms: NonZeroU32,

@@ -33,9 +33,12 @@ const MAX_TLS_BUFFER_BYTES: usize = 16 << 10;
 const RESERVED_FILE_COUNT: u64 = 640;
 /// The time that requests in progress get after the shutdown signal.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
-const MAX_HEADER_BYTES: u32 = 32 << 10;
+const MAX_HTTP1_HEADER_BYTES: usize = 32 << 10;
+/// Lower, because a connection can hold one incomplete block of headers, in four times this memory.
+const MAX_HTTP2_HEADER_BYTES: u32 = 16 << 10;
 const MAX_HTTP2_STREAMS: u32 = 8192;
 /// The largest binary request fits in one stream window, so it never waits for a window update.
+/// Windows take no memory, because each poll of a connection empties the library's buffers.
 const HTTP2_STREAM_WINDOW_BYTES: u32 = 1 << 20;
 const HTTP2_CONNECTION_WINDOW_BYTES: u32 = 8 << 20;
 
@@ -132,14 +135,14 @@ impl Server {
         http.http1()
             .timer(TokioTimer::new())
             .header_read_timeout(header_timeout)
-            .max_buf_size(MAX_HEADER_BYTES as usize);
+            .max_buf_size(MAX_HTTP1_HEADER_BYTES);
         http.http2()
             .timer(TokioTimer::new())
             // No response is cached, so the header would only cost CPU time at both ends.
             .auto_date_header(false)
             .keep_alive_interval(header_timeout)
             .keep_alive_timeout(header_timeout)
-            .max_header_list_size(MAX_HEADER_BYTES)
+            .max_header_list_size(MAX_HTTP2_HEADER_BYTES)
             .max_concurrent_streams(MAX_HTTP2_STREAMS)
             // After a pause of this process, a gateway has cancelled all its requests at once.
             .max_pending_accept_reset_streams(MAX_HTTP2_STREAMS as usize)

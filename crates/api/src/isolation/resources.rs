@@ -23,6 +23,12 @@ const CONNECTION_BYTES: usize = 48 << 10;
 /// Charges may exceed a memory limit by this much, so that a client at its limit can read refusals.
 const CHARGE_HEADROOM_BYTES: usize = 8 << 20;
 
+/// Returns the resident memory of a response buffer. The allocator's size classes and huge pages
+/// add a third (journal/client-isolation.md).
+pub fn estimate_buffer_bytes(length: usize) -> usize {
+    length + length / 3
+}
+
 /// Something that a client holds for a while.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Resource {

@@ -39,7 +39,7 @@ async fn a_stream_or_large_response_over_the_limit_is_refused_until_another_ends
     for (suffix, status, code) in LIMIT_SCOPES {
         for (setting, path) in [
             (format!("max_streams{suffix} = 1"), "/v1/slashes/stream"),
-            (format!("max_buffered_bytes{suffix} = 380000"), LARGE_PAGE),
+            (format!("max_buffered_bytes{suffix} = 480000"), LARGE_PAGE),
         ] {
             let node = TestNode::start(&setting).await;
             let connection = node.connect().await;

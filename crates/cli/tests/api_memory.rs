@@ -1,0 +1,134 @@
+//! One address without a credential sends HTTP/2 requests to a real node, and reads nothing.
+
+use std::io::Write;
+use std::net::TcpStream;
+use std::time::Duration;
+
+use procfs::process::Process;
+use proofledger_client::{Client, ClientConfig};
+use proofledger_devnet::{Devnet, DevnetConfig};
+use proofledger_types::testnet::TestnetSeed;
+use proofledger_types::*;
+
+const SEED: TestnetSeed = TestnetSeed(1);
+const VALIDATOR: ValidatorIndex = ValidatorIndex(0);
+/// `max_buffered_bytes_per_client`, and half as much for the headroom of charges, the allocator's
+/// free memory and the node's own growth.
+const MAX_GROWTH_MIB: u64 = 96 + 48;
+/// The client preface, with `SETTINGS_INITIAL_WINDOW_SIZE = 0`, so that no response can be sent.
+const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\x06\x04\0\0\0\0\0\0\x04\0\0\0\0";
+const DATA: u8 = 0;
+const HEADERS: u8 = 1;
+const END_STREAM: u8 = 1;
+const END_HEADERS: u8 = 4;
+/// A connection has 32 pages in production or unsent, so its further requests for one wait.
+const PAGE_PATH: &str = "/v1/providers?limit=1";
+
+fn build_frame(frame_type: u8, flags: u8, request_index: u32, payload: &[u8]) -> Vec<u8> {
+    let (length, stream_id) = (payload.len() as u32, 2 * request_index + 1);
+    [&length.to_be_bytes()[1..], &[frame_type, flags], &stream_id.to_be_bytes(), payload].concat()
+}
+
+fn build_get_request(index: u32, path: &str, flags: u8, extra_headers: &[u8]) -> Vec<u8> {
+    let length = match path.len() {
+        length @ ..127 => vec![length as u8],
+        length => vec![127, (length - 127) as u8 | 128, ((length - 127) >> 7) as u8],
+    };
+    let block = [b"\x82\x86\x04", &length[..], path.as_bytes(), b"\x01\x04test", extra_headers];
+    build_frame(HEADERS, END_HEADERS | flags, index, &block.concat())
+}
+
+/// Returns 400 headers of one byte each. The first use adds `a: b` to the compression table.
+fn build_repeated_headers(is_first_use: bool) -> Vec<u8> {
+    [if is_first_use { &b"\x40\x01a\x01b"[..] } else { b"" }, &[0xbe; 400]].concat()
+}
+
+fn build_requests(count: u32, build_request: impl Fn(u32) -> Vec<u8>) -> Vec<u8> {
+    (0..count).flat_map(build_request).collect()
+}
+
+/// Sends `frames` on each of `connection_count` connections. Provider 0 has 1,000 open challenges.
+fn assert_memory_is_bounded(connection_count: usize, frames: &[u8]) {
+    let directory = tempfile::tempdir().unwrap();
+    let parameters = Parameters { response_window_rounds: 3000, ..Parameters::default() };
+    let binary = env!("CARGO_BIN_EXE_proofledger");
+    let config = DevnetConfig::new(directory.path(), binary, SEED, parameters, vec![Stake(1)]);
+    let registry = SEED.build_registry(1024, 1, [ProviderId(0); 1000]);
+    let mut devnet = Devnet::create(config, &registry).unwrap();
+    devnet.start_all().unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    runtime.block_on(devnet.wait_until_ready(Duration::from_secs(60))).unwrap();
+    let client = runtime.block_on(async {
+        let client = Client::new(devnet.chain().clone(), ClientConfig::default()).unwrap();
+        let key = SEED.derive_customer_seed(CustomerId(0)).to_signing_key();
+        let filings =
+            (0..1000).map(|slot| client.file_challenge(CustomerId(0), &key, SlotId(slot)));
+        futures::future::try_join_all(filings).await.unwrap();
+        client.stream_challenges(&[ProviderId(0)], 999).receive_event().await.unwrap();
+        client
+    });
+
+    let pid = devnet.get_validator(VALIDATOR).get_pid().unwrap();
+    let read_status = || Process::new(pid as i32).unwrap().status().unwrap();
+    let (initial_kib, url) =
+        (read_status().vmrss.unwrap(), &devnet.chain().genesis().validators[0].api_url);
+    let open_connection = |_| {
+        let mut stream = TcpStream::connect(url.trim_start_matches("http://")).unwrap();
+        // The node may close the connection first.
+        _ = stream.write_all(&[PREFACE, frames].concat());
+        stream
+    };
+    let _connections: Vec<_> = (0..connection_count).map(open_connection).collect();
+    // The node has handled all the input when its memory stops growing.
+    let mut peak_kib = 0;
+    while std::mem::replace(&mut peak_kib, read_status().vmhwm.unwrap()) + 1024 < peak_kib {
+        std::thread::sleep(Duration::from_secs(3));
+    }
+    let growth_mib = (peak_kib - initial_kib) >> 10;
+    assert!(growth_mib <= MAX_GROWTH_MIB, "the resident memory grew by {growth_mib} MiB");
+    runtime.block_on(client.get_status()).unwrap();
+}
+
+#[test]
+fn compressed_headers_of_waiting_requests() {
+    let build_request = |index| {
+        build_get_request(index, PAGE_PATH, END_STREAM, &build_repeated_headers(index == 0))
+    };
+    assert_memory_is_bounded(25, &build_requests(2000, build_request));
+}
+
+#[test]
+fn compressed_trailers_of_answered_requests() {
+    let requests = build_requests(2000, |index| build_get_request(index, "/v1/status", 0, &[]));
+    let trailers = build_requests(2000, |index| {
+        build_frame(HEADERS, END_HEADERS | END_STREAM, index, &build_repeated_headers(index == 0))
+    });
+    assert_memory_is_bounded(25, &[requests, trailers].concat());
+}
+
+#[test]
+fn bodies_of_waiting_requests() {
+    let frames = build_requests(40, |index| {
+        let body =
+            build_frame(DATA, 0, index, &[0; 16_384]).repeat(if index < 32 { 0 } else { 63 });
+        [build_get_request(index, PAGE_PATH, 0, &[]), body].concat()
+    });
+    assert_memory_is_bounded(100, &frames);
+}
+
+#[test]
+fn backlogs_of_challenge_streams() {
+    let path = "/v1/challenges/stream?providers=0";
+    let frames = build_requests(2000, |index| build_get_request(index, path, END_STREAM, &[]));
+    assert_memory_is_bounded(25, &frames);
+}
+
+#[test]
+fn subscriptions_and_statuses_of_many_providers() {
+    let providers: Vec<_> = (0..1024).map(|provider| provider.to_string()).collect();
+    for prefix in ["/v1/challenges/stream?cursor=1000000&", "/v1/certified-status?"] {
+        let path = format!("{prefix}providers={}", providers.join(","));
+        let frames = build_requests(2000, |index| build_get_request(index, &path, END_STREAM, &[]));
+        assert_memory_is_bounded(8, &frames);
+    }
+}
