@@ -41,3 +41,19 @@ Growth of resident memory over 5,000 connections of each kind, without TLS:
 | HTTP/2 after one request | 37 | no measurable increase |
 
 The first row may be low, because it ran first and could reuse memory that start-up had freed.
+
+## The publisher's work grew with the streams
+
+Waking streams directly cost challenges times subscribers on the evaluator's thread. Four addresses with 16,000 unread streams of
+1,024 providers each made every validator unready, and 7,129 honest slots were slashed. So the relay task is back, for another
+reason than the first time.
+
+| Option | Verdict |
+| --- | --- |
+| Only move the same loop to a task | Not built. 64,000 streams and 150 challenged providers a commit are 10 million unmetered steps on the thread that takes proofs |
+| Wake every stream at each commit, and let it check its providers | Not built. It is metered, but 10,000 idle streams would cost about 0.3 core |
+| **Registrations that fire once** | Chosen. The stream registers again in its own metered task, so clients pay for the relay's work in advance, and an unread stream is visited once |
+
+Registrations count as memory, at 72 bytes a provider. With the same attack, every validator stayed ready at 10 rounds a second,
+all 60,000 challenges were answered and nobody was slashed. Validator 0 used 0.38 core and 321 MiB (one run, with the accounting of
+client-isolation.md).

@@ -76,7 +76,7 @@ impl Metrics {
         let displaced_connections = Counter::default();
         prefixed.register(
             "displaced_connections",
-            "Connections closed for a client that was below its share",
+            "Connections closed to keep a client, or all of them, within a limit",
             displaced_connections.clone(),
         );
         Self { registry, request_durations, item_counts, receipt_latencies, displaced_connections }

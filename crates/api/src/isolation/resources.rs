@@ -100,7 +100,9 @@ impl ResourceTable {
         let (mut index, closed) = (self.index.lock(), CancellationToken::new());
         let client = index.get_client(ClientId::from_address(address));
         let id = index.add_connection(client.clone(), closed.clone());
-        self.enforce_limits(&mut index, &client, Resource::Connections);
+        for resource in [Resource::Connections, Resource::TransportBytes] {
+            self.enforce_limits(&mut index, &client, resource);
+        }
         Arc::new(Connection { table: self.clone(), id, client: client.into(), closed })
     }
 

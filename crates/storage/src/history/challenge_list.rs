@@ -15,7 +15,7 @@ use super::view::{Sequence, View, join_chunks};
 use super::{History, HistoryWriter, Result};
 use crate::HistoryError;
 
-/// The challenges that one page scans, in about 10 ms.
+/// The challenges that one page scans.
 const MAX_SCANNED_CHALLENGES: u64 = 1 << 21;
 /// The challenges that one step of the scan reads.
 const SCAN_STEP_CHALLENGES: u64 = 1 << 14;

@@ -151,3 +151,13 @@ fn all_memory_of_a_client_has_one_limit() {
     second.set_transport_bytes(1);
     assert_eq!([&first, &second].map(|each| each.closed.is_cancelled()), [true, false]);
 }
+
+#[test]
+fn new_connections_of_a_client_at_its_memory_limit_displace_its_largest() {
+    let table = build_table("");
+    let largest = connect_address(&table, 1);
+    let _query = largest.reserve_resource(Resource::QueryBytes, 95 << 20).unwrap();
+    let idle: Vec<_> = (0..200).map(|_| connect_address(&table, 1)).collect();
+    assert!(largest.closed.is_cancelled());
+    assert!(idle.iter().all(|connection| !connection.closed.is_cancelled()));
+}
