@@ -274,3 +274,9 @@ fn independent_operators_found_a_network_without_sharing_a_secret() {
         assert_eq!(explanation["verdict"], expected);
     }
 }
+
+#[test]
+fn the_release_number_names_the_latest_protocol_version() {
+    let expected = format!("proofledger 0.{}.", proofledger_types::LATEST_PROTOCOL_VERSION);
+    WorkingDirectory::new().assert_output("--version", &expected);
+}
