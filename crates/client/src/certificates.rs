@@ -5,7 +5,10 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use futures::stream::{FuturesUnordered, StreamExt};
-use proofledger_types::{CertifiedCheckpoint, Checkpoint, Digest, StakeTally, ValidatorIndex};
+use proofledger_types::api::NodeStatus;
+use proofledger_types::{
+    CertifiedCheckpoint, Checkpoint, Committee, Digest, StakeTally, ValidatorIndex,
+};
 use tokio::time::sleep;
 
 use crate::ClientError;
@@ -84,6 +87,9 @@ impl Shared {
         loop {
             self.sync_request.notified().await;
             while self.view.load().clock.needs_sync {
+                if self.view.load().clock.is_synced() {
+                    self.spawn_task(self.clone().bound_round());
+                }
                 tokio::join!(self.sync_clock(), sleep(self.timing.max_lag / 2));
             }
         }
@@ -109,6 +115,25 @@ impl Shared {
             tally.insert(committee, validator);
             if committee.exceeds_one_third(tally.stake()) {
                 return self.update_view(|view| view.clock.complete_sync(started_at));
+            }
+        }
+    }
+
+    /// Asks every validator for its round, until a quorum has answered.
+    async fn bound_round(self: Arc<Self>) {
+        let (started_at, committee) = (self.get_time(), self.chain.latest_epoch().committee());
+        let fetch_round = async |validator| {
+            let endpoint = &self.get_link(validator).endpoint;
+            let status = endpoint.fetch_json::<NodeStatus>("/v1/status").await.ok()?;
+            Some((status.consensus.round, validator))
+        };
+        let mut requests: FuturesUnordered<_> =
+            committee.iter_validators().map(fetch_round).collect();
+        let mut rounds = Vec::new();
+        while let Some(answer) = requests.next().await {
+            rounds.extend(answer);
+            if let Some(round) = committee.find_threshold(&mut rounds, Committee::is_quorum) {
+                return self.update_view(|view| view.clock.record_quorum_round(started_at, round));
             }
         }
     }

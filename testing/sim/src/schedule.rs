@@ -248,6 +248,12 @@ pub enum Attack {
     /// Repeats the last messages of an epoch in the next one, and presents an author's blocks of
     /// one round in the two epochs as an equivocation.
     ReplayOldEpoch,
+    /// Serves the SDK correctly until it starts, and then receipts and drops every submission.
+    /// `/v1/certificates/latest` advances by one checkpoint per `interval`. Beside `BadVotes`, the
+    /// attacker completes each such certificate from the honest votes and its own valid one.
+    LateCertificates {
+        interval: Duration,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -122,3 +122,35 @@ fn a_certificate_that_the_chain_has_not_ordered_is_the_checkpoint_to_confirm() {
     assert!(index >= certified["checkpoint"]["index"].as_u64().unwrap(), "{report}");
     network.directory.run_command(&format!("{command} --checkpoint {index}"));
 }
+
+/// The agents have seen periods that the recovered chain has yet to open, with other seeds.
+#[test]
+fn running_agents_follow_a_recovery_from_a_survivor_that_was_behind() {
+    let mut network = Network::start(ProofScheme::Merkle);
+    let mut agents = [0, 1].map(|provider| network.start_agent(provider, ""));
+    for agent in &mut agents {
+        agent.wait_for_output("confirms every proof period=0");
+    }
+    wait_until(|| network.directory.try_command("certificate --validator 3").is_ok());
+    network.devnet.get_validator(ValidatorIndex(3)).kill().unwrap();
+    for agent in &mut agents {
+        agent.wait_for_output("confirms every proof period=2");
+    }
+
+    network.kill_all();
+    network.copy_survivor_data("survivor");
+    for index in LOST_VALIDATORS {
+        network.devnet.get_validator(ValidatorIndex(index)).wipe_data().unwrap();
+        let command = format!("recover {} --from survivor", network.get_config_option(index));
+        let report = network.directory.try_command(&command).unwrap_err();
+        let checkpoint_index = report.split_whitespace().last().unwrap();
+        network.directory.run_command(&format!("{command} --checkpoint {checkpoint_index}"));
+    }
+    network.devnet.start_all().unwrap();
+    wait_until(|| network.query_consensus_status()["phase"] == "ready");
+    assert_eq!(network.collect_slashes(3), []);
+    for period in 1..=3 {
+        let certified = network.directory.query_json(&format!("certificate --period {period}"));
+        assert_eq!(certified["checkpoint"]["closed_period"]["is_void"], false);
+    }
+}

@@ -6,6 +6,7 @@
 //!
 //! A *synchronization* asks every validator for its newest certificate, and completes when more
 //! than 1/3 of stake has answered. It shows that nothing newer is available, and moves no date.
+//! Without a new certificate, only the rounds that a quorum reports show that the chain is slow.
 
 use std::time::Duration;
 
@@ -38,7 +39,7 @@ impl From<&Checkpoint> for CheckpointPosition {
     }
 }
 
-/// Extrapolates from one checkpoint, as if every round took its minimum interval.
+/// An upper bound on the chain's round, extrapolated as if every round took its minimum interval.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct RoundEstimate {
     round: Round,
@@ -60,7 +61,7 @@ impl RoundEstimate {
     /// Returns the highest round that the chain can have reached.
     pub fn get_round(self, timing: &Timing, now: Duration) -> Round {
         let elapsed = now.saturating_sub(self.time);
-        self.round + (elapsed.as_nanos() / timing.round_interval.as_nanos()) as u64
+        self.round.saturating_add((elapsed.as_nanos() / timing.round_interval.as_nanos()) as u64)
     }
 }
 
@@ -78,6 +79,8 @@ pub struct ChainClock {
     /// When the last completed synchronization started, and the head that it found.
     synced: Option<(Duration, CheckpointPosition)>,
     pub needs_sync: bool,
+    /// From the last rounds that a quorum has reported.
+    reported_rounds: Option<RoundEstimate>,
 }
 
 impl ChainClock {
@@ -91,6 +94,7 @@ impl ChainClock {
             first_observed_at: None,
             synced: None,
             needs_sync: false,
+            reported_rounds: None,
         }
     }
 
@@ -129,10 +133,41 @@ impl ChainClock {
         self.head_received_at = now;
 
         let round_count = position.commit_round.saturating_sub(previous.commit_round);
-        if let Some(sample) = elapsed.checked_div(round_count.try_into().unwrap_or(u32::MAX)) {
-            self.round_duration = (self.round_duration + sample.min(self.round_duration * 4)) / 2;
-            self.round_duration = self.round_duration.min(self.timing.round_interval * 64);
+        if round_count > 0 {
+            self.record_rounds(elapsed, round_count);
         }
+    }
+
+    /// The duration rises gradually and falls at once, because too high a value delays the fallback.
+    fn record_rounds(&mut self, elapsed: Duration, round_count: u64) {
+        let sample = elapsed / round_count.try_into().unwrap_or(u32::MAX);
+        let average = (self.round_duration + sample.min(self.round_duration * 4)) / 2;
+        let interval = self.timing.round_interval;
+        self.round_duration = average.min(sample).clamp(interval, interval * 64);
+    }
+
+    /// Records that a quorum, asked at `started_at`, has reported no round above `round`. The next
+    /// round but one needs a block of an honest member of that quorum, so it had not begun.
+    pub fn record_quorum_round(&mut self, started_at: Duration, round: Round) {
+        let bound = RoundEstimate { round: round.saturating_add(1), time: started_at };
+        match self.reported_rounds {
+            Some(previous) if previous.time >= started_at => return,
+            Some(previous) => {
+                let round_count = bound.round.saturating_sub(previous.round).max(1);
+                self.record_rounds(started_at - previous.time, round_count);
+            }
+            None => {}
+        }
+        self.reported_rounds = Some(bound);
+    }
+
+    /// Returns the lower of `estimate` and the bound from a quorum's rounds.
+    pub fn refine_estimate(&self, estimate: RoundEstimate) -> RoundEstimate {
+        let reported = self.reported_rounds.filter(|reported| {
+            reported.time > estimate.time
+                && reported.round < estimate.get_round(&self.timing, reported.time)
+        });
+        reported.unwrap_or(estimate)
     }
 
     /// Records that more than 1/3 of stake has answered the requests sent at `started_at`.

@@ -80,13 +80,19 @@ impl Delivery {
         self.iter_in_flight().any(|validator| !view.is_failing(validator))
     }
 
+    /// Returns whether an honest validator is among those whose attempt failed, before the last.
+    pub fn is_network_failing(&self, view: &NetworkView) -> bool {
+        self.attempts.len() == view.committee().size()
+            || view.exceeds_one_third(self.iter_validators(AttemptState::Failed).skip(1))
+    }
+
     /// Returns the delay of the retry after `result`. There is none after a final result, or while
     /// the failed requests can all be those to faulty validators.
     pub fn take_backoff(&mut self, view: &NetworkView, result: ItemResult) -> Duration {
-        let is_network_failing = self.attempts.len() == view.committee().size()
-            || view.exceeds_one_third(self.iter_validators(AttemptState::Failed).skip(1));
         self.failure_count += match result {
-            ItemResult::Rejected { reason: Rejection::NotReady } if !is_network_failing => {
+            ItemResult::Rejected { reason: Rejection::NotReady }
+                if !self.is_network_failing(view) =>
+            {
                 return Duration::ZERO;
             }
             ItemResult::Rejected { reason: Rejection::Overloaded } => 2,

@@ -1,6 +1,7 @@
 //! Delivers the batches of one session: each is kept, and sent again, until the session releases
 //! all its items.
 
+mod copies;
 mod load;
 mod retry;
 mod uplink;
@@ -13,11 +14,12 @@ use proofledger_types::api::{ItemResult, LoadTable, Rejection};
 use proofledger_types::{Obligation, QueueDelay, Round, ValidatorIndex};
 use smallvec::SmallVec;
 
+use self::copies::CopyWindow;
 use self::load::LoadView;
 use self::uplink::Uplink;
 use super::batch::BatchId;
 use super::chain_clock::RoundEstimate;
-use super::{Action, Answer, Attempt, Batch, Context, Delivery, Route, is_conclusive};
+use super::{Action, Answer, Attempt, Batch, Context, Delivery, Route, Targets, is_conclusive};
 
 /// Evidence that is sent this long after it was ready is marked as delayed.
 const DELAYED_AFTER: Duration = QueueDelay::SATURATED.to_duration();
@@ -31,10 +33,13 @@ pub(super) struct Deadline {
     pub certifiable_until: Duration,
 }
 
+/// The deadline, and the time at which the batch was queued. So a retry goes behind first sends.
+type QueueKey = (Round, Duration);
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Step {
     /// It waits for a window, with this key in `Sender::queue`.
-    Queued(Round),
+    Queued(QueueKey),
     /// It is queued again at `step_end`.
     Backoff,
     /// It times out at `step_end`.
@@ -52,6 +57,7 @@ struct Transfer {
     unreleased_count: usize,
     deadline: Deadline,
     ready_at: Duration,
+    sent_at: Duration,
     step: Step,
     step_end: Duration,
     /// The key in `Sender::timers`.
@@ -59,7 +65,7 @@ struct Transfer {
     delivery: Delivery,
     /// The results of each validator that has answered.
     answers: Vec<(ValidatorIndex, SmallVec<[ItemResult; 1]>)>,
-    /// The first target of the last send.
+    /// The target of the last send that was no copy.
     validator: ValidatorIndex,
     /// The time of the last plain receipt that no status has contradicted.
     receipted_at: Option<Duration>,
@@ -81,7 +87,7 @@ pub(super) struct Sender {
     pub retained_bytes: usize,
     transfers: BTreeMap<BatchId, Box<Transfer>>,
     next_id: BatchId,
-    queue: BTreeSet<(Round, BatchId)>,
+    queue: BTreeSet<(QueueKey, BatchId)>,
     timers: BTreeSet<(Duration, BatchId)>,
     /// The batches that wait for each validator's load table.
     checks: BTreeSet<(ValidatorIndex, BatchId)>,
@@ -90,6 +96,7 @@ pub(super) struct Sender {
     next_wide_query_at: Duration,
     load: LoadView,
     uplink: Uplink,
+    copies: CopyWindow,
 }
 
 impl Sender {
@@ -108,6 +115,7 @@ impl Sender {
             next_wide_query_at: Duration::ZERO,
             load: LoadView::default(),
             uplink: Uplink::default(),
+            copies: CopyWindow::default(),
         }
     }
 
@@ -121,13 +129,14 @@ impl Sender {
     ) -> BatchId {
         self.next_id += 1;
         self.retained_bytes += batch.byte_count;
-        self.queue.insert((deadline.round, self.next_id));
+        self.queue.insert(((deadline.round, now), self.next_id));
         let transfer = Transfer {
             batch,
             unreleased_count: item_count,
             deadline,
             ready_at: now,
-            step: Step::Queued(deadline.round),
+            sent_at: now,
+            step: Step::Queued((deadline.round, now)),
             step_end: Duration::MAX,
             timer_at: Duration::MAX,
             delivery: Delivery::default(),
@@ -151,6 +160,7 @@ impl Sender {
             self.retained_bytes -= transfer.batch.byte_count;
             self.timers.remove(&(transfer.timer_at, id));
             self.urgent_checks.remove(&id);
+            self.copies.remove_batch(id);
             self.set_step(id, &mut transfer, Step::Receipted, Duration::MAX);
             self.set_in_flight(&mut transfer, false);
         }
@@ -173,12 +183,12 @@ impl Sender {
 
     fn set_step(&mut self, id: BatchId, transfer: &mut Transfer, step: Step, end: Duration) {
         match std::mem::replace(&mut transfer.step, step) {
-            Step::Queued(round) => _ = self.queue.remove(&(round, id)),
+            Step::Queued(key) => _ = self.queue.remove(&(key, id)),
             Step::Checking(source) => _ = self.checks.remove(&(source, id)),
             _ => {}
         }
         match step {
-            Step::Queued(round) => _ = self.queue.insert((round, id)),
+            Step::Queued(key) => _ = self.queue.insert((key, id)),
             Step::Checking(source) => _ = self.checks.insert((source, id)),
             _ => {}
         }
@@ -206,9 +216,10 @@ impl Sender {
         let timeout = timeout * (1 << transfer.timeout_count.min(3));
         let timeout_at = self.limit_timeout(Context { now, view }, transfer, now + timeout);
         self.set_step(id, transfer, Step::Sent, timeout_at);
-        let Some(&first) = targets.first() else { return };
-        self.set_in_flight(transfer, true);
-        (transfer.validator, transfer.check_count) = (first, 0);
+        if !targets.is_empty() {
+            self.set_in_flight(transfer, true);
+            (transfer.sent_at, transfer.check_count) = (now, 0);
+        }
         for &validator in targets {
             transfer.delivery.record_send(validator);
             self.load.get_window(validator).flight_bytes += transfer.batch.byte_count;
@@ -226,22 +237,27 @@ impl Sender {
 
     /// Sends what the windows allow, in deadline order. Returns when to call `handle_timeout`.
     pub fn send_queued(&mut self, context: Context) -> Duration {
+        while let Some(id) = self.copies.pop_waiting() {
+            self.update_transfer(context, id, |sender, transfer| {
+                sender.decide_retry(context, id, transfer);
+            });
+        }
         while let Some(&(_, id)) = self.queue.first().filter(|_| self.uplink.has_room()) {
             let Transfer { batch, delivery, .. } = &*self.transfers[&id];
-            let target = if delivery.count_validators() > 0 {
-                let order = self.route.iter_by_stake(context.view, id);
-                delivery.iter_targets(context.view, order).next()
+            let targets = if delivery.count_validators() > 0 {
+                self.select_retry_targets(context, id)
             } else {
                 let byte_counts = (batch.byte_count, self.uplink.flight_bytes);
                 let obligation = batch.jobs[0].statement.obligation;
                 let is_response = matches!(obligation, Obligation::Response { .. });
                 match self.load.choose_validator(context, &self.route, byte_counts, is_response) {
                     None => break,
-                    choice => choice,
+                    Some(choice) => Targets::from_slice(&[choice]),
                 }
             };
             self.update_transfer(context, id, |sender, transfer| {
-                sender.send_batch(context, id, transfer, target.as_slice());
+                transfer.validator = *targets.first().unwrap_or(&transfer.validator);
+                sender.send_batch(context, id, transfer, &targets);
             });
         }
         if context.view.config().uses_streams && self.load.take_refresh_request(context.now) {
@@ -261,20 +277,26 @@ impl Sender {
         let is_refused = |reason| has_result(ItemResult::Rejected { reason });
         let (window, byte_count) =
             (self.load.get_window(attempt.validator), attempt.batch.byte_count);
-        if is_refused(Rejection::Overloaded) || is_refused(Rejection::Undecided) {
+        if [Rejection::Overloaded, Rejection::Undecided, Rejection::NotReady]
+            .into_iter()
+            .any(is_refused)
+        {
             window.record_report(now, byte_count, QueueDelay::SATURATED);
         } else if has_result(ItemResult::Receipted) {
             window.record_report(now, byte_count, answer.queue_delay);
             let latency = now - attempt.sent_at;
             view.record_latency(now, latency, answer.certified.is_some());
             let link_latency = latency.saturating_sub(answer.queue_delay.to_duration());
-            self.uplink.record_receipt(attempt.flight_bytes, link_latency);
+            self.uplink.record_receipt(now, attempt, link_latency);
         }
         window.flight_bytes -= byte_count;
         let Some(transfer) = self.transfers.get_mut(&attempt.id) else { return };
         transfer.answers.retain(|entry| entry.0 != attempt.validator);
         transfer.answers.push((attempt.validator, answer.results.clone()));
         if has_result(ItemResult::Receipted) {
+            if self.copies.record_receipt(attempt.id, attempt.validator == transfer.validator) {
+                self.route.add_suspect(context, transfer.validator);
+            }
             for validator in transfer.delivery.iter_in_flight() {
                 // Another validator has answered a later request, so the silence is not the client's.
                 if std::mem::take(&mut self.load.get_window(validator).is_silent) {

@@ -177,17 +177,16 @@ impl Session {
     }
 
     fn get_deadline(&self, Context { view, .. }: Context, pending: &Pending) -> Deadline {
-        let (config, rounds) = (view.config(), self.sender.rounds);
+        let (config, rounds) = (view.config(), view.clock.refine_estimate(self.sender.rounds));
         let margin_rounds = config.min_author_promise_rounds + ESTIMATE_MARGIN_ROUNDS;
         let certifiable_until = match config.uses_streams {
             true => rounds.get_time_before(&view.timing, pending.deadline_round, margin_rounds),
             false => Duration::ZERO,
         };
-        // If the stream was late, a status shows the true deadline.
-        let streamed_round = rounds.get_round(&view.timing, pending.learned_at)
-            + config.parameters.response_window_rounds;
-        let round = if pending.is_certified { pending.deadline_round } else { streamed_round };
-        Deadline { round, certifiable_until }
+        Deadline {
+            round: pending.streamed_round.unwrap_or(pending.deadline_round),
+            certifiable_until,
+        }
     }
 
     pub fn is_subscribed(&self, validator: ValidatorIndex) -> bool {
@@ -208,7 +207,10 @@ impl Session {
             && self.find_owed_index(terms.slot).is_some()
         {
             self.uncertified_count += 1;
-            self.start_response(context, terms).is_certified = false;
+            let Context { now, view } = context;
+            let round = view.clock.refine_estimate(self.sender.rounds).get_round(&view.timing, now);
+            let round = round.saturating_add(view.config().parameters.response_window_rounds);
+            self.start_response(context, terms).streamed_round = Some(round);
         }
     }
 

@@ -1,9 +1,11 @@
 //! One session against randomized adversaries. `SESSION_SEED_COUNT` sets the number of runs.
 
 mod adversary;
-mod certificate_stall;
 mod chain_model;
+mod confirmation;
 mod scenario;
+mod scripted;
+mod sending;
 mod simulation;
 
 use std::collections::{BTreeMap, BTreeSet};

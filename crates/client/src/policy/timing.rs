@@ -20,8 +20,6 @@ pub struct Timing {
     pub status_batch_interval: Duration,
     /// A validator whose newest checkpoint is further behind than this is stale.
     pub max_lag: Duration,
-    /// This close to its deadline, evidence does not wait for a status or for gradual retries.
-    pub urgent_margin_rounds: u64,
 }
 
 impl Timing {
@@ -39,7 +37,6 @@ impl Timing {
             query_interval: checkpoint_interval.min(poll_interval) / 4,
             status_batch_interval: (poll_interval / 16).min(Duration::from_millis(200)),
             max_lag: (3 * checkpoint_interval + 10 * round_interval).min(poll_interval * 3 / 4),
-            urgent_margin_rounds: 16,
         }
     }
 

@@ -18,7 +18,7 @@ use super::{Event, Simulation};
 use crate::checker::ReferenceLedger;
 use crate::network::HostId;
 use crate::sdk::{ApiRequest, ApiResponse, CallId, Censor, CertifiedStatuses, SdkClient};
-use crate::{Counter, Random};
+use crate::{Attack, Counter, Fault, FaultKind, Random};
 
 const TICK_INTERVAL: Duration = Duration::from_millis(20);
 /// The probability per tick that the censors change their behavior.
@@ -36,6 +36,15 @@ pub struct Api {
     censor: Censor,
     /// The certified statuses, oldest first.
     history: Vec<Rc<CertifiedStatuses>>,
+    /// When `Attack::LateCertificates` started.
+    late_certificates_start: Option<Duration>,
+}
+
+fn get_certificate_interval(fault: &Fault) -> Option<Duration> {
+    match fault.kind {
+        FaultKind::Byzantine(Attack::LateCertificates { interval }) => Some(interval),
+        _ => None,
+    }
 }
 
 impl Simulation<'_> {
@@ -45,7 +54,7 @@ impl Simulation<'_> {
         let client = SdkClient::new(Arc::new(self.chain.clone_at_genesis()), seed, load, random);
         let censor = Censor::draw_behavior(&mut self.random);
         info!(?censor, "the SDK starts");
-        self.api = Some(Api { client, censor, history: Vec::new() });
+        self.api = Some(Api { client, censor, history: Vec::new(), late_certificates_start: None });
         self.events.push(self.now, Event::Api(ApiEvent::Tick));
     }
 
@@ -73,6 +82,7 @@ impl Simulation<'_> {
                     censor.change_behavior(&mut self.random);
                     info!(?censor, "the censors change their behavior");
                 }
+                self.update_late_certificates();
                 self.update_sdk(|client, _| client.handle_tick());
             }
             ApiEvent::Request(call_id, validator, request) => {
@@ -133,8 +143,13 @@ impl Simulation<'_> {
     }
 
     fn serve_as_censor(&mut self, call_id: CallId, request: ApiRequest) {
-        let Some(Api { client, censor, history }) = &self.api else { return };
-        let (response, latency) = censor.answer_request(&request, &client.view, history);
+        let Some(Api { client, censor, history, .. }) = &self.api else { return };
+        let (mut response, latency) = censor.answer_request(&request, &client.view, history);
+        if let ApiRequest::LatestCertificate = request
+            && let Some(late) = self.find_late_certificate()
+        {
+            response = ApiResponse::CertifiedStatus(late.into());
+        }
         if let ApiRequest::Submit(request, options) = request {
             let relayed_id = censor.relays_answers().then_some(call_id);
             let validators = self.chain.genesis_epoch().committee().iter_validators();
@@ -154,6 +169,28 @@ impl Simulation<'_> {
             }
         }
         self.events.push(self.now + latency, Event::Api(ApiEvent::Response(call_id, response)));
+    }
+
+    /// In a schedule with `Attack::LateCertificates`, that attack decides the censors' behavior.
+    fn update_late_certificates(&mut self) {
+        let is_active = self.iter_active_faults().find_map(get_certificate_interval).is_some();
+        if let Some(api) = &mut self.api
+            && self.schedule.faults.iter().find_map(get_certificate_interval).is_some()
+        {
+            api.censor = Censor::with_forwarding(if is_active { 0 } else { 100 });
+            api.late_certificates_start =
+                is_active.then(|| api.late_certificates_start.unwrap_or(self.now));
+        }
+    }
+
+    /// Returns the checkpoint that `Attack::LateCertificates` serves, if honest validators voted for it.
+    fn find_late_certificate(&self) -> Option<CertifiedStatuses> {
+        let (api, interval) =
+            (self.api.as_ref()?, self.iter_active_faults().find_map(get_certificate_interval)?);
+        let step_count = (self.now - api.late_certificates_start?).as_nanos() / interval.as_nanos();
+        let index = api.history.last()?.checkpoint.index.0 as usize + step_count as usize;
+        let checkpoint = self.checker.report.records.get(index - 1)?.checkpoint.clone();
+        Some(CertifiedStatuses { checkpoint, statuses: Vec::new() })
     }
 
     /// A reference to `view` would hide it from the validator's heap measurement.

@@ -1,7 +1,9 @@
 //! Periods that are announced late.
 
+use std::time::Duration;
+
 use proofledger_sim::{Attack, Counter, Fault, FaultKind, Report, SdkLoad};
-use proofledger_types::{Obligation, Round, Stake, ValidatorIndex};
+use proofledger_types::{Obligation, Parameters, Round, Stake, ValidatorIndex};
 
 use crate::{POWER_CUT, run_variants, sum_counter};
 
@@ -58,6 +60,42 @@ fn run_sessions_without_certificates(outage_round: Round) {
         assert!(report.counters.get(Counter::PostponedRounds) > 78);
         assert_no_cheater_escaped(report);
     }
+}
+
+#[test]
+fn sessions_resend_proofs_without_certificates() {
+    run_sessions_with_late_certificates(Duration::MAX);
+}
+
+#[test]
+fn sessions_resend_proofs_despite_late_certificates() {
+    run_sessions_with_late_certificates(Duration::from_secs(15));
+}
+
+/// Validator 1 is down, so every certificate needs the vote of validator 0. The round interval, the
+/// response window and the checkpoint interval are the defaults. The checker allows the SDK no miss.
+fn run_sessions_with_late_certificates(interval: Duration) {
+    run_variants(4, |schedule| {
+        // In version 2 the censor's plain receipt stops the session's timer.
+        schedule.genesis_version = 2 + schedule.seed as u32 % 2;
+        schedule.parameters = Parameters {
+            signatures: schedule.parameters.signatures,
+            period_rounds: 1200,
+            ..Parameters::default()
+        };
+        (schedule.load.period_count, schedule.load.challenges_per_round) = (1, 0);
+        schedule.max_heap_bytes = 64 << 20;
+        let first_choice = Some(ValidatorIndex(0));
+        schedule.load.sdk = Some(SdkLoad { provider_count: 2, first_choice });
+        // The checkpoint of this round is the last that honest validators see certified.
+        let last_round = Round(700);
+        let attack = Attack::LateCertificates { interval };
+        schedule.faults = vec![
+            Fault::new(FaultKind::Byzantine(attack), [0], last_round - 5),
+            Fault::new(FaultKind::Byzantine(Attack::BadVotes), [0], last_round + 5),
+            Fault::new(POWER_CUT, [1], last_round + 5).with_duration_ms(200_000),
+        ];
+    });
 }
 
 fn run_commit_stall(genesis_version: u32) -> Vec<Report> {

@@ -1,7 +1,7 @@
 //! When a batch without a covering receipt is sent again, and to whom.
 //!
 //! A timeout alone cannot tell a censor from an overload, in which copies make things worse. So it
-//! only starts the reading of load tables, which decide. The fallback ignores them: it bounds the
+//! only starts the reading of load tables, and nothing is sent until one arrives. The fallback ignores them: it bounds the
 //! time that false tables, and any other answers, can cost.
 
 use std::time::Duration;
@@ -23,6 +23,8 @@ const FALLBACK_INTERVAL_ROUNDS: u32 = 8;
 /// The rounds before the deadline from which the fallback goes to more than 1/3 of stake, and from
 /// which it goes to every validator.
 const FALLBACK_MARGIN_ROUNDS: [u64; 2] = [56, 32];
+/// This close to its deadline, evidence does not wait for a status or for gradual retries.
+const URGENT_MARGIN_ROUNDS: u64 = 16;
 
 impl Sender {
     /// Handles the worst result of an answer, among the items that it has not confirmed.
@@ -30,7 +32,14 @@ impl Sender {
         let (Context { now, view }, id) = (context, attempt.id);
         self.update_transfer(context, id, |sender, transfer| {
             transfer.delivery.record_result(attempt.validator, result);
-            sender.set_in_flight(transfer, false);
+            // A refused batch keeps its room, so that the backlog does not follow it into the retries.
+            let is_refused = matches!(
+                result,
+                ItemResult::Rejected { reason: Rejection::Overloaded | Rejection::NotReady }
+            );
+            if !is_refused {
+                sender.set_in_flight(transfer, false);
+            }
             let is_first_send = transfer.delivery.count_validators() == 1;
             match result {
                 ItemResult::Receipted => {
@@ -49,6 +58,10 @@ impl Sender {
                 _ if transfer.delivery.is_awaiting_answer(view) => {}
                 ItemResult::Rejected { reason } if reason.is_retryable() => {
                     let retry_at = now + transfer.delivery.take_backoff(view, result);
+                    if is_refused && transfer.delivery.is_network_failing(view) {
+                        sender.uplink.record_refusal();
+                    }
+                    sender.copies.remove_batch(id);
                     let retry_at = sender.limit_timeout(context, transfer, retry_at);
                     sender.set_step(id, transfer, Step::Backoff, retry_at);
                 }
@@ -99,8 +112,17 @@ impl Sender {
 
     /// Returns when it becomes too late to wait for a timeout or a status, and to retry gradually.
     fn get_urgent_time(&self, context: Context, transfer: &Transfer) -> Duration {
-        let timing = &context.view.timing;
-        self.rounds.get_time_before(timing, transfer.deadline.round, timing.urgent_margin_rounds)
+        self.get_time_before(context, transfer, URGENT_MARGIN_ROUNDS)
+    }
+
+    fn get_time_before(
+        &self,
+        context: Context,
+        transfer: &Transfer,
+        margin_rounds: u64,
+    ) -> Duration {
+        let rounds = context.view.clock.refine_estimate(self.rounds);
+        rounds.get_time_before(&context.view.timing, transfer.deadline.round, margin_rounds)
     }
 
     /// Shortens a wait until `time` that would end after the urgent time.
@@ -118,6 +140,12 @@ impl Sender {
         match transfer.step {
             Step::Receipted if self.queue.is_empty() => self.get_urgent_time(context, transfer),
             Step::Receipted => self.defer_copies(context, self.get_urgent_time(context, transfer)),
+            Step::Sent if transfer.check_count == 0 => {
+                let progress_at =
+                    self.uplink.get_progress_time(transfer.sent_at).unwrap_or_default();
+                let restarted = progress_at + context.view.get_timeout(true);
+                restarted.min(self.get_urgent_time(context, transfer)).max(transfer.step_end)
+            }
             _ => transfer.step_end,
         }
     }
@@ -128,18 +156,30 @@ impl Sender {
     }
 
     fn end_step(&mut self, context: Context, id: BatchId, transfer: &mut Transfer) {
-        let is_urgent = context.now >= self.get_urgent_time(context, transfer);
         match transfer.step {
-            Step::Backoff if !is_urgent => {
-                self.set_step(id, transfer, Step::Queued(transfer.deadline.round), Duration::MAX);
+            Step::Backoff => {
+                self.set_in_flight(transfer, false);
+                return self.set_step(
+                    id,
+                    transfer,
+                    Step::Queued((transfer.deadline.round, context.now)),
+                    Duration::MAX,
+                );
             }
-            Step::Checking(source) if source == transfer.validator => {
-                self.load.get_window(source).is_silent = true;
-                self.decide_retry(context, id, transfer);
-            }
-            Step::Checking(_) => self.decide_retry(context, id, transfer),
-            _ => self.check_load(context, id, transfer),
+            Step::Checking(source) => self.load.get_window(source).is_silent = true,
+            _ => {}
         }
+        self.check_load(context, id, transfer);
+    }
+
+    /// Returns the validators for a batch that was refused.
+    pub(super) fn select_retry_targets(&self, context: Context, id: BatchId) -> Targets {
+        let (transfer, view) = (&self.transfers[&id], context.view);
+        let is_wide = context.now >= self.get_urgent_time(context, transfer)
+            && self.load.is_network_idle(context);
+        let (order, limit) =
+            (self.route.iter_by_stake(view, id), if is_wide { usize::MAX } else { 1 });
+        transfer.delivery.select_targets(view, order, limit, ItemResult::Receipted)
     }
 
     /// Returns a validator drawn by stake. The batches that time out together share it.
@@ -148,18 +188,20 @@ impl Sender {
         self.route.iter_by_stake(context.view, nonce).next().expect("a committee is not empty")
     }
 
-    /// Requests a load table: the 2nd, 4th, 8th and so on from a validator drawn by stake.
+    /// Requests a load table: from the batch's validator if that responds, but the 2nd, 4th, 8th and
+    /// so on from one drawn by stake.
     fn check_load(&mut self, context: Context, id: BatchId, transfer: &mut Transfer) {
         let Context { now, view } = context;
         transfer.check_count += 1;
-        if !view.config().uses_streams || view.is_failing(transfer.validator) {
+        if !view.config().uses_streams {
             return self.decide_retry(context, id, transfer);
         }
         if now >= self.get_urgent_time(context, transfer) {
             self.urgent_checks.insert(id);
             self.query_third_of_stake(context);
         }
-        let is_drawn = transfer.check_count > 1 && transfer.check_count.is_power_of_two();
+        let is_drawn = transfer.check_count > 1 && transfer.check_count.is_power_of_two()
+            || self.is_unresponsive(context, transfer.validator);
         let source = if is_drawn { self.draw_table_source(context) } else { transfer.validator };
         if self.iter_checks(source).next().is_none() {
             self.actions.push(Action::QueryLoad(source));
@@ -167,7 +209,12 @@ impl Sender {
         let timeout = view.get_timeout(true) / 2
             + view.get_ping(source).unwrap_or_default().min(MIN_TIMEOUT)
             + self.uplink.get_queue_time();
+        let timeout = timeout * transfer.check_count.div_ceil(2).min(16);
         self.set_step(id, transfer, Step::Checking(source), now + timeout);
+    }
+
+    fn is_unresponsive(&mut self, context: Context, validator: ValidatorIndex) -> bool {
+        self.load.get_window(validator).is_silent || context.view.is_failing(validator)
     }
 
     /// One of them is honest, so false tables cannot make urgent evidence wait.
@@ -183,8 +230,7 @@ impl Sender {
     pub(super) fn decide_retry(&mut self, context: Context, id: BatchId, transfer: &mut Transfer) {
         let (Context { now, view }, validator) = (context, transfer.validator);
         let is_busy = self.load.get_queue_delay(now, validator) >= Some(QueueDelay::BUSY)
-            && !self.load.get_window(validator).is_silent
-            && !view.is_failing(validator);
+            && !self.is_unresponsive(context, validator);
         let is_network_idle = self.load.is_network_idle(context);
         if is_network_idle {
             self.urgent_checks.remove(&id);
@@ -197,26 +243,27 @@ impl Sender {
             let interval = CHECK_INTERVAL * (1 << (transfer.check_count.clamp(1, 5) - 1));
             return self.set_step(id, transfer, Step::Sent, now + interval);
         }
+        let urgent_at = self.get_urgent_time(context, transfer);
+        let is_urgent = now >= urgent_at;
+        if !(is_urgent && is_network_idle || self.copies.try_enter(id)) {
+            let check_at = urgent_at.max(now + CHECK_INTERVAL * transfer.check_count.min(16));
+            return self.set_step(id, transfer, Step::Sent, check_at);
+        }
         transfer.timeout_count += 1;
-        let is_urgent = now >= self.get_urgent_time(context, transfer);
         let limit = match (is_network_idle, is_urgent) {
             (false, _) => 1,
             (true, true) => usize::MAX,
             (true, false) => RETRY_TARGET_COUNT,
         };
-        if is_network_idle && !is_urgent {
+        if is_network_idle && !is_urgent && is_busy && transfer.timeout_count == 1 {
             let is_candidate = |&other: &_| {
                 self.route.is_usable(view, other) && transfer.delivery.is_untried(other)
             };
             let idle = self.load.iter_idle(context).filter(is_candidate);
             // Only once, because faulty validators can be the most numerous.
-            if let Some(target) = self.route.draw_uniformly(id, idle)
-                && is_busy
-                && transfer.timeout_count == 1
-            {
+            if let Some(target) = self.route.draw_uniformly(id, idle) {
                 return self.send_batch(context, id, transfer, &[target]);
             }
-            self.route.add_suspect(context, validator);
         }
         self.send_by_stake(context, id, transfer, limit, ItemResult::Receipted);
     }
@@ -236,7 +283,7 @@ impl Sender {
     }
 
     fn get_fallback_time(&self, context: Context, transfer: &Transfer) -> Duration {
-        let (timing, round_duration) = (&context.view.timing, context.view.clock.round_duration);
+        let round_duration = context.view.clock.round_duration;
         if transfer.delivery.count_validators() == 0 {
             return Duration::MAX;
         }
@@ -249,10 +296,7 @@ impl Sender {
                 (time + round_duration * FALLBACK_INTERVAL_ROUNDS, FALLBACK_MARGIN_ROUNDS[1])
             }
         };
-        let time = self
-            .rounds
-            .get_time_before(timing, transfer.deadline.round, margin_rounds)
-            .max(earliest);
+        let time = self.get_time_before(context, transfer, margin_rounds).max(earliest);
         let is_first_wait = transfer.delivery.count_validators() == 1
             && (transfer.step, transfer.check_count) == (Step::Sent, 0);
         match transfer.step {

@@ -5,6 +5,8 @@
 
 use std::time::Duration;
 
+use crate::policy::Attempt;
+
 /// The limit is what the link delivers in this time.
 const MAX_QUEUE_TIME: Duration = Duration::from_secs(1);
 const INITIAL_LIMIT_BYTES: usize = 512 << 10;
@@ -14,13 +16,21 @@ const MAX_LIMIT_BYTES: usize = 64 << 20;
 #[derive(Debug)]
 pub(super) struct Uplink {
     limit_bytes: usize,
-    /// Each batch that has no answer yet counts once.
+    /// Each batch counts once, from its send until its answer or the end of its backoff.
     pub flight_bytes: usize,
+    receipted_at: Duration,
+    /// The latest time at which a request with a receipt was sent.
+    receipted_send_time: Duration,
 }
 
 impl Default for Uplink {
     fn default() -> Self {
-        Self { limit_bytes: INITIAL_LIMIT_BYTES, flight_bytes: 0 }
+        Self {
+            limit_bytes: INITIAL_LIMIT_BYTES,
+            flight_bytes: 0,
+            receipted_at: Duration::ZERO,
+            receipted_send_time: Duration::ZERO,
+        }
     }
 }
 
@@ -31,12 +41,26 @@ impl Uplink {
 
     /// Returns how long the bytes in flight may delay a new request.
     pub fn get_queue_time(&self) -> Duration {
-        2 * MAX_QUEUE_TIME.mul_f64(self.flight_bytes as f64 / self.limit_bytes as f64)
+        let limit_bytes = self.limit_bytes.max(MIN_LIMIT_BYTES);
+        2 * MAX_QUEUE_TIME.mul_f64(self.flight_bytes as f64 / limit_bytes as f64)
     }
 
-    /// Records a receipt for a request that was sent with `flight_bytes` in flight. `latency`
-    /// excludes the validator's own queue.
-    pub fn record_receipt(&mut self, flight_bytes: usize, latency: Duration) {
+    /// Records that the network refuses evidence. Repeated refusals leave room for one batch.
+    pub fn record_refusal(&mut self) {
+        self.limit_bytes = self.limit_bytes.min(self.flight_bytes).div_ceil(2).max(1);
+    }
+
+    /// Returns the time of the last receipt, unless a request that was sent after `sent_at` has one.
+    /// Until then, the request of `sent_at` may only be waiting behind others.
+    pub fn get_progress_time(&self, sent_at: Duration) -> Option<Duration> {
+        (self.receipted_send_time <= sent_at).then_some(self.receipted_at)
+    }
+
+    /// Records a receipt for `attempt`. `latency` excludes the validator's own queue.
+    pub fn record_receipt(&mut self, now: Duration, attempt: &Attempt, latency: Duration) {
+        let Attempt { flight_bytes, sent_at, .. } = *attempt;
+        (self.receipted_at, self.receipted_send_time) =
+            (now, self.receipted_send_time.max(sent_at));
         let gain = MAX_QUEUE_TIME.div_duration_f64(latency).min(16.0);
         let sample =
             ((flight_bytes as f64 * gain) as usize).clamp(MIN_LIMIT_BYTES, MAX_LIMIT_BYTES);

@@ -152,7 +152,7 @@ impl Session {
                 Some(SessionEvent::TooLate { obligation })
             }
             // The stream may have lied about the terms, so the certified ones get another attempt.
-            ItemResult::Rejected { .. } if !pending.is_certified => {
+            ItemResult::Rejected { .. } if !pending.is_certified() => {
                 return self.set_stage(pending, Stage::AwaitingTerms);
             }
             ItemResult::Rejected { reason } => Some(SessionEvent::Rejected { obligation, reason }),

@@ -117,7 +117,7 @@ impl Session {
                     self.start_response(context, terms)
                 }
             };
-            (pending.is_certified, pending.expiry_date) = (true, None);
+            (pending.streamed_round, pending.expiry_date) = (None, None);
             pending.seeded_round = terms.get_seeded_round();
             pending.deadline_round =
                 terms.get_deadline_round(checkpoint, &context.view.config().parameters);
@@ -153,7 +153,7 @@ impl Session {
                 self.set_stage(pending, Stage::Finished);
                 return false;
             }
-            self.uncertified_count += usize::from(!pending.is_certified);
+            self.uncertified_count += usize::from(!pending.is_certified());
             if let Stage::Sending((id, _)) = pending.stage {
                 let entry =
                     batches.entry(id).or_insert((self.get_deadline(context, pending), false));

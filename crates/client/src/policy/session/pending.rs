@@ -54,8 +54,9 @@ pub(super) struct Pending {
     /// It is the response to a shared opening.
     pub is_shared: bool,
     pub content: Option<SlotContent>,
-    /// A certificate shows its terms. Otherwise they are the claim of a validator's stream.
-    pub is_certified: bool,
+    /// Present while its terms are only the claim of a validator's stream: the deadline that retries
+    /// assume. If the stream was late, a status shows the true one.
+    pub streamed_round: Option<Round>,
     /// A leader of at most this round created and seeded it. Unknown before protocol version 3.
     pub seeded_round: Option<Round>,
     /// A lower bound on the deadline.
@@ -84,7 +85,7 @@ impl Pending {
             seed,
             is_shared: false,
             content: None,
-            is_certified: true,
+            streamed_round: None,
             seeded_round: None,
             deadline_round: Round(0),
             owed_index: 0,
@@ -97,6 +98,10 @@ impl Pending {
             is_confirmed: false,
             failure_count: 0,
         }
+    }
+
+    pub fn is_certified(&self) -> bool {
+        self.streamed_round.is_none()
     }
 
     /// Returns whether its evidence answers a challenge with `terms`.

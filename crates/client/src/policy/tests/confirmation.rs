@@ -1,0 +1,178 @@
+//! What certified receipts, plain receipts and statuses confirm.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use proofledger_types::*;
+
+use super::scripted::*;
+use crate::policy::{Route, Session, SessionEvent};
+
+const DEADLINE_ROUND: Round = Round(PERIOD_ROUNDS);
+
+fn build_terms(seed_byte: u8) -> OpenChallenge {
+    OpenChallenge {
+        challenge: ChallengeId(0),
+        slot: SlotId(0),
+        seed: Digest([seed_byte; 32]),
+        earliest_deadline_round: FIRST_ROUND + 300,
+        opening: None,
+        timing: Some(ChallengeTiming { seeded_round: Some(FIRST_ROUND - 1), announcement: None }),
+    }
+}
+
+fn stream_challenge(script: &mut Script, terms: OpenChallenge) {
+    script.update_session(|session, context| session.handle_streamed_challenge(context, &terms));
+}
+
+#[test]
+fn certified_receipt_confirms_only_what_it_covers() {
+    // The period was opened by the leader of round 10.
+    for (round, due_round, is_valid, expected_count) in [
+        (Round(11), DEADLINE_ROUND, true, 1),
+        (Round(10), DEADLINE_ROUND, true, 0),
+        (Round(11), DEADLINE_ROUND + 1, true, 0),
+        (Round(11), Round(0), true, 0),
+        (Round(11), DEADLINE_ROUND, false, 0),
+    ] {
+        let mut script = Script::new(3, 0, 1);
+        script.builds_invalid_evidence = !is_valid;
+        let attempt = script.request_proofs(0..1).remove(0);
+        script.answer(&attempt, Some((round, due_round)), 0);
+        assert_eq!(script.count_confirmations(), expected_count, "{round} {due_round} {is_valid}");
+        script.serve_load_tables(|_| 0);
+        assert_eq!(script.attempts.len(), 3 * (1 - expected_count));
+    }
+}
+
+#[test]
+fn certified_receipt_of_an_earlier_epoch_confirms_nothing() {
+    let mut script = Script::new(3, 0, 1);
+    let mut checkpoint = build_checkpoint(FIRST_ROUND + 10);
+    checkpoint.extension.as_mut().unwrap().epoch = EpochIndex(1);
+    script.serve_status(&checkpoint);
+    let attempt = script.request_proofs(0..1).remove(0);
+    script.certify_attempt(&attempt, 0);
+    assert_eq!(script.count_confirmations(), 0);
+}
+
+#[test]
+fn status_corrects_a_response_that_was_covered_under_false_terms() {
+    let late_seed = ChallengeTiming { seeded_round: Some(FIRST_ROUND + 5), announcement: None };
+    for (true_terms, expected_count) in [
+        (build_terms(1), 0),
+        (build_terms(2), 1),
+        (OpenChallenge { earliest_deadline_round: FIRST_ROUND + 60, ..build_terms(1) }, 1),
+        (OpenChallenge { timing: Some(late_seed), ..build_terms(1) }, 1),
+    ] {
+        let mut script = Script::new(3, 0, 1);
+        stream_challenge(&mut script, build_terms(1));
+        let attempt = script.take_attempts().remove(0);
+        script.certify_attempt(&attempt, 0);
+        assert_eq!(script.count_confirmations(), 1);
+        script.advance_time(Duration::from_secs(1));
+        script.status.open_challenges = vec![true_terms];
+        script.serve_status(&Checkpoint {
+            challenge_count: 1,
+            ..build_checkpoint(script.get_round())
+        });
+        assert_eq!(script.attempts.len(), expected_count, "{true_terms:?}");
+    }
+}
+
+#[test]
+fn plain_receipt_that_a_later_status_contradicts_goes_to_a_third_of_stake() {
+    let mut script = Script::new(2, 0, 1);
+    let attempt = script.request_proofs(0..1).remove(0);
+    script.answer(&attempt, None, 0);
+    script.advance_time(Duration::from_millis(500));
+    script.serve_status(&build_checkpoint(FIRST_ROUND + 10));
+    assert_eq!(script.attempts.len(), 0, "the status may predate the commit");
+    script.advance_time(Duration::from_millis(1500));
+    script.serve_status(&build_checkpoint(script.get_round()));
+    let mut recipients = collect_validators(&script.attempts);
+    recipients.insert(attempt.validator);
+    assert!(script.view.exceeds_one_third(recipients));
+}
+
+/// The censor serves one more old checkpoint every 15 s, and no status.
+#[test]
+fn late_certificates_do_not_postpone_the_fallback() {
+    let find_fallback_round = |commit_time_step_ms: Option<u64>| {
+        let mut script = Script::new(2, 0, 1);
+        let attempt = script.request_proofs(0..1).remove(0);
+        script.answer(&attempt, None, 0);
+        let mut late = build_checkpoint(FIRST_ROUND);
+        while script.attempts.is_empty() {
+            script.advance_time(ROUND_INTERVAL);
+            if let Some(step_ms) = commit_time_step_ms.filter(|_| script.get_round() % 150 == 0) {
+                let commit_time_ms = late.commit_time_ms + step_ms;
+                late = Checkpoint { commit_time_ms, ..build_checkpoint(late.round + 10) };
+                script.view.clock.complete_sync(script.now);
+                script.view.observe_checkpoint(script.now, &late);
+            }
+        }
+        script.get_round()
+    };
+    assert_eq!([None, Some(1000), Some(0)].map(find_fallback_round), [DEADLINE_ROUND - 60; 3]);
+}
+
+#[test]
+fn streams_and_responses_reach_an_honest_validator_without_certificates() {
+    let mut script = Script::new(1, 0, 1);
+    stream_challenge(&mut script, build_terms(1));
+    let mut recipients = BTreeSet::new();
+    while script.get_round() < FIRST_ROUND + 300 {
+        for attempt in script.take_attempts() {
+            script.answer(&attempt, None, 0);
+            recipients.insert(attempt.validator);
+        }
+        script.advance_time(ROUND_INTERVAL);
+    }
+    let sources = BTreeSet::from_iter(script.stream_sources);
+    assert_eq!([sources, recipients].map(|set| script.view.exceeds_one_third(set)), [true; 2]);
+}
+
+/// Slot 0 has counted, slot 1 has a certified receipt, and slot 2 has no answer. Then the chain
+/// continues without any of them.
+#[test]
+fn session_proves_again_whatever_a_recovery_has_lost() {
+    let lost = build_checkpoint(Round(2500));
+    for recovered in [
+        build_checkpoint(Round(500)),
+        build_checkpoint(Round(2400)),
+        build_checkpoint(Round(2600)),
+        Checkpoint { period_seed: Digest([9; 32]), ..lost.clone() },
+    ] {
+        let mut script = Script::with_session(3, Session::new(Route::new(None, 0), true), 3);
+        script.take_attempts();
+        script.serve_status(&lost);
+        let attempts = script.take_attempts();
+        for attempt in &attempts[..2] {
+            script.answer(attempt, Some((lost.round, lost.round + 64)), 0);
+        }
+        script.status.proved.insert(0);
+        script.serve_status(&build_checkpoint(lost.round + 10));
+
+        script.now += Duration::from_secs(60);
+        script.status.proved = Bitmap::new(3);
+        let commit_time_ms = lost.commit_time_ms + 60_000;
+        script.serve_status(&Checkpoint { commit_time_ms, ..recovered.clone() });
+        script.advance_time(Duration::from_secs(1));
+        script.serve_load_tables(|_| 0);
+        // A validator that serves the abandoned history changes nothing.
+        script.serve_status(&build_checkpoint(lost.round + 20));
+
+        let statements = script.attempts.iter().map(|attempt| attempt.batch.jobs[0].statement);
+        let sent = statements.map(|statement| (statement.obligation, statement.seed));
+        let Checkpoint { period, period_seed, .. } = recovered;
+        let expected =
+            (0..3).map(|slot| (Obligation::Proof { slot: SlotId(slot), period }, period_seed));
+        assert_eq!(sent.collect::<BTreeSet<_>>(), expected.collect(), "{}", recovered.round);
+        let opened = script.events.iter().rev().find_map(|event| match event {
+            SessionEvent::PeriodOpened { period, .. } => Some(*period),
+            _ => None,
+        });
+        assert_eq!(opened, Some(period));
+    }
+}

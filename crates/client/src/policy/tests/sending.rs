@@ -1,0 +1,198 @@
+//! The choice of validator, the windows, the timeouts and the fallback.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use proofledger_types::api::Rejection;
+use proofledger_types::{Round, ValidatorIndex};
+
+use super::scripted::*;
+use crate::policy::Answer;
+
+/// The longest wait for the first timeout of a single submission.
+const TIMEOUT: Duration = Duration::from_millis(370);
+const NEARBY: [ValidatorIndex; 3] = [ValidatorIndex(0), ValidatorIndex(1), ValidatorIndex(2)];
+
+#[test]
+fn small_sessions_spread_over_the_nearby_validators_and_each_keeps_its_choice() {
+    let choose_validator = |salt| {
+        let mut script = Script::new(3, salt, 10);
+        let attempts = (0..10).map(|slot| {
+            let attempt = script.request_proofs(slot..slot + 1).remove(0);
+            script.certify_attempt(&attempt, 0);
+            attempt
+        });
+        let validators = collect_validators(&attempts.collect::<Vec<_>>());
+        assert_eq!(validators, BTreeSet::from_iter(script.stream_sources));
+        assert_eq!(validators.len(), 1);
+        validators
+    };
+    assert_eq!((0..30).flat_map(choose_validator).collect::<BTreeSet<_>>(), NEARBY.into());
+}
+
+#[test]
+fn burst_fills_the_nearby_windows_then_the_others_and_then_waits() {
+    let mut script = Script::new(3, 0, 200);
+    assert_eq!(collect_validators(&script.request_proofs(0..20)), NEARBY.into());
+    let attempts = script.request_proofs(20..200);
+    // Eight submissions of 4,000 bytes fit in each window.
+    assert_eq!(20 + attempts.len(), 8 * VALIDATOR_COUNT);
+    script.advance_time(Duration::from_millis(310));
+    script.certify_attempt(&attempts[0], 0);
+    let released = script.take_attempts();
+    assert_eq!(released.len(), 2, "the window grows by the bytes of the receipt");
+    assert!(released.iter().all(|attempt| attempt.is_delayed) && !attempts[0].is_delayed);
+}
+
+#[test]
+fn saturated_validators_shrink_their_windows_to_one_submission() {
+    let mut script = Script::new(3, 0, 1000);
+    let mut attempts = script.request_proofs(0..1000);
+    for _ in 0..10 {
+        script.serve_load_tables(|_| 1000);
+        attempts.iter().for_each(|attempt| script.certify_attempt(attempt, 1000));
+        attempts = script.take_attempts();
+    }
+    assert_eq!(attempts.len(), 1);
+}
+
+#[test]
+fn session_leaves_a_validator_with_a_queue_and_returns_later() {
+    let mut script = Script::new(3, 0, 3);
+    let first = script.request_proofs(0..1).remove(0);
+    script.certify_attempt(&first, 60);
+    let second = script.request_proofs(1..2).remove(0);
+    script.certify_attempt(&second, 0);
+    assert_ne!(second.validator, first.validator);
+    script.advance_time(Duration::from_secs(10));
+    assert_eq!(script.request_proofs(2..3)[0].validator, first.validator);
+}
+
+#[test]
+fn slow_link_limits_the_bytes_in_flight_and_causes_no_copies() {
+    // Each 20,000 bytes take 200 ms, and the link serves the requests in order.
+    let mut script = Script::new(3, 0, 200);
+    script.batch_bytes = 20_000;
+    let mut in_flight = script.request_proofs(0..200);
+    let (mut send_count, mut last_length) = (0, 0);
+    while !in_flight.is_empty() {
+        script.advance_time(Duration::from_millis(200));
+        script.serve_load_tables(|_| 0);
+        script.certify_attempt(&in_flight.remove(0), 0);
+        in_flight.append(&mut script.attempts);
+        send_count += 1;
+        last_length = if send_count == 150 { in_flight.len() } else { last_length };
+    }
+    assert_eq!(script.count_confirmations(), 200);
+    assert!(send_count <= 220 && last_length <= 8, "{send_count} sends, {last_length} in flight");
+}
+
+#[test]
+fn load_table_decides_the_copies_after_a_timeout() {
+    for (own_delay_ms, other_delay_ms, expected_count) in
+        [(0, 0, 3), (500, 0, 1), (0, 500, 1), (500, 500, 0)]
+    {
+        let mut script = Script::new(3, 0, 1);
+        let own = script.request_proofs(0..1)[0].validator;
+        script.advance_time(TIMEOUT);
+        assert_eq!((&script.load_sources[..], script.attempts.len()), (&[own][..], 0));
+        script.serve_load_tables(|other| if other == own { own_delay_ms } else { other_delay_ms });
+        let validators = collect_validators(&script.attempts);
+        assert_eq!(validators.len(), expected_count, "{own_delay_ms} and {other_delay_ms} ms");
+        assert!(!validators.contains(&own));
+    }
+}
+
+#[test]
+fn second_load_table_exposes_a_false_overload() {
+    let mut script = Script::new(3, 0, 1);
+    let own = script.request_proofs(0..1)[0].validator;
+    script.advance_time(TIMEOUT);
+    script.serve_load_tables(|_| 500);
+    script.advance_time(Duration::from_millis(200));
+    assert!(script.load_sources.len() == 1 && script.load_sources[0] != own);
+    script.serve_load_tables(|_| 0);
+    assert_eq!(script.attempts.len(), 3);
+}
+
+#[test]
+fn silent_validator_is_avoided_only_once_another_answers() {
+    let mut script = Script::new(3, 0, 1);
+    let own = script.request_proofs(0..1)[0].validator;
+    script.advance_time(TIMEOUT);
+    script.load_sources.clear();
+    script.advance_time(Duration::from_millis(250));
+    assert!(script.attempts.is_empty(), "the client's own link may be down");
+    script.serve_load_tables(|_| 0);
+    let copies = script.take_attempts();
+    assert!(copies.len() == 3 && !script.view.is_failing(own));
+    script.certify_attempt(&copies[0], 0);
+    assert!(script.view.is_failing(own));
+}
+
+#[test]
+fn fallback_reaches_a_third_of_stake_and_then_everyone_whatever_the_tables_say() {
+    let mut script = Script::new(3, 0, 1);
+    let mut attempts = script.request_proofs(0..1);
+    let mut count_recipients_at = |round| {
+        while script.get_round() < round {
+            script.advance_time(ROUND_INTERVAL);
+            script.serve_load_tables(|_| 2000);
+        }
+        attempts.append(&mut script.attempts);
+        collect_validators(&attempts).len()
+    };
+    // The session allows for the four rounds that a certificate takes.
+    let counts = [61, 59, 37, 35].map(|margin| count_recipients_at(Round(PERIOD_ROUNDS - margin)));
+    assert_eq!(counts, [1, 6, 6, VALIDATOR_COUNT]);
+}
+
+#[test]
+fn copies_follow_only_as_fast_as_they_win() {
+    for (is_censored, expected_count) in [(true, 8), (false, 0)] {
+        let mut script = Script::new(3, 0, 40);
+        script.batch_bytes = 100;
+        let originals = script.request_proofs(0..40);
+        script.advance_time(TIMEOUT);
+        script.serve_load_tables(|_| 0);
+        let copies = script.take_attempts();
+        assert_eq!(copies.len(), 4 * 3);
+        match is_censored {
+            true => copies.iter().step_by(3).for_each(|copy| script.certify_attempt(copy, 0)),
+            false => originals[..3].iter().for_each(|first| script.certify_attempt(first, 0)),
+        }
+        assert_eq!(script.attempts.len(), 3 * expected_count);
+    }
+}
+
+#[test]
+fn refusals_of_the_whole_network_leave_one_batch_in_flight() {
+    let mut script = Script::new(3, 0, 50);
+    let mut attempts = script.request_proofs(0..50);
+    let mut late_send_count = 0;
+    for step in 0..600 {
+        late_send_count += if step >= 300 { attempts.len() } else { 0 };
+        for attempt in attempts {
+            let answer = Answer::from_rejection(Rejection::NotReady, 1);
+            script.update_session(|session, context| {
+                session.handle_answer(context, &attempt, answer)
+            });
+        }
+        script.advance_time(ROUND_INTERVAL);
+        attempts = script.take_attempts();
+    }
+    // With all 50 batches in flight, the longest backoff would give 200.
+    assert!((1..=60).contains(&late_send_count), "{late_send_count} sends in 30 s");
+}
+
+#[test]
+fn no_fallback_starts_while_a_quorum_reports_that_rounds_stand_still() {
+    let mut script = Script::new(3, 0, 1);
+    script.request_proofs(0..1);
+    for _ in 0..200 {
+        script.view.clock.record_quorum_round(script.now, FIRST_ROUND);
+        script.advance_time(Duration::from_millis(500));
+        script.serve_load_tables(|_| 2000);
+    }
+    assert_eq!(script.attempts.len(), 0);
+}
