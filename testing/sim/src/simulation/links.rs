@@ -1,7 +1,5 @@
 //! Moves packets from their send queues through the sender's uplink and the recipient's downlink.
 
-use std::time::Duration;
-
 use proofledger_types::ValidatorIndex;
 use proofledger_validator::SendClass;
 use rand::RngExt;
