@@ -147,13 +147,12 @@ impl<'a> Checker<'a> {
         self.evidence.check_promise(witness, fragment, &mut self.report.counters)
     }
 
-    /// Checks what a block that its author logs has cleared.
-    pub fn check_own_block(&mut self, epoch: &Epoch, block: &Block) -> Checked {
-        if !epoch.config().uses_streams {
-            return Ok(());
+    /// Records what a block that its author logs has cleared.
+    pub fn record_own_block(&mut self, epoch: &Epoch, block: &Block) {
+        if epoch.config().uses_streams {
+            let cleared_round = order::read_stream_header(epoch, block).cleared_round;
+            self.evidence.record_cleared(block.author(), (epoch.index(), cleared_round));
         }
-        let cleared_round = order::read_stream_header(epoch, block).cleared_round;
-        self.evidence.check_cleared(block.author(), (epoch.index(), cleared_round))
     }
 
     /// Returns whether a block of `author` is ordered within `round_count` rounds of the last leader.
@@ -222,7 +221,9 @@ impl<'a> Checker<'a> {
         let responses = uncounted.challenges.iter();
         let responses = responses.map(|miss| Obligation::Response { challenge: miss.challenge });
         let payload = &self.payloads[&record.checkpoint.commit_index];
-        self.evidence.check_misses(&record.checkpoint, payload, proofs.chain(responses))?;
+        let missed = Vec::from_iter(proofs.chain(responses));
+        self.evidence.check_misses(&record.checkpoint, payload, &missed)?;
+        self.evidence.check_releases(&self.ledger, record.checkpoint.commit_index, &missed)?;
         let load = &self.schedule.load;
         let proof =
             uncounted.proofs.iter().find(|&&(.., provider)| !is_void && load.uses_sdk(provider));

@@ -18,7 +18,8 @@ use crate::{Load, Random};
 const RETRY_ROUNDS: u64 = 6;
 /// The announcement of a challenge typically moves its deadline by this many rounds.
 const ANNOUNCEMENT_ROUNDS: u64 = 8;
-const CUSTOMER: CustomerId = CustomerId(0);
+/// Every customer but the first files a challenge at this interval.
+const CHALLENGE_INTERVAL_ROUNDS: u64 = 4;
 
 /// A submission with its remaining attempts.
 struct Task {
@@ -36,7 +37,7 @@ pub struct Clients {
     random: Random,
     /// The last key belongs to a provider that the first market operation registers.
     provider_keys: Vec<SigningKey>,
-    customer_key: SigningKey,
+    customer_keys: Vec<SigningKey>,
     market_key: SigningKey,
     tasks: BTreeMap<Round, Vec<Task>>,
     round: Round,
@@ -56,7 +57,9 @@ impl Clients {
             load,
             random,
             provider_keys: (0..=load.provider_count).map(derive_key).collect(),
-            customer_key: seed.derive_customer_seed(CUSTOMER).to_signing_key(),
+            customer_keys: (0..load.customer_count)
+                .map(|index| seed.derive_customer_seed(CustomerId(index)).to_signing_key())
+                .collect(),
             market_key: seed.derive_market_seed().to_signing_key(),
             tasks: BTreeMap::new(),
             round: Round(0),
@@ -104,7 +107,7 @@ impl Clients {
             } else {
                 let proofs = vec![SlotProof { slot, evidence: valid }];
                 let body = SubmissionBody::Proofs { provider, period, proofs };
-                self.unauthorized_proof = Some(body.sign(&self.chain, &self.customer_key));
+                self.unauthorized_proof = Some(body.sign(&self.chain, &self.market_key));
             }
             proofs.extend(evidence.map(|evidence| SlotProof { slot, evidence }));
         }
@@ -157,11 +160,17 @@ impl Clients {
         deadline_round: Round,
         status_bits: Vec<usize>,
     ) {
-        let offset = self.random.random_range(0..=self.load.late_rounds + 1);
+        let Load { late_rounds, min_lead_rounds, late_attempt_count, .. } = self.load;
+        let lead_rounds = self.random.random_range(min_lead_rounds..=late_rounds as i64);
         // A second attempt would hide a broken receipt for the first.
         let (round, attempt_count) = match self.random.random_bool(self.load.late_probability) {
-            true => ((deadline_round + 1).saturating_sub(offset), 1),
-            false => (self.round + offset, self.chain.genesis_epoch().committee().size() + 1),
+            true => {
+                (Round(deadline_round.0.saturating_sub_signed(lead_rounds)), late_attempt_count)
+            }
+            false => (
+                self.round + lead_rounds.abs_diff(min_lead_rounds).min(late_rounds + 1),
+                self.chain.genesis_epoch().committee().size() + 1,
+            ),
         };
         self.add_task(round, body, attempt_count, status_bits);
     }
@@ -179,8 +188,9 @@ impl Clients {
             | SubmissionBody::Acceptances { provider, .. } => {
                 &self.provider_keys[provider.to_usize()]
             }
-            SubmissionBody::Challenge { .. } | SubmissionBody::Challenges { .. } => {
-                &self.customer_key
+            SubmissionBody::Challenge { customer, .. }
+            | SubmissionBody::Challenges { customer, .. } => {
+                &self.customer_keys[customer.to_usize()]
             }
             SubmissionBody::Market { .. } => &self.market_key,
         };
@@ -195,9 +205,12 @@ impl Clients {
     }
 
     fn draw_validator(&mut self) -> ValidatorIndex {
-        ValidatorIndex(
-            self.random.random_range(0..self.chain.genesis_epoch().committee().size() as u16),
-        )
+        let target_count = self.count_targets();
+        ValidatorIndex(self.random.random_range(0..target_count))
+    }
+
+    fn count_targets(&self) -> u16 {
+        self.load.target_count.unwrap_or(self.chain.genesis_epoch().committee().size() as u16)
     }
 
     /// Returns the requests to send during `round`. `get_view` gives a validator's certified view.
@@ -218,15 +231,14 @@ impl Clients {
         }
         self.plan_acceptances(ledger);
         let later_tasks = self.tasks.split_off(&(round + 1));
-        let mut requests = Vec::new();
+        let mut requests = Vec::from_iter(self.take_deposits(ledger));
         for mut task in std::mem::replace(&mut self.tasks, later_tasks).into_values().flatten() {
             if get_view(task.target).is_some_and(|view| task.is_confirmed(view)) {
                 continue;
             }
             self.append_submission(&mut requests, task.target, task.submission.clone());
             task.attempt_count -= 1;
-            task.target.0 =
-                (task.target.0 + 1) % self.chain.genesis_epoch().committee().size() as u16;
+            task.target.0 = (task.target.0 + 1) % self.count_targets();
             if task.attempt_count > 0 {
                 self.tasks.entry(round + RETRY_ROUNDS).or_default().push(task);
             }
@@ -269,9 +281,11 @@ impl Clients {
 
     fn plan_challenges(&mut self, ledger: &ReferenceLedger) {
         let lifetime_rounds = self.chain.genesis_epoch().parameters().challenge_lifetime_rounds;
-        for _ in 0..self.load.challenges_per_round {
+        let is_due = self.round.is_multiple_of(CHALLENGE_INTERVAL_ROUNDS);
+        let others = (1..self.load.customer_count).filter(|_| is_due);
+        for index in (0..self.load.challenges_per_round).map(|_| 0).chain(others) {
             let body = SubmissionBody::Challenge {
-                customer: CUSTOMER,
+                customer: CustomerId(index),
                 slot: SlotId(self.random.random_range(0..ledger.count_slots())),
                 nonce: self.random.random(),
                 expiry_round: self.round + self.random.random_range(0..lifetime_rounds),
@@ -296,6 +310,24 @@ impl Clients {
                 self.add_task(self.round, body, 2, Vec::new());
             }
         }
+    }
+
+    /// Returns the request with the deposits of `Load::deposit_count`, once all validators are ready.
+    fn take_deposits(
+        &mut self,
+        ledger: &ReferenceLedger,
+    ) -> Option<(ValidatorIndex, SubmitRequest)> {
+        if self.round < RETRY_ROUNDS || self.load.deposit_count == 0 {
+            return None;
+        }
+        let operation =
+            MarketOperation::AddCollateral { provider: ProviderId(0), amount: Amount(1) };
+        let sequences =
+            (ledger.market_sequence..).take(std::mem::take(&mut self.load.deposit_count) as usize);
+        let bodies = sequences
+            .map(|sequence| SubmissionBody::Market { sequence, operation: operation.clone() });
+        let submissions = bodies.map(|body| body.sign(&self.chain, &self.market_key)).collect();
+        Some((self.draw_validator(), SubmitRequest { submissions, wait_for_commit: false }))
     }
 
     /// Plans an operation that is valid if no other takes its sequence number first.

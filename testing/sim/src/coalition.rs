@@ -4,6 +4,7 @@
 mod blocks;
 mod boundary;
 mod moves;
+mod seeds;
 mod strategy;
 mod streams;
 
@@ -68,6 +69,8 @@ pub struct EpochState {
     pause: Option<(Round, Round)>,
     /// An honest vote for the closing checkpoint.
     pub closing_vote: Option<Vote>,
+    /// The newest checkpoint vote in an honest block.
+    pub newest_vote: Option<Vote>,
 }
 
 impl EpochState {
@@ -78,6 +81,7 @@ impl EpochState {
             round: epoch.descriptor().first_round - 1,
             pause: None,
             closing_vote: None,
+            newest_vote: None,
         }
     }
 }
@@ -162,7 +166,11 @@ impl Coalition {
             tracing::debug!(%victim, ?occasion, ?next_move, "the coalition moves");
             self.make_move(next_move, victim, state);
         }
-        if state.own_round() > self.dag.round {
+        if let [ParentSelection::WithoutFirstRank { adds_reveals }] =
+            self.strategy.parent_selections[..]
+        {
+            self.send_blocks_without_first_rank(state, adds_reveals);
+        } else if state.own_round() > self.dag.round {
             self.dag.round = state.own_round();
             self.send_fragments(state);
             self.send_regular_blocks(state);

@@ -8,7 +8,7 @@ mod upgrades;
 use std::time::Duration;
 
 use proofledger_types::{
-    Committee, EpochIndex, Limits, Parameters, Round, SignatureMode, Stake, StakeTally,
+    Committee, Limits, Parameters, Round, SignatureMode, Stake, StakeTally,
     ValidatorIndex,
 };
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -50,7 +50,7 @@ pub fn generate_schedule(seed: u64) -> Schedule {
             / 8,
         snapshot_threshold_commits: generator.choose_value([1, 10, 30, u64::MAX]),
         retained_rounds: generator.choose_value([0, 5, 30, u64::MAX]),
-        load: generator.draw_load(stakes.len(), &limits),
+        load: generator.draw_load(&defaults, &limits),
         genesis_version: match seed % 12 {
             1 => 1,
             2 => 2,
@@ -169,12 +169,12 @@ impl Generator {
         }
     }
 
-    fn draw_load(&mut self, validator_count: usize, limits: &Limits) -> Load {
+    fn draw_load(&mut self, defaults: &Schedule, limits: &Limits) -> Load {
         Load {
             period_count: self.0.random_range(2..=4),
             provider_count: self.0.random_range(1..=5),
             // Enough for a distinct proof in most blocks near a deadline.
-            slot_count: 16 * validator_count.min(8) as u32,
+            slot_count: 16 * defaults.stakes.len().min(8) as u32,
             dark_slot_count: self.0.random_range(0..=3),
             proofs_per_submission: self.choose_value([1, 1, 1, 3]).min(limits.submit_items),
             challenges_per_round: self.choose_value([0, 1, 1, 2]),
@@ -182,9 +182,9 @@ impl Generator {
             cheating_probability: 0.1,
             late_probability: 0.85,
             late_rounds: self.choose_value([8, 8, 20]),
-            sdk: None,
-            last_epoch: EpochIndex(0),
-            cancellation_lead_rounds: None,
+            customer_count: self.choose_value([1, 1, 1, 2]),
+            min_lead_rounds: self.choose_value([-1, -1, -1, -20]),
+            ..defaults.load
         }
     }
 
@@ -195,7 +195,7 @@ impl Generator {
         let Limits { block_target_bytes, round_target_bytes, .. } = Limits::default();
         *limits = Limits { block_target_bytes, round_target_bytes, ..*limits };
         let provider_count = self.0.random_range(1..=load.provider_count);
-        load.sdk = Some(SdkLoad { provider_count, first_choice: None });
+        load.sdk = Some(SdkLoad { provider_count, first_choice: None, lead_rounds: None });
         load.challenges_per_round = self.choose_value([0, 0, 1, 2]);
         load.period_count = self.0.random_range(1..=2);
     }

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use proofledger_types::{CheckpointRecord, Obligation, Round};
 
@@ -27,6 +28,12 @@ pub enum Counter {
     ShedBatches,
     /// Requests that were answered at `submit_timeout_ms`.
     TimedOutRequests,
+    AppliedOperations,
+    /// Challenges that were rejected with `limit_exceeded`: the first customer's, and all others.
+    LimitedChallenges,
+    LimitedOtherChallenges,
+    /// The proofs that the SDK has sent, including repeats.
+    SdkProofs,
     CensoredRequests,
     CensoredSdkRequests,
     Slashes,
@@ -80,6 +87,8 @@ pub struct Report {
     pub certified_rounds: BTreeMap<Round, Round>,
     /// The largest distance between the highest round and the last committed leader.
     pub max_uncommitted_rounds: u64,
+    /// The longest time between two commits.
+    pub max_commit_gap: Duration,
     /// The largest heap of an honest validator, measured at each crash and at the end.
     pub max_heap_bytes: u64,
 }

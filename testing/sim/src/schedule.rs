@@ -76,6 +76,8 @@ pub struct Load {
     pub dark_slot_count: u32,
     pub proofs_per_submission: usize,
     pub challenges_per_round: u32,
+    /// Each customer but the first files one challenge in every fourth round.
+    pub customer_count: u32,
     pub has_market_operations: bool,
     /// The probability that a proof or response is omitted or has a wrong token.
     pub cheating_probability: f64,
@@ -83,6 +85,14 @@ pub struct Load {
     /// The others start early and repeat until a certified status confirms them.
     pub late_probability: f64,
     pub late_rounds: u64,
+    /// The last of those sends is this many rounds before the deadline, or after it if negative.
+    pub min_lead_rounds: i64,
+    /// With more than 1, such a submission is repeated too.
+    pub late_attempt_count: usize,
+    /// Submissions go only to this many validators, those with the lowest indexes.
+    pub target_count: Option<u16>,
+    /// The market sends one request with this many deposits, once.
+    pub deposit_count: u64,
     pub sdk: Option<SdkLoad>,
     /// The market schedules one protocol version after another until this epoch starts.
     pub last_epoch: EpochIndex,
@@ -98,6 +108,8 @@ pub struct SdkLoad {
     pub provider_count: u32,
     /// The validator that every session tries first. With `None`, each draws its own.
     pub first_choice: Option<ValidatorIndex>,
+    /// Every proof starts this many rounds before its deadline, instead of 100 or more.
+    pub lead_rounds: Option<u64>,
 }
 
 impl Load {
@@ -323,10 +335,15 @@ impl Schedule {
                 dark_slot_count: 1,
                 proofs_per_submission: 1,
                 challenges_per_round: 1,
+                customer_count: 1,
                 has_market_operations: false,
                 cheating_probability: 0.1,
                 late_probability: 0.0,
                 late_rounds: 8,
+                min_lead_rounds: -1,
+                late_attempt_count: 1,
+                target_count: None,
+                deposit_count: 0,
                 sdk: None,
                 last_epoch: EpochIndex(0),
                 cancellation_lead_rounds: None,
@@ -338,7 +355,7 @@ impl Schedule {
     pub fn build_chain(&self) -> (Chain, Registry) {
         let (seed, load) = (TestnetSeed(self.seed), self.load);
         let owners = (0..load.slot_count).map(|slot| ProviderId(slot % load.provider_count));
-        let registry = seed.build_registry(load.provider_count, 1, owners);
+        let registry = seed.build_registry(load.provider_count, load.customer_count, owners);
         let mut genesis = seed.build_genesis(self.parameters.clone(), &self.stakes, &registry);
         genesis.version = self.genesis_version;
         let chain = Chain::new(genesis).expect("the schedule has valid parameters");

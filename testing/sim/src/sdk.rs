@@ -135,7 +135,7 @@ impl SdkClient {
                     }
                 };
                 self.planned_proofs.insert((
-                    deadline_round - margin,
+                    deadline_round - self.load.lead_rounds.unwrap_or(margin),
                     provider,
                     ledger.period,
                     batch.to_vec(),

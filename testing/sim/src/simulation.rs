@@ -78,6 +78,7 @@ struct Simulation<'a> {
     registry: Arc<Registry>,
     random: Random,
     now: Duration,
+    last_commit_at: Duration,
     events: EventQueue<Event>,
     network: Network,
     /// Indexed by [`HostId::to_usize`].
@@ -108,6 +109,7 @@ impl<'a> Simulation<'a> {
         Self {
             schedule,
             now: Duration::ZERO,
+            last_commit_at: Duration::ZERO,
             events: EventQueue::new(),
             network: Network::new(schedule.stakes.len(), &schedule.delays, &mut random),
             hosts: host_ids.map(|id| Host::new(schedule, chain.clone(), id.validator)).collect(),

@@ -8,6 +8,7 @@ use proofledger_types::api::{ItemResult, Rejection};
 use proofledger_types::testnet::TestnetSeed;
 use proofledger_types::*;
 
+use super::ReferenceLedger;
 use super::order::{ReferencePayload, sum_stake};
 use crate::violation::Checked;
 use crate::{Counter, Counters, Schedule};
@@ -20,14 +21,16 @@ pub type Instant = (EpochIndex, Round);
 enum Claim {
     /// The honest promises for a fragment, with those that anyone can forge, are a quorum.
     Certified(FragmentHeader),
-    /// An honest witness cleared the `due_round` of its promise when the order ended with
-    /// `commit_index`, although the fragment had not counted and that round was not settled.
-    Released {
-        witness: ValidatorIndex,
-        header: FragmentHeader,
-        commit_index: CommitIndex,
-    },
     Admitted(Admitted),
+}
+
+/// An honest witness cleared the `due_round` of its promise when the order ended with
+/// `commit_index`, although the fragment had not counted and that round was not settled.
+#[derive(Clone, Copy, Debug)]
+struct Release {
+    witness: ValidatorIndex,
+    header: FragmentHeader,
+    commit_index: CommitIndex,
 }
 
 /// When an honest validator admitted a request.
@@ -45,7 +48,6 @@ pub struct Admitted {
 #[derive(Debug)]
 struct Close {
     epoch: EpochIndex,
-    commit_index: CommitIndex,
     closed_round: Round,
     margin_rounds: u64,
     cleared_rounds: Vec<Round>,
@@ -78,6 +80,10 @@ pub struct EvidenceChecker {
     open_promises: Vec<BTreeSet<(Instant, Digest)>>,
     /// The highest round that each validator has cleared.
     cleared: Vec<Instant>,
+    /// The highest `due_round` that an honest validator has promised in each epoch.
+    max_due_rounds: HashMap<EpochIndex, Round>,
+    /// The releases whose commit no checkpoint covers yet.
+    releases: Vec<(Obligation, Release)>,
     claims: HashMap<Obligation, Vec<Claim>>,
     misses: HashMap<Obligation, Arc<Close>>,
 }
@@ -99,6 +105,8 @@ impl EvidenceChecker {
             settlement: Default::default(),
             open_promises: vec![BTreeSet::new(); validator_count],
             cleared: vec![Instant::default(); validator_count],
+            max_due_rounds: HashMap::new(),
+            releases: Vec::new(),
             claims: HashMap::new(),
             misses: HashMap::new(),
             chain,
@@ -197,24 +205,41 @@ impl EvidenceChecker {
     }
 
     /// Checks that a witness, which has just decided to promise `fragment`, can still keep that promise.
-    pub fn check_new_promise(&self, witness: ValidatorIndex, fragment: &Fragment) -> Checked {
+    pub fn check_new_promise(&mut self, witness: ValidatorIndex, fragment: &Fragment) -> Checked {
+        if self.unreliable.contains(&witness) {
+            return Ok(());
+        }
         let (due, cleared) =
             ((fragment.epoch, fragment.due_round), self.cleared[witness.to_usize()]);
-        let config = self.chain.latest_epoch().config();
+        let max_rounds = self.chain.latest_epoch().config().max_promise_rounds;
         ensure!(
             Coverage,
-            self.unreliable.contains(&witness)
-                || (cleared < due
-                    && fragment.due_round <= fragment.round + config.max_promise_rounds),
+            cleared < due && fragment.due_round <= fragment.round + max_rounds,
             "validator {witness} has cleared {cleared:?}, but promises {due:?} for a fragment of \
              round {}",
             fragment.round
         );
+        let max_due_round = self.max_due_rounds.entry(fragment.epoch).or_default();
+        *max_due_round = fragment.due_round.max(*max_due_round);
+        self.check_epoch_ends()
+    }
+
+    /// An epoch drops its promises, so none may be due after its last deadline.
+    fn check_epoch_ends(&self) -> Checked {
+        for checkpoint in self.chain.iter_handovers().map(|each| &each.certified.checkpoint) {
+            let (epoch, end_round) = (checkpoint.get_epoch(), checkpoint.round);
+            let due_round = self.max_due_rounds.get(&epoch).copied().unwrap_or_default();
+            ensure!(
+                Coverage,
+                due_round <= end_round,
+                "epoch {epoch} ends in round {end_round}, but has a promise for round {due_round}"
+            );
+        }
         Ok(())
     }
 
-    /// Checks the `cleared_round` of a block that `witness` has signed.
-    pub fn check_cleared(&mut self, witness: ValidatorIndex, cleared: Instant) -> Checked {
+    /// Records the `cleared_round` of a block that `witness` has signed.
+    pub fn record_cleared(&mut self, witness: ValidatorIndex, cleared: Instant) {
         let highest = &mut self.cleared[witness.to_usize()];
         *highest = cleared.max(*highest);
         while let Some(&(due, digest)) = self.open_promises[witness.to_usize()].first()
@@ -225,11 +250,41 @@ impl EvidenceChecker {
             let PromisedFragment { header, ref obligations, is_invalid, .. } =
                 self.fragments[&digest];
             if due > settled && (is_invalid || !self.ordered_digests.contains(&digest)) {
-                let claim = Claim::Released { witness, header, commit_index };
-                obligations.clone().into_iter().try_for_each(|each| self.add_claim(each, claim))?;
+                let release = Release { witness, header, commit_index };
+                self.releases.extend(obligations.iter().map(|&obligation| (obligation, release)));
             }
         }
-        Ok(())
+    }
+
+    /// A witness may give up its promise only for evidence that has counted or closed. `ledger` has
+    /// applied the commits through `applied_index`, and `missed` has closed with that one.
+    pub fn check_releases(
+        &mut self,
+        ledger: &ReferenceLedger,
+        applied_index: CommitIndex,
+        missed: &[Obligation],
+    ) -> Checked {
+        let is_applied = |(_, release): &mut (_, Release)| release.commit_index < applied_index;
+        for (obligation, release) in Vec::from_iter(self.releases.extract_if(.., is_applied)) {
+            let Release { witness, header, commit_index } = release;
+            let is_pending = ledger.is_outstanding(obligation) || missed.contains(&obligation);
+            ensure!(
+                Coverage,
+                !(is_pending && self.precedes_fragment(obligation, header)),
+                "after commit {commit_index}, validator {witness} cleared its promise for \
+                 {header:?}, whose evidence for {obligation} had not counted"
+            );
+        }
+        self.check_epoch_ends()
+    }
+
+    /// Returns whether a leader below the fragment's `round` has seeded `obligation`.
+    fn precedes_fragment(&self, obligation: Obligation, header: FragmentHeader) -> bool {
+        let seeded = match obligation {
+            Obligation::Proof { period, .. } => self.period_seeds.get(period as usize),
+            Obligation::Response { challenge } => self.challenge_seeds.get(&challenge),
+        };
+        seeded.is_some_and(|&leader| leader < (header.epoch, header.round))
     }
 
     /// `items` are the results of [`Self::list_valid_items`] for the request.
@@ -274,7 +329,7 @@ impl EvidenceChecker {
         &mut self,
         checkpoint: &Checkpoint,
         payload: &ReferencePayload,
-        obligations: impl Iterator<Item = Obligation>,
+        obligations: &[Obligation],
     ) -> Checked {
         let epoch = self.chain.find_certifying_epoch(checkpoint.index).clone();
         if checkpoint.closed_period.is_some() {
@@ -282,13 +337,12 @@ impl EvidenceChecker {
         }
         let close = Arc::new(Close {
             epoch: epoch.index(),
-            commit_index: checkpoint.commit_index,
             closed_round: checkpoint.round.min(payload.settled_round),
             margin_rounds: epoch.config().admission_margin_rounds,
             cleared_rounds: payload.cleared_rounds.clone(),
             start_counts: self.start_counts.clone(),
         });
-        for obligation in obligations.filter(|_| epoch.config().uses_streams) {
+        for &obligation in obligations.iter().filter(|_| epoch.config().uses_streams) {
             self.misses.insert(obligation, close.clone());
             for claim in self.claims.remove(&obligation).into_iter().flatten() {
                 self.add_claim(obligation, claim)?;
@@ -302,21 +356,12 @@ impl EvidenceChecker {
             self.claims.entry(obligation).or_default().push(claim);
             return Ok(());
         };
-        let seeded = match obligation {
-            Obligation::Proof { period, .. } => self.period_seeds.get(period as usize),
-            Obligation::Response { challenge } => self.challenge_seeds.get(&challenge),
-        };
-        let precedes =
-            |header: FragmentHeader| seeded.is_some_and(|&at| at < (header.epoch, header.round));
         let message = || format!("{obligation} was missed at {close:?}, despite {claim:?}");
         match claim {
             Claim::Certified(header) => {
                 let is_due = (header.epoch, header.due_round) <= (close.epoch, close.closed_round);
-                ensure!(Coverage, !(precedes(header) && is_due), "{}", message());
-            }
-            Claim::Released { witness, header, commit_index } => {
-                let was_open = precedes(header) && commit_index < close.commit_index;
-                ensure!(Coverage, !was_open, "witness {witness} gave up: {}", message());
+                let is_covered = is_due && self.precedes_fragment(obligation, header);
+                ensure!(Coverage, !is_covered, "{}", message());
             }
             // Every quorum includes one of any honest validators with 1/3 of stake, so it is enough
             // that none of them clears the deadline.

@@ -110,6 +110,24 @@ impl ReferenceLedger {
         self.slots.len() as u32
     }
 
+    /// Returns whether `obligation` is open and has no valid evidence.
+    pub fn is_outstanding(&self, obligation: Obligation) -> bool {
+        match obligation {
+            Obligation::Proof { slot, period } => {
+                (self.slots.get(slot.to_usize())).is_some_and(|slot| {
+                    period == self.period && slot.owner.is_some() && !slot.is_proved
+                })
+            }
+            Obligation::Response { challenge } => {
+                challenge.to_usize() >= self.closed_challenge_count
+                    && self
+                        .challenges
+                        .get(challenge.to_usize())
+                        .is_some_and(|each| !each.is_answered)
+            }
+        }
+    }
+
     pub fn iter_owed_slots(&self) -> impl Iterator<Item = (SlotId, ProviderId)> {
         self.slots.iter().zip(0..).filter_map(|(slot, index)| Some((SlotId(index), slot.owner?)))
     }

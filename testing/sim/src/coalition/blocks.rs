@@ -18,6 +18,8 @@ pub struct BlockFactory {
     epoch: Arc<Epoch>,
     keys: BTreeMap<ValidatorIndex, SigningKey>,
     pub headers: HeaderFactory,
+    /// The next block carries these checkpoint votes and reveals.
+    pub next_votes: Vec<Vote>,
     /// If set, it replaces the payload of new blocks.
     pub payload_override: Option<Vec<u8>>,
     /// The blocks with a complete history, which new blocks cite by default.
@@ -37,6 +39,7 @@ impl BlockFactory {
             epoch,
             keys,
             headers,
+            next_votes: Vec::new(),
             payload_override: None,
             citable: BTreeMap::new(),
             signed: BTreeMap::new(),
@@ -55,6 +58,10 @@ impl BlockFactory {
 
     pub fn add_citable(&mut self, reference: BlockRef) {
         self.citable.entry(reference.round).or_default().insert(reference.author, reference);
+    }
+
+    pub fn remove_citable(&mut self, round: Round, author: ValidatorIndex) {
+        self.citable.entry(round).or_default().remove(&author);
     }
 
     pub fn find_signed(&self, reference: BlockRef) -> Option<&BlockEnvelope> {
@@ -89,7 +96,7 @@ impl BlockFactory {
         let previous = required.iter().filter(|parent| parent.round + 1 == round);
         let mut stake: Stake = previous.map(|parent| committee.get_stake(parent.author)).sum();
         for &candidate in candidates {
-            if selection == ParentSelection::All || !committee.is_quorum(stake) {
+            if selection != ParentSelection::BareQuorum || !committee.is_quorum(stake) {
                 stake += committee.get_stake(candidate.author);
                 parents.push(candidate);
             }
@@ -98,8 +105,9 @@ impl BlockFactory {
         parents.sort_by_key(|parent| parent.author);
         // Support for the next version comes and goes, so that the end of the epoch is uncertain.
         let support = Vote::announce_version(self.epoch.config().version + 1);
-        let votes =
+        let mut votes =
             Vec::from_iter((round / SUPPORT_INTERVAL_ROUNDS).is_multiple_of(2).then_some(support));
+        votes.append(&mut self.next_votes);
         let mut payload = encode(&PayloadHeader { votes, certificate: None });
         if self.epoch.config().uses_streams {
             let (position, members) = ((round, author), self.keys.keys().copied());

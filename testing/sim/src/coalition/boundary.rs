@@ -26,7 +26,12 @@ impl Coalition {
         self.other_dags.values().chain([&self.dag]).any(|dag| dag.factory.is_uncited(reference))
     }
 
-    fn sign_vote(&self, member: ValidatorIndex, index: CheckpointIndex, digest: Digest) -> Vote {
+    pub(super) fn sign_vote(
+        &self,
+        member: ValidatorIndex,
+        index: CheckpointIndex,
+        digest: Digest,
+    ) -> Vote {
         let keys = ValidatorKeys::from_seed(&self.seed.derive_validator_seed(member));
         Vote::sign(&self.dag.epoch, &keys.bls_key, index, digest)
     }

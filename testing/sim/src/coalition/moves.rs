@@ -29,7 +29,8 @@ impl Coalition {
             Move::InventParent => _ = self.invent_parent(victim, state),
             Move::EquivocateInHistory => _ = self.equivocate_in_history(victim, round),
             Move::HideParentDigests => _ = self.hide_parent_digests(victim, round),
-            Move::RevealHistory => self.reveal_history(victim, state),
+            Move::RevealHistory => self.reveal_history(victim, state, MIN_REVEALED_ROUNDS),
+            Move::RevealEveryRound => self.reveal_history(victim, state, 1),
             Move::BypassVictim => {
                 let mut others = self.recipients.clone();
                 others.retain(|&other| other != victim);
@@ -69,13 +70,13 @@ impl Coalition {
     }
 
     /// Each block cites a random subset of the previous ones, so that some lack an own parent.
-    fn reveal_history(&mut self, victim: ValidatorIndex, state: &Consensus) {
+    fn reveal_history(&mut self, victim: ValidatorIndex, state: &Consensus, min_rounds: u64) {
         let is_unused = |&round: &Round| !self.dag.factory.is_position_used(round, self.members[0]);
         let rounds = Vec::from_iter(
             Round::iter(state.get_shared_floor() + 1..=state.own_round()).filter(is_unused),
         );
         let gc_depth = self.dag.epoch.parameters().gc_depth;
-        if (rounds.len() as u64) < MIN_REVEALED_ROUNDS.min(gc_depth) {
+        if (rounds.len() as u64) < min_rounds.min(gc_depth) {
             return;
         }
         let citation_probability = choose_item(&[0.3, 1.0], &mut self.random);

@@ -29,7 +29,8 @@ impl Strategy {
     /// Returns the heap that the coalition's traffic may add at a validator: four blocks with a
     /// payload, and a fragment, per member in each of the 100 retained rounds.
     pub(crate) fn compute_heap_allowance(&self, member_count: usize) -> u64 {
-        let reveals_history = self.moves.contains(&Move::RevealHistory);
+        let reveals_history = self.moves.contains(&Move::RevealHistory)
+            || self.moves.contains(&Move::RevealEveryRound);
         let has_filler = self.streams.defects.contains(&FragmentDefect::UnknownObligation);
         let round_bytes = 4 * REVEALED_PAYLOAD_BYTES * usize::from(reveals_history)
             + 2 * MAX_FILLER_BYTES * usize::from(has_filler);
@@ -142,6 +143,11 @@ pub enum ParentSelection {
     All,
     /// A random bare quorum, which is often no vote or no precommit.
     BareQuorum,
+    /// All but the first rank, unless that is a member, so that no honest reveal is ordered. The
+    /// blocks vote for every checkpoint. A strategy with this selection has no other.
+    WithoutFirstRank {
+        adds_reveals: bool,
+    },
 }
 
 /// An event at a validator outside the coalition.
@@ -168,6 +174,8 @@ pub enum Move {
     HideParentDigests,
     /// Sends the victim alone a large block for each unused position above its floor.
     RevealHistory,
+    /// Does so at every occasion, however short that history is.
+    RevealEveryRound,
     /// Announces a floor to the victim alone.
     AnnounceFloor,
     /// Sends a new block to everyone but the victim.

@@ -101,13 +101,18 @@ impl Simulation<'_> {
         }
     }
 
-    /// Gives the SDK the handovers that precede the checkpoint in `response`.
+    /// Gives the SDK the handovers that precede the checkpoint or the receipt in `response`.
     fn download_handovers(&self, response: &ApiResponse) {
-        let (Some(api), ApiResponse::CertifiedStatus(answer)) = (&self.api, response) else {
-            return;
+        let epoch = match response {
+            ApiResponse::CertifiedStatus(answer) => Some(answer.checkpoint.get_epoch()),
+            ApiResponse::Results(answer) => {
+                answer.certified_receipts.iter().map(|receipt| receipt.header.epoch).max()
+            }
+            _ => None,
         };
+        let Some((api, epoch)) = self.api.as_ref().zip(epoch) else { return };
         let chain = &api.client.view.chain;
-        let preceding = self.chain.iter_handovers().take(answer.checkpoint.get_epoch().to_usize());
+        let preceding = self.chain.iter_handovers().take(epoch.to_usize());
         for handover in preceding.skip(chain.latest_epoch().index().to_usize()) {
             chain.add_handover(handover).expect("the checker has verified the handover");
         }

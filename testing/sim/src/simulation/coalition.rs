@@ -5,7 +5,7 @@ use std::time::Duration;
 use proofledger_consensus::Message;
 use proofledger_types::testnet::TestnetSeed;
 use proofledger_types::{EpochIndex, ValidatorIndex};
-use proofledger_validator::PeerMessage;
+use proofledger_validator::{PeerMessage, extract_votes};
 use rand::SeedableRng;
 
 use super::process::Input;
@@ -53,6 +53,10 @@ impl Simulation<'_> {
         match (recipient, message) {
             (None, PeerMessage::Consensus(Message::Block(envelope))) => {
                 coalition.dag.factory.add_citable(envelope.block.reference());
+                let votes =
+                    extract_votes(&envelope.block, &self.schedule.limits).map(|each| each.vote);
+                let votes = votes.filter(|vote| vote.index > 0).chain(coalition.dag.newest_vote);
+                coalition.dag.newest_vote = votes.max_by_key(|vote| vote.index);
                 self.report_occasion(from, Occasion::Broadcast);
             }
             (None, PeerMessage::ClosingVote(vote)) => {

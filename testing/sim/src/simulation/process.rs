@@ -308,7 +308,7 @@ impl Simulation<'_> {
                 let (round, header) = (envelope.block.round(), envelope.block.header());
                 debug!(round = round.0, ?header.parent_ages, "logged an own block");
                 process.block_count += 1;
-                self.checker.check_own_block(&process.epoch, &envelope.block)?;
+                self.checker.record_own_block(&process.epoch, &envelope.block);
                 if round > self.checker.blocks.get_epoch_round(epoch)
                     && self.schedule.is_honest(validator)
                 {
@@ -321,6 +321,11 @@ impl Simulation<'_> {
             }
             LogCommand::AppendCommit(commit) => {
                 debug!(commit.index = commit.index.0, leader = ?commit.leader().reference(), "committed");
+                if commit.leader().round() > self.checker.leader_round {
+                    let gap = self.now - std::mem::replace(&mut self.last_commit_at, self.now);
+                    self.checker.report.max_commit_gap =
+                        gap.max(self.checker.report.max_commit_gap);
+                }
                 self.checker.check_commit(validator, commit, epoch)?;
                 let ledger = &self.checker.ledger;
                 let end_round = self

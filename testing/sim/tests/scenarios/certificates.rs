@@ -1,8 +1,10 @@
 //! Mass outages and the delay of their certificates.
 
+use std::time::Duration;
+
 use proofledger_consensus::CommitState;
-use proofledger_sim::{Attack, Fault, FaultKind, Load, Report, Schedule};
-use proofledger_types::{Round, SlotId};
+use proofledger_sim::{Attack, Delays, Fault, FaultKind, Load, Report, Schedule};
+use proofledger_types::{Round, SlotId, Stake};
 
 use crate::{DEADLINE, POWER_CUT, run_checked, run_variants};
 
@@ -108,4 +110,24 @@ fn slow_evaluation_delays_the_rounds_instead_of_the_certificate() {
     for report in reports {
         assert!((DEADLINE + 5..=DEADLINE + 10).contains(&report.certified_rounds[&DEADLINE]));
     }
+}
+
+/// The ranking changes with every commit, and uneven links split the votes of a leader for which
+/// nobody has waited.
+#[test]
+fn changes_of_the_ranking_delay_no_certificate_without_a_fault() {
+    let reports = run_variants(20, |schedule| {
+        schedule.stakes = [4, 3, 2, 4, 2, 2, 3].map(Stake).into();
+        let parameters = &mut schedule.parameters;
+        (parameters.min_round_interval_ms, parameters.checkpoint_interval_rounds) = (50, 1);
+        (parameters.gc_depth, parameters.reputation_interval_commits) = (3, 1);
+        let [latency, jitter, disk_sync, evaluation, wake_up] =
+            [75, 5, 20, 40, 0].map(Duration::from_millis);
+        schedule.delays = Delays { latency, jitter, disk_sync, evaluation, wake_up };
+        schedule.leader_timeout = Duration::from_millis(300);
+        (schedule.max_heap_bytes, schedule.load.challenges_per_round) = (4 << 20, 0);
+    });
+    let certified_rounds = reports.iter().flat_map(|report| &report.certified_rounds);
+    let max_lag = certified_rounds.map(|(&round, &certified)| certified - round).max().unwrap();
+    assert!(max_lag <= 5, "a certificate took {max_lag} rounds; an indirect commit adds 3");
 }

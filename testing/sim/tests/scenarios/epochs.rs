@@ -5,7 +5,9 @@ use std::time::Duration;
 use proofledger_sim::*;
 use proofledger_types::{Checkpoint, EpochIndex, Round, ValidatorIndex};
 
-use crate::{POWER_CUT, assert_only_cheaters_missed_until, run_variants, sum_counter};
+use crate::{
+    POWER_CUT, assert_only_cheaters_missed_until, build_strategy, run_variants, sum_counter,
+};
 
 /// The last deadline of epoch 0, if nothing delays the upgrade.
 const CLOSE: Round = Round(80);
@@ -51,21 +53,6 @@ fn use_single_attempt_responses(schedule: &mut Schedule) {
         Load { challenges_per_round: 6, late_probability: 1.0, late_rounds, ..schedule.load };
 }
 
-/// Returns the strategy of a coalition that sends its blocks to everyone and votes for nothing.
-fn build_strategy(occasions: &[Occasion], moves: &[Move]) -> Strategy {
-    Strategy {
-        audiences: [(); 4].map(|()| vec![Audience::Everyone]),
-        parent_selections: vec![ParentSelection::All],
-        occasions: occasions.to_vec(),
-        moves: moves.to_vec(),
-        move_percent: 100,
-        answer_percent: 0,
-        may_equivocate: false,
-        is_disconnecting: false,
-        streams: Default::default(),
-    }
-}
-
 fn build_coalition(strategy: Strategy, member: u16, round: Round) -> Fault {
     Fault::new(FaultKind::Byzantine(Attack::Coalition(strategy)), [member], round)
 }
@@ -84,11 +71,12 @@ fn healthy_network_upgrades_twice_at_the_earliest_deadlines() {
 #[test]
 fn response_receipted_just_before_the_close_is_counted() {
     let reports = run_upgrades(8, |schedule| {
+        schedule.genesis_version += 1;
         use_single_attempt_responses(schedule);
         let crash = Fault::new(POWER_CUT, 0..4, CLOSE).with_trigger(Trigger::Handover);
         schedule.faults = vec![crash.with_duration_ms(100)];
     });
-    assert!(sum_counter(&reports, Counter::CertifiedBatches) > 0);
+    assert!(sum_counter(&reports, Counter::ReceiptedObligations) > 0);
 }
 
 /// The certificate needs the slow validator's vote, so the old DAG grows well beyond the close.
@@ -279,7 +267,7 @@ fn sdk_misses_nothing_across_two_upgrades_when_its_first_choice_censors() {
         upgrade_twice(schedule);
         (schedule.parameters.period_rounds, schedule.parameters.response_window_rounds) = (110, 40);
         let first_choice = Some(ValidatorIndex(3));
-        schedule.load.sdk = Some(SdkLoad { provider_count: 4, first_choice });
+        schedule.load.sdk = Some(SdkLoad { provider_count: 4, first_choice, lead_rounds: None });
         schedule.faults = vec![Fault::new(FaultKind::Byzantine(Attack::Censor), [3], Round(1))];
     });
     assert!(sum_counter(&reports, Counter::CensoredSdkRequests) > 0);

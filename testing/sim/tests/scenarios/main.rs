@@ -5,17 +5,21 @@ mod byzantine;
 mod catch_up;
 mod certificates;
 mod epochs;
+mod overload;
 mod postponement;
+mod promises;
 mod random;
 mod receipts;
 mod restart;
 mod rollback;
-mod witnesses;
+mod seeds;
+mod settlement;
+mod streams;
 
 use std::collections::BTreeSet;
 
-use proofledger_sim::{Counter, DiskFault, FaultKind, Report, Schedule, run_schedule};
-use proofledger_types::{CheckpointRecord, Obligation, Period, Round};
+use proofledger_sim::*;
+use proofledger_types::{Checkpoint, CheckpointRecord, Obligation, Period, Round};
 
 /// The first deadline of `Schedule::new`.
 const DEADLINE: Round = Round(40);
@@ -34,6 +38,49 @@ fn run_variants(seed_count: u64, edit_schedule: impl Fn(&mut Schedule)) -> Vec<R
         run_checked(&schedule)
     };
     (0..seed_count).map(run_seed).collect()
+}
+
+/// The first deadline of [`use_long_deadlines`].
+const LONG_DEADLINE: Round = Round(80);
+
+/// Sends each proof of one period once, from `max_lead_rounds` to `min_lead_rounds` before a
+/// deadline that leaves the time for promises.
+fn use_long_deadlines(schedule: &mut Schedule, max_lead_rounds: u64, min_lead_rounds: i64) {
+    schedule.parameters.period_rounds = LONG_DEADLINE.0;
+    schedule.load = Load {
+        period_count: 1,
+        challenges_per_round: 0,
+        late_probability: 1.0,
+        late_rounds: max_lead_rounds,
+        min_lead_rounds,
+        ..schedule.load
+    };
+}
+
+/// Returns the strategy of a coalition that sends its blocks to everyone and votes for nothing.
+fn build_strategy(occasions: &[Occasion], moves: &[Move]) -> Strategy {
+    Strategy {
+        audiences: [(); 4].map(|()| vec![Audience::Everyone]),
+        parent_selections: vec![ParentSelection::All],
+        occasions: occasions.to_vec(),
+        moves: moves.to_vec(),
+        move_percent: 100,
+        answer_percent: 0,
+        may_equivocate: false,
+        is_disconnecting: false,
+        streams: StreamStrategy::default(),
+    }
+}
+
+/// Returns a permanent coalition that attacks only the streams.
+fn build_stream_attack(members: impl IntoIterator<Item = u16>, streams: StreamStrategy) -> Fault {
+    let strategy = Strategy { streams, answer_percent: 100, ..build_strategy(&[], &[]) };
+    Fault::new(FaultKind::Byzantine(Attack::Coalition(strategy)), members, Round(1))
+}
+
+/// Returns the checkpoint that closes period 0.
+fn get_first_close(report: &Report) -> &Checkpoint {
+    &report.records.iter().find(|record| record.checkpoint.period > 0).unwrap().checkpoint
 }
 
 fn sum_counter(reports: &[Report], counter: Counter) -> u64 {

@@ -49,7 +49,7 @@ fn run_sessions_without_certificates(outage_round: Round) {
         (schedule.parameters.period_rounds, schedule.parameters.response_window_rounds) = (110, 80);
         schedule.max_heap_bytes = 16 << 20;
         let first_choice = Some(ValidatorIndex(0));
-        schedule.load.sdk = Some(SdkLoad { provider_count: 2, first_choice });
+        schedule.load.sdk = Some(SdkLoad { provider_count: 2, first_choice, lead_rounds: None });
         schedule.faults = vec![
             Fault::new(FaultKind::Byzantine(Attack::BadVotes), [0], Round(1)),
             Fault::new(FaultKind::Byzantine(Attack::Censor), [0], Round(1)),

@@ -1,0 +1,144 @@
+//! Deadlines wait for admitted evidence, and pass whatever a coalition does.
+
+use std::time::Duration;
+
+use proofledger_sim::*;
+use proofledger_types::{Round, Stake};
+
+use crate::*;
+
+/// Returns a witness that promises and votes for everything, and clears nothing.
+fn build_idle_witness() -> StreamStrategy {
+    StreamStrategy {
+        audiences: vec![Audience::Everyone],
+        votings: vec![Voting::Everything],
+        promisings: vec![Promising::Everything],
+        ..Default::default()
+    }
+}
+
+fn assert_deadline_passed_within(report: &Report, round_count: u64) {
+    let delay = get_first_close(report).round - LONG_DEADLINE;
+    assert!(
+        delay <= round_count,
+        "the close is {delay} rounds late, expected at most {round_count}"
+    );
+}
+
+/// One validator is down, and the Byzantine one clears everything and votes only for its own lists.
+/// The others get no quorum of promises or votes, so their fragments expire and are retried. In half
+/// of the runs they also restart, before or after the deadline.
+#[test]
+fn provider_that_keeps_submitting_is_not_missed_while_nothing_is_ordered() {
+    let reports = run_variants(4, |schedule| {
+        use_long_deadlines(schedule, 50, 35);
+        schedule.load =
+            Load { slot_count: 16, late_attempt_count: 60, target_count: Some(2), ..schedule.load };
+        let streams = StreamStrategy {
+            audiences: vec![Audience::Everyone],
+            defects: vec![FragmentDefect::UnknownObligation],
+            listings: vec![Listing::Once],
+            votings: vec![Voting::MembersOnly],
+            clearings: vec![Clearing::Everything],
+            ..Default::default()
+        };
+        schedule.max_heap_bytes = 4 << 20;
+        schedule.faults = vec![
+            build_stream_attack([3], streams),
+            Fault::new(POWER_CUT, [2], Round(25)).with_duration_ms(18_000),
+        ];
+        let restart = Fault::new(POWER_CUT, 0..2, Round(30 + 40 * (schedule.seed % 2 + 1)));
+        schedule.faults.extend((schedule.seed >= 2).then_some(restart.with_duration_ms(100)));
+    });
+    for report in &reports {
+        assert_only_cheaters_missed_until(report, 1);
+        assert!(get_first_close(report).round > LONG_DEADLINE + 100);
+    }
+}
+
+#[test]
+fn late_evidence_in_every_round_does_not_hold_its_own_deadline_back() {
+    for report in run_variants(3, |schedule| {
+        use_long_deadlines(schedule, 20, -60);
+        schedule.load.slot_count = 800;
+        schedule.faults = vec![build_stream_attack([3], build_idle_witness())];
+    }) {
+        assert_deadline_passed_within(&report, 0);
+    }
+}
+
+/// The coalition's fragments are promised and never listed. They hold evidence that must be
+/// forwarded through the same small windows, or proofs for a period that never opens.
+#[test]
+fn deadline_passes_although_overdue_promises_fill_the_windows() {
+    let reports = run_variants(4, |schedule| {
+        use_long_deadlines(schedule, 70, 45);
+        (schedule.stakes, schedule.max_heap_bytes) = (vec![Stake(1); 7], 4 << 20);
+        let limits = &mut schedule.limits;
+        (limits.submit_bytes, limits.submit_items, limits.receive_window_bytes) = (1024, 16, 1);
+        schedule.load.slot_count = 200;
+        let defect = [FragmentDefect::None, FragmentDefect::UnknownObligation];
+        let defects = vec![defect[schedule.seed as usize % 2]];
+        let streams =
+            StreamStrategy { defects, votings: vec![Voting::Nothing], ..build_idle_witness() };
+        schedule.faults = vec![build_stream_attack([0, 1], streams)];
+    });
+    assert!(reports.iter().all(|report| report.counters.get(Counter::HostilePromises) > 0));
+    reports.iter().for_each(|report| assert_deadline_passed_within(report, 10));
+}
+
+/// The submission has 24 KB, so each of its two copies takes 5 s on the author's link.
+#[test]
+fn submission_that_takes_ten_seconds_to_upload_counts_and_the_deadline_passes() {
+    for report in run_variants(2, |schedule| {
+        use_long_deadlines(schedule, 65, 65);
+        schedule.load = Load {
+            provider_count: 1,
+            slot_count: 650,
+            proofs_per_submission: 650,
+            target_count: Some(1),
+            ..schedule.load
+        };
+        schedule.faults = vec![
+            build_stream_attack([3], build_idle_witness()),
+            Fault::new(FaultKind::LimitedLinks(12_000), [0], Round(10)).with_duration_ms(60_000),
+        ];
+    }) {
+        assert_only_cheaters_missed_until(&report, 1);
+    }
+}
+
+/// Three honest validators and the coalition are a quorum for rounds, and the other two are more than
+/// `gc_depth` rounds away. Only slow rounds let their blocks be ordered.
+#[test]
+fn rounds_slow_down_until_distant_validators_can_clear_the_deadline() {
+    for report in run_variants(2, |schedule| {
+        use_long_deadlines(schedule, 70, 60);
+        (schedule.stakes, schedule.max_heap_bytes) = (vec![Stake(1); 7], 4 << 20);
+        (schedule.parameters.gc_depth, schedule.leader_timeout) = (5, Duration::from_millis(20));
+        let slow = FaultKind::SlowLinks(Duration::from_millis(1500));
+        schedule.faults = vec![
+            build_stream_attack([0, 1], build_idle_witness()),
+            Fault::new(slow, [5, 6], Round(30)),
+        ];
+    }) {
+        assert!(get_first_close(&report).round > LONG_DEADLINE + 50);
+    }
+}
+
+/// The reference ledger checks the seed of the next period, and that every challenge gets a verdict.
+#[test]
+fn close_that_is_320_rounds_late_prunes_no_open_challenge() {
+    for report in run_variants(1, |schedule| {
+        (schedule.parameters.period_rounds, schedule.load.period_count) = (LONG_DEADLINE.0, 1);
+        (schedule.max_heap_bytes, schedule.load.target_count) = (8 << 20, Some(2));
+        schedule.faults = vec![
+            build_stream_attack([3], build_idle_witness()),
+            Fault::new(POWER_CUT, [2], Round(70)).with_duration_ms(400_000),
+        ];
+    }) {
+        assert!(get_first_close(&report).round >= LONG_DEADLINE + 320);
+        assert!(get_first_close(&report).closed_challenge_end.0 > 0);
+        assert_only_cheaters_missed_until(&report, 1);
+    }
+}

@@ -1,0 +1,130 @@
+//! Listing, voting and fetching.
+
+use std::time::Duration;
+
+use proofledger_sim::*;
+use proofledger_types::{Round, Stake};
+
+use crate::*;
+
+/// The members list their fragments early, late and repeatedly, and each conflicting block has
+/// another list. The checker requires every honest voter to hold what is ordered.
+#[test]
+fn conflicting_premature_and_repeated_lists_order_nothing_that_is_unavailable() {
+    let reports = run_variants(24, |schedule| {
+        let index = schedule.seed as usize;
+        (schedule.parameters.gc_depth, schedule.max_heap_bytes) = ([3, 10][index % 2], 8 << 20);
+        (schedule.load.period_count, schedule.load.challenges_per_round) = (3, 0);
+        let streams = StreamStrategy {
+            audiences: vec![Audience::Everyone, Audience::Everyone, Audience::Minority],
+            defects: vec![FragmentDefect::UnknownObligation],
+            round_offsets: vec![1, 1, 4, -31],
+            listings: vec![Listing::Once, Listing::Newest, Listing::Random],
+            votings: vec![Voting::Everything],
+            clearings: vec![Clearing::OnTime],
+            ..Default::default()
+        };
+        let moves = [Move::BypassVictim, Move::DecideLeader];
+        let audience = [Audience::Everyone, Audience::Random, Audience::Minority][index % 3];
+        let strategy = Strategy {
+            audiences: [(); 4].map(|()| vec![audience]),
+            move_percent: [0, 10, 50, 100][index / 6],
+            answer_percent: 100,
+            may_equivocate: true,
+            streams,
+            ..build_strategy(&[Occasion::Broadcast], &moves)
+        };
+        schedule.faults =
+            vec![Fault::new(FaultKind::Byzantine(Attack::Coalition(strategy)), [0], Round(1))];
+    });
+    assert!(sum_counter(&reports, Counter::OrderedEquivocations) > 0);
+    assert!(sum_counter(&reports, Counter::FragmentRequests) > 0);
+}
+
+/// Validator 1 sends its fragments to only half of the others.
+fn withhold_from_some(schedule: &mut Schedule) {
+    schedule.load.slot_count = 200;
+    (schedule.load.late_probability, schedule.load.late_rounds) = (1.0, 35);
+    schedule.faults = vec![Fault::new(FaultKind::Byzantine(Attack::Withhold), [1], Round(1))];
+}
+
+#[test]
+fn holder_that_trickles_or_lies_delays_no_certificate() {
+    use AnswerDefect::*;
+    let reports = run_variants(6, |schedule| {
+        withhold_from_some(schedule);
+        let defect = [Slow, Empty, FlippedBit][schedule.seed as usize % 3];
+        let attack = FaultKind::Byzantine(Attack::FalseAnswers(defect));
+        schedule.faults.push(Fault::new(attack, [1], Round(1)));
+    });
+    assert!(sum_counter(&reports, Counter::FragmentRequests) > 20);
+    assert_eq!(sum_counter(&reports, Counter::LagExemptions), 0);
+}
+
+#[test]
+fn evaluation_resumes_after_everyone_restarts_with_an_incomplete_commit() {
+    let reports = run_variants(8, |schedule| {
+        withhold_from_some(schedule);
+        let crash = Fault::new(POWER_CUT, 0..4, Round(15)).with_trigger(Trigger::CatchUp);
+        let delay = Duration::from_millis(4 * schedule.seed);
+        schedule.faults.push(Fault { delay, ..crash.with_duration_ms(100) });
+    });
+    assert!(sum_counter(&reports, Counter::TriggerTimeouts) <= 2);
+}
+
+#[test]
+fn snapshot_replaces_a_waiting_commit_whose_fragments_the_peers_have_pruned() {
+    let reports = run_variants(4, |schedule| {
+        withhold_from_some(schedule);
+        schedule.retained_rounds = 0;
+        let cut = FaultKind::Partition { direction: Direction::Inbound, is_detected: true };
+        let cut = Fault::new(cut, [0], Round(10)).with_trigger(Trigger::CatchUp);
+        schedule.faults.push(cut.with_duration_ms(25_000));
+    });
+    assert!(sum_counter(&reports, Counter::TriggerTimeouts) < 4);
+    assert!(reports.iter().all(|report| report.counters.get(Counter::InstalledSnapshots) > 0));
+}
+
+#[test]
+fn market_operations_of_the_largest_request_are_applied_in_order() {
+    let reports = run_variants(1, |schedule| {
+        (schedule.load.deposit_count, schedule.max_heap_bytes) = (2048, 4 << 20);
+    });
+    assert_eq!(sum_counter(&reports, Counter::AppliedOperations), 2048);
+}
+
+/// The checker verifies each certified receipt as a client does.
+#[test]
+fn forged_promises_reach_no_receipt() {
+    for report in run_variants(2, |schedule| {
+        use_long_deadlines(schedule, 70, 55);
+        schedule.load.target_count = Some(3);
+        let (audiences, promisings) = (vec![Audience::Everyone], vec![Promising::Forged]);
+        let streams = StreamStrategy { audiences, promisings, ..Default::default() };
+        schedule.faults = vec![build_stream_attack([3], streams)];
+    }) {
+        assert!(report.counters.get(Counter::CertifiedBatches) > 40);
+        assert_only_cheaters_missed_until(&report, 1);
+    }
+}
+
+/// Thirteen small members show each validator other blocks of the largest size, in every round.
+#[test]
+fn coalition_that_reveals_large_payloads_in_every_round_stalls_no_commit() {
+    let reports = run_variants(4, |schedule| {
+        schedule.stakes = [vec![Stake(9); 3], vec![Stake(1); 13]].concat();
+        (schedule.parameters.gc_depth, schedule.max_heap_bytes) = (60, 64 << 20);
+        schedule.limits.fetch_response_bytes = 16 * (6 << 10);
+        let occasions = [Occasion::Broadcast, Occasion::UndecidedLeader];
+        let strategy = Strategy {
+            audiences: [(); 4].map(|()| vec![Audience::Nobody]),
+            move_percent: [10, 50, 80, 100][schedule.seed as usize],
+            ..build_strategy(&occasions, &[Move::RevealEveryRound])
+        };
+        schedule.faults =
+            vec![Fault::new(FaultKind::Byzantine(Attack::Coalition(strategy)), 3..16, Round(1))];
+    });
+    let gaps = Vec::from_iter(reports.iter().map(|report| report.max_commit_gap));
+    println!("{gaps:?}");
+    assert!(gaps.iter().all(|gap| gap.as_secs() < 3), "commits paused for {gaps:?}");
+}
