@@ -215,6 +215,9 @@ impl<'a> Checker<'a> {
             return Ok(expected.clone());
         }
         let uncounted = self.ledger.check_record(&record)?;
+        let (round, closed_round) = (record.checkpoint.round, record.checkpoint.get_closed_round());
+        let (period, deadline_round) = (self.ledger.period, self.ledger.deadline_round);
+        tracing::debug!(%round, %closed_round, period, %deadline_round, "a new checkpoint");
         let is_void = record.checkpoint.closed_period.is_some_and(|closed| closed.is_void);
         let proofs =
             uncounted.proofs.iter().map(|&(slot, period, _)| Obligation::Proof { slot, period });

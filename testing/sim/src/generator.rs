@@ -8,8 +8,7 @@ mod upgrades;
 use std::time::Duration;
 
 use proofledger_types::{
-    Committee, Limits, Parameters, Round, SignatureMode, Stake, StakeTally,
-    ValidatorIndex,
+    Committee, Limits, Parameters, Round, SignatureMode, Stake, StakeTally, ValidatorIndex,
 };
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};

@@ -110,6 +110,13 @@ impl ReferenceLedger {
         self.slots.len() as u32
     }
 
+    /// Returns the deadline of `period` once only overload can move it, within its limit.
+    pub fn get_announced_deadline(&self) -> Option<Round> {
+        self.announcement_round
+            .filter(|_| self.epoch.config().uses_streams)
+            .map(|_| self.deadline_round)
+    }
+
     /// Returns whether `obligation` is open and has no valid evidence.
     pub fn is_outstanding(&self, obligation: Obligation) -> bool {
         match obligation {

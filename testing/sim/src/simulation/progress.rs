@@ -96,10 +96,13 @@ impl Simulation<'_> {
         let is_recovering =
             self.iter_honest_processes().any(|process| self.is_recovering(process.id.validator));
         let Some((target_round, target_time)) = &mut self.progress.target else { return Ok(()) };
-        // A recovery lasts for the securing distance, however slow those rounds are.
-        if is_recovering
-            && round < *target_round + get_securing_distance(self.chain.genesis_epoch())
-        {
+        // A recovery lasts for a number of rounds, however slow they are.
+        let epoch = self.chain.latest_epoch();
+        let config = epoch.config();
+        let promise_rounds = config.max_promise_rounds + config.clearing_lookahead_rounds;
+        let recovery_rounds =
+            get_securing_distance(epoch) + promise_rounds * u64::from(config.uses_streams);
+        if is_recovering && round < *target_round + recovery_rounds {
             *target_time = self.now;
         }
         let (target_round, target_time) = (*target_round, *target_time);
@@ -123,7 +126,8 @@ impl Simulation<'_> {
         if has_temporary_fault || self.progress.period_start.0 != period {
             self.progress.period_start = (period, leader_round);
         }
-        if leader_round <= self.progress.period_start.1 + self.schedule.parameters.period_rounds {
+        let due_round = self.progress.period_start.1 + self.schedule.parameters.period_rounds;
+        if Some(leader_round) <= self.checker.ledger.get_announced_deadline().max(Some(due_round)) {
             self.progress.period_due_at = self.now;
         }
         ensure!(

@@ -45,7 +45,8 @@ fn power_cut_during_a_catch_up_leaves_a_usable_disk() {
             .with_duration_ms(50);
         schedule.faults.push(Fault { delay: Duration::from_millis(schedule.seed.pow(2)), ..crash });
     });
-    assert!(sum_counter(&reports, Counter::FetchedCommits) > 1000);
+    let commit_count = sum_counter(&reports, Counter::FetchedCommits);
+    assert!(commit_count > 1000, "{commit_count} commits were fetched");
     assert!(sum_counter(&reports, Counter::InstalledSnapshots) >= 12);
 }
 
@@ -65,11 +66,12 @@ fn catch_up_switches_to_a_new_snapshot_when_attested_commits_are_pruned() {
     assert!(sum_counter(&reports, Counter::InstalledSnapshots) >= 2);
 }
 
-/// One author's padding makes the missed history about 400 MiB.
+/// One author's padding makes the missed history about 400 MiB, which only the blocks of version 2
+/// allow.
 #[test]
 fn catch_up_with_a_slow_evaluator_stays_within_a_memory_limit() {
     let reports = run_variants(1, |schedule| {
-        schedule.max_heap_bytes = 160 << 20;
+        (schedule.genesis_version, schedule.max_heap_bytes) = (2, 160 << 20);
         schedule.parameters.snapshot_interval_checkpoints = 1000;
         let padding = Attack::InvalidPayload(PayloadDefect::Malformed { byte_count: 1 << 20 });
         let slow_evaluator = FaultKind::SlowEvaluator(Duration::from_millis(80));

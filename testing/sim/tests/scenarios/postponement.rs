@@ -129,16 +129,21 @@ fn commits_that_stall_across_deadlines_void_the_unannounced_periods_of_version_1
 #[test]
 fn healthy_run_postpones_only_for_the_first_checkpoint_even_with_the_shortest_periods() {
     for period_rounds in [8, 9, 12, 45] {
-        let reports = run_variants(3, |schedule| {
+        let reports = run_variants(6, |schedule| {
+            schedule.genesis_version = 2 + schedule.seed as u32 / 3;
             (schedule.parameters.period_rounds, schedule.load.period_count) = (period_rounds, 4);
         });
-        for report in &reports {
-            let closing = report.records.iter().find(|record| record.checkpoint.period > 0);
-            let first_delay = closing.unwrap().checkpoint.round.0 - period_rounds;
-            let max_delay =
-                if period_rounds < 45 { report.records[0].checkpoint.round.0 } else { 0 };
-            assert!(first_delay <= max_delay, "{period_rounds} rounds");
-            assert_eq!(report.counters.get(Counter::PostponedRounds), first_delay);
+        for (seed, report) in reports.iter().enumerate() {
+            let first_delay = crate::get_first_close(report).round.0 - period_rounds;
+            // In version 3, a validator clears nothing in its first 20 blocks.
+            let max_delay = match (period_rounds, seed) {
+                (45.., _) => 0,
+                (_, ..3) => report.records[0].checkpoint.round.0,
+                _ => 25 - period_rounds,
+            };
+            assert!(first_delay <= max_delay, "{period_rounds} rounds: {first_delay} later");
+            let postponed_rounds = report.counters.get(Counter::PostponedRounds);
+            assert_eq!(postponed_rounds, first_delay, "{period_rounds} rounds");
         }
     }
 }

@@ -10,7 +10,13 @@ use crate::*;
 /// Sends a few proofs once, around round 20 and only to validator 0.
 fn trust_first_validator(schedule: &mut Schedule) {
     use_long_deadlines(schedule, 62, 58);
-    schedule.load = Load { slot_count: 12, target_count: Some(1), ..schedule.load };
+    schedule.load = Load {
+        slot_count: 12,
+        dark_slot_count: 0,
+        cheating_probability: 0.0,
+        target_count: Some(1),
+        ..schedule.load
+    };
 }
 
 /// Returns an author that gets its fragments promised, never lists them and clears everything.
@@ -24,10 +30,15 @@ fn withhold_fragments(audience: Audience) -> StreamStrategy {
     }
 }
 
-/// Asserts that every valid proof was promised and counted.
+/// Asserts that every proof was promised and counted.
 fn assert_promises_were_kept(report: &Report) {
-    assert!(report.counters.get(Counter::HostilePromises) >= 6);
-    assert_only_cheaters_missed_until(report, 1);
+    assert!(report.counters.get(Counter::HostilePromises) >= 12);
+    assert!(
+        report
+            .records
+            .iter()
+            .all(|record| record.missing.slots.is_empty() || record.checkpoint.period > 1)
+    );
 }
 
 #[test]
@@ -63,7 +74,7 @@ fn stall_ordering(schedule: &mut Schedule, audience: Audience) {
     let isolated = 1 + schedule.seed as u16 % 3;
     schedule.faults = vec![
         build_stream_attack([0], withhold_fragments(audience)),
-        Fault::new(partition, [isolated], Round(26)).with_duration_ms(15_000),
+        Fault::new(partition, [isolated], Round(26)).with_duration_ms(36_000),
     ];
 }
 
@@ -178,7 +189,7 @@ fn witnesses_that_lose_their_disks_in_turn_wait_for_settlement() {
         let wipe = |index| Fault::new(FaultKind::Crash(DiskFault::Wipe), [index], Round(26));
         schedule.faults = vec![
             build_stream_attack([0], withhold_fragments(Audience::Everyone)),
-            Fault::new(POWER_CUT, [6], Round(30)).with_duration_ms(15_000),
+            Fault::new(POWER_CUT, [6], Round(30)).with_duration_ms(30_000),
         ];
         schedule.faults.extend((1..4).map(|index| wipe(index).with_duration_ms(10)));
     });

@@ -16,7 +16,8 @@ fn run_coalition(adds_reveals: bool, crashed_validators: &[u16]) -> Vec<Checkpoi
         schedule.stakes = vec![Stake(1); 7];
         let parameters = &mut schedule.parameters;
         (parameters.period_rounds, parameters.checkpoint_interval_rounds) = (100, 10);
-        (parameters.gc_depth, parameters.reputation_interval_commits) = (60, 20);
+        // A demotion would keep the members from the first rank, and so from revealing.
+        parameters.reputation_interval_commits = if adds_reveals { 10_000 } else { 20 };
         (schedule.load.period_count, schedule.max_heap_bytes) = (PERIOD_COUNT, 64 << 20);
         let (votings, clearings) = (vec![Voting::Everything], vec![Clearing::Everything]);
         let strategy = Strategy {
@@ -50,5 +51,6 @@ fn deadline_waits_while_a_coalition_stops_the_seed_chain_during_one_crash() {
 /// The reference ledger checks that every 64th commit mixes the digest of honest blocks into the seed.
 #[test]
 fn deadlines_pass_while_only_a_coalition_reveals() {
-    assert!(run_coalition(true, &[2])[1].round < 250);
+    let round = run_coalition(true, &[2])[1].round;
+    assert!(round < 250, "period 1 closed in round {round}");
 }

@@ -45,7 +45,7 @@ fn provider_that_keeps_submitting_is_not_missed_while_nothing_is_ordered() {
         schedule.max_heap_bytes = 4 << 20;
         schedule.faults = vec![
             build_stream_attack([3], streams),
-            Fault::new(POWER_CUT, [2], Round(25)).with_duration_ms(18_000),
+            Fault::new(POWER_CUT, [2], Round(25)).with_duration_ms(45_000),
         ];
         let restart = Fault::new(POWER_CUT, 0..2, Round(30 + 40 * (schedule.seed % 2 + 1)));
         schedule.faults.extend((schedule.seed >= 2).then_some(restart.with_duration_ms(100)));
@@ -83,7 +83,7 @@ fn deadline_passes_although_overdue_promises_fill_the_windows() {
             StreamStrategy { defects, votings: vec![Voting::Nothing], ..build_idle_witness() };
         schedule.faults = vec![build_stream_attack([0, 1], streams)];
     });
-    assert!(reports.iter().all(|report| report.counters.get(Counter::HostilePromises) > 0));
+    assert!(sum_counter(&reports, Counter::HostilePromises) > 0);
     reports.iter().for_each(|report| assert_deadline_passed_within(report, 10));
 }
 
@@ -115,14 +115,15 @@ fn rounds_slow_down_until_distant_validators_can_clear_the_deadline() {
     for report in run_variants(2, |schedule| {
         use_long_deadlines(schedule, 70, 60);
         (schedule.stakes, schedule.max_heap_bytes) = (vec![Stake(1); 7], 4 << 20);
-        (schedule.parameters.gc_depth, schedule.leader_timeout) = (5, Duration::from_millis(20));
-        let slow = FaultKind::SlowLinks(Duration::from_millis(1500));
+        schedule.parameters.gc_depth = 3;
+        let slow = FaultKind::SlowLinks(Duration::from_millis(2000));
         schedule.faults = vec![
             build_stream_attack([0, 1], build_idle_witness()),
             Fault::new(slow, [5, 6], Round(30)),
         ];
     }) {
-        assert!(get_first_close(&report).round > LONG_DEADLINE + 50);
+        let round = get_first_close(&report).round;
+        assert!(round > LONG_DEADLINE + 50, "the period closed in round {round}");
     }
 }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use proofledger_sim::*;
-use proofledger_types::{Round, Stake};
+use proofledger_types::{Round, Stake, ValidatorIndex};
 
 use crate::*;
 
@@ -37,13 +37,27 @@ fn conflicting_premature_and_repeated_lists_order_nothing_that_is_unavailable() 
         schedule.faults =
             vec![Fault::new(FaultKind::Byzantine(Attack::Coalition(strategy)), [0], Round(1))];
     });
-    assert!(sum_counter(&reports, Counter::OrderedEquivocations) > 0);
     assert!(sum_counter(&reports, Counter::FragmentRequests) > 0);
+}
+
+#[test]
+fn ordered_conflicting_blocks_with_different_lists_order_nothing_that_is_unavailable() {
+    let reports = run_variants(12, |schedule| {
+        let index = schedule.seed as usize;
+        (schedule.parameters.gc_depth, schedule.load.challenges_per_round) =
+            ([3, 10][index % 2], 8);
+        schedule.max_heap_bytes = 4 << 20;
+        let fork = Attack::Fork { audience: vec![ValidatorIndex(2)], is_isolated: false };
+        let attack = [Attack::Equivocate, fork][index / 6].clone();
+        schedule.faults = vec![Fault::new(FaultKind::Byzantine(attack), [0], Round(10))];
+    });
+    assert!(sum_counter(&reports, Counter::OrderedEquivocations) > 0);
 }
 
 /// Validator 1 sends its fragments to only half of the others.
 fn withhold_from_some(schedule: &mut Schedule) {
-    schedule.load.slot_count = 200;
+    (schedule.load.slot_count, schedule.load.challenges_per_round) = (200, 12);
+    schedule.max_heap_bytes = 4 << 20;
     (schedule.load.late_probability, schedule.load.late_rounds) = (1.0, 35);
     schedule.faults = vec![Fault::new(FaultKind::Byzantine(Attack::Withhold), [1], Round(1))];
 }
@@ -109,12 +123,13 @@ fn forged_promises_reach_no_receipt() {
 }
 
 /// Thirteen small members show each validator other blocks of the largest size, in every round.
+/// Version 3 raises `fetch_response_bytes` to a round of them.
 #[test]
 fn coalition_that_reveals_large_payloads_in_every_round_stalls_no_commit() {
     let reports = run_variants(4, |schedule| {
         schedule.stakes = [vec![Stake(9); 3], vec![Stake(1); 13]].concat();
         (schedule.parameters.gc_depth, schedule.max_heap_bytes) = (60, 64 << 20);
-        schedule.limits.fetch_response_bytes = 16 * (6 << 10);
+        schedule.limits.fetch_response_bytes = 4 << 10;
         let occasions = [Occasion::Broadcast, Occasion::UndecidedLeader];
         let strategy = Strategy {
             audiences: [(); 4].map(|()| vec![Audience::Nobody]),
@@ -125,6 +140,5 @@ fn coalition_that_reveals_large_payloads_in_every_round_stalls_no_commit() {
             vec![Fault::new(FaultKind::Byzantine(Attack::Coalition(strategy)), 3..16, Round(1))];
     });
     let gaps = Vec::from_iter(reports.iter().map(|report| report.max_commit_gap));
-    println!("{gaps:?}");
     assert!(gaps.iter().all(|gap| gap.as_secs() < 3), "commits paused for {gaps:?}");
 }
