@@ -42,7 +42,7 @@ pub enum LinkAction {
 pub struct Coalition {
     chain: Arc<Chain>,
     seed: TestnetSeed,
-    strategy: Strategy,
+    pub strategy: Strategy,
     random: Random,
     pub members: Vec<ValidatorIndex>,
     /// The other validators. An audience is a prefix.
@@ -150,6 +150,10 @@ impl Coalition {
             Occasion::Start => {
                 self.connections.retain(|&(_, recipient)| recipient != victim);
                 self.actions.retain(|&(_, recipient, _)| recipient != victim);
+                if self.strategy.parent_selections == [ParentSelection::Timely] {
+                    let latest = self.dag.factory.list_citable_blocks(self.dag.round);
+                    latest.into_iter().for_each(|envelope| self.send_block(victim, envelope));
+                }
             }
             Occasion::Broadcast if state.own_round() > get_leader_round(&state) + 3 => {
                 occasion = Occasion::UndecidedLeader;

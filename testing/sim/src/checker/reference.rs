@@ -62,6 +62,8 @@ pub struct ReferenceLedger {
     pub deadline_round: Round,
     settled_round: Round,
     overload: Overload,
+    /// The rounds that overload has added to all deadlines of periods.
+    pub overload_rounds: u64,
     pub period: Period,
     pub period_seed: Digest,
     pub market_sequence: u64,
@@ -91,6 +93,7 @@ impl ReferenceLedger {
             deadline_round: chain.genesis_epoch().parameters().get_deadline_round(0),
             settled_round: Round(0),
             overload: Overload::default(),
+            overload_rounds: 0,
             period: 0,
             period_seed: chain.id(),
             market_sequence: 0,

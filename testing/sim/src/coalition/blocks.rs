@@ -64,6 +64,12 @@ impl BlockFactory {
         self.citable.entry(round).or_default().remove(&author);
     }
 
+    /// Returns the members' regular blocks of `round`.
+    pub fn list_citable_blocks(&self, round: Round) -> Vec<BlockEnvelope> {
+        let citable = self.citable.get(&round).into_iter().flat_map(BTreeMap::values);
+        citable.filter_map(|reference| self.signed.get(reference)).cloned().collect()
+    }
+
     pub fn find_signed(&self, reference: BlockRef) -> Option<&BlockEnvelope> {
         self.signed.get(&reference)
     }

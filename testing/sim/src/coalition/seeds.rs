@@ -8,6 +8,7 @@ use super::Coalition;
 impl Coalition {
     /// Signs every round up to that of `state`, as soon as the other parents are a quorum.
     pub(super) fn send_blocks_without_first_rank(&mut self, state: &Consensus, adds_reveals: bool) {
+        self.send_fragments(state);
         let first_round = self.dag.round.max(state.commit_state().leader_round()) + 1;
         for round in Round::iter(first_round..=state.own_round()) {
             let leader = state.commit_state().get_first_leader(&self.dag.epoch, round - 1);

@@ -143,6 +143,9 @@ pub enum ParentSelection {
     All,
     /// A random bare quorum, which is often no vote or no precommit.
     BareQuorum,
+    /// All but those of validators with a partition or slow links, so that rounds continue without
+    /// them. A strategy with this selection has no other.
+    Timely,
     /// All but the first rank, unless that is a member, so that no honest reveal is ordered. The
     /// blocks vote for every checkpoint. A strategy with this selection has no other.
     WithoutFirstRank {

@@ -39,7 +39,10 @@ impl Generator {
         let selections = [ParentSelection::All, ParentSelection::All, ParentSelection::BareQuorum];
         let strategy = Strategy {
             audiences: [(); 4].map(|()| self.draw_list(audiences)),
-            parent_selections: self.draw_list(selections),
+            parent_selections: match self.0.random_bool(0.25) {
+                true => vec![ParentSelection::Timely],
+                false => self.draw_list(selections),
+            },
             occasions: self.draw_each([
                 (Broadcast, 0.3),
                 (UndecidedLeader, 0.9),

@@ -13,7 +13,7 @@ use super::{Event, Simulation};
 use crate::coalition::{Coalition, LinkAction};
 use crate::network::HostId;
 use crate::violation::Checked;
-use crate::{Counter, Occasion, Random, Strategy, Trigger};
+use crate::{Counter, Fault, FaultKind, Occasion, ParentSelection, Random, Strategy, Trigger};
 
 /// Makes virtual time pass during an endless exchange of requests and answers.
 const REPLY_DELAY: Duration = Duration::from_millis(1);
@@ -48,7 +48,16 @@ impl Simulation<'_> {
         epoch: EpochIndex,
         message: &PeerMessage,
     ) {
-        let Some(coalition) = &mut self.coalition else { return };
+        let is_late = |fault: &Fault| {
+            matches!(fault.kind, FaultKind::Partition { .. } | FaultKind::SlowLinks(_))
+                && fault.validators.contains(&from.validator)
+        };
+        let is_ignored = self.coalition.as_ref().is_some_and(|coalition| {
+            coalition.strategy.parent_selections == [ParentSelection::Timely]
+                && recipient.is_none()
+                && self.iter_active_faults().any(is_late)
+        });
+        let Some(coalition) = self.coalition.as_mut().filter(|_| !is_ignored) else { return };
         coalition.select_epoch(epoch);
         match (recipient, message) {
             (None, PeerMessage::Consensus(Message::Block(envelope))) => {

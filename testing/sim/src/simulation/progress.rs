@@ -39,7 +39,8 @@ pub struct Progress {
     target: Option<(Round, Duration)>,
     /// The number of checkpoints at that time.
     target_record_count: usize,
-    /// The latest epoch, and the leader round at which it started or a temporary fault was active.
+    /// The latest epoch, and the leader round at which it started or a temporary fault was active,
+    /// less the rounds that overload had added by then.
     upgrade_start: (EpochIndex, Round),
     /// The open period, and the leader round at which it opened or a temporary fault was active.
     period_start: (Period, Round),
@@ -140,7 +141,9 @@ impl Simulation<'_> {
 
     /// Checks that the next upgrade happens once no temporary fault is active.
     fn check_upgrade_progress(&mut self, has_temporary_fault: bool) -> Checked {
-        let (epoch, leader_round) = (self.chain.latest_epoch(), self.checker.leader_round);
+        let epoch = self.chain.latest_epoch();
+        let leader_round =
+            self.checker.leader_round.saturating_sub(self.checker.ledger.overload_rounds);
         if has_temporary_fault || self.progress.upgrade_start.0 != epoch.index() {
             self.progress.upgrade_start = (epoch.index(), leader_round);
         }

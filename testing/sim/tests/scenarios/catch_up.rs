@@ -38,16 +38,17 @@ fn false_and_slow_answers_neither_corrupt_nor_stop_a_catch_up() {
 
 #[test]
 fn power_cut_during_a_catch_up_leaves_a_usable_disk() {
-    let reports = run_variants(24, |schedule| {
-        add_long_absence(schedule);
-        let crash = Fault::new(POWER_CUT, [0], Round(135))
-            .with_trigger(Trigger::CatchUp)
-            .with_duration_ms(50);
-        schedule.faults.push(Fault { delay: Duration::from_millis(schedule.seed.pow(2)), ..crash });
-    });
-    let commit_count = sum_counter(&reports, Counter::FetchedCommits);
-    assert!(commit_count > 1000, "{commit_count} commits were fetched");
-    assert!(sum_counter(&reports, Counter::InstalledSnapshots) >= 12);
+    for (version, min_commit_count) in [(2, 1000), (3, 500)] {
+        let reports = run_variants(24, |schedule| {
+            schedule.genesis_version = version;
+            add_long_absence(schedule);
+            let crash = Fault::new(POWER_CUT, [0], Round(135)).with_trigger(Trigger::CatchUp);
+            let delay = Duration::from_millis(schedule.seed.pow(2));
+            schedule.faults.push(Fault { delay, ..crash.with_duration_ms(50) });
+        });
+        assert!(sum_counter(&reports, Counter::FetchedCommits) > min_commit_count);
+        assert!(sum_counter(&reports, Counter::InstalledSnapshots) >= 12);
+    }
 }
 
 /// The slow evaluator leaves a full window of attested commits, and no snapshot exists yet.

@@ -26,7 +26,13 @@ const DEADLINE: Round = Round(40);
 const SECOND_DEADLINE: Round = Round(2 * DEADLINE.0);
 const POWER_CUT: FaultKind = FaultKind::Crash(DiskFault::PowerCut);
 
+/// `SIM_LOG` selects a trace, as `--level` does for a replay.
 fn run_checked(schedule: &Schedule) -> Report {
+    if let Ok(level) = std::env::var("SIM_LOG") {
+        let level: tracing::Level = level.parse().expect("SIM_LOG is info, debug or trace");
+        let subscriber = tracing_subscriber::fmt().with_max_level(level).without_time();
+        _ = subscriber.with_target(false).with_ansi(false).try_init();
+    }
     run_schedule(schedule).unwrap_or_else(|violation| panic!("seed {}: {violation}", schedule.seed))
 }
 
@@ -74,13 +80,23 @@ fn build_strategy(occasions: &[Occasion], moves: &[Move]) -> Strategy {
 
 /// Returns a permanent coalition that attacks only the streams.
 fn build_stream_attack(members: impl IntoIterator<Item = u16>, streams: StreamStrategy) -> Fault {
-    let strategy = Strategy { streams, answer_percent: 100, ..build_strategy(&[], &[]) };
+    let strategy = Strategy {
+        streams,
+        parent_selections: vec![ParentSelection::Timely],
+        answer_percent: 100,
+        ..build_strategy(&[], &[])
+    };
     Fault::new(FaultKind::Byzantine(Attack::Coalition(strategy)), members, Round(1))
 }
 
 /// Returns the checkpoint that closes period 0.
 fn get_first_close(report: &Report) -> &Checkpoint {
     &report.records.iter().find(|record| record.checkpoint.period > 0).unwrap().checkpoint
+}
+
+fn assert_close_is_late(report: &Report) {
+    let round = get_first_close(report).round;
+    assert!(round > LONG_DEADLINE + 50, "the period closed in round {round}");
 }
 
 fn sum_counter(reports: &[Report], counter: Counter) -> u64 {

@@ -82,7 +82,7 @@ fn stall_ordering(schedule: &mut Schedule, audience: Audience) {
 fn deadline_waits_while_promised_evidence_cannot_be_ordered() {
     for report in run_variants(6, |schedule| stall_ordering(schedule, Audience::BareQuorum)) {
         assert_promises_were_kept(&report);
-        assert!(get_first_close(&report).round > LONG_DEADLINE + 50);
+        assert_close_is_late(&report);
     }
 }
 
@@ -96,6 +96,7 @@ fn promises_survive_restarts_while_nothing_is_ordered() {
         schedule.faults.push(Fault::new(POWER_CUT, 1..4, round).with_duration_ms(100));
     });
     reports.iter().for_each(assert_promises_were_kept);
+    reports.iter().for_each(assert_close_is_late);
 }
 
 #[test]

@@ -23,7 +23,13 @@ fn run_coalition(adds_reveals: bool, crashed_validators: &[u16]) -> Vec<Checkpoi
         let strategy = Strategy {
             parent_selections: vec![ParentSelection::WithoutFirstRank { adds_reveals }],
             answer_percent: 100,
-            streams: StreamStrategy { votings, clearings, ..Default::default() },
+            streams: StreamStrategy {
+                audiences: vec![Audience::Everyone],
+                promisings: vec![Promising::Everything],
+                votings,
+                clearings,
+                ..Default::default()
+            },
             ..build_strategy(&[], &[])
         };
         let coalition =

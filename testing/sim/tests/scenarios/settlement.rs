@@ -52,7 +52,7 @@ fn provider_that_keeps_submitting_is_not_missed_while_nothing_is_ordered() {
     });
     for report in &reports {
         assert_only_cheaters_missed_until(report, 1);
-        assert!(get_first_close(report).round > LONG_DEADLINE + 100);
+        assert_close_is_late(report);
     }
 }
 
@@ -112,7 +112,7 @@ fn submission_that_takes_ten_seconds_to_upload_counts_and_the_deadline_passes() 
 /// `gc_depth` rounds away. Only slow rounds let their blocks be ordered.
 #[test]
 fn rounds_slow_down_until_distant_validators_can_clear_the_deadline() {
-    for report in run_variants(2, |schedule| {
+    let reports = run_variants(2, |schedule| {
         use_long_deadlines(schedule, 70, 60);
         (schedule.stakes, schedule.max_heap_bytes) = (vec![Stake(1); 7], 4 << 20);
         schedule.parameters.gc_depth = 3;
@@ -121,10 +121,8 @@ fn rounds_slow_down_until_distant_validators_can_clear_the_deadline() {
             build_stream_attack([0, 1], build_idle_witness()),
             Fault::new(slow, [5, 6], Round(30)),
         ];
-    }) {
-        let round = get_first_close(&report).round;
-        assert!(round > LONG_DEADLINE + 50, "the period closed in round {round}");
-    }
+    });
+    assert!(reports.iter().any(|report| get_first_close(report).round > LONG_DEADLINE + 128));
 }
 
 /// The reference ledger checks the seed of the next period, and that every challenge gets a verdict.

@@ -76,9 +76,12 @@ impl ReferenceLedger {
 
     /// Returns the slots that `provider` owes, plus the slashes that it has yet to pay.
     fn count_liabilities(&self, provider: ProviderId) -> usize {
+        self.list_owed_slots(provider).len() + self.count_unslashed_misses(provider)
+    }
+
+    fn count_unslashed_misses(&self, provider: ProviderId) -> usize {
         let account = &self.market.accounts[provider.to_usize()];
-        self.list_owed_slots(provider).len()
-            + account.misses.len().saturating_sub(account.slash_count)
+        account.misses.len().saturating_sub(account.slash_count)
     }
 
     /// Checks the amounts of `slashes`, and takes them. `PenaltyChecker` checks the other fields.
@@ -189,10 +192,15 @@ impl ReferenceLedger {
 
     fn release_uncovered_slots(&mut self, unproved: &[(SlotId, Period, ProviderId)]) {
         let mut released = BTreeMap::new();
-        for provider in (0..self.market.accounts.len() as u32).map(ProviderId) {
-            let mut slots = self.list_owed_slots(provider);
-            slots.sort_by_key(|&slot| unproved.iter().any(|miss| miss.0 == slot));
-            while !self.can_pay_slashes(provider, self.count_liabilities(provider))
+        let mut owed_slots = BTreeMap::<_, Vec<_>>::new();
+        for (slot, provider) in self.iter_owed_slots() {
+            owed_slots.entry(provider).or_default().push(slot);
+        }
+        let unproved = BTreeSet::from_iter(unproved.iter().map(|miss| miss.0));
+        for (provider, mut slots) in owed_slots {
+            slots.sort_by_key(|slot| unproved.contains(slot));
+            let unslashed_count = self.count_unslashed_misses(provider);
+            while !self.can_pay_slashes(provider, slots.len() + unslashed_count)
                 && let Some(slot) = slots.pop()
             {
                 let state = &mut self.slots[slot.to_usize()];

@@ -60,6 +60,7 @@ impl ReferenceLedger {
         {
             *balance -= round_cost;
             self.deadline_round += 1;
+            self.overload_rounds += 1;
             overload.has_postponed = true;
         }
     }
