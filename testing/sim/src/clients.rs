@@ -195,7 +195,7 @@ impl Clients {
             SubmissionBody::Market { .. } => &self.market_key,
         };
         let submission = body.sign(&self.chain, key);
-        let target = self.draw_validator();
+        let target = self.draw_validator(&submission);
         self.tasks.entry(round).or_default().push(Task {
             submission,
             target,
@@ -204,13 +204,14 @@ impl Clients {
         });
     }
 
-    fn draw_validator(&mut self) -> ValidatorIndex {
-        let target_count = self.count_targets();
+    fn draw_validator(&mut self, submission: &Submission) -> ValidatorIndex {
+        let target_count = self.count_targets(submission);
         ValidatorIndex(self.random.random_range(0..target_count))
     }
 
-    fn count_targets(&self) -> u16 {
-        self.load.target_count.unwrap_or(self.chain.genesis_epoch().committee().size() as u16)
+    fn count_targets(&self, submission: &Submission) -> u16 {
+        let target_count = submission.body.get_obligation(0).and(self.load.target_count);
+        target_count.unwrap_or(self.chain.genesis_epoch().committee().size() as u16)
     }
 
     /// Returns the requests to send during `round`. `get_view` gives a validator's certified view.
@@ -238,7 +239,7 @@ impl Clients {
             }
             self.append_submission(&mut requests, task.target, task.submission.clone());
             task.attempt_count -= 1;
-            task.target.0 = (task.target.0 + 1) % self.count_targets();
+            task.target.0 = (task.target.0 + 1) % self.count_targets(&task.submission);
             if task.attempt_count > 0 {
                 self.tasks.entry(round + RETRY_ROUNDS).or_default().push(task);
             }
@@ -246,7 +247,7 @@ impl Clients {
         if let Some(proof) =
             self.unauthorized_proof.clone().filter(|_| self.random.random_bool(0.2))
         {
-            let target = self.draw_validator();
+            let target = self.draw_validator(&proof);
             self.append_submission(&mut requests, target, proof);
         }
         requests
@@ -327,7 +328,7 @@ impl Clients {
         let bodies = sequences
             .map(|sequence| SubmissionBody::Market { sequence, operation: operation.clone() });
         let submissions = bodies.map(|body| body.sign(&self.chain, &self.market_key)).collect();
-        Some((self.draw_validator(), SubmitRequest { submissions, wait_for_commit: false }))
+        Some((ValidatorIndex(0), SubmitRequest { submissions, wait_for_commit: false }))
     }
 
     /// Plans an operation that is valid if no other takes its sequence number first.

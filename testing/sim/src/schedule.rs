@@ -89,7 +89,7 @@ pub struct Load {
     pub min_lead_rounds: i64,
     /// With more than 1, such a submission is repeated too.
     pub late_attempt_count: usize,
-    /// Submissions go only to this many validators, those with the lowest indexes.
+    /// Evidence goes only to this many validators, those with the lowest indexes.
     pub target_count: Option<u16>,
     /// The market sends one request with this many deposits, once.
     pub deposit_count: u64,

@@ -12,7 +12,7 @@ const DARK_SLOT_COUNT: u32 = 60_000;
 
 fn build_outage_schedule(validator_count: usize, slot_count: u32) -> Schedule {
     let mut schedule = Schedule::new(0, validator_count);
-    schedule.parameters.period_rounds = 20;
+    schedule.parameters.period_rounds = 30;
     schedule.max_heap_bytes = 128 << 20;
     schedule.load = Load {
         period_count: 1,
@@ -42,7 +42,10 @@ fn assert_outage_is_certified_in_time(schedule: &Schedule, report: &Report) {
 #[test]
 fn dark_slots_among_two_million_give_one_certificate_within_ten_rounds() {
     let mut schedule = build_outage_schedule(4, 2_000_000);
-    schedule.parameters.period_rounds = 60;
+    // A burst of 74 MB would be an overload, which postpones the deadline.
+    schedule.parameters.period_rounds = 130;
+    schedule.load =
+        Load { late_probability: 1.0, late_rounds: 125, min_lead_rounds: 15, ..schedule.load };
     assert_outage_is_certified_in_time(&schedule, &run_checked(&schedule));
 }
 

@@ -88,14 +88,15 @@ fn customer_that_fills_the_limit_on_openings_displaces_no_other() {
         use_long_deadlines(schedule, 75, 70);
         schedule.parameters.response_window_rounds = 60;
         schedule.load = Load {
-            slot_count: 80_000,
-            proofs_per_submission: 200,
+            slot_count: 12_000,
+            proofs_per_submission: 50,
+            target_count: Some(1),
             challenges_per_round: 20,
             customer_count: 2,
             cheating_probability: 0.5,
             ..schedule.load
         };
-        let link = Fault::new(FaultKind::LimitedLinks(80_000), [0], Round(3));
+        let link = Fault::new(FaultKind::LimitedLinks(150_000), [0], Round(3));
         schedule.faults = vec![claim_overload(schedule), link.with_duration_ms(15_000)];
     })[0];
     assert!(report.counters.get(Counter::LimitedChallenges) > 0);
