@@ -93,7 +93,6 @@ impl Frame {
     }
 
     /// A frame is not queued for a peer whose queue still has one with the same `key`.
-    /// [`crate::Transport::discard_frames`] removes frames by their key.
     pub fn with_key(self, key: Digest) -> Self {
         Self { key: Some(key), ..self }
     }

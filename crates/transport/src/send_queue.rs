@@ -54,15 +54,6 @@ impl FrameQueue {
             self.frames.shrink_to(RETAINED_FRAME_COUNT);
         }
     }
-
-    /// Returns whether a frame was removed. One that is partly sent stays.
-    fn remove_frame(&mut self, key: Digest) -> bool {
-        let index = self.frames.iter().position(|frame| frame.key == Some(key));
-        let index = index.filter(|&index| index > 0 || self.first_offset == 0);
-        let Some(frame) = index.and_then(|index| self.frames.remove(index)) else { return false };
-        self.byte_count -= frame.bytes.len();
-        true
-    }
 }
 
 #[derive(Default)]
@@ -100,12 +91,6 @@ impl SendQueue {
         queue.byte_count += frame.bytes.len();
         queue.frames.push_back(frame);
         Ok(())
-    }
-
-    pub fn discard_frame(&mut self, key: Digest) {
-        if self.keys.contains(&key) && self.queues.iter_mut().any(|queue| queue.remove_frame(key)) {
-            self.keys.remove(&key);
-        }
     }
 
     /// Replaces `batch` with the bytes of the next write: urgent frames, and then about one chunk

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use mio::net::TcpListener;
 use mio::{Events, Interest, Poll, Token, Waker};
-use proofledger_types::{Digest, MAX_VALIDATORS, ValidatorIndex};
+use proofledger_types::{MAX_VALIDATORS, ValidatorIndex};
 use socket2::SockRef;
 use tracing::{debug, warn};
 
@@ -256,11 +256,6 @@ impl Transport {
         } else if !link.is_cut {
             self.delayed.push_frame(peer, frame, link, extra_delay);
         }
-    }
-
-    /// Removes the frames with `key` from every send queue, unless they are partly sent.
-    pub fn discard_frames(&mut self, key: Digest) {
-        self.connections.values_mut().for_each(|connection| connection.queue.discard_frame(key));
     }
 
     /// Writes queued frames, waits up to `timeout` for activity, and reports what happened.

@@ -79,19 +79,6 @@ fn frame_is_repeated_only_after_it_has_left_the_queue() {
 }
 
 #[test]
-fn discarded_frame_is_sent_only_if_it_had_started() {
-    let mut network = Network::connect_pair();
-    let frames = [1, 2, 3].map(|label| build_frame(Priority::Response, label, MAX_MESSAGE_BYTES));
-    fill_socket(&mut network, frames.clone());
-    for label in [1, 2] {
-        network.transports[0].discard_frames(Digest([label; 32]));
-    }
-    network.send_frame(frames[1].clone());
-    assert_eq!(receive_labels(&mut network, 3), [1, 3, 2]);
-    assert_eq!(network.transports[0].count_unsent_bytes(ValidatorIndex(1)), 0);
-}
-
-#[test]
 fn oversized_bulk_message_closes_the_connection() {
     for (priority, max_bytes) in
         [(Priority::Fragment, 1 << 20), (Priority::Response, MAX_MESSAGE_BYTES)]

@@ -86,7 +86,7 @@ fn run_sessions_with_late_certificates(interval: Duration) {
         (schedule.load.period_count, schedule.load.challenges_per_round) = (1, 0);
         schedule.max_heap_bytes = 64 << 20;
         let first_choice = Some(ValidatorIndex(0));
-        schedule.load.sdk = Some(SdkLoad { provider_count: 2, first_choice });
+        schedule.load.sdk = Some(SdkLoad { provider_count: 2, first_choice, lead_rounds: None });
         // The checkpoint of this round is the last that honest validators see certified.
         let last_round = Round(700);
         let attack = Attack::LateCertificates { interval };
