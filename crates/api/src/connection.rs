@@ -30,8 +30,8 @@ use self::socket::NEGLIGIBLE_KERNEL_BYTES;
 pub use self::socket::Socket;
 use crate::isolation::{Authenticator, Connection};
 
-/// The task of an open request, with a refusal as its response.
-const OPEN_REQUEST_BYTES: usize = 2 << 10;
+/// The task and the body reader of an open request, with a refusal as its response.
+const OPEN_REQUEST_BYTES: usize = 4 << 10;
 /// The HTTP/2 library's tables never shrink. These are their entries for a stream and for a frame.
 const RETAINED_BYTES_PER_STREAM: usize = 1536;
 const RETAINED_BYTES_PER_FRAME: usize = 512;

@@ -12,9 +12,9 @@ use proofledger_types::*;
 
 const SEED: TestnetSeed = TestnetSeed(1);
 const VALIDATOR: ValidatorIndex = ValidatorIndex(0);
-/// `max_buffered_bytes_per_client`, and half as much for the headroom of charges, the allocator's
-/// free memory and the node's own growth.
-const MAX_GROWTH_MIB: u64 = 96 + 48;
+/// `max_buffered_bytes_per_client`, and a quarter more for the headroom of charges and the node's
+/// own growth.
+const MAX_GROWTH_MIB: u64 = 96 + 24;
 /// The client preface, with `SETTINGS_INITIAL_WINDOW_SIZE = 0`, so that no response can be sent.
 const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\x06\x04\0\0\0\0\0\0\x04\0\0\0\0";
 const DATA: u8 = 0;
@@ -49,6 +49,8 @@ fn build_requests(count: u32, build_request: impl Fn(u32) -> Vec<u8>) -> Vec<u8>
 
 /// Sends `frames` on each of `connection_count` connections. Provider 0 has 1,000 open challenges.
 fn assert_memory_is_bounded(connection_count: usize, frames: &[u8]) {
+    // The node inherits this. Partly used huge pages would add up to 50 MiB, by chance.
+    rustix::thread::disable_transparent_huge_pages(true).unwrap();
     let directory = tempfile::tempdir().unwrap();
     let parameters = Parameters { response_window_rounds: 3000, ..Parameters::default() };
     let binary = env!("CARGO_BIN_EXE_proofledger");

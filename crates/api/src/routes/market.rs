@@ -26,6 +26,8 @@ use crate::state::{ApiState, SharedState};
 const SCAN_STEP_ITEMS: usize = 512;
 /// The most Merkle paths that a request computes on the server's thread.
 const MAX_INLINE_STATUSES: usize = 64;
+/// A typical status with its path. A queued request reserves it, so that a refusal precedes the work.
+const STATUS_BYTES: usize = 512;
 
 pub fn build_routes() -> OpenApiRouter<SharedState> {
     OpenApiRouter::new()
@@ -60,7 +62,11 @@ async fn get_certified_status(
 ) -> ApiResult {
     let ProviderList(providers) = query.providers;
     let (is_small, job_state) = (providers.len() <= MAX_INLINE_STATUSES, state.clone());
+    let byte_count = if is_small { 0 } else { providers.len() * STATUS_BYTES };
+    let reservation =
+        CURRENT_CONNECTION.get().reserve_resource(Resource::QueryBytes, byte_count)?;
     let build_status = move || {
+        let _reservation = reservation;
         let view = get_certified_view(&job_state)?;
         let statuses = providers.iter().filter_map(|&id| view.statuses.prove_status(id)).collect();
         ApiResult::Ok(CertifiedStatus { certified: view.certified.clone(), statuses })
