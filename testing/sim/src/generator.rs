@@ -80,6 +80,11 @@ pub fn generate_schedule(seed: u64) -> Schedule {
     if generator.0.random_bool(0.3) {
         generator.add_upgrades(&mut schedule);
     }
+    // Only version 3 postpones a deadline for which the queues have no room.
+    if schedule.load.sdk.is_some() && schedule.genesis_version < 3 {
+        let Limits { signer_queue_bytes, mempool_bytes, .. } = Limits::default();
+        schedule.limits = Limits { signer_queue_bytes, mempool_bytes, ..schedule.limits };
+    }
     schedule.faults = generator.draw_faults(&schedule, profile);
     for fault in &schedule.faults {
         if let FaultKind::Byzantine(Attack::Coalition(strategy)) = &fault.kind {

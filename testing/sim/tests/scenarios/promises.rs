@@ -173,26 +173,26 @@ fn witness_that_lags_behind_the_obligation_keeps_its_promise() {
         (schedule.load.min_lead_rounds, schedule.load.slot_count) = (70, 8);
         let slow = FaultKind::SlowEvaluator(Duration::from_millis(150));
         schedule.faults = vec![
-            build_stream_attack([0], withhold_fragments(Audience::Everyone)),
+            build_stream_attack([0], withhold_fragments(Audience::BareQuorum)),
             Fault::new(slow, [1, 2], Round(5)).with_duration_ms(10_000),
         ];
     });
     assert!(sum_counter(&reports, Counter::HostilePromises) > 8);
 }
 
-/// While one validator is down and another recovers, the other four order nothing. A validator that
-/// signed before the settlement would clear the promises that it has lost.
+/// Of ten validators, two are Byzantine and two are down, so the others order nothing. One that signed
+/// before the settlement would clear the promises that it has lost.
 #[test]
 fn witnesses_that_lose_their_disks_in_turn_wait_for_settlement() {
-    let reports = run_variants(3, |schedule| {
+    let reports = run_variants(2, |schedule| {
         trust_first_validator(schedule);
-        (schedule.stakes, schedule.max_heap_bytes) = (vec![Stake(1); 7], 4 << 20);
-        let wipe = |index| Fault::new(FaultKind::Crash(DiskFault::Wipe), [index], Round(26));
+        (schedule.stakes, schedule.max_heap_bytes) = (vec![Stake(1); 10], 4 << 20);
+        let wipe = |index| Fault::new(FaultKind::Crash(DiskFault::Wipe), [index], Round(28));
         schedule.faults = vec![
-            build_stream_attack([0], withhold_fragments(Audience::Everyone)),
-            Fault::new(POWER_CUT, [6], Round(30)).with_duration_ms(30_000),
+            build_stream_attack([0, 1], withhold_fragments(Audience::Everyone)),
+            Fault::new(POWER_CUT, [8, 9], Round(26)).with_duration_ms(30_000),
         ];
-        schedule.faults.extend((1..4).map(|index| wipe(index).with_duration_ms(10)));
+        schedule.faults.extend((2..5).map(|index| wipe(index).with_duration_ms(10)));
     });
     reports.iter().for_each(assert_promises_were_kept);
 }

@@ -31,7 +31,7 @@ fn assert_deadline_passed_within(report: &Report, round_count: u64) {
 #[test]
 fn provider_that_keeps_submitting_is_not_missed_while_nothing_is_ordered() {
     let reports = run_variants(4, |schedule| {
-        use_long_deadlines(schedule, 50, 35);
+        use_long_deadlines(schedule, 45, 35);
         schedule.load =
             Load { slot_count: 16, late_attempt_count: 60, target_count: Some(2), ..schedule.load };
         let streams = StreamStrategy {
