@@ -1,7 +1,7 @@
 //! The choices from which a coalition draws its behavior.
 
 use super::moves::REVEALED_PAYLOAD_BYTES;
-use super::streams::MAX_FILLER_BYTES;
+use super::streams::{MAX_FILLER_BYTES, STREAM_HEADER_BYTES};
 
 /// A coalition draws uniformly from each list. Short lists make one run repeat a few moves often.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -32,8 +32,9 @@ impl Strategy {
         let reveals_history = self.moves.contains(&Move::RevealHistory)
             || self.moves.contains(&Move::RevealEveryRound);
         let has_filler = self.streams.defects.contains(&FragmentDefect::UnknownObligation);
-        let round_bytes = 4 * REVEALED_PAYLOAD_BYTES * usize::from(reveals_history)
-            + 2 * MAX_FILLER_BYTES * usize::from(has_filler);
+        let round_bytes =
+            4 * if reveals_history { REVEALED_PAYLOAD_BYTES } else { STREAM_HEADER_BYTES }
+                + 2 * MAX_FILLER_BYTES * usize::from(has_filler);
         (member_count * 100 * round_bytes) as u64
     }
 }

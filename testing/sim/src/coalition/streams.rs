@@ -15,6 +15,8 @@ use crate::{Random, choose_item};
 
 /// Longer fragments would only make a run slower.
 pub const MAX_FILLER_BYTES: usize = 2048;
+/// About the size of a member's header, which has votes for 32 rounds.
+pub const STREAM_HEADER_BYTES: usize = 512;
 /// A member lists a fragment for this many rounds, which exceeds both of its lifetimes.
 const LISTING_ROUNDS: u64 = 100;
 

@@ -164,20 +164,26 @@ fn due_round_past_the_end_of_the_epoch_gets_no_promise() {
     assert!(sum_counter(&reports, Counter::HostilePromises) > 0);
 }
 
-/// The witnesses promise responses to challenges that they have not evaluated yet.
+/// Only validator 1 gets the responses, and blocks queue on its link, so it promises some before it
+/// has committed their challenges. The checker requires it to get those counted.
 #[test]
 fn witness_that_lags_behind_the_obligation_keeps_its_promise() {
-    let reports = run_variants(4, |schedule| {
-        schedule.parameters.response_window_rounds = 60;
+    let reports = run_variants(8, |schedule| {
+        (schedule.parameters.response_window_rounds, schedule.max_heap_bytes) = (60, 4 << 20);
         (schedule.load.late_probability, schedule.load.late_rounds) = (1.0, 80);
         (schedule.load.min_lead_rounds, schedule.load.slot_count) = (70, 8);
-        let slow = FaultKind::SlowEvaluator(Duration::from_millis(150));
-        schedule.faults = vec![
-            build_stream_attack([0], withhold_fragments(Audience::BareQuorum)),
-            Fault::new(slow, [1, 2], Round(5)).with_duration_ms(10_000),
-        ];
+        (schedule.load.period_count, schedule.load.challenges_per_round) = (3, 4);
+        let streams = StreamStrategy {
+            round_offsets: vec![-2],
+            votings: vec![Voting::Everything],
+            promisings: vec![Promising::Everything],
+            ..withhold_fragments(Audience::Minority)
+        };
+        let link = FaultKind::LimitedLinks(8000 + 2000 * schedule.seed);
+        let link = Fault::new(link, [1], Round(15)).with_duration_ms(5000);
+        schedule.faults = vec![build_stream_attack([0], streams), link];
     });
-    assert!(sum_counter(&reports, Counter::HostilePromises) > 8);
+    assert!(sum_counter(&reports, Counter::OrderedFragments) > 0);
 }
 
 /// Of ten validators, two are Byzantine and two are down, so the others order nothing. One that signed
