@@ -172,14 +172,16 @@ fn witness_that_lags_behind_the_obligation_keeps_its_promise() {
         (schedule.parameters.response_window_rounds, schedule.max_heap_bytes) = (60, 4 << 20);
         (schedule.load.late_probability, schedule.load.late_rounds) = (1.0, 80);
         (schedule.load.min_lead_rounds, schedule.load.slot_count) = (70, 8);
-        (schedule.load.period_count, schedule.load.challenges_per_round) = (3, 4);
+        (schedule.load.period_count, schedule.load.challenges_per_round) = (3, 2);
+        (schedule.load.dark_slot_count, schedule.load.cheating_probability) = (0, 0.0);
+        schedule.load.target_count = Some(1);
         let streams = StreamStrategy {
-            round_offsets: vec![-2],
+            round_offsets: vec![-4, -3],
             votings: vec![Voting::Everything],
             promisings: vec![Promising::Everything],
             ..withhold_fragments(Audience::Minority)
         };
-        let link = FaultKind::LimitedLinks(8000 + 2000 * schedule.seed);
+        let link = FaultKind::LimitedLinks(5000 + 1500 * schedule.seed);
         let link = Fault::new(link, [1], Round(15)).with_duration_ms(5000);
         schedule.faults = vec![build_stream_attack([0], streams), link];
     });
