@@ -283,14 +283,20 @@ impl Assembler {
                 group.attempt_count += 1;
                 let requested: Vec<_> =
                     group.indexes.iter().map(|&index| references[index]).collect();
-                let byte_count = requested.iter().map(|entry| entry.byte_count as usize).sum();
-                let id = self.sources.open_request(now, peer, commit.index, group, byte_count);
-                group.last_request = Some((peer, id));
-                free_bytes = free_bytes.saturating_sub(byte_count);
-                requests.push((
-                    peer,
-                    FragmentRequest { id, commit: commit.index, fragments: requested },
-                ));
+                let byte_count: usize =
+                    requested.iter().map(|entry| entry.byte_count as usize).sum();
+                let mut peers = vec![peer];
+                // Rounds continue while evaluation waits, so silent peers must not be tried one by one.
+                if offset == 0 && group.attempt_count > 1 {
+                    self.sources.draw_holders(now, group, free_bytes / byte_count, &mut peers);
+                }
+                for peer in peers {
+                    let id = self.sources.open_request(now, peer, commit.index, group, byte_count);
+                    group.last_request = Some((peer, id));
+                    free_bytes = free_bytes.saturating_sub(byte_count);
+                    let fragments = requested.clone();
+                    requests.push((peer, FragmentRequest { id, commit: commit.index, fragments }));
+                }
             }
         }
         self.next_timeout = self.sources.find_next_timeout(now);

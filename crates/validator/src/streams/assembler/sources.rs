@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use proofledger_types::{CommitIndex, Epoch, FragmentRef, ValidatorIndex, encode};
+use proofledger_types::{CommitIndex, Epoch, FragmentRef, StakeTally, ValidatorIndex, encode};
 
 use super::{BASE_TIMEOUT, FetchGroup};
 use crate::FragmentRequest;
@@ -108,29 +108,63 @@ impl Sources {
         group: &FetchGroup,
         blocks_evaluation: bool,
     ) -> Option<ValidatorIndex> {
-        // Half of the peer's request queue is left for other kinds of requests.
-        let request_bytes = FragmentRequest::MAX_FRAGMENTS * size_of::<FragmentRef>();
-        let max_requests = self.epoch.limits().peer_request_bytes / 2 / request_bytes;
-        let is_available = |index: ValidatorIndex| {
-            let peer = &self.peers[index.to_usize()];
-            peer.is_connected && peer.retry_at <= now && peer.requests.len() < max_requests
-        };
-        let is_timely = |index: ValidatorIndex| {
-            self.peers[index.to_usize()].requests.iter().all(|request| now < request.due_at)
-        };
+        let is_timely = |index| self.is_timely(now, index);
         let is_preferred = |index: ValidatorIndex| match group.last_request {
             None => group.holders.contains(index.to_usize()),
             Some((previous, _)) => index != previous,
         };
-        let seed = encode(&(now.as_nanos(), self.own_index, self.next_id));
         let draw = |is_candidate: &dyn Fn(ValidatorIndex) -> bool| {
-            draw_by_stake(self.epoch.committee(), &seed, |index| {
-                is_available(index) && is_candidate(index)
-            })
+            self.draw_available(now, 0, is_candidate)
         };
         draw(&|index| is_timely(index) && is_preferred(index))
             .or_else(|| draw(&is_timely))
             .or_else(|| draw(&|_| blocks_evaluation))
+    }
+
+    /// Adds holders of `group` to `peers`, until there are `max_count` peers or one of the holders
+    /// among them must be honest.
+    pub fn draw_holders(
+        &self,
+        now: Duration,
+        group: &FetchGroup,
+        max_count: usize,
+        peers: &mut Vec<ValidatorIndex>,
+    ) {
+        let committee = self.epoch.committee();
+        let is_holder = |index: &ValidatorIndex| group.holders.contains(index.to_usize());
+        let mut tally =
+            StakeTally::from_validators(committee, peers.iter().copied().filter(is_holder));
+        while peers.len() < max_count
+            && !committee.exceeds_one_third(tally.stake())
+            && let Some(peer) = self.draw_available(now, peers.len(), &|index| {
+                is_holder(&index) && !tally.contains(index) && self.is_timely(now, index)
+            })
+        {
+            tally.insert(committee, peer);
+            peers.push(peer);
+        }
+    }
+
+    fn is_timely(&self, now: Duration, index: ValidatorIndex) -> bool {
+        self.peers[index.to_usize()].requests.iter().all(|request| now < request.due_at)
+    }
+
+    /// Draws a candidate that can take a request. `draw_index` tells the draws for one request apart.
+    fn draw_available(
+        &self,
+        now: Duration,
+        draw_index: usize,
+        is_candidate: &dyn Fn(ValidatorIndex) -> bool,
+    ) -> Option<ValidatorIndex> {
+        // Half of the peer's request queue is left for other kinds of requests.
+        let request_bytes = FragmentRequest::MAX_FRAGMENTS * size_of::<FragmentRef>();
+        let max_requests = self.epoch.limits().peer_request_bytes / 2 / request_bytes;
+        let seed = encode(&(now.as_nanos(), self.own_index, self.next_id, draw_index));
+        draw_by_stake(self.epoch.committee(), &seed, |index| {
+            let peer = &self.peers[index.to_usize()];
+            let has_room = peer.requests.len() < max_requests;
+            peer.is_connected && peer.retry_at <= now && has_room && is_candidate(index)
+        })
     }
 
     /// Returns the id of the request.

@@ -124,7 +124,7 @@ fn first_request_goes_to_a_voter_of_every_fragment_in_it() {
 }
 
 #[test]
-fn another_peer_is_asked_after_the_timeout_and_a_late_answer_still_counts() {
+fn third_of_the_stake_is_asked_after_the_timeout_and_a_late_answer_still_counts() {
     let mut harness = Harness::new();
     harness.push_fragment(5);
     let first = harness.plan_one_request();
@@ -132,7 +132,9 @@ fn another_peer_is_asked_after_the_timeout_and_a_late_answer_still_counts() {
     harness.now = BASE_TIMEOUT - Duration::from_millis(1);
     assert!(harness.plan_requests().is_empty());
     harness.now = BASE_TIMEOUT;
-    assert_ne!(harness.plan_one_request().0, first.0);
+    let peers = BTreeSet::from_iter(harness.plan_requests().into_iter().map(|(peer, _)| peer));
+    assert!(!peers.contains(&first.0));
+    assert_eq!(peers.range(ValidatorIndex(2)..).count(), 3, "three of {peers:?} must be voters");
     harness.answer_honestly(&first);
     assert_eq!(harness.take_complete().len(), 1);
 }
@@ -170,8 +172,10 @@ fn oldest_commit_is_requested_again_after_every_peer_has_dropped_its_request() {
     let mut harness = Harness::new();
     harness.push_fragment(5);
     let mut peers = BTreeSet::new();
-    for _ in 0..6 {
-        assert!(peers.insert(harness.plan_one_request().0), "a silent peer was asked twice");
+    while peers.len() < 6 {
+        for (peer, _) in harness.plan_requests() {
+            assert!(peers.insert(peer), "a silent peer was asked twice");
+        }
         harness.now = harness.assembler.next_timeout().unwrap();
     }
     let request = harness.plan_one_request();
