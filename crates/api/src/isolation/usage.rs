@@ -1,4 +1,6 @@
 //! Who holds what, ordered so that the connection to displace is found in logarithmic time.
+//!
+//! A request changes the amounts several times, so the order is updated only when it is needed.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, HashMap};
@@ -13,6 +15,8 @@ use super::Resource;
 use super::client::{Client, ClientId, POOL_COUNT};
 
 pub const RESOURCE_COUNT: usize = Resource::ALL.len();
+/// Bounds the work of one update of the order.
+const MAX_UNRANKED_CONNECTIONS: usize = 256;
 
 pub type ConnectionId = u64;
 /// A connection's usage of one resource. Of equal ones, the oldest is the largest.
@@ -23,6 +27,9 @@ type Share = (u128, usize);
 struct ConnectionEntry {
     client: Arc<Client>,
     usage: [usize; RESOURCE_COUNT],
+    /// The amounts that the rankings have.
+    ranked_usage: [usize; RESOURCE_COUNT],
+    is_unranked: bool,
     closed: CancellationToken,
 }
 
@@ -32,6 +39,7 @@ struct Ranking {
     holdings: BTreeSet<(ClientId, Holding)>,
     /// Per pool, each client's share and largest holding.
     shares: [BTreeSet<(Share, Holding)>; POOL_COUNT],
+    share_entries: HashMap<ClientId, (Share, Holding)>,
     pool_usages: [usize; POOL_COUNT],
 }
 
@@ -45,6 +53,8 @@ pub struct UsageIndex {
     connections: HashMap<ConnectionId, ConnectionEntry>,
     connection_count: ConnectionId,
     rankings: [Ranking; RESOURCE_COUNT],
+    /// The connections whose usage has changed since it was ranked.
+    unranked: Vec<ConnectionId>,
 }
 
 fn compute_share(client: &Client, resource: Resource, added_amount: usize) -> Share {
@@ -93,24 +103,31 @@ impl UsageIndex {
     ) -> ConnectionId {
         self.connection_count += 1;
         let id = self.connection_count;
-        self.connections.insert(id, ConnectionEntry { client, usage: Default::default(), closed });
+        let (usage, ranked_usage, is_unranked) = Default::default();
+        let entry = ConnectionEntry { client, usage, ranked_usage, is_unranked, closed };
+        self.connections.insert(id, entry);
         self.update_usage(id, Resource::Connections, |_| 1);
         id
     }
 
     /// Releases all that the connection holds. Later updates of it do nothing.
     pub fn close_connection(&mut self, id: ConnectionId) {
-        Resource::ALL.into_iter().for_each(|resource| self.update_usage(id, resource, |_| 0));
+        self.release_resources(id);
         self.connections.remove(&id).inspect(|entry| entry.closed.cancel());
     }
 
     pub fn move_connection(&mut self, id: ConnectionId, client: &Arc<Client>) {
         let Some(usage) = self.connections.get(&id).map(|entry| entry.usage) else { return };
-        Resource::ALL.into_iter().for_each(|resource| self.update_usage(id, resource, |_| 0));
+        self.release_resources(id);
         self.connections.entry(id).and_modify(|entry| entry.client = client.clone());
         for resource in Resource::ALL {
             self.update_usage(id, resource, |_| usage[resource as usize]);
         }
+    }
+
+    fn release_resources(&mut self, id: ConnectionId) {
+        Resource::ALL.into_iter().for_each(|resource| self.update_usage(id, resource, |_| 0));
+        self.update_rankings();
     }
 
     pub fn update_usage(
@@ -127,14 +144,34 @@ impl UsageIndex {
         }
         entry.usage[resource as usize] = new_amount;
         let (client, ranking) = (&entry.client, &mut self.rankings[resource as usize]);
-        ranking.remove_share(client, resource);
-        ranking.holdings.remove(&(client.id, (old_amount, Reverse(id))));
-        ranking.holdings.extend((new_amount > 0).then_some((client.id, (new_amount, Reverse(id)))));
         let pool_usage = &mut ranking.pool_usages[client.id.get_pool_index()];
         *pool_usage = *pool_usage + new_amount - old_amount;
         let client_usage = client.get_usage(resource) + new_amount - old_amount;
         client.usage[resource as usize].store(client_usage, Relaxed);
-        ranking.insert_share(client, resource);
+        if !std::mem::replace(&mut entry.is_unranked, true) {
+            self.unranked.push(id);
+            if self.unranked.len() == MAX_UNRANKED_CONNECTIONS {
+                self.update_rankings();
+            }
+        }
+    }
+
+    fn update_rankings(&mut self) {
+        for id in self.unranked.drain(..) {
+            let entry = self.connections.get_mut(&id).expect("closing ranks a connection");
+            for (resource, ranking) in Resource::ALL.into_iter().zip(&mut self.rankings) {
+                let [old_holding, new_holding] = [entry.ranked_usage, entry.usage]
+                    .map(|usage| (entry.client.id, (usage[resource as usize], Reverse(id))));
+                if old_holding != new_holding {
+                    ranking.holdings.remove(&old_holding);
+                    ranking
+                        .holdings
+                        .extend((entry.usage[resource as usize] > 0).then_some(new_holding));
+                    ranking.update_share(&entry.client, resource);
+                }
+            }
+            (entry.ranked_usage, entry.is_unranked) = (entry.usage, false);
+        }
     }
 
     /// Gives `client` the share of `account`, and takes it from its previous holder. So no set of
@@ -142,40 +179,38 @@ impl UsageIndex {
     pub fn assign_account(&mut self, account: Account, weight: u32, client: &Client) {
         if let Some((holder, old_weight)) = self.holders.insert(account, (client.id, weight)) {
             let holder = self.clients[&holder].clone();
-            self.change_share(&holder, || {
-                holder.accounts.lock().remove(&account);
-                holder.weight.fetch_sub(old_weight.into(), Relaxed);
-            });
+            holder.accounts.lock().remove(&account);
+            holder.weight.fetch_sub(old_weight.into(), Relaxed);
+            self.update_shares(&holder);
         }
-        self.change_share(client, || {
-            client.accounts.lock().insert(account);
-            client.weight.fetch_add(weight.into(), Relaxed);
-        });
+        client.accounts.lock().insert(account);
+        client.weight.fetch_add(weight.into(), Relaxed);
+        self.update_shares(client);
     }
 
-    fn change_share(&mut self, client: &Client, change: impl FnOnce()) {
-        for resource in Resource::ALL {
-            self.rankings[resource as usize].remove_share(client, resource);
-        }
-        change();
-        for resource in Resource::ALL {
-            self.rankings[resource as usize].insert_share(client, resource);
+    fn update_shares(&mut self, client: &Client) {
+        // A share that is computed between two rankings could outlast a change that is undone.
+        self.update_rankings();
+        for (resource, ranking) in Resource::ALL.into_iter().zip(&mut self.rankings) {
+            ranking.update_share(client, resource);
         }
     }
 
     /// Returns the connection of `client` that holds the most of `resource`.
-    pub fn find_largest(&self, client: ClientId, resource: Resource) -> Option<Holding> {
+    pub fn find_largest(&mut self, client: ClientId, resource: Resource) -> Option<Holding> {
+        self.update_rankings();
         self.rankings[resource as usize].find_largest(client)
     }
 
     /// Returns the largest connection of the client that is furthest above its share, unless
     /// `client` would be further above its own with `amount` more of `resource`.
     pub fn find_victim(
-        &self,
+        &mut self,
         client: &Client,
         resource: Resource,
         amount: usize,
     ) -> Option<ConnectionId> {
+        self.update_rankings();
         let (ranking, own_pool) = (&self.rankings[resource as usize], client.id.get_pool_index());
         let pool = (0..POOL_COUNT).max_by_key(|&pool| {
             (ranking.pool_usages[pool] + amount * usize::from(pool == own_pool), pool == own_pool)
@@ -193,17 +228,15 @@ impl Ranking {
         (holder == client).then_some(holding)
     }
 
-    fn remove_share(&mut self, client: &Client, resource: Resource) {
-        if let Some(holding) = self.find_largest(client.id) {
-            let entry = (compute_share(client, resource, 0), holding);
-            self.shares[client.id.get_pool_index()].remove(&entry);
+    fn update_share(&mut self, client: &Client, resource: Resource) {
+        let entry = self
+            .find_largest(client.id)
+            .map(|holding| (compute_share(client, resource, 0), holding));
+        let shares = &mut self.shares[client.id.get_pool_index()];
+        if let Some(old_entry) = self.share_entries.remove(&client.id) {
+            shares.remove(&old_entry);
         }
-    }
-
-    fn insert_share(&mut self, client: &Client, resource: Resource) {
-        if let Some(holding) = self.find_largest(client.id) {
-            let entry = (compute_share(client, resource, 0), holding);
-            self.shares[client.id.get_pool_index()].insert(entry);
-        }
+        shares.extend(entry);
+        self.share_entries.extend(entry.map(|entry| (client.id, entry)));
     }
 }
