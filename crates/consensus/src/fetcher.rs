@@ -17,6 +17,11 @@ use crate::{BlockQuery, BlockRef, Message};
 const FETCH_DELAY: Duration = Duration::from_millis(25);
 const MIN_SWEEP_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_SWEEP_INTERVAL: Duration = Duration::from_millis(100);
+/// A sweep asks no further source after this many lookups, which take about 20 ms.
+const MAX_SWEEP_LOOKUPS: u32 = 200_000;
+/// About four times the CPU time of one lookup. During a stall in a large committee, a sweep
+/// would otherwise be due again as soon as it ends.
+const SWEEP_PAUSE_PER_LOOKUP: Duration = Duration::from_nanos(400);
 /// The timeout of a query's first request. Each retry adds as much, up to `MAX_REQUEST_TIMEOUT`.
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(300);
 const MAX_REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
@@ -43,14 +48,19 @@ struct Source {
     fanout: usize,
 }
 
-/// For each waiting block, the sources through which a sweep has reached it.
+/// What one sweep has visited.
 #[derive(Default)]
-struct Visits(BTreeMap<BlockRef, Vec<ValidatorIndex>>);
+struct Visits {
+    /// For each waiting block, the sources through which it was reached.
+    sources: BTreeMap<BlockRef, Vec<ValidatorIndex>>,
+    /// The parents that were looked up among the waiting blocks.
+    lookup_count: u32,
+}
 
 impl Visits {
     /// Returns whether `source` is to be asked for the parents of `block`.
     fn visit_block(&mut self, source: Source, block: &WaitingBlock) -> bool {
-        let peers = self.0.entry(block.received.envelope.block.reference()).or_default();
+        let peers = self.sources.entry(block.received.envelope.block.reference()).or_default();
         let is_due = peers.len() < source.fanout && peers.last() != Some(&source.peer);
         peers.extend(is_due.then_some(source.peer));
         is_due
@@ -80,7 +90,8 @@ pub(crate) struct Fetcher {
     failure_times: Vec<Option<Duration>>,
     /// Whether each peer has delivered a requested block since the last sweep.
     has_delivered: Vec<bool>,
-    last_sweep_at: Duration,
+    /// No sweep starts before this time.
+    paused_until: Duration,
     next_sweep_at: Option<Duration>,
 }
 
@@ -92,7 +103,7 @@ impl Fetcher {
             history: HistoryFetcher::new(validator_count),
             failure_times: vec![None; validator_count],
             has_delivered: vec![false; validator_count],
-            last_sweep_at: Duration::ZERO,
+            paused_until: Duration::ZERO,
             next_sweep_at: None,
         }
     }
@@ -123,7 +134,7 @@ impl Fetcher {
     pub fn schedule_sweep(&mut self, now: Duration, view: &View, block: &WaitingBlock) {
         let is_near = block.received.envelope.block.round() <= get_near_limit(view);
         let due_at = if is_near { get_fetch_time(block) } else { now + MAX_SWEEP_INTERVAL };
-        let due_at = due_at.max(self.last_sweep_at + MIN_SWEEP_INTERVAL);
+        let due_at = due_at.max(self.paused_until);
         self.next_sweep_at = Some(self.next_sweep_at.map_or(due_at, |time| time.min(due_at)));
     }
 
@@ -136,7 +147,7 @@ impl Fetcher {
         if self.next_sweep_at.is_none_or(|time| now < time) {
             return;
         }
-        self.last_sweep_at = now;
+        self.paused_until = now + MIN_SWEEP_INTERVAL;
         self.next_sweep_at = Some(now + MAX_SWEEP_INTERVAL);
         let previous_requests = std::mem::take(&mut self.requests);
         for request in previous_requests.values().filter(|request| request.is_expired(now)) {
@@ -145,6 +156,10 @@ impl Fetcher {
         let sources = self.rank_sources(now, view, waiting);
         let mut visited = Visits::default();
         for &source in &sources {
+            // Sources that fail are ranked last, so later sweeps reach the others.
+            if visited.lookup_count > MAX_SWEEP_LOOKUPS {
+                break;
+            }
             let mut queries = self.collect_queries(now, view, waiting, source, &mut visited);
             queries.retain(|query| {
                 self.open_request(now, view, source, *query, previous_requests.get(query))
@@ -153,6 +168,8 @@ impl Fetcher {
                 self.tracker.send_request(now, view, source.peer, Message::FetchRequest(queries));
             }
         }
+        self.paused_until += SWEEP_PAUSE_PER_LOOKUP * visited.lookup_count;
+        self.next_sweep_at = self.next_sweep_at.max(Some(self.paused_until));
         self.has_delivered.fill(false);
         let near_limit = get_near_limit(view);
         let follows_gap = |block: &WaitingBlock| {
@@ -251,6 +268,7 @@ impl Fetcher {
             for parent in
                 parents.filter(|&parent| parent.round > floor && !view.dag.contains(parent))
             {
+                visited.lookup_count += 1;
                 let Some(block) = waiting.find_block(parent) else {
                     queries.insert(parent);
                     continue;
