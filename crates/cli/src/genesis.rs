@@ -19,7 +19,7 @@ use crate::parameters;
 use crate::rows::{CsvRecord, parse_hex, parse_public_key};
 
 /// Before a network exists, `provider index` prints this column beside the BLAKE3 digest.
-const COMPACT_COLUMN: &str = "compact_commitment";
+pub const COMPACT_COLUMN: &str = "compact_commitment";
 
 /// Found a network: write genesis.json and registry.bin
 ///

@@ -2,8 +2,10 @@
 
 mod links;
 
+use std::collections::HashMap;
 use std::io::ErrorKind;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -15,7 +17,7 @@ use proofledger_provider::{
 use proofledger_types::files::FileError;
 use proofledger_types::{Digest, ProofScheme, ProviderId, SlotContent, SlotId, SlotRecord};
 
-use crate::genesis::ProofSchemeArgument;
+use crate::genesis::{COMPACT_COLUMN, ProofSchemeArgument};
 use crate::market::AssignedContents;
 use crate::network::NetworkOptions;
 use crate::output::Stdout;
@@ -35,8 +37,8 @@ pub struct IndexArguments {
     /// The provider that stores the files
     #[arg(long)]
     provider: ProviderId,
-    /// The scheme of new slots, on which their commitments depend [default: the network's, or
-    /// merkle before there is a genesis file]
+    /// The scheme of new slots, on which their commitments depend. A file whose slot has another
+    /// scheme is listed [default: the network's; before there is a genesis file, all schemes]
     #[arg(long)]
     proof_scheme: Option<ProofSchemeArgument>,
     /// Store each file's location and tree here, so that neither `provider run` nor a later
@@ -63,14 +65,31 @@ pub struct IndexArguments {
 impl IndexArguments {
     pub async fn run(self) -> Result<()> {
         let (scheme, commitments) = self.fetch_schemes().await;
-        let source = FileSource {
+        let build_source = || FileSource {
             directories: &self.directories,
             state_directory: self.state_directory.as_deref(),
             timeout: Duration::from_secs(self.read_timeout_seconds),
             build_launcher_command: super::build_launcher_command,
         };
-        let IndexReport { mut files, failures, repaired_count } =
-            index_directories(source, scheme, commitments.into_iter()).await?;
+        let IndexReport { mut files, mut failures, repaired_count } = index_directories(
+            build_source(),
+            scheme.unwrap_or(ProofScheme::Merkle),
+            commitments.into_iter(),
+        )
+        .await?;
+        // `genesis` takes the column of the scheme that the founder chooses.
+        let mut compact_commitments = None;
+        if scheme.is_none() {
+            let report =
+                index_directories(build_source(), ProofScheme::Compact, std::iter::empty()).await?;
+            let entries =
+                report.files.into_iter().map(|(file, content)| (file.path, content.commitment));
+            let commitments = compact_commitments.insert(HashMap::from_iter(entries));
+            files.retain(|(file, _)| commitments.contains_key(&file.path));
+            if failures.is_empty() {
+                failures = report.failures;
+            }
+        }
         if repaired_count > 0 {
             print_diagnostic!(
                 "Rebuilt the trees of {repaired_count} files, which were absent or damaged."
@@ -92,7 +111,13 @@ impl IndexArguments {
         {
             print_diagnostic!("warning: cannot link trees in {}: {error}", directory.display());
         }
-        self.print_rows(&files, &slots)?;
+        self.print_rows(&files, &slots, compact_commitments.as_ref())?;
+        if scheme.is_none() {
+            print_diagnostic!(
+                "The network's scheme is unknown, so each file was indexed for all of them. \
+                 --proof-scheme saves time and disk space."
+            );
+        }
         if files.len() < file_count {
             print_diagnostic!(
                 "{} of {file_count} files have a slot already.",
@@ -105,11 +130,12 @@ impl IndexArguments {
 
     /// Returns the scheme of new slots, and the commitments of the provider's slots, which may have
     /// other schemes. `remove_assigned_files` reports a network that does not answer.
-    async fn fetch_schemes(&self) -> (ProofScheme, Vec<Digest>) {
+    async fn fetch_schemes(&self) -> (Option<ProofScheme>, Vec<Digest>) {
         let get_scheme = |client: &Client| client.chain().latest_epoch().parameters().proof_scheme;
         let (mut scheme, mut commitments) =
             (self.network.create_client().as_ref().map(get_scheme).ok(), Vec::new());
         if !self.all
+            && self.proof_scheme.is_none()
             && let Ok(connection) = self.network.connect().await
         {
             let (client, slot_count) =
@@ -118,11 +144,7 @@ impl IndexArguments {
             commitments = assigned.list_commitments(self.provider).await.unwrap_or_default();
             scheme = Some(get_scheme(&client));
         }
-        let scheme = self.proof_scheme.map(Into::into).or(scheme).unwrap_or_else(|| {
-            print_diagnostic!("These commitments are for `merkle` and `token`. For `compact`, pass --proof-scheme compact.");
-            ProofScheme::Merkle
-        });
-        (scheme, commitments)
+        (self.proof_scheme.map(Into::into).or(scheme), commitments)
     }
 
     /// Returns the network's slot count, unless there is no answer.
@@ -181,12 +203,26 @@ impl IndexArguments {
         Ok(slots)
     }
 
-    fn print_rows(&self, files: &[(FoundFile, SlotContent)], slots: &[SlotId]) -> Result<()> {
+    fn print_rows(
+        &self,
+        files: &[(FoundFile, SlotContent)],
+        slots: &[SlotId],
+        compact_commitments: Option<&HashMap<Arc<Path>, Digest>>,
+    ) -> Result<()> {
         let mut writer = csv::Writer::from_writer(Stdout);
-        writer.write_record(["slot", "provider", "commitment", "size_bytes", "file"])?;
+        let columns = ["slot", "provider", "commitment", "size_bytes", "file"].into_iter();
+        writer.write_record(columns.chain(compact_commitments.map(|_| COMPACT_COLUMN)))?;
         for (index, (file, SlotContent { commitment, size_bytes })) in files.iter().enumerate() {
             let name = file.name.to_string_lossy();
-            writer.serialize((slots.get(index), self.provider, commitment, size_bytes, name))?;
+            let compact = Vec::from_iter(compact_commitments.map(|by_path| by_path[&file.path]));
+            writer.serialize((
+                slots.get(index),
+                self.provider,
+                commitment,
+                size_bytes,
+                name,
+                compact,
+            ))?;
         }
         Ok(writer.flush()?)
     }

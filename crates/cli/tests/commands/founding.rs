@@ -50,10 +50,10 @@ fn genesis_holds_the_given_rows_and_parameters() {
 #[test]
 fn genesis_defaults_to_compact_and_takes_the_commitment_that_the_owner_computes() {
     let (directory, command) = prepare_examples();
-    directory.write_file("file", generate_contents(0));
+    directory.write_file("files/a", generate_contents(0));
     let [compact, digest] = ["", "--proof-scheme merkle"].map(|option| {
-        let table = directory.run_command(&format!("commitment file {option}"));
-        table.lines().nth(1).unwrap().strip_suffix(",20000,file").unwrap().to_owned()
+        let table = directory.run_command(&format!("commitment files/a {option}"));
+        table.lines().nth(1).unwrap().strip_suffix(",20000,files/a").unwrap().to_owned()
     });
     assert_eq!(digest, proofledger_types::Digest::hash_bytes(&generate_contents(0)).to_string());
     directory.assert_error("commitment absent", "cannot read absent");
@@ -61,8 +61,7 @@ fn genesis_defaults_to_compact_and_takes_the_commitment_that_the_owner_computes(
     let mut process = directory.spawn_command(&format!("{command} --output-directory unlabeled"));
     process.wait_for_output("6 slots have no compact_commitment");
 
-    let header = "provider,commitment,size_bytes,compact_commitment";
-    directory.write_file("slots.csv", format!("{header}\n0,{digest},20000,{compact}"));
+    directory.write_file("slots.csv", directory.run_command("provider index files --provider 0"));
     directory.run_command(&command);
     let chain = files::read_chain(&directory.get_path("genesis.json")).unwrap();
     let registry = files::read_registry(&directory.get_path("registry.bin"), &chain).unwrap();

@@ -127,3 +127,33 @@ fn deposit_without_a_quorum_has_an_unknown_result() {
     assert_contains(&error, "the result is unknown");
     assert_contains(&error, "`proofledger status` shows a market sequence above 0");
 }
+
+/// Follows "Moving to compact" in docs/market.md, while both providers' daemons run.
+#[test]
+fn file_moves_to_a_compact_slot_without_a_slash() {
+    let network =
+        Network::start_with(ProofScheme::Merkle, |config| config.parameters.period_rounds = 120);
+    let directory = &network.directory;
+    let _agents = [0, 1].map(|provider| network.start_agent(provider, ""));
+    directory.assert_output("market adopt-compact --proof-sample-count 3", "need `compact` commit");
+    directory.assert_output("status", "new slots are merkle, and compact from period");
+    wait_until(|| directory.run_command("status").contains("new slots are compact"));
+    directory.assert_error("market adopt-compact", "new slots are compact already");
+
+    let rows = directory.run_command("provider index slots-0 --provider 0 --proof-scheme compact");
+    let owner_table = directory.run_command("commitment slots-0/1");
+    assert_contains(&rows, owner_table.lines().nth(1).unwrap().strip_suffix("slots-0/1").unwrap());
+    directory.write_file("rows.csv", rows);
+    directory.run_command("market assign --from-csv rows.csv");
+    wait_until(|| directory.query_json("slot 7")["provider"] == 0);
+    let (_, period) = apply_operation(&network, "release --slot 1", "Released slot 1");
+
+    let schemes =
+        [0, 7].map(|slot| directory.query_json(&format!("slot {slot}"))["proof_scheme"].take());
+    assert_eq!(schemes, ["merkle", "compact"]);
+    let verdict = directory.query_json("challenge --customer 0 --key customer.key --slot 7");
+    assert_eq!(verdict["verdict"], "answered");
+    // The daemons start during period 0.
+    let slashes = network.collect_slashes(period + 1);
+    assert!(slashes.iter().all(|slash| slash.0 == 0), "{slashes:?}");
+}
