@@ -43,7 +43,66 @@ leave valid copies as padding. The mempool instead measures the bytes of the obl
 a batch in which they are less than half. With 25 GB sent in 60 s, 279 requests were receipted, 44,997 were refused as
 overloaded, and no honest provider was slashed (one run).
 
+## From a list of costs to a bound on each connection
+
+The limits above counted response bodies and submission bodies. A stress test found four costs that they missed, and each fix
+would have added another entry to the list. All four had one cause: memory that the HTTP/2 library holds while a handler waits.
+
+| Option | Verdict |
+| --- | --- |
+| Small windows and few streams until a credential is shown | Not built. The library fixes the stream limit at the handshake, and a 64 KiB window would cap a gateway at 270 KB/s over 240 ms |
+| An allocator that tags each allocation with its client | Not built. It is exact, but adds a header to every allocation of the node. Without tags, memory that another thread frees makes the counts drift |
+| Fixed kernel buffers | Not built. Setting them disables autotuning, and `rmem_max` would usually cap a connection at 1.7 MB/s over 240 ms |
+| **Read 16 KiB per poll, empty the library in the same poll, and charge what remains** | Chosen. Windows then take no memory, so they stay large. `SO_MEMINFO` measures the kernel's part |
+
+It replaced the queues of refused connections and of unread refusals, with their four constants. Growth of resident memory from one
+address whose limit is 96 MiB:
+
+| Attack | 3e8063d (MiB) | Now (MiB) |
+| --- | --- | --- |
+| Compressed headers of waiting requests | 3,525 | 72 |
+| Bodies of waiting requests | 3,349 | 26 |
+| Backlogs of challenge streams | 4,115 | 61 |
+| Certified statuses of 1,024 providers | 1,119 | 83 |
+| Trailers of answered requests | not measured | 98 |
+
+The last column is one run of `crates/cli/tests/api_memory.rs`, which disables huge pages and sends fewer headers and bodies than
+the first runs. With huge pages, the backlogs took 138 MiB instead of 97 in the same attack. Tiny frames, reset streams, `HEAD`
+requests on a blocked socket, bursts of 8,000 streams and 8,000 idle connections each took 74 to 120 MiB, with huge pages.
+
+**Cost.** CPU time of the API thread per 3.7 KB submission from an unknown signer, at 1,700 a second on 4 connections. These are
+unoptimized builds on 5 reserved cores, and the later two also have the submit route of protocol version 3.
+
+| Build | µs per request, each run |
+| --- | --- |
+| Before | 63, 64, 63 |
+| Ordering the usage at each change (dd5ca87) | 89, 75 |
+| Ordering it only for a displacement | 72, 74 |
+
+## Shares for small providers, shared addresses and gateways
+
+- Three providers with 260,000 slots left a small one less than one proof, and 66 of 66 slots were slashed. The first MiB of each
+  account is now unweighted: 0 of 66. CPU time had the same fault, so a pool's turns alternate between a weighted and an equal
+  order. Adding the mean weight to each client was the first idea. It fails on paper, because a cost charged while the mean is low
+  stays in the client's virtual time.
+- 16,384 idle connections from the providers' address got 200 of 200 slots slashed. A new connection now displaces an old one, and
+  its first 2 ms precede its address's other tasks: 0 of 200.
+- A gateway shows one credential for each provider. Showing all at once would add a signature check to every headline submission,
+  so the SDK adds one to every 32nd request until it is refused. Deriving the share from submissions would be free, but anyone can
+  replay a submission.
+
+## Wrong guesses about memory
+
+- I expected that dropping a request's body frees its stream. The library still stores later trailers, 900 headers in 900 bytes.
+- Responses took 130 MiB for 96 MiB of bytes, and I blamed the spare capacity of their buffers. Exact copies did not remove it.
+  A third is now added to each reservation, and the excess that remained after displacements came from partly used huge pages.
+- Statuses were first reserved step by step while they were built, and then only afterwards in a job. Both kept 131 MiB or more,
+  because 16,000 waiting requests and their answers filled the limit in turn. An estimate before the job gave 83 MiB.
+
 ## Not covered
 
-A gateway for several providers has only its address's share. The mempool is still first come, first served, so a
-provider with many slots can fill it once per period, and can send each proof to every validator. HTTP/2 receive windows (8 MiB per connection) are outside the memory limit.
+- An incomplete block of headers is invisible until it ends. It took 130 KiB per connection at a header limit of 32 KiB, which is
+  why that limit is now 16 KiB.
+- The fixed memory of connections is bounded in total only by `max_connections`: 3 GiB by default. A lower bound for addresses
+  would let a flood of new addresses displace a handshake sooner.
+- With TLS, a stranger at a provider's own address displaces its handshake by opening 768 connections within one round trip.

@@ -1,5 +1,6 @@
 use std::sync::Arc;
 
+use proofledger_types::api::{Page, SlotInfo};
 use rcgen::{CertifiedKey, KeyPair};
 use rustls::crypto::aws_lc_rs::default_provider;
 use tempfile::NamedTempFile;
@@ -62,6 +63,13 @@ async fn tls_serves_both_http_versions() {
 
     let connection = Connection::open(connect(b"h2").await).await;
     assert_eq!(connection.send_get("/health/live").await.read_text().await, "live\n");
+    // Both directions exceed the TLS buffer and the input of one poll.
+    let page: Page<SlotInfo> = connection.get_value("/v1/providers/0/slots").await;
+    assert_eq!(page.items.len(), 1000);
+    let reply = connection
+        .post_body("application/json", format!("{:1$}{{\"submissions\": []}}", "", 60_000))
+        .await;
+    reply.read_body(200).await;
     let request = "GET /health/live HTTP/1.1\r\nconnection: close\r\n\r\n";
     let response = exchange_text(connect(b"http/1.1").await, request).await;
     assert!(response.starts_with("HTTP/1.1 200") && response.ends_with("live\n"), "{response}");
