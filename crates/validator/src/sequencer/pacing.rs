@@ -10,6 +10,9 @@ use super::Sequencer;
 /// A block this many rounds after a committed checkpoint round waits for the own vote, which
 /// leaves two rounds of slack in the promise of a certificate within ten.
 const VOTE_DUE_ROUNDS: u64 = 8;
+/// The least interval between rounds while a certificate is overdue, in protocol version 3. A signer
+/// can wait for a fragment through one fetch timeout, which must fit in the remaining rounds.
+const MIN_UNCERTIFIED_INTERVAL: Duration = Duration::from_millis(250);
 /// No block is proposed while this many commits await evaluation.
 const MAX_UNEVALUATED_COMMITS: usize = 12;
 /// Rounds have stalled when none begins for this long, plus one interval.
@@ -35,7 +38,8 @@ pub(super) struct Pacing {
     /// The highest accepted round, and when it was reached.
     progress: Option<(Round, Duration)>,
     last_slow_round: Round,
-    is_delaying: bool,
+    /// The end of the slow round that delays the own block.
+    delayed_until: Option<Duration>,
 }
 
 impl Pacing {
@@ -47,7 +51,7 @@ impl Pacing {
             round_duration: leader_timeout,
             progress: None,
             last_slow_round: Round(0),
-            is_delaying: false,
+            delayed_until: None,
         }
     }
 
@@ -93,15 +97,14 @@ impl Pacing {
     }
 
     pub fn get_next_timeout(&self, now: Duration) -> Option<Duration> {
-        Some(self.last_proposal_at + self.slow_interval)
-            .filter(|&due| self.is_delaying && due > now)
+        self.delayed_until.filter(|&due| due > now)
     }
 }
 
 impl<Ticket> Sequencer<Ticket> {
     /// Returns the round to propose now, if any.
     pub(super) fn get_due_round(&mut self, now: Duration) -> Option<Round> {
-        self.pacing.is_delaying = false;
+        self.pacing.delayed_until = None;
         let leader_round = self.core.consensus.commit_state().leader_round();
         let unsettled_rounds = leader_round.saturating_sub(self.core.order.settled_round());
         let is_unsettled = self.pacing.observe_unsettled_rounds(unsettled_rounds);
@@ -121,14 +124,17 @@ impl<Ticket> Sequencer<Ticket> {
         let is_draining = || {
             self.mempool.queue_delay() >= QueueDelay::SATURATED && !self.core.sender.is_stalled()
         };
-        let is_slow_round = round <= self.pacing.last_slow_round
-            || is_unsettled && !is_draining()
-            || uncertified_round.is_some_and(|uncertified| round > uncertified + VOTE_DUE_ROUNDS);
+        let is_overdue = uncertified_round.is_some_and(|oldest| round > oldest + VOTE_DUE_ROUNDS);
+        let is_slow_round =
+            round <= self.pacing.last_slow_round || is_unsettled && !is_draining() || is_overdue;
+        let interval = match is_overdue && self.core.epoch.config().uses_streams {
+            true => self.pacing.slow_interval.max(MIN_UNCERTIFIED_INTERVAL),
+            false => self.pacing.slow_interval,
+        };
         // Once an honest validator has proposed the round, waiting would only make this one lag.
-        self.pacing.is_delaying = is_slow_round
-            && now < self.pacing.last_proposal_at + self.pacing.slow_interval
-            && !self.core.has_network_reached(round);
-        (!self.pacing.is_delaying).then_some(round)
+        self.pacing.delayed_until = Some(self.pacing.last_proposal_at + interval)
+            .filter(|&due| is_slow_round && now < due && !self.core.has_network_reached(round));
+        self.pacing.delayed_until.is_none().then_some(round)
     }
 
     /// Returns whether admission should refuse new challenges and acceptances as overloaded.

@@ -75,6 +75,28 @@ fn holder_that_trickles_or_lies_delays_no_certificate() {
     assert_eq!(sum_counter(&reports, Counter::LagExemptions), 0);
 }
 
+/// The certificate needs all three honest validators. One of them lacks the coalition's fragments,
+/// and can draw silent members, while the others continue with rounds of 50 ms.
+#[test]
+fn silent_voters_delay_no_certificate_even_with_a_short_leader_timeout() {
+    let reports = run_variants(6, |schedule| {
+        schedule.stakes = [vec![Stake(4); 3], vec![Stake(1); 5]].concat();
+        (schedule.parameters.min_round_interval_ms, schedule.max_heap_bytes) = (50, 8 << 20);
+        schedule.leader_timeout = Duration::from_millis(15);
+        let streams = StreamStrategy {
+            audiences: vec![Audience::BareQuorum],
+            defects: vec![FragmentDefect::UnknownObligation],
+            listings: vec![Listing::Once],
+            votings: vec![Voting::Everything],
+            clearings: vec![Clearing::OnTime],
+            ..Default::default()
+        };
+        schedule.faults = vec![build_stream_attack(3..8, streams)];
+    });
+    assert!(sum_counter(&reports, Counter::FragmentRequests) > 100);
+    assert!(sum_counter(&reports, Counter::LagChecksFromClose) > 50);
+}
+
 #[test]
 fn evaluation_resumes_after_everyone_restarts_with_an_incomplete_commit() {
     let reports = run_variants(8, |schedule| {
