@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use mio::net::TcpStream;
 use proofledger_types::ValidatorIndex;
 
+use crate::congestion::LossMonitor;
 use crate::instance::Hello;
 use crate::receive_buffer::ReceiveBuffer;
 use crate::send_queue::SendQueue;
@@ -29,6 +30,7 @@ pub(crate) struct Connection {
     pub supports_chunks: bool,
     pub received: ReceiveBuffer,
     partial_record: PartialRecord,
+    loss_monitor: LossMonitor,
     pub queue: SendQueue,
     /// The bytes read, less those of messages and those that [`Self::take_overhead`] returned.
     overhead_bytes: isize,
@@ -62,6 +64,7 @@ impl Connection {
             supports_chunks: false,
             received: ReceiveBuffer::default(),
             partial_record: PartialRecord::default(),
+            loss_monitor: LossMonitor::new(Instant::now()),
             queue: SendQueue::default(),
             overhead_bytes: 0,
         }
@@ -69,6 +72,10 @@ impl Connection {
 
     pub fn get_established_peer(&self) -> Option<ValidatorIndex> {
         self.handshake_duration.and(self.peer)
+    }
+
+    pub fn update_congestion_control(&mut self, now: Instant) -> io::Result<()> {
+        self.loss_monitor.update_socket(now, &self.socket)
     }
 
     /// Reads and decrypts up to one `buffer`. Returns the bytes read.

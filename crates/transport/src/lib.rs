@@ -5,6 +5,7 @@
 //! a thread handoff.
 
 mod config;
+mod congestion;
 mod connection;
 mod emulation;
 mod frame;

@@ -14,6 +14,7 @@ use proofledger_types::{MAX_VALIDATORS, ValidatorIndex};
 use socket2::SockRef;
 use tracing::{debug, warn};
 
+use crate::congestion::Algorithm;
 use crate::connection::Connection;
 use crate::emulation::DelayQueue;
 use crate::instance::{InstanceHistory, InstanceId, KeyStatus};
@@ -40,8 +41,6 @@ const LOG_INTERVAL: Duration = Duration::from_secs(60);
 const MAX_HANDSHAKES_PER_POLL: usize = 16;
 /// The most bytes read from one connection per poll, so that no peer can starve the others.
 const READ_BUFFER_BYTES: usize = 256 << 10;
-/// Unlike CUBIC, BBR keeps its rate when a long link loses a few packets.
-const CONGESTION_CONTROL: &[u8] = b"bbr";
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum TransportEvent<'a> {
@@ -122,7 +121,7 @@ pub struct Transport {
     unreported_disconnects: Vec<ValidatorIndex>,
     read_buffer: Vec<u8>,
     write_buffer: Vec<u8>,
-    /// The kernel allows [`CONGESTION_CONTROL`].
+    /// The kernel allows each [`Algorithm`].
     has_congestion_control: bool,
     first_dial_at: Instant,
     next_maintenance_at: Instant,
@@ -145,12 +144,13 @@ impl Transport {
         let waker = Arc::new(Waker::new(poll.registry(), WAKER)?);
         let mut listener = TcpListener::bind(config.listen_address)?;
         poll.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
-        let selection = SockRef::from(&listener).set_tcp_congestion(CONGESTION_CONTROL);
+        let select_algorithm = |algorithm: Algorithm| algorithm.select(SockRef::from(&listener));
+        let selection = select_algorithm(Algorithm::Bbr).and(select_algorithm(Algorithm::Cubic));
         if let Err(error) = &selection {
             warn!(
                 %error,
-                "cannot select BBR, so packet loss will delay receipts; load the module tcp_bbr \
-                 and add bbr to net.ipv4.tcp_allowed_congestion_control"
+                "cannot select BBR and CUBIC, so receipts may be slower; load the module tcp_bbr \
+                 and add both to net.ipv4.tcp_allowed_congestion_control"
             );
         }
         let validator_count = config.chain.latest_epoch().committee().size();
@@ -400,6 +400,10 @@ impl Transport {
         self.accept_connections();
         self.close_expired_connections(now);
         self.dial_peers(now);
+        for connection in self.connections.values_mut().filter(|_| self.has_congestion_control) {
+            // An error is that of a broken socket, which its next read reports.
+            let _ = connection.update_congestion_control(now);
+        }
         if now >= self.next_heartbeat_at {
             self.next_heartbeat_at = now + self.idle_timeout / HEARTBEATS_PER_IDLE_TIMEOUT;
             for token in Vec::from_iter(self.peers.iter().filter_map(|peer| peer.token)) {

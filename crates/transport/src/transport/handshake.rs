@@ -11,10 +11,8 @@ use proofledger_types::{MAX_VALIDATORS, ValidatorIndex};
 use socket2::SockRef;
 use tracing::{debug, error, warn};
 
-use super::{
-    CONGESTION_CONTROL, LogTopic, MAX_ATTEMPTS_PER_PEER, MAX_HANDSHAKES_PER_POLL, Transport,
-    TransportEvent,
-};
+use super::{LogTopic, MAX_ATTEMPTS_PER_PEER, MAX_HANDSHAKES_PER_POLL, Transport, TransportEvent};
+use crate::congestion::Algorithm;
 use crate::connection::Connection;
 use crate::instance::{Hello, KeyStatus};
 use crate::tls::supports_chunks;
@@ -127,7 +125,7 @@ impl Transport {
         socket.set_nodelay(true)?;
         SockRef::from(&socket).set_tcp_notsent_lowat(MAX_KERNEL_UNSENT_BYTES)?;
         if self.has_congestion_control {
-            SockRef::from(&socket).set_tcp_congestion(CONGESTION_CONTROL)?;
+            Algorithm::Cubic.select(SockRef::from(&socket))?;
         }
         self.last_token.0 += 1;
         let interest = Interest::READABLE | Interest::WRITABLE;
