@@ -22,7 +22,7 @@ pub(crate) use assembler::{Assembler, CompleteCommit};
 pub use forwarding::PromiseCheck;
 pub use order::{OrderedList, OrderedPayload, PayloadOrder};
 pub(crate) use promises::get_max_due_distance;
-pub(crate) use receive_window::get_reopened_bytes;
+pub(crate) use receive_window::get_reopening_rate;
 pub use sender::CertifiedFragment;
 pub(crate) use sender::{Sender, Tick};
 pub(crate) use server::RecentPayloads;

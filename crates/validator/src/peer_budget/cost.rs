@@ -5,7 +5,7 @@
 use proofledger_consensus::Message;
 use proofledger_types::{Epoch, Limits};
 
-use crate::streams::get_reopened_bytes;
+use crate::streams::get_reopening_rate;
 use crate::{
     CatchUpRequest, CatchUpResponse, FragmentResponse, PeerMessage, ReplicationMessage,
     StreamMessage,
@@ -129,17 +129,23 @@ pub(crate) fn estimate_fetched_block(byte_count: usize) -> Cost {
     BATCHED_SIGNATURE_COST + 2 * estimate_half(byte_count)
 }
 
-/// The cost of what an honest peer may send in each round: a block, and a full payload.
+/// The cost of what an honest peer may send in each round: a full block.
 pub(super) fn estimate_round(epoch: &Epoch) -> Cost {
     let block_cost = READ_COST + MESSAGE_COST + SIGNATURE_COST;
     if epoch.config().uses_streams {
         // Short rounds have two ticks. The budget for time covers the ticks of longer ones.
         let tick_cost = READ_COST + 2 * MESSAGE_COST + PROMISE_COST + BATCHED_SIGNATURE_COST;
-        let byte_count = epoch.config().max_payload_bytes + get_reopened_bytes(epoch);
-        let submission_cost = SUBMISSION_COST * (byte_count / MIN_SUBMISSION_BYTES) as Cost;
-        return block_cost + 2 * tick_cost + 2 * estimate_half(byte_count) + submission_cost;
+        return block_cost + 2 * tick_cost + 2 * estimate_half(epoch.config().max_payload_bytes);
     }
     let Limits { block_target_bytes, round_target_bytes, .. } = *epoch.limits();
     let byte_count = block_target_bytes.min(round_target_bytes / epoch.committee().size());
     block_cost + 2 * estimate_half(byte_count)
+}
+
+/// The cost, in microseconds per second, of fragments at the rate that a receive window allows.
+pub(super) fn estimate_stream_rate(epoch: &Epoch) -> usize {
+    let byte_count =
+        if epoch.config().uses_streams { get_reopening_rate(epoch) as usize } else { 0 };
+    let submission_cost = SUBMISSION_COST * (byte_count / MIN_SUBMISSION_BYTES) as Cost;
+    (2 * estimate_half(byte_count) + submission_cost) as usize / 1000
 }

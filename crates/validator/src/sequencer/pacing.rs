@@ -120,7 +120,7 @@ impl<Ticket> Sequencer<Ticket> {
             return None;
         }
         let uncertified_round = self.outbox.get_oldest_uncertified_round();
-        // Rounds reopen the receive windows, so slow ones would only prolong a backlog that drains.
+        // Commits free the receive windows, so slow ones would only prolong a backlog that drains.
         let is_draining = || {
             self.mempool.queue_delay() >= QueueDelay::SATURATED && !self.core.sender.is_stalled()
         };

@@ -57,7 +57,7 @@ impl<Ticket> Sequencer<Ticket> {
             return;
         }
         self.stream_clock.next_tick_at = now + self.get_stream_tick_interval();
-        self.core.witness.reopen_windows(self.core.consensus.highest_round());
+        self.core.witness.reopen_windows(now);
         // A slow disk delays the acknowledgements, but not the own fragments.
         if self.core.witness.needs_sync() && !self.log.is_syncing() {
             self.stream_clock.is_send_due = true;

@@ -2,8 +2,8 @@
 
 use proofledger_types::Epoch;
 
-/// A window that is completely spent reopens in this many rounds.
-const REOPENING_ROUNDS: usize = 11;
+/// A window that is completely spent reopens in this many minimum round intervals.
+const REOPENING_INTERVALS: f64 = 11.0;
 
 /// Returns the size of each author's window.
 pub(crate) fn get_window_bytes(epoch: &Epoch) -> usize {
@@ -12,13 +12,14 @@ pub(crate) fn get_window_bytes(epoch: &Epoch) -> usize {
         .max(2 * limits.get_max_fragment_bytes())
 }
 
-/// Returns the most that a window reopens in one round, which bounds an author's rate.
-pub(crate) fn get_reopened_bytes(epoch: &Epoch) -> usize {
-    get_window_bytes(epoch) / REOPENING_ROUNDS
+/// Returns the bytes per second by which a window reopens, which bound an author's rate.
+pub(crate) fn get_reopening_rate(epoch: &Epoch) -> f64 {
+    let interval = epoch.parameters().min_round_interval().as_secs_f64();
+    get_window_bytes(epoch) as f64 / (REOPENING_INTERVALS * interval)
 }
 
 /// The bytes of a fragment are *held* until it is evaluated or expires, and then *spent* until
-/// rounds have reopened the window. A new connection resets neither.
+/// time has reopened the window. A new connection resets neither.
 #[derive(Clone)]
 pub(super) struct ReceiveWindow {
     capacity_bytes: usize,

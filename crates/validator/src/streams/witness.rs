@@ -2,13 +2,14 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use proofledger_types::{
     Digest, Epoch, Fragment, FragmentRef, Round, Signature, SigningKey, ValidatorIndex,
 };
 
 use super::promises::Promises;
-use super::receive_window::{ReceiveWindow, get_reopened_bytes};
+use super::receive_window::{ReceiveWindow, get_reopening_rate};
 use super::{EvaluatedPayload, MAX_FRAGMENT_ROUNDS_AHEAD, PayloadOrder, Progress};
 use crate::{LoggedFragment, Store, StoreResult, StreamAcknowledgement};
 
@@ -50,7 +51,7 @@ pub(crate) struct Witness {
     ordered: HashSet<Digest>,
     pub promises: Promises,
     leader_round: Round,
-    reopened_round: Round,
+    reopened_at: Option<Duration>,
 }
 
 impl Witness {
@@ -64,7 +65,7 @@ impl Witness {
             ordered: Default::default(),
             promises: Promises::new(epoch.clone(), signing_key),
             leader_round: start_round,
-            reopened_round: start_round,
+            reopened_at: None,
             epoch,
         };
         witness.reset_connection(own_index);
@@ -228,14 +229,12 @@ impl Witness {
         acknowledgements.collect()
     }
 
-    /// Reopens the windows for the rounds through `round`.
-    pub fn reopen_windows(&mut self, round: Round) {
-        if round > self.reopened_round {
-            let round_count = (round - self.reopened_round) as usize;
-            let byte_count = get_reopened_bytes(&self.epoch).saturating_mul(round_count);
-            self.authors.iter_mut().for_each(|author| author.window.reopen_bytes(byte_count));
-            self.reopened_round = round;
-        }
+    /// Reopens the windows for the time since the last call. Reopening them by rounds would lower
+    /// the capacity just when crashes slow the rounds, while clients send as much as before.
+    pub fn reopen_windows(&mut self, now: Duration) {
+        let elapsed = now - self.reopened_at.replace(now).unwrap_or(now);
+        let byte_count = (elapsed.as_secs_f64() * get_reopening_rate(&self.epoch)) as usize;
+        self.authors.iter_mut().for_each(|author| author.window.reopen_bytes(byte_count));
     }
 
     pub fn get_fragment(&self, digest: &Digest) -> Option<&Arc<Fragment>> {
