@@ -7,6 +7,11 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 const INITIAL_WINDOW_BYTES: u64 = 64 << 10;
+/// A long path starts with a window for this many bytes per second. Otherwise the start of a
+/// stampede waits for a round trip in which the window grows.
+const INITIAL_RATE: f64 = 640e3;
+/// A longer round trip shows a queue, not a distance.
+const MAX_SCALED_ROUND_TRIP: Duration = Duration::from_millis(250);
 /// The additive increase, which makes the windows that share a link converge.
 const WINDOW_INCREMENT_BYTES: u64 = 2 << 10;
 const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(150);
@@ -116,10 +121,15 @@ impl Window {
             false => window_bytes,
             // An author that uses little of its window has not caused the delay. Without this floor,
             // one slow sync while it is idle would put it into slow start.
-            true if 2 * flight_bytes < window_bytes => window_bytes.min(INITIAL_WINDOW_BYTES),
+            true if 2 * flight_bytes < window_bytes => window_bytes.min(self.get_initial_bytes()),
             true => 0,
         };
         self.congestion_window_bytes = target_bytes.max(min_bytes);
+    }
+
+    fn get_initial_bytes(&self) -> u64 {
+        let round_trip = self.get_round_trip().unwrap_or_default().min(MAX_SCALED_ROUND_TRIP);
+        INITIAL_WINDOW_BYTES.max((INITIAL_RATE * round_trip.as_secs_f64()) as u64)
     }
 
     /// Returns whether to send a ping now. A witness without a window may be in another epoch.
@@ -137,6 +147,10 @@ impl Window {
             self.round_trips.pop_front();
         }
         self.round_trips.push_back(now - sent_at);
+        if self.round_trips.len() == 1 {
+            self.congestion_window_bytes =
+                self.congestion_window_bytes.max(self.get_initial_bytes());
+        }
         self.next_ping_at = now + PING_INTERVAL;
     }
 }
