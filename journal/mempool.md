@@ -11,7 +11,7 @@ hostile inputs passed it, each because the ration looked at the form of a submis
 | --- | --- | --- |
 | One valid acceptance with 523 KB of padding, every 20 ms | 63 MB/s written; 1,497 of 2,500 honest challenges refused | 0.7 MB/s; none refused |
 | 4,096 copies of one challenge per request | 29 MB/s written | 0.07 MB/s |
-| One `merkle` response for each of the 432 challenges of 45 openings | 600 MB written, 3 rounds a second | 49 MB, of which 38 are the honest proofs; 10 rounds a second |
+| One `merkle` response for each of the 432 challenges of 45 openings | 600 MB written, 3 rounds a second | 49 MB, of which 38 are the honest proofs; 9.5 rounds a second |
 
 Each figure is one run on three cores. No run slashed an honest provider.
 
@@ -61,7 +61,7 @@ priority for 5 s whenever an input takes 300 ms.
 
 | One run each, 4 validators on 3 cores | Always nice 10 | Normal priority when late |
 | --- | --- | --- |
-| Aliased responses: rounds a second during the flood | 7.5 | 9.7 |
+| Aliased responses: rounds a second during the flood | 7.4 | 9.5 |
 | Copied challenges: waits of admission for the lock above 20 ms | 285, 18.1 s in total, at most 210 ms | 83, 5.3 s, at most 156 ms |
 
 The remaining waits are probably readers with 4,096 items that lose their core while the evaluator waits to write. That was not
