@@ -42,5 +42,12 @@ became 150 ms longer.
 | A retry leads by at most 1,024 rounds | 1,008 | A witness measures the same 1,024 from its own DAG, which may be behind |
 | A response to an unknown challenge is rejected | It waits up to 250 ms | The provider learns the challenge from one validator and answers to another, which may be a commit behind |
 
+## Copies
+
+At first, evidence whose request had `wait_for_commit` asked for no promise. The benchmark sends some submissions twice, once with that
+flag to time the commit. When that copy reached a validator first, the SDK's copy waited for it and got no certified receipt: 78 times
+in a run of 10 validators with 22,559 receipts. Any validator could have done the same to a client by replaying its request. Now all
+admitted evidence is promised, and the flag only decides who gets the receipt.
+
 Forwarding the same evidence twice in one round gives two fragments with one digest, which is ordered once. The second one's batches
 join the first fragment, or they would hold the deadline back until they were found obsolete.

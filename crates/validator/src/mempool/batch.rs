@@ -73,6 +73,7 @@ pub struct Batch {
     pub(crate) deadline_round: Round,
     /// The deadline that every client knows. It is at most `deadline_round`.
     pub(crate) published_deadline_round: Round,
+    /// The request must not get [`BatchOutcome::Certified`].
     pub(crate) waits_for_commit: bool,
     /// The client says that the evidence waited before it was sent.
     pub(crate) is_delayed: bool,
@@ -127,11 +128,6 @@ impl Batch {
         (self.is_delayed, self.verification_wait) = (is_delayed, verification_wait);
     }
 
-    /// Returns whether [`BatchOutcome::Certified`] is ruled out.
-    pub fn waits_for_commit(&self) -> bool {
-        self.waits_for_commit
-    }
-
     /// Returns the bytes that the batch adds to a fragment.
     pub fn count_bytes(&self) -> usize {
         let lengths = self.submissions.iter().map(Bytes::len);
@@ -160,9 +156,11 @@ impl Batch {
     /// with a `due_round` of at least `min_due_round` does.
     ///
     /// A client accepts a promise only up to a deadline that it knows. So beyond the published
-    /// deadline, the limit is as low as possible.
+    /// deadline, the limit is as low as possible. Evidence is promised even if its request waits for
+    /// the commit, because a copy of it may not.
     pub(crate) fn get_due_limit(&self, min_due_round: Round) -> Option<Round> {
-        (!self.waits_for_commit && self.deadline_round >= min_due_round)
+        let needs_promise = self.is_evidence && self.priority != Priority::Forwarded;
+        (needs_promise && self.deadline_round >= min_due_round)
             .then(|| self.published_deadline_round.max(min_due_round))
     }
 }

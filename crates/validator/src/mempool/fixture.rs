@@ -43,6 +43,8 @@ pub struct Author {
     pub mempool: Mempool<usize>,
     pub now: Duration,
     pub own_round: Round,
+    /// The `wait_for_commit` of the next requests.
+    pub waits_for_commit: bool,
     /// The requests whose clients wait.
     pub requests: Vec<PendingRequest>,
     executor: Executor,
@@ -77,6 +79,7 @@ impl Author {
             epoch,
             now: Duration::ZERO,
             own_round: Round(0),
+            waits_for_commit: false,
             requests: Vec::new(),
             executor,
             outcomes: Vec::new(),
@@ -141,7 +144,7 @@ impl Author {
     /// Sends one request, and returns the tickets of its batches.
     pub fn submit_request(&mut self, bodies: Vec<SubmissionBody>, is_delayed: bool) -> Vec<usize> {
         let submissions = bodies.into_iter().map(|body| self.sign_body(body)).collect();
-        let request = SubmitRequest { submissions, wait_for_commit: false };
+        let request = SubmitRequest { submissions, wait_for_commit: self.waits_for_commit };
         let (pending, batches) = self.admission.admit_request(request, true, false);
         self.requests.push(pending);
         let first_ticket = self.outcomes.len();

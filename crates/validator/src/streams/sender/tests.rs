@@ -229,6 +229,19 @@ fn item_that_no_promise_covers_is_answered_at_the_commit() {
 }
 
 #[test]
+fn request_that_waits_for_the_commit_does_not_deprive_its_copy_of_a_receipt() {
+    let mut network = Network::start();
+    network.author.waits_for_commit = true;
+    let waiting = network.author.submit_proofs(0, [0]);
+    network.run_tick();
+    network.author.waits_for_commit = false;
+    let copy = network.author.submit_proofs(0, [0]);
+    network.promise_all(0..3);
+    network.get_receipt(1, copy);
+    assert_eq!(network.author.get_outcome(waiting), None);
+}
+
+#[test]
 fn delayed_evidence_has_a_fragment_of_its_own() {
     let mut network = Network::start();
     network.author.submit_proofs(0, [0]);
