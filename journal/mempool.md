@@ -45,6 +45,10 @@ padding and put the market into debt.
 | The median wait for verification | The median over signers | A provider could otherwise wait behind its own requests, and saturate a validator with a few new proofs a second |
 | `queue_delay` is bytes over the recent rate | At least the time since anything left the queue | One proof behind a closed window gave an estimate near zero for seconds |
 
+At first only a `ready` validator admitted anything, as in 3e8063d. With ten validators on one core, rounds took seconds, so each
+kept entering the phase `isolated`: one answered `not_ready` 67,461 times and receipted 21,368 items. That refused exactly the evidence
+for which deadlines should wait, so an isolated validator now admits it.
+
 Start-time fair queueing needs a record of idle signers, or a signer that refills its empty queue always goes first. Self-clocked
 fair queueing orders by finish time and needs none.
 

@@ -8,7 +8,7 @@ use std::iter::zip;
 use std::sync::{Arc, Mutex};
 
 use proofledger_ledger::{ItemCheck, Ledger, SharedLedger};
-use proofledger_types::api::{ItemResult, Rejection, SubmitRequest};
+use proofledger_types::api::{ItemResult, NodePhase, Rejection, SubmitRequest};
 use proofledger_types::{
     Domain, Epoch, OpenChallenge, PublicKey, Round, Signature, SignedMessage, SigningKey,
     Submission, SubmissionBody, ValidatorIndex, encode,
@@ -68,19 +68,32 @@ impl Admission {
     /// Checks each item against the evaluated state. The host passes each batch to
     /// `Sequencer::handle_batch`, and their outcomes to [`Self::finish_request`].
     ///
-    /// The host has enforced `MAX_SUBMIT_BYTES` and `MAX_SUBMIT_ITEMS`. `is_ready` says whether
-    /// the sequencer's phase is `Ready`, and `is_shedding` is its `is_shedding_challenges`.
+    /// The host has enforced `MAX_SUBMIT_BYTES` and `MAX_SUBMIT_ITEMS`. `phase` is the sequencer's,
+    /// and `is_shedding` is its `is_shedding_challenges`.
     pub fn admit_request(
         &self,
         request: SubmitRequest,
-        is_ready: bool,
+        phase: NodePhase,
         is_shedding: bool,
     ) -> (PendingRequest, Vec<Batch>) {
         let SubmitRequest { submissions, wait_for_commit } = request;
         let submissions = submissions.into_iter().map(CheckedSubmission::new).collect();
         let mut pending = PendingRequest { submissions, wait_for_commit, ..Default::default() };
-        let indexes = Vec::from_iter((0..pending.submissions.len()).filter(|_| is_ready));
+        let is_checked = |&index: &usize| {
+            let is_evidence =
+                pending.submissions[index].submission.body.get_obligation(0).is_some();
+            phase == NodePhase::Ready || is_evidence && phase.admits_evidence()
+        };
+        let indexes = Vec::from_iter((0..pending.submissions.len()).filter(is_checked));
         let batches = self.admit_submissions(&mut pending, &indexes, is_shedding);
+        if phase != NodePhase::Ready {
+            // The ledger may be stale, so none of its rejections is final.
+            for check in pending.submissions.iter_mut().flat_map(|checked| &mut checked.checks) {
+                if matches!(check, ItemCheck::Decided(ItemResult::Rejected { .. })) {
+                    *check = reject(Rejection::NotReady);
+                }
+            }
+        }
         (pending, batches)
     }
 

@@ -200,13 +200,18 @@ impl<Ticket> Sequencer<Ticket> {
     }
 
     /// Queues `batch`. Exactly one [`Effect::Resolve`] will carry `ticket`, unless commits stop.
+    ///
+    /// Without a connected quorum, evidence is kept, but its client is sent to other validators.
     pub fn handle_batch(&mut self, now: Duration, batch: Batch, ticket: Ticket) {
-        if self.phase == NodePhase::Ready {
-            self.mempool.add_batch(now, self.core.consensus.own_round(), batch, ticket);
-        } else {
-            let outcome = BatchOutcome::Refused(Rejection::NotReady);
-            self.effects.push_back(Effect::Resolve(ticket, outcome));
+        let is_ready = self.phase == NodePhase::Ready;
+        let is_admitted = is_ready || batch.is_evidence && self.phase.admits_evidence();
+        let mut ticket = Some(ticket);
+        if is_admitted {
+            let waiting_ticket = ticket.take_if(|_| is_ready || self.core.has_connected_quorum());
+            self.mempool.add_batch(now, self.core.consensus.own_round(), batch, waiting_ticket);
         }
+        let outcome = BatchOutcome::Refused(Rejection::NotReady);
+        self.effects.extend(ticket.map(|ticket| Effect::Resolve(ticket, outcome)));
     }
 
     /// Reports that the oldest unreported [`LogCommand::Sync`] has completed.

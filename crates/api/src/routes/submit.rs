@@ -8,8 +8,7 @@ use axum::extract::{Query, Request, State};
 use axum::http::HeaderMap;
 use axum::response::Response;
 use proofledger_types::api::{
-    CertifiedResponse, LoadTable, MAX_SUBMIT_BYTES, MAX_SUBMIT_ITEMS, NodePhase, SubmitOptions,
-    SubmitRequest,
+    CertifiedResponse, LoadTable, MAX_SUBMIT_BYTES, MAX_SUBMIT_ITEMS, SubmitOptions, SubmitRequest,
 };
 use proofledger_validator::{Batch, BatchOutcome, PendingRequest};
 use tokio::sync::oneshot;
@@ -121,9 +120,9 @@ fn admit_body(
     }
     let reservation = connection
         .reserve_resource(Resource::SubmissionBytes, item_count * RESULT_BYTES_PER_ITEM)?;
-    let is_ready = context.get_serving_phase() == NodePhase::Ready;
+    let phase = context.get_serving_phase();
     let is_shedding = context.sequencing.is_shedding_challenges();
-    let (pending, batches) = context.admission.admit_request(request, is_ready, is_shedding);
+    let (pending, batches) = context.admission.admit_request(request, phase, is_shedding);
     Ok((pending, submit_batches(context, batches, options, received_at.elapsed()), reservation))
 }
 

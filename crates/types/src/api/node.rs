@@ -19,10 +19,17 @@ pub enum NodePhase {
     CatchingUp,
     /// Its data directory was empty or stale; it waits to pass every round it may have signed.
     Recovering,
-    /// It hears from no quorum.
+    /// It hears from no quorum, or its rounds have stalled. It admits only proofs and responses.
     Isolated,
     /// It accepts submissions.
     Ready,
+}
+
+impl NodePhase {
+    /// An isolated validator admits evidence too, which then holds its deadline back.
+    pub fn admits_evidence(self) -> bool {
+        matches!(self, Self::Ready | Self::Isolated)
+    }
 }
 
 /// What a validator knows about one member of the committee.

@@ -145,12 +145,13 @@ impl Author {
     pub fn submit_request(&mut self, bodies: Vec<SubmissionBody>, is_delayed: bool) -> Vec<usize> {
         let submissions = bodies.into_iter().map(|body| self.sign_body(body)).collect();
         let request = SubmitRequest { submissions, wait_for_commit: self.waits_for_commit };
-        let (pending, batches) = self.admission.admit_request(request, true, false);
+        let (pending, batches) =
+            self.admission.admit_request(request, api::NodePhase::Ready, false);
         self.requests.push(pending);
         let first_ticket = self.outcomes.len();
         for mut batch in batches {
             batch.record_arrival(is_delayed, Duration::ZERO);
-            self.mempool.add_batch(self.now, self.own_round, batch, self.outcomes.len());
+            self.mempool.add_batch(self.now, self.own_round, batch, Some(self.outcomes.len()));
             self.outcomes.push(None);
         }
         (first_ticket..self.outcomes.len()).collect()

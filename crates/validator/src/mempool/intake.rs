@@ -35,8 +35,14 @@ impl<Ticket> Client<Ticket> {
 }
 
 impl<Ticket> Mempool<Ticket> {
-    /// Admits or refuses a client's batch. Exactly one outcome will carry `ticket`.
-    pub fn add_batch(&mut self, now: Duration, own_round: Round, mut batch: Batch, ticket: Ticket) {
+    /// Admits or refuses a client's batch. Exactly one outcome will carry `ticket`, if given.
+    pub fn add_batch(
+        &mut self,
+        now: Duration,
+        own_round: Round,
+        mut batch: Batch,
+        ticket: Option<Ticket>,
+    ) {
         let (mut new_changes, mut holder_ids) = (HashSet::new(), BTreeSet::new());
         batch.changes.retain(|(change, _)| {
             let holder_id = self.holders.get(change);
@@ -47,7 +53,9 @@ impl<Ticket> Mempool<Ticket> {
         let limit = self.clearing_limits.compute_limit(self.epoch.config(), &batch, own_round);
         holder_ids.iter().for_each(|&id| self.lower_clearing_limit(id, limit));
         if batch.changes.is_empty() {
-            return self.add_copy(batch, ticket, holder_ids);
+            return ticket
+                .into_iter()
+                .for_each(|ticket| self.add_copy(&batch, ticket, &holder_ids));
         }
         let (byte_count, useful_bytes) = (batch.count_bytes(), batch.count_change_bytes(|_| true));
         let is_padded = 2 * useful_bytes < byte_count;
@@ -56,15 +64,16 @@ impl<Ticket> Mempool<Ticket> {
         if !self.has_capacity(&batch)
             || is_rationed && self.rations.is_exceeded(batch.signer, &self.epoch)
         {
-            return self.outcomes.push_back((ticket, BatchOutcome::Refused(Rejection::Overloaded)));
+            let outcome = BatchOutcome::Refused(Rejection::Overloaded);
+            return self.outcomes.extend(ticket.map(|ticket| (ticket, outcome)));
         }
         self.rations.record_bytes(batch.signer, 0, byte_count - useful_bytes);
         if batch.is_evidence {
             self.delay_meter.record_verification(now, batch.signer, batch.verification_wait);
         }
         self.holders.extend(new_changes.into_iter().map(|change| (change, self.next_id)));
-        let awaited_ids = list_awaited_ids(holder_ids);
-        self.insert_entry(now, own_round, batch, Some(ticket), awaited_ids);
+        let awaited_ids = list_awaited_ids(&holder_ids);
+        self.insert_entry(now, own_round, batch, ticket, awaited_ids);
     }
 
     /// Admits evidence that this validator has promised, regardless of every limit and ration.
@@ -122,7 +131,7 @@ impl<Ticket> Mempool<Ticket> {
     }
 
     /// Answers `batch`, whose changes are all in the entries `holder_ids`, without sending it.
-    fn add_copy(&mut self, batch: Batch, ticket: Ticket, holder_ids: BTreeSet<BatchId>) {
+    fn add_copy(&mut self, batch: &Batch, ticket: Ticket, holder_ids: &BTreeSet<BatchId>) {
         let mut awaited_ids = list_awaited_ids(holder_ids);
         let Some(entry) = awaited_ids.pop().and_then(|id| self.entries.get_mut(&id)) else {
             return self.outcomes.push_back((ticket, BatchOutcome::Uncertified));
@@ -135,7 +144,7 @@ impl<Ticket> Mempool<Ticket> {
                 self.outcomes.push_back((ticket, BatchOutcome::Refused(Rejection::Overloaded)));
             }
             _ => {
-                let request = batch.request;
+                let request = batch.request.clone();
                 entry.clients.push(Client { ticket, request, shares_receipt, awaited_ids });
             }
         }
@@ -152,7 +161,7 @@ impl<Ticket> Mempool<Ticket> {
 }
 
 /// Returns the newest of `holder_ids` in ascending order. Older entries are usually ordered earlier.
-fn list_awaited_ids(holder_ids: BTreeSet<BatchId>) -> Vec<BatchId> {
+fn list_awaited_ids(holder_ids: &BTreeSet<BatchId>) -> Vec<BatchId> {
     let skipped_count = holder_ids.len().saturating_sub(MAX_AWAITED_ENTRIES);
-    holder_ids.into_iter().skip(skipped_count).collect()
+    holder_ids.iter().copied().skip(skipped_count).collect()
 }

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use proofledger_ledger::is_well_formed;
-use proofledger_types::api::NodePhase;
 use proofledger_types::{Round, encode};
 use tracing::error;
 
@@ -16,7 +15,7 @@ impl<Ticket> Sequencer<Ticket> {
         };
         let envelope = self.core.consensus.propose(now, unix_time_ms, payload.into());
         self.pacing.record_proposal(now);
-        self.mempool.record_block(self.phase == NodePhase::Ready);
+        self.mempool.record_block(self.phase.admits_evidence());
         self.core.recovery.record_proposal(envelope.block.reference());
         self.append_block(envelope);
         self.start_sync(now, true);

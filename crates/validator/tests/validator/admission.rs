@@ -59,11 +59,41 @@ fn resubmission_gets_the_same_response_and_counts_once() {
 }
 
 #[test]
-fn validator_without_a_connected_quorum_refuses_immediately() {
+fn validator_without_a_connected_quorum_refuses_immediately_but_keeps_the_evidence() {
     let network = Network::new(&[Stake(1); 4]);
     let mut cluster = Cluster::start(&network, 3);
     assert_eq!(cluster.queue_body(cluster.build_proofs([0])), Ok(()));
     cluster.validators[0].sequencer.handle_disconnected(cluster.now, ValidatorIndex(2));
     cluster.run_step();
-    assert_eq!(cluster.queue_body(cluster.build_proofs([1])), Err(Rejection::NotReady));
+    for body in [cluster.build_proofs([1]), build_deposit(0)] {
+        assert_eq!(cluster.queue_body(body), Err(Rejection::NotReady));
+    }
+    cluster.validators[0].sequencer.handle_connected(cluster.now, ValidatorIndex(2));
+    cluster.validators[2].sequencer.handle_connected(cluster.now, FIRST);
+    cluster.run_until_round(Round(40));
+    let status = cluster.get_ledger_status();
+    assert_eq!((status.proved_count, status.market_sequence), (2, 0));
+}
+
+#[test]
+fn validator_with_stalled_rounds_holds_evidence_and_gives_no_final_rejection() {
+    let network = Network::new(&[Stake(1); 4]);
+    let mut cluster = Cluster::start(&network, 4);
+    let mut withheld = Vec::new();
+    cluster.run_until(|cluster| {
+        withheld.append(&mut cluster.packets);
+        cluster.validators[0].sequencer.get_status().phase == NodePhase::Isolated
+    });
+    assert_eq!(cluster.queue_body(cluster.build_proofs([0])), Ok(()));
+    let bodies = [cluster.build_proofs([u32::MAX]), build_challenge(Round(90))];
+    let submissions = bodies.map(|body| cluster.sign_body(body)).into();
+    let request = SubmitRequest { submissions, wait_for_commit: false };
+    let admission = &cluster.validators[0].admission;
+    let (pending, _) = admission.admit_request(request, NodePhase::Isolated, false);
+    let expected = ItemResult::Rejected { reason: Rejection::NotReady };
+    assert_eq!(admission.finish_request(pending, &[]).results, [expected; 2]);
+
+    cluster.packets = withheld;
+    cluster.run_until(|cluster| cluster.validators[0].outcomes[0].is_some());
+    cluster.run_until(|cluster| cluster.get_ledger_status().proved_count == 1);
 }

@@ -112,7 +112,8 @@ impl Validator {
         submissions: Vec<Submission>,
     ) -> (PendingRequest, std::ops::Range<usize>) {
         let request = api::SubmitRequest { submissions, wait_for_commit: false };
-        let (pending, batches) = self.admission.admit_request(request, true, false);
+        let (pending, batches) =
+            self.admission.admit_request(request, api::NodePhase::Ready, false);
         let first_ticket = self.outcomes.len();
         for batch in batches {
             self.sequencer.handle_batch(now, batch, self.outcomes.len());

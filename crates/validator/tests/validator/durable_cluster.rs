@@ -359,7 +359,8 @@ impl Cluster {
         let (submissions, now) = (vec![submission], self.now);
         let request = api::SubmitRequest { submissions, wait_for_commit: false };
         let validator = self.get_validator(index);
-        let (pending, mut batches) = validator.admission.admit_request(request, true, false);
+        let (pending, mut batches) =
+            validator.admission.admit_request(request, api::NodePhase::Ready, false);
         let Some(batch) = batches.pop() else {
             return validator.admission.finish_request(pending, &[]);
         };

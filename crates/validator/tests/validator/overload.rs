@@ -14,7 +14,8 @@ fn is_shedding(cluster: &Cluster) -> bool {
     let submissions = [98, 99].map(sign_challenge).into();
     let is_shedding = validator.sequencer.is_shedding_challenges(cluster.now);
     let request = SubmitRequest { submissions, wait_for_commit: false };
-    let (pending, batches) = validator.admission.admit_request(request, true, is_shedding);
+    let (pending, batches) =
+        validator.admission.admit_request(request, api::NodePhase::Ready, is_shedding);
     let outcomes = vec![proofledger_validator::BatchOutcome::Uncertified; batches.len()];
     let results = validator.admission.finish_request(pending, &outcomes).results;
     results[1] == ItemResult::Rejected { reason: Rejection::Overloaded }

@@ -118,8 +118,11 @@ impl Simulation<'_> {
     fn admit_request(&mut self, process: &mut Process, call: Call, wait: Duration) -> Checked {
         let (validator, local_time) = (process.id.validator, process.clock.to_local(self.now));
         let is_shedding = process.sequencer.is_shedding_challenges(local_time);
-        let (pending, batches) =
-            process.admission.admit_request(call.request.clone(), process.is_ready(), is_shedding);
+        let (pending, batches) = process.admission.admit_request(
+            call.request.clone(),
+            process.sequencer.get_status().phase,
+            is_shedding,
+        );
         let admitted = Admitted {
             validator,
             own_round: process.sequencer.consensus().own_round(),
