@@ -183,6 +183,7 @@ pub enum Trigger {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
+#[expect(clippy::large_enum_variant, reason = "a schedule has few faults")]
 pub enum FaultKind {
     /// A power cut. The validators restart when the fault ends.
     Crash(DiskFault),
@@ -229,6 +230,7 @@ pub enum Direction {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
+#[expect(clippy::large_enum_variant, reason = "a schedule has few faults")]
 pub enum Attack {
     /// Replaces the validators' processes with one attacker that sees the state of all others.
     Coalition(Strategy),

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use proofledger_sim::{
-    Attack, Counter, Direction, Fault, FaultKind, Load, Report, Schedule, Trigger,
+    Attack, Counter, Direction, Fault, FaultKind, Load, Report, Schedule, Trigger, run_schedule,
 };
 use proofledger_types::{Round, ValidatorIndex};
 
@@ -111,4 +111,22 @@ fn proofs_in_collected_blocks_are_proposed_again() {
         schedule.faults = vec![Fault::new(partition, [0], Round(3)).with_duration_ms(1500)];
     });
     reports.iter().for_each(assert_only_cheaters_missed);
+}
+
+/// The blocks of validator 1 always arrive below the floor, and its responses stay admissible for
+/// 2,000 rounds. The liveness check excuses that only while a Byzantine validator is active.
+#[test]
+fn validator_whose_blocks_are_never_ordered_answers_at_the_submit_timeout() {
+    let mut schedule = Schedule::new(0, 4);
+    (schedule.genesis_version, schedule.parameters.gc_depth) = (2, 3);
+    (schedule.parameters.response_window_rounds, schedule.max_heap_bytes) = (2000, 8 << 20);
+    schedule.load =
+        Load { late_probability: 1.0, late_rounds: 2100, min_lead_rounds: 2100, ..schedule.load };
+    let slow_links = FaultKind::SlowLinks(Duration::from_secs(2));
+    schedule.faults = vec![Fault::new(slow_links, [1], Round(5))];
+    let violation = run_schedule(&schedule).unwrap_err();
+    assert!(violation.message.contains("an unresolved request"), "{violation}");
+
+    schedule.faults.push(Fault::new(FaultKind::Byzantine(Attack::FalseWitness), [0], Round(1)));
+    assert!(crate::run_checked(&schedule).counters.get(Counter::TimedOutRequests) > 0);
 }
