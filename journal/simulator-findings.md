@@ -110,9 +110,9 @@ two tests of `credit.rs` wait three leader timeouts more.
 
 ## 100,000 schedules at ec773c6
 
-They had 53,344 handovers and no safety failure. Two failed, both in protocol version 1 with `gc_depth` 3 and away from a boundary. Neither is diagnosed.
+They had 53,344 handovers and no safety failure. Two failed, both in protocol version 1 with `gc_depth` 3 and away from a boundary.
 
-| Seed | Failure |
-| --- | --- |
-| 44850 | After a fork and a partition, a ready validator leaves a request unanswered for 60 s |
-| 74807 | Three of seven validators lose power. Round 42 is committed only in round 53, and certified in round 54 |
+| Seed | Failure | Cause |
+| --- | --- | --- |
+| 44850 | A ready validator leaves a request unanswered for 60 s | The simulator's. A forking validator completes the others' quorums, so this one stays more than `gc_depth` rounds behind and none of its blocks is cited. Its response has 600 rounds left. A node answers `undecided` after `submit_timeout_ms`, which is [now modelled](simulator-streams.md) |
+| 74807 | Round 42 is committed only in round 53, and certified in round 54 | The product's, and not due to the schedule's power cut: [a new ranking changed signed rounds](ranking-delay.md) |

@@ -1,6 +1,6 @@
 //! A quick sample of the random schedules.
 
-use proofledger_sim::{Counter, generate_schedule};
+use proofledger_sim::{Counter, Report, generate_schedule};
 
 use crate::{run_checked, sum_counter};
 
@@ -37,6 +37,11 @@ fn seed_determines_the_trace() {
     let run_seeds =
         || (1..=20).map(|seed| run_checked(&generate_schedule(seed))).collect::<Vec<_>>();
     let reports = run_seeds();
-    assert!(reports == run_seeds());
+    for (first, second) in reports.iter().zip(run_seeds()) {
+        // Hash tables have random keys, so deletions make them grow at different times.
+        let max_heap_bytes = first.max_heap_bytes;
+        assert!(second.max_heap_bytes.abs_diff(max_heap_bytes) <= max_heap_bytes / 10);
+        assert!(*first == Report { max_heap_bytes, ..second });
+    }
     assert_ne!(reports[0].trace_hash, reports[1].trace_hash);
 }
