@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::{MappedMutexGuard, MutexGuard};
@@ -20,6 +21,7 @@ struct Order {
     clock: u128,
     /// Each key of `waiters` in this pool, with a lower bound on its virtual time.
     clients: BTreeSet<(u128, Ticket, ClientId)>,
+    total_weight: u128,
 }
 
 #[derive(Default)]
@@ -34,6 +36,7 @@ struct WaitingClient<T> {
     client: Arc<Client>,
     /// Its entry in each order of its pool.
     entries: [(u128, Ticket, ClientId); 2],
+    weights: [u128; 2],
     waiters: BTreeMap<Ticket, T>,
 }
 
@@ -59,16 +62,20 @@ fn lock_virtual_times<'a>(
     })
 }
 
+/// Returns the weight of `client` in each order.
+fn get_weights(client: &Client) -> [u128; 2] {
+    [client.weight.load(Relaxed).max(1).into(), client.count_accounts() as u128]
+}
+
 impl Order {
-    fn charge_cost(&mut self, virtual_time: &mut u128, cost: u128) {
+    fn charge_time(&mut self, virtual_time: &mut u128, weight: u128, duration: Duration) {
         let earliest_time = self.clients.first().map_or(u128::MAX, |entry| entry.0);
         self.clock = self.clock.max(earliest_time.min(*virtual_time));
-        let is_new = *virtual_time == 0;
-        *virtual_time = self.clock.max(*virtual_time) + cost;
-        // Otherwise a stream of new addresses would hold the clock, and starve all earlier clients.
-        if is_new {
-            self.clock += cost / (self.clients.len() as u128 + 1);
-        }
+        let work = duration.as_nanos() << 32;
+        *virtual_time = self.clock.max(*virtual_time) + work / weight;
+        // The clock also moves at the rate of an exact fair share. Otherwise clients that keep
+        // arriving at the clock would hold it, and starve all earlier ones.
+        self.clock += work / (self.total_weight + weight);
     }
 }
 
@@ -87,23 +94,24 @@ impl<T> FairQueue<T> {
             (&mut self.pools[client.id.get_pool_index()], duration.as_nanos());
         self.clock = self.clock.max(pool.virtual_time);
         pool.virtual_time = self.clock + nanoseconds;
-        let costs = [
-            client.divide_by_weight(nanoseconds),
-            (nanoseconds << 32) / client.count_accounts() as u128,
-        ];
+        let weights = get_weights(client);
         let mut virtual_times = lock_virtual_times(client, self.name);
         for (index, order) in pool.orders.iter_mut().enumerate() {
-            order.charge_cost(&mut virtual_times[index], costs[index]);
+            order.charge_time(&mut virtual_times[index], weights[index], duration);
         }
     }
 
     pub fn insert_waiter(&mut self, client: &Arc<Client>, ticket: Ticket, waiter: T) {
         let waiting = self.waiters.entry(client.id).or_insert_with(|| {
-            let entries = self.pools[client.id.get_pool_index()].orders.each_mut().map(|order| {
+            let (pool, weights) =
+                (&mut self.pools[client.id.get_pool_index()], get_weights(client));
+            let entries = std::array::from_fn(|index| {
+                let order = &mut pool.orders[index];
+                order.total_weight += weights[index];
                 order.clients.insert((order.clock, ticket, client.id));
                 (order.clock, ticket, client.id)
             });
-            WaitingClient { client: client.clone(), entries, waiters: BTreeMap::new() }
+            WaitingClient { client: client.clone(), entries, weights, waiters: BTreeMap::new() }
         });
         waiting.waiters.insert(ticket, waiter);
     }
@@ -119,11 +127,12 @@ impl<T> FairQueue<T> {
             let pool = pools.min_by_key(|pool| pool.virtual_time)?;
             let index = pool.next_order_index;
             let &(lower_bound, ticket, id) = pool.orders[index].clients.first()?;
-            let WaitingClient { client, entries, waiters } = self.waiters.get_mut(&id)?;
+            let WaitingClient { client, entries, weights, waiters } = self.waiters.get_mut(&id)?;
             let virtual_time = lock_virtual_times(client, self.name)[index];
             if waiters.is_empty() {
-                for (order, entry) in pool.orders.iter_mut().zip(entries) {
-                    order.clients.remove(entry);
+                for (index, order) in pool.orders.iter_mut().enumerate() {
+                    order.clients.remove(&entries[index]);
+                    order.total_weight -= weights[index];
                 }
                 self.waiters.remove(&id);
             } else if virtual_time > lower_bound {
@@ -141,7 +150,6 @@ impl<T> FairQueue<T> {
 #[cfg(test)]
 mod tests {
     use std::net::Ipv4Addr;
-    use std::sync::atomic::Ordering::Relaxed;
 
     use proofledger_types::ProviderId;
     use proofledger_types::api::Account;
@@ -212,5 +220,21 @@ mod tests {
             next.id == known.id
         });
         assert!(served.count() >= 40);
+    }
+
+    #[test]
+    fn new_addresses_whose_first_poll_is_cheap_do_not_starve_a_known_one() {
+        let (mut queue, known) = (FairQueue::new("test"), create_stranger(0));
+        queue.charge_time(&known, Duration::from_millis(2));
+        queue.insert_waiter(&known, 0, known.clone());
+        let is_served = (1..100).any(|bits| {
+            let stranger = create_stranger(bits);
+            queue.charge_time(&stranger, Duration::from_micros(1));
+            queue.insert_waiter(&stranger, 0, stranger.clone());
+            let client = queue.pop_waiter().unwrap();
+            queue.charge_time(&client, Duration::from_millis(2));
+            client.id == known.id
+        });
+        assert!(is_served);
     }
 }
