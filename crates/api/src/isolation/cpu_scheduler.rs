@@ -90,7 +90,8 @@ impl CpuScheduler {
             let (duration, mut state) = (started_at.elapsed(), self.state.lock());
             priority_time = priority_time.saturating_sub(duration);
             state.used_time += duration;
-            state.queue.charge_time(&client, duration);
+            // The poll that shows a credential is charged to that account, and not to the address.
+            state.queue.charge_time(&connection.get_client(), duration);
             result
         });
         tokio::select! {
