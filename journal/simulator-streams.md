@@ -33,7 +33,7 @@ its own replacements.
 | Frequency | Symptom | Cause | Fix |
 | --- | --- | --- | --- |
 | 2 in 4,000 schedules | Commits pause for over 10 s under `RevealHistory` | A lowered `fetch_response_bytes` held one block | Version 3 raises it to a round of the largest blocks |
-| 4 in 9,000, with the next row | A certificate takes 11 or 12 rounds from its close | A signer drew several silent voters in a row for one fragment, with a timeout for each, while the others continued | A retry for the oldest commit asks holders with more than 1/3 of stake, as far as the fetch window allows |
+| 4 in 9,000, with the next row | A certificate takes 11 rounds from its close | A signer drew several silent voters in a row for one fragment, with a timeout for each, while the others continued | A retry for the oldest commit asks holders with more than 1/3 of stake, as far as the fetch window allows |
 | | The same with a leader timeout of 16 ms | Slow rounds lasted one leader timeout, which is shorter than one fetch timeout | They last at least 250 ms while a certificate is overdue |
 
 So the specification's "the closing commit is at most one fetch away" holds only with these two rules. For fragments near the size limit
@@ -47,6 +47,7 @@ In version 2 it reached 9.8 s, with another schedule ([review](review-consensus.
 | Change | Why |
 | --- | --- |
 | An unresolved request is excused if it has timed out, no block of its validator is ordered within `gc_depth` rounds, and a Byzantine fault is active | Seed 44850. A scenario shows that the check still fails without the Byzantine fault |
+| On finite links, the timeout for the next commit grows by the time to relay a revealed history to every peer | Seed 12888 at c3fbe46: 13 small validators and 2 large ones fetched 1.3 MB each through one link of 720 KB/s, and the large ones got 1/15 each. Shares of a link go by count, not by stake, which is a limit of the product |
 | A recovery may take 68 more rounds in version 3 | It waits for the settlement of its forgotten promises |
 | A period is due at its announced deadline, and an upgrade may be later by what overload has added | The reference ledger bounds both by the balance |
 | With the SDK, `uncommitted_bytes` keeps its default, and so do the queue limits before version 3 | Limits of a few bytes left less capacity than the load, in 8 of 5,500 schedules. The limits that they replaced were multiples of a block |
