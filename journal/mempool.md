@@ -15,6 +15,9 @@ hostile inputs passed it, each because the ration looked at the form of a submis
 
 Each figure is one run on three cores. No run slashed an honest provider.
 
+It also refused evidence when its queue was full. With 4,200 `merkle` proofs a second until 50 rounds before the deadline, 17,944 of
+84,000 honest slots were slashed. Now none is, at 376 postponed rounds and 1.95 receipts per proof (one run, with clients short of CPU).
+
 ## One key and one debt instead of a list of cases
 
 Every admissible item maps to a `Change`: the slot and period, the opening, the challenge, the offer or the operation. The mempool
@@ -51,6 +54,20 @@ for which deadlines should wait, so an isolated validator now admits it.
 
 Start-time fair queueing needs a record of idle signers, or a signer that refills its empty queue always goes first. Self-clocked
 fair queueing orders by finish time and needs none.
+
+## A backlog in the API
+
+The wait for verification first started in the request's handler. Under `overload.toml` the API's thread is the bottleneck, so requests
+waited for seconds in the socket and for their task's turn, while `queue_delay` stayed 0. The wait now starts in the connection's task:
+when the body is complete, or when the socket was last found empty if it has not been since.
+
+| `overload.toml`, one run each | Challenges refused | Sends per submission | Rounds postponed | Honest slashes |
+| --- | --- | --- | --- | --- |
+| The wait starts in the handler | 25,938 | 6.07 | 146 | 9,890 |
+| It starts in the connection | 398,861 | 1.68 | 306 | 0 |
+
+The two starting points were added together, so their own gains are unknown, and the runs are some commits apart. The thread's busy time
+was rejected as a signal: any stranger could then saturate a validator, and have challenges shed, by keeping the thread busy within its share.
 
 ## The ledger's lock
 

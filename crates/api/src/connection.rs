@@ -58,7 +58,13 @@ struct RequestTable {
     peak_frame_count: usize,
     /// The number of unwritten chunks of each response that has any, and its last progress.
     unwritten: HashMap<RequestId, (usize, Instant)>,
+    /// Since then, every poll has left input in the socket.
+    backlogged_since: Option<Instant>,
 }
+
+/// The request extension that tells since when a submission may have waited for the server.
+#[derive(Clone, Copy)]
+pub struct ReceivedAt(pub Instant);
 
 impl RequestTable {
     /// Returns the memory of the requests, beside their reservations.
@@ -119,7 +125,12 @@ impl ConnectionContext {
             if is_due || unmeasured_bytes >= MEASUREMENT_TRAFFIC_BYTES {
                 (kernel_bytes, unmeasured_bytes) = (socket.measure_kernel_bytes().iter().sum(), 0);
             }
-            let request_bytes = self.requests.lock().finish_poll(activity.is_write_blocked);
+            let mut requests = self.requests.lock();
+            let request_bytes = requests.finish_poll(activity.is_write_blocked);
+            let is_backlogged = !activity.is_awaiting_input && !activity.is_write_blocked;
+            requests.backlogged_since =
+                is_backlogged.then(|| requests.backlogged_since.unwrap_or(now));
+            drop(requests);
             let byte_count = (kernel_bytes + request_bytes).saturating_sub(INCLUDED_BYTES);
             if std::mem::replace(&mut charged_bytes, byte_count) != byte_count {
                 self.resources.set_transport_bytes(byte_count);

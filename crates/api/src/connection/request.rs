@@ -18,7 +18,7 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use super::response::{RequestGuards, TrackedBody, track_response};
-use super::{ConnectionContext, OpenRequest, RequestTable};
+use super::{ConnectionContext, OpenRequest, ReceivedAt, RequestTable};
 use crate::Api;
 use crate::config::to_duration;
 use crate::error::{ApiResult, ErrorCode, check_size};
@@ -31,7 +31,7 @@ const HANDLER_BYTES: usize = 6 << 10;
 /// One entry of a header map, beside its name and value.
 const HEADER_ENTRY_BYTES: usize = 192;
 
-type ReceivedBody = ApiResult<(Vec<u8>, Reservation)>;
+type ReceivedBody = ApiResult<(Vec<u8>, Reservation, ReceivedAt)>;
 
 /// Authenticates `request` and reserves its memory at once, in the connection's task. The result
 /// calls the handler.
@@ -57,10 +57,12 @@ pub fn accept_request(
             let max_bytes = get_max_body_bytes(&parts.headers)?;
             destination = Some(BodyDestination { sender, max_bytes, reservation });
             let handler = async move {
-                let (bytes, reservation) = receiver
+                let (bytes, reservation, received_at) = receiver
                     .await
                     .map_err(|error| ErrorCode::InvalidBody.with_message(error))??;
-                call_handler(api, connection, request.map(|_| bytes.into()), reservation).await
+                let mut request = request.map(|_| bytes.into());
+                request.extensions_mut().insert(received_at);
+                call_handler(api, connection, request, reservation).await
             };
             Ok(handler.boxed())
         });
@@ -182,7 +184,9 @@ impl BodyReader {
             reservation.set_amount(reservation.amount() + chunk.len())?;
             bytes.extend_from_slice(&chunk);
         }
-        Ok((bytes, reservation))
+        let received_at =
+            self.table.lock().backlogged_since.unwrap_or_else(tokio::time::Instant::now);
+        Ok((bytes, reservation, ReceivedAt(received_at)))
     }
 
     /// Returns no bytes for trailers.

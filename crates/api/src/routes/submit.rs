@@ -18,6 +18,7 @@ use utoipa_axum::routes;
 
 use crate::ApiContext;
 use crate::config::to_duration;
+use crate::connection::ReceivedAt;
 use crate::error::{ApiResult, ErrorCode, check_size};
 use crate::format::Format;
 use crate::isolation::{CURRENT_CONNECTION, Connection, Reservation, Resource};
@@ -61,13 +62,16 @@ pub async fn post_submissions(State(state): State<SharedState>, request: Request
     let format = Format::from_content_type(request.headers())?;
     let Query(options) = Query::<SubmitOptions>::try_from_uri(request.uri())?;
     let response_format = Format::from_accept(request.headers());
+    let ReceivedAt(received_at) =
+        *request.extensions().get().expect("the connection's task records the arrival");
     // The connection's task has received the body, and has reserved its memory.
     let bytes = to_bytes(request.into_body(), usize::MAX).await;
     let bytes = bytes.map_err(|error| ErrorCode::InvalidBody.with_message(error))?;
 
     let (start, is_small) = (Instant::now(), bytes.len() <= MAX_INLINE_BYTES);
     let (job_state, connection) = (state.clone(), CURRENT_CONNECTION.get());
-    let job = move || admit_body(&job_state.context, &connection, format, bytes, options, start);
+    let job =
+        move || admit_body(&job_state.context, &connection, format, bytes, options, received_at);
     let (mut pending, mut receivers, _reservation) =
         if is_small { job()? } else { state.large_submissions.run_job(job).await? };
     while is_small && pending.has_early_responses() && start.elapsed() < EARLY_RESPONSE_TIMEOUT {
