@@ -41,6 +41,8 @@ use streams::StreamClock;
 
 /// The interval of the checks that no input triggers.
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
+/// The evaluation delay at the peak load, with CPU time to spare.
+const HEALTHY_EVALUATION_DELAY: Duration = Duration::from_millis(40);
 const MAX_INPUT_INTERVAL: Duration = Duration::from_millis(4);
 
 /// An action for the host. `Ticket` is the host's handle for a waiting client.
@@ -289,7 +291,8 @@ impl<Ticket> Sequencer<Ticket> {
     /// Returns for how long the host should collect inputs between two calls of [`Self::advance`].
     /// That trades latency for CPU, so it grows with the evaluation delay, which shows a lack of CPU.
     pub fn get_input_interval(&self) -> Duration {
-        (self.evaluation.mean_delay() / 16).min(MAX_INPUT_INTERVAL)
+        let excess_delay = self.evaluation.mean_delay().saturating_sub(HEALTHY_EVALUATION_DELAY);
+        (excess_delay / 8).min(MAX_INPUT_INTERVAL)
     }
 
     fn advance_consensus(&mut self, now: Duration) {

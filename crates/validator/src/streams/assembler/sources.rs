@@ -4,7 +4,9 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use proofledger_types::{CommitIndex, Epoch, FragmentRef, StakeTally, ValidatorIndex, encode};
+use proofledger_types::{
+    CommitIndex, Committee, Epoch, FragmentRef, Stake, StakeTally, ValidatorIndex, encode,
+};
 
 use super::{BASE_TIMEOUT, FetchGroup};
 use crate::FragmentRequest;
@@ -39,6 +41,7 @@ pub(super) struct Sources {
     epoch: Arc<Epoch>,
     own_index: ValidatorIndex,
     peers: Vec<Peer>,
+    equal_weights: Committee,
     next_id: u64,
     /// When each recent answer arrived, and its size.
     deliveries: VecDeque<(Duration, usize)>,
@@ -50,6 +53,7 @@ impl Sources {
     pub fn new(epoch: Arc<Epoch>, own_index: ValidatorIndex) -> Self {
         let peers = epoch.committee().iter_validators().map(|_| Peer::default()).collect();
         Self {
+            equal_weights: Committee::new(vec![Stake(1); epoch.committee().size()]),
             epoch,
             own_index,
             peers,
@@ -100,8 +104,9 @@ impl Sources {
         requests.map(|request| request.due_at).filter(|&due_at| due_at > now).min()
     }
 
-    /// Draws, by stake, a holder for the first request of `group` and any other peer for a later
-    /// one. A peer with an overdue request is the last resort of a group that `blocks_evaluation`.
+    /// Draws a holder for the first request of `group`, uniformly, because a link does not grow with
+    /// stake. A later request goes to any other peer, drawn by stake. A peer with an overdue request
+    /// is the last resort of a group that `blocks_evaluation`.
     pub fn draw_peer(
         &self,
         now: Duration,
@@ -113,8 +118,9 @@ impl Sources {
             None => group.holders.contains(index.to_usize()),
             Some((previous, _)) => index != previous,
         };
+        let weights = group.last_request.map_or(&self.equal_weights, |_| self.epoch.committee());
         let draw = |is_candidate: &dyn Fn(ValidatorIndex) -> bool| {
-            self.draw_available(now, 0, is_candidate)
+            self.draw_available(now, weights, 0, is_candidate)
         };
         draw(&|index| is_timely(index) && is_preferred(index))
             .or_else(|| draw(&is_timely))
@@ -136,7 +142,7 @@ impl Sources {
             StakeTally::from_validators(committee, peers.iter().copied().filter(is_holder));
         while peers.len() < max_count
             && !committee.exceeds_one_third(tally.stake())
-            && let Some(peer) = self.draw_available(now, peers.len(), &|index| {
+            && let Some(peer) = self.draw_available(now, committee, peers.len(), &|index| {
                 is_holder(&index) && !tally.contains(index) && self.is_timely(now, index)
             })
         {
@@ -153,6 +159,7 @@ impl Sources {
     fn draw_available(
         &self,
         now: Duration,
+        weights: &Committee,
         draw_index: usize,
         is_candidate: &dyn Fn(ValidatorIndex) -> bool,
     ) -> Option<ValidatorIndex> {
@@ -160,7 +167,7 @@ impl Sources {
         let request_bytes = FragmentRequest::MAX_FRAGMENTS * size_of::<FragmentRef>();
         let max_requests = self.epoch.limits().peer_request_bytes / 2 / request_bytes;
         let seed = encode(&(now.as_nanos(), self.own_index, self.next_id, draw_index));
-        draw_by_stake(self.epoch.committee(), &seed, |index| {
+        draw_by_stake(weights, &seed, |index| {
             let peer = &self.peers[index.to_usize()];
             let has_room = peer.requests.len() < max_requests;
             peer.is_connected && peer.retry_at <= now && has_room && is_candidate(index)
