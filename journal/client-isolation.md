@@ -91,6 +91,18 @@ unoptimized builds on 5 reserved cores, and the later two also have the submit r
   so the SDK adds one to every 32nd request until it is refused. Deriving the share from submissions would be free, but anyone can
   replay a submission.
 
+## A flood of subscriptions from 200 addresses
+
+Each validator got 3,300 new streams of 1,024 providers a second, while 1,024 providers connected from one other address. That
+address got no status within 25 s, although a new address got one in 29 ms.
+
+My guess was that new addresses held the fair queue's clock. On paper they can, so the clock now also moves at the rate of an exact
+share, but that did not end the stall. A log of each charge showed that the address had its 1/200, and spent it on checking the
+providers' credentials. That poll is now charged to the account. In the next run every proof counted before its deadline, but a
+customer filed only about 450 of its 1,500 challenges a second (one run, at a load average near 90).
+
+Dropping displaced subscriptions took 44% of the API thread. It is not metered, but cannot exceed the metered work by much.
+
 ## Wrong guesses about memory
 
 - I expected that dropping a request's body frees its stream. The library still stores later trailers, 900 headers in 900 bytes.
