@@ -15,7 +15,7 @@ The tag `baseline` is commit **9582913**. It signs receipts at commit, sends exp
 | Periods | [postponed deadlines](postponed-deadlines.md), [the seed chain](seed-chain.md) |
 | Peers | [budgets](peer-budget.md), [slow links](slow-links.md), [starved catch-up](catch-up-starvation.md), [a review of fetches](fetch-review.md), [recovery without a timeout](recovery-without-timeout.md), [the handover between epochs](epoch-handover.md) |
 | Market | [offers](offers.md), [collateral](collateral.md) |
-| Disk | [block log](block-log.md), [verdict history](verdict-history.md), [verdict details](verdict-details.md), [what authenticates a catch-up](catch-up-design.md), [catching up on an hour](catch-up.md), [a damaged history](history-damage.md) |
+| Disk | [block log](block-log.md), [verdict history](verdict-history.md), [verdict details](verdict-details.md), [what authenticates a catch-up](catch-up-design.md), [catching up on an hour](catch-up.md), [fetching fragments](fragment-fetching.md), [a damaged history](history-damage.md) |
 | Clients | [confirming session](confirming-session.md), [congestion](client-congestion.md), [provider daemon](provider-agent.md), [its disk scheduler](provider-disk-scheduler.md), [hung files](provider-hung-files.md), [a slow censor](slow-censor.md), [challenge failover](challenge-failover.md) |
 | Interfaces | [API limits](api-limits.md), [client isolation](client-isolation.md), [event streams](api-streams.md), [explorer](explorer.md) and [its refresh](explorer-refresh.md), [stale answers](stalls-and-stale-answers.md), [verifying slashes](verifying-slashes.md), [CSV input](csv-input.md), [commands at scale](commands-at-scale.md) |
 | Testing | [consensus](consensus-tests.md), [simulator](simulator-design.md), [its attackers](simulator-attackers.md), [its epochs](simulator-epochs.md) and [its findings](simulator-findings.md), [load generator](load-generator.md), [history checker](history-checker.md), [random workloads](random-workloads.md), [fuzzing](fuzzing.md), [audit](audit.md), reviews of [consensus](review-consensus.md), [version 2](review-version-2.md) and [receipts](review-receipts.md) |

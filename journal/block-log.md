@@ -65,3 +65,20 @@ and no second sync. Markers are aligned to 4 KiB, so they can be found after dam
 
 A segment begins with the index of its predecessor, which is complete and synced by then. So there is no index file to keep consistent with the log, opening reads one small record per
 segment, and memory holds 64 bytes per segment.
+
+## Reusing segments
+
+With fragments the log takes 27 to 59 MB/s, so a full log prunes up to two segments a second. `measure_sync_latency_with_fragments_and_pruning` writes 59 MB/s with a
+sync every 20 ms and a limit of 1,611 MB. Paced deletion could not keep up. It also occupied the archive thread, and in a catch-up that stopped the evaluator for up to 8 s.
+
+| Variant | Directory after 60 s | One archive call: median, longest | Sync p99 in each 10 s |
+| --- | --- | --- | --- |
+| Delete in paced steps (8db5845), two runs | 2,194 and 2,533 MB, growing | idle; 16 and 19 s | 9 to 66 ms |
+| Reuse, and keep one spare file (728cf50), two runs | 1,631 MB | 0.37 and 0.65 s; 2.0 s | 15 to 23 ms |
+| **Reuse, and keep up to 8**, three runs | 1,497 to 1,598 MB | 1 to 2 ms; 1.3 s | 4 to 13 ms, but see below |
+
+The last row ran on cores of its own, so its syncs are not comparable with the others. In its first run, two intervals had a p99 of 83 and 731 ms and one sync took 2 s.
+The cause is unknown. The next two runs had a control that synced an unrelated file. Their worst sync, 172 ms, came in the interval in which the control took 121 ms, so the shared disk does stall.
+
+A reused file needs no erasing, because its old records have another checksum seed. It needs two other things. Writes are padded to whole sectors, or the kernel
+would first read the old contents. And the search for a sync marker checks only 17 bytes, since an old payload can look like the header of a 32 MiB record in every sector.

@@ -49,3 +49,26 @@ The evaluator is one thread, and 62% of about 90 s is the whole wall time: 1.4 Â
 With a round trip of 100 ms, the history after a snapshot was complete at 25 s. Backfill fetches 32 checkpoints in two round trips, one batch at a time, which is 226 round trips for the hour. The validator orders and votes meanwhile.
 
 A known weakness: a record above 2 MiB is served in chunks, and each chunk request reads and encodes the whole record again. That is harmless for 60,000 slashes (2 chunks) and slow for 2 million (36).
+
+## With fragments and real proofs
+
+The figures above are for `token` proofs inside blocks. The benchmark now generates version 3 with `compact` proofs, and ends at the peak rate. An hour would have needed about
+20 GB of a shared disk, so these runs have 11 minutes with all 2 million slots. They used 5 cores and `opt-level = 2`, one run each.
+
+| Variant | Replay: s, MiB | Snapshot | Restart |
+| --- | --- | --- | --- |
+| First port (23fe2a6), a snapshot every 30 checkpoints | 81, 596 | 5.2, 473 | 6.8, 516 |
+| [Reused segments](block-log.md#reusing-segments) | 65, 554 | 5.1, 461 | 7.3, 516 |
+| 9610350: every 20 checkpoints; a restart streams its fragments; no cache of fetched payloads; the `proofledger` binary, which returns memory later | 72, 586 | 4.8, 502 | 6.4, 408 |
+| The same with 3 commit ranges instead of 8 (not kept) | 63, 578 | 4.8, 468 | 5.3, 409 |
+| 9610350 with a round trip of 100 ms | | 6.0, 467 | 5.0, 410 |
+| The same with a backlog of 24 MiB instead of 48 (not kept) | 81, 558 | 8.2, 475 | 5.2, 411 |
+
+A full replay exceeds 512 MiB. I guessed that downloaded commits and the backlog were the cause, and both guesses were wrong: memory reaches 540 MiB in the first quarter, when
+only challenges and responses flow. The restored ledger alone takes 290 MiB. No heap profile was taken.
+
+Replay is bound by CPU, at 85 commits or 230 MB a second at the peak rate. With challenges alone the evaluator is the limit, and with proofs the sequencer, which spends 40% of its time hashing
+fragments. `PayloadOrder` runs in both and takes about 6% of the node's CPU.
+
+The snapshot interval decides the rest. At 2.7 MB a round, 120 checkpoints are 14 s of CPU time and 39 s on a link of 1 Gbit/s that must also follow the network (computed). With 30 that link needs 10 s before
+the start is counted, and with 20 it needs 6.5 s. A snapshot of 23 MB every 20 s adds 4% to the disk writes. Its effect on receipts was not measured here.
