@@ -39,13 +39,13 @@ impl LogBacklog {
     }
 
     /// Returns when to request a sync if no own block does. One that is running finishes first.
-    pub fn get_sync_time(&self, limits: &Limits, is_urgent: bool) -> Option<Duration> {
+    pub fn get_sync_time(&self, limits: &Limits) -> Option<Duration> {
         let earliest = self.last_sync_at + Self::MIN_SYNC_INTERVAL;
         let latest = self.last_sync_at + Self::IDLE_SYNC_INTERVAL;
         match self.open.byte_count {
             _ if self.is_syncing() => None,
             0 => None,
-            byte_count if is_urgent || byte_count >= limits.dirty_log_bytes => Some(earliest),
+            byte_count if byte_count >= limits.dirty_log_bytes => Some(earliest),
             _ => Some(latest),
         }
     }

@@ -48,8 +48,6 @@ pub enum StreamMessage {
     /// on this connection and in this epoch.
     Fragment {
         offset: u64,
-        /// The receipt is likely to wait for this witness, which should not wait for its tick.
-        is_urgent: bool,
         fragment: Arc<Fragment>,
     },
     Acknowledgement(StreamAcknowledgement),

@@ -223,7 +223,7 @@ impl<Ticket> Sequencer<Ticket> {
         if group.has_proposal {
             self.core.consensus.handle_proposal_synced(now);
         }
-        self.handle_streams_synced(now, group.has_proposal);
+        self.handle_streams_synced(now);
     }
 
     /// While the archive is busy, the backfill pauses and there is no [`Effect::Archive`].
@@ -255,7 +255,7 @@ impl<Ticket> Sequencer<Ticket> {
         self.advance_streams(now);
         if self
             .log
-            .get_sync_time(self.core.epoch.limits(), self.core.witness.needs_urgent_sync())
+            .get_sync_time(self.core.epoch.limits())
             .is_some_and(|sync_time| now >= sync_time)
         {
             self.start_sync(now, false);
@@ -281,7 +281,7 @@ impl<Ticket> Sequencer<Ticket> {
             self.core.assembler.next_timeout(),
             self.pacing.get_next_timeout(now),
             self.get_stream_timeout(),
-            self.log.get_sync_time(self.core.epoch.limits(), self.core.witness.needs_urgent_sync()),
+            self.log.get_sync_time(self.core.epoch.limits()),
         ]
         .into_iter()
         .flatten()

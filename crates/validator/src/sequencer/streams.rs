@@ -63,15 +63,15 @@ impl<Ticket> Sequencer<Ticket> {
             self.stream_clock.is_send_due = true;
             self.start_sync(now, false);
         } else {
-            self.send_stream_messages(now, true, false);
+            self.send_stream_messages(now, true);
         }
     }
 
-    pub(super) fn handle_streams_synced(&mut self, now: Duration, has_proposal: bool) {
-        self.send_stream_messages(now, self.stream_clock.is_send_due, has_proposal);
+    pub(super) fn handle_streams_synced(&mut self, now: Duration) {
+        self.send_stream_messages(now, self.stream_clock.is_send_due);
     }
 
-    fn send_stream_messages(&mut self, now: Duration, is_tick: bool, has_proposal: bool) {
+    fn send_stream_messages(&mut self, now: Duration, is_tick: bool) {
         if is_tick {
             self.stream_clock.is_send_due = false;
             let tick = Tick {
@@ -84,10 +84,8 @@ impl<Ticket> Sequencer<Ticket> {
                 self.send_stream_message(now, peer, message);
             }
         }
-        for (author, acknowledgement) in self
-            .core
-            .witness
-            .take_acknowledgements(self.log.finished_count(), !is_tick && !has_proposal)
+        for (author, acknowledgement) in
+            self.core.witness.take_acknowledgements(self.log.finished_count())
         {
             self.send_stream_message(now, author, StreamMessage::Acknowledgement(acknowledgement));
         }
@@ -108,17 +106,13 @@ impl<Ticket> Sequencer<Ticket> {
     ) {
         match message {
             _ if !self.core.epoch.config().uses_streams => {}
-            StreamMessage::Fragment { offset, is_urgent, fragment } => {
+            StreamMessage::Fragment { offset, fragment } => {
                 let (progress, can_promise) =
                     (self.get_progress(), !self.core.recovery.is_active());
                 let witness = &mut self.core.witness;
-                if let Some(is_promised) = witness.handle_fragment(
-                    progress,
-                    can_promise,
-                    from,
-                    (offset, is_urgent),
-                    &fragment,
-                ) {
+                if let Some(is_promised) =
+                    witness.handle_fragment(progress, can_promise, from, offset, &fragment)
+                {
                     self.log.add_bytes(fragment.reference().byte_count as usize);
                     let command = LogCommand::AppendStreamFragment { fragment, is_promised };
                     self.effects.push_back(Effect::Log(command));

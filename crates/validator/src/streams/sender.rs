@@ -305,17 +305,7 @@ impl Sender {
         own.batch_ids.extend(batch_ids);
     }
 
-    /// Returns the least round trip within which a quorum answers pings.
-    pub fn find_quorum_round_trip(&self) -> Option<Duration> {
-        let round_trips = self.peers.iter();
-        let mut round_trips: Vec<_> = round_trips
-            .filter_map(|(&index, peer)| Some((peer.window.get_round_trip()?, index)))
-            .collect();
-        self.epoch.committee().find_threshold(&mut round_trips, Committee::is_quorum)
-    }
-
     fn take_messages(&mut self, now: Duration) -> Vec<(ValidatorIndex, StreamMessage)> {
-        let quorum_round_trip = self.find_quorum_round_trip();
         let mut peers: Vec<_> = self.peers.iter_mut().collect();
         peers.sort_by_cached_key(|(_, peer)| Reverse(peer.window.get_round_trip()));
         let mut messages = Vec::new();
@@ -323,16 +313,12 @@ impl Sender {
             if window.try_ping(now) {
                 messages.push((index, StreamMessage::Ping));
             }
-            // A nearer witness answers in time anyway, and a farther one is not needed.
-            let is_critical = (window.get_round_trip().zip(quorum_round_trip))
-                .is_some_and(|(own, quorum)| own.abs_diff(quorum) < Duration::from_millis(20));
             for (&sequence, own) in self.fragments.range_mut(*next_sequence..) {
                 let byte_count = own.fragment.reference().byte_count;
                 let Some(offset) = window.try_send(now, sequence, byte_count) else { break };
                 *next_sequence = sequence + 1;
                 let fragment = own.fragment.clone();
-                let is_urgent = is_critical && own.promises.is_some();
-                messages.push((index, StreamMessage::Fragment { offset, is_urgent, fragment }));
+                messages.push((index, StreamMessage::Fragment { offset, fragment }));
                 if let Some(recipients) = &mut own.recipients
                     && completes_quorum(recipients, self.epoch.committee(), index)
                 {

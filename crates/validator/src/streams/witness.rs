@@ -17,7 +17,6 @@ use crate::{LoggedFragment, Store, StoreResult, StreamAcknowledgement};
 #[derive(Clone, Default)]
 struct Unacknowledged {
     end_offset: u64,
-    is_urgent: bool,
     promises: Vec<(Digest, Signature)>,
 }
 
@@ -53,7 +52,6 @@ pub(crate) struct Witness {
     pub promises: Promises,
     leader_round: Round,
     reopened_at: Option<Duration>,
-    needs_urgent_sync: bool,
 }
 
 impl Witness {
@@ -68,7 +66,6 @@ impl Witness {
             promises: Promises::new(epoch.clone(), signing_key),
             leader_round: start_round,
             reopened_at: None,
-            needs_urgent_sync: false,
             epoch,
         };
         witness.reset_connection(own_index);
@@ -123,7 +120,7 @@ impl Witness {
         progress: Progress,
         can_promise: bool,
         sender: ValidatorIndex,
-        (offset, is_urgent): (u64, bool),
+        offset: u64,
         fragment: &Arc<Fragment>,
     ) -> Option<bool> {
         let (limits, author) = (self.epoch.limits(), &self.authors[sender.to_usize()]);
@@ -148,8 +145,6 @@ impl Witness {
         connection.received_offset = offset.saturating_add(byte_count as u64);
         let unsynced = connection.unsynced.get_or_insert_default();
         unsynced.end_offset = connection.received_offset;
-        unsynced.is_urgent |= is_urgent && is_promised;
-        self.needs_urgent_sync |= unsynced.is_urgent;
         // Repeated fragments take no window, so their promises need a limit of their own.
         if unsynced.promises.len() < self.epoch.limits().held_fragments {
             unsynced.promises.extend(promise.map(|signature| (fragment.digest(), signature)));
@@ -197,14 +192,8 @@ impl Witness {
         connections.any(|connection| connection.unsynced.is_some())
     }
 
-    /// Returns whether one of those is urgent.
-    pub fn needs_urgent_sync(&self) -> bool {
-        self.needs_urgent_sync
-    }
-
     /// Notes that the sync with `sync_number` covers every fragment that has arrived.
     pub fn start_sync(&mut self, sync_number: u64) {
-        self.needs_urgent_sync = false;
         for connection in self.authors.iter_mut().flat_map(|author| &mut author.connection) {
             connection.syncing.extend(connection.unsynced.take().map(|part| (sync_number, part)));
         }
@@ -215,15 +204,10 @@ impl Witness {
     pub fn take_acknowledgements(
         &mut self,
         sync_number: u64,
-        is_urgent_only: bool,
     ) -> Vec<(ValidatorIndex, StreamAcknowledgement)> {
         let authors = self.epoch.committee().iter_validators().zip(&mut self.authors);
         let acknowledgements = authors.filter_map(|(index, Author { window, connection, .. })| {
             let connection = connection.as_mut()?;
-            let mut synced = connection.syncing.iter().take_while(|part| part.0 <= sync_number);
-            if is_urgent_only && !synced.any(|(_, part)| part.is_urgent) {
-                return None;
-            }
             let (mut promises, mut has_synced) = (Vec::new(), false);
             while let Some((_, part)) =
                 connection.syncing.pop_front_if(|(number, _)| *number <= sync_number)

@@ -61,8 +61,7 @@ impl Cluster {
     fn send_fragment(&mut self, witness: usize, body: &FragmentBody) -> StreamAcknowledgement {
         let (from, offset) = (body.author.to_usize(), self.now.as_micros() as u64 * 1000);
         let fragment = Arc::new(Fragment::new(body.clone()));
-        let message =
-            PeerMessage::Stream(StreamMessage::Fragment { offset, is_urgent: false, fragment });
+        let message = PeerMessage::Stream(StreamMessage::Fragment { offset, fragment });
         self.packets.push(Packet { epoch: EpochIndex(0), from, to: witness, message });
         let mut answer = None;
         self.run_until(|cluster| {
@@ -288,8 +287,7 @@ fn window_bounds_what_an_author_sends_and_reopens_after_the_expiry() {
 fn promise_waits_for_the_sync_of_its_fragment() {
     let mut cluster = start_cluster();
     let fragment = Arc::new(Fragment::new(build_body(vec![cluster.encode_proof()])));
-    let message =
-        PeerMessage::Stream(StreamMessage::Fragment { offset: 0, is_urgent: false, fragment });
+    let message = PeerMessage::Stream(StreamMessage::Fragment { offset: 0, fragment });
     let mut now = cluster.now;
     let sequencer = &mut cluster.get_validator(0).sequencer;
     let has_promise = |sequencer: &mut Sequencer<()>| {

@@ -51,7 +51,7 @@ pub fn build_hostile_messages(
     let response = FragmentResponse { request_id: id, fragments: vec![fragment.clone()] };
     let acknowledgement = StreamAcknowledgement { synced_offset, limit_offset, promises };
     vec![
-        PeerMessage::Stream(StreamMessage::Fragment { offset, is_urgent: false, fragment }),
+        PeerMessage::Stream(StreamMessage::Fragment { offset, fragment }),
         PeerMessage::Stream(StreamMessage::Acknowledgement(acknowledgement)),
         PeerMessage::Stream(StreamMessage::Pong),
         PeerMessage::CatchUpRequest(CatchUpRequest::Fragments(request)),

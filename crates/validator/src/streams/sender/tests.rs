@@ -57,7 +57,7 @@ impl Network {
         let tick = Tick { now, interval: TICK_INTERVAL, round_duration: ROUND_DURATION, progress };
         let received_count = self.received[1].len();
         for (witness, message) in self.sender.handle_tick(tick, &mut self.author.mempool) {
-            if let StreamMessage::Fragment { offset, fragment, .. } = message {
+            if let StreamMessage::Fragment { offset, fragment } = message {
                 assert_eq!(offset, self.count_received_bytes(witness.to_usize()));
                 self.received[witness.to_usize()].push(fragment);
             }
