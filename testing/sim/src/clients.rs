@@ -353,7 +353,9 @@ impl Clients {
             2 => MarketOperation::ReleaseSlot { slot },
             _ => {
                 let slot = SlotId(ledger.count_slots());
-                let record = SlotRecord { provider, content: self.seed.derive_slot_content(slot) };
+                let content =
+                    crate::slots::derive_content(&self.chain.genesis().parameters, self.seed, slot);
+                let record = SlotRecord { provider, content };
                 MarketOperation::AssignSlot { slot, record }
             }
         };

@@ -17,6 +17,7 @@ mod report;
 mod schedule;
 mod sdk;
 mod simulation;
+mod slots;
 mod time;
 
 use rand::seq::IndexedRandom;

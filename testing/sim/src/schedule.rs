@@ -5,7 +5,7 @@ use std::time::Duration;
 use proofledger_types::testnet::TestnetSeed;
 use proofledger_types::{
     Chain, DEFAULT_PROTOCOL_VERSION, EpochIndex, Limits, Parameters, Period, ProtocolVersion,
-    ProviderId, Registry, Round, SignatureMode, Stake, ValidatorIndex,
+    ProviderId, Registry, Round, SignatureMode, SlotId, Stake, ValidatorIndex,
 };
 
 use crate::Strategy;
@@ -357,7 +357,10 @@ impl Schedule {
     pub fn build_chain(&self) -> (Chain, Registry) {
         let (seed, load) = (TestnetSeed(self.seed), self.load);
         let owners = (0..load.slot_count).map(|slot| ProviderId(slot % load.provider_count));
-        let registry = seed.build_registry(load.provider_count, load.customer_count, owners);
+        let mut registry = seed.build_registry(load.provider_count, load.customer_count, owners);
+        for (record, slot) in registry.slots.iter_mut().zip((0..).map(SlotId)) {
+            record.content = crate::slots::derive_content(&self.parameters, seed, slot);
+        }
         let mut genesis = seed.build_genesis(self.parameters.clone(), &self.stakes, &registry);
         genesis.version = self.genesis_version;
         let chain = Chain::new(genesis).expect("the schedule has valid parameters");

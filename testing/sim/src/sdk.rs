@@ -141,8 +141,7 @@ impl SdkClient {
                     batch.to_vec(),
                 ));
             }
-            let describe_slot =
-                |slot| OwedSlot { slot, content: self.seed.derive_slot_content(slot) };
+            let describe_slot = |slot| OwedSlot { slot, content: self.derive_content(slot) };
             let owed_slots: Arc<[_]> = slots.into_iter().map(describe_slot).collect();
             self.owed_lists.insert(hash_owed_slots(&owed_slots), owed_slots);
         }
@@ -261,7 +260,7 @@ impl SdkClient {
                 });
             }
             Action::FetchContent(obligation, slot) => {
-                let content = Some(self.seed.derive_slot_content(slot));
+                let content = Some(self.derive_content(slot));
                 self.update_session(provider, |session, context| {
                     session.handle_content(context, obligation, content)
                 });
@@ -284,9 +283,14 @@ impl SdkClient {
         }
     }
 
+    fn derive_content(&self, slot: SlotId) -> SlotContent {
+        crate::slots::derive_content(&self.view.chain.genesis().parameters, self.seed, slot)
+    }
+
     /// `jobs` is one response, or proofs of one period.
     fn submit_jobs(&mut self, provider: ProviderId, jobs: &[Job]) {
-        let build_evidence = |job: &Job| Evidence::Token(job.statement.compute_token());
+        let parameters = &self.view.chain.genesis().parameters;
+        let build_evidence = |job: &Job| crate::slots::build_evidence(parameters, &job.statement);
         let obligation = jobs[0].statement.obligation;
         let body = match obligation {
             Obligation::Response { challenge } => {

@@ -132,14 +132,8 @@ impl EvidenceChecker {
     /// Returns the obligation of each item of `body` whose evidence is valid. The simulated clients
     /// and attackers use the zero token for all invalid evidence.
     pub fn list_valid_items(body: &SubmissionBody) -> Vec<Option<Obligation>> {
-        let is_valid = |index: &usize| {
-            let evidence = match body {
-                SubmissionBody::Proofs { proofs, .. } => &proofs[*index].evidence,
-                SubmissionBody::Response { evidence, .. } => evidence,
-                _ => return false,
-            };
-            matches!(evidence, Evidence::Token(token) if *token != Digest::default())
-        };
+        let is_valid =
+            |&index: &usize| body.get_evidence(index) != Some(&Evidence::Token(Digest::default()));
         let indexes = (0..body.count_items()).map(|index| Some(index).filter(is_valid));
         indexes.map(|index| body.get_obligation(index?)).collect()
     }

@@ -144,9 +144,9 @@ impl ReferenceLedger {
 
     pub fn build_evidence(&self, obligation: Obligation, slot: SlotId, seed: Digest) -> Evidence {
         let content = self.slots[slot.to_usize()].content;
-        Evidence::Token(
-            Statement::new(obligation, seed, content, ProofScheme::Token).compute_token(),
-        )
+        let parameters = self.epoch.parameters();
+        let statement = Statement::new(obligation, seed, content, parameters.proof_scheme);
+        crate::slots::build_evidence(parameters, &statement)
     }
 
     /// Applies the commits up to the next checkpoint, which `record` must describe.

@@ -1,6 +1,7 @@
 //! A quick sample of the random schedules.
 
-use proofledger_sim::{Counter, Report, generate_schedule};
+use proofledger_sim::{Counter, Report, Schedule, generate_schedule};
+use proofledger_types::{Parameters, ProofScheme};
 
 use crate::{run_checked, sum_counter};
 
@@ -28,6 +29,21 @@ fn random_schedules_keep_every_promise() {
         LagChecksFromDeadline,
         LagChecksFromClose,
     ] {
+        assert!(sum_counter(&reports, counter) > 0, "no schedule had any {counter:?}");
+    }
+}
+
+/// `compact` evidence is ordered and forwarded without its signature.
+#[test]
+fn random_schedules_keep_every_promise_with_compact_evidence() {
+    let schedules = (200..).map(generate_schedule).filter(|schedule| schedule.genesis_version >= 3);
+    let run_schedule = |mut schedule: Schedule| {
+        schedule.parameters = Parameters { proof_sample_count: Some(1), ..schedule.parameters }
+            .with_scheme(ProofScheme::Compact);
+        run_checked(&schedule)
+    };
+    let reports: Vec<_> = schedules.take(60).map(run_schedule).collect();
+    for counter in [Counter::ReceiptedObligations, Counter::CertifiedBatches, Counter::Slashes] {
         assert!(sum_counter(&reports, counter) > 0, "no schedule had any {counter:?}");
     }
 }

@@ -3,6 +3,7 @@
 use proofledger_types::*;
 
 use super::ReferenceLedger;
+use crate::slots::build_evidence;
 use crate::violation::Checked;
 
 pub struct Challenge {
@@ -155,11 +156,9 @@ impl ReferenceLedger {
     }
 
     pub fn build_response_evidence(&self, terms: &OpenChallenge) -> Evidence {
-        Evidence::Token(
-            terms
-                .to_statement(self.slots[terms.slot.to_usize()].content, ProofScheme::Token)
-                .compute_token(),
-        )
+        let (parameters, content) =
+            (self.epoch.parameters(), self.slots[terms.slot.to_usize()].content);
+        build_evidence(parameters, &terms.to_statement(content, parameters.proof_scheme))
     }
 
     pub(super) fn apply_response(&mut self, challenge: ChallengeId, evidence: Evidence) {
@@ -170,10 +169,14 @@ impl ReferenceLedger {
             return;
         };
         let (first, content) = (named.get_first(), self.slots[miss.slot.to_usize()].content);
-        let mut statement =
-            Statement::new(Obligation::Response { challenge }, seed, content, ProofScheme::Token);
+        let mut statement = Statement::new(
+            Obligation::Response { challenge },
+            seed,
+            content,
+            self.epoch.parameters().proof_scheme,
+        );
         statement.shared_slot = interval_end.map(|_| miss.slot);
-        if evidence == Evidence::Token(statement.compute_token()) {
+        if evidence == build_evidence(self.epoch.parameters(), &statement) {
             for other in &mut self.challenges[self.closed_challenge_count..] {
                 other.is_answered |= other.get_first() == first;
             }
