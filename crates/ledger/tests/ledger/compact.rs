@@ -10,10 +10,10 @@ use proofledger_types::*;
 
 use crate::harness::*;
 
-const FILE: [u8; 40_000] = [7; _];
+static FILE: [u8; 40_000] = [7; _];
 
 fn compute_content() -> SlotContent {
-    ProofScheme::Compact.compute_content(Cursor::new(FILE)).unwrap()
+    ProofScheme::Compact.compute_content(Cursor::new(&FILE)).unwrap()
 }
 
 fn build_evidence(harness: &Harness, statement: Statement) -> Evidence {
