@@ -38,6 +38,16 @@ impl CertifiedReceipt {
         if expected != actual {
             return Err(VerificationError::WrongReceiptEpoch { expected, actual });
         }
+        self.verify_quorum(epoch)
+    }
+
+    /// Like [`Self::verify_promises`], for the epoch of the header. If `chain` does not know that
+    /// epoch, a quorum of its latest committee suffices, as for a certificate.
+    pub fn verify(&self, chain: &Chain) -> Result<(), VerificationError> {
+        self.verify_quorum(chain.get_epoch(self.header.epoch).unwrap_or(chain.latest_epoch()))
+    }
+
+    fn verify_quorum(&self, epoch: &Epoch) -> Result<(), VerificationError> {
         let (signers, digest) = (epoch.check_quorum(&self.signers)?, self.header.compute_digest());
         let promises = signers.iter().copied().zip(self.signatures.iter().copied());
         if signers.len() != self.signatures.len() || !epoch.verify_promises(&digest, promises) {
@@ -63,7 +73,7 @@ impl CertifiedReceipt {
 #[apply(wire_type)]
 pub struct CertifiedSubmission {
     pub submission: OrderedSubmission,
-    /// It has one path, which is that of `submission`.
+    /// It has one path, which is that of `submission` and has `request_index` 0.
     pub certified_receipt: CertifiedReceipt,
 }
 
@@ -89,7 +99,7 @@ impl CertifiedSubmission {
                 let entry = entry.ok_or_else(create_error)?;
                 let certified_receipt = CertifiedReceipt {
                     header: *header,
-                    submission_paths: vec![path.clone()],
+                    submission_paths: vec![SubmissionPath { request_index: 0, ..path.clone() }],
                     signers: signers.clone(),
                     signatures: signatures.clone(),
                 };
@@ -102,10 +112,13 @@ impl CertifiedSubmission {
 
     fn verify_path(&self) -> Result<(), VerificationError> {
         let receipt = &self.certified_receipt;
-        let mut paths = receipt.submission_paths.iter();
-        match paths.any(|path| receipt.contains_submission(path, &self.submission)) {
-            true => Ok(()),
-            false => Err(VerificationError::InvalidSubmissionPath(receipt.header.compute_digest())),
+        match &receipt.submission_paths[..] {
+            [path @ SubmissionPath { request_index: 0, .. }]
+                if receipt.contains_submission(path, &self.submission) =>
+            {
+                Ok(())
+            }
+            _ => Err(VerificationError::InvalidSubmissionPath(receipt.header.compute_digest())),
         }
     }
 
@@ -113,8 +126,7 @@ impl CertifiedSubmission {
     /// evidence, so this does not show that it is valid.
     pub fn verify(&self, chain: &Chain) -> Result<(), VerificationError> {
         self.verify_path()?;
-        let epoch = chain.get_epoch(self.certified_receipt.header.epoch);
-        self.certified_receipt.verify_promises(epoch.unwrap_or(chain.latest_epoch()))
+        self.certified_receipt.verify(chain)
     }
 }
 

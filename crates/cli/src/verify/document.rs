@@ -5,8 +5,8 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use proofledger_types::api::{CertifiedStatus, ItemResult, SlashProof, VerdictInfo};
 use proofledger_types::{
-    Certificate, CertifiedCheckpoint, Chain, Checkpoint, LATEST_PROTOCOL_VERSION, Receipt, Slash,
-    Verdict, VerdictProof,
+    Certificate, CertifiedCheckpoint, CertifiedReceipt, CertifiedSubmission, Chain, Checkpoint,
+    LATEST_PROTOCOL_VERSION, Obligation, Receipt, Slash, Verdict, VerdictProof,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -31,6 +31,8 @@ struct ResponseFile {
     #[serde(default)]
     results: Vec<ItemResult>,
     receipt: Receipt,
+    #[serde(default)]
+    certified_receipts: Vec<CertifiedReceipt>,
 }
 
 /// Fails for an evidence file of a later release, whose other fields may have another form.
@@ -81,6 +83,10 @@ impl<'a> Verifier<'a> {
             self.verify_as(text, value, Self::verify_statuses)
         } else if has_field("successors") {
             self.verify_as(text, value, Self::verify_checkpoint)
+        } else if has_field("certified_receipt") {
+            self.verify_as(text, value, Self::verify_certified_submission)
+        } else if has_field("submission_paths") {
+            self.verify_as(text, value, |this, receipt| this.verify_certified_receipt(receipt, ""))
         } else if has_field("signers") {
             self.verify_as(text, value, Self::verify_certificate)
         } else if has_field("receipt") {
@@ -214,8 +220,35 @@ impl<'a> Verifier<'a> {
         Ok(())
     }
 
-    fn verify_response(&mut self, ResponseFile { results, receipt }: &ResponseFile) -> Result<()> {
+    fn verify_certified_submission(&mut self, certified: &CertifiedSubmission) -> Result<()> {
+        certified
+            .verify(self.chain)
+            .with_context(|| self.describe_mismatch("certified receipt"))?;
+        let body = &certified.submission.body;
+        let obligations = (0..body.count_items()).filter_map(|index| body.get_obligation(index));
+        self.record_promises(&certified.certified_receipt, obligations.collect());
+        Ok(())
+    }
+
+    /// For a receipt without its submissions. `prefix` is its path in the file.
+    fn verify_certified_receipt(&mut self, receipt: &CertifiedReceipt, prefix: &str) -> Result<()> {
+        receipt.verify(self.chain).with_context(|| self.describe_mismatch("certified receipt"))?;
+        self.record_promises(receipt, Vec::new());
+        self.report_unverified(format!("{prefix}submission_paths"));
+        Ok(())
+    }
+
+    fn record_promises(&mut self, receipt: &CertifiedReceipt, obligations: Vec<Obligation>) {
+        let (header, signer_count) = (receipt.header, receipt.signatures.len());
+        self.findings.push(Finding::CertifiedReceipt { header, signer_count, obligations });
+    }
+
+    fn verify_response(&mut self, file: &ResponseFile) -> Result<()> {
+        let ResponseFile { results, receipt, certified_receipts } = file;
         self.verify_receipt(receipt)?;
+        for (index, certified) in certified_receipts.iter().enumerate() {
+            self.verify_certified_receipt(certified, &format!("certified_receipts.{index}."))?;
+        }
         let stated_count =
             results.iter().filter(|&&result| result == ItemResult::Receipted).count();
         let signed_count = receipt.obligations.len();

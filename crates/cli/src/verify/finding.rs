@@ -4,8 +4,8 @@ use std::collections::HashSet;
 
 use proofledger_types::api::format_time;
 use proofledger_types::{
-    Chain, ChallengeId, Checkpoint, CheckpointIndex, Obligation, ProviderId, Slash, SlotId, Stake,
-    ValidatorId, ValidatorIndex, Verdict,
+    Chain, ChallengeId, Checkpoint, CheckpointIndex, FragmentHeader, Obligation, ProviderId, Slash,
+    SlotId, Stake, ValidatorId, ValidatorIndex, Verdict,
 };
 use serde::Serialize;
 
@@ -37,6 +37,12 @@ pub enum Finding {
     },
     Receipt {
         validator: ValidatorId,
+        obligations: Vec<Obligation>,
+    },
+    CertifiedReceipt {
+        header: FragmentHeader,
+        signer_count: usize,
+        /// Those of the submission, if the file has it.
         obligations: Vec<Obligation>,
     },
     BrokenReceipt {
@@ -117,11 +123,23 @@ impl Finding {
                 format!("NOT VERIFIED: no signature covers the field {field:?} of {file}.")
             }
             Self::Receipt { validator, obligations } => {
-                let subject = match &obligations[..] {
-                    [obligation] => obligation.to_string(),
-                    _ => format!("{} obligations", obligations.len()),
-                };
+                let subject = describe_obligations(obligations);
                 format!("Valid receipt: {} signed for {subject}.", format_validator(validator))
+            }
+            Self::CertifiedReceipt { header, signer_count, obligations } => {
+                let FragmentHeader { epoch, round, due_round, .. } = header;
+                let contents = match obligations.is_empty() {
+                    true => "The file shows none of its evidence".into(),
+                    false => format!(
+                        "It holds evidence for {}. If that is valid, was owed before round {round} \
+                         and has a deadline of at least round {due_round}, it cannot be missed",
+                        describe_obligations(obligations)
+                    ),
+                };
+                format!(
+                    "Valid certified receipt: {signer_count} validators, with more than 2/3 of \
+                     stake, promised a fragment of round {round} in epoch {epoch}. {contents}."
+                )
             }
             Self::BrokenReceipt { validator, obligation } => format!(
                 "PROOF AGAINST {}: it signed a receipt for {obligation}, which is certified as \
@@ -129,6 +147,13 @@ impl Finding {
                 format_validator(validator)
             ),
         }
+    }
+}
+
+fn describe_obligations(obligations: &[Obligation]) -> String {
+    match obligations {
+        [obligation] => obligation.to_string(),
+        _ => format!("{} obligations", obligations.len()),
     }
 }
 

@@ -267,3 +267,61 @@ fn each_field_beside_a_proof_is_checked_or_reported_as_unverified() {
         .write_file("file", verdict.to_string().replacen('{', r#"{"verdict":"not_missing","#, 1));
     directory.assert_error("verify file", "duplicate field `verdict`");
 }
+
+#[test]
+fn certified_receipt_is_checked_with_or_without_its_submission() {
+    let directory = WorkingDirectory::new();
+    let receipt = build_evidence(&directory, 1)["receipts"][0].take();
+    let proofs = vec![SlotProof { slot: SlotId(1), evidence: Evidence::Token(Digest([1; 32])) }];
+    let body = SubmissionBody::Proofs { provider: ProviderId(0), period: 0, proofs };
+    let submission = OrderedSubmission::from(body.sign(&CHAIN, &derive_keys(0).signing_key));
+    // The genesis file alone must suffice after an upgrade, which starts an epoch.
+    let fragment = FragmentBody {
+        epoch: EpochIndex(1),
+        round: Round(10),
+        due_round: Round(74),
+        submissions: vec![vec![0].into(), encode(&submission).into()],
+        ..FragmentBody::default()
+    };
+    let tree = fragment.build_tree();
+    let header = fragment.build_header(&tree);
+    let sign_promise = |signer| {
+        CHAIN.identity().sign_promise(&derive_keys(signer).signing_key, &header.compute_digest())
+    };
+    let path = SubmissionPath { request_index: 0, leaf_index: 1, siblings: tree.get_path(1) };
+    let certified_receipt = CertifiedReceipt {
+        header,
+        submission_paths: vec![path],
+        signers: Bitmap(vec![0b1011]),
+        signatures: [0, 1, 3].map(sign_promise).into(),
+    };
+    let document = json!(CertifiedSubmission { submission, certified_receipt });
+    let verify_document = |document: &Value| {
+        directory.write_file("file", document.to_string());
+        directory.try_command("verify file")
+    };
+
+    let output = verify_document(&document).unwrap();
+    assert_contains(&output, "3 validators, with more than 2/3 of stake, promised");
+    assert_contains(&output, "evidence for the proof for slot 1 in period 0");
+    assert!(!output.contains("NOT VERIFIED"), "{output}");
+    let bare = &document["certified_receipt"];
+    for file in [bare, &json!({"receipt": receipt, "certified_receipts": [bare]})] {
+        let output = verify_document(file).unwrap();
+        assert_contains(&output, "shows none of its evidence");
+        assert_contains(&output, "submission_paths\" of file");
+    }
+
+    for (pointer, value, expected) in [
+        ("/submission/body/proofs/period", json!(1), "does not show the submission"),
+        ("/certified_receipt/submission_paths/0/leaf_index", json!(0), "does not show"),
+        ("/certified_receipt/submission_paths/0/request_index", json!(1), "does not show"),
+        ("/certified_receipt/header/due_round", json!(60), "not one valid signature per signer"),
+        ("/certified_receipt/signers", json!("07"), "not one valid signature per signer"),
+        ("/certified_receipt/signers", json!("03"), "not more than 2/3"),
+    ] {
+        let mut altered = document.clone();
+        *altered.pointer_mut(pointer).unwrap() = value;
+        assert_contains(&verify_document(&altered).unwrap_err(), expected);
+    }
+}

@@ -92,7 +92,7 @@ async fn count_missing_proofs(slot_count: u32, margin_rounds: u64, is_slow: bool
                 counted_rounds.entry(slot).or_insert(round + 2);
             }
         }
-        // Each delay stays below the hedge delay, which is three times the average latency.
+        // The rising delays raise the client's timeout.
         let delay_ms = match request.validator == FIRST && is_slow {
             true => [600, 1600, 2000, 2400][request_count.fetch_add(1, Relaxed).min(3)],
             false => 100,
