@@ -82,6 +82,7 @@ pub(crate) struct Link {
     /// The form of `endpoint` that refuses stale answers.
     current_endpoint: OnceLock<Endpoint>,
     pub checks: Mutex<CheckHistory>,
+    pub probe_request: Notify,
     pub submit_queues: SubmitQueues,
     pub sessions: SessionLinks,
 }
@@ -177,6 +178,7 @@ impl Client {
             ),
             current_endpoint: OnceLock::new(),
             checks: Mutex::default(),
+            probe_request: Notify::new(),
             submit_queues: SubmitQueues::default(),
             sessions: SessionLinks::default(),
         });

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use proofledger_types::ValidatorIndex;
 use proofledger_types::api::{NodePhase, NodeStatus};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::client::Shared;
 use crate::{Client, ClientError};
@@ -17,7 +17,8 @@ const MIN_PROBE_DELAY: Duration = Duration::from_millis(200);
 /// A validator that reports `ready` but serves nothing delays its clients for one timeout in this
 /// time.
 const MAX_PROBE_DELAY: Duration = Duration::from_secs(60);
-/// A failure within this time of a passed probe multiplies the delay of the next probe.
+/// A failure within this time of a passed probe multiplies the delay of the next probe, unless the
+/// validator itself says that it is not ready.
 const REPEATED_FAILURE_INTERVAL: Duration = Duration::from_secs(10);
 
 /// A validator that the client avoids.
@@ -96,8 +97,25 @@ impl Shared {
     }
 
     pub fn record_error(self: &Arc<Self>, validator: ValidatorIndex, error: &ClientError) {
-        if error.is_validator_failure() {
-            self.mark_failing(validator, error);
+        match error {
+            ClientError::Api { .. } if error.is_validator_failure() => {
+                self.mark_not_ready(validator, error)
+            }
+            _ if error.is_validator_failure() => self.mark_failing(validator, error),
+            _ => {}
+        }
+    }
+
+    /// Like [`Self::mark_failing`], for a condition that a probe detects.
+    pub fn mark_not_ready(self: &Arc<Self>, validator: ValidatorIndex, cause: &dyn Display) {
+        self.get_link(validator).checks.lock().probe_delay = Duration::ZERO;
+        self.mark_failing(validator, cause);
+    }
+
+    /// Records an answer that suggests that `validator` works. Its next probe is then due.
+    pub fn record_success(&self, validator: ValidatorIndex) {
+        if self.view.load().is_failing(validator) {
+            self.get_link(validator).probe_request.notify_waiters();
         }
     }
 
@@ -120,7 +138,8 @@ impl Shared {
         let link = self.get_link(validator);
         self.wake_subscribers(validator);
         loop {
-            sleep(delay).await;
+            sleep(MIN_PROBE_DELAY).await;
+            _ = timeout(delay - MIN_PROBE_DELAY, link.probe_request.notified()).await;
             let sent_at = self.get_time();
             let cause = match link.endpoint.fetch_json::<NodeStatus>("/v1/status").await {
                 Ok(status) if status.consensus.phase == NodePhase::Ready => {

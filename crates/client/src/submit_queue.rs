@@ -138,6 +138,16 @@ impl Outgoing {
         }
     }
 
+    /// Returns false for a copy that another validator's answer has made unnecessary while it waited.
+    fn is_needed(&self) -> bool {
+        match self {
+            Self::Evidence(driver, attempt) => {
+                driver.upgrade().is_some_and(|driver| driver.retain_attempt(attempt))
+            }
+            Self::Call(sender, _) => !sender.is_closed(),
+        }
+    }
+
     fn deliver_reply(&self, reply: Reply) {
         match self {
             Self::Evidence(driver, attempt) => {
@@ -175,7 +185,7 @@ pub(crate) fn to_rejection(error: &ClientError) -> Rejection {
 }
 
 impl Shared {
-    /// Sends `outgoing` to `validator`. Its recipient gets exactly one reply.
+    /// Sends `outgoing` to `validator`. Its recipient gets exactly one reply, if it still waits.
     pub fn enqueue_submission(self: &Arc<Self>, validator: ValidatorIndex, outgoing: Outgoing) {
         let lane = outgoing.get_lane();
         match self.get_link(validator).submit_queues[lane.to_index()].push_entry(outgoing) {
@@ -203,8 +213,12 @@ impl Shared {
         self: Arc<Self>,
         validator: ValidatorIndex,
         lane: Lane,
-        batch: Vec<Outgoing>,
+        mut batch: Vec<Outgoing>,
     ) {
+        batch.retain(Outgoing::is_needed);
+        if batch.is_empty() {
+            return;
+        }
         let submissions: Vec<_> = batch.iter().flat_map(Outgoing::get_submissions).collect();
         let (mut certified, CertifiedResponse { response, queue_delay, .. }) =
             match self.post_submissions(validator, lane, &submissions).await {
@@ -217,7 +231,9 @@ impl Shared {
                 }
             };
         if response.results.contains(&ItemResult::Rejected { reason: Rejection::NotReady }) {
-            self.mark_failing(validator, &Rejection::NotReady);
+            self.mark_not_ready(validator, &Rejection::NotReady);
+        } else if certified.iter().any(Option::is_some) {
+            self.record_success(validator);
         }
         let (mut results, receipt) = (response.results.into_iter(), response.receipt.map(Arc::new));
         for (index, outgoing) in batch.iter().enumerate() {

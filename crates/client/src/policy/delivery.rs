@@ -80,9 +80,12 @@ impl Delivery {
         self.iter_in_flight().any(|validator| !view.is_failing(validator))
     }
 
-    /// Returns whether an honest validator is among those whose attempt failed, before the last.
+    /// Returns whether an honest validator is failing, or is among those whose attempt failed before
+    /// the last.
     pub fn is_network_failing(&self, view: &NetworkView) -> bool {
+        let validators = view.committee().iter_validators();
         self.attempts.len() == view.committee().size()
+            || view.exceeds_one_third(validators.filter(|&validator| view.is_failing(validator)))
             || view.exceeds_one_third(self.iter_validators(AttemptState::Failed).skip(1))
     }
 

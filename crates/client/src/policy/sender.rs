@@ -250,11 +250,11 @@ impl Sender {
                 let byte_counts = (batch.byte_count, self.uplink.flight_bytes);
                 let obligation = batch.jobs[0].statement.obligation;
                 let is_response = matches!(obligation, Obligation::Response { .. });
-                match self.load.choose_validator(context, &self.route, byte_counts, is_response) {
-                    None => break,
-                    Some(choice) => Targets::from_slice(&[choice]),
-                }
+                let choice =
+                    self.load.choose_validator(context, &self.route, byte_counts, is_response);
+                choice.map(|validator| Targets::from_slice(&[validator]))
             };
+            let Some(targets) = targets else { break };
             self.update_transfer(context, id, |sender, transfer| {
                 transfer.validator = *targets.first().unwrap_or(&transfer.validator);
                 sender.send_batch(context, id, transfer, &targets);
@@ -270,6 +270,14 @@ impl Sender {
         retry_at.into_iter().chain(timer_at).min().unwrap_or(Duration::MAX)
     }
 
+    pub fn retain_attempt(&mut self, attempt: &Attempt) -> bool {
+        let is_needed = self.transfers.contains_key(&attempt.id);
+        if !is_needed {
+            self.load.get_window(attempt.validator).flight_bytes -= attempt.batch.byte_count;
+        }
+        is_needed
+    }
+
     /// Updates the windows, and stores the results for [`Self::is_agreed`].
     pub fn record_answer(&mut self, context: Context, attempt: &Attempt, answer: &Answer) {
         let Context { now, view } = context;
@@ -277,10 +285,9 @@ impl Sender {
         let is_refused = |reason| has_result(ItemResult::Rejected { reason });
         let (window, byte_count) =
             (self.load.get_window(attempt.validator), attempt.batch.byte_count);
-        if [Rejection::Overloaded, Rejection::Undecided, Rejection::NotReady]
-            .into_iter()
-            .any(is_refused)
-        {
+        if is_refused(Rejection::Overloaded) || is_refused(Rejection::NotReady) {
+            window.record_refusal(now);
+        } else if is_refused(Rejection::Undecided) {
             window.record_report(now, byte_count, QueueDelay::SATURATED);
         } else if has_result(ItemResult::Receipted) {
             window.record_report(now, byte_count, answer.queue_delay);

@@ -124,6 +124,11 @@ impl Driver {
         self.update_session(|session, context| session.handle_answer(context, attempt, answer));
     }
 
+    /// Returns whether `attempt` is still needed. If not, the session counts it as answered.
+    pub fn retain_attempt(&self, attempt: &Attempt) -> bool {
+        self.state.lock().0.retain_attempt(attempt)
+    }
+
     fn report_event(&self, event: SessionEvent) {
         self.config.observer.handle_event(self.config.provider, event);
     }

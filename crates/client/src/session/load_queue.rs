@@ -48,6 +48,7 @@ impl Shared {
             Ok(table) => Arc::new(table),
             Err(error) => return self.record_error(validator, &error),
         };
+        self.record_success(validator);
         for driver in batch.iter().filter_map(|query| query.0.upgrade()) {
             driver.update_session(|session, context| {
                 session.handle_load_table(context, validator, table.clone());

@@ -7,7 +7,7 @@ use std::time::Duration;
 use proofledger_types::api::LoadTable;
 use proofledger_types::{QueueDelay, ValidatorIndex};
 
-use crate::policy::{Context, MAX_BATCH_BYTES, Route};
+use crate::policy::{Context, MAX_BATCH_BYTES, NetworkView, Route};
 
 /// New evidence avoids a validator with this much queue, if another has less.
 const AVOIDED_DELAY: QueueDelay = QueueDelay(5);
@@ -15,6 +15,7 @@ const AVOIDED_DELAY: QueueDelay = QueueDelay(5);
 const REPORT_LIFETIME: Duration = Duration::from_secs(10);
 /// A session that cannot use its preferred validator reads a load table this often.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
+const PING_INTERVAL: Duration = Duration::from_millis(200);
 /// A session with more than this in flight draws a validator for every so many bytes of proofs.
 const BYTES_PER_DRAW: usize = 8 << 10;
 
@@ -27,6 +28,7 @@ pub(super) struct Window {
     reported_at: Duration,
     /// It has answered nothing since a request for its load table timed out.
     pub is_silent: bool,
+    next_ping_at: Duration,
 }
 
 impl Default for Window {
@@ -37,6 +39,7 @@ impl Default for Window {
             queue_delay: QueueDelay(0),
             reported_at: Duration::ZERO,
             is_silent: false,
+            next_ping_at: Duration::ZERO,
         }
     }
 }
@@ -52,9 +55,24 @@ impl Window {
         (self.queue_delay, self.reported_at, self.is_silent) = (queue_delay, now, false);
     }
 
+    /// Records a refusal. Until receipts open it again, the window holds one submission.
+    pub fn record_refusal(&mut self, now: Duration) {
+        self.limit_bytes = 0;
+        self.record_report(now, 0, QueueDelay::SATURATED);
+    }
+
+    /// Returns whether to ping the validator, which all batches together do once per interval.
+    pub fn try_start_ping(&mut self, now: Duration) -> bool {
+        let is_due = now >= self.next_ping_at;
+        if is_due {
+            self.next_ping_at = now + PING_INTERVAL;
+        }
+        is_due
+    }
+
     /// An empty window has room for any one submission.
     fn has_room(&self, byte_count: usize) -> bool {
-        self.flight_bytes == 0 || self.flight_bytes + byte_count <= self.limit_bytes
+        self.flight_bytes == 0 || byte_count <= self.limit_bytes.saturating_sub(self.flight_bytes)
     }
 }
 
@@ -72,6 +90,17 @@ pub(super) struct LoadView {
 impl LoadView {
     pub fn get_window(&mut self, validator: ValidatorIndex) -> &mut Window {
         self.windows.entry(validator).or_default()
+    }
+
+    /// The window for a failing validator holds one submission.
+    pub fn has_room(
+        &self,
+        view: &NetworkView,
+        validator: ValidatorIndex,
+        byte_count: usize,
+    ) -> bool {
+        let byte_count = if view.is_failing(validator) { usize::MAX } else { byte_count };
+        self.windows.get(&validator).is_none_or(|window| window.has_room(byte_count))
     }
 
     pub fn record_table(&mut self, now: Duration, source: ValidatorIndex, table: Arc<LoadTable>) {
@@ -124,9 +153,7 @@ impl LoadView {
         (byte_count, flight_bytes): (usize, usize),
         is_response: bool,
     ) -> Option<ValidatorIndex> {
-        let has_room = |validator| {
-            self.windows.get(&validator).is_none_or(|window| window.has_room(byte_count))
-        };
+        let has_room = |validator| self.has_room(view, validator, byte_count);
         let is_eligible = |validator, bound| {
             route.is_usable(view, validator)
                 && self.is_below(now, validator, bound)

@@ -84,6 +84,14 @@ impl Sender {
     ) {
         self.update_transfer(context, id, |sender, transfer| {
             transfer.deadline = deadline;
+            if let Step::Queued((_, queued_at)) = transfer.step {
+                sender.set_step(
+                    id,
+                    transfer,
+                    Step::Queued((deadline.round, queued_at)),
+                    Duration::MAX,
+                );
+            }
             if transfer.receipted_at.take_if(|time| *time < included_until).is_some() {
                 for signer in transfer.delivery.iter_supporters(ItemResult::Receipted) {
                     sender.route.add_suspect(context, signer);
@@ -172,14 +180,22 @@ impl Sender {
         self.check_load(context, id, transfer);
     }
 
-    /// Returns the validators for a batch that was refused.
-    pub(super) fn select_retry_targets(&self, context: Context, id: BatchId) -> Targets {
-        let (transfer, view) = (&self.transfers[&id], context.view);
-        let is_wide = context.now >= self.get_urgent_time(context, transfer)
-            && self.load.is_network_idle(context);
-        let (order, limit) =
-            (self.route.iter_by_stake(view, id), if is_wide { usize::MAX } else { 1 });
-        transfer.delivery.select_targets(view, order, limit, ItemResult::Receipted)
+    /// Returns the validators for a batch that was refused, or `None` if it has to wait for a window.
+    pub(super) fn select_retry_targets(&self, context: Context, id: BatchId) -> Option<Targets> {
+        let (Transfer { batch, delivery, .. }, view) = (&*self.transfers[&id], context.view);
+        let order = self.route.iter_by_stake(view, id);
+        if context.now >= self.get_urgent_time(context, &self.transfers[&id])
+            && self.load.is_network_idle(context)
+        {
+            return Some(delivery.select_targets(view, order, usize::MAX, ItemResult::Receipted));
+        }
+        let mut targets = delivery.iter_targets(view, order).peekable();
+        if targets.peek().is_none() {
+            return Some(Targets::new());
+        }
+        let target =
+            targets.find(|&validator| self.load.has_room(view, validator, batch.byte_count));
+        Some(Targets::from_slice(&[target?]))
     }
 
     /// Returns a validator drawn by stake. The batches that time out together share it.
@@ -311,10 +327,17 @@ impl Sender {
         if transfer.fallback_at.replace(context.now).is_none() {
             return self.send_by_stake(context, id, transfer, usize::MAX, ItemResult::Receipted);
         }
-        // A validator that has restarted resets the connection at this request.
-        self.actions.extend(transfer.delivery.iter_in_flight().map(Action::QueryLoad));
-        let validators = context.view.committee().iter_validators();
-        let targets: Targets = transfer.delivery.iter_targets(context.view, validators).collect();
+        // A failing validator gets a ping instead of another copy, until it works again. So does one
+        // with an open request, whose connection breaks at the ping if it has restarted.
+        let (view, delivery) = (context.view, &transfer.delivery);
+        let (targets, failing): (Targets, Targets) = delivery
+            .iter_targets(view, view.committee().iter_validators())
+            .partition(|&validator| delivery.is_untried(validator) || !view.is_failing(validator));
+        for validator in delivery.iter_in_flight().chain(failing) {
+            if self.load.get_window(validator).try_start_ping(context.now) {
+                self.actions.push(Action::QueryLoad(validator));
+            }
+        }
         self.send_batch(context, id, transfer, &targets);
     }
 }

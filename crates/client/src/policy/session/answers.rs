@@ -72,6 +72,12 @@ impl Session {
         });
     }
 
+    /// Returns whether `attempt`, which the host has not sent yet, is still needed. If not, the host
+    /// drops it instead of calling `handle_answer`.
+    pub fn retain_attempt(&mut self, attempt: &Attempt) -> bool {
+        self.sender.retain_attempt(attempt)
+    }
+
     /// Handles the answer to `Action::Send`. A request that failed counts as `NotReady`.
     pub fn handle_answer(&mut self, context: Context, attempt: &Attempt, mut answer: Answer) {
         for result in &mut answer.results {
