@@ -87,9 +87,6 @@ impl Shared {
         loop {
             self.sync_request.notified().await;
             while self.view.load().clock.needs_sync {
-                if self.view.load().clock.is_synced() {
-                    self.spawn_task(self.clone().bound_round());
-                }
                 tokio::join!(self.sync_clock(), sleep(self.timing.max_lag / 2));
             }
         }
@@ -115,6 +112,16 @@ impl Shared {
             tally.insert(committee, validator);
             if committee.exceeds_one_third(tally.stake()) {
                 return self.update_view(|view| view.clock.complete_sync(started_at));
+            }
+        }
+    }
+
+    /// While certificates are late, keeps sessions from taking a slow chain for a near deadline.
+    pub async fn watch_rounds(self: Arc<Self>) {
+        loop {
+            sleep(self.timing.max_lag / 4).await;
+            if self.view.load().is_certificate_late() && self.session_count.load(Relaxed) > 0 {
+                self.spawn_task(self.clone().bound_round());
             }
         }
     }

@@ -73,6 +73,7 @@ impl Client {
 impl Shared {
     pub fn start_pings(self: &Arc<Self>) {
         self.pings_started.call_once(|| {
+            self.spawn_task(self.clone().watch_rounds());
             for link in &self.links {
                 self.spawn_task(self.clone().ping_validator(link.endpoint.validator));
             }

@@ -81,6 +81,8 @@ pub struct ChainClock {
     pub needs_sync: bool,
     /// From the last rounds that a quorum has reported.
     reported_rounds: Option<RoundEstimate>,
+    /// The first such bound since `head` was received.
+    first_report: Option<RoundEstimate>,
 }
 
 impl ChainClock {
@@ -95,6 +97,7 @@ impl ChainClock {
             synced: None,
             needs_sync: false,
             reported_rounds: None,
+            first_report: None,
         }
     }
 
@@ -150,13 +153,16 @@ impl ChainClock {
     /// round but one needs a block of an honest member of that quorum, so it had not begun.
     pub fn record_quorum_round(&mut self, started_at: Duration, round: Round) {
         let bound = RoundEstimate { round: round.saturating_add(1), time: started_at };
-        match self.reported_rounds {
-            Some(previous) if previous.time >= started_at => return,
-            Some(previous) => {
-                let round_count = bound.round.saturating_sub(previous.round).max(1);
-                self.record_rounds(started_at - previous.time, round_count);
-            }
-            None => {}
+        if self.reported_rounds.is_some_and(|previous| previous.time >= started_at) {
+            return;
+        }
+        let first = self.first_report.filter(|first| first.time >= self.head_received_at);
+        let first = *self.first_report.insert(first.unwrap_or(bound));
+        // These samples only raise the duration: a short interval can have a round or none.
+        let round_count = bound.round.saturating_sub(first.round).saturating_add(1);
+        let elapsed = started_at.saturating_sub(first.time);
+        if elapsed.div_f64(round_count as f64) > self.round_duration {
+            self.record_rounds(elapsed, round_count);
         }
         self.reported_rounds = Some(bound);
     }

@@ -8,8 +8,9 @@ use proofledger_types::ValidatorIndex;
 
 use super::{Context, NetworkView};
 
-/// A validator is nearby if its ping exceeds the lowest by at most this.
-const NEARBY_MARGIN: Duration = Duration::from_millis(25);
+/// A validator is nearby if its ping exceeds the lowest by at most this. A wider margin includes
+/// neighboring cities, whose round trip adds to every receipt.
+const NEARBY_MARGIN: Duration = Duration::from_millis(8);
 /// Suspects are cleared this many poll intervals after the last one was added.
 const SUSPICION_POLLS: u32 = 32;
 /// While certificates are stalled, a session streams from this many validators per response window.

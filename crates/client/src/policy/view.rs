@@ -109,6 +109,11 @@ impl NetworkView {
         self.clock.observe_checkpoint(now, checkpoint.into());
     }
 
+    /// Returns whether the newest checkpoint was already old when a validator last served one.
+    pub fn is_certificate_late(&self) -> bool {
+        self.last_status_at > self.clock.head_date + self.timing.max_lag
+    }
+
     pub fn record_ping(&mut self, validator: ValidatorIndex, round_trip_time: Duration) {
         let ping = self.get_ping(validator).unwrap_or(Duration::MAX).min(round_trip_time);
         let pings = Arc::make_mut(&mut self.pings);

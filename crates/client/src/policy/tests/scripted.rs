@@ -1,4 +1,4 @@
-//! One session whose inputs a test gives one by one. Validator `i` has a ping of `10 * i` ms.
+//! One session whose inputs a test gives one by one. Validator `i` has a ping of `4 * i` ms.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -70,7 +70,7 @@ impl Script {
         let chain = Chain::new(Genesis { version, ..genesis }).unwrap();
         let mut view = NetworkView::new(chain.into(), &mut ChaCha8Rng::seed_from_u64(0));
         for validator in view.committee().iter_validators() {
-            view.record_ping(validator, Duration::from_millis(10) * validator.0.into());
+            view.record_ping(validator, Duration::from_millis(4) * validator.0.into());
         }
         view.clock.complete_sync(START_TIME);
         let describe_slot = |slot| OwedSlot { slot, content: seed.derive_slot_content(slot) };
