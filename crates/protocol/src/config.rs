@@ -5,10 +5,8 @@ use crate::{Limits, MAX_PROOFS_PER_SUBMISSION, MAX_STATUS_OPENINGS, Parameters};
 /// The number of a set of rules, from 1.
 pub type ProtocolVersion = u32;
 
-/// Every version from 1 to this one is supported.
+/// Every version from 1 to this one is supported, and a new network starts in this one.
 pub const LATEST_PROTOCOL_VERSION: ProtocolVersion = 3;
-/// The version in which a new network starts.
-pub const DEFAULT_PROTOCOL_VERSION: ProtocolVersion = 3;
 /// The largest payload of a valid block in any version.
 pub const MAX_PAYLOAD_BYTES: usize = 2 << 20;
 /// The largest payload of a block without submissions. It holds the votes of the largest committee.
@@ -198,6 +196,6 @@ impl ProtocolConfig {
 
 impl Default for ProtocolConfig {
     fn default() -> Self {
-        Self::new(DEFAULT_PROTOCOL_VERSION, Parameters::default(), Limits::default())
+        Self::new(LATEST_PROTOCOL_VERSION, Parameters::default(), Limits::default())
     }
 }

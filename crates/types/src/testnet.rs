@@ -1,7 +1,7 @@
 //! Reproducible keys and genesis for test networks. Anyone who knows the seed has every secret.
 
 use crate::{
-    Amount, CustomerId, CustomerRecord, DEFAULT_PROTOCOL_VERSION, Digest, Genesis, Parameters,
+    Amount, CustomerId, CustomerRecord, Digest, Genesis, LATEST_PROTOCOL_VERSION, Parameters,
     ProviderId, ProviderRecord, Registry, SecretSeed, SlotContent, SlotId, SlotRecord, Stake,
     ValidatorIndex, ValidatorKeys,
 };
@@ -77,7 +77,7 @@ impl TestnetSeed {
                 .build_entry(format!("validator-{index}"), stake)
         });
         Genesis {
-            version: DEFAULT_PROTOCOL_VERSION,
+            version: LATEST_PROTOCOL_VERSION,
             name: format!("testnet-{}", self.0),
             parameters,
             validators: validators.collect(),

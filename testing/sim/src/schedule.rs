@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use proofledger_types::testnet::TestnetSeed;
 use proofledger_types::{
-    Chain, DEFAULT_PROTOCOL_VERSION, EpochIndex, Limits, Parameters, Period, ProtocolVersion,
+    Chain, EpochIndex, LATEST_PROTOCOL_VERSION, Limits, Parameters, Period, ProtocolVersion,
     ProviderId, Registry, Round, SignatureMode, SlotId, Stake, ValidatorIndex,
 };
 
@@ -304,7 +304,7 @@ impl Schedule {
         Self {
             seed,
             stakes: vec![Stake(1); validator_count],
-            genesis_version: DEFAULT_PROTOCOL_VERSION,
+            genesis_version: LATEST_PROTOCOL_VERSION,
             parameters: Parameters {
                 signatures: SignatureMode::Simulated,
                 min_round_interval_ms: 100,
@@ -374,7 +374,7 @@ impl Schedule {
 
     /// Returns the latest version of the validators' binary.
     pub fn get_last_version(&self) -> ProtocolVersion {
-        DEFAULT_PROTOCOL_VERSION.max(self.genesis_version + self.load.last_epoch.0)
+        LATEST_PROTOCOL_VERSION.max(self.genesis_version + self.load.last_epoch.0)
     }
 
     /// Returns whether no Byzantine fault names `validator` at any time.

@@ -1,0 +1,42 @@
+# Where a receipt's time goes in version 3
+
+## The floor
+
+A certified receipt needs one round trip from the author to a quorum, and one sync there. Tokyo is 233 ms from its quorum and has a fifth of
+the clients, so it sets the p99. Bare streams on the same machines and links, with no signatures, consensus or clients, take 271 ms at p99.
+
+A trace of a Tokyo author at the headline load shows the rest:
+
+| Step | ms |
+| --- | --- |
+| From admission until the next tick opens a fragment | 7 to 13 |
+| From opening until a quorum has promised: p5 / p50 / p95 / p99 | 256 / 266 / 280 / 291 |
+| Of that, the round trip, with up to 8 ms of jitter | 233 to 243 |
+| Of that, `fdatasync` on a fresh segment; on an overwritten one it takes 1.4 | 5 |
+| Of that, the witness's wait for its tick | up to 20 |
+
+## What was tried
+
+Each row is one 25 s stampede on 100 machines with 1 Gbit/s links. Differences of 3 ms or less are noise.
+
+| Change | Receipt p50 / p99, ms | Cores | Kept |
+| --- | --- | --- | --- |
+| Start: CUBIC, and the SDK's nearby set within 8 ms | 166 / 301 | 0.78 | |
+| Urgent acknowledgements | 162 / 303 | 0.82 | No |
+| Also an initial window of 160 KiB instead of 64 | 161 / 300; the first 5 s fell from 333 to 308 | | Yes, scaled by the round trip |
+| Also a tick of 10 ms for authors over 200 ms from their quorum | 161 / 301 | | No |
+
+Two earlier changes were measured with BBR. Reading inputs at once while CPU is free, instead of collecting them for up to 4 ms, gained 2 to 5 ms
+at p50. Narrowing the SDK's nearby set to 8 ms stopped London's clients from using Frankfurt, and took their p50 from 170 to 158 ms.
+
+**Urgent acknowledgements** (commit 7e22955, reverted by the next) were my best guess. The author marks a fragment for the witnesses whose round trip is within 20 ms
+of its quorum's, and those sync and answer at once instead of at their tick. I expected 10 to 20 ms at p99, and got 4 ms at p50 for 5% more CPU.
+A quorum needs only some of the distant witnesses, and their ticks are not aligned, so the earliest ticks already decide. The machines were 55% to 70%
+busy, which makes the extra syncs and messages cost what they gain.
+
+## The commit misses its target
+
+The target for submission to commit is a p99 of 750 ms, and the runs give 900 to 1,000 ms. For a Tokyo author the trace shows up to 120 ms until a block lists the
+fragment, four to six rounds of 100 ms until that block commits, and 40 ms of evaluation. From opening to evaluation, p50 / p99 is 605 / 824 ms in
+Frankfurt and 774 / 1,183 ms in Tokyo. A Tokyo block needs 115 ms to reach Europe, so it misses the next round there and is
+referenced one or two rounds later. No verdict depends on this time. Shorter rounds are the remaining option, and were not tried.
