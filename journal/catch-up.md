@@ -72,3 +72,6 @@ fragments. `PayloadOrder` runs in both and takes about 6% of the node's CPU.
 
 The snapshot interval decides the rest. At 2.7 MB a round, 120 checkpoints are 14 s of CPU time and 39 s on a link of 1 Gbit/s that must also follow the network (computed). With 30 that link needs 10 s before
 the start is counted, and with 20 it needs 6.5 s. A snapshot of 23 MB every 20 s adds 4% to the disk writes. Its effect on receipts was not measured here.
+
+On 100 machines, validators that had been down for 20 s each replayed about 165 commits of 4 MB, just below the threshold of 200 commits, although the snapshot had 30 MB. They needed 15 to 38 s, and
+loaded the links of a bare quorum. Catch-up now also compares bytes: the skipped commits times the recent mean payload, against the size in the snapshot's certified checkpoint.

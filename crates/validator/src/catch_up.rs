@@ -157,6 +157,11 @@ impl CatchUp {
         self.downloader.set_connected(peer, is_connected);
     }
 
+    /// Notes the size of the fragments that the next commit orders.
+    pub fn record_payload(&mut self, byte_count: usize) {
+        self.snapshot.record_payload(byte_count);
+    }
+
     pub fn add_history_gap(&mut self, gap: HistoryGap) {
         self.backfill.add_gap(gap);
     }
@@ -277,7 +282,8 @@ impl CatchUp {
 
         // Commits or fragments that do not arrive have been pruned, so a stall also calls for a snapshot.
         let skipped_commits = self.network.snapshot_commit_index.saturating_sub(complete);
-        let prefers_snapshot = skipped_commits >= self.snapshot_threshold_commits.max(1);
+        let prefers_snapshot = skipped_commits >= self.snapshot_threshold_commits.max(1)
+            || self.snapshot.is_smaller_than_replay(skipped_commits);
         let are_commits_overdue =
             is_stalled && now >= self.progress.1 + stall_timeout + 3 * link.round_trip;
         let mut blobs = Vec::from_iter(

@@ -12,17 +12,39 @@ use crate::{BlobId, Snapshot};
 /// The largest encoding of a checkpoint with its successors and their certificate.
 const MAX_CERTIFIED_BYTES: u64 = 2 << 20;
 
+/// A replay of fewer bytes is too short to be worth a snapshot install and its backfill.
+const MIN_SKIPPED_BYTES: u64 = 32 << 20;
+
 #[derive(Default)]
 pub(super) struct SnapshotFetch {
+    /// The size of the state of the last verified checkpoint, or 0.
+    state_bytes: u64,
+    /// A moving average of the size of the fragments that a commit orders.
+    mean_payload_bytes: u64,
     /// The verified checkpoint whose state is being downloaded.
     certified: Option<CertifiedCheckpoint>,
+    is_checkpoint_new: bool,
     downloaded: Option<(Arc<Snapshot>, SequenceState)>,
 }
 
 impl SnapshotFetch {
-    /// Returns the next blob. A download continues until `commit_index` has passed its snapshot.
+    pub fn record_payload(&mut self, byte_count: usize) {
+        self.mean_payload_bytes = (3 * self.mean_payload_bytes + byte_count as u64) / 4;
+    }
+
+    /// Returns whether the fragments of `commit_count` commits are much larger than a snapshot. Until
+    /// a checkpoint has shown its size, a snapshot counts as small.
+    pub fn is_smaller_than_replay(&self, commit_count: u64) -> bool {
+        let replay_bytes = commit_count.saturating_mul(self.mean_payload_bytes);
+        replay_bytes >= MIN_SKIPPED_BYTES.max(2 * self.state_bytes)
+    }
+
+    /// Returns the next blob. A download starts only if `is_needed` holds once its size is known,
+    /// and continues until `commit_index` has passed its snapshot.
     pub fn plan_blob(&mut self, commit_index: CommitIndex, is_needed: bool) -> Option<BlobRequest> {
-        self.certified.take_if(|certified| certified.checkpoint.commit_index <= commit_index);
+        let is_declined = std::mem::take(&mut self.is_checkpoint_new) && !is_needed;
+        self.certified
+            .take_if(|certified| is_declined || certified.checkpoint.commit_index <= commit_index);
         match &self.certified {
             Some(CertifiedCheckpoint { checkpoint, .. }) => {
                 Some((BlobId::Snapshot(checkpoint.index), checkpoint.snapshot?.byte_count))
@@ -53,7 +75,8 @@ impl SnapshotFetch {
             .find_certifying_epoch(certified.checkpoint.index)
             .verify_checkpoint(&certified)
             .ok()?;
-        self.certified = Some(certified);
+        self.state_bytes = certified.checkpoint.snapshot?.byte_count;
+        (self.certified, self.is_checkpoint_new) = (Some(certified), true);
         Some(())
     }
 
@@ -80,5 +103,18 @@ impl SnapshotFetch {
         commit_index: CommitIndex,
     ) -> Option<(Arc<Snapshot>, SequenceState)> {
         self.downloaded.take().filter(|(_, state)| state.commits.index() > commit_index)
+    }
+}
+
+#[test]
+fn snapshot_is_preferred_if_the_skipped_fragments_are_twice_its_size() {
+    let mut fetch = SnapshotFetch::default();
+    assert!(!fetch.is_smaller_than_replay(u64::MAX), "no commit has had a fragment");
+    (0..12).for_each(|_| fetch.record_payload(4 << 20));
+    for (state_bytes, commit_count, expected) in
+        [(0, 7, false), (0, 9, true), (30 << 20, 14, false), (30 << 20, 16, true)]
+    {
+        fetch.state_bytes = state_bytes;
+        assert_eq!(fetch.is_smaller_than_replay(commit_count), expected, "{commit_count} commits");
     }
 }
