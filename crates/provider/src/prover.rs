@@ -1,6 +1,7 @@
 //! Turns the session's evidence requests into disk jobs.
 
 mod hashing;
+mod repair;
 mod request;
 mod search;
 mod summaries;
@@ -25,6 +26,7 @@ use self::search::SearchState;
 use self::summaries::SummaryCache;
 use crate::catalog::Catalog;
 use crate::cleanup::remove_obsolete_state;
+use crate::content_key::ContentKey;
 use crate::disk::Scheduler;
 use crate::file_index::FileIndex;
 use crate::log_limit::LogLimit;
@@ -59,6 +61,8 @@ pub struct Prover {
     hashes: Mutex<HashHistory>,
     summaries: Mutex<SummaryCache>,
     write_permits: Arc<Semaphore>,
+    /// The trees whose replacement has started in this period.
+    restored_keys: Mutex<HashSet<ContentKey>>,
     /// These limit the background jobs that load summaries and rebuild trees.
     preload_permits: Semaphore,
     restore_permits: Semaphore,
@@ -113,6 +117,7 @@ impl Prover {
             write_permits: Semaphore::new(MAX_QUEUED_WRITE_BYTES).into(),
             preload_permits: Semaphore::new(1),
             restore_permits: Semaphore::new(2),
+            restored_keys: Mutex::default(),
             outside_paths: Mutex::default(),
             is_cleaning_up: AtomicBool::new(false),
             evidence_sender,
@@ -146,6 +151,7 @@ impl Prover {
         let summary_count = self.summaries.lock().open_period(|key| search.is_needed(key));
         self.metrics.tree_summaries.set(summary_count as u64);
         drop(search);
+        self.restored_keys.lock().clear();
         self.scheduler.remove_unused_paths();
         if self.is_cleaning_up.swap(true, Relaxed) {
             return;

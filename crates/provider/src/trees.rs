@@ -103,15 +103,17 @@ impl TreeStore {
     /// Replaces an earlier link, but no stored tree, which an owed slot may need. It does nothing
     /// unless `commitment` has a Bao tree.
     pub fn link_tree(&self, slot: SlotId, commitment: Digest) -> io::Result<()> {
-        let path = self.get_tree_path(TreeName::Slot(slot));
+        let (path, target) = (self.get_tree_path(TreeName::Slot(slot)), commitment.to_string());
         if !self.get_tree_path(TreeName::Content(ContentKey(commitment))).exists() {
             return Ok(());
-        } else if path.is_symlink() {
-            fs::remove_file(&path)?;
-        } else if path.exists() {
-            return Ok(());
         }
-        symlink(commitment.to_string(), path)
+        match fs::read_link(&path) {
+            Ok(current) if current == target => return Ok(()),
+            Ok(_) => fs::remove_file(&path)?,
+            Err(_) if path.exists() => return Ok(()),
+            Err(_) => {}
+        }
+        symlink(target, path)
     }
 
     /// Returns the name and the path of each tree and summary, and deletes abandoned partial ones.

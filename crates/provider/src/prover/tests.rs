@@ -7,7 +7,6 @@ use tempfile::TempDir;
 
 use super::*;
 use crate::catalog::CatalogCursor;
-use crate::content_key::ContentKey;
 use crate::test_support::{start_scheduler, wait_until};
 use crate::trees::{MAX_SMALL_FILE_BYTES, TreeName};
 

@@ -67,3 +67,33 @@ fn daemon_proves_real_files_under_compact_with_certified_receipts_by_default() {
     agent.wait_for_output("slots-0/1: the file has digest");
     agent.wait_for_output("is certified as missing");
 }
+
+#[test]
+fn index_and_scrub_handle_slots_of_both_schemes() {
+    let network =
+        Network::start_with(ProofScheme::Merkle, |config| config.parameters.period_rounds = 80);
+    let directory = &network.directory;
+    let mut agent = network.start_agent(0, "");
+    directory.run_command("market adopt-compact");
+    wait_until(|| directory.run_command("status").contains("new slots are compact"));
+
+    directory.write_file("slots-0/new.tar", generate_contents(6).repeat(50));
+    let command = "provider index slots-0 --provider 0 --state-directory other-state";
+    let table = directory.run_command(command);
+    assert_eq!(summarize_rows(&table), [":slots-0/new.tar"]);
+    directory.write_file("new.csv", table);
+    directory.run_command("market assign --from-csv new.csv");
+    agent.wait_for_output("proved_count=4");
+    assert_eq!(directory.query_json("slot 6")["proof_scheme"], "compact");
+    assert_eq!(directory.run_command(command).lines().count(), 1);
+    directory.assert_output(SCRUB_COMMAND, "4 of 4 slots are intact");
+
+    drop(agent);
+    let mut agent = directory.spawn_command(
+        "provider run --provider 0 --key provider-0.key --slot-directory slots-0 \
+         --state-directory other-state --metrics-address 127.0.0.1:0",
+    );
+    agent.wait_for_output("serving metrics");
+    wait_until(|| fetch_metric(&agent, "confirmed_proofs_total") >= 8);
+    assert_eq!(fetch_metric(&agent, "hashed_bytes_total"), 0);
+}
