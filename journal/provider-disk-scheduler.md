@@ -1,5 +1,7 @@
 # Isolating the provider's disks
 
+The charges, stall detection and threads described here were replaced by [worker processes](provider-workers.md).
+
 ## Problem
 
 The SDK built 256 proofs in sequence on each of 16 threads, and responses on an unbounded pool, with no deadlines. One hung file

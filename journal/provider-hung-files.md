@@ -1,5 +1,7 @@
 # Thousands of hung files, and proving without the state disk
 
+Quarantine and probes were replaced by [worker processes](provider-workers.md), and summaries are now [stored](provider-copies.md).
+
 ## Hung files beside intact ones
 
 Each hung call holds a thread, and only a call shows whether a file hangs. So any limit on threads is a limit on hung files.

@@ -1,0 +1,57 @@
+# Proving from any intact copy, under two schemes
+
+## Problem
+
+Eight files of 48 MiB were copied to another disk that reads 16 MiB/s. The daemon had every tree, but hashed each copy before it tried
+one, and lost all eight slots for three periods. A damaged first copy or a damaged tree had the same effect. The rule behind all three was
+that a file had to be identified before it was sampled. But a sample verifies itself, so any guess is safe.
+
+## Finding the tree of a copy
+
+| Option | Result |
+| --- | --- |
+| Try each tree of that size on each unknown file | Slots have one size, so 60,000 moved files need 1.8 billion samples on average |
+| Match by file name | Fails for a renamed copy |
+| A fingerprint in the catalog | Catalogs of 3e8063d have none |
+| **A fingerprint of four chunk hashes, which a Bao tree already contains** | Four reads per file, and it works on old state |
+
+Files can share a fingerprint, so the old file name breaks ties, a file is tried for four contents at most, and then it is hashed. The
+eight files now cost no slot and no hashed byte.
+
+A request tries every copy before it starts a hash, and never waits for only that hash: a newly found copy restarts it.
+
+## Damaged trees
+
+The summary in memory was loaded from the tree, so after a restart a damaged tree meant reading the whole file. The summary is now a file
+too, of at most 32 KB. For `compact` it is a whole second copy of the index (0.1% of the file): keeping only the upper levels would make
+each sample read 8 MiB. Only the loss of both costs a full read. `provider index` verifies every node of every stored tree, which takes
+0.15 s per 1.5 GB.
+
+Summaries in memory no longer get coarser as the owed bytes grow. Above 11,000 large files, or 180 under `compact`, the rest are only on
+disk, and a hung state disk then costs their hash.
+
+## One catalog for both schemes
+
+A slot's scheme differs from its neighbour's, and one file can serve both. A catalog entry per scheme would have made one `compact` offer
+hash all the files of a `merkle` provider. But the first half of a `compact` commitment is a salt that follows from the file's BLAKE3
+digest, which the catalog has. So the catalog's format is unchanged, and content is looked up by digest or by salt. An acceptance and
+`scrub` still compute the whole commitment.
+
+## Downloads
+
+A preallocated download of 128 MiB was hashed 184 times and left 543 MiB of trees. Now a hash ends at the first read after a change, a
+tree is stored only for content that is owed or offered, and a file must stay unchanged for a growing time after each useless hash. It is
+hashed twice, and leaves one tree.
+
+## Building Bao trees
+
+The `bao` encoder hashes one chunk at a time, and rewrites the tree at the end, so trees were built in memory. Knowing the size, `outboard.rs`
+hashes 16 chunks per SIMD call and writes each node once. A property test compares it with `bao`.
+
+| | Before | Now |
+| --- | --- | --- |
+| `provider index` of two files of 1.5 GB, cached | 3.9 s (cb5c250, 4 cores) | 0.87 s (5 cores) |
+| Peak memory for eight such files on one core | 927 MiB | 20 MiB in the largest process that was measured, the command itself |
+
+The worst gap on small files was not hashing. A second `index` of 30,000 numbered files took 54 s in 3e8063d and 61 s here, on a busy
+disk, because it replaced every link in `trees-v1`. It now keeps the links that are right.

@@ -1,0 +1,74 @@
+# Hung files: workers that can be killed
+
+## Problem
+
+3e8063d read files on threads of the daemon, and guarded them with [three schedulers](provider-disk-scheduler.md), a
+[quarantine and probe processes](provider-hung-files.md). The guard itself lost 300 of 300 intact slots in two situations:
+
+- On FUSE, a probe inherited the daemon's hung descriptors, and `execve` waited to close them.
+- Under a limit of 100 tasks no probe could start, a failed probe counted as a success, and the hung files took every thread.
+
+Both follow from one choice: the daemon could hang, so a second mechanism had to predict which reads would.
+
+## Options
+
+Only the last was built. The others were rejected on paper.
+
+| Option | Why not |
+| --- | --- |
+| Threads alone, with a higher limit | Each hung file keeps a thread for the whole outage, so a task limit is a limit on hung files |
+| One process per device, with threads | Intact files share a device with hung ones, so killing the process kills their reads too, including hashes that take minutes |
+| Workers that only serve `read` | A `merkle` proof makes 182 reads, and each would be a round trip |
+| One `exec` per worker | It closes inherited descriptors, which was the FUSE fault, and each hung file costs a program start |
+| Killing a worker only when another job needs it | Requests then need a second signal that their file hangs, which is the hedging code again |
+| **One job per process, forked by a launcher, killed at a timeout** | |
+
+## Decision
+
+The daemon opens no slot file. A launcher that starts first forks single-threaded workers. A timeout kills the worker and is an ordinary
+error, so the request tries its next copy in the same loop that handles a missing file. That removed stall detection, quarantine, probes,
+hedging and the tree excerpts.
+
+A killed job is repeated with four times the timeout, in a lane with its own few workers. So a disk that takes seconds to spin up is still
+read, and thousands of hung files delay a first attempt by one timeout at most. The queue still shares workers by directory, but the
+accounting of charges is gone, because no worker is held for long.
+
+A worker that cannot be killed remains a process. Twelve idle workers are reserved, and once forks fail a mount gets four of them, so a
+dead device leaves some for the others.
+
+## Size
+
+`wc -l` of the formatted files, with comments and without test files. Constants are the lines that match `const [A-Z_]*:`.
+
+| | 3e8063d | Now |
+| --- | --- | --- |
+| Scheduling, timeouts, processes and hedging | 1,084: `scheduler`, `queue`, `quarantine`, `io_timer`, `probe`, `hedging` | 656: `disk`, `queue`, `scheduler`, `worker` |
+| A hung state directory | 193: `state_disk`, `state_lock`, `tree_excerpt` | 126: `state_disk`, `state_lock` |
+| Summaries, and rebuilding trees | 297: `tree_summary`, `summary_cache` | 278: `summary`, `summaries`, `repair` |
+| Commands | 131: `batch` | 87: `walk`, which has no code for hangs |
+| Total | 1,705 lines, 31 constants | 1,147 lines, 10 constants |
+
+The code that exists only because calls can hang is the first two rows: 782 lines and 8 constants, or 46% of the old total. Row by row
+the gain is smaller, 39% in those rows and 33% overall. Summaries did not shrink, because they now also [replace damaged trees](provider-copies.md).
+
+## Results
+
+Single runs with 4 validators, on a machine with a load average above 100.
+
+| Fault, with 300 hung and 300 intact files | Intact slots slashed per period, before | Now |
+| --- | --- | --- |
+| FUSE, reads and flushes never answered, one directory | 300 | 0 |
+| Leases, a limit of 100 tasks | 300 | 0 |
+| Leases, a limit of 40 tasks | not run | 0 |
+
+The price is a round trip per job. Indexing 30,000 files of 32 KiB without a state directory takes 3.3 s of CPU in the command and its
+launcher instead of 1.6 s, and 5.9 s instead of 1.9 s on that machine. The profile is led by context switches. Sending several small
+files per job should remove most of that, and was not built. With 60,000 files the daemon and its 77 workers take 430 to 460 MiB.
+
+## What failed
+
+- **A hung state disk stopped every proof.** One call per interval tests whether the outage has ended. It used its lane's timeout, which
+  grew faster than the interval, so every retry was that test and none was skipped. The test now has a fixed timeout, and the interval
+  counts from its end.
+- A job's error crosses the socket as text. The log's rate limit keyed on the outermost message, which now contained a temporary file's
+  name, and a failed hash was not logged at all. One existing test found both.
