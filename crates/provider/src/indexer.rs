@@ -14,6 +14,7 @@ use crate::catalog::{Catalog, CatalogCursor};
 use crate::content_key::{ContentKey, TREE_SCHEMES};
 use crate::disk::{Demand, JobClass, Scheduler, run_batch};
 use crate::file_index::FileIndex;
+use crate::job_group::run_short_jobs;
 use crate::jobs::{IndexFile, IndexedFile, ReadFingerprint};
 use crate::trees::{MAX_SMALL_FILE_BYTES, TreeStore};
 use crate::walk::{DirectoryWalk, FoundFile, walk_directories};
@@ -47,19 +48,30 @@ pub struct IndexReport {
     pub repaired_count: usize,
 }
 
-/// Runs `job`, whose file has `size_bytes`.
-pub(crate) async fn run_index_job(
+/// Runs `jobs`, each given with the size of its file. Returns the results in their order.
+pub(crate) async fn run_index_jobs(
     scheduler: &Arc<Scheduler>,
-    size_bytes: u64,
-    job: &IndexFile,
-) -> Result<IndexedFile> {
-    let mut demand = Demand::new(JobClass::Short, Round::MAX);
-    if size_bytes > MAX_SMALL_FILE_BYTES {
+    timeout: Duration,
+    jobs: &[(u64, IndexFile)],
+) -> Vec<Result<IndexedFile>> {
+    let is_small = |job: &&(u64, IndexFile)| job.0 <= MAX_SMALL_FILE_BYTES;
+    let small_jobs: Vec<_> =
+        jobs.iter().filter(is_small).map(|(_, job)| (job.file.clone(), job.clone())).collect();
+    let mut small_results = run_short_jobs(scheduler, timeout, &small_jobs).await.into_iter();
+    let run_large_job = async |(_, job): &(u64, IndexFile)| {
+        let [short, long] =
+            [JobClass::Short, JobClass::Long].map(|class| Demand::new(class, Round::MAX));
         // A hung file must not hold one of the few workers for long jobs.
-        scheduler.run_job(&job.file, demand, &ReadFingerprint).await?;
-        demand = Demand::new(JobClass::Long, Round::MAX);
-    }
-    Ok(scheduler.run_job(&job.file, demand, job).await?)
+        scheduler.run_job(&job.file, short, &ReadFingerprint).await?;
+        Ok(scheduler.run_job(&job.file, long, job).await?)
+    };
+    let large_jobs = jobs.iter().filter(|job| !is_small(job));
+    let mut large_results =
+        run_batch(scheduler, timeout, large_jobs.map(run_large_job)).await.into_iter();
+    let results = jobs
+        .iter()
+        .filter_map(|job| if is_small(&job) { small_results.next() } else { large_results.next() });
+    results.collect()
 }
 
 /// A file gets its content under `default_scheme`, unless it has one of the commitments `assigned`
@@ -84,34 +96,42 @@ pub async fn index_directories(
         schemes.retain(|&scheme| assigned.contains(&ContentKey::from_file(scheme, plain)));
         schemes
     };
-    let index_file = async |file: &FoundFile| {
+    let build_job = |file: &FoundFile| {
         let known = catalog.get_record(&file.path).filter(|record| record.version == file.version);
         let schemes = known.map(|record| list_schemes(record.get_content())).unwrap_or_default();
-        let scheme = schemes.first().copied().unwrap_or(default_scheme);
-        let mut job = IndexFile {
-            store: store.clone(),
-            known: known.cloned(),
-            ..IndexFile::new(WirePath(file.path.clone()), scheme)
-        };
-        let mut indexed = run_index_job(&scheduler, file.version.size_bytes, &job).await?;
-        let mut is_repaired = known.is_some() && !indexed.was_stored;
-        for other in list_schemes(indexed.plain) {
-            if (other == ProofScheme::Compact) != (scheme == ProofScheme::Compact) {
-                job.scheme = other;
-                indexed = run_index_job(&scheduler, file.version.size_bytes, &job).await?;
-                is_repaired |= known.is_some() && !indexed.was_stored;
-            }
-        }
-        Ok((indexed.content, is_repaired))
+        let job = IndexFile::new(
+            WirePath(file.path.clone()),
+            schemes.first().copied().unwrap_or(default_scheme),
+        );
+        (file.version.size_bytes, IndexFile { store: store.clone(), known: known.cloned(), ..job })
     };
-    let results = run_batch(&scheduler, source.timeout, files.iter().map(index_file)).await;
-    let mut report = IndexReport { files: Vec::new(), failures, repaired_count: 0 };
+    let jobs: Vec<_> = files.iter().map(build_job).collect();
+    let mut results = run_index_jobs(&scheduler, source.timeout, &jobs).await;
+    let is_repaired = |((_, job), result): &(&(u64, IndexFile), &Result<IndexedFile>)| {
+        job.known.is_some() && result.as_ref().is_ok_and(|indexed| !indexed.was_stored)
+    };
+    let mut repaired_count = jobs.iter().zip(&results).filter(is_repaired).count();
+
+    // The digest of a file may show that it has a slot under the other scheme.
+    let find_other_job = |(index, (size_bytes, job)): (usize, (u64, IndexFile))| {
+        let is_other =
+            |&scheme: &_| (scheme == ProofScheme::Compact) != (job.scheme == ProofScheme::Compact);
+        let scheme =
+            list_schemes(results[index].as_ref().ok()?.plain).into_iter().find(is_other)?;
+        Some((index, (size_bytes, IndexFile { scheme, ..job })))
+    };
+    let (indexes, jobs): (Vec<_>, Vec<_>) =
+        jobs.into_iter().enumerate().filter_map(find_other_job).unzip();
+    let other_results = run_index_jobs(&scheduler, source.timeout, &jobs).await;
+    repaired_count += jobs.iter().zip(&other_results).filter(is_repaired).count();
+    for (index, result) in indexes.into_iter().zip(other_results) {
+        results[index] = result;
+    }
+
+    let mut report = IndexReport { files: Vec::new(), failures, repaired_count };
     for (file, result) in files.into_iter().zip(results) {
         match result {
-            Ok((content, is_repaired)) => {
-                report.files.push((file, content));
-                report.repaired_count += usize::from(is_repaired);
-            }
+            Ok(indexed) => report.files.push((file, indexed.content)),
             Err(error) => report.failures.push((file.name, error)),
         }
     }

@@ -19,6 +19,7 @@ use crate::content_key::ContentKey;
 use crate::directory::{DirectoryEntry, list_directory};
 use crate::disk::{Job, ProgressReader, report_progress, run_encoded};
 use crate::fingerprint::FingerprintBuilder;
+use crate::job_group::JobGroup;
 use crate::summary::Summary;
 use crate::trees::{TreeName, TreeStore};
 use crate::wire_path::WirePath;
@@ -34,6 +35,7 @@ pub fn run_named_job(name: &str, path: &Arc<Path>, job: &[u8]) -> io::Result<Vec
     }
     try_jobs!(FindTree, SampleFile, HashFile, IndexFile, ListDirectory, ReadMetadata);
     try_jobs!(ReadFingerprint, LoadSummary, StoreSummary, ReadCatalog, AppendRecord, FindSlotTrees);
+    try_jobs!(JobGroup<ReadMetadata>, JobGroup<IndexFile>);
     #[cfg(test)]
     try_jobs!(crate::test_support::WaitForRemoval);
     Err(io::Error::other(format!("unknown job {name}")))
@@ -69,7 +71,7 @@ pub enum PathKind {
 }
 
 /// Follows links.
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct ReadMetadata;
 
 impl Job for ReadMetadata {

@@ -13,6 +13,7 @@ mod disk;
 mod file_index;
 mod fingerprint;
 mod indexer;
+mod job_group;
 mod jobs;
 mod log_limit;
 mod metrics;

@@ -10,8 +10,8 @@ use proofledger_types::{Epoch, OwedSlot, ProofScheme, SlotContent, SlotId};
 use serde::Serialize;
 
 use crate::content_key::ContentKey;
-use crate::disk::{JobError, Scheduler, run_batch};
-use crate::indexer::{FileSource, run_index_job};
+use crate::disk::{JobError, Scheduler};
+use crate::indexer::{FileSource, run_index_jobs};
 use crate::jobs::{IndexFile, IndexedFile};
 use crate::walk::walk_directories;
 use crate::wire_path::WirePath;
@@ -135,16 +135,17 @@ impl FileReader {
         files: HashMap<Arc<Path>, (u64, bool)>,
         faulty: &mut Vec<OwedSlot>,
     ) {
-        let read_file = async |(path, &(size_bytes, is_compact)): (&Arc<Path>, &(u64, bool))| {
+        let build_job = |(path, &(size_bytes, is_compact)): (&Arc<Path>, &(u64, bool))| {
             let scheme = if is_compact { ProofScheme::Compact } else { ProofScheme::Merkle };
             let job = IndexFile {
                 bypasses_cache: true,
                 ..IndexFile::new(WirePath(path.clone()), scheme)
             };
-            run_index_job(&self.scheduler, size_bytes, &job).await
+            (size_bytes, job)
         };
         let files: BTreeMap<_, _> = files.into_iter().collect();
-        let results = run_batch(&self.scheduler, self.timeout, files.iter().map(read_file)).await;
+        let jobs: Vec<_> = files.iter().map(build_job).collect();
+        let results = run_index_jobs(&self.scheduler, self.timeout, &jobs).await;
         let get_key = |content: SlotContent| (content.commitment, content.size_bytes);
         let contents = results.iter().flatten().flat_map(|file| [file.plain, file.content]);
         let intact: HashSet<_> = contents.map(get_key).collect();

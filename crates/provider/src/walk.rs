@@ -10,6 +10,7 @@ use proofledger_types::{Round, SlotId};
 
 use crate::catalog::FileVersion;
 use crate::disk::{Demand, JobClass, Scheduler, run_batch};
+use crate::job_group::run_short_jobs;
 use crate::jobs::{ListDirectory, PathKind, ReadMetadata};
 
 /// A regular file below a directory that was walked.
@@ -60,9 +61,9 @@ pub async fn walk_directories(
                 Err(error) => walk.add_failure(name, path, error),
             }
         }
-        let read = async |path| Ok(scheduler.run_job(path, demand, &ReadMetadata).await?);
-        let kinds =
-            run_batch(scheduler, timeout, entries.iter().map(|(_, entry)| read(&entry.path))).await;
+        let jobs: Vec<_> =
+            entries.iter().map(|(_, entry)| (entry.path.clone(), ReadMetadata)).collect();
+        let kinds = run_short_jobs(scheduler, timeout, &jobs).await;
         for ((name, entry), kind) in entries.into_iter().zip(kinds) {
             let (slot, path) = (entry.slot, entry.path.0);
             match kind {

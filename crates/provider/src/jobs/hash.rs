@@ -113,7 +113,7 @@ pub struct IndexedFile {
 }
 
 /// Computes the content of `file` under `scheme`.
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct IndexFile {
     pub file: WirePath,
     pub scheme: ProofScheme,

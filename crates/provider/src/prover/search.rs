@@ -370,7 +370,10 @@ impl Prover {
         let demand = Demand::new(JobClass::Short, Round::MAX);
         let version = match self.scheduler.run_job(path, demand, &ReadMetadata).await? {
             PathKind::File(version) => version,
-            PathKind::Directory => return Ok(self.start_step(path.clone(), Step::List, scan)),
+            PathKind::Directory => {
+                self.start_step(path.clone(), Step::List, scan);
+                return Ok(());
+            }
             PathKind::Other => return Ok(()),
         };
         let size_bytes = version.size_bytes;
