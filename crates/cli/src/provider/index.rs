@@ -142,7 +142,8 @@ impl IndexArguments {
                 (connection.current_client, connection.status.ledger.slot_count);
             let mut assigned = AssignedContents::new(&client, slot_count);
             commitments = assigned.list_commitments(self.provider).await.unwrap_or_default();
-            scheme = Some(get_scheme(&client));
+            // A new client knows only the genesis epoch, and certificates lag behind a new one.
+            scheme = connection.status.protocol.and_then(|status| status.proof_scheme).or(scheme);
         }
         (self.proof_scheme.map(Into::into).or(scheme), commitments)
     }

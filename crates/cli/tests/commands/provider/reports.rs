@@ -98,8 +98,9 @@ fn collateral_warning_includes_debt_and_pending_deposits() {
         (config.parameters.period_rounds, config.parameters.response_window_rounds) = (100, 250);
         config.parameters.slash_amount = INITIAL_COLLATERAL / 3;
     });
-    // The challenge expires after the missed period has taken all collateral.
     let directory = &network.directory;
+    network.start_agent(0, "").wait_for_output("confirms every proof");
+    // The missing proofs of the next period take all collateral before the challenge is missed.
     directory.run_command(&format!("{CHALLENGE_COMMAND} --slot 0 --no-wait"));
     wait_until(|| directory.query_json(STATUS_COMMAND)["debt"] != 0);
     let debt = directory.query_json(STATUS_COMMAND)["debt"].as_u64().unwrap();
