@@ -37,6 +37,10 @@ hash all the files of a `merkle` provider. But the first half of a `compact` com
 digest, which the catalog has. So the catalog's format is unchanged, and content is looked up by digest or by salt. An acceptance and
 `scrub` still compute the whole commitment.
 
+The first test with both schemes failed twice: `index` printed `merkle` commitments after the move to `compact`. A new client knows only the
+genesis epoch, and verifying a certificate first was not enough, probably because certificates lag at the boundary. It now takes the
+scheme from the validator's status. A false answer only leaves an offer pending.
+
 ## Downloads
 
 A preallocated download of 128 MiB was hashed 184 times and left 543 MiB of trees. Now a hash ends at the first read after a change, a
@@ -54,4 +58,5 @@ hashes 16 chunks per SIMD call and writes each node once. A property test compar
 | Peak memory for eight such files on one core | 927 MiB | 20 MiB in the largest process that was measured, the command itself |
 
 The worst gap on small files was not hashing. A second `index` of 30,000 numbered files took 54 s in 3e8063d and 61 s here, on a busy
-disk, because it replaced every link in `trees-v1`. It now keeps the links that are right.
+disk, because it replaced every link in `trees-v1`. It now keeps the links that are right. With that and
+[groups of files](provider-workers.md#results), 60,000 files take 3.2 s.

@@ -61,9 +61,18 @@ Single runs with 4 validators, on a machine with a load average above 100.
 | Leases, a limit of 100 tasks | 300 | 0 |
 | Leases, a limit of 40 tasks | not run | 0 |
 
-The price is a round trip per job. Indexing 30,000 files of 32 KiB without a state directory takes 3.3 s of CPU in the command and its
-launcher instead of 1.6 s, and 5.9 s instead of 1.9 s on that machine. The profile is led by context switches. Sending several small
-files per job should remove most of that, and was not built. With 60,000 files the daemon and its 77 workers take 430 to 460 MiB.
+The price is a round trip per job, and the profile of `provider index` on small files was led by context switches. The commands now
+send 32 small files per job, and repeat them one by one only after a timeout. Single runs on 5 cores, with 60,000 files of 32 KiB under
+`compact`:
+
+| | One file per job (2240791) | 32 per job |
+| --- | --- | --- |
+| `index` without a state directory | 9.2 s | 2.7 s |
+| `index --state-directory` | 13.7 s | 5.5 s |
+| `scrub` | 13.8 s | 4.9 s |
+
+The daemon still makes two round trips per proof. For 60,000 files it takes 0.7 to 0.8 ms of CPU per proof, including the SDK, and 420 to
+460 MiB with its 77 workers.
 
 ## What failed
 
