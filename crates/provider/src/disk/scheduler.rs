@@ -91,8 +91,13 @@ struct State {
 
 impl State {
     fn grant_workers(&mut self) {
-        for (lane, queue) in self.queues.iter_mut().enumerate() {
-            while self.running_counts[lane] < LANES[lane].0
+        for (lane, queue) in self.queues.iter_mut().enumerate().rev() {
+            let mut capacity = LANES[lane].0;
+            if !self.mounts.is_empty() && !is_first_lane(lane) {
+                // Workers are scarce. Retries go first, but leave two thirds to first attempts.
+                capacity = (capacity * self.worker_count / 128).clamp(1, capacity);
+            }
+            while self.running_counts[lane] < capacity
                 && let Some(path) = queue.get_next_path().cloned()
             {
                 let mut token = None;
