@@ -37,7 +37,7 @@ pub fn run_named_job(name: &str, path: &Arc<Path>, job: &[u8]) -> io::Result<Vec
     try_jobs!(ReadFingerprint, LoadSummary, StoreSummary, ReadCatalog, AppendRecord, FindSlotTrees);
     try_jobs!(JobGroup<ReadMetadata>, JobGroup<IndexFile>);
     #[cfg(test)]
-    try_jobs!(crate::test_support::WaitForRemoval);
+    try_jobs!(crate::test_support::WaitForRemoval, crate::test_support::UseProcessor);
     Err(io::Error::other(format!("unknown job {name}")))
 }
 

@@ -43,6 +43,20 @@ impl Job for WaitForRemoval {
     }
 }
 
+/// Computes for this many milliseconds without reporting progress.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct UseProcessor(pub u64);
+
+impl Job for UseProcessor {
+    type Output = ();
+
+    fn run(self, _: &Arc<Path>) -> anyhow::Result<()> {
+        let started_at = std::time::Instant::now();
+        while started_at.elapsed() < Duration::from_millis(self.0) {}
+        Ok(())
+    }
+}
+
 pub async fn wait_until(mut condition: impl FnMut() -> bool) {
     let wait = async {
         while !condition() {

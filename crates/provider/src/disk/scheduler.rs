@@ -11,7 +11,7 @@ use anyhow::Context;
 use parking_lot::Mutex;
 use proofledger_types::Round;
 use tokio::sync::{Notify, oneshot, watch};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use super::queue::{FairQueue, Rank};
 use super::worker::{Job, JobError, Launcher, Worker};
@@ -277,8 +277,8 @@ impl Lease {
         worker.send_job(path, job).await.context(message)?;
         let (state, started_at) = (&self.scheduler.state, Instant::now());
         let (mut progress_at, mut longest_call) = (started_at, Duration::ZERO);
-        while let Ok(frame) = timeout(limit, worker.receive_frame()).await {
-            let (frame, mut state) = (frame.context(message)?, state.lock());
+        while let Some(frame) = worker.receive_frame(limit).await.context(message)? {
+            let mut state = state.lock();
             (longest_call, progress_at) = (longest_call.max(progress_at.elapsed()), Instant::now());
             state.progress_at = Some(progress_at);
             if !frame.is_empty() {

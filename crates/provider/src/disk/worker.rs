@@ -20,7 +20,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_types::encode;
 use rustix::net::{self, RecvAncillaryMessage, SendAncillaryMessage};
 use rustix::process::{self, Pid, Signal, WaitOptions};
-use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 
 use crate::wire_path::WirePath;
 
@@ -160,10 +160,18 @@ impl Worker {
         self.socket.write_all(&encode(&request)).await
     }
 
-    pub async fn receive_frame(&mut self) -> io::Result<Vec<u8>> {
+    /// Returns `None` if the worker is silent for `limit`, and not merely waiting for a CPU.
+    pub async fn receive_frame(&mut self, limit: Duration) -> io::Result<Option<Vec<u8>>> {
+        while tokio::time::timeout(limit, self.socket.fill_buf()).await.is_err() {
+            let stat =
+                procfs::process::Process::new(self.pid.as_raw_pid()).and_then(|it| it.stat());
+            let is_runnable = stat.is_ok_and(|stat| stat.state == 'R');
+            if !is_runnable && rustix::io::ioctl_fionread(self.socket.get_ref())? == 0 {
+                return Ok(None);
+            }
+        }
         let mut frame = vec![0; self.socket.read_u32_le().await? as usize];
-        self.socket.read_exact(&mut frame).await?;
-        Ok(frame)
+        self.socket.read_exact(&mut frame).await.map(|_| Some(frame))
     }
 
     /// Completes when the process has exited. A dead block device, or a FUSE server that has taken

@@ -275,11 +275,12 @@ fn file_that_is_named_by_a_proved_slot_is_found_without_a_catalog() {
     assert_challenge_is_answered(&network, 0);
 }
 
+/// With all 64 workers, the slow files take more than two periods.
 #[test]
 fn slow_directory_costs_no_other_slot_and_keeps_proving() {
-    let network = start_network(1200, 600, ProofScheme::Token, 80);
-    let agent = check_isolation(&network, "slow", 600, 3);
-    assert!(list_missing_slots(&network, fetch_period(&agent) - 1).len() < 600);
+    let network = start_network(3000, 1500, ProofScheme::Token, 80);
+    let agent = check_isolation(&network, "slow", 1500, 3);
+    assert!(list_missing_slots(&network, fetch_period(&agent) - 1).len() < 1500);
 }
 
 /// With 64 samples, the hung proofs outnumber what a session admits for a blocking source, and the

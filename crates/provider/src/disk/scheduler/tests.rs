@@ -5,7 +5,7 @@ use tempfile::NamedTempFile;
 use tokio::task::JoinSet;
 
 use super::*;
-use crate::test_support::{WaitForRemoval, start_scheduler, wait_until};
+use crate::test_support::{UseProcessor, WaitForRemoval, start_scheduler, wait_until};
 
 /// Its jobs hang until it is dropped.
 struct Outage(NamedTempFile);
@@ -93,6 +93,13 @@ async fn hung_files_take_few_workers_in_every_layout_and_in_successive_outages()
             assert_eq!(jobs.join_all().await.len(), 3000);
         }
     }
+}
+
+#[tokio::test]
+async fn runnable_worker_does_not_time_out() {
+    let (scheduler, path) = (start_scheduler(), Path::new("/srv/0").into());
+    let mut lease = scheduler.acquire_worker(&path, Demand::new(JobClass::Short, Round(0))).await;
+    lease.call(&path, &UseProcessor(1000)).await.unwrap();
 }
 
 #[tokio::test]
