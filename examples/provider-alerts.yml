@@ -36,6 +36,10 @@ groups:
         expr: proofledger_provider_collateral_low == 1
         annotations:
           summary: "One missed period would exhaust the collateral of {{ $labels.instance }} or release slots"
+      - alert: ProviderDebtIncreased
+        expr: delta(proofledger_provider_debt[1d]) > 0
+        annotations:
+          summary: "{{ $labels.instance }} has a new debt, and that much collateral covers no slot"
       - alert: ProviderSlotsReleased
         expr: proofledger_provider_released_slots > 0
         annotations:

@@ -42,13 +42,13 @@ dead device leaves some for the others.
 
 | | 3e8063d | Now |
 | --- | --- | --- |
-| Scheduling, timeouts, processes and hedging | 1,084: `scheduler`, `queue`, `quarantine`, `io_timer`, `probe`, `hedging` | 661: `disk`, `queue`, `scheduler`, `worker` |
+| Scheduling, timeouts, processes and hedging | 1,084: `scheduler`, `queue`, `quarantine`, `io_timer`, `probe`, `hedging` | 669: `disk`, `queue`, `scheduler`, `worker` |
 | A hung state directory | 193: `state_disk`, `state_lock`, `tree_excerpt` | 126: `state_disk`, `state_lock` |
 | Summaries, and rebuilding trees | 297: `tree_summary`, `summary_cache` | 278: `summary`, `summaries`, `repair` |
 | Commands | 131: `batch` | 87: `walk`, which has no code for hangs |
-| Total | 1,705 lines, 31 constants | 1,152 lines, 10 constants |
+| Total | 1,705 lines, 31 constants | 1,160 lines, 10 constants |
 
-The code that exists only because calls can hang is the first two rows: 787 lines and 8 constants, or 46% of the old total. Row by row
+The code that exists only because calls can hang is the first two rows: 795 lines and 8 constants, or 47% of the old total. Row by row
 the gain is smaller, 38% in those rows and 32% overall. Summaries did not shrink, because they now also [replace damaged trees](provider-copies.md).
 
 ## Results
@@ -82,5 +82,9 @@ The daemon still makes two round trips per proof. For 60,000 files it takes 0.7 
 - **With 32 workers, 111 of 300 intact slots were missed** in one of three runs, at a load average of 138 on 22 cores. By reading, the
   retries of hung files held all 20 unreserved workers, so first attempts shared four, and an intact file that timed out once waited behind
   them. Once a fork has failed, the lanes of retries now shrink with the worker count, and are served first.
+- **At a load average of 295, three fault runs lost 54 to 196 intact slots.** By reading, workers that only waited for a CPU timed out,
+  and their jobs queued behind the retries of hung files. A timeout now also needs a worker that is not runnable and has sent nothing.
+  All runs then passed, but at a load of about 170, so the cause is not confirmed at 295.
+- The test of a slow directory requires that some slow files are missed. With 64 workers, 600 of them once fitted in the period, so it has 1,500.
 - A job's error crosses the socket as text. The log's rate limit keyed on the outermost message, which now contained a temporary file's
   name, and a failed hash was not logged at all. One existing test found both.
