@@ -61,10 +61,16 @@ The wait for verification first started in the request's handler. Under `overloa
 waited for seconds in the socket and for their task's turn, while `queue_delay` stayed 0. The wait now starts in the connection's task:
 when the body is complete, or when the socket was last found empty if it has not been since.
 
-| `overload.toml`, one run each | Challenges refused | Sends per submission | Rounds postponed | Honest slashes |
-| --- | --- | --- | --- | --- |
-| The wait starts in the handler | 25,938 | 6.07 | 146 | 9,890 |
-| It starts in the connection | 398,861 | 1.68 | 306 | 0 |
+| `overload.toml`, by run | Sends per submission | Receipts a second | Honest slashes |
+| --- | --- | --- | --- |
+| The wait starts in the handler | 6.07 | 19,909 | 9,890 |
+| It starts in the connection | 1.68; 1.85 | 12,816; 12,270 | 0; 128 |
+| Also shed challenges while 32 of the last 63 providers set `is_delayed` (not kept) | 1.66; 1.59; 1.64 | 17,515; 18,394; 17,038 | 355; 0; 0 |
+
+**So this workload still fails in some runs.** `queue_delay` swings between 0 and its maximum. The likely cause is that clients answer a long
+delay by sending less, which moves the backlog to them. Validators then look idle and admit challenges at the full rate, and a late response,
+unlike a late proof, moves no deadline. The third row was meant to close that gap and did not. Adding the clients' flag to `queue_delay` was
+not tried, because clients would shrink their windows and so keep the flag set.
 
 The two starting points were added together, so their own gains are unknown, and the runs are some commits apart. The thread's busy time
 was rejected as a signal: any stranger could then saturate a validator, and have challenges shed, by keeping the thread busy within its share.

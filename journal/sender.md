@@ -47,7 +47,8 @@ became 150 ms longer.
 At first, evidence whose request had `wait_for_commit` asked for no promise. The benchmark sends some submissions twice, once with that
 flag to time the commit. When that copy reached a validator first, the SDK's copy waited for it and got no certified receipt: 78 times
 in a run of 10 validators with 22,559 receipts. Any validator could have done the same to a client by replaying its request. Now all
-admitted evidence is promised, and the flag only decides who gets the receipt.
+admitted evidence is promised, and the flag only decides who gets the receipt. Afterwards the slowest receipt of such a run took 351 ms and
+the p99 was 303 ms, against 755 and 322 ms in a longer run at an earlier commit.
 
 Forwarding the same evidence twice in one round gives two fragments with one digest, which is ordered once. The second one's batches
 join the first fragment, or they would hold the deadline back until they were found obsolete.
