@@ -149,3 +149,81 @@ async fn sessions_confirm_past_a_censor_and_share_their_requests() {
     drop(sessions);
     wait_until(async || Arc::strong_count(&evidence) == 1).await;
 }
+
+/// Returns an answer in which validators 0 to 2 promise one fragment with all submissions.
+fn certify_submissions(request: &Request) -> CertifiedResponse {
+    let ordered = request.submissions.iter().cloned().map(OrderedSubmission::from);
+    let body = FragmentBody {
+        author: request.validator,
+        round: Round(100),
+        due_round: Round(164),
+        submissions: ordered.map(|submission| encode(&submission).into()).collect(),
+        ..FragmentBody::default()
+    };
+    let tree = body.build_tree();
+    let header = body.build_header(&tree);
+    let build_path = |index| SubmissionPath {
+        request_index: index,
+        leaf_index: index,
+        siblings: tree.get_path(index as usize),
+    };
+    let sign_promise = |signer| {
+        let key = derive_keys(ValidatorIndex(signer)).signing_key;
+        request.chain.identity().sign_promise(&key, &header.compute_digest())
+    };
+    let receipt = CertifiedReceipt {
+        header,
+        submission_paths: (0..header.submission_count).map(build_path).collect(),
+        signers: Bitmap(vec![0b111]),
+        signatures: (0..3).map(sign_promise).collect(),
+    };
+    let (response, queue_delay) = (request.receipt_items(), QueueDelay(0));
+    CertifiedResponse { response, queue_delay, certified_receipts: vec![receipt] }
+}
+
+#[derive(Default)]
+struct CertifiedReceiptLog(Mutex<Vec<CertifiedSubmission>>);
+
+impl SessionObserver for CertifiedReceiptLog {
+    fn handle_event(&self, _: ProviderId, _: SessionEvent) {}
+
+    fn handle_certified_receipt(&self, _: ProviderId, certified: &CertifiedSubmission) {
+        self.0.lock().push(certified.clone());
+    }
+}
+
+#[tokio::test]
+async fn forged_certified_receipt_is_replaced_by_another_validators() {
+    let forgeries: [fn(&mut CertifiedReceipt); 5] = [
+        |receipt| receipt.signatures[1].0[0] ^= 1,
+        |receipt| (receipt.signers, _) = (Bitmap(vec![0b11]), receipt.signatures.pop()),
+        |receipt| receipt.header.due_round = Round(150),
+        |receipt| receipt.submission_paths[0].siblings.push(Digest::default()),
+        |receipt| receipt.submission_paths[0].request_index = 9,
+    ];
+    for (index, forge) in forgeries.into_iter().enumerate() {
+        // The challenge has counted, so the proof is the only submission.
+        let counted = BTreeSet::from([list_obligations(0)[1]]);
+        let (network, client) = Network::start(move |request| {
+            if request.uri.path() == "/v1/challenges/stream" {
+                return Response::IdleStream;
+            } else if request.submissions.is_empty() {
+                return answer_query(request, Round(1), &counted);
+            }
+            let mut answer = certify_submissions(request);
+            if request.validator == FIRST {
+                forge(&mut answer.certified_receipts[0]);
+            }
+            encode_response(&answer)
+        })
+        .await;
+        let (log, key) = (Arc::<CertifiedReceiptLog>::default(), derive_client_key());
+        let config = SessionConfig::new(ProviderId(0), key, Arc::new(TokenEvidence), log.clone());
+        let _session = client.start_session(config);
+        wait_until(async || !log.0.lock().is_empty()).await;
+        let certified = log.0.lock().remove(0);
+        certified.verify(&network.chain).unwrap();
+        assert_eq!(network.list_requests("/v1/submissions")[0].validator, FIRST);
+        assert_ne!(certified.certified_receipt.header.author, FIRST, "forgery {index}");
+    }
+}

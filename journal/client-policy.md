@@ -1,0 +1,83 @@
+# The SDK's policy around certified receipts
+
+## Problem
+
+A provider could not tell a censor's receipt from an honest one, so it waited about 2 s for a certified status. Its retries were limited by a
+token bucket and three flags (`is_congested`, `is_overloaded`, `is_bulk_sender`), which guessed from latency whether the network was overloaded.
+Each guess was an input that a minority of stake could steer ([slow-censor.md](slow-censor.md)). Two more faults slashed honest providers:
+
+- A censor that served old certificates late moved the session's estimate of the deadline, so the session never resent.
+- After `recover` from a survivor that was behind, a running session ignored the lower checkpoints.
+
+[docs/sdk.md](../docs/sdk.md) has the rules that replaced them.
+
+## Size
+
+| | 3e8063d | Now |
+| --- | --- | --- |
+| Lines in `policy/`, without tests | 2,356 | 3,442 |
+| Constants | 25 | 43 |
+
+I expected it to shrink, and it grew. The budget, the flags, the outlier detection and the trial submissions are gone. But plain receipts and
+status checks must stay for versions 1 and 2 and for late evidence, and the windows, load tables and fallback are new.
+
+## Decisions
+
+- **Only a status that can contradict a plain receipt moves its fallback.** A date is the minimum of arrival and the previous date plus the
+  chain's own elapsed time, and the estimate starts from the session's own status. Subtracting the measured delay would have passed the one
+  test, and left the estimate depending on checkpoints that say nothing about the evidence.
+- **The newest status is the truth.** Checkpoints are ordered by commit time before index, and whatever the newest status shows as open is sent,
+  even if it was confirmed. That also covers a certified receipt that a recovery has voided.
+- **Choice, windows, tables and suspects are per session.** A shared window would throttle a gateway, and shared suspects would make a load
+  generator better informed than real providers. The best recent latency is shared, so that a slow process raises all its timeouts.
+- **A response is confirmed under its streamed terms.** Waiting for certified terms would cost a checkpoint. False terms are found like a hidden challenge.
+
+## Where building proved the design wrong
+
+| The design said | What happened | Change |
+| --- | --- | --- |
+| Nearby is within 25 ms of the lowest ping | On 100 machines, half of London's evidence went through Frankfurt | 8 ms |
+| Upload progress restarts the timer | HTTP/2 and the kernel hide it, and windows per validator do not bound a slow uplink | A limit on all bytes in flight, and a restart while receipts arrive in order |
+| A load table decides the copies | At the onset of an overload the tables still show idle validators | A window for copies, which grows only when they win |
+| The second table comes from a validator drawn by stake | False tables cost 2 of 38,900 modeled obligations that started 20 rounds or more before their deadline | In the last 16 rounds, tables come from more than 1/3 of stake |
+| Extrapolate the round from certificates | With rounds of seconds, every deadline looked near | A quorum's reported rounds are an upper bound |
+| The fallback repeats to broken connections | After 10 s timeouts it kept every connection full for good | A failing validator gets a ping instead |
+
+Two of my own rules failed. A refused batch went back to the head of the queue, so with room for one batch it starved all others: 2,108 of
+19,100 modeled obligations missed. A probe delay that quadrupled at each `not_ready` could keep working validators avoided for a minute.
+
+## Measurements
+
+One run each, in the dev profile on 5 cores, unless stated. The changes were not measured separately.
+
+| Workload | Result |
+| --- | --- |
+| 10 validators in five regions, `compact`, 800 submissions/s (e80f886, opt-level 1) | Receipt and confirmation p50 148 ms, p99 298 ms; 1.02 sends each |
+| 20 validators, of which two censor, one equivocates and one withholds (7bc0c82, opt-level 1) | Receipt p99 463 ms, confirmation p99 457 ms; 1.09 sends each |
+| 76 MB of `merkle` proofs through 20 Mbit/s (308b928, shared cores) | 94 MB uploaded, against 131 MB at 3e8063d; no slash |
+
+Ten validators on one core, with 400,000 token proofs in 5 s and rounds of at least 50 ms:
+
+| Commit | Proofs counted | Sends each | Honest slashes |
+| --- | --- | --- | --- |
+| e80f886, opt-level 1 | 105,000 after 145 s, with rounds stalled; stopped | | |
+| 7bc0c82, opt-level 1: the quorum's rounds and the window for copies | Nearly all in 135 s | 64.9 | About 8,000 |
+| 308b928, opt-level 2: refusals stay within the windows, and validators admit evidence while stalled | All in 150 s | 12.9 | 0 |
+
+With 320,000 proofs in 2 s and a response window of 60 rounds, 308b928 had counted 288,000 when the run timed out at 230 s, at 21.7 sends each and
+without a slash.
+
+## Not solved
+
+**Starved validators still get a flood.** The aim was 1.5 sends. In an instrumented run at half the size, the fallback made 1.17 million of the
+first 1.5 million sends, when 90 rounds or more were left. Overload keeps a deadline 96 rounds ahead, its certificate shows about 80, and the fallback
+starts at 56. At 50 ms those 24 rounds are 1.2 s, and starved validators report their rounds later than that. So the session cannot rule out that the deadline is near.
+
+| Option | Why it was not built |
+| --- | --- |
+| No fallback while tables show saturation | With one honest validator down, Byzantine ones can cause saturation, use up the postponement and withhold certificates. The fallback exists for that case |
+| Extrapolate at the measured round duration | Rounds can speed up while certificates are withheld |
+| Fallback copies obey a small window per recipient, which only that recipient can shrink | The most promising. It protects the rest only by postponement, like unsent evidence, so it changes a guarantee and needs the simulator's verdict |
+
+A client that was started against an abandoned history follows the recovered one only once its commit times are later. A recovery that undoes an
+upgrade needs a restart of the client, because a `Chain` cannot drop an epoch.
