@@ -4,9 +4,12 @@ use super::*;
 
 const TICK: Duration = Duration::from_millis(20);
 
+/// Its time of arrival and its `synced_offset`.
+type Acknowledgement = (Duration, u64);
+
 struct Uplink {
     /// Each peer's window, round trip and next acknowledgements.
-    peers: Vec<(Window, Duration, VecDeque<(Duration, u64)>)>,
+    peers: Vec<(Window, Duration, VecDeque<Acknowledgement>)>,
     bytes_per_second: f64,
     now: Duration,
     free_at: Duration,
