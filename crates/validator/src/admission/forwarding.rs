@@ -45,15 +45,15 @@ impl Admission {
                 })
                 .unzip();
         self.verify_signatures(&mut inspections);
-        for (encoding, Inspection { body, signer_key, checks, terms, .. }) in
-            zip(encodings, inspections)
-        {
+        for (encoding, Inspection { body, signer_key, checks, .. }) in zip(encodings, inspections) {
             if signer_key.is_err() {
                 pending.forged_bytes += encoding.len();
                 continue;
             }
             let mut batch = Batch::new(body, Priority::Forwarded);
-            batch.add_submission(body, encoding.clone(), &checks, terms);
+            // Without `terms`, a response is pending only while the challenge that it names is open.
+            // It cannot count afterwards, and the rest of its opening may close only after the promise.
+            batch.add_submission(body, encoding.clone(), &checks, None);
             pending.batches.push(batch);
         }
         pending

@@ -13,14 +13,14 @@ use crate::durable_cluster::*;
 const WITNESSES: std::ops::Range<usize> = 0..4;
 const AUTHOR: usize = 4;
 const OTHER_AUTHOR: usize = 5;
+const STAKES: [Stake; 6] = [Stake(1000), Stake(1000), Stake(1000), Stake(1000), Stake(1), Stake(1)];
 const ROUND: Round = Round(36);
 const DEADLINE: Round = Round(100);
 
 fn start_cluster() -> Cluster {
     let (signatures, period_rounds) = (SignatureMode::Simulated, DEADLINE.0);
     let parameters = Parameters { signatures, period_rounds, ..Parameters::default() };
-    let stakes = [1000, 1000, 1000, 1000, 1, 1].map(Stake);
-    let mut cluster = Cluster::start(parameters, &stakes, WITNESSES.end);
+    let mut cluster = Cluster::start(parameters, &STAKES, WITNESSES.end);
     WITNESSES.for_each(|witness| cluster.connect_authors(witness));
     cluster.run_until_round(ROUND - 1);
     cluster
@@ -222,6 +222,47 @@ fn promise_without_pending_evidence_does_not_delay_the_deadline() {
     cluster.run_until_round(DEADLINE + 6);
     assert_eq!(cluster.get_period(), 1);
     assert!(cluster.is_slashed());
+}
+
+/// The response names a challenge that closes before the forwarding, so it can never count for the
+/// later challenge of the same opening. That one closes only if the promises end.
+#[test]
+fn promise_ends_when_the_challenge_of_its_response_closes() {
+    let parameters = Parameters {
+        signatures: SignatureMode::Simulated,
+        min_round_interval_ms: 40,
+        response_window_rounds: 60,
+        ..Parameters::default()
+    };
+    let (provider, customer) = (ProviderId(0), CustomerId(0));
+    let registry = SEED.build_registry(1, 1, [provider; 25]);
+    let mut cluster = Cluster::start_with_registry(parameters, registry, &STAKES, WITNESSES.end);
+    WITNESSES.for_each(|witness| cluster.connect_authors(witness));
+    // The interval of slot 0 ends at round 50. Slot 20 delays the second announcement by 20 rounds.
+    for (round, slots) in [(26, vec![SlotId(0)]), (42, vec![SlotId(0), SlotId(20)])] {
+        cluster.run_until_round(Round(round));
+        let (first_nonce, expiry_round) = (round, Round(100));
+        let body = SubmissionBody::Challenges { customer, slots, first_nonce, expiry_round };
+        let key = SEED.derive_customer_seed(customer).to_signing_key();
+        cluster.submit_and_wait(0, body.sign(&cluster.chain, &key));
+    }
+    cluster.run_until_round(Round(100));
+    let ledger = cluster.get_validator(0).evaluator.ledger().clone();
+    let [first, last] = [0, 1].map(|id| ledger.read().get_challenge(ChallengeId(id)).unwrap());
+    let round = first.deadline_round.unwrap() - 17;
+    assert_eq!(first.terms.get_opening().last_challenge, last.terms.challenge);
+    assert!(last.deadline_round >= Some(round + 36));
+
+    let token = first.terms.to_statement(first.content, ProofScheme::Token).compute_token();
+    let (challenge, evidence) = (first.terms.challenge, Evidence::Token(token));
+    let key = SEED.derive_provider_seed(provider).to_signing_key();
+    let response = SubmissionBody::Response { provider, challenge, evidence };
+    let submissions = vec![encode_ordered(response.sign(&cluster.chain, &key))];
+    let body = FragmentBody { round, due_round: round + 36, ..build_body(submissions) };
+    cluster.run_until_round(round - 3);
+    assert!([0, 2].into_iter().all(|witness| cluster.request_promise(witness, &body)));
+    cluster.run_until_round(round + 100);
+    assert_eq!(ledger.read().get_status().closed_challenge_count, 3);
 }
 
 #[test]
