@@ -8,8 +8,6 @@ use crate::{FragmentBody, MAX_VALIDATORS};
 pub const MAX_SUBMIT_BYTES: usize = 512 * 1024;
 /// The most items in a [`SubmitRequest`].
 pub const MAX_SUBMIT_ITEMS: usize = 4096;
-/// The shortest encoding of an item: a proof whose `merkle` evidence has no opening.
-const MIN_ITEM_BYTES: usize = 9;
 /// An upper bound on the encoding of a checkpoint with a certificate.
 pub const MAX_CHECKPOINT_BYTES: usize = 1024;
 
@@ -50,17 +48,8 @@ define_limits! {
     /// The items of one request. The host enforces it.
     submit_items: 1..=MAX_SUBMIT_ITEMS,
 
-    /// The fragments of one block. Each acknowledgement hashes them all.
-    prefix_bytes: 128..=16 << 10,
-    /// The fragments of all authors with one label. A witness may have to put them in one block.
-    forwarded_bytes: 384..=384 << 10,
-    /// The uncommitted prefixes of one author. It bounds what a witness holds when commits stall.
-    prefixes_per_author: 1..=10,
-    /// The earlier own prefixes whose acknowledgements still count.
-    own_prefixes: 1..=12,
-
-    /// The items of a block; one with more is ignored. Promised items cannot wait for a later block.
-    block_items: submit_items.max((forwarded_bytes + prefix_bytes) / MIN_ITEM_BYTES)..=49_152,
+    /// The items of a block or a fragment; one with more is ignored.
+    block_items: submit_items..=49_152,
     /// The votes of a block; one with more is ignored. Older unsent votes are dropped, so the minimum
     /// exceeds the checkpoints that usually close between two own blocks.
     block_votes: 8..=64,

@@ -15,7 +15,7 @@ fn lowest_and_default_limits_are_valid_and_keep_the_chain_id() {
 }
 
 #[test]
-fn block_must_hold_every_promised_item() {
-    let error = Limits { block_items: 45_510, ..Limits::default() }.validate().unwrap_err();
-    assert_eq!(error, LimitError { name: "block_items", value: 45_510, range: 45_511..=49_152 });
+fn block_must_hold_the_items_of_a_request() {
+    let error = Limits { block_items: 4095, ..Limits::default() }.validate().unwrap_err();
+    assert_eq!(error, LimitError { name: "block_items", value: 4095, range: 4096..=49_152 });
 }
