@@ -53,6 +53,8 @@ impl FragmentBody {
     pub const EMPTY_BYTES: usize = 28;
     /// The length that the encoding adds to each submission.
     pub const BYTES_PER_SUBMISSION: usize = 4;
+    /// Less than any valid submission adds to the encoding.
+    const MIN_SUBMISSION_BYTES: usize = 48;
 
     /// Returns the length of the encoding.
     pub fn count_bytes(&self) -> usize {
@@ -60,10 +62,12 @@ impl FragmentBody {
         Self::EMPTY_BYTES + lengths.sum::<usize>()
     }
 
-    /// Returns whether the size and the number of submissions are allowed.
+    /// Returns whether the size and the number of submissions are allowed. Windows count encoded
+    /// bytes, and very short submissions would take eight times that in memory.
     pub fn is_within_limits(&self, limits: &Limits) -> bool {
-        self.submissions.len() <= limits.block_items
-            && self.count_bytes() <= limits.get_max_fragment_bytes()
+        let byte_count = self.count_bytes();
+        let max_count = limits.block_items.min(byte_count.div_ceil(Self::MIN_SUBMISSION_BYTES));
+        self.submissions.len() <= max_count && byte_count <= limits.get_max_fragment_bytes()
     }
 
     pub fn build_tree(&self) -> MerkleTree {

@@ -324,6 +324,19 @@ fn window_bounds_what_an_author_sends_and_reopens_after_the_expiry() {
     assert_eq!(send_large_fragment(&mut cluster, 50), free_bytes[0]);
 }
 
+/// In memory, an empty submission takes eight times what the window charges for it.
+#[test]
+fn fragment_whose_submissions_are_shorter_than_any_valid_one_is_refused() {
+    let mut cluster = start_cluster();
+    let evidence = Evidence::Compact(LeafOpenings(vec![0; compact::compute_opening_bytes(0)]));
+    let body =
+        SubmissionBody::Response { provider: ProviderId(0), challenge: ChallengeId(0), evidence };
+    let shortest = encode(&OrderedSubmission { body, signature: None }).into();
+    for (submission, is_promised) in [(Bytes::new(), false), (shortest, true)] {
+        assert_eq!(cluster.request_promise(0, &build_body(vec![submission; 1000])), is_promised);
+    }
+}
+
 #[test]
 fn promise_waits_for_the_sync_of_its_fragment() {
     let mut cluster = start_cluster();
