@@ -10,11 +10,12 @@ use tempfile::TempDir;
 use crate::durable_cluster::*;
 
 fn start_cluster(validator_count: usize) -> Cluster {
-    let parameters = Parameters {
-        period_rounds: 100,
-        signatures: SignatureMode::Simulated,
-        ..Parameters::default()
-    };
+    start_cluster_with_parameters(validator_count, Parameters::default())
+}
+
+fn start_cluster_with_parameters(validator_count: usize, parameters: Parameters) -> Cluster {
+    let parameters =
+        Parameters { period_rounds: 100, signatures: SignatureMode::Simulated, ..parameters };
     let mut cluster = Cluster::start(parameters, &vec![Stake(1); validator_count], validator_count);
     cluster.run_until_round(Round(20));
     cluster
@@ -258,7 +259,9 @@ fn planned_recovery_does_not_continue_from_an_outdated_survivor() {
 
 #[test]
 fn outdated_recovery_names_the_survivor_with_the_newest_state() {
-    let mut cluster = start_cluster(7);
+    // With a survivor's snapshot, the outdated validators would reach the newest state by themselves.
+    let parameters = Parameters { snapshot_interval_checkpoints: 120, ..Parameters::default() };
+    let mut cluster = start_cluster_with_parameters(7, parameters);
     cluster.stop_validator(3);
     cluster.run_until_round(Round(400));
     cluster.stop_validator(1);
