@@ -13,17 +13,27 @@ REPEAT_PROBABILITY = 0.1
 
 
 async def file_batch(
-    monitor: Monitor, batch: list[tuple[Filing, Submission]], expiry_round: int
+    monitor: Monitor,
+    batch: list[tuple[Filing, Submission]],
+    expiry_round: int,
+    combined: Submission | None,
 ) -> None:
-    """Sends `batch` until an honest validator has acknowledged each item, or it expires."""
+    """Sends `batch` until an honest validator has acknowledged each item, or it expires.
+
+    `combined` has the same challenges in one body, and replaces them in the first request.
+    """
     while batch and monitor.round <= expiry_round:
         client = monitor.choose_client()
+        request = [combined] if combined else [signed for _, signed in batch]
+        combined = None
         async with monitor.guard_request(client, SUBMIT_TIMEOUT_SECONDS):
-            results, _ = await client.submit_batch([signed for _, signed in batch])
+            results, *_ = await client.submit_batch(request)
             for (filing, _), result in zip(batch, results, strict=True):
                 if result.reason == "unknown_slot":
                     if client.index in monitor.honest:
                         filing.unowned_period = monitor.certified_period
+                elif result.reason == "limit_exceeded":
+                    filing.is_limited |= client.index in monitor.honest
                 elif result.challenge is None:
                     verify_condition(
                         result.is_retryable() or result.reason == "too_late",
@@ -71,5 +81,15 @@ async def file_challenges(monitor: Monitor, slots: list[int]) -> None:
                 record.filings.append(filing)
                 batch.append((filing, signed))
             due_count -= len(batch)
-            for _ in range(1 + (monitor.random.random() < DUPLICATE_PROBABILITY)):
-                requests.create_task(file_batch(monitor, batch, expiry_round))
+            combined = None
+            if batch and monitor.active_version >= 3 and monitor.random.random() < 0.5:
+                combined = monitor.chain.sign_challenges(
+                    key,
+                    record.shard,
+                    [filing.slot for filing, _ in batch],
+                    len(record.filings) - len(batch),
+                    expiry_round,
+                )
+            requests.create_task(file_batch(monitor, batch, expiry_round, combined))
+            if monitor.random.random() < DUPLICATE_PROBABILITY:
+                requests.create_task(file_batch(monitor, batch, expiry_round, None))

@@ -113,8 +113,14 @@ async def fetch_verdict(
 ) -> VerdictSample:
     info = await client.get_verdict(obligation)
     if isinstance(obligation, ProofId):
+        provider, details = None, info.proof.details
+        if details and details.chunk.slots:
+            providers = details.chunk.slots.missing_providers
+            provider = dict(zip(info.proof.chunk.slots or [], providers)).get(
+                obligation.slot
+            )
         return VerdictSample(
-            TaggedObligation(proof=obligation), info.verdict, info.slash, None
+            TaggedObligation(proof=obligation), info.verdict, info.slash, None, provider
         )
     slot = None
     if info.proof.details and (slots := info.proof.details.challenged_slots):

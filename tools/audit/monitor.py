@@ -3,6 +3,7 @@
 import asyncio
 import random
 import time
+from collections import defaultdict
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 from errno import ECONNREFUSED
@@ -19,6 +20,7 @@ from .client.api import (
 )
 from .client.chain import Chain, VerificationError
 from .client.formats import Checkpoint
+from .client.receipts import CoverageTerms, compute_proof_terms
 from .record import Deadline, Record, Restart
 
 QUERY_TIMEOUT_SECONDS = 2
@@ -41,7 +43,9 @@ class Monitor:
         self.certified_index = 0
         self.certified_period = 0
         self.postponed_rounds = {0: 0}
-        self.is_upgrade_supported = False
+        # The newest version that is active, and the newest that a quorum supports.
+        self.active_version = self.supported_version = record.scenario.protocol_version
+        self.proof_terms: dict[int, set[CoverageTerms]] = defaultdict(set)
         self.period_seeds = {0: chain.chain_id}
         self.random = random.Random(record.scenario.derive_bytes("shard", record.shard))
 
@@ -79,6 +83,12 @@ class Monitor:
         )
         self.certified_index = max(self.certified_index, checkpoint.index)
         self.period_seeds[checkpoint.period] = checkpoint.period_seed
+        self.proof_terms[checkpoint.period].add(
+            compute_proof_terms(checkpoint, self.chain.parameters)
+        )
+        self.active_version = max(
+            self.active_version, checkpoint.get_extension().protocol_version
+        )
         self.certified_period = max(self.certified_period, checkpoint.period)
         self.postponed_rounds[checkpoint.period] = max(
             self.postponed_rounds.get(checkpoint.period, 0),
@@ -86,7 +96,7 @@ class Monitor:
         )
 
     def get_deadline(self, period: int) -> int:
-        """Returns a lower bound, which is exact once the announcement is certified."""
+        """Returns the highest lower bound that a certified checkpoint has given."""
         return (period + 1) * self.chain.parameters.period_rounds + max(
             rounds for index, rounds in self.postponed_rounds.items() if index <= period
         )
@@ -118,9 +128,13 @@ class Monitor:
                 phase = status.consensus.phase
                 if client.index in self.honest:
                     self._advance_round(status.consensus.round)
-                    if protocol := status.protocol:
-                        self.is_upgrade_supported |= (
-                            3 * protocol.supporting_stake > 2 * protocol.total_stake
+                    protocol = status.protocol
+                    if (
+                        protocol
+                        and 3 * protocol.supporting_stake > 2 * protocol.total_stake
+                    ):
+                        self.supported_version = max(
+                            self.supported_version, protocol.version + 1
                         )
                 if phase == "ready" and last_refusal:
                     seconds = round(time.monotonic() - last_refusal[1], 1)
@@ -134,6 +148,8 @@ class Monitor:
                     )
                     last_refusal = None
             self.phases[client.index] = phase
+            if set(self.phases) != {"ready"}:
+                self.record.rounds_with_fault.add(self.round)
             if not self.chain.is_quorum(
                 index for index in self.honest if self.phases[index] == "ready"
             ):

@@ -94,14 +94,15 @@ def found_network(
             binary,
             "genesis",
             "--name=audit",
-            "--proof-scheme=token",
+            f"--proof-scheme={scenario.proof_scheme}",
             f"--output-directory={directory}",
             *write_tables(scenario, Path(table_directory)),
             *(f"--set={name}={value}" for name, value in scenario.genesis.items()),
             "--validators",
             *public_files,
         )
-    if scenario.upgrade_period is not None:
-        genesis_file = directory / "genesis.json"
-        genesis = json.loads(genesis_file.read_text())
-        genesis_file.write_text(json.dumps(genesis | {"version": 1}))
+    genesis_file = directory / "genesis.json"
+    genesis = json.loads(genesis_file.read_text())
+    genesis_file.write_text(
+        json.dumps(genesis | {"version": scenario.protocol_version})
+    )

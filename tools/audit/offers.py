@@ -1,6 +1,7 @@
 """A shard's providers accept their certified offers, once in each period."""
 
 import asyncio
+from functools import partial
 
 from .client.chain import compute_token
 from .client.formats import Checkpoint, Digest, Offer, ProofId, ProviderStatus
@@ -54,18 +55,17 @@ class Offers:
             offer, period, signers.choose_evidence(offer.provider, None)
         )
         monitor.record.acceptances.append(acceptance)
-        token = compute_token(
-            ProofId(offer.slot, period),
-            chain.compute_offer_seed(offer),
-            signers.derive_commitment(offer.provider, offer.slot),
+        proof, seed = ProofId(offer.slot, period), chain.compute_offer_seed(offer)
+        evidence = signers.build_evidence(
+            offer.provider, offer.slot, partial(compute_token, proof, seed)
         )
         submission = chain.sign_acceptance(
-            signers.keys[offer.provider], offer, period, token
+            signers.keys[offer.provider], offer, period, evidence
         )
         while acceptance.evidence != "none" and acceptance.result is None:
             client = monitor.choose_client()
             async with monitor.guard_request(client, QUERY_TIMEOUT_SECONDS):
-                (result,), _ = await client.submit_batch([submission])
+                (result,), *_ = await client.submit_batch([submission])
                 if client.index in monitor.honest and not result.is_retryable():
                     acceptance.result = result.reason or result.status
             await asyncio.sleep(0.5)

@@ -69,12 +69,14 @@ def check_response_load(verdicts: Verdicts) -> Iterator[str]:
 
 
 def check_response_deadlines(verdicts: Verdicts) -> Iterator[str]:
-    """No challenge closes before an `earliest_deadline_round` that its provider saw."""
+    """No challenge closes before a lower bound on its deadline that its provider saw."""
     for first, attempt in verdicts.record.responses.items():
         if first < verdicts.checkpoints[-1].closed_challenge_end:
-            deadline = verdicts.find_deciding_checkpoint(first).round
-            if deadline < attempt.earliest_deadline_round:
-                yield f"challenge {first} closed at round {deadline}: {attempt}"
+            closing = verdicts.find_deciding_checkpoint(first)
+            closed_round = closing.get_timing().closed_round
+            bounds = [terms.deadline_round for terms in attempt.response_terms]
+            if closed_round < max([attempt.earliest_deadline_round, *bounds]):
+                yield f"challenge {first} closed at round {closed_round}: {attempt}"
 
 
 OPENING_CHECKS = {

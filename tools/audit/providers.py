@@ -1,9 +1,11 @@
-"""A shard's providers: they send evidence until a certified status confirms it."""
+"""A shard's providers: they send evidence until a promise or a certified status protects it."""
 
 import asyncio
 from collections import defaultdict
 from dataclasses import dataclass
+from functools import partial
 from heapq import heappop, heappush
+from itertools import accumulate
 
 from .client.api import ValidatorClient
 from .client.chain import (
@@ -22,6 +24,7 @@ from .client.formats import (
     ResponseId,
     decode_bitmap,
 )
+from .client.receipts import compute_response_terms
 from .customer import DUPLICATE_PROBABILITY
 from .monitor import QUERY_TIMEOUT_SECONDS, SUBMIT_TIMEOUT_SECONDS, Monitor
 from .offers import Offers
@@ -31,6 +34,8 @@ from .scenario import Market
 from .signers import Signers
 
 MAX_BATCH_SIZE = 1024
+# With the signatures of a whole batch, a request stays within 512 KiB.
+MAX_BATCH_BYTES = 400_000
 # Evidence that is uncounted this many rounds after its receipt is sent again.
 CENSORSHIP_ROUNDS = 7
 # Challenge deadlines pass even while no certificate forms, so resend without one after this.
@@ -56,7 +61,7 @@ class Providers:
         self._record = monitor.record
         self._scenario = monitor.record.scenario
         shard = self._record.shard
-        self._signers = Signers(self._scenario, market, shard)
+        self._signers = Signers(self._scenario, monitor.chain.parameters, market, shard)
         self._owed_slots = OwedSlots(monitor, market.get_shard_owners(shard), tasks)
         self._offers = Offers(monitor, self._signers, tasks)
         self._unconfirmed: dict[int, list[Pending]] = defaultdict(list)
@@ -73,10 +78,12 @@ class Providers:
         )
         self._record.proofs.setdefault(proof.period, {})[proof.slot] = attempt
         if attempt.evidence != "none":
-            commitment = signers.derive_commitment(provider, proof.slot)
-            token = compute_token(proof, monitor.period_seeds[proof.period], commitment)
+            seed = monitor.period_seeds[proof.period]
+            evidence = signers.build_evidence(
+                provider, proof.slot, partial(compute_token, proof, seed)
+            )
             submission = monitor.chain.sign_proof(
-                signers.keys[provider], provider, proof, token
+                signers.keys[provider], provider, proof, evidence
             )
             self._enqueue_evidence(provider, Pending(proof, attempt, submission))
 
@@ -130,10 +137,14 @@ class Providers:
             earliest_deadline_round=terms.earliest_deadline_round,
         )
         if attempt.evidence != "none":
-            commitment = signers.derive_commitment(provider, terms.slot)
-            token = compute_response_token(terms, commitment)
+            evidence = signers.build_evidence(
+                provider,
+                terms.slot,
+                partial(compute_response_token, terms),
+                is_response=True,
+            )
             submission = monitor.chain.sign_response(
-                signers.keys[provider], provider, terms.challenge, token
+                signers.keys[provider], provider, terms.challenge, evidence
             )
             self._enqueue_evidence(provider, Pending(response, attempt, submission))
 
@@ -159,13 +170,19 @@ class Providers:
 
     async def _send_batch(self, client: ValidatorClient, batch: list[Pending]) -> None:
         monitor = self._monitor
+        is_delayed = self._scenario.is_delay_reported and any(
+            pending.attempt.send_count for pending in batch
+        )
         for pending in batch:
             pending.attempt.send_count += 1
             pending.last_validator = client.index
         async with monitor.guard_request(client, SUBMIT_TIMEOUT_SECONDS):
-            results, receipted = await client.submit_batch(
-                [pending.submission for pending in batch]
+            results, receipted, certified_receipts = await client.submit_batch(
+                [pending.submission for pending in batch], is_delayed
             )
+            for receipt in certified_receipts:
+                for path in receipt.submission_paths:
+                    batch[path.request_index].attempt.fragments += (receipt.header,)
             claimed = set()
             for pending, result in zip(batch, results, strict=True):
                 attempt = pending.attempt
@@ -192,12 +209,17 @@ class Providers:
                 await asyncio.sleep(0.05)
                 # A retry avoids the previous validator, and all that gave a receipt.
                 batches: dict[tuple[int, ...], list[Pending]] = defaultdict(list)
-                for pending in self._send_queue[:MAX_BATCH_SIZE]:
+                sizes = accumulate(
+                    len(pending.submission.ordered_encoding)
+                    for pending in self._send_queue[:MAX_BATCH_SIZE]
+                )
+                item_count = sum(size <= MAX_BATCH_BYTES for size in sizes)
+                for pending in self._send_queue[:item_count]:
                     if pending.answer_round is None and not pending.is_closed:
                         batches[
                             pending.last_validator, *pending.attempt.receipt_signers
                         ].append(pending)
-                del self._send_queue[:MAX_BATCH_SIZE]
+                del self._send_queue[:item_count]
                 for excluded, batch in batches.items():
                     loop.call_later(
                         1 if batch[0].attempt.send_count < 3 else 2,
@@ -211,11 +233,28 @@ class Providers:
                             self._send_batch(monitor.choose_client(excluded), batch)
                         )
 
+    def _is_protected(self, pending: Pending) -> bool:
+        """Protected evidence is never resent, because a copy would hide a broken promise."""
+        obligation, attempt = pending.obligation, pending.attempt
+        candidates = (
+            self._monitor.proof_terms[obligation.period]
+            if isinstance(obligation, ProofId)
+            else attempt.response_terms
+        )
+        return not self._monitor.honest.isdisjoint(attempt.receipt_signers) or any(
+            terms.is_covered_by(header)
+            for terms in candidates
+            for header in attempt.fragments
+        )
+
     def _apply_status(self, checkpoint: Checkpoint, status: ProviderStatus) -> None:
         self._owed_slots.apply_status(checkpoint, status)
         self._offers.apply_status(checkpoint, status)
         for terms in status.open_challenges:
             self._answer_challenge(status.provider, terms)
+            parameters = self._monitor.chain.parameters
+            if coverage := compute_response_terms(checkpoint, parameters, terms):
+                self._record.responses[terms.challenge].response_terms |= {coverage}
         unanswered = {terms.challenge for terms in status.open_challenges}
         slots = self._owed_slots.by_digest.get(status.owed_digest)
         proved = {slots[index] for index in decode_bitmap(status.proved) if slots}
@@ -236,6 +275,7 @@ class Providers:
                 pending.is_closed, attempt.is_confirmed = True, not is_expired
                 continue
             self._unconfirmed[status.provider].append(pending)
+            attempt.uncounted_round = max(attempt.uncounted_round, checkpoint.round)
             if (
                 pending.answer_round is not None
                 and (
@@ -243,6 +283,7 @@ class Providers:
                     or self._monitor.round >= pending.answer_round + STALE_STATUS_ROUNDS
                 )
                 and not attempt.rejections
+                and not self._is_protected(pending)
             ):
                 pending.answer_round = None
                 self._send_queue.append(pending)

@@ -21,6 +21,7 @@ from .client.formats import (
     TaggedObligation,
 )
 from .client.operations import Operation
+from .client.receipts import CoverageTerms, FragmentHeader
 from .scenario import Scenario
 
 EvidenceKind = Literal["valid", "invalid", "none"]
@@ -37,7 +38,12 @@ class Attempt(Struct, array_like=True, gc=False):
     # Final rejections by honest validators.
     rejections: tuple[str, ...] = ()
     is_confirmed: bool = False
+    # The header of each verified certified receipt.
+    fragments: tuple[FragmentHeader, ...] = ()
+    # The round of the newest certified status in which the evidence had not counted.
+    uncounted_round: int = 0
     # Only for a response.
+    response_terms: frozenset[CoverageTerms] = frozenset()
     opening: Opening | None = None
     earliest_deadline_round: int = 0
 
@@ -68,6 +74,8 @@ class Filing(Struct, array_like=True, gc=False):
     identifiers: tuple[int, ...] = ()
     # The newest certified period when an honest validator answered `unknown_slot`.
     unowned_period: int | None = None
+    # An honest validator answered `limit_exceeded`.
+    is_limited: bool = False
 
 
 class Restart(Struct):
@@ -99,6 +107,8 @@ class VerdictSample(Struct):
     slash: Slash | None
     # The slot of a challenge, if the proof shows it.
     challenged_slot: int | None
+    # The provider of a missing proof, if the proof shows it.
+    missing_provider: int | None = None
 
 
 class History(Struct):
@@ -130,7 +140,7 @@ class Record(Struct):
     shard: int
     # The checkpoint at which the load has ended and its verdicts are final.
     final_index: int = 0
-    version: Literal[2] = 2
+    version: Literal[3] = 3
     # The certified provider of each owed slot, by period.
     owners: dict[int, dict[int, int]] = {}
     # One for each provider and period.
@@ -153,6 +163,8 @@ class Record(Struct):
     equivocators: set[int] = set()
     restarts: list[Restart] = []
     rounds_without_quorum: set[int] = set()
+    # The rounds in which any validator was not ready.
+    rounds_with_fault: set[int] = set()
     deadlines: list[Deadline] = []
     # First receipts and challenge acknowledgements, by Unix second.
     accepted_counts: dict[int, int] = {}

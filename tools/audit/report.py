@@ -5,19 +5,22 @@ from collections import Counter, defaultdict
 from msgspec import Struct
 
 from .client.chain import Chain
+from .client.formats import ProofId
 from .history_checks import HISTORY_CHECKS, measure_certificate_lags
 from .market_checks import MARKET_CHECKS
 from .market_model import OwnershipModel
 from .opening_checks import OPENING_CHECKS
+from .receipt_checks import RECEIPT_CHECKS, iterate_fragments
 from .record import Deadline, Record, Restart
-from .schedule_checks import SCHEDULE_CHECKS
+from .schedule_checks import SCHEDULE_CHECKS, get_closed_deadline
 from .verdict_checks import VERDICT_CHECKS
 from .verdicts import Verdicts
 
 RECORD_CHECKS = HISTORY_CHECKS | SCHEDULE_CHECKS
-INDEXED_CHECKS = VERDICT_CHECKS | OPENING_CHECKS | MARKET_CHECKS
+INDEXED_CHECKS = VERDICT_CHECKS | RECEIPT_CHECKS | OPENING_CHECKS | MARKET_CHECKS
 MAX_EXAMPLE_COUNT = 5
 RATE_WINDOW_SECONDS = 10
+OVERDUE_ROUNDS = 16
 
 
 class Summary(Struct):
@@ -79,6 +82,21 @@ def count_coverage(verdicts: Verdicts) -> dict[str, int]:
         counts["confirmations"] += attempt.is_confirmed
         if attempt.opening and attempt.opening.challenge_count > 1:
             counts["shared_openings"] += 1
+        counts["compact_confirmations"] += bool(
+            attempt.is_confirmed and record.scenario.derive_tree(attempt.slot)
+        )
+    covered = {
+        obligation: header
+        for obligation, header, is_covering in iterate_fragments(verdicts)
+        if is_covering
+    }
+    for obligation, header in covered.items():
+        is_proof = isinstance(obligation, ProofId)
+        counts["covered_proofs" if is_proof else "covered_challenges"] += 1
+        counts["overdue_promises"] += (
+            verdicts.attempts[obligation].uncounted_round
+            >= header.round + OVERDUE_ROUNDS
+        )
     counts["market_operations"] = len(record.operations)
     counts["uncovered_slots"] = sum(map(len, OwnershipModel(verdicts).uncovered))
     counts.update(
@@ -93,6 +111,15 @@ def count_coverage(verdicts: Verdicts) -> dict[str, int]:
         counts["debtors"] = len(verdicts.history.debts)
         counts["handovers"] = len(verdicts.history.handovers)
         counts["postponed_rounds"] = verdicts.final.get_extension().postponed_rounds
+        counts["saturated_rounds"] = verdicts.final.get_timing().saturated_rounds
+        counts["late_close_rounds"] = sum(
+            closing.round - get_closed_deadline(closing)
+            for closing in verdicts.closing_checkpoints.values()
+        )
+        counts["faults"] = sum(
+            fault.action not in ("start", "resume") and fault.validators != []
+            for fault in record.scenario.faults
+        )
         counts["shared_misses"] = sum(
             miss.first_challenge is not None
             for miss in verdicts.history.missed_challenges

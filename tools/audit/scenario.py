@@ -2,6 +2,7 @@
 
 import math
 from enum import IntEnum
+from functools import cache
 from pathlib import Path
 from typing import Literal
 
@@ -10,10 +11,21 @@ import numpy as np
 from blake3 import blake3
 from nacl.signing import SigningKey
 
+from .client.compact import CompactTree
 from .client.formats import SlotContent
 
 SLASH_AMOUNT = 100
 AMPLE_COLLATERAL = 10**12
+# The proof and response sample counts of `adoption_period`.
+ADOPTED_SAMPLE_COUNTS = 3, 2
+
+
+@cache
+def derive_tree(file_seed: bytes) -> CompactTree:
+    """One file in 256 has up to 128 KiB, and the others have from 1 byte to 2 KiB."""
+    size_limit = 2**17 if file_seed[0] == 0 else 2**11
+    size_bytes = 1 + int.from_bytes(file_seed) % size_limit
+    return CompactTree(blake3(file_seed).digest(size_bytes))
 
 
 class Fault(msgspec.Struct, forbid_unknown_fields=True):
@@ -52,7 +64,11 @@ class Scenario(msgspec.Struct, forbid_unknown_fields=True):
     cheater_fraction: float
     byzantine_validators: list[int] = []
     operations_per_period: int = 0
-    upgrade_period: int | None = None
+    protocol_version: int = 3
+    proof_scheme: Literal["token", "compact"] = "token"
+    upgrade_periods: list[int] = []
+    adoption_period: int | None = None
+    is_delay_reported: bool = False
     byzantine_behaviors: list[list[str]] = []
     faults: list[Fault] = []
     genesis: dict[str, int] = {}
@@ -75,7 +91,16 @@ class Scenario(msgspec.Struct, forbid_unknown_fields=True):
     def derive_bytes(self, purpose: str, index: int) -> bytes:
         return blake3(f"{self.seed}/{purpose}/{index}".encode()).digest()
 
+    def derive_tree(self, slot: int) -> CompactTree | None:
+        """Returns None for a `token` slot, which has no file."""
+        is_adopted = self.adoption_period is not None and slot >= self.slot_count
+        if self.proof_scheme == "compact" or is_adopted:
+            return derive_tree(self.derive_bytes("file", slot))
+        return None
+
     def derive_content(self, slot: int) -> SlotContent:
+        if tree := self.derive_tree(slot):
+            return tree.content
         return SlotContent(self.derive_bytes("commitment", slot).hex(), 2**30)
 
     def derive_key(self, role: str, index: int) -> SigningKey:

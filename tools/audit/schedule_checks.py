@@ -4,39 +4,110 @@ import math
 from collections.abc import Iterator
 from itertools import pairwise
 
+from msgspec.structs import replace
+
 from .client.chain import Chain, VerificationError
-from .client.formats import Checkpoint, EpochDescriptor, Member
+from .client.formats import Checkpoint, EpochDescriptor, Member, SchemeRange
 from .record import History, Record
+from .scenario import ADOPTED_SAMPLE_COUNTS
 
 ANNOUNCEMENT_ALLOWANCE_ROUNDS = 32
+OVERLOAD_BALANCE_ROUNDS = 96
+# A restart this many rounds before a deadline can delay its close by the second constant.
+RESTART_WINDOW_ROUNDS = 35
+RESTART_DELAY_ROUNDS = 40
 
 
 def list_checkpoints(history: History) -> list[Checkpoint]:
     return [info.checkpoint for info in history.checkpoints]
 
 
+def get_closed_deadline(closing: Checkpoint) -> int:
+    return closing.get_timing().closed_period_deadline or 0
+
+
 def check_deadlines(record: Record, chain: Chain) -> Iterator[str]:
-    """Each checkpoint round has a checkpoint, and a period closes only at its deadline."""
+    """Each checkpoint round has a checkpoint, and a period closes once its deadline passes."""
     period_rounds = chain.parameters.period_rounds
     steps = period_rounds, chain.parameters.checkpoint_interval_rounds
     for history in record.histories:
-        period = last_round = postponed_rounds = 0
+        period = last_round = last_closed_round = 0
+        deadline = period_rounds
         for checkpoint in list_checkpoints(history):
-            deadline = (period + 1) * period_rounds + postponed_rounds
-            expected_round = min(
-                deadline, *((last_round // step + 1) * step for step in steps)
-            )
-            closed = checkpoint.closed_period
+            closed, timing = checkpoint.closed_period, checkpoint.get_timing()
+            next_deadline = checkpoint.compute_deadline(chain.parameters)
+            # From version 3, a deadline can move in the commit that would have reached it.
+            if checkpoint.get_extension().timing:
+                moved = get_closed_deadline(checkpoint) if closed else next_deadline
+                if moved < deadline:
+                    yield f"checkpoint {checkpoint.index} moves deadline {deadline} to {moved}"
+                deadline = moved
+            rounds = deadline, *((last_round // step + 1) * step for step in steps)
             if (
-                checkpoint.round != expected_round
+                checkpoint.round != min(entry for entry in rounds if entry > last_round)
                 or checkpoint.commit_round < checkpoint.round
+                or not last_closed_round <= timing.closed_round <= checkpoint.round
                 or (closed.period if closed else None)
-                != (period if expected_round == deadline else None)
+                != (period if timing.closed_round >= deadline else None)
             ):
-                yield f"round {checkpoint.round} closed {closed} at commit round {checkpoint.commit_round}, with deadline {deadline}"
+                yield f"round {checkpoint.round} closed {closed} at commit round {checkpoint.commit_round}, with deadline {deadline} and {timing}"
+            if closed and (
+                next_deadline < checkpoint.round + period_rounds
+                or timing.period_opened_round != checkpoint.commit_round
+            ):
+                yield f"round {checkpoint.round} opened a period with deadline {next_deadline} and {timing}"
             period += closed is not None
-            last_round = checkpoint.round
-            postponed_rounds = checkpoint.get_extension().postponed_rounds
+            last_round, last_closed_round = checkpoint.round, timing.closed_round
+            deadline = next_deadline
+
+
+def check_close_delay(record: Record, chain: Chain) -> Iterator[str]:
+    """A healthy network closes a period at its deadline, and a restart delays that little."""
+    interval = chain.parameters.checkpoint_interval_rounds
+    for history in record.histories[:1]:
+        for closing in list_checkpoints(history):
+            if not closing.closed_period:
+                continue
+            deadline = get_closed_deadline(closing)
+            rounds = range(deadline - RESTART_WINDOW_ROUNDS, closing.round + 1)
+            limit = deadline
+            if (
+                record.scenario.byzantine_validators
+                or record.rounds_with_fault.intersection(rounds)
+            ):
+                start = max(
+                    [deadline, *record.rounds_without_quorum.intersection(rounds)]
+                )
+                limit = math.ceil((start + RESTART_DELAY_ROUNDS) / interval) * interval
+            if closing.round > limit:
+                yield f"deadline {deadline} closed at round {closing.round}: expected at most {limit}"
+
+
+def check_seeds(record: Record, chain: Chain) -> Iterator[str]:
+    """A period has one seed. After a period of version 3, it is one that no other had."""
+    for history in record.histories:
+        seeds = [chain.chain_id]
+        for checkpoint in list_checkpoints(history):
+            seed = checkpoint.period_seed
+            if checkpoint.closed_period:
+                if checkpoint.get_extension().timing and seed in seeds:
+                    yield f"period {checkpoint.period} repeats the seed {seed}"
+                seeds.append(seed)
+            elif seed != seeds[-1]:
+                yield f"checkpoint {checkpoint.index} has seed {seed}: expected {seeds[-1]}"
+
+
+def bound_overload_rounds(
+    opening: Checkpoint, closing: Checkpoint, period_rounds: int
+) -> int:
+    """Returns how far the proofs of one period can pay for moving its deadline."""
+    timing = closing.get_extension().timing
+    if timing is None or closing.closed_period is None:
+        return 0
+    earned_rounds = min(32 * period_rounds, closing.closed_period.slot_count)
+    if timing.saturated_rounds == opening.get_timing().saturated_rounds:
+        earned_rounds //= 32
+    return OVERLOAD_BALANCE_ROUNDS + earned_rounds
 
 
 def bound_announcement(history: History, opening: Checkpoint) -> tuple[int, float]:
@@ -59,7 +130,7 @@ def bound_announcement(history: History, opening: Checkpoint) -> tuple[int, floa
 
 
 def check_postponement(record: Record, chain: Chain) -> Iterator[str]:
-    """Version 2 gives each period its proof window, and postpones no further than that."""
+    """From version 2, a period has its proof window, and only overload postpones it further."""
     period_rounds = chain.parameters.period_rounds
     window = max(
         period_rounds - ANNOUNCEMENT_ALLOWANCE_ROUNDS, math.ceil(period_rounds / 4)
@@ -83,18 +154,40 @@ def check_postponement(record: Record, chain: Chain) -> Iterator[str]:
                 continue
             earliest, latest = bound_announcement(history, opening)
             limit = max(opening.round + period_rounds, latest + window)
-            if not earliest + window <= closing.round <= limit:
-                yield f"period {opening.period} was announced in rounds {earliest} to {latest}, and closed at {closing.round}"
+            limit += bound_overload_rounds(opening, closing, period_rounds)
+            deadline = get_closed_deadline(closing)
+            if not earliest + window <= deadline <= limit:
+                yield f"period {opening.period} was announced in rounds {earliest} to {latest}, and had the deadline {deadline}"
+
+
+def predict_epoch(
+    record: Record, epoch: EpochDescriptor, closing: Checkpoint
+) -> EpochDescriptor:
+    successor = replace(
+        epoch,
+        index=epoch.index + 1,
+        first_round=closing.commit_round + 1,
+        first_checkpoint=closing.index + 1,
+    )
+    scenario = record.scenario
+    successor.protocol_version += closing.period in scenario.upgrade_periods
+    if closing.period == scenario.adoption_period:
+        successor.earlier_schemes = [
+            SchemeRange(scenario.slot_count, scenario.proof_scheme)
+        ]
+        successor.parameters = replace(
+            epoch.parameters,
+            proof_scheme="compact",
+            proof_sample_count=ADOPTED_SAMPLE_COUNTS[0],
+            response_sample_count=ADOPTED_SAMPLE_COUNTS[1],
+        )
+    return successor
 
 
 def check_handover(
-    history: History, closing: Checkpoint, chain: Chain
+    history: History, closing: Checkpoint, expected: EpochDescriptor, chain: Chain
 ) -> Iterator[str]:
-    members = [Member(*member) for member in enumerate(chain.validators)]
-    expected = EpochDescriptor(
-        1, 2, closing.commit_round + 1, closing.index + 1, chain.parameters, members, []
-    )
-    for handover in history.handovers:
+    for handover in history.handovers[expected.index - 1 : expected.index]:
         try:
             chain.verify_handover(handover)
         except VerificationError as error:
@@ -114,30 +207,39 @@ def check_handover(
 
 
 def check_epochs(record: Record, chain: Chain) -> Iterator[str]:
-    """The version changes with the scheduled period, by one certified handover."""
-    upgrade_period = record.scenario.upgrade_period
+    """The version or scheme changes with each scheduled period, by one certified handover."""
+    scenario = record.scenario
+    first_periods = *scenario.upgrade_periods, scenario.adoption_period
+    members = [Member(*member) for member in enumerate(chain.validators)]
     for history in record.histories:
-        epoch, version = 0, 2 if upgrade_period is None else 1
+        epoch = EpochDescriptor(
+            0, scenario.protocol_version, 0, 0, chain.parameters, members, []
+        )
         for checkpoint in list_checkpoints(history):
-            extension = checkpoint.get_extension()
-            is_closing = epoch == 0 and checkpoint.period == upgrade_period
+            extension, version = checkpoint.get_extension(), epoch.protocol_version
+            is_closing = (
+                bool(checkpoint.closed_period) and checkpoint.period in first_periods
+            )
             if (
-                (extension.epoch, extension.protocol_version) != (epoch, version)
+                (extension.epoch, extension.protocol_version) != (epoch.index, version)
                 or (extension.next_epoch is not None) != is_closing
                 or (extension.details_root is not None) != (version > 1)
+                or (extension.timing is not None) != (version > 2)
                 # Release 0.1.0 cannot verify a checkpoint with an extension.
                 or (checkpoint.extension is not None) != (version > 1 or is_closing)
             ):
-                yield f"checkpoint {checkpoint.index} of epoch {epoch} has {checkpoint.extension}"
+                yield f"checkpoint {checkpoint.index} of epoch {epoch.index} has {checkpoint.extension}"
             if is_closing:
-                yield from check_handover(history, checkpoint, chain)
-                epoch, version = 1, 2
-        if len(history.handovers) != epoch:
-            yield f"validator {history.validator} serves {len(history.handovers)} handovers in epoch {epoch}"
+                epoch = predict_epoch(record, epoch, checkpoint)
+                yield from check_handover(history, checkpoint, epoch, chain)
+        if len(history.handovers) != epoch.index:
+            yield f"validator {history.validator} serves {len(history.handovers)} handovers in epoch {epoch.index}"
 
 
 SCHEDULE_CHECKS = {
     "deadlines": check_deadlines,
+    "close_delay": check_close_delay,
+    "seeds": check_seeds,
     "postponement": check_postponement,
     "epochs": check_epochs,
 }

@@ -5,6 +5,7 @@ from collections.abc import Container, Iterator
 from itertools import pairwise
 
 from .client.formats import Obligation, ProofId, Slash
+from .schedule_checks import get_closed_deadline
 from .verdicts import Verdicts
 
 
@@ -25,7 +26,9 @@ def check_honest_providers(verdicts: Verdicts) -> Iterator[str]:
     record = verdicts.record
     for obligation, attempt in verdicts.missed_attempts.items():
         if isinstance(obligation, ProofId):
-            deadline = verdicts.closing_checkpoints[obligation.period].round
+            deadline = get_closed_deadline(
+                verdicts.closing_checkpoints[obligation.period]
+            )
             if deadline - attempt.due_round < record.scenario.late_start_rounds:
                 continue
         if attempt.evidence == "valid":
@@ -59,7 +62,8 @@ def check_answers(verdicts: Verdicts) -> Iterator[str]:
     yield from verdicts.record.invalid_answers
     for obligation, attempt in verdicts.record.iterate_attempts():
         if attempt.evidence != "valid":
-            if verdicts.honest.intersection(attempt.receipt_signers):
+            authors = (header.author for header in attempt.fragments)
+            if verdicts.honest.intersection([*attempt.receipt_signers, *authors]):
                 yield f"invalid evidence for {obligation} was receipted: {attempt}"
         elif attempt.rejections and (
             set(attempt.rejections) != {"too_late"} or verdicts.is_counted(obligation)
@@ -76,6 +80,8 @@ def check_challenges(verdicts: Verdicts) -> Iterator[str]:
         if len(identifiers) > 1 or identifiers & acknowledged:
             yield f"nonce {nonce} has no unique identifier: {filing}"
         acknowledged |= identifiers
+        if filing.is_limited and not verdicts.final.get_timing().saturated_rounds:
+            yield f"{filing} was limited although no commit was saturated"
         if not verdicts.first_challenges.keys() >= identifiers:
             yield f"{filing} never reached its provider"
     unexplained = Counter(
@@ -181,11 +187,20 @@ def check_verdicts(verdicts: Verdicts) -> Iterator[str]:
         if known and known.sequence < verdicts.final.slash_count and slash != expected:
             yield f"{proof} was served with {slash}: expected {expected}"
 
+    def compare_provider(proof: ProofId, provider: int | None) -> Iterator[str]:
+        """From version 3, a missing proof names its provider."""
+        if proof in verdicts.misses and proof.slot in verdicts.slots:
+            closing = verdicts.closing_checkpoints[proof.period]
+            expected = verdicts.get_owner(proof.slot, proof.period)
+            if closing.get_extension().protocol_version > 2 and provider != expected:
+                yield f"{proof} names provider {provider}: expected {expected}"
+
     for history in verdicts.record.histories:
         for sample in history.verdict_samples:
             obligation = sample.obligation.get_variant()
             if isinstance(obligation, ProofId):
                 yield from compare_slash(obligation, sample.slash)
+                yield from compare_provider(obligation, sample.missing_provider)
             elif obligation.challenge >= last.closed_challenge_end:
                 continue
             elif sample.verdict == "answered":
@@ -203,6 +218,7 @@ def check_verdicts(verdicts: Verdicts) -> Iterator[str]:
                         yield f"the history of slot {slot} lacks period {period}"
                     continue
                 yield from compare_slash(proof, entry.slash)
+                yield from compare_provider(proof, entry.provider)
                 verdict = compute_verdict(verdicts, proof)
                 time_ms = verdicts.closing_checkpoints[period].commit_time_ms
                 if (entry.verdict, entry.time_ms) != (verdict, time_ms):

@@ -9,6 +9,7 @@ from msgspec import Struct, json
 from . import formats
 from .chain import Chain, Submission, verify_condition
 from .formats import Checkpoint, Obligation, ProofId
+from .receipts import CertifiedReceipt
 
 T = TypeVar("T")
 MAX_PROVIDERS_PER_REQUEST = 1024
@@ -36,6 +37,8 @@ class ItemResult(Struct):
 class SubmitResponse(Struct):
     results: list[ItemResult]
     receipt: formats.Receipt | None
+    # Earlier releases lack this field.
+    certified_receipts: list[CertifiedReceipt] = []
 
 
 class ConsensusStatus(Struct):
@@ -52,6 +55,7 @@ class LedgerStatus(Struct):
 
 
 class ProtocolStatus(Struct):
+    version: int
     supporting_stake: int
     total_stake: int
 
@@ -97,6 +101,7 @@ class SlotHistoryEntry(Struct):
     verdict: str
     time_ms: int
     slash: formats.Slash | None = None
+    provider: int | None = None
 
 
 class ChallengeInfo(formats.OpenChallenge, kw_only=True):
@@ -145,22 +150,31 @@ class ValidatorClient:
         return items
 
     async def submit_batch(
-        self, submissions: list[Submission]
-    ) -> tuple[list[ItemResult], set[Obligation]]:
-        """Returns one result per item, and the obligations of the verified receipt."""
+        self, submissions: list[Submission], is_delayed: bool = False
+    ) -> tuple[list[ItemResult], set[Obligation], list[CertifiedReceipt]]:
+        """Returns one result per item, the plain receipt's obligations and the certified receipts."""
+        signed = [
+            {"body": item.body, "signature": item.signature} for item in submissions
+        ]
         async with self._session.post(
             self._url + "submissions",
-            data=json.encode({"submissions": submissions}),
+            params={"certified": "true", "is_delayed": str(is_delayed).lower()},
+            data=json.encode({"submissions": signed}),
             headers={"Content-Type": "application/json"},
         ) as response:
             body = await response.read()
         response.raise_for_status()
         answer = json.decode(body, type=SubmitResponse)
-        if answer.receipt is None:
-            return answer.results, set()
-        signer = answer.receipt.validator
-        verify_condition(signer == self.index, f"unexpected receipt signer {signer}")
-        return answer.results, self._chain.verify_receipt(answer.receipt)
+        for certified in answer.certified_receipts:
+            self._chain.verify_certified_receipt(certified, submissions)
+        obligations = set()
+        if answer.receipt:
+            signer = answer.receipt.validator
+            verify_condition(
+                signer == self.index, f"unexpected receipt signer {signer}"
+            )
+            obligations = self._chain.verify_receipt(answer.receipt)
+        return answer.results, obligations, answer.certified_receipts
 
     async def get_latest_checkpoint(self) -> Checkpoint:
         certified = await self.get_json(

@@ -12,8 +12,9 @@ from nacl.signing import SigningKey, VerifyKey
 from py_arkworks_bls12381 import GT, G1Point, G2Point
 
 from . import formats, operations
-from .formats import Checkpoint, Digest, Hex, Obligation, ProofId, hash_tagged
+from .formats import Checkpoint, Digest, Evidence, Hex, Obligation, ProofId, hash_tagged
 from .merkle import is_valid_path
+from .receipts import CertifiedReceipt
 
 Verdict = Literal["missing", "not_missing", "proved", "answered", "not_owed"]
 
@@ -25,6 +26,8 @@ class VerificationError(Exception):
 class Submission(msgspec.Struct):
     body: dict[str, dict[str, object]]
     signature: Hex
+    # The `OrderedSubmission` that a fragment holds. It is not sent.
+    ordered_encoding: bytes
 
 
 def verify_condition(condition: bool, message: str) -> None:
@@ -59,8 +62,11 @@ def verify_details(
         return "not_missing"
     verdict: Verdict
     if isinstance(obligation, ProofId):
-        bitmap = details.chunk.unowed_slots
-        leaf = b"\0" + formats.encode_bytes(bytes.fromhex(bitmap))
+        chunk = details.chunk.slots
+        bitmap = chunk.unowed_slots if chunk else details.chunk.unowed_slots
+        leaf = (b"\2" if chunk else b"\0") + formats.encode_bytes(bytes.fromhex(bitmap))
+        if chunk:
+            leaf += formats.encode_slots(chunk.missing_providers)
         is_owed = obligation.slot % formats.CHUNK_SIZE not in formats.decode_bitmap(
             bitmap
         )
@@ -94,7 +100,7 @@ def verify_bls(purpose: str, key: G2Point, message: Hex, signature: Hex) -> None
 
 
 class Chain:
-    """A network with real signatures, `token` evidence and the committee of genesis."""
+    """A network with real signatures and the committee of genesis."""
 
     def __init__(self, genesis: formats.Genesis) -> None:
         self.parameters = genesis.parameters
@@ -110,28 +116,34 @@ class Chain:
         stake = sum(self.validators[index].stake for index in validators)
         return 3 * stake > 2 * sum(entry.stake for entry in self.validators)
 
-    def _add_namespace(self, tag: bytes, message: bytes) -> bytes:
-        namespace = b"proofledger/v1/" + tag + bytes.fromhex(self.chain_id)
+    def _add_namespace(self, tag: str, message: bytes) -> bytes:
+        namespace = f"proofledger/{tag}".encode() + bytes.fromhex(self.chain_id)
         return bytes([len(namespace)]) + namespace + message
 
     def _sign_body(
-        self, key: SigningKey, message: bytes, variant: str, **fields: object
+        self,
+        key: SigningKey,
+        message: bytes,
+        variant: str,
+        is_ordered_unsigned: bool = False,
+        **fields: object,
     ) -> Submission:
-        signed = key.sign(self._add_namespace(b"submission", message))
-        return Submission({variant: fields}, signed.signature.hex())
+        signature = key.sign(self._add_namespace("v1/submission", message)).signature
+        suffix = formats.encode_option(None if is_ordered_unsigned else signature)
+        return Submission({variant: fields}, signature.hex(), message + suffix)
 
     def sign_proof(
-        self, key: SigningKey, provider: int, proof: ProofId, token: bytes
+        self, key: SigningKey, provider: int, proof: ProofId, evidence: Evidence
     ) -> Submission:
-        message = pack("<BIIIIB", 0, provider, proof.period, 1, proof.slot, 0) + token
-        proofs = [{"slot": proof.slot, "evidence": {"token": token.hex()}}]
+        message = pack("<BIIII", 0, provider, proof.period, 1, proof.slot)
         return self._sign_body(
             key,
-            message,
+            message + evidence.encode(),
             "proofs",
+            is_ordered_unsigned=evidence.scheme == "compact",
             provider=provider,
             period=proof.period,
-            proofs=proofs,
+            proofs=[{"slot": proof.slot, "evidence": evidence.build_json()}],
         )
 
     def sign_challenge(
@@ -148,17 +160,37 @@ class Chain:
             expiry_round=expiry_round,
         )
 
-    def sign_response(
-        self, key: SigningKey, provider: int, challenge: int, token: bytes
+    def sign_challenges(
+        self,
+        key: SigningKey,
+        customer: int,
+        slots: list[int],
+        first_nonce: int,
+        expiry_round: int,
     ) -> Submission:
-        message = pack("<BIQB", 2, provider, challenge, 0) + token
+        message = pack("<BI", 5, customer) + formats.encode_slots(slots)
+        return self._sign_body(
+            key,
+            message + pack("<QQ", first_nonce, expiry_round),
+            "challenges",
+            customer=customer,
+            slots=slots,
+            first_nonce=first_nonce,
+            expiry_round=expiry_round,
+        )
+
+    def sign_response(
+        self, key: SigningKey, provider: int, challenge: int, evidence: Evidence
+    ) -> Submission:
+        message = pack("<BIQ", 2, provider, challenge) + evidence.encode()
         return self._sign_body(
             key,
             message,
             "response",
+            is_ordered_unsigned=evidence.scheme == "compact",
             provider=provider,
             challenge=challenge,
-            evidence={"token": token.hex()},
+            evidence=evidence.build_json(),
         )
 
     def sign_operation(
@@ -177,19 +209,69 @@ class Chain:
         return hash_tagged("offer-seed", value, version=2)
 
     def sign_acceptance(
-        self, key: SigningKey, offer: formats.Offer, period: int, token: bytes
+        self, key: SigningKey, offer: formats.Offer, period: int, evidence: Evidence
     ) -> Submission:
         slot, sequence = offer.slot, offer.sequence
-        message = pack("<BIIIIQB", 4, offer.provider, period, 1, slot, sequence, 0)
-        item = {"slot": slot, "sequence": sequence, "evidence": {"token": token.hex()}}
+        message = pack("<BIIIIQ", 4, offer.provider, period, 1, slot, sequence)
+        item = {"slot": slot, "sequence": sequence, "evidence": evidence.build_json()}
         return self._sign_body(
             key,
-            message + token,
+            message + evidence.encode(),
             "acceptances",
             provider=offer.provider,
             period=period,
             acceptances=[item],
         )
+
+    def _verify_signature(
+        self, validator: int, tag: str, message: bytes, signature: Hex
+    ) -> None:
+        key = VerifyKey(bytes.fromhex(self.validators[validator].public_key))
+        try:
+            key.verify(self._add_namespace(tag, message), bytes.fromhex(signature))
+        except (BadSignatureError, ValueError) as error:
+            raise VerificationError(
+                f"invalid {tag} signature {signature} of validator {validator}"
+            ) from error
+
+    def _verify_quorum(self, bitmap: Hex, name: str) -> list[int]:
+        """Returns the signers that `bitmap` names."""
+        signers = formats.decode_bitmap(bitmap)
+        verify_condition(
+            len(bitmap) == (len(self.validators) + 7) // 8 * 2
+            and all(signer < len(self.validators) for signer in signers)
+            and self.is_quorum(signers),
+            f"signers {signers} of {name} are not a quorum",
+        )
+        return signers
+
+    def verify_certified_receipt(
+        self, receipt: CertifiedReceipt, request: list[Submission]
+    ) -> None:
+        """Verifies that a quorum promised each submission of `request` that has a path."""
+        header = receipt.header
+        digest = header.compute_digest()
+        signers = self._verify_quorum(receipt.signers, f"fragment {digest}")
+        verify_condition(
+            len(signers) == len(receipt.signatures),
+            f"{len(receipt.signatures)} signatures for the signers {signers}",
+        )
+        for signer, signature in zip(signers, receipt.signatures):
+            self._verify_signature(
+                signer, "v3/promise", bytes.fromhex(digest), signature
+            )
+        for path in receipt.submission_paths:
+            verify_condition(
+                path.request_index in range(len(request))
+                and path.leaf_index in range(header.submission_count)
+                and is_valid_path(
+                    request[path.request_index].ordered_encoding,
+                    path.leaf_index,
+                    path.siblings,
+                    header.submissions_root,
+                ),
+                f"fragment {digest} does not hold submission {path.request_index}",
+            )
 
     def verify_receipt(self, receipt: formats.Receipt) -> set[Obligation]:
         """Returns the obligations that `receipt` protects."""
@@ -197,25 +279,14 @@ class Chain:
         message = pack("<H", receipt.validator) + formats.encode_list(
             obligation.encode() for obligation in obligations
         )
-        key = VerifyKey(bytes.fromhex(self.validators[receipt.validator].public_key))
-        try:
-            key.verify(
-                self._add_namespace(b"receipt", message),
-                bytes.fromhex(receipt.signature),
-            )
-        except BadSignatureError as error:
-            raise VerificationError(
-                f"invalid receipt signature {receipt.signature}"
-            ) from error
+        self._verify_signature(
+            receipt.validator, "v1/receipt", message, receipt.signature
+        )
         return set(obligations)
 
     def verify_certificate(self, certificate: formats.Certificate) -> None:
-        signers = formats.decode_bitmap(certificate.signers)
-        verify_condition(
-            len(certificate.signers) == (len(self.validators) + 7) // 8 * 2
-            and all(signer < len(self.validators) for signer in signers)
-            and self.is_quorum(signers),
-            f"signers {signers} of certificate {certificate.index} are not a quorum",
+        signers = self._verify_quorum(
+            certificate.signers, f"certificate {certificate.index}"
         )
         vote = (
             bytes.fromhex(self.chain_id)

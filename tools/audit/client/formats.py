@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable
 from struct import pack
-from typing import Annotated
+from typing import Annotated, Literal, NamedTuple
 
 from blake3 import blake3
 from msgspec import Meta, Struct
@@ -13,7 +13,7 @@ Hex = str
 Digest = Annotated[str, Meta(pattern="^[0-9a-f]{64}$")]
 CHUNK_SIZE = 1024
 SLASHES_PER_LEAF = 32
-PROOF_SCHEMES = ["token", "merkle"]
+PROOF_SCHEMES = ["token", "merkle", "compact"]
 
 
 def encode_bytes(value: bytes) -> bytes:
@@ -29,9 +29,14 @@ def encode_option(value: bytes | None) -> bytes:
     return b"\0" if value is None else b"\1" + value
 
 
-def encode_challenge(challenge: int, extension: bytes | None) -> bytes:
-    encoded = pack("<Q", challenge)
-    return encoded if extension is None else b"\xff" * 8 + encoded + b"\1" + extension
+def encode_optional_u64(value: int | None) -> bytes:
+    return encode_option(None if value is None else pack("<Q", value))
+
+
+def encode_challenge(challenge: int, extension: bytes | None, tag: int = 1) -> bytes:
+    if extension is None:
+        return pack("<Q", challenge)
+    return b"\xff" * 8 + pack("<QB", challenge, tag) + extension
 
 
 def encode_slots(slots: list[int]) -> bytes:
@@ -57,13 +62,17 @@ class Parameters(Struct):
     challenge_lifetime_rounds: int
     slash_amount: int
     eviction_miss_count: int
+    # Only under the `compact` scheme.
+    proof_sample_count: int = 0
+    response_sample_count: int = 0
 
     def encode(self) -> bytes:
-        return pack(
-            "<BBI9QI",
-            ["real", "simulated"].index(self.signatures),
-            PROOF_SCHEMES.index(self.proof_scheme),
-            *astuple(self)[2:],
+        values = astuple(self)
+        signatures = ["real", "simulated"].index(self.signatures)
+        return (
+            bytes([signatures, PROOF_SCHEMES.index(self.proof_scheme)])
+            + (pack("<II", *values[-2:]) if self.proof_scheme == "compact" else b"")
+            + pack("<I9QI", *values[2:-2])
         )
 
 
@@ -132,6 +141,18 @@ class TaggedObligation(Struct):
         return variant
 
 
+class Evidence(NamedTuple):
+    scheme: Literal["token", "compact"]
+    value: bytes
+
+    def encode(self) -> bytes:
+        value = self.value if self.scheme == "token" else encode_bytes(self.value)
+        return bytes([PROOF_SCHEMES.index(self.scheme)]) + value
+
+    def build_json(self) -> dict[str, Hex]:
+        return {self.scheme: self.value.hex()}
+
+
 class Receipt(Struct):
     validator: int
     obligations: list[TaggedObligation]
@@ -154,6 +175,17 @@ class ScheduledUpgrade(Struct):
     first_period: int
 
 
+class CheckpointTiming(Struct):
+    closed_round: int
+    saturated_rounds: int
+    period_opened_round: int
+    closed_period_deadline: int | None = None
+
+    def encode(self) -> bytes:
+        deadline = encode_optional_u64(self.closed_period_deadline)
+        return pack("<QQQ", *astuple(self)[:3]) + deadline
+
+
 class CheckpointExtension(Struct):
     epoch: int
     protocol_version: int
@@ -162,6 +194,7 @@ class CheckpointExtension(Struct):
     next_epoch: Digest | None = None
     details_root: Digest | None = None
     scheduled_upgrade: ScheduledUpgrade | None = None
+    timing: CheckpointTiming | None = None
 
     def encode(self) -> bytes:
         upgrade = self.scheduled_upgrade
@@ -174,6 +207,7 @@ class CheckpointExtension(Struct):
             + pack("<Q", self.opening_count)
             + encode_option(pack("<II", *astuple(upgrade)) if upgrade else None)
             + pack("<Q", self.postponed_rounds)
+            + (self.timing.encode() if self.timing else b"")
         )
 
 
@@ -209,6 +243,18 @@ class Checkpoint(Struct):
         """Returns `extension`, or the values that its absence implies."""
         return self.extension or VERSION_1_EXTENSION
 
+    def get_timing(self) -> CheckpointTiming:
+        """Returns `extension.timing`, or the values that its absence implies."""
+        deadline = self.round if self.closed_period else None
+        return self.get_extension().timing or CheckpointTiming(
+            self.round, 0, self.commit_round, deadline
+        )
+
+    def compute_deadline(self, parameters: Parameters) -> int:
+        """Returns a lower bound on the deadline of `period`."""
+        postponed_rounds = self.get_extension().postponed_rounds
+        return (self.period + 1) * parameters.period_rounds + postponed_rounds
+
     def compute_digest(self) -> Hex:
         closed, snapshot = self.closed_period, self.snapshot
         fields = [
@@ -228,7 +274,9 @@ class Checkpoint(Struct):
             bytes.fromhex(self.slashes_digest),
             pack("<I", self.provider_count),
             bytes.fromhex(self.provider_root),
-            bytes([bool(snapshot) + 2 * bool(self.extension)]),
+            bytes([4, bool(snapshot)])
+            if self.get_extension().timing
+            else bytes([bool(snapshot) + 2 * bool(self.extension)]),
             bytes.fromhex(snapshot.state_digest) + pack("<Q", snapshot.byte_count)
             if snapshot
             else b"",
@@ -297,8 +345,23 @@ class Opening(Struct, frozen=True, gc=False):
     sequence: int | None
 
     def encode(self) -> bytes:
-        sequence = None if self.sequence is None else pack("<Q", self.sequence)
-        return pack("<QQI", *astuple(self)[:3]) + encode_option(sequence)
+        return pack("<QQI", *astuple(self)[:3]) + encode_optional_u64(self.sequence)
+
+
+class Announcement(Struct):
+    deadline_round: int
+    saturated_rounds: int
+
+
+class ChallengeTiming(Struct):
+    seeded_round: int | None = None
+    announcement: Announcement | None = None
+
+    def encode(self) -> bytes:
+        announcement = self.announcement
+        return encode_optional_u64(self.seeded_round) + encode_option(
+            pack("<QQ", *astuple(announcement)) if announcement else None
+        )
 
 
 class OpenChallenge(Struct):
@@ -307,6 +370,7 @@ class OpenChallenge(Struct):
     seed: Digest
     earliest_deadline_round: int
     opening: Opening | None = None
+    timing: ChallengeTiming | None = None
 
     def get_sequence(self) -> int | None:
         """Returns the identifier in the challenge stream, or None without a seed."""
@@ -314,7 +378,12 @@ class OpenChallenge(Struct):
 
     def encode(self) -> bytes:
         opening = self.opening.encode() if self.opening else None
-        return encode_challenge(self.challenge, opening) + pack(
+        if self.timing:
+            extensions = encode_option(opening) + self.timing.encode()
+            prefix = encode_challenge(self.challenge, extensions, tag=2)
+        else:
+            prefix = encode_challenge(self.challenge, opening)
+        return prefix + pack(
             "<I32sQ", self.slot, bytes.fromhex(self.seed), self.earliest_deadline_round
         )
 
@@ -431,9 +500,15 @@ def encode_challenge_chunk(misses: list[MissedChallenge]) -> bytes:
     return b"\1" + encode_list(miss.encode() for miss in misses)
 
 
+class SlotDetails(Struct):
+    unowed_slots: Hex
+    missing_providers: list[int]
+
+
 class DetailChunk(Struct):
     unowed_slots: Hex = ""
     challenged_slots: Digest | None = None
+    slots: SlotDetails | None = None
 
 
 class DetailProof(Struct):

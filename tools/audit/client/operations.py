@@ -3,7 +3,7 @@
 from struct import pack
 
 from msgspec import Struct
-from msgspec.structs import asdict
+from msgspec.structs import asdict, astuple
 
 from .formats import SlotContent
 
@@ -56,7 +56,23 @@ class ScheduleUpgrade(Struct, tag="schedule_upgrade"):
         return pack("<BII", 6, self.protocol_version, self.first_period)
 
 
-Operation = AddCollateral | AssignSlot | MoveSlot | ReleaseSlot | ScheduleUpgrade
+class AdoptCompactScheme(Struct, tag="adopt_compact_scheme"):
+    first_period: int
+    proof_sample_count: int
+    response_sample_count: int
+
+    def encode(self) -> bytes:
+        return pack("<BIII", 8, *astuple(self))
+
+
+Operation = (
+    AddCollateral
+    | AssignSlot
+    | MoveSlot
+    | ReleaseSlot
+    | ScheduleUpgrade
+    | AdoptCompactScheme
+)
 
 
 def build_json(operation: Operation) -> dict[str, object]:

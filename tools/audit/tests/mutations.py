@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from ..client.formats import Opening, ProofId, ResponseId
 from ..client.operations import AddCollateral, MoveSlot, ReleaseSlot
+from ..client.receipts import CoverageTerms
 from ..record import Attempt, SentOperation
 
 MUTATIONS = []
@@ -240,16 +241,159 @@ def withdraw_postponement(record):
     find_closing(record, 0).extension.postponed_rounds += 1000
 
 
-@register_mutation("postponement")
+@register_mutation("postponement", "local-upgrade")
 def postpone_without_cause(record):
     find_closing(record, 2).round += 20
 
 
 @register_mutation("postponement")
+def postpone_beyond_overload_limit(record):
+    closing = find_closing(record, 2)
+    timing = closing.extension.timing
+    timing.saturated_rounds = find_closing(record, 1).extension.timing.saturated_rounds
+    timing.closed_period_deadline += 96 + closing.closed_period.slot_count // 32 + 20
+
+
+@register_mutation("postponement", "local-upgrade")
 def announce_late_without_postponement(record):
-    opening = find_closing(record, 0)
+    opening = find_closing(record, 2)
     for checkpoint in list_checkpoints(record)[opening.index :][:10]:
         checkpoint.slash_count = opening.slash_count
+
+
+@register_mutation("deadlines")
+def close_before_quorum_has_cleared(record):
+    timing = find_closing(record, 1).extension.timing
+    timing.closed_round = timing.closed_period_deadline - 1
+
+
+@register_mutation("deadlines")
+def move_deadline_earlier(record):
+    closing = find_closing(record, 1)
+    timing = closing.extension.timing
+    previous = list_checkpoints(record)[closing.index - 2]
+    previous.extension.postponed_rounds += timing.closed_period_deadline
+
+
+@register_mutation("deadlines")
+def misreport_opened_round(record):
+    find_closing(record, 1).extension.timing.period_opened_round -= 1
+
+
+@register_mutation("close_delay")
+def close_long_after_deadline(record):
+    record.rounds_without_quorum.clear()
+    find_closing(record, 1).extension.timing.closed_period_deadline -= 50
+
+
+@register_mutation("close_delay", "local-upgrade")
+def close_late_without_fault(record):
+    record.rounds_with_fault.clear()
+    find_closing(record, 4).round += 1
+
+
+@register_mutation("seeds")
+def repeat_period_seed(record):
+    seed = find_closing(record, 0).period_seed
+    for checkpoint in list_checkpoints(record):
+        if checkpoint.period == 2:
+            checkpoint.period_seed = seed
+
+
+@register_mutation("seeds")
+def change_seed_within_period(record):
+    list_checkpoints(record)[1].period_seed = "11" * 32
+
+
+def find_promised(record, kind):
+    return next(
+        (obligation, attempt)
+        for obligation, attempt in record.iterate_attempts()
+        if isinstance(obligation, kind)
+        and attempt.fragments
+        and attempt.fragments[0].author == 0
+    )
+
+
+@register_mutation("certified_receipts")
+def miss_covered_proof(record):
+    """No honest validator's plain receipt is needed for the violation."""
+    proof, attempt = find_promised(record, ProofId)
+    attempt.receipt_signers = ()
+    record.histories[0].missing_slots[proof.period].append(proof.slot)
+
+
+@register_mutation("certified_receipts")
+def miss_covered_response(record):
+    response, attempt = find_promised(record, ResponseId)
+    header = attempt.fragments[0]
+    terms = CoverageTerms(header.epoch, header.round - 1, header.due_round)
+    attempt.receipt_signers, attempt.response_terms = (), frozenset([terms])
+    misses = record.histories[0].missed_challenges
+    misses.append(replace(misses[0], challenge=response.challenge, slot=attempt.slot))
+
+
+def shift_fragment(attempt, round_change, due_round_change):
+    header = attempt.fragments[0]
+    attempt.fragments = (
+        replace(
+            header,
+            round=header.round + round_change,
+            due_round=header.due_round + due_round_change,
+        ),
+    )
+
+
+@register_mutation("promises")
+def promise_after_deadline(record):
+    shift_fragment(find_promised(record, ProofId)[1], 1000, 1000)
+
+
+@register_mutation("promises")
+def promise_too_close_to_due_round(record):
+    shift_fragment(find_promised(record, ResponseId)[1], 30, 0)
+
+
+@register_mutation("promises", "local-upgrade")
+def promise_beyond_epoch(record):
+    attempt = find_promised(record, ResponseId)[1]
+    attempt.fragments = (replace(attempt.fragments[0], epoch=1),)
+
+
+@register_mutation("answers")
+def promise_invalid_evidence(record):
+    attempt = find_promised(record, ProofId)[1]
+    attempt.evidence, attempt.receipt_signers = "invalid", ()
+
+
+@register_mutation("challenges")
+def limit_challenge_without_saturation(record):
+    record.filings[0].is_limited = True
+    list_checkpoints(record)[
+        record.final_index - 1
+    ].extension.timing.saturated_rounds = 0
+
+
+@register_mutation("response_deadlines")
+def close_challenge_before_announced_deadline(record):
+    find_shared_opening(record).response_terms |= {CoverageTerms(0, 0, 10**6)}
+
+
+@register_mutation("verdicts")
+def change_missing_providers(record):
+    for history in record.histories:
+        for sample in history.verdict_samples:
+            sample.missing_provider = 10**9
+
+
+@register_mutation("epochs")
+def omit_checkpoint_timing(record):
+    list_checkpoints(record)[1].extension.timing = None
+
+
+@register_mutation("epochs", "local-upgrade")
+def skip_version_3(record):
+    record.histories[0].handovers[1].next_epoch.protocol_version = 2
 
 
 @register_mutation("receipts")
@@ -431,7 +575,7 @@ def reject_valid_acceptance(record):
 
 @register_mutation("epochs", "local-upgrade")
 def upgrade_before_schedule(record):
-    record.scenario.upgrade_period += 1
+    record.scenario.upgrade_periods[0] += 1
 
 
 @register_mutation("epochs", "local-upgrade")

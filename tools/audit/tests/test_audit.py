@@ -12,6 +12,7 @@ from .mutations import MUTATIONS
 
 COMMON_CASES = [
     "honest_receipts",
+    "covered_proofs",
     "silent_misses",
     "forged_misses",
     "timed_checkpoints",
@@ -31,13 +32,19 @@ COMMON_CASES = [
     [
         (
             "local",
-            ["byzantine_receipts", "shared_misses", "acceptances_invalid_evidence"],
+            [
+                "byzantine_receipts",
+                "compact_confirmations",
+                "covered_challenges",
+                "shared_misses",
+                "acceptances_invalid_evidence",
+            ],
             {1, 2},
         ),
         (
             "local-upgrade",
             ["handovers", "partial_slashes", "verdicts_not_missing"],
-            {1},
+            {1, 2},
         ),
     ],
 )

@@ -6,13 +6,21 @@ from pathlib import Path
 import msgspec
 import pytest
 from msgspec.structs import replace
+from nacl.signing import SigningKey
 
 from ..client import formats
-from ..client.chain import Chain, VerificationError
+from ..client.chain import Chain, Submission, VerificationError
+from ..client.compact import CompactTree
+from ..client.operations import AdoptCompactScheme
+from ..client.receipts import CertifiedReceipt, CoverageTerms, compute_response_terms
 
 VECTORS = json.loads((Path(__file__).parents[3] / "docs/test-vectors.json").read_text())
 CHAIN = Chain(msgspec.convert(VECTORS["genesis"]["json"], formats.Genesis))
-DETAILED_VERDICTS = VECTORS["verdict_details"]["verdicts"]
+VERSION_3, COMPACT = VECTORS["version_3"], VECTORS["compact"]
+DETAILED_VERDICTS = [
+    *VECTORS["verdict_details"]["verdicts"],
+    {"proof": VERSION_3["verdict_proof"], "verdict": VERSION_3["verdict"]},
+]
 
 
 def decode_verdict(vector):
@@ -36,7 +44,7 @@ def test_receipt_covers_exactly_its_obligations():
         formats.ResponseId(1125),
     }
     receipt.obligations.pop()
-    with pytest.raises(VerificationError, match="receipt signature"):
+    with pytest.raises(VerificationError, match="v1/receipt signature"):
         CHAIN.verify_receipt(receipt)
 
 
@@ -86,9 +94,123 @@ def test_verdict_details_cannot_be_changed_or_omitted(vector):
         (VECTORS["offer"]["status"], formats.ProviderStatus),
         (VECTORS["shared_opening"]["open_challenge"], formats.OpenChallenge),
         (VECTORS["shared_opening"]["missed_challenge"], formats.MissedChallenge),
+        (VERSION_3["open_challenge"], formats.OpenChallenge),
+        (COMPACT["genesis"], formats.Genesis),
     ],
 )
-def test_version_2_encoding(vector, vector_type):
+def test_binary_encoding(vector, vector_type):
     assert (
         msgspec.convert(vector["json"], vector_type).encode().hex() == vector["binary"]
     )
+
+
+def test_missing_provider_cannot_be_changed():
+    obligation, proof = decode_verdict(DETAILED_VERDICTS[-1])
+    proof.details.chunk.slots.missing_providers[0] += 1
+    with pytest.raises(VerificationError, match="does not prove the details"):
+        CHAIN.verify_verdict(obligation, proof)
+
+
+@pytest.mark.parametrize("field", formats.CheckpointTiming.__struct_fields__)
+def test_checkpoint_timing_cannot_be_changed(field):
+    certified = decode_verdict(DETAILED_VERDICTS[-1])[1].certified
+    timing = CHAIN.verify_checkpoint(certified).get_timing()
+    setattr(timing, field, getattr(timing, field) + 1)
+    with pytest.raises(VerificationError, match="is not for checkpoint"):
+        CHAIN.verify_checkpoint(certified)
+
+
+@pytest.mark.parametrize("vector", COMPACT["files"])
+def test_compact_commitment_and_evidence(vector):
+    size_bytes = vector["content"]["size_bytes"]
+    tree = CompactTree(bytes(index % 251 for index in range(size_bytes)))
+    assert msgspec.to_builtins(tree.content) == vector["content"]
+    for case in vector["proof"], vector["response"]:
+        value = tree.open_samples(
+            bytes.fromhex(case["token"]), len(case["leaf_indexes"])
+        )
+        assert (
+            formats.Evidence("compact", value).encode().hex()
+            == case["evidence"]["binary"]
+        )
+
+
+def test_version_3_submissions():
+    chain = Chain(msgspec.convert(COMPACT["genesis"]["json"], formats.Genesis))
+    vectors = COMPACT["submissions"]
+    keys = [SigningKey(bytes.fromhex(vector["secret_seed"])) for vector in vectors]
+    value = bytes.fromhex(COMPACT["files"][1]["proof"]["evidence"]["json"]["compact"])
+    submissions = [
+        chain.sign_proof(
+            keys[0], 2, formats.ProofId(3, 2), formats.Evidence("compact", value)
+        ),
+        chain.sign_challenges(keys[1], 0, [3, 1], 77, 1300),
+        chain.sign_operation(keys[2], 0, AdoptCompactScheme(9, 2, 1)),
+    ]
+    for submission, vector in zip(submissions, vectors, strict=True):
+        signed = {"body": submission.body, "signature": submission.signature}
+        assert signed == vector["submission"]["json"]
+        assert submission.ordered_encoding.hex() == vector["ordered_binary"]
+
+
+def decode_certified_receipt():
+    """Returns the receipt and the request that it answers."""
+    vector = VERSION_3["certified_receipt"]
+    encoding = bytes.fromhex(vector["ordered_submission"]["binary"])
+    receipt = msgspec.convert(vector["receipt"]["json"], CertifiedReceipt)
+    return receipt, [Submission({}, "", encoding)]
+
+
+@pytest.mark.parametrize(
+    ("change", "message"),
+    [
+        (
+            lambda receipt: {"signers": "0a", "signatures": receipt.signatures[1:]},
+            "not a quorum",
+        ),
+        (lambda receipt: {"signatures": receipt.signatures[:2]}, "2 signatures"),
+        (
+            lambda receipt: {"signatures": receipt.signatures[::-1]},
+            "v3/promise signature",
+        ),
+        (lambda receipt: {"signers": "07"}, "v3/promise signature"),
+        (
+            lambda receipt: {"header": replace(receipt.header, due_round=1)},
+            "v3/promise signature",
+        ),
+    ],
+)
+def test_certified_receipt_needs_promises_of_a_quorum(change, message):
+    receipt, request = decode_certified_receipt()
+    CHAIN.verify_certified_receipt(receipt, request)
+    with pytest.raises(VerificationError, match=message):
+        CHAIN.verify_certified_receipt(replace(receipt, **change(receipt)), request)
+
+
+@pytest.mark.parametrize(
+    "change", [{"request_index": 1}, {"leaf_index": 3}, {"siblings": []}]
+)
+def test_certified_receipt_needs_its_merkle_path(change):
+    receipt, request = decode_certified_receipt()
+    receipt.submission_paths[0] = replace(receipt.submission_paths[0], **change)
+    with pytest.raises(VerificationError, match="does not hold submission"):
+        CHAIN.verify_certified_receipt(receipt, request)
+
+
+def test_coverage_needs_every_condition():
+    header = decode_certified_receipt()[0].header
+    terms = CoverageTerms(header.epoch, header.round - 1, header.due_round)
+    assert terms.is_covered_by(header)
+    assert not terms.is_covered_by(replace(header, due_round=0))
+    assert not replace(terms, epoch=header.epoch + 1).is_covered_by(header)
+    assert not replace(terms, created_round=header.round).is_covered_by(header)
+    assert not replace(terms, deadline_round=header.due_round - 1).is_covered_by(header)
+
+
+def test_challenge_deadline_includes_saturated_rounds():
+    checkpoint = decode_verdict(DETAILED_VERDICTS[-1])[1].certified.checkpoint
+    challenge = msgspec.convert(
+        VERSION_3["open_challenge"]["json"], formats.OpenChallenge
+    )
+    terms = compute_response_terms(checkpoint, CHAIN.parameters, challenge)
+    assert terms.deadline_round == VERSION_3["challenge_deadline_round"]
