@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import TypeVar
 
 import aiohttp
@@ -229,7 +229,13 @@ def list_provider_groups(record: Record) -> list[list[int]]:
     return [providers[index::group_count] for index in range(group_count)]
 
 
-async def record_shard(scenario: Scenario, chain: Chain, shard: int) -> Record:
+async def record_shard(
+    scenario: Scenario,
+    chain: Chain,
+    shard: int,
+    on_certified_receipt: Callable[[int], None] = lambda _: None,
+) -> Record:
+    """`on_certified_receipt` gets the author of each verified certified receipt."""
     record, market = Record(scenario, shard), Market(scenario)
     genesis_owners = market.get_shard_owners(shard)
     interval = chain.parameters.checkpoint_interval_rounds
@@ -240,7 +246,7 @@ async def record_shard(scenario: Scenario, chain: Chain, shard: int) -> Record:
         ) as session,
         asyncio.TaskGroup() as tasks,
     ):
-        monitor = Monitor(session, chain, record)
+        monitor = Monitor(session, chain, record, on_certified_receipt)
         providers = tasks.create_task(run_providers(monitor, market))
         load = [tasks.create_task(file_challenges(monitor, list(genesis_owners)))]
         if shard == 0:

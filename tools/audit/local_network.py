@@ -30,6 +30,10 @@ class LocalNetwork:
             zip(scenario.byzantine_validators, scenario.byzantine_behaviors)
         )
         self._processes: dict[int, subprocess.Popen[str]] = {}
+        self._receipt_events = [asyncio.Event() for _ in self.indexes]
+
+    def signal_receipt(self, author: int) -> None:
+        self._receipt_events[author].set()
 
     def _send_control(self, index: int, **control: object) -> None:
         if index in self._behaviors and not self._old_binary:
@@ -114,11 +118,18 @@ class LocalNetwork:
                     self._processes[index].send_signal(number)
             case "partition":
                 self.set_partition(*indexes)
+            case "delay_links":
+                links = [{"delay_us": 1000 * fault.link_delay_ms}] * len(self.indexes)
+                for index in indexes:
+                    self._send_control(index, links=links)
 
     async def inject_faults(self, faults: list[Fault]) -> None:
         for fault in faults:
             if fault.round is not None:
                 await self.wait_for_round(fault.round, fault.observer)
             await asyncio.sleep(fault.delay_seconds)
+            if fault.receipt_author is not None:
+                self._receipt_events[fault.receipt_author].clear()
+                await self._receipt_events[fault.receipt_author].wait()
             logger.info("%s", fault)
             self._apply_fault(fault)

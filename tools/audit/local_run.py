@@ -18,7 +18,9 @@ async def record_shards(scenario: Scenario, network: LocalNetwork) -> list[Recor
     async with asyncio.timeout(RUN_TIMEOUT_SECONDS), asyncio.TaskGroup() as tasks:
         tasks.create_task(network.inject_faults(scenario.faults))
         shards = [
-            tasks.create_task(record_shard(scenario, network.chain, shard))
+            tasks.create_task(
+                record_shard(scenario, network.chain, shard, network.signal_receipt)
+            )
             for shard in range(scenario.shard_count)
         ]
     return [shard.result() for shard in shards]

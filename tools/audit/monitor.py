@@ -4,7 +4,7 @@ import asyncio
 import random
 import time
 from collections import defaultdict
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
 from errno import ECONNREFUSED
 
@@ -29,10 +29,15 @@ SUBMIT_TIMEOUT_SECONDS = 10
 
 class Monitor:
     def __init__(
-        self, session: aiohttp.ClientSession, chain: Chain, record: Record
+        self,
+        session: aiohttp.ClientSession,
+        chain: Chain,
+        record: Record,
+        on_certified_receipt: Callable[[int], None],
     ) -> None:
         self.chain = chain
         self.record = record
+        self.on_certified_receipt = on_certified_receipt
         self.clients = [
             ValidatorClient(session, chain, index)
             for index in range(len(chain.validators))

@@ -181,6 +181,7 @@ class Providers:
                 [pending.submission for pending in batch], is_delayed
             )
             for receipt in certified_receipts:
+                monitor.on_certified_receipt(receipt.header.author)
                 for path in receipt.submission_paths:
                     batch[path.request_index].attempt.fragments += (receipt.header,)
             claimed = set()

@@ -117,7 +117,9 @@ def count_coverage(verdicts: Verdicts) -> dict[str, int]:
             for closing in verdicts.closing_checkpoints.values()
         )
         counts["faults"] = sum(
-            fault.action not in ("start", "resume") and fault.validators != []
+            fault.action not in ("start", "resume")
+            and fault.validators != []
+            and (fault.action != "delay_links" or fault.link_delay_ms > 0)
             for fault in record.scenario.faults
         )
         counts["shared_misses"] = sum(

@@ -39,6 +39,7 @@ class Fault(msgspec.Struct, forbid_unknown_fields=True):
         "pause",
         "resume",
         "partition",
+        "delay_links",
         "replace_binary",
     ]
     validators: list[int] | None = None
@@ -46,6 +47,9 @@ class Fault(msgspec.Struct, forbid_unknown_fields=True):
     # The validator that must be ready in `round`.
     observer: int = 0
     delay_seconds: float = 0
+    # The step follows the next certified receipt from this validator at once.
+    receipt_author: int | None = None
+    link_delay_ms: int = 0
 
 
 class Scenario(msgspec.Struct, forbid_unknown_fields=True):
