@@ -77,6 +77,8 @@ class Monitor:
         except (VerificationError, msgspec.DecodeError) as error:
             if client.index in self.honest:
                 self.record.invalid_answers.append(f"validator {client.index}: {error}")
+            else:
+                self.record.forged_answer_count += 1
 
     def count_acceptance(self) -> None:
         counts, second = self.record.accepted_counts, int(time.time())

@@ -36,6 +36,8 @@ from .signers import Signers
 MAX_BATCH_SIZE = 1024
 # With the signatures of a whole batch, a request stays within 512 KiB.
 MAX_BATCH_BYTES = 400_000
+# These requests ask for no certified receipt, so a censor's answer verifies.
+PLAIN_REQUEST_PROBABILITY = 0.2
 # Evidence that is uncounted this many rounds after its receipt is sent again.
 CENSORSHIP_ROUNDS = 7
 # Challenge deadlines pass even while no certificate forms, so resend without one after this.
@@ -170,6 +172,7 @@ class Providers:
 
     async def _send_batch(self, client: ValidatorClient, batch: list[Pending]) -> None:
         monitor = self._monitor
+        is_certified = monitor.random.random() >= PLAIN_REQUEST_PROBABILITY
         is_delayed = self._scenario.is_delay_reported and any(
             pending.attempt.send_count for pending in batch
         )
@@ -178,7 +181,7 @@ class Providers:
             pending.last_validator = client.index
         async with monitor.guard_request(client, SUBMIT_TIMEOUT_SECONDS):
             results, receipted, certified_receipts = await client.submit_batch(
-                [pending.submission for pending in batch], is_delayed
+                [pending.submission for pending in batch], is_certified, is_delayed
             )
             for receipt in certified_receipts:
                 monitor.on_certified_receipt(receipt.header.author)

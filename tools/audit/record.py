@@ -160,6 +160,8 @@ class Record(Struct):
     # Sampled during the run, because a validator that restarts can lose their timing.
     sampled_checkpoints: list[CheckpointInfo] = []
     invalid_answers: list[str] = []
+    # Answers of Byzantine validators that did not verify.
+    forged_answer_count: int = 0
     equivocators: set[int] = set()
     restarts: list[Restart] = []
     rounds_without_quorum: set[int] = set()

@@ -69,6 +69,7 @@ def count_coverage(verdicts: Verdicts) -> dict[str, int]:
             not filing.identifiers for filing in record.filings
         ),
         responses=len(record.responses),
+        forged_answers=record.forged_answer_count,
         slashes=sum(slash.slot in verdicts.slots for slash in verdicts.history.slashes),
     )
     for _, attempt in record.iterate_attempts():

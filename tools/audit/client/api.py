@@ -150,7 +150,10 @@ class ValidatorClient:
         return items
 
     async def submit_batch(
-        self, submissions: list[Submission], is_delayed: bool = False
+        self,
+        submissions: list[Submission],
+        is_certified: bool = False,
+        is_delayed: bool = False,
     ) -> tuple[list[ItemResult], set[Obligation], list[CertifiedReceipt]]:
         """Returns one result per item, the plain receipt's obligations and the certified receipts."""
         signed = [
@@ -158,7 +161,10 @@ class ValidatorClient:
         ]
         async with self._session.post(
             self._url + "submissions",
-            params={"certified": "true", "is_delayed": str(is_delayed).lower()},
+            params={
+                "certified": str(is_certified).lower(),
+                "is_delayed": str(is_delayed).lower(),
+            },
             data=json.encode({"submissions": signed}),
             headers={"Content-Type": "application/json"},
         ) as response:

@@ -34,6 +34,7 @@ COMMON_CASES = [
             "local",
             [
                 "byzantine_receipts",
+                "forged_answers",
                 "compact_confirmations",
                 "covered_challenges",
                 "shared_misses",
