@@ -48,6 +48,8 @@ impl Ledger {
         let open_period = self.state.open_period.period;
         require(period <= open_period, Rejection::FuturePeriod)?;
         require(period == open_period, Rejection::TooLate)?;
+        // A ledger that lags must not give a final rejection for an offer that others have certified.
+        require(sequence < self.state.market.offers.next_sequence(), Rejection::FutureSequence)?;
         let offer = self.find_offer(slot, sequence).ok_or(Rejection::UnknownOffer)?;
         require(offer.provider == provider, Rejection::UnknownOffer)?;
         Ok(offer)

@@ -43,6 +43,11 @@ impl OfferTable {
         self.by_provider[self.providers.get(&slot)?].offers.get(&slot)
     }
 
+    /// Returns the `sequence` of the next offer.
+    pub fn next_sequence(&self) -> u64 {
+        self.next_sequence
+    }
+
     pub fn get_provider_offers(&self, provider: ProviderId) -> Option<&ProviderOffers> {
         self.by_provider.get(&provider)
     }

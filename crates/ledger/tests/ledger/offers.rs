@@ -77,6 +77,16 @@ fn nobody_pays_for_a_slot_that_it_never_accepted() {
 }
 
 #[test]
+fn lagging_ledger_asks_to_retry_the_acceptance_of_a_later_offer() {
+    let (mut current, mut lagging) = (Harness::default(), Harness::default());
+    current.apply_operations(&[build_assignment(3, 1)]);
+    let acceptance = current.build_acceptance(3);
+    lagging.assert_rejected(&acceptance, Rejection::FutureSequence);
+    lagging.apply_operations(&[build_assignment(3, 1)]);
+    assert!(matches!(lagging.check_item(&acceptance), ItemCheck::Admissible { .. }));
+}
+
+#[test]
 fn acceptance_needs_the_evidence_of_its_provider_offer_and_period() {
     let mut harness = Harness::default();
     harness.apply_operations(&[build_assignment(3, 1)]);

@@ -52,7 +52,7 @@ pub enum Rejection {
     ExpiryTooFar,
     #[error("the customer's challenge_quota for this period is exhausted")]
     QuotaExceeded,
-    #[error("sequence is above the next market sequence number")]
+    #[error("this validator has not reached the sequence of the market operation or offer")]
     FutureSequence,
     #[error("another market operation has used this sequence number")]
     SequenceUsed,
