@@ -259,6 +259,7 @@ async def record_shard(
         record.final_index = index + math.ceil(ANNOUNCEMENT_ROUNDS / interval)
         await wait_for_checkpoint(monitor, record.final_index)
         groups = list_provider_groups(record)
+        balance_count = len(record.balances)
         await asyncio.gather(
             *(
                 collect_history(monitor, monitor.clients[index], groups)
@@ -266,4 +267,6 @@ async def record_shard(
             )
         )
         providers.cancel()
+        # A later balance can depend on slashes that follow the fetched histories.
+        del record.balances[balance_count:]
     return record
