@@ -22,6 +22,8 @@ use crate::workers::{ServedRequest, Workers};
 /// The number of upcoming rounds whose leaders the API lists.
 const PUBLISHED_LEADER_COUNT: usize = 256;
 const PUBLISH_INTERVAL: Duration = Duration::from_millis(250);
+/// The API's threads can refill the queue of batches faster than this thread empties it.
+const MAX_ITEMS_PER_ITERATION: usize = 64 << 10;
 
 pub(crate) struct SequencerLoop<E> {
     /// The epoch of the effects that have been carried out.
@@ -81,8 +83,14 @@ impl<E: Extension> SequencerLoop<E> {
 
     /// Batches come first, because a completed sync opens a fragment.
     fn drain_inbox(&mut self, now: Duration) {
-        for (batch, ticket) in self.inbox.batches.try_iter().flatten() {
-            self.sequencer.handle_batch(now, batch, ticket);
+        let mut item_count = 0;
+        while item_count < MAX_ITEMS_PER_ITERATION
+            && let Ok(batches) = self.inbox.batches.try_recv()
+        {
+            for (batch, ticket) in batches {
+                item_count += batch.item_count();
+                self.sequencer.handle_batch(now, batch, ticket);
+            }
         }
         for completion in self.inbox.completions.try_iter() {
             match completion {

@@ -128,6 +128,10 @@ impl Batch {
         (self.is_delayed, self.verification_wait) = (is_delayed, verification_wait);
     }
 
+    pub fn item_count(&self) -> usize {
+        self.item_count
+    }
+
     /// Returns the bytes that the batch adds to a fragment.
     pub fn count_bytes(&self) -> usize {
         let lengths = self.submissions.iter().map(Bytes::len);

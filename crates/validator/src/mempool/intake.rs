@@ -43,6 +43,11 @@ impl<Ticket> Mempool<Ticket> {
         mut batch: Batch,
         ticket: Option<Ticket>,
     ) {
+        // Whether a challenge has any effect shows only at its commit. This refusal precedes the work
+        // for each item, because a customer can repeat it with thousands of items per signature.
+        if matches!(batch.signer, Signer::Customer(_)) && !self.can_queue(&batch, true) {
+            return self.refuse_batch(ticket);
+        }
         let (mut new_changes, mut holder_ids) = (HashSet::new(), BTreeSet::new());
         batch.changes.retain(|(change, _)| {
             let holder_id = self.holders.get(change);
@@ -59,13 +64,8 @@ impl<Ticket> Mempool<Ticket> {
         }
         let (byte_count, useful_bytes) = (batch.count_bytes(), batch.count_change_bytes(|_| true));
         let is_padded = 2 * useful_bytes < byte_count;
-        // Whether a challenge has any effect shows only at its commit.
-        let is_rationed = is_padded || matches!(batch.signer, Signer::Customer(_));
-        if !self.has_capacity(&batch)
-            || is_rationed && self.rations.is_exceeded(batch.signer, &self.epoch)
-        {
-            let outcome = BatchOutcome::Refused(Rejection::Overloaded);
-            return self.outcomes.extend(ticket.map(|ticket| (ticket, outcome)));
+        if !self.can_queue(&batch, is_padded) {
+            return self.refuse_batch(ticket);
         }
         self.rations.record_bytes(batch.signer, 0, byte_count - useful_bytes);
         if batch.is_evidence {
@@ -82,6 +82,16 @@ impl<Ticket> Mempool<Ticket> {
             let batch = Batch { priority: Priority::Forwarded, ..batch };
             self.insert_entry(now, own_round, batch, None, Vec::new());
         }
+    }
+
+    fn can_queue(&self, batch: &Batch, is_rationed: bool) -> bool {
+        self.has_capacity(batch)
+            && !(is_rationed && self.rations.is_exceeded(batch.signer, &self.epoch))
+    }
+
+    fn refuse_batch(&mut self, ticket: Option<Ticket>) {
+        let outcome = BatchOutcome::Refused(Rejection::Overloaded);
+        self.outcomes.extend(ticket.map(|ticket| (ticket, outcome)));
     }
 
     /// A signer with nothing queued always has capacity, so nobody can fill the mempool for others.
