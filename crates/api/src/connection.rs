@@ -4,6 +4,7 @@
 //! every body frame leaves the HTTP library for reserved memory, or is dropped. What the library and
 //! the kernel still hold is then charged. So no buffer can grow while a handler waits.
 
+mod header_block;
 mod request;
 mod response;
 mod socket;
@@ -24,17 +25,27 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
+use self::header_block::HeaderBlockTracker;
 pub use self::request::accept_request;
 pub use self::response::{ResponseGuard, attach_guard};
 use self::socket::NEGLIGIBLE_KERNEL_BYTES;
 pub use self::socket::Socket;
 use crate::isolation::{Authenticator, Connection};
 
+/// The HTTP/2 library decodes all available input before it hands over one request. This limit
+/// bounds the memory and the CPU time that it takes before either is charged.
+const READ_BYTES_PER_POLL: u64 = 16 << 10;
+/// Lower, so that a handshake includes few requests after its first one.
+const HANDSHAKE_READ_BYTES_PER_POLL: u64 = 512;
+/// A handshake ends with the first request, or after this much traffic in both directions.
+const MAX_HANDSHAKE_BYTES: usize = 12 << 10;
 /// The task and the body reader of an open request, with a refusal as its response.
 const OPEN_REQUEST_BYTES: usize = 4 << 10;
 /// The HTTP/2 library's tables never shrink. These are their entries for a stream and for a frame.
 const RETAINED_BYTES_PER_STREAM: usize = 1536;
 const RETAINED_BYTES_PER_FRAME: usize = 512;
+/// The decoded headers of an incomplete block, and a header that spans all its frames.
+const HEADER_BLOCK_BYTES: usize = 224 << 10;
 /// The fixed charge for a connection includes this much of the above.
 const INCLUDED_BYTES: usize = 8 << 10;
 /// The kernel's memory is measured after this much traffic, and at this interval while it can grow
@@ -86,6 +97,7 @@ pub struct ConnectionContext {
     /// Not shared within a client, so that a stalled connection delays only itself.
     pub page_permits: Arc<Semaphore>,
     pub shutdown: CancellationToken,
+    pub header_block: Mutex<HeaderBlockTracker>,
     authenticator: Mutex<Authenticator>,
     requests: Arc<Mutex<RequestTable>>,
     body_readers: Mutex<FuturesUnordered<BoxFuture<'static, ()>>>,
@@ -94,8 +106,16 @@ pub struct ConnectionContext {
 impl ConnectionContext {
     pub fn new(resources: Arc<Connection>, shutdown: CancellationToken) -> Arc<Self> {
         let page_permits = Semaphore::new(MAX_ACTIVE_PAGES).into();
-        let (authenticator, requests, body_readers) = Default::default();
-        Arc::new(Self { resources, page_permits, shutdown, authenticator, requests, body_readers })
+        let (header_block, authenticator, requests, body_readers) = Default::default();
+        Arc::new(Self {
+            resources,
+            page_permits,
+            shutdown,
+            header_block,
+            authenticator,
+            requests,
+            body_readers,
+        })
     }
 
     /// Runs `protocol`, which uses `socket` and calls [`accept_request`]. Fails if a response makes
@@ -108,8 +128,13 @@ impl ConnectionContext {
     ) -> Result<(), BoxError> {
         let (mut protocol, mut timer) = (pin!(protocol), pin!(sleep(write_timeout / 4)));
         let (mut kernel_bytes, mut unmeasured_bytes, mut charged_bytes) = (0, 0, 0);
+        let mut handshake_bytes = 0;
         let poll_connection = |context: &mut Context| {
-            socket.start_poll();
+            let is_handshake = self.resources.get_handshake_client().is_some();
+            socket.start_poll(match is_handshake {
+                true => HANDSHAKE_READ_BYTES_PER_POLL,
+                false => READ_BYTES_PER_POLL,
+            });
             self.authenticator.lock().start_poll();
             if let Poll::Ready(result) = protocol.as_mut().poll(context) {
                 return Poll::Ready(result);
@@ -126,12 +151,21 @@ impl ConnectionContext {
                 (kernel_bytes, unmeasured_bytes) = (socket.measure_kernel_bytes().iter().sum(), 0);
             }
             let mut requests = self.requests.lock();
+            if is_handshake {
+                handshake_bytes += activity.byte_count;
+                if requests.next_id > 0 || handshake_bytes >= MAX_HANDSHAKE_BYTES {
+                    self.resources.end_handshake();
+                }
+            }
             let request_bytes = requests.finish_poll(activity.is_write_blocked);
             let is_backlogged = !activity.is_awaiting_input && !activity.is_write_blocked;
             requests.backlogged_since =
                 is_backlogged.then(|| requests.backlogged_since.unwrap_or(now));
             drop(requests);
-            let byte_count = (kernel_bytes + request_bytes).saturating_sub(INCLUDED_BYTES);
+            let header_bytes =
+                HEADER_BLOCK_BYTES * usize::from(self.header_block.lock().is_incomplete());
+            let byte_count =
+                (kernel_bytes + request_bytes + header_bytes).saturating_sub(INCLUDED_BYTES);
             if std::mem::replace(&mut charged_bytes, byte_count) != byte_count {
                 self.resources.set_transport_bytes(byte_count);
             }
@@ -148,6 +182,13 @@ impl ConnectionContext {
             Poll::Pending
         };
         poll_fn(poll_connection).await
+    }
+
+    /// Completes in a poll that is not part of the handshake, which ends with the current one.
+    async fn wait_for_handshake_end(&self) {
+        while self.resources.get_handshake_client().is_some() {
+            tokio::task::yield_now().await;
+        }
     }
 
     fn has_stalled_response(&self, now: Instant, write_timeout: Duration) -> bool {

@@ -7,6 +7,9 @@ use axum::response::{IntoResponse, Response};
 use proofledger_storage::HistoryError;
 use proofledger_types::api::ErrorBody;
 
+/// A message can quote the request, and a refusal has no reservation beyond its request's fixed charge.
+const MAX_MESSAGE_BYTES: usize = 512;
+
 /// The class of an error, which fixes its HTTP status and its `code`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ErrorCode {
@@ -26,8 +29,15 @@ pub enum ErrorCode {
 }
 
 impl ErrorCode {
+    /// A longer `message` than [`MAX_MESSAGE_BYTES`] loses its middle.
     pub fn with_message(self, message: impl ToString) -> ApiError {
-        ApiError { code: self, message: message.to_string() }
+        let mut message = message.to_string();
+        if message.len() > MAX_MESSAGE_BYTES {
+            let prefix_end = message.floor_char_boundary(MAX_MESSAGE_BYTES / 2);
+            let suffix_start = message.ceil_char_boundary(message.len() - MAX_MESSAGE_BYTES / 2);
+            message = [&message[..prefix_end], &message[suffix_start..]].join("...");
+        }
+        ApiError { code: self, message }
     }
 
     fn get_status_and_name(self) -> (StatusCode, &'static str) {

@@ -2,6 +2,7 @@
 //!
 //! Providers, customers and anonymous addresses are three pools with equal shares. Within a pool,
 //! each client has a minimum, and the rest follows their weights. A client may use whatever the others leave.
+//! For CPU time, connections that have yet to send a request are a fourth pool.
 
 mod authentication;
 mod client;

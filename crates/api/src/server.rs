@@ -17,6 +17,7 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::either::Either;
+use tokio_util::io::InspectReader;
 use tokio_util::sync::CancellationToken;
 
 use crate::config::to_duration;
@@ -27,6 +28,8 @@ use crate::{Api, ApiConfig};
 
 /// Connections that wait to be accepted. Linux lowers it to `net.core.somaxconn`.
 const LISTEN_BACKLOG: i32 = 65_535;
+/// Fewer than one time slice can start, so that new connections do not displace each other unread.
+const MAX_ACCEPTS_PER_TURN: u64 = 32;
 /// The encrypted bytes that wait for a connection's socket.
 const MAX_TLS_BUFFER_BYTES: usize = 16 << 10;
 /// File descriptors that clients can never take, because storage and peers need them.
@@ -61,7 +64,10 @@ pub async fn serve(
     let _dispatcher = JoinSet::from_iter([server.scheduler.clone().run_dispatcher()]);
     let connections = GracefulShutdown::new();
     let mut shutdown = pin!(shutdown);
-    loop {
+    for accepted_count in 1u64.. {
+        if accepted_count.is_multiple_of(MAX_ACCEPTS_PER_TURN) {
+            tokio::task::yield_now().await;
+        }
         let (stream, address) = tokio::select! {
             accepted = Listener::accept(&mut listener) => accepted,
             () = &mut shutdown => break,
@@ -71,7 +77,7 @@ pub async fn serve(
         tokio::spawn(async move {
             let _end_requests = resources.closed.clone().drop_guard();
             let task = pin!(server.serve_connection(stream, &resources, watcher));
-            if let Some(Err(error)) = server.scheduler.run_task(&resources, true, task).await {
+            if let Some(Err(error)) = server.scheduler.run_task(&resources, task).await {
                 tracing::debug!(%address, error, "a client connection failed");
             }
         });
@@ -105,7 +111,7 @@ impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for Request
     fn execute(&self, task: F) {
         // Boxed, because each enclosing future would hold a copy.
         let (Self(scheduler, connection), task) = (self.clone(), Box::pin(task));
-        tokio::spawn(async move { scheduler.run_task(&connection, false, task).await });
+        tokio::spawn(async move { scheduler.run_task(&connection, task).await });
     }
 }
 
@@ -186,6 +192,10 @@ impl Server {
             }
         };
         let (api, http) = (self.api.clone(), self.build_http(&context.resources));
+        let input_context = context.clone();
+        let stream = InspectReader::new(stream, move |input| {
+            input_context.header_block.lock().record_input(input)
+        });
         let service = service_fn(move |request| accept_request(&api, &context, request));
         watcher.watch(http.serve_connection(TokioIo::new(stream), service)).await
     }

@@ -19,6 +19,7 @@ const MAX_GROWTH_MIB: u64 = 96 + 24;
 const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\x06\x04\0\0\0\0\0\0\x04\0\0\0\0";
 const DATA: u8 = 0;
 const HEADERS: u8 = 1;
+const CONTINUATION: u8 = 9;
 const END_STREAM: u8 = 1;
 const END_HEADERS: u8 = 4;
 /// A connection has 32 pages in production or unsent, so its further requests for one wait.
@@ -29,13 +30,25 @@ fn build_frame(frame_type: u8, flags: u8, request_index: u32, payload: &[u8]) ->
     [&length.to_be_bytes()[1..], &[frame_type, flags], &stream_id.to_be_bytes(), payload].concat()
 }
 
-fn build_get_request(index: u32, path: &str, flags: u8, extra_headers: &[u8]) -> Vec<u8> {
-    let length = match path.len() {
+fn encode_string(text: &str) -> Vec<u8> {
+    let length = match text.len() {
         length @ ..127 => vec![length as u8],
         length => vec![127, (length - 127) as u8 | 128, ((length - 127) >> 7) as u8],
     };
-    let block = [b"\x82\x86\x04", &length[..], path.as_bytes(), b"\x01\x04test", extra_headers];
+    [&length, text.as_bytes()].concat()
+}
+
+fn build_get_request(index: u32, path: &str, flags: u8, extra_headers: &[u8]) -> Vec<u8> {
+    let block = [b"\x82\x86\x04", &encode_string(path)[..], b"\x01\x04test", extra_headers];
     build_frame(HEADERS, END_HEADERS | flags, index, &block.concat())
+}
+
+/// Returns a submission whose body has not ended.
+fn build_post_request(index: u32, content_type: &str, body: &[u8]) -> Vec<u8> {
+    let prefix = b"\x83\x86\x04\x0f/v1/submissions\x01\x04test\x00\x0ccontent-type";
+    let block = [prefix, &encode_string(content_type)[..]].concat();
+    let body_frames = body.chunks(16_384).flat_map(|chunk| build_frame(DATA, 0, index, chunk));
+    build_frame(HEADERS, END_HEADERS, index, &block).into_iter().chain(body_frames).collect()
 }
 
 /// Returns 400 headers of one byte each. The first use adds `a: b` to the compression table.
@@ -133,4 +146,19 @@ fn subscriptions_and_statuses_of_many_providers() {
         let frames = build_requests(2000, |index| build_get_request(index, &path, END_STREAM, &[]));
         assert_memory_is_bounded(8, &frames);
     }
+}
+
+#[test]
+fn refusals_that_quote_a_header() {
+    let content_type = "\"".repeat(15_000);
+    let frames = build_requests(2000, |index| build_post_request(index, &content_type, &[]));
+    assert_memory_is_bounded(5, &frames);
+}
+
+#[test]
+fn incomplete_header_blocks() {
+    // The last header declares 98,431 bytes.
+    let block = [&build_repeated_headers(true)[..], b"\x00\x01c\x7f\x80\x80\x06"].concat();
+    let continuations = build_frame(CONTINUATION, 0, 0, &[b'c'; 16_384]).repeat(5);
+    assert_memory_is_bounded(900, &[build_frame(HEADERS, 0, 0, &block), continuations].concat());
 }

@@ -133,6 +133,8 @@ async fn call_handler(
     request: Request<Body>,
     mut reservation: Reservation,
 ) -> ApiResult<(Response, Reservation)> {
+    // In HTTP/1.1 a handler runs in the connection's task.
+    connection.wait_for_handshake_end().await;
     let response = api.answer_request(connection, request).await;
     // An event stream has no length, and reserves each of its chunks.
     if let Some(byte_count) = response.body().size_hint().exact() {
@@ -177,11 +179,18 @@ impl BodyReader {
         max_bytes: usize,
         mut reservation: Reservation,
     ) -> ReceivedBody {
-        check_size(self.body.size_hint().lower() as usize, max_bytes, "bytes")?;
+        let size_hint = self.body.size_hint();
+        check_size(size_hint.lower() as usize, max_bytes, "bytes")?;
+        let max_capacity = size_hint.exact().map_or(max_bytes, |length| length as usize);
         let mut bytes = Vec::new();
         while let Some(chunk) = self.read_frame().await.transpose()? {
-            check_size(bytes.len() + chunk.len(), max_bytes, "bytes or more")?;
-            reservation.set_amount(reservation.amount() + chunk.len())?;
+            let length = bytes.len() + chunk.len();
+            check_size(length, max_bytes, "bytes or more")?;
+            if length > bytes.capacity() {
+                let capacity = (2 * bytes.capacity()).min(max_capacity).max(length);
+                reservation.set_amount(reservation.amount() + capacity - bytes.capacity())?;
+                bytes.reserve_exact(capacity - bytes.len());
+            }
             bytes.extend_from_slice(&chunk);
         }
         let received_at =

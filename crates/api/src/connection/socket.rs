@@ -9,9 +9,6 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf, Take};
 use tokio::net::TcpStream;
 
-/// The HTTP/2 library decodes all available input before it hands over one request. This limit
-/// bounds the memory and the CPU time that it takes before either is charged.
-const READ_BYTES_PER_POLL: u64 = 16 << 10;
 /// Kernel memory up to this size is not worth a measurement each second, or a connection reset.
 pub const NEGLIGIBLE_KERNEL_BYTES: usize = 8 << 10;
 
@@ -38,9 +35,9 @@ impl Socket {
         Self(Arc::new(State { stream: stream.take(0), activity: Activity::default() }.into()))
     }
 
-    pub fn start_poll(&self) {
+    pub fn start_poll(&self, max_input_bytes: u64) {
         let mut state = self.0.lock();
-        state.stream.set_limit(READ_BYTES_PER_POLL);
+        state.stream.set_limit(max_input_bytes);
         state.activity = Activity::default();
     }
 

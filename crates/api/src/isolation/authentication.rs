@@ -43,10 +43,15 @@ impl Authenticator {
             let Some(credential) = Credential::from_header(header.as_bytes()) else { continue };
             let account = credential.account;
             if index == 0 {
-                if let Some(weight) = find_weight(context, &credential, false) {
-                    connection.set_account(account, weight);
-                    self.accepted_header = header.as_bytes().to_vec();
-                }
+                let Some(weight) = find_weight(context, &credential, false) else {
+                    // A stranger's handshake must not cost more than one check.
+                    if connection.get_handshake_client().is_some() {
+                        self.check_count = MAX_CREDENTIALS_PER_REQUEST;
+                    }
+                    continue;
+                };
+                connection.set_account(account, weight);
+                self.accepted_header = header.as_bytes().to_vec();
             } else if connection.get_client().id.get_pool_index()
                 == ClientId::Account(account).get_pool_index()
                 && let Some(weight) =

@@ -13,7 +13,7 @@ use super::usage::RESOURCE_COUNT;
 use crate::ApiConfig;
 use crate::error::{ApiResult, ErrorCode};
 
-pub const POOL_COUNT: usize = 3;
+pub const POOL_COUNT: usize = 4;
 /// A client may send the requests of this much time at once.
 const BURST_DURATION: Duration = Duration::from_secs(2);
 
@@ -21,15 +21,25 @@ const BURST_DURATION: Duration = Duration::from_secs(2);
 pub enum ClientId {
     Address(IpAddr),
     Account(Account),
+    /// The connections of an address until their first request. It has only a share of CPU time.
+    Handshakes(IpAddr),
+}
+
+fn to_prefix(address: IpAddr) -> IpAddr {
+    match address.to_canonical() {
+        // One host can use every address of its /64 prefix.
+        IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
+        address => address,
+    }
 }
 
 impl ClientId {
     pub fn from_address(address: IpAddr) -> Self {
-        Self::Address(match address.to_canonical() {
-            // One host can use every address of its /64 prefix.
-            IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
-            address => address,
-        })
+        Self::Address(to_prefix(address))
+    }
+
+    pub fn from_handshake_address(address: IpAddr) -> Self {
+        Self::Handshakes(to_prefix(address))
     }
 
     pub fn get_pool_index(self) -> usize {
@@ -37,6 +47,7 @@ impl ClientId {
             Self::Account(Account::Provider(_)) => 0,
             Self::Account(Account::Customer(_)) => 1,
             Self::Address(_) => 2,
+            Self::Handshakes(_) => 3,
         }
     }
 }

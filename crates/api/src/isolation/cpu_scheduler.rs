@@ -10,16 +10,12 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
+use super::client::ClientId;
 use super::fair_queue::{FairQueue, Ticket};
 use super::{Client, Connection};
 
 /// Tasks run in arrival order until they have used this much time. Then the fair queue orders them.
 const TIME_SLICE: Duration = Duration::from_millis(2);
-/// The task of a connection precedes its client's other tasks until it has used this much time. So
-/// the load on an address does not delay a handshake and a credential from the same address.
-const PRIORITY_TIME: Duration = Duration::from_millis(2);
-/// The lowest ticket of a task without that priority.
-const FIRST_ORDINARY_TICKET: Ticket = 1 << 63;
 const MAX_WAKEUPS_PER_SLICE: usize = 64;
 
 tokio::task_local! {
@@ -76,22 +72,25 @@ impl CpuScheduler {
     pub async fn run_task<F: Future>(
         &self,
         connection: &Arc<Connection>,
-        is_connection_task: bool,
         task: F,
     ) -> Option<F::Output> {
-        let mut priority_time = if is_connection_task { PRIORITY_TIME } else { Duration::ZERO };
         let (mut task, mut waiter) = (pin!(task), Waiter { scheduler: self, position: None });
         let metered_task = poll_fn(|context| {
-            let client = connection.get_client();
-            ready!(waiter.poll_turn(context, &client, !priority_time.is_zero()));
+            // An address's oldest handshake runs first, because it is the next to be displaced.
+            let (client, ticket) = match connection.get_handshake_client() {
+                Some(client) => (client, Some(connection.id)),
+                None => (connection.get_client(), None),
+            };
+            ready!(waiter.poll_turn(context, &client, ticket));
             let started_at = Instant::now();
             let result =
                 CURRENT_CONNECTION.sync_scope(connection.clone(), || task.as_mut().poll(context));
             let (duration, mut state) = (started_at.elapsed(), self.state.lock());
-            priority_time = priority_time.saturating_sub(duration);
             state.used_time += duration;
             // The poll that shows a credential is charged to that account, and not to the address.
-            state.queue.charge_time(&connection.get_client(), duration);
+            let owner = connection.get_client();
+            let is_account = matches!(owner.id, ClientId::Account(_));
+            state.queue.charge_time(if is_account { &owner } else { &client }, duration);
             result
         });
         tokio::select! {
@@ -113,7 +112,7 @@ impl Waiter<'_> {
         &mut self,
         context: &Context,
         client: &Arc<Client>,
-        has_priority: bool,
+        fixed_ticket: Option<Ticket>,
     ) -> Poll<()> {
         let (mut state, position) = (self.scheduler.state.lock(), self.position.take());
         let has_turn = match &position {
@@ -123,9 +122,8 @@ impl Waiter<'_> {
         if has_turn && state.used_time < TIME_SLICE {
             return Poll::Ready(());
         }
-        let offset = if has_priority { 0 } else { FIRST_ORDINARY_TICKET };
-        let ticket =
-            position.map_or_else(|| offset + state.queue.create_ticket(), |(_, ticket)| ticket);
+        let ticket = fixed_ticket.or(position.map(|(_, ticket)| ticket));
+        let ticket = ticket.unwrap_or_else(|| state.queue.create_ticket());
         state.queue.insert_waiter(client, ticket, context.waker().clone());
         self.position = Some((client.clone(), ticket));
         self.scheduler.has_waiters.notify_one();
@@ -139,4 +137,30 @@ impl Drop for Waiter<'_> {
             self.scheduler.state.lock().queue.remove_waiter(client, *ticket);
         }
     }
+}
+
+#[tokio::test]
+async fn a_handshake_does_not_wait_for_the_requests_of_its_address_or_of_new_ones() {
+    use std::net::Ipv4Addr;
+
+    let table = super::ResourceTable::new(Default::default(), Default::default());
+    let (scheduler, order) = (Arc::new(CpuScheduler::new()), Arc::new(Mutex::new(Vec::new())));
+    // Every task waits until the dispatcher starts.
+    scheduler.state.lock().is_contended = true;
+    let mut tasks = tokio::task::JoinSet::new();
+    for (bits, is_handshake) in (0..40).map(|bits| (bits / 2, false)).chain([(0, true)]) {
+        let connection = table.add_connection(Ipv4Addr::from_bits(bits).into());
+        if !is_handshake {
+            connection.end_handshake();
+        }
+        let (scheduler, order) = (scheduler.clone(), order.clone());
+        let task = async move {
+            order.lock().push(is_handshake);
+            std::thread::sleep(TIME_SLICE);
+        };
+        tasks.spawn(async move { scheduler.run_task(&connection, task).await });
+    }
+    tokio::spawn(scheduler.run_dispatcher());
+    tasks.join_all().await;
+    assert!(order.lock()[..2].contains(&true), "{order:?}");
 }

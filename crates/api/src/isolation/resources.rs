@@ -100,10 +100,9 @@ impl ResourceTable {
         let (mut index, closed) = (self.index.lock(), CancellationToken::new());
         let client = index.get_client(ClientId::from_address(address));
         let id = index.add_connection(client.clone(), closed.clone());
-        for resource in [Resource::Connections, Resource::TransportBytes] {
-            self.enforce_limits(&mut index, &client, resource);
-        }
-        Arc::new(Connection { table: self.clone(), id, client: client.into(), closed })
+        self.enforce_all_limits(&mut index, &client);
+        let handshakes = Some(index.get_client(ClientId::from_handshake_address(address))).into();
+        Arc::new(Connection { table: self.clone(), id, client: client.into(), handshakes, closed })
     }
 
     /// Returns whether `amount` more of `resource` exceeds the limit of `client` plus `headroom`.
@@ -144,6 +143,12 @@ impl ResourceTable {
         }
     }
 
+    fn enforce_all_limits(&self, index: &mut UsageIndex, client: &Client) {
+        for resource in [Resource::Connections, Resource::Streams, Resource::TransportBytes] {
+            self.enforce_limits(index, client, resource);
+        }
+    }
+
     fn displace_connection(&self, index: &mut UsageIndex, id: ConnectionId) {
         index.close_connection(id);
         self.displaced_connections.inc();
@@ -152,8 +157,10 @@ impl ResourceTable {
 
 pub struct Connection {
     table: Arc<ResourceTable>,
-    id: ConnectionId,
+    pub(super) id: ConnectionId,
     client: Mutex<Arc<Client>>,
+    /// Pays for the CPU time until the first request, so that no request delays a credential.
+    handshakes: Mutex<Option<Arc<Client>>>,
     /// Cancelling it ends every task of the connection.
     pub closed: CancellationToken,
 }
@@ -163,21 +170,33 @@ impl Connection {
         self.client.lock().clone()
     }
 
+    /// Returns the client that pays for the connection's CPU time, unless the handshake has ended.
+    pub fn get_handshake_client(&self) -> Option<Arc<Client>> {
+        self.handshakes.lock().clone()
+    }
+
+    pub fn end_handshake(&self) {
+        self.handshakes.lock().take();
+    }
+
     /// Moves the connection, with all that it holds, to `account`.
     pub(super) fn set_account(&self, account: Account, weight: u32) {
         let mut index = self.table.index.lock();
         let client = index.get_client(ClientId::Account(account));
-        index.assign_account(account, weight, &client);
+        let previous_holder = index.assign_account(account, weight, &client);
         index.move_connection(self.id, &client);
-        for resource in [Resource::Connections, Resource::Streams, Resource::TransportBytes] {
-            self.table.enforce_limits(&mut index, &client, resource);
+        for changed_client in previous_holder.iter().chain([&client]) {
+            self.table.enforce_all_limits(&mut index, changed_client);
         }
         *self.client.lock() = client;
     }
 
     /// Moves the share of `account` to the connection's client, which must be in the same pool.
     pub(super) fn add_account(&self, account: Account, weight: u32) {
-        self.table.index.lock().assign_account(account, weight, &self.get_client());
+        let mut index = self.table.index.lock();
+        if let Some(previous_holder) = index.assign_account(account, weight, &self.get_client()) {
+            self.table.enforce_all_limits(&mut index, &previous_holder);
+        }
     }
 
     pub(super) fn has_account(&self, account: Account) -> bool {

@@ -174,18 +174,31 @@ impl UsageIndex {
         }
     }
 
-    /// Gives `client` the share of `account`, and takes it from its previous holder. So no set of
-    /// credentials is worth more than the sum of its accounts.
-    pub fn assign_account(&mut self, account: Account, weight: u32, client: &Client) {
-        if let Some((holder, old_weight)) = self.holders.insert(account, (client.id, weight)) {
-            let holder = self.clients[&holder].clone();
+    /// Gives `client` the share of `account`, and returns the holder that loses it. An account with
+    /// connections of its own keeps its share, so no set of credentials is worth more than their sum.
+    pub fn assign_account(
+        &mut self,
+        account: Account,
+        weight: u32,
+        client: &Client,
+    ) -> Option<Arc<Client>> {
+        let owner = self.clients.get(&ClientId::Account(account));
+        if owner.is_some_and(|owner| {
+            owner.id != client.id && owner.get_usage(Resource::Connections) > 0
+        }) {
+            return None;
+        }
+        let previous = self.holders.insert(account, (client.id, weight));
+        let previous = previous.map(|(holder, weight)| (self.clients[&holder].clone(), weight));
+        if let Some((holder, old_weight)) = &previous {
             holder.accounts.lock().remove(&account);
-            holder.weight.fetch_sub(old_weight.into(), Relaxed);
-            self.update_shares(&holder);
+            holder.weight.fetch_sub((*old_weight).into(), Relaxed);
+            self.update_shares(holder);
         }
         client.accounts.lock().insert(account);
         client.weight.fetch_add(weight.into(), Relaxed);
         self.update_shares(client);
+        previous.map(|(holder, _)| holder).filter(|holder| holder.id != client.id)
     }
 
     fn update_shares(&mut self, client: &Client) {

@@ -10,6 +10,7 @@ use axum::response::Response;
 use proofledger_types::api::{
     CertifiedResponse, LoadTable, MAX_SUBMIT_BYTES, MAX_SUBMIT_ITEMS, SubmitOptions, SubmitRequest,
 };
+use proofledger_types::{ChunkOpening, Evidence};
 use proofledger_validator::{Batch, BatchOutcome, PendingRequest};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -34,6 +35,10 @@ const EARLY_RESPONSE_TIMEOUT: Duration = Duration::from_millis(250);
 const EARLY_RESPONSE_POLL_INTERVAL: Duration = Duration::from_millis(8);
 /// The memory of an item's result while it is pending, and in a JSON response.
 const RESULT_BYTES_PER_ITEM: usize = 128;
+/// The memory of a decoded `merkle` opening beside its bytes, in a list with spare capacity.
+const BYTES_PER_OPENING: usize = 2 * size_of::<ChunkOpening>() + 8;
+/// Each value takes 4 bytes or more on average in the binary encoding.
+const MAX_JSON_VALUES: usize = MAX_SUBMIT_BYTES / 4;
 
 pub fn build_routes() -> OpenApiRouter<SharedState> {
     OpenApiRouter::new().routes(routes!(post_submissions)).routes(routes!(get_load))
@@ -114,6 +119,11 @@ fn admit_body(
     options: SubmitOptions,
     received_at: Instant,
 ) -> ApiResult<(PendingRequest, Vec<oneshot::Receiver<BatchOutcome>>, Reservation)> {
+    if format == Format::Json {
+        // Empty values would otherwise decode into many times the memory of the body.
+        let comma_count = bytes.iter().filter(|&&byte| byte == b',').count();
+        check_size(comma_count, MAX_JSON_VALUES, "JSON values")?;
+    }
     let request: SubmitRequest = format.decode_body(&bytes)?;
     let item_count: usize =
         request.submissions.iter().map(|submission| submission.body.count_items()).sum();
@@ -122,12 +132,22 @@ fn admit_body(
         let binary_length = borsh::object_length(&request).unwrap_or(usize::MAX);
         check_size(binary_length, MAX_SUBMIT_BYTES, "bytes in the binary encoding")?;
     }
-    let reservation = connection
-        .reserve_resource(Resource::SubmissionBytes, item_count * RESULT_BYTES_PER_ITEM)?;
+    let byte_count =
+        item_count * RESULT_BYTES_PER_ITEM + count_openings(&request) * BYTES_PER_OPENING;
+    let reservation = connection.reserve_resource(Resource::SubmissionBytes, byte_count)?;
     let phase = context.get_serving_phase();
     let is_shedding = context.sequencing.is_shedding_challenges();
     let (pending, batches) = context.admission.admit_request(request, phase, is_shedding);
     Ok((pending, submit_batches(context, batches, options, received_at.elapsed()), reservation))
+}
+
+fn count_openings(request: &SubmitRequest) -> usize {
+    let evidence = request.submissions.iter().flat_map(|signed| signed.body.iter_evidence());
+    let counts = evidence.map(|evidence| match evidence {
+        Evidence::Merkle(openings) => openings.len(),
+        Evidence::Token(_) | Evidence::Compact(_) => 0,
+    });
+    counts.sum()
 }
 
 fn submit_batches(

@@ -1,13 +1,16 @@
+use axum::body::Body;
 use futures::future::join_all;
+use futures::{StreamExt, stream};
 use hyper::client::conn::http2;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use proofledger_api::ApiConfig;
-use proofledger_types::api::BINARY_CONTENT_TYPE;
+use proofledger_types::api::{BINARY_CONTENT_TYPE, SubmitRequest};
+use proofledger_types::*;
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 
 use crate::connection::{build_request, exchange_text, wait_until};
-use crate::node::TestNode;
+use crate::node::{SEED, TestNode};
 
 const LIMIT_SCOPES: [(&str, u16, &str); 2] =
     [("", 503, "overloaded"), ("_per_client", 429, "client_limit")];
@@ -68,6 +71,39 @@ async fn a_request_body_counts_as_buffered_bytes() {
     let node = TestNode::start(setting).await;
     let reply = node.connect().await.post_body(BINARY_CONTENT_TYPE, vec![0; 101]).await;
     reply.assert_error(429, "client_limit", setting).await;
+}
+
+#[tokio::test]
+async fn the_spare_capacity_of_a_body_counts_as_buffered_bytes() {
+    // The connection, the request and the 270,000 bytes of its body would fit.
+    let setting = "max_buffered_bytes = 300000";
+    let node = TestNode::start(setting).await;
+    let chunks = stream::repeat(vec![0; 1000]).take(270).map(Ok::<_, std::io::Error>);
+    let connection = node.connect().await;
+    let reply = connection.post_body(BINARY_CONTENT_TYPE, Body::from_stream(chunks)).await;
+    reply.assert_error(503, "overloaded", setting).await;
+    let reply = connection.post_body(BINARY_CONTENT_TYPE, vec![0; 270_000]).await;
+    reply.assert_error(400, "invalid_body", "malformed").await;
+}
+
+#[tokio::test]
+async fn decoded_evidence_counts_as_buffered_bytes() {
+    let setting = "max_buffered_bytes_per_client = 2000000";
+    let node = TestNode::start(setting).await;
+    let build_body = |opening_count, opening_bytes| {
+        let evidence = Evidence::Merkle(vec![ChunkOpening(vec![0; opening_bytes]); opening_count]);
+        let (provider, challenge) = (ProviderId(0), ChallengeId(0));
+        let key = SEED.derive_provider_seed(provider).to_signing_key();
+        let body = SubmissionBody::Response { provider, challenge, evidence };
+        SubmitRequest { submissions: vec![body.sign(&node.chain, &key)], wait_for_commit: false }
+    };
+    let connection = node.connect().await;
+    connection.submit_request(&build_body(400, 1000)).await;
+    let reply = connection.post_body(BINARY_CONTENT_TYPE, encode(&build_body(100_000, 0))).await;
+    reply.assert_error(429, "client_limit", setting).await;
+    let json = serde_json::to_vec(&build_body(200_000, 0)).unwrap();
+    let reply = connection.post_body("application/json", json).await;
+    reply.assert_error(413, "body_too_large", "JSON values").await;
 }
 
 #[tokio::test]

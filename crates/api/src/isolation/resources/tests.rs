@@ -84,7 +84,7 @@ fn providers_take_back_their_pool_and_share_it_by_weight() {
 fn idle_clients_are_pruned() {
     let table = build_table("");
     (0..10_000).for_each(|bits| drop(connect_address(&table, bits)));
-    assert_eq!(table.index.lock().count_clients(), 1);
+    assert_eq!(table.index.lock().count_clients(), 2);
 }
 
 fn connect_provider(table: &Arc<ResourceTable>, provider: u32, weight: u32) -> Arc<Connection> {
@@ -160,4 +160,22 @@ fn new_connections_of_a_client_at_its_memory_limit_displace_its_largest() {
     let idle: Vec<_> = (0..200).map(|_| connect_address(&table, 1)).collect();
     assert!(largest.closed.is_cancelled());
     assert!(idle.iter().all(|connection| !connection.closed.is_cancelled()));
+}
+
+#[test]
+fn a_share_that_moves_on_leaves_no_usage_behind() {
+    let table = build_table("max_streams_per_client = 10");
+    let shared_account = Account::Provider(ProviderId(9));
+    let fill_gateway = |provider| {
+        let connection = connect_provider(&table, provider, 1);
+        connection.add_account(shared_account, 1);
+        reserve_all(&connection)
+    };
+    let held = [0, 1, 2].map(fill_gateway);
+    assert_eq!(held.each_ref().map(Vec::len), [20; 3]);
+    assert_eq!(table.index.lock().get_total(Resource::Streams), 20);
+
+    let _owner = connect_provider(&table, 9, 1);
+    assert_eq!(table.index.lock().get_total(Resource::Streams), 0);
+    assert_eq!(fill_gateway(3).len(), 10);
 }
