@@ -21,7 +21,7 @@ pub enum SessionEvent {
     /// Final: a certified receipt, a certificate, or receipts from more than 1/3 of stake, rule out a
     /// slash. If a stream gave false terms, the true challenge is learned and confirmed later.
     Confirmed { obligation: Obligation },
-    /// Final: a certificate lists it as missing, or more than 1/3 of stake answered `too_late`.
+    /// Final: a certificate lists it as missing.
     TooLate { obligation: Obligation },
     /// Final: more than 1/3 of stake rejected it, or a certificate shows that it is not owed.
     Rejected { obligation: Obligation, reason: Rejection },

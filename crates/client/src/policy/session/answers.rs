@@ -152,10 +152,10 @@ impl Session {
         let event = match result {
             ItemResult::Receipted if pending.is_counted => None,
             _ if !is_agreed => return,
-            // Validators forget old obligations, and then call even a counted one too late.
             _ if pending.is_counted => None,
+            // Validators prune old obligations, and then call even a counted one too late.
             ItemResult::Rejected { reason: Rejection::TooLate } => {
-                Some(SessionEvent::TooLate { obligation })
+                return self.set_stage(pending, Stage::AwaitingVerdict);
             }
             // The stream may have lied about the terms, so the certified ones get another attempt.
             ItemResult::Rejected { .. } if !pending.is_certified() => {

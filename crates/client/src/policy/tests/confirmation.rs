@@ -6,7 +6,7 @@ use std::time::Duration;
 use proofledger_types::*;
 
 use super::scripted::*;
-use crate::policy::{Route, Session, SessionEvent};
+use crate::policy::{Answer, Route, Session, SessionEvent};
 
 const DEADLINE_ROUND: Round = Round(PERIOD_ROUNDS);
 
@@ -174,5 +174,35 @@ fn session_proves_again_whatever_a_recovery_has_lost() {
             _ => None,
         });
         assert_eq!(opened, Some(period));
+    }
+}
+
+/// The answer to the first send is lost, and validators prune the challenge before the next one.
+#[test]
+fn verdict_decides_a_response_that_validators_call_too_late() {
+    let obligation = Obligation::Response { challenge: ChallengeId(0) };
+    for (verdict, expected_counts) in [(Verdict::Answered, (1, 0)), (Verdict::Missing, (0, 1))] {
+        let mut script = Script::new(3, 0, 1);
+        stream_challenge(&mut script, build_terms(1));
+        reject_attempts_as_too_late(&mut script);
+        script.update_session(|session, context| {
+            session.handle_verdicts(context, vec![(obligation, verdict)]);
+        });
+        reject_attempts_as_too_late(&mut script);
+        let is_too_late = |event: &&SessionEvent| matches!(event, SessionEvent::TooLate { .. });
+        let too_late_count = script.events.iter().filter(is_too_late).count();
+        assert_eq!((script.count_confirmations(), too_late_count), expected_counts, "{verdict:?}");
+    }
+}
+
+fn reject_attempts_as_too_late(script: &mut Script) {
+    for _ in 0..20 {
+        for attempt in script.take_attempts() {
+            let answer = Answer::from_rejection(api::Rejection::TooLate, 1);
+            script.update_session(|session, context| {
+                session.handle_answer(context, &attempt, answer);
+            });
+        }
+        script.advance_time(ROUND_INTERVAL);
     }
 }
