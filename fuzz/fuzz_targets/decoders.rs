@@ -5,12 +5,12 @@
 use std::sync::{Arc, LazyLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofledger_consensus::{Block, Commit, CommitState};
+use proofledger_consensus::{Block, Commit};
 use proofledger_ledger::{Executor, OrderedCommit, read_consensus_state};
 use proofledger_types::api::*;
 use proofledger_types::testnet::TestnetSeed;
 use proofledger_types::*;
-use proofledger_validator::PeerEnvelope;
+use proofledger_validator::{PeerEnvelope, SequenceState};
 use serde::de::DeserializeOwned;
 
 static GENESIS: LazyLock<(Arc<Chain>, Arc<Registry>)> = LazyLock::new(|| {
@@ -27,6 +27,14 @@ static GENESIS: LazyLock<(Arc<Chain>, Arc<Registry>)> = LazyLock::new(|| {
 /// Decodes a prefix of `bytes`, and asserts that it is the canonical encoding.
 fn decode_prefix<T: BorshDeserialize + BorshSerialize>(bytes: &[u8]) -> Option<T> {
     T::deserialize(&mut &*bytes).ok().inspect(|value| assert!(bytes.starts_with(&encode(value))))
+}
+
+/// Asserts that `bytes` is the canonical encoding of the state that it decodes to, if any.
+fn check_sequence_state(bytes: &[u8]) {
+    let epoch = GENESIS.0.genesis_epoch();
+    if let Ok(state) = SequenceState::decode(epoch, bytes) {
+        assert_eq!(state.encode(epoch), bytes);
+    }
 }
 
 fn decode_body<T: BorshDeserialize + BorshSerialize + DeserializeOwned>(bytes: &[u8]) -> Option<T> {
@@ -60,7 +68,7 @@ libfuzzer_sys::fuzz_target!(|input: (u8, &[u8])| {
         0 => _ = decode_prefix::<PeerEnvelope>(bytes),
         1 => _ = decode_prefix::<Block>(bytes).map(|block| block.verify(chain.genesis_epoch())),
         2 => _ = decode_prefix::<Commit>(bytes).map(|commit| commit.leader().round()),
-        3 => _ = read_consensus_state(bytes).and_then(|state| decode_prefix::<CommitState>(&state)),
+        3 => _ = read_consensus_state(bytes).map(|state| check_sequence_state(&state)),
         4 => _ = decode_body::<SubmitRequest>(bytes),
         5 => {
             _ = decode_body::<SubmitResponse>(bytes)

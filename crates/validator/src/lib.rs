@@ -46,6 +46,7 @@ pub use peer_budget::PeerUsage;
 pub use peer_budget::cost::estimate_answer_bytes;
 pub use recovery::RecoveryPlan;
 pub use replication::{Acknowledgement, PayloadPosition, PrefixFragment, ReplicationMessage};
+pub use sequence_state::SequenceState;
 pub use sequencer::{Effect, Sequencer, extract_votes};
 pub use startup::{Config, restore};
 pub use store::*;

@@ -7,7 +7,7 @@ use crate::streams::{OrderedPayload, PayloadOrder};
 
 /// A pure function of the commits so far.
 #[derive(Clone)]
-pub(crate) struct SequenceState {
+pub struct SequenceState {
     pub commits: CommitState,
     pub payloads: PayloadOrder,
 }
