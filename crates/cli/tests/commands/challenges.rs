@@ -35,7 +35,8 @@ async fn file_challenges(
         let outcomes = client.submit(submissions.clone()).await.unwrap();
         let identifiers = outcomes.iter().map(|outcome| match outcome.result {
             ItemResult::Filed { challenge } => Some(challenge),
-            ItemResult::Rejected { reason: Rejection::Overloaded } => None,
+            // A copy of a filed challenge gets its identifier, so a resend files nothing twice.
+            ItemResult::Rejected { reason: Rejection::Overloaded | Rejection::Undecided } => None,
             other => panic!("unexpected result {other:?}"),
         });
         match identifiers.collect() {
