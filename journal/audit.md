@@ -174,3 +174,43 @@ three wipes in turn, a wipe with a pause, and a validator that was down for 470 
 | An offer had no cause | The model. It dated a release near a deadline by the slot's lack of an owner, which lack of cover causes too. It now also looks for the offer, and reports an offer that outlives its release |
 | 8 honest responses were missed while rounds advanced for 25 s without certificates | The driver. It distrusted a censor's receipt only after a newer certified status, although guarantee 5 requires that for a stale status too. With that, the run passed, and postponed 75 rounds |
 | A provider owed a slot whose acceptance was rejected with `insufficient_collateral` (`release`, ec773c6) | The model and api.md, which called that final. The block logs show that the equivocator proposed an earlier copy again after a deposit. The model now allows that only in the period of a deposit |
+
+## Protocol version 3
+
+A model that had written none of the product extended the audit from the docs alone, and wrote this section. Every format of
+version 3 verified at the first attempt: compact trees, fragment headers, promises, checkpoint and challenge timing, and the adoption.
+It read Rust source only to explain the first two failures below, and to plant one bug.
+
+| Promise | Source | Check |
+| --- | --- | --- |
+| Covered evidence is never missed, whoever issued the receipt | guarantees 1 and 2 | `certified_receipts`. Each receipt's signatures and Merkle paths are verified on arrival, and its coverage against certified checkpoints |
+| Witnesses promise only within their limits, and an honest author's receipt covers | streams | `promises` |
+| Exactly the valid `compact` evidence counts | protocol, formats | `cheaters`, `honest_providers`. Slots are real files, and a forger inverts one pseudorandom bit of its openings |
+| A deadline passes only once it is settled, moves only later and within its limits | protocol | `deadlines`, `postponement`, `response_deadlines` |
+| A healthy network closes at the deadline, and a restart delays that by at most 40 rounds | guarantees 4 | `close_delay` |
+| No two periods share a seed; a miss names its provider | protocol | `seeds`, `verdicts` |
+| A `challenges` body is the same as its single challenges | formats | `challenges`: the first request has the one form, and retries and duplicates have the other |
+| Version 3 and `compact` start in their scheduled periods | upgrading, market | `epochs` |
+
+Not audited: `merkle` evidence, bodies with several proofs, seed derivation, the limits on new openings, loss of unsynced writes, and
+a Byzantine author that collects promises and then poisons its fragment.
+
+### Making a broken promise visible
+
+The driver used to resend whatever a status showed as uncounted 7 rounds after its receipt. That would repair a broken promise
+before any check saw it. It now never resends after an honest or covering receipt.
+
+Faults at fixed rounds seldom fell between a receipt and the listing of its fragment. A fault can now follow a certified receipt at
+once. In `crashes`, that raised the obligations that were still uncounted 16 rounds after their receipt from 19 to 96, in one run each.
+
+To test the whole chain, `crashes` ran on a binary with the planted bug `promise_is_not_restored`. It reported 74 receipted obligations
+as missing.
+
+### Failures
+
+| Failure | Cause |
+| --- | --- |
+| An honest validator rejected a valid acceptance of a certified offer as `unknown_offer`, which is final. The provider lost the slot for a period | The product. A validator that is cut off stays `ready` for about 2 s, and had not seen the offer. It now answers `future_sequence`. The same model made this fix |
+| A run had no receipt from its censor, so it did not test censorship | The driver. The censor forges certified receipts, and the client discarded the whole answer. A fifth of the requests now ask only for a plain receipt |
+| 45 wrong balances in `overload` | The driver. It compared balances of a period that opened after it had fetched the slashes |
+| epochs.md named a new version as the only cause of an epoch | The docs. Adopting `compact` is another |
