@@ -167,6 +167,11 @@ impl ChallengeQueue {
     }
 
     /// `id` must be retained.
+    pub fn is_answered(&self, id: ChallengeId) -> bool {
+        self.get_opening(id).is_answered(id)
+    }
+
+    /// `id` must be retained.
     pub fn get_slot(&self, id: ChallengeId) -> SlotId {
         self.get_opening(id).target.slot
     }

@@ -14,7 +14,7 @@ use crate::accounts::Accounts;
 use crate::challenges::{ChallengeClock, ChallengeQueue, Target};
 use crate::deadlines::Closure;
 use crate::market::Market;
-use crate::overload::{Balance, CountedProofs, Overload};
+use crate::overload::{Balance, CountedEvidence, Overload};
 use crate::payload::{Item, ParsedPayload};
 use crate::period::PeriodState;
 use crate::seed_chain::{SeedChain, SeedSchedule};
@@ -124,19 +124,22 @@ impl Ledger {
         self.state.commit = CommitSummary { index, digest, leader_round, time_ms };
         if self.epoch.config().uses_streams {
             self.state.closure.settled_round = commit.settled_round;
-            self.state.overload.start_commit(commit.is_saturated, round_count);
+            self.state.overload.start_commit(self.epoch.config(), commit, round_count);
         }
         self.add_delayed_digest();
         self.postpone_unannounced_period();
-        let mut proofs = CountedProofs::default();
+        let mut evidence = CountedEvidence::default();
         for payload in payloads {
+            let is_new_response = |item: &Item| matches!(*item, Item::Response(id) if !self.state.challenges.is_answered(id));
+            evidence.has_delayed_response |=
+                payload.is_delayed && payload.items.iter().any(is_new_response);
             let previous_count = self.accounts.proved_count();
             payload.items.iter().for_each(|item| self.apply_item(item));
             let added_count = self.accounts.proved_count() - previous_count;
-            proofs.count += u64::from(added_count);
-            proofs.has_delayed |= payload.is_delayed && added_count > 0;
+            evidence.proof_count += u64::from(added_count);
+            evidence.has_delayed_proof |= payload.is_delayed && added_count > 0;
         }
-        self.apply_overload(&proofs);
+        self.apply_overload(&evidence);
 
         let clock = self.get_challenge_clock();
         let (config, state) = (self.epoch.config(), &mut self.state);

@@ -1,16 +1,19 @@
 //! What the ledger does under overload, from protocol version 3 on: it moves deadlines and limits
 //! new openings. Validators and providers can claim overload falsely, so each effect has a limit.
+//!
+//! Clients answer saturation by sending less, so validators look idle while the backlog waits at the
+//! clients. A commit therefore also counts as saturated while that backlog drains.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofledger_types::{ChallengeRequest, ProviderId, Round};
+use proofledger_types::{ChallengeRequest, ProtocolConfig, ProviderId, Round};
 
-use crate::Ledger;
 use crate::challenges::Target;
+use crate::{Ledger, OrderedCommit};
 
 /// A period's proofs pay for this many periods of postponement in saturated commits, and for one in
 /// other commits.
 const SATURATED_CREDIT: u64 = 32;
-/// Delayed proofs start a postponement only this close to the deadline.
+/// Delayed evidence shows a backlog for this many rounds after its commit.
 const DELAY_MARGIN_ROUNDS: u64 = 10;
 /// The fraction of the limit on openings, as a divisor, that is reserved in equal shares.
 const RESERVE_DIVISOR: u64 = 4;
@@ -23,6 +26,10 @@ pub struct Overload {
     current_saturated_rounds: u64,
     /// The number of unanswered openings after the items of that commit.
     pub unsaturated_opening_count: u64,
+    /// The last round to which a backlog can extend the saturation that validators last reported.
+    drain_end_round: Round,
+    /// The first round in which the delayed evidence that last counted shows no backlog.
+    backlog_end_round: Round,
     pub balance: Balance,
 }
 
@@ -34,18 +41,29 @@ pub struct Balance {
     has_moved_deadline: bool,
 }
 
-/// The proofs that one commit counted.
+/// The evidence that one commit counted. It is delayed if its fragment `is_delayed`.
 #[derive(Default)]
-pub struct CountedProofs {
-    pub count: u64,
-    /// One of them was in a fragment that `is_delayed`.
-    pub has_delayed: bool,
+pub struct CountedEvidence {
+    pub proof_count: u64,
+    pub has_delayed_proof: bool,
+    pub has_delayed_response: bool,
 }
 
 impl Overload {
-    /// Starts a commit whose leader is `round_count` rounds above the previous one.
-    pub fn start_commit(&mut self, is_saturated: bool, round_count: u64) {
-        if is_saturated {
+    /// Starts `commit`, whose leader is `round_count` rounds above the previous one.
+    pub fn start_commit(
+        &mut self,
+        config: &ProtocolConfig,
+        commit: &OrderedCommit,
+        round_count: u64,
+    ) {
+        let leader_round = commit.leader_round;
+        if commit.is_saturated {
+            self.drain_end_round = leader_round + config.postponement_rounds;
+        }
+        let is_draining =
+            leader_round <= self.drain_end_round && leader_round < self.backlog_end_round;
+        if commit.is_saturated || is_draining {
             self.saturated_rounds += round_count;
             self.current_saturated_rounds += round_count;
         } else {
@@ -74,7 +92,7 @@ impl Ledger {
     }
 
     /// Ends the items of a commit.
-    pub(crate) fn apply_overload(&mut self, proofs: &CountedProofs) {
+    pub(crate) fn apply_overload(&mut self, evidence: &CountedEvidence) {
         if !self.epoch.config().uses_streams {
             return;
         }
@@ -82,10 +100,14 @@ impl Ledger {
             self.state.overload.unsaturated_opening_count =
                 self.state.challenges.count_open_openings();
         }
-        self.postpone_overloaded_period(proofs);
+        if evidence.has_delayed_proof || evidence.has_delayed_response {
+            self.state.overload.backlog_end_round =
+                self.state.commit.leader_round + DELAY_MARGIN_ROUNDS;
+        }
+        self.postpone_overloaded_period(evidence);
     }
 
-    fn postpone_overloaded_period(&mut self, proofs: &CountedProofs) {
+    fn postpone_overloaded_period(&mut self, evidence: &CountedEvidence) {
         let (config, deadline_round) = (self.epoch.config(), self.get_period_deadline());
         let (leader_round, is_saturated): (Round, _) =
             (self.state.commit.leader_round, self.state.overload.is_saturated());
@@ -94,10 +116,10 @@ impl Ledger {
         let round_cost = proofs_per_round * SATURATED_CREDIT;
 
         let balance = &mut self.state.overload.balance;
-        let credit = proofs.count * if is_saturated { SATURATED_CREDIT } else { 1 };
+        let credit = evidence.proof_count * if is_saturated { SATURATED_CREDIT } else { 1 };
         balance.spent_credit = balance.spent_credit.saturating_sub(credit);
         let is_near = leader_round + DELAY_MARGIN_ROUNDS > deadline_round;
-        if is_saturated || proofs.has_delayed && (is_near || balance.has_moved_deadline) {
+        if is_saturated || evidence.has_delayed_proof && (is_near || balance.has_moved_deadline) {
             let available_rounds =
                 config.postponement_rounds - balance.spent_credit.div_ceil(round_cost);
             let target_round = leader_round + config.postponement_rounds;

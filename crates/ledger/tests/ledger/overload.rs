@@ -9,10 +9,14 @@ use crate::harness::*;
 /// Returns a chain at round 11 whose period has the deadline 200, and whose one provider owes
 /// `slot_count` slots.
 fn start_period(slot_count: u32) -> Harness {
+    start_period_with_parameters(slot_count, build_parameters())
+}
+
+fn start_period_with_parameters(slot_count: u32, parameters: Parameters) -> Harness {
     let mut registry = SEED.build_registry(1, 2, (0..slot_count).map(|_| ProviderId(0)));
     registry.providers[0].collateral = Amount(1 << 40);
     registry.customers.iter_mut().for_each(|customer| customer.challenge_quota = 1000);
-    let parameters = Parameters { period_rounds: 200, ..build_parameters() };
+    let parameters = Parameters { period_rounds: 200, ..parameters };
     let mut harness = Harness::start_version(3, parameters, registry);
     harness.announce_first_period();
     harness
@@ -127,6 +131,53 @@ fn saturation_before_the_announcement_adds_nothing() {
     harness.streams.is_saturated = false;
     harness.certify_each_round(Round(90));
     assert_eq!(harness.list_missed_challenges(), [(0, Round(50))]);
+}
+
+/// Returns `saturated_rounds` after validators report saturation in round 41 only, and the commit of
+/// each of the next 150 rounds has the bodies that `build_bodies` returns for its index.
+fn count_saturated_rounds(
+    is_delayed: bool,
+    build_bodies: impl Fn(&Harness, u32) -> Option<SubmissionBody>,
+) -> u64 {
+    let parameters = Parameters { response_window_rounds: 200, ..build_parameters() };
+    let mut harness = start_period_with_parameters(200, parameters);
+    let challenges = Vec::from_iter((0..150).map(|slot| build_challenge(slot, 0, Round(40))));
+    assert_eq!(harness.file_challenges(Round(12), &challenges), 150);
+    harness.certify_each_round(Round(40));
+    harness.streams.is_delayed = is_delayed;
+    for index in 0..150 {
+        harness.streams.is_saturated = index == 0;
+        let body = build_bodies(&harness, index);
+        harness.commit_bodies(Round(41 + u64::from(index)), body.as_slice());
+    }
+    harness.get_status().saturated_rounds
+}
+
+#[test]
+fn delayed_evidence_extends_saturation_by_at_most_96_rounds() {
+    let build_response = |harness: &Harness, index: u32| Some(harness.build_response(index.into()));
+    let build_proof = |harness: &Harness, index| Some(harness.build_proofs(&[index]));
+    assert_eq!(count_saturated_rounds(true, build_response), 1 + 96);
+    assert_eq!(count_saturated_rounds(true, build_proof), 1 + 96);
+    assert_eq!(count_saturated_rounds(false, build_response), 1);
+}
+
+#[test]
+fn extended_saturation_ends_10_rounds_after_the_last_new_evidence() {
+    let build_response = |harness: &Harness, index: u32| {
+        // From index 21 on, each response is a duplicate.
+        Some(harness.build_response(index.min(20).into()))
+    };
+    assert_eq!(count_saturated_rounds(true, build_response), 20 + 10);
+}
+
+#[test]
+fn delayed_responses_start_no_saturation() {
+    let mut harness = start_with_challenges(build_parameters());
+    harness.streams.is_delayed = true;
+    harness.commit_bodies(Round(45), &[harness.build_response(0)]);
+    harness.certify_each_round(Round(60));
+    assert_eq!(harness.list_missed_challenges(), [(1, Round(50))]);
 }
 
 #[test]

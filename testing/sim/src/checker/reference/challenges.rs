@@ -161,8 +161,13 @@ impl ReferenceLedger {
         build_evidence(parameters, &terms.to_statement(content, parameters.proof_scheme))
     }
 
-    pub(super) fn apply_response(&mut self, challenge: ChallengeId, evidence: Evidence) {
-        let named @ &Challenge { miss, seed, interval_end, .. } =
+    pub(super) fn apply_response(
+        &mut self,
+        challenge: ChallengeId,
+        evidence: Evidence,
+        is_delayed: bool,
+    ) {
+        let named @ &Challenge { miss, seed, interval_end, is_answered, .. } =
             &self.challenges[challenge.to_usize()];
         let Some(seed) = seed.filter(|_| challenge.to_usize() >= self.closed_challenge_count)
         else {
@@ -177,6 +182,9 @@ impl ReferenceLedger {
         );
         statement.shared_slot = interval_end.map(|_| miss.slot);
         if evidence == build_evidence(self.epoch.parameters(), &statement) {
+            if is_delayed && !is_answered {
+                self.overload.delayed_round = Some(self.last_commit.2);
+            }
             for other in &mut self.challenges[self.closed_challenge_count..] {
                 other.is_answered |= other.get_first() == first;
             }

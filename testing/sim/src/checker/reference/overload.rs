@@ -17,10 +17,20 @@ pub struct Overload {
     pub has_postponed: bool,
     /// For each proof that the current commit has counted, whether its fragment was delayed.
     pub counted_proofs: Vec<bool>,
+    /// The leader round of the last commit in which validators reported saturation.
+    reported_round: Option<Round>,
+    /// The leader round of the last commit that counted evidence of a delayed fragment.
+    pub delayed_round: Option<Round>,
 }
 
 impl Overload {
-    pub fn start_commit(&mut self, is_saturated: bool, previous_round: Round, leader_round: Round) {
+    pub fn start_commit(&mut self, is_reported: bool, previous_round: Round, leader_round: Round) {
+        if is_reported {
+            self.reported_round = Some(leader_round);
+        }
+        let is_saturated = is_reported
+            || self.reported_round.is_some_and(|round| leader_round - round <= POSTPONEMENT_ROUNDS)
+                && self.delayed_round.is_some_and(|round| leader_round - round < 10);
         self.is_saturated = is_saturated;
         self.saturated_rounds += if is_saturated { leader_round - previous_round } else { 0 };
     }
@@ -48,6 +58,9 @@ impl ReferenceLedger {
             32 * owed_count.div_ceil(32 * self.epoch.parameters().period_rounds).max(1);
         let (overload, max_balance) = (&mut self.overload, POSTPONEMENT_ROUNDS * round_cost);
         let proofs = std::mem::take(&mut overload.counted_proofs);
+        if proofs.contains(&true) {
+            overload.delayed_round = Some(leader_round);
+        }
         let credit = proofs.len() as u64 * if is_saturated { 32 } else { 1 };
         let balance = overload.balance.get_or_insert(max_balance);
         *balance = max_balance.min(*balance + credit);

@@ -60,7 +60,7 @@ impl ReferenceLedger {
                 self.apply_proofs(period, proofs, is_delayed)
             }
             SubmissionBody::Response { challenge, evidence, .. } => {
-                self.apply_response(challenge, evidence)
+                self.apply_response(challenge, evidence, is_delayed)
             }
             SubmissionBody::Challenge { customer, slot, nonce, expiry_round } => {
                 self.file_challenge(customer, slot, nonce, expiry_round)
