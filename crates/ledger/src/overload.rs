@@ -77,6 +77,11 @@ impl Overload {
 }
 
 impl Ledger {
+    /// Returns whether the last commit counts as saturated.
+    pub fn is_saturated(&self) -> bool {
+        self.state.overload.is_saturated()
+    }
+
     /// Returns false if saturation rules out the new opening that `request` needs from `provider`.
     pub(crate) fn accepts_opening(&self, request: ChallengeRequest, provider: ProviderId) -> bool {
         let (overload, challenges) = (&self.state.overload, &self.state.challenges);

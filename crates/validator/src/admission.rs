@@ -199,10 +199,14 @@ impl Admission {
     fn shed_challenges(&self, inspections: &mut [Inspection], round: Round) -> Option<usize> {
         let (reserve, mut reserved_index) = (self.lock_reserve(), None);
         for (index, inspection) in inspections.iter_mut().enumerate() {
-            if inspection.priority != Priority::Sheddable || !inspection.is_admissible() {
+            // A flood beyond the ledger's limit must not cost signature checks either.
+            let is_admissible = inspection.is_admissible();
+            let is_limited = inspection.checks.contains(&reject(Rejection::LimitExceeded));
+            if inspection.priority != Priority::Sheddable || !(is_admissible || is_limited) {
                 continue;
             }
-            if reserved_index.is_none() && reserve.can_take(round, inspection.body) {
+            if is_admissible && reserved_index.is_none() && reserve.can_take(round, inspection.body)
+            {
                 reserved_index = Some(index);
             } else {
                 inspection.signer_key = Err(Rejection::Overloaded);

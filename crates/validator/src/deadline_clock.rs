@@ -8,6 +8,8 @@ use proofledger_types::Round;
 pub struct DeadlineClock {
     pub commit_round: Round,
     pub period_deadline: Round,
+    /// The commit counts as saturated, so it has moved deadlines.
+    pub is_saturated: bool,
     /// While it is present, own blocks announce no later protocol version.
     pub upgrade_obstacle: Option<UpgradeObstacle>,
 }
@@ -18,6 +20,7 @@ impl DeadlineClock {
         Self {
             commit_round: status.commit_round,
             period_deadline: status.deadline_round,
+            is_saturated: ledger.is_saturated(),
             upgrade_obstacle: ledger.find_upgrade_obstacle(),
         }
     }

@@ -138,8 +138,12 @@ impl<Ticket> Sequencer<Ticket> {
     }
 
     /// Returns whether admission should refuse new challenges and acceptances as overloaded.
+    ///
+    /// An idle validator also refuses them while the ledger is saturated. Otherwise new challenges
+    /// would use the capacity that the clients' backlog needs.
     pub fn is_shedding_challenges(&self, now: Duration) -> bool {
-        self.mempool.queue_delay() >= QueueDelay::SATURATED
+        self.deadline_clock.is_saturated
+            || self.mempool.queue_delay() >= QueueDelay::SATURATED
             || self.evaluation.get_delay(now) > CONGESTION_DELAY
     }
 }

@@ -117,7 +117,9 @@ impl Simulation<'_> {
 
     fn admit_request(&mut self, process: &mut Process, call: Call, wait: Duration) -> Checked {
         let (validator, local_time) = (process.id.validator, process.clock.to_local(self.now));
-        let is_shedding = process.sequencer.is_shedding_challenges(local_time);
+        // Only the ledger limits the challenges that Byzantine validators admit.
+        let is_shedding = process.sequencer.is_shedding_challenges(local_time)
+            && self.schedule.is_honest(validator);
         let (pending, batches) = process.admission.admit_request(
             call.request.clone(),
             process.sequencer.get_status().phase,
