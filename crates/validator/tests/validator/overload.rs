@@ -21,19 +21,52 @@ fn is_shedding(cluster: &Cluster) -> bool {
     results[1] == ItemResult::Rejected { reason: Rejection::Overloaded }
 }
 
-#[test]
-fn validator_with_full_windows_queues_evidence_reports_saturation_and_sheds_challenges() {
-    let network = Network::with_slot_count(&[Stake(1); 4], 20_000);
-    let mut cluster = Cluster::start(&network, 4);
+/// Returns a cluster whose first validator has queued 20,000 proofs.
+fn start_with_backlog(network: &Network) -> Cluster<'_> {
+    let mut cluster = Cluster::start(network, 4);
     for index in 0..20 {
         let body = cluster.build_proofs(index * 1000..(index + 1) * 1000);
         assert_eq!(cluster.queue_body(body), Ok(()));
     }
+    cluster
+}
+
+/// Runs until `condition` holds, and returns the acknowledgements that were not delivered.
+fn withhold_acknowledgements(
+    cluster: &mut Cluster,
+    condition: fn(&Cluster) -> bool,
+) -> Vec<Packet> {
     let mut withheld = Vec::new();
     cluster.run_until(|cluster| {
         withheld.extend(cluster.packets.extract_if(.., |packet| {
             matches!(packet.message, PeerMessage::Stream(StreamMessage::Acknowledgement(_)))
         }));
+        condition(cluster)
+    });
+    withheld
+}
+
+#[test]
+fn idle_validator_sheds_challenges_until_the_backlog_has_drained() {
+    let is_shedding =
+        |cluster: &Cluster| cluster.validators[1].sequencer.is_shedding_challenges(cluster.now);
+    let network = Network::with_slot_count(&[2, 1, 1, 1].map(Stake), 20_000);
+    let mut cluster = start_with_backlog(&network);
+    let withheld = withhold_acknowledgements(&mut cluster, is_shedding);
+    assert_eq!(cluster.validators[1].sequencer.get_status().queue_delay, QueueDelay(0));
+
+    cluster.packets.extend(withheld);
+    cluster.run_until(|cluster| cluster.get_ledger_status().proved_count == 20_000);
+    assert!(is_shedding(&cluster));
+    cluster.run_until_round(cluster.get_round() + 20);
+    assert!(!is_shedding(&cluster));
+}
+
+#[test]
+fn validator_with_full_windows_queues_evidence_reports_saturation_and_sheds_challenges() {
+    let network = Network::with_slot_count(&[Stake(1); 4], 20_000);
+    let mut cluster = start_with_backlog(&network);
+    let withheld = withhold_acknowledgements(&mut cluster, |cluster| {
         let load_table = cluster.validators[1].sequencer.get_peer_statuses();
         load_table[0].queue_delay >= Some(QueueDelay::SATURATED)
     });
