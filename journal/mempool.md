@@ -67,9 +67,7 @@ when the body is complete, or when the socket was last found empty if it has not
 | It starts in the connection | 1.68; 1.85 | 12,816; 12,270 | 0; 128 |
 | Also shed challenges while 32 of the last 63 providers set `is_delayed` (not kept) | 1.66; 1.59; 1.64 | 17,515; 18,394; 17,038 | 355; 0; 0 |
 
-**So this workload still fails in some runs.** `queue_delay` swings between 0 and its maximum. The likely cause is that clients answer a long
-delay by sending less, which moves the backlog to them. Validators then look idle and admit challenges at the full rate, and a late response,
-unlike a late proof, moves no deadline. The third row was meant to close that gap, but one of its runs missed proofs. Adding the clients' flag to `queue_delay` was
+So neither change stopped the slashes. [overload-drain.md](overload-drain.md) has their cause. Adding the clients' flag to `queue_delay` was
 not tried, because clients would shrink their windows and so keep the flag set.
 
 The two starting points were added together, so their own gains are unknown, and the runs are some commits apart. The thread's busy time

@@ -1,0 +1,53 @@
+# Draining the clients' backlog
+
+**Problem.** `workloads/overload.toml` slashed honest providers in some runs, and two patches only moved the failure
+([mempool.md](mempool.md#a-backlog-in-the-api)). The second, 58adf89, shed challenges while most recent providers set `is_delayed`.
+
+## The cause
+
+A temporary trace recorded when each obligation was built, sent and answered, and the ledger's state at each commit. Two runs of one period
+passed, but in one the slowest response took longer every second, up to 12 s. With `periods = 4` the failure was plain: 3,582 slashes, of which 350 were expected.
+
+| Observation in that run | Meaning |
+| --- | --- |
+| One provider had 2,949 of the 3,483 missed challenges | Only large providers fall behind. A majority of providers never sees it, so 58adf89 could not work |
+| The median response was sent after 0.1 s, the 99th percentile after 93 s. Each then had an answer within 2 s | The backlog is in the session's queue, before the first send |
+| With 1,000 proofs or more left, about 10 a second counted, until the period's balance ran out | Reports of saturation shrink a window to one submission. A small provider needs no more, so 2,000 of them keep validators saturated while a large one starves. This explains the missed proofs |
+| Unanswered openings rose from 12,000 to 46,000 | Every unsaturated commit resets the ledger's limit to twice their number. Validators that are idle for a moment keep admitting challenges |
+| Once the limit applied, the median time to a receipt rose from 2 s to 8 s | A challenge beyond the limit was not admissible, so it bypassed shedding and cost a signature check. This is from reading the code |
+| The generator's lag was 5.6 ms at p99 | It was not starved. In one of the passing runs it was, by 6 s |
+
+Our guess had been that challenge deadlines run while `queue_delay` is 0 between bursts. They do, but most commits of the failing run were
+saturated. Moving deadlines alone would have hidden a backlog that never shrinks.
+
+## The mechanism
+
+Saturation now ends when the backlog has drained, and until then nobody admits new work:
+
+1. A commit also counts as saturated if delayed evidence counted in the last 10 rounds, up to 96 rounds after validators last reported saturation.
+   Both numbers already belonged to the rule for periods.
+2. Every honest validator sheds challenges while its last commit counts as saturated.
+
+**Why it suffices.** During a saturation only the reserve creates obligations, so the backlog is finite, and challenge deadlines move with the
+rounds. Small providers finish first. Then validators report no queue, and a large provider's windows double with each round trip. Its evidence
+is delayed, so the saturation lasts until it has finished. If its own load saturates the validators, the 96 rounds start again. So each
+burst of challenges meets empty queues, and no backlog carries over.
+
+**What a liar gains.** Less than 1/3 of stake cannot start a saturation. A provider or an author that sets `is_delayed` falsely extends a real one by
+96 rounds at most, and the limits of 32 windows and 32 periods still hold. Each customer keeps the reserve.
+
+**What it costs.** A saturation of more than 1/3 of stake now restricts customers to the reserve at all validators, not only at the saturated ones.
+And validators idle at the end of each drain, so a lasting overload files fewer challenges.
+
+| Option | Why not |
+| --- | --- |
+| Only rule 1 | Built but not run. The failing run was saturated almost throughout, so it would have changed little |
+| A limit on each provider's unanswered openings | A cheater's friendly customer could fill it, and so shield the provider |
+| One unanswered opening per slot | It does not bound the backlog of a provider with many slots |
+| Exempt customers with few openings from shedding | The count lags by a commit, in which one customer files thousands |
+| A larger minimum window | It changes who starves, but obligations still arrive faster than evidence |
+
+No threshold could be deleted. A validator's own `queue_delay` sheds several rounds before a commit can, and the ledger's limit on openings is what
+bounds Byzantine validators. In the simulator, those now shed nothing.
+
+**Not solved.** Byzantine validators can admit challenges up to that limit. If this keeps an honest one saturated, a large provider's windows stay small.
