@@ -173,7 +173,7 @@ impl SearchState {
             && index.get_paths(key).first().is_some_and(|first| **first == *path)
     }
 
-    /// Returns false for a file that is presumed to serve an owed slot.
+    /// Returns false for a file that is presumed to serve only an owed slot.
     fn may_hold_missing_content(
         &self,
         index: &FileIndex,
@@ -189,8 +189,13 @@ impl SearchState {
             .filter(|&slot| !self.wrong_names.contains(&slot) && index.is_name_unique(slot))
             .and_then(|slot| self.owed_slots.binary_search_by_key(&slot, |owed| owed.slot).ok());
         owed_index.is_none_or(|owed_index| {
-            let key = ContentKey(self.owed_slots[owed_index].content.commitment);
-            index.get_paths(key).iter().any(|other| **other != *path)
+            let content = self.owed_slots[owed_index].content;
+            // A slot that moves to `compact` is offered with the file that serves its predecessor.
+            self.is_missing(ContentKey::from_file(ProofScheme::Compact, content))
+                || index
+                    .get_paths(ContentKey(content.commitment))
+                    .iter()
+                    .any(|other| **other != *path)
         })
     }
 
