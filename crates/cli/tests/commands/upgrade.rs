@@ -1,6 +1,6 @@
 //! Upgrades of the binary and of the protocol version.
 
-mod first_release;
+mod earlier_releases;
 mod rolling;
 mod stored_network;
 

@@ -1,11 +1,14 @@
-//! The files of a network that release 0.1.0 ran until it was killed in period 2. The script
-//! `generate` wrote them.
+//! The files of a network that an earlier release ran until it was killed in period 2. The script
+//! `generate` wrote them, with b134e3c for protocol version 1 and with 3e8063d for version 2.
 //!
 //! | Provider | Slots in period 2 | Before the kill |
 //! | --- | --- | --- |
 //! | 0 | 0 to 2, 8 (moved), 9 (assigned) | fulfilled every obligation |
 //! | 1 | 3, 4 (5 is released) | never ran, missed challenge 1 and owes challenge 3 |
 //! | 2 | 6, 7 | got receipts for both proofs and for challenge 4, which no commit holds |
+//!
+//! In version 2, no block holds those proofs either, so they count only if the witnesses keep their
+//! promises. Slot 10 is offered to provider 0, whose slots were being challenged at the kill.
 
 use std::fs::{self, File};
 use std::io::{Read, Write};
@@ -20,15 +23,17 @@ use crate::harness::{Process, WorkingDirectory, wait_until};
 
 pub struct StoredNetwork {
     pub directory: WorkingDirectory,
+    /// The protocol version in which the files were written.
+    pub version: u32,
     /// The peer port and the API port of each validator.
     sockets: [[TcpSocket; 2]; 4],
 }
 
 impl StoredNetwork {
     /// Extracts the files, and changes only the addresses in them.
-    pub fn extract() -> Self {
+    pub fn extract(version: u32) -> Self {
         let directory = WorkingDirectory::new();
-        let file = File::open("tests/commands/upgrade/network.tar.zst").unwrap();
+        let file = File::open(format!("tests/commands/upgrade/version-{version}.tar.zst")).unwrap();
         let mut archive = tar::Archive::new(zstd::Decoder::new(file).unwrap());
         archive.unpack(directory.get_path("")).unwrap();
 
@@ -47,7 +52,7 @@ impl StoredNetwork {
             sockets
         });
         files::write_json(&genesis_file, &genesis).unwrap();
-        Self { directory, sockets }
+        Self { directory, version, sockets }
     }
 
     pub fn start_validator(&self, binary: &str, index: usize) -> Process {
@@ -75,7 +80,7 @@ impl StoredNetwork {
         wait_until(|| (0..4).all(|validator| self.query_ledger(validator, field) >= minimum));
     }
 
-    /// Checks that every validator serves what release 0.1.0 served, and that its evidence verifies.
+    /// Checks that every validator serves what the old release served, and that its evidence verifies.
     pub fn assert_old_history_is_intact(&self) {
         let list_files = |name| {
             let entries = fs::read_dir(self.directory.get_path(name)).unwrap();
