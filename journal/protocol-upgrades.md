@@ -26,3 +26,19 @@ ledger then never needs the previous committee's keys.
   close, so admission now keeps the two rounds apart.
 - The simulator's reference also showed that the old epoch's last misses were slashed by the new amount.
 - A merge dropped one `#[borsh(skip)]`, which added 7 bytes to every version 1 snapshot. Only the digests computed by 0.1.0 noticed it.
+
+## Reaching version 3 from both releases
+
+**Storing a network that depends on a promise.** A receipt of version 2 can rest on witnesses alone, which forward the evidence 16 rounds later. The
+sending side of that mechanism is deleted, so only stored files can show that the promises are still kept. Killing the validators at the first receipt was not enough: the
+author signs its block within one 50 ms round, and the block then carries the evidence. The script now pauses the next leader. The other three still acknowledge fragments, but sign
+no block until the leader timeout. It then restarts the old binary and checks that the proofs have not counted 8 rounds later, so the test cannot pass through a block.
+
+**Runs with the old binaries.** Four validators, five providers with 60 `merkle` files each and four customers, all of the old release, ran until the validators got SIGKILL: at the
+first receipt of a period, and 3, 50 or 97 rounds into its 100. One provider was always offline. Another was killed too and stayed down for the rest of the period, so nothing
+could resend what it had receipts for. Each run then followed the manual to version 3 and moved a slot to `compact`.
+
+**What failed: a slot of b134e3c could not move to `compact`.** All three runs from version 1 ended with an offer that stayed pending, and none of the four from version 2 did.
+That release names files and trees by slot, so the daemon proves them without ever hashing them. To keep one lost file from causing a hash of every other, the search skips a file that is named
+after an owed slot. The replacement slot needs exactly that file. Its `compact` key follows from the old slot's digest and size, so the search now makes an exception for the one file whose key is missing.
+The existing test of the move began with a new state directory, and could not see this.
