@@ -40,3 +40,17 @@ The target for submission to commit is a p99 of 750 ms, and the runs give 900 to
 fragment, four to six rounds of 100 ms until that block commits, and 40 ms of evaluation. From opening to evaluation, p50 / p99 is 605 / 824 ms in
 Frankfurt and 774 / 1,183 ms in Tokyo. A Tokyo block needs 115 ms to reach Europe, so it misses the next round there and is
 referenced one or two rounds later. No verdict depends on this time. Shorter rounds are the remaining option, and were not tried.
+
+## Ten times the load does not hold
+
+`possession-tenfold` was shortened to a 40 s stampede and 2.7 million slots. The network ordered about 62,000 proofs and 20,000 challenges a second of the
+67,000 and 50,000 that were offered, with their responses, and rounds fell to 5.5 a second. No run was followed to its verdicts.
+
+| Guess | Evidence on one Frankfurt validator |
+| --- | --- |
+| Pacing slows the rounds for the evaluator | No: 3 of 123 proposals were held. Evaluation was 140 to 320 ms late |
+| One hot function | No: the process took 1.5 cores, 43% in evaluation and 37% in the sequencer. The largest entry was 7%, for unbatched BLAKE3 in the sequencer |
+| Messages wait in the network path | Yes: a fragment was certified after 312 ms at p50, twice the usual time. The machine's network tunnel took 1.1 of its 4 hyperthreads |
+| The receive window | Probably next: a fragment was evaluated 1.5 s after it was opened, and 2.2 s at p95. A window of 1.28 MB then allows 0.6 to 0.85 MB/s per author, and the mean need is 0.59 |
+
+I did not separate the link's rate limit from the tunnel's CPU. A larger window and batched hashing of leaves are untried.
