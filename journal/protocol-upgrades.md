@@ -42,3 +42,7 @@ could resend what it had receipts for. Each run then followed the manual to vers
 That release names files and trees by slot, so the daemon proves them without ever hashing them. To keep one lost file from causing a hash of every other, the search skips a file that is named
 after an owed slot. The replacement slot needs exactly that file. Its `compact` key follows from the old slot's digest and size, so the search now makes an exception for the one file whose key is missing.
 The existing test of the move began with a new state directory, and could not see this.
+
+After the fix, seven runs passed with no broken receipt and no slash of a running provider. Three of them also killed every validator within two rounds of each version's last deadline.
+In two, one validator stayed down from the old release until `compact` was adopted, and then caught up from its old files. One went through all three binaries, and killed 3e8063d
+as version 2 began. Each run had about 3,000 receipted obligations, so these runs check correctness and say nothing about speed.
