@@ -4,6 +4,9 @@
 //! A task on the server's threads wakes the streams, and removes each registration that it uses.
 //! A stream registers again in its own task, within its client's share of CPU time. So clients pay
 //! for all of the notifier's work in advance, and a stream that is not read costs nothing.
+//!
+//! A closing connection drops thousands of subscriptions at once, outside its client's share, so the
+//! notifier removes their registrations in steps.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
@@ -42,6 +45,8 @@ pub struct Subscriptions {
     changes: Mutex<Changes>,
     has_changes: Notify,
     registrations: Mutex<BTreeMap<(ProviderId, SubscriptionId), Arc<Subscriber>>>,
+    /// The dropped subscriptions that may still have registrations.
+    dropped: Mutex<Vec<(SubscriptionId, Vec<ProviderId>)>>,
     next_id: AtomicU64,
 }
 
@@ -63,7 +68,25 @@ impl Subscriptions {
         loop {
             self.has_changes.notified().await;
             self.notify_subscribers().await;
+            if self.remove_dropped(REGISTRATIONS_PER_STEP) {
+                self.has_changes.notify_one();
+                tokio::task::yield_now().await;
+            }
         }
+    }
+
+    /// Removes dropped subscriptions with `provider_count` providers or more. Returns false if
+    /// there were fewer.
+    fn remove_dropped(&self, mut provider_count: usize) -> bool {
+        while provider_count > 0 {
+            let Some((id, providers)) = self.dropped.lock().pop() else { return false };
+            provider_count = provider_count.saturating_sub(providers.len());
+            let mut registrations = self.registrations.lock();
+            for provider in providers {
+                registrations.remove(&(provider, id));
+            }
+        }
+        true
     }
 
     async fn notify_subscribers(&self) {
@@ -96,6 +119,8 @@ impl Subscriptions {
     }
 
     pub fn subscribe_providers(self: &Arc<Self>, providers: Vec<ProviderId>) -> Subscription {
+        // So the table never outgrows the open subscriptions' peak, even if the notifier is behind.
+        self.remove_dropped(providers.len());
         let (id, subscriber) = (self.next_id.fetch_add(1, Relaxed), Arc::default());
         let subscription = Subscription { table: self.clone(), id, subscriber, providers };
         subscription.register_providers(&subscription.providers);
@@ -103,7 +128,7 @@ impl Subscriptions {
     }
 }
 
-/// The registrations of one challenge stream. Dropping it removes them.
+/// The registrations of one challenge stream.
 pub struct Subscription {
     table: Arc<Subscriptions>,
     id: SubscriptionId,
@@ -129,10 +154,8 @@ impl Subscription {
 
 impl Drop for Subscription {
     fn drop(&mut self) {
-        let mut registrations = self.table.registrations.lock();
-        for &provider in &self.providers {
-            registrations.remove(&(provider, self.id));
-        }
+        self.table.dropped.lock().push((self.id, take(&mut self.providers)));
+        self.table.has_changes.notify_one();
     }
 }
 
@@ -156,8 +179,23 @@ mod tests {
             table.notify_subscribers().await;
             assert_eq!([&challenged, &challenged, &other].map(has_changed), [true, false, false]);
         }
-        drop((challenged, other));
-        assert!(table.registrations.lock().is_empty());
+    }
+
+    #[tokio::test]
+    async fn new_subscriptions_and_the_notifier_remove_the_dropped_ones() {
+        let table = Arc::new(Subscriptions::default());
+        let subscribe = |_| table.subscribe_providers((0..1024).map(ProviderId).collect());
+        let count_subscriptions = || table.registrations.lock().len().div_ceil(1024);
+        drop(Vec::from_iter((0..40).map(subscribe)));
+        assert_eq!(count_subscriptions(), 40);
+        let _open = Vec::from_iter((0..10).map(subscribe));
+        assert_eq!(count_subscriptions(), 40);
+        let mut notifier = Box::pin(table.clone().run_notifier());
+        let counts = [(); 3].map(|()| {
+            (&mut notifier).now_or_never();
+            count_subscriptions()
+        });
+        assert_eq!(counts, [24, 10, 10]);
     }
 
     #[tokio::test]
