@@ -301,6 +301,7 @@ impl Sender {
         transfer.answers.retain(|entry| entry.0 != attempt.validator);
         transfer.answers.push((attempt.validator, answer.results.clone()));
         if has_result(ItemResult::Receipted) {
+            // Even if the original wins: a validator could otherwise stay just faster than a copy.
             if self.copies.record_receipt(attempt.id, attempt.validator == transfer.validator) {
                 self.route.add_suspect(context, transfer.validator);
             }

@@ -35,13 +35,13 @@ impl CopyWindow {
         (self.copied.len() < self.limit).then(|| self.waiting.pop_first()).flatten()
     }
 
-    /// Records a receipt for the batch. Returns whether it shows that a copy has won.
+    /// Records a receipt for the batch. Returns whether the batch was copied.
     pub fn record_receipt(&mut self, id: BatchId, is_original: bool) -> bool {
         let was_copied = self.remove_batch(id);
         if was_copied {
             self.limit = if is_original { self.limit.div_ceil(2) } else { self.limit + 1 };
         }
-        was_copied && !is_original
+        was_copied
     }
 
     /// Returns whether the batch was copied.

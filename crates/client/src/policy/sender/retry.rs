@@ -275,9 +275,12 @@ impl Sender {
             let is_candidate = |&other: &_| {
                 self.route.is_usable(view, other) && transfer.delivery.is_untried(other)
             };
-            let idle = self.load.iter_idle(context).filter(is_candidate);
+            let idle = Vec::from_iter(self.load.iter_idle(context).filter(is_candidate));
+            let nearby = self.route.iter_nearby(view).filter(|other| idle.contains(other));
+            let target = (self.route.draw_uniformly(id, nearby))
+                .or_else(|| self.route.draw_uniformly(id, idle.iter().copied()));
             // Only once, because faulty validators can be the most numerous.
-            if let Some(target) = self.route.draw_uniformly(id, idle) {
+            if let Some(target) = target {
                 return self.send_batch(context, id, transfer, &[target]);
             }
         }

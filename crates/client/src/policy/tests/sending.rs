@@ -104,6 +104,20 @@ fn load_table_decides_the_copies_after_a_timeout() {
 }
 
 #[test]
+fn session_replaces_a_validator_that_answers_after_the_timeout_but_before_the_copy() {
+    for salt in 0..10 {
+        let mut script = Script::new(3, salt, 2);
+        let original = script.request_proofs(0..1).remove(0);
+        script.advance_time(TIMEOUT);
+        script.serve_load_tables(|other| if other == original.validator { 500 } else { 0 });
+        assert!(NEARBY.contains(&script.take_attempts()[0].validator));
+        script.certify_attempt(&original, 0);
+        script.advance_time(Duration::from_secs(11));
+        assert_ne!(script.request_proofs(1..2)[0].validator, original.validator);
+    }
+}
+
+#[test]
 fn second_load_table_exposes_a_false_overload() {
     let mut script = Script::new(3, 0, 1);
     let own = script.request_proofs(0..1)[0].validator;
