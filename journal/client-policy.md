@@ -67,6 +67,33 @@ Ten validators on one core, with 400,000 token proofs in 5 s and rounds of at le
 With 320,000 proofs in 2 s and a response window of 60 rounds, 308b928 had counted 288,000 when the run timed out at 230 s, at 21.7 sends each and
 without a slash.
 
+## A validator that is only just faster than a copy
+
+A session suspected a validator only if it lost to a copy. One that withheld its fragments answered after the timeout but before the copy, so its
+clients stayed: the p90 in Washington and Dallas was 630 to 680 ms. Now a session suspects any validator whose submission needed a copy.
+
+| `possession-byzantine` on 100 machines | Receipt p99 | Sends each |
+| --- | --- | --- |
+| Before, with 5 generators | 1,032 ms | 1.21 |
+| After, in a shortened run with 15 generators | 334 ms | 1.13 |
+
+The runs differ in more than the rule. The single copy for a busy validator now prefers a nearby one, which was not measured.
+
+## Misses that 400 seeds did not show
+
+That rule made the model with 40-round response windows fail at seed 208. It had only exposed an older fault: with 4,000 seeds and two checkpoints per
+window, 11 obligations missed without the rule and 13 with it. The window was long enough in each case that I traced. The session was waiting
+for something that less than 1/3 of stake controlled, and the fallback did not help: it starts 40 rounds after the evidence is ready, and only after a first send.
+
+| Seeds | Cause | Change |
+| --- | --- | --- |
+| 208, 680 | In version 2 the fallback pings with a load query. A faulty validator answered that all were overloaded, and nothing replaced that table for 10 s. It held back copies (208) and first sends (680) | Versions 1 and 2 ignore tables. In version 3, urgent evidence that finds no validator asks more than 1/3 of stake for tables |
+| 2349 | Five table sources in a row were silent. One wait began just before the last 16 rounds, and the rate limit dropped the wide query of the next | Any wait that reaches into those rounds asks wide, and the rate limit defers the query |
+| 7650, 10213 | The only honest validator was not eligible for first sends, as a suspect. They went one at a time through a faulty validator's window | A suspect with room is the last choice for a first send |
+
+The first two changes were made together. They also fixed seeds 3496, 3806 and 3926, which I did not trace, and left 14 misses at seeds 7650 and 10213.
+With all three, each of the two short-window tests has no miss in 12,000 seeds (575,096 obligations).
+
 ## Not solved
 
 **Starved validators still get a flood.** The aim was 1.5 sends. In an instrumented run at half the size, the fallback made 1.17 million of the

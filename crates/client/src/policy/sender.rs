@@ -93,6 +93,8 @@ pub(super) struct Sender {
     checks: BTreeSet<(ValidatorIndex, BatchId)>,
     /// The batches near their deadline, which any table of an idle network releases.
     urgent_checks: BTreeSet<BatchId>,
+    /// A batch near its deadline needs load tables from more than 1/3 of stake.
+    needs_wide_query: bool,
     next_wide_query_at: Duration,
     load: LoadView,
     uplink: Uplink,
@@ -112,6 +114,7 @@ impl Sender {
             timers: BTreeSet::new(),
             checks: BTreeSet::new(),
             urgent_checks: BTreeSet::new(),
+            needs_wide_query: false,
             next_wide_query_at: Duration::ZERO,
             load: LoadView::default(),
             uplink: Uplink::default(),
@@ -254,7 +257,12 @@ impl Sender {
                     self.load.choose_validator(context, &self.route, byte_counts, is_response);
                 choice.map(|validator| Targets::from_slice(&[validator]))
             };
-            let Some(targets) = targets else { break };
+            let Some(targets) = targets else {
+                // A false table can exclude every validator that has room.
+                self.needs_wide_query |= context.view.config().uses_streams
+                    && context.now >= self.get_urgent_time(context, &self.transfers[&id]);
+                break;
+            };
             self.update_transfer(context, id, |sender, transfer| {
                 transfer.validator = *targets.first().unwrap_or(&transfer.validator);
                 sender.send_batch(context, id, transfer, &targets);
@@ -265,9 +273,11 @@ impl Sender {
             let source = self.draw_table_source(context);
             self.actions.push(Action::QueryLoad(source));
         }
+        self.query_third_of_stake(context);
+        let query_at = self.needs_wide_query.then_some(self.next_wide_query_at);
         let retry_at = self.queue.first().map(|_| context.now + context.view.timing.round_interval);
         let timer_at = self.timers.first().map(|timer| timer.0);
-        retry_at.into_iter().chain(timer_at).min().unwrap_or(Duration::MAX)
+        [query_at, retry_at, timer_at].into_iter().flatten().min().unwrap_or(Duration::MAX)
     }
 
     pub fn retain_attempt(&mut self, attempt: &Attempt) -> bool {
@@ -342,6 +352,10 @@ impl Sender {
         source: ValidatorIndex,
         table: Arc<LoadTable>,
     ) {
+        // Before version 3 the query is only a ping, and no later table would replace a false one.
+        if !context.view.config().uses_streams {
+            return;
+        }
         self.load.record_table(context.now, source, table);
         let mut ids = BTreeSet::from_iter(self.iter_checks(source).map(|(_, id)| id));
         if !self.urgent_checks.is_empty() && self.load.is_network_idle(context) {

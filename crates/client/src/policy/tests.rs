@@ -81,12 +81,16 @@ fn collect_outcomes(simulation: &Simulation, seed: u64) -> BTreeMap<Obligation, 
     outcomes
 }
 
-/// Checks that each obligation ends with one event, which is true within the fault model.
 fn run_seeds(scenario: &Scenario) -> Summary {
     let seed_count = std::env::var("SESSION_SEED_COUNT").map_or(400, |text| text.parse().unwrap());
+    run_listed_seeds(scenario, 0..seed_count)
+}
+
+/// Checks that each obligation ends with one event, which is true within the fault model.
+fn run_listed_seeds(scenario: &Scenario, seeds: impl IntoIterator<Item = u64>) -> Summary {
     let mut summary = Summary::default();
     let (mut receipt_latencies, mut confirmation_latencies) = (Vec::new(), Vec::new());
-    for seed in 0..seed_count {
+    for seed in seeds {
         let mut simulation = Simulation::run_scenario(scenario, seed);
         // Beyond the fault model, a certificate can contradict a confirmation.
         let is_within_model = scenario.faulty_thirds <= 1;
@@ -131,6 +135,15 @@ fn byzantine_third_causes_no_miss_in_a_short_window() {
 fn byzantine_third_causes_no_miss_with_two_checkpoints_per_window() {
     let scenario = Scenario { checkpoint_interval_rounds: 20, ..SHORT_WINDOW };
     assert_eq!(run_seeds(&scenario).first_missed, None);
+}
+
+/// `journal/client-policy.md` gives the cause of each seed's miss.
+#[test]
+fn regression_seeds_cause_no_miss() {
+    assert_eq!(run_listed_seeds(&SHORT_WINDOW, [208, 7650]).first_missed, None);
+    let scenario = Scenario { checkpoint_interval_rounds: 20, ..SHORT_WINDOW };
+    let seeds = [680, 2349, 3496, 3806, 3926, 7650, 10213];
+    assert_eq!(run_listed_seeds(&scenario, seeds).first_missed, None);
 }
 
 #[test]

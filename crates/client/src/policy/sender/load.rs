@@ -184,7 +184,15 @@ impl LoadView {
         let choice = nearby
             .or_else(|| draw_from_all(AVOIDED_DELAY))
             .or_else(|| has_room(preferred).then_some(preferred))
-            .or_else(|| draw_from_all(QueueDelay::SATURATED));
+            .or_else(|| draw_from_all(QueueDelay::SATURATED))
+            // Every honest validator can be a suspect, so evidence does not wait while one has room.
+            .or_else(|| {
+                route.iter_by_stake(view, nonce).find(|&other| {
+                    !view.is_failing(other)
+                        && self.is_below(now, other, QueueDelay::SATURATED)
+                        && has_room(other)
+                })
+            });
         self.needs_refresh |= nearby.is_none() || !self.is_below(now, preferred, AVOIDED_DELAY);
         self.drawn = choice.map(|choice| (choice, BYTES_PER_DRAW.saturating_sub(byte_count)));
         self.draw_count = nonce;

@@ -119,7 +119,7 @@ impl Sender {
     }
 
     /// Returns when it becomes too late to wait for a timeout or a status, and to retry gradually.
-    fn get_urgent_time(&self, context: Context, transfer: &Transfer) -> Duration {
+    pub(super) fn get_urgent_time(&self, context: Context, transfer: &Transfer) -> Duration {
         self.get_time_before(context, transfer, URGENT_MARGIN_ROUNDS)
     }
 
@@ -212,10 +212,6 @@ impl Sender {
         if !view.config().uses_streams {
             return self.decide_retry(context, id, transfer);
         }
-        if now >= self.get_urgent_time(context, transfer) {
-            self.urgent_checks.insert(id);
-            self.query_third_of_stake(context);
-        }
         let is_drawn = transfer.check_count > 1 && transfer.check_count.is_power_of_two()
             || self.is_unresponsive(context, transfer.validator);
         let source = if is_drawn { self.draw_table_source(context) } else { transfer.validator };
@@ -226,6 +222,11 @@ impl Sender {
             + view.get_ping(source).unwrap_or_default().min(MIN_TIMEOUT)
             + self.uplink.get_queue_time();
         let timeout = timeout * transfer.check_count.div_ceil(2).min(16);
+        // `source` may never answer, so a wait that ends after the urgent time needs other sources.
+        if now + timeout >= self.get_urgent_time(context, transfer) {
+            self.urgent_checks.insert(id);
+            self.needs_wide_query = true;
+        }
         self.set_step(id, transfer, Step::Checking(source), now + timeout);
     }
 
@@ -233,10 +234,11 @@ impl Sender {
         self.load.get_window(validator).is_silent || context.view.is_failing(validator)
     }
 
-    /// One of them is honest, so false tables cannot make urgent evidence wait.
-    fn query_third_of_stake(&mut self, Context { now, view }: Context) {
-        if now >= self.next_wide_query_at {
-            self.next_wide_query_at = now + CHECK_INTERVAL;
+    /// One of them is honest, so false tables cannot make urgent evidence wait. The rate limit
+    /// defers the query instead of dropping it, because the previous one may be answered already.
+    pub(super) fn query_third_of_stake(&mut self, Context { now, view }: Context) {
+        if self.needs_wide_query && now >= self.next_wide_query_at {
+            (self.needs_wide_query, self.next_wide_query_at) = (false, now + CHECK_INTERVAL);
             let order = self.route.iter_by_stake(view, self.next_id);
             let sources = view.select_targets(order, usize::MAX, Committee::exceeds_one_third);
             self.actions.extend(sources.into_iter().map(Action::QueryLoad));
