@@ -54,3 +54,17 @@ referenced one or two rounds later. No verdict depends on this time. Shorter rou
 | The receive window | Probably next: a fragment was evaluated 1.5 s after it was opened, and 2.2 s at p95. A window of 1.28 MB then allows 0.6 to 0.85 MB/s per author, and the mean need is 0.59 |
 
 I did not separate the link's rate limit from the tunnel's CPU. A larger window and batched hashing of leaves are untried.
+
+## What version 3 costs on one machine
+
+Commits 3e8063d (version 2) and dd95518 ran alternately on 32 vCPUs without AVX-512 IFMA: `stampede.toml` with `token` proofs, 25 validators and a 17 s stampede.
+All six runs passed.
+
+| Three runs each | Version 2 | Version 3 |
+| --- | --- | --- |
+| Confirmation p99, ms | 1,413, 1,488, 1,462 | 359, 390, 349 |
+| Receipt p99, ms | 285, 290, 285 | 359, 390, 349 |
+| Commit p99, ms | 469, 480, 474 | 807, 769, 626 |
+| Cores per validator | 0.68 to 0.71 | 0.87 to 0.90 |
+
+So a client that trusted its validator now waits about 70 ms longer on such a machine, and one that did not waits a quarter of the time.

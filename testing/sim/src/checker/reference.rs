@@ -153,7 +153,8 @@ impl ReferenceLedger {
     pub fn check_record(&mut self, record: &CheckpointRecord) -> Checked<Uncounted> {
         let CheckpointRecord { checkpoint, missing, .. } = record;
         let index = checkpoint.index;
-        while self.last_commit.2 < self.get_next_checkpoint_round()
+        while (std::mem::take(&mut self.upgrades.awaits_first_commit)
+            || self.last_commit.2 < self.get_next_checkpoint_round())
             && let Some((commit, payload)) = self.unapplied_commits.pop_front()
         {
             self.apply_commit(&commit, &payload, index);

@@ -16,6 +16,8 @@ pub struct Upgrades {
     support_rounds: BTreeMap<ValidatorIndex, Round>,
     /// The successor of an epoch that has closed.
     pub next_epoch: Option<EpochDescriptor>,
+    /// A closing commit emits no further checkpoint, so the next one waits for a commit.
+    pub awaits_first_commit: bool,
 }
 
 impl ReferenceLedger {
@@ -124,6 +126,6 @@ impl ReferenceLedger {
         self.seeds.start_epoch(&epoch);
         self.announcements = Announcements::new(&epoch);
         self.epoch = epoch;
-        self.upgrades = Upgrades::default();
+        self.upgrades = Upgrades { awaits_first_commit: true, ..Upgrades::default() };
     }
 }
