@@ -5,6 +5,7 @@
 //! compression. docs/formats.md specifies the tree.
 
 mod index;
+mod summary;
 mod verifier;
 
 use std::io::{self, BufRead, BufReader, Read};
@@ -12,6 +13,7 @@ use std::io::{self, BufRead, BufReader, Read};
 use blake3::Hasher;
 
 pub use index::{IndexHeader, write_index};
+pub use summary::IndexSummary;
 pub(crate) use verifier::OpeningVerifier;
 
 use crate::Digest;

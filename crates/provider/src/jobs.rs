@@ -12,7 +12,7 @@ use anyhow::{Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_types::{Digest, ProofScheme, SlotContent, SlotId};
 
-pub use self::hash::{HashFile, HashedFile, IndexFile, IndexedFile};
+pub use self::hash::{HashFile, HashedFile, IndexFile, IndexedFile, RebuildTree};
 pub use self::sample::{FindTree, SampleFile, TreeSource};
 use crate::catalog::{Catalog, CatalogCursor, FileRecord, FileVersion};
 use crate::content_key::ContentKey;
@@ -35,7 +35,7 @@ pub fn run_named_job(name: &str, path: &Arc<Path>, job: &[u8]) -> io::Result<Vec
     }
     try_jobs!(FindTree, SampleFile, HashFile, IndexFile, ListDirectory, ReadMetadata);
     try_jobs!(ReadFingerprint, LoadSummary, StoreSummary, ReadCatalog, AppendRecord, FindSlotTrees);
-    try_jobs!(JobGroup<ReadMetadata>, JobGroup<IndexFile>);
+    try_jobs!(RebuildTree, JobGroup<ReadMetadata>, JobGroup<IndexFile>);
     #[cfg(test)]
     try_jobs!(crate::test_support::WaitForRemoval, crate::test_support::UseProcessor);
     Err(io::Error::other(format!("unknown job {name}")))
@@ -98,7 +98,7 @@ impl Job for ReadFingerprint {
     }
 }
 
-/// Returns the stored summary of a large file. Without one, it derives one from a Bao tree.
+/// Returns the stored summary of a large file. Without one, it derives one from the tree.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct LoadSummary {
     pub store: TreeStore,
@@ -115,7 +115,8 @@ impl Job for LoadSummary {
         let key = ContentKey::from_commitment(scheme, content.commitment);
         Ok(store.read_summary(key).ok().or_else(|| {
             let mut names = [TreeName::Content(key), TreeName::Slot(slot)].into_iter();
-            let summary = names.find_map(|name| store.summarize_outboard(name, content).ok())?;
+            let summary =
+                names.find_map(|name| store.summarize_tree(scheme, name, content).ok())?;
             // A read-only state directory still serves proofs.
             let _ = store.store_summary(scheme, &summary);
             Some(summary)

@@ -1,12 +1,13 @@
 //! A second source of openings for one file, small enough to stay in memory.
 //!
-//! For a large Bao tree it is one level: the hash of each *group* of chunks. Opening a chunk then
-//! reads and hashes its group. Any other tree is copied whole.
+//! For a large tree it is one level, such as the hash of each *group* of chunks. Opening a chunk then
+//! reads and hashes its group. A small tree is copied whole.
 
 use std::io::{self, Read, Seek, SeekFrom};
 
 use blake3::hazmat::ChainingValue;
 use borsh::{BorshDeserialize, BorshSerialize};
+use proofledger_types::compact::IndexSummary;
 use proofledger_types::{CHUNK_BYTES, ChunkOpening, Digest, SlotContent};
 
 use crate::outboard::{Subtree, hash_subtree};
@@ -25,12 +26,19 @@ impl Summary {
     pub fn count_bytes(&self) -> usize {
         borsh::object_length(self).expect("lengths fit in 32 bits")
     }
+
+    /// Returns the summary to keep in place of one that has all of a large `compact` index.
+    pub fn shrink_nodes(&self) -> Option<Self> {
+        let SummaryNodes::Tree(index) = &self.nodes else { return None };
+        Some(Self { nodes: SummaryNodes::Compact(IndexSummary::from_index(index)?), ..*self })
+    }
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub enum SummaryNodes {
     Tree(Vec<u8>),
     Groups(GroupHashes),
+    Compact(IndexSummary),
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]

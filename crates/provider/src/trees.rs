@@ -59,22 +59,38 @@ impl TreeStore {
     pub fn store_summary(&self, scheme: ProofScheme, summary: &Summary) -> Result<()> {
         let key = ContentKey::from_commitment(scheme, summary.content.commitment);
         if summary.content.size_bytes > MAX_SMALL_FILE_BYTES {
-            write_file(&self.get_summary_path(key), &encode(summary), true)?;
+            let bytes = encode(summary.shrink_nodes().as_ref().unwrap_or(summary));
+            write_file(&self.get_summary_path(key), &bytes, true)?;
         }
         let SummaryNodes::Tree(tree) = &summary.nodes else { return Ok(()) };
-        write_file(
-            &self.get_tree_path(TreeName::Content(key)),
-            tree,
-            scheme == ProofScheme::Compact,
-        )
+        let path = self.get_tree_path(TreeName::Content(key));
+        match scheme {
+            // Unlike a Bao tree, an index does not yield the fingerprint.
+            ProofScheme::Compact => {
+                write_file(&path, &[tree, &summary.fingerprint.0[..]].concat(), true)
+            }
+            _ => write_file(&path, tree, false),
+        }
     }
 
     pub fn read_summary(&self, key: ContentKey) -> io::Result<Summary> {
         borsh::from_slice(&read_checked_file(&self.get_summary_path(key))?)
     }
 
-    /// Reads the upper nodes of the Bao tree `name`, which is all that release 0.1 stored.
-    pub fn summarize_outboard(&self, name: TreeName, content: SlotContent) -> io::Result<Summary> {
+    /// Derives a summary from the tree `name`. Of a Bao tree it reads only the upper nodes.
+    pub fn summarize_tree(
+        &self,
+        scheme: ProofScheme,
+        name: TreeName,
+        content: SlotContent,
+    ) -> io::Result<Summary> {
+        if scheme == ProofScheme::Compact {
+            let mut index = read_checked_file(&self.get_tree_path(name))?;
+            let content = IndexHeader::read(&index[..])?.get_content();
+            let fingerprint =
+                borsh::from_slice(&index.split_off(index.len() - size_of::<Digest>()))?;
+            return Ok(Summary { content, fingerprint, nodes: SummaryNodes::Tree(index) });
+        }
         let mut groups = GroupHashes::new(content.size_bytes);
         let mut fingerprint = FingerprintBuilder::new(content.size_bytes);
         let outboard = ProgressReader(File::open(self.get_tree_path(name))?);
@@ -85,19 +101,23 @@ impl TreeStore {
         Ok(Summary { content, fingerprint, nodes })
     }
 
-    /// Reads the whole tree of the file with the digest and size `file`. Returns its content under
-    /// `scheme` if the tree is intact.
-    pub fn verify_tree(&self, scheme: ProofScheme, file: SlotContent) -> io::Result<SlotContent> {
-        let key = ContentKey::from_file(scheme, file);
+    /// Reads the whole tree of `key`, and returns its content under `scheme` if it is intact.
+    pub fn verify_tree(
+        &self,
+        scheme: ProofScheme,
+        key: ContentKey,
+        size_bytes: u64,
+    ) -> io::Result<SlotContent> {
         let path = self.get_tree_path(TreeName::Content(key));
         if scheme == ProofScheme::Compact {
             let content = IndexHeader::read(&read_checked_file(&path)?[..])?.get_content();
             let is_expected = ContentKey::from_commitment(scheme, content.commitment) == key;
             return is_expected.then_some(content).ok_or(io::ErrorKind::InvalidData.into());
         }
-        let capacity = SEGMENT_BYTES.min(file.size_bytes / 16) as usize;
+        let content = SlotContent { commitment: key.0, size_bytes };
+        let capacity = SEGMENT_BYTES.min(size_bytes / 16) as usize;
         let outboard = BufReader::with_capacity(capacity, ProgressReader(File::open(path)?));
-        visit_outboard(outboard, file, |_, _| true).map(|()| file)
+        visit_outboard(outboard, content, |_, _| true).map(|()| content)
     }
 
     /// Replaces an earlier link, but no stored tree, which an owed slot may need. It does nothing

@@ -11,7 +11,7 @@ use super::{FileKeys, NODE_BYTES, Node, NodeRange, compute_depth, count_nodes};
 use crate::SlotContent;
 
 /// The distance between two stored levels.
-const LEVEL_STRIDE: u32 = 9;
+pub(super) const LEVEL_STRIDE: u32 = 9;
 /// The nodes below one node of the next stored level.
 const GROUP_SIZE: usize = 1 << LEVEL_STRIDE;
 /// The leaves that indexing hashes together. They are 256 KiB of the file.
@@ -21,7 +21,7 @@ const FORMAT_TAG: [u8; 16] = *b"compact-index/v1";
 /// The start of an index. It holds the mask key, so an index is as confidential as its file.
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct IndexHeader {
-    keys: FileKeys,
+    pub(super) keys: FileKeys,
     root: Node,
 }
 

@@ -121,8 +121,6 @@ pub struct IndexFile {
     pub store: Option<TreeStore>,
     /// The catalog's record of the file as it is now.
     pub known: Option<FileRecord>,
-    /// The digest and size that the file should have. If present, the job fails and stores nothing for other content.
-    pub expected: Option<SlotContent>,
     /// Reads from the disk, because the page cache would hide damage there.
     pub bypasses_cache: bool,
 }
@@ -130,19 +128,21 @@ pub struct IndexFile {
 impl IndexFile {
     /// Returns a job that stores nothing.
     pub fn new(file: WirePath, scheme: ProofScheme) -> Self {
-        Self { file, scheme, store: None, known: None, expected: None, bypasses_cache: false }
+        Self { file, scheme, store: None, known: None, bypasses_cache: false }
     }
 
     /// Restores a lost tree or summary from the other one, if that is possible without the file.
     fn repair_stored_files(&self, store: &TreeStore, plain: SlotContent) -> Option<IndexedFile> {
         let (scheme, key) = (self.scheme, ContentKey::from_file(self.scheme, plain));
-        let content = store.verify_tree(scheme, plain);
+        let content = store.verify_tree(scheme, key, plain.size_bytes);
         let summary = (plain.size_bytes > MAX_SMALL_FILE_BYTES).then(|| store.read_summary(key));
         let summary = match (content, summary) {
             (Ok(content), None | Some(Ok(_))) => {
                 return Some(IndexedFile { plain, content, was_stored: true });
             }
-            (Ok(content), _) => store.summarize_outboard(TreeName::Content(key), content).ok()?,
+            (Ok(content), _) => {
+                store.summarize_tree(scheme, TreeName::Content(key), content).ok()?
+            }
             (Err(_), Some(Ok(summary @ Summary { nodes: SummaryNodes::Tree(_), .. }))) => summary,
             (Err(_), _) => return None,
         };
@@ -150,7 +150,13 @@ impl IndexFile {
         Some(IndexedFile { plain, content: summary.content, was_stored: false })
     }
 
-    fn store_file(&self, store: &TreeStore, mut reader: VersionReader) -> Result<IndexedFile> {
+    /// Fails and stores nothing if the file does not have the content `expected`.
+    fn store_file(
+        &self,
+        store: &TreeStore,
+        mut reader: VersionReader,
+        expected: Option<SlotContent>,
+    ) -> Result<IndexedFile> {
         let (version, directory) = (reader.version, store.state_directory.join(TREE_DIRECTORY));
         let describe_failure = || format!("cannot write to {}", directory.display());
         let mut outboard = None;
@@ -170,10 +176,7 @@ impl IndexFile {
             None => reader.summarize_file(self.scheme, io::empty())?,
         };
         let (content, path) = (summary.content, self.file.clone());
-        ensure!(
-            self.expected.is_none_or(|expected| expected.commitment == commitment),
-            "the file is damaged"
-        );
+        ensure!(expected.is_none_or(|expected| expected == content), "the file is damaged");
         // The daemon deletes a tree that has no record.
         let record = FileRecord { path, commitment, version };
         if self.known.as_ref() != Some(&record) {
@@ -193,7 +196,7 @@ impl Job for IndexFile {
 
     fn run(self, _: &Arc<Path>) -> Result<IndexedFile> {
         if let Some(store) = &self.store
-            && let Some(plain) = self.expected.or(self.known.as_ref().map(FileRecord::get_content))
+            && let Some(plain) = self.known.as_ref().map(FileRecord::get_content)
             && let Some(indexed) = self.repair_stored_files(store, plain)
         {
             return Ok(indexed);
@@ -204,7 +207,7 @@ impl Job for IndexFile {
             let _ = fadvise(&reader.file.0, 0, None, Advice::DontNeed);
         }
         if let Some(store) = &self.store {
-            return self.store_file(store, reader);
+            return self.store_file(store, reader, None);
         }
         let size_bytes = reader.version.size_bytes;
         let (digest, commitment) = if self.scheme == ProofScheme::Compact {
@@ -218,5 +221,26 @@ impl Job for IndexFile {
         let [plain, content] =
             [digest, commitment].map(|commitment| SlotContent { commitment, size_bytes });
         Ok(IndexedFile { plain, content, was_stored: false })
+    }
+}
+
+/// Stores the tree of `content` unless it is intact. Returns whether the file was read for that.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct RebuildTree {
+    pub store: TreeStore,
+    pub content: SlotContent,
+    pub job: IndexFile,
+}
+
+impl Job for RebuildTree {
+    type Output = bool;
+
+    fn run(self, _: &Arc<Path>) -> Result<bool> {
+        let Self { store, content, job } = self;
+        let key = ContentKey::from_commitment(job.scheme, content.commitment);
+        if store.verify_tree(job.scheme, key, content.size_bytes).is_ok() {
+            return Ok(false);
+        }
+        job.store_file(&store, VersionReader::open(&job.file)?, Some(content)).map(|_| true)
     }
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_types::compact::IndexHeader;
-use proofledger_types::{Evidence, Parameters, ProofScheme, SlotId, Statement};
+use proofledger_types::{Evidence, LeafOpenings, Parameters, ProofScheme, SlotId, Statement};
 
 use super::open_file;
 use crate::content_key::ContentKey;
@@ -96,6 +96,14 @@ impl Job for SampleFile {
                     let offsets = statement.iter_sample_offsets(parameters);
                     let openings = offsets.map(|offset| groups.open_chunk(&mut file, offset));
                     openings.collect::<io::Result<_>>().map(Evidence::Merkle)
+                }
+                SummaryNodes::Compact(level) => {
+                    let mut openings = Vec::new();
+                    let result = statement.iter_sample_leaves(parameters).try_for_each(|leaf| {
+                        let read_file = |offset, buffer: &mut _| read_at(&mut file, offset, buffer);
+                        level.append_opening(leaf, read_file, &mut openings)
+                    });
+                    result.map(|()| Evidence::Compact(LeafOpenings(openings)))
                 }
             },
         };

@@ -152,7 +152,7 @@ impl Prover {
             self.search.lock().is_needed(ContentKey::from_file(scheme, record.get_content()));
         if is_needed {
             self.store_summary(scheme, summary.clone());
-            self.restore_outboard(&record.path, summary);
+            self.rebuild_tree(scheme, &record.path, summary);
         }
         is_needed
     }

@@ -10,7 +10,7 @@ use proofledger_types::{ProofScheme, Round};
 use super::Prover;
 use crate::content_key::ContentKey;
 use crate::disk::{Demand, Job, JobClass};
-use crate::jobs::{IndexFile, StoreSummary};
+use crate::jobs::{IndexFile, RebuildTree, StoreSummary};
 use crate::summary::{Summary, SummaryNodes};
 use crate::trees::TreeName;
 use crate::wire_path::WirePath;
@@ -33,46 +33,43 @@ impl Prover {
         summary: Arc<Summary>,
     ) {
         let key = ContentKey::from_commitment(scheme, summary.content.commitment);
-        self.restore_outboard(path, &summary);
-        if matches!(summary.nodes, SummaryNodes::Groups(_)) {
+        if !matches!(summary.nodes, SummaryNodes::Tree(_)) {
+            self.rebuild_tree(scheme, path, &summary);
             self.cache_summary(key, summary);
         } else if self.restored_keys.lock().insert(key) {
             self.store_summary(scheme, summary);
         }
     }
 
-    /// Reads the file at `path` again if `summary` is only a part of its tree.
-    pub(super) fn restore_outboard(self: &Arc<Self>, path: &Arc<Path>, summary: &Summary) {
-        let (content, key) = (summary.content, ContentKey(summary.content.commitment));
-        if matches!(summary.nodes, SummaryNodes::Groups(_)) && self.restored_keys.lock().insert(key)
+    /// Reads the file at `path` again if `summary` is only a part of its tree, once per period.
+    pub(super) fn rebuild_tree(
+        self: &Arc<Self>,
+        scheme: ProofScheme,
+        path: &Arc<Path>,
+        summary: &Summary,
+    ) {
+        let (content, store) = (summary.content, self.store.clone());
+        let key = ContentKey::from_commitment(scheme, content.commitment);
+        if !self.restored_keys.lock().insert(key) || matches!(summary.nodes, SummaryNodes::Tree(_))
         {
-            let (known, store) = (self.index.lock().get_record(path).cloned(), self.store.clone());
-            let (prover, path, job) = (
-                self.clone(),
-                store.get_tree_path(TreeName::Content(key)),
-                IndexFile::new(WirePath(path.clone()), ProofScheme::Merkle),
-            );
-            let job = IndexFile { store: Some(store), known, expected: Some(content), ..job };
-            tokio::spawn(async move {
-                let _permit = prover.restore_permits.acquire().await;
-                if !prover.state_disk.is_hung() {
-                    let demand = Demand::new(JobClass::Long, Round::MAX);
-                    match prover
-                        .scheduler
-                        .acquire_worker(&path, demand)
-                        .await
-                        .call(&path, &job)
-                        .await
-                    {
-                        Ok(indexed) if indexed.was_stored => {}
-                        Ok(_) => prover.count_hashed_bytes(job.scheme, content.size_bytes),
-                        Err(error) => prover
-                            .metrics
-                            .report_state_result(Err(error).context("cannot rebuild a tree")),
-                    }
-                }
-            });
+            return;
         }
+        let (prover, tree_path) = (self.clone(), store.get_tree_path(TreeName::Content(key)));
+        let known = self.index.lock().get_record(path).cloned();
+        let job = IndexFile { known, ..IndexFile::new(WirePath(path.clone()), scheme) };
+        tokio::spawn(async move {
+            let _permit = prover.restore_permits.acquire().await;
+            if prover.state_disk.is_hung() {
+                return;
+            }
+            let demand = Demand::new(JobClass::Long, Round::MAX);
+            let mut lease = prover.scheduler.acquire_worker(&tree_path, demand).await;
+            let result = lease.call(&tree_path, &RebuildTree { store, content, job }).await;
+            if let Ok(true) = result {
+                prover.count_hashed_bytes(scheme, content.size_bytes);
+            }
+            prover.metrics.report_state_result(result.map(drop).context("cannot rebuild a tree"));
+        });
     }
 
     /// A failure is reported, and costs no proof.

@@ -41,6 +41,7 @@ impl SummaryCache {
 
 impl Prover {
     pub(super) fn cache_summary(&self, key: ContentKey, summary: Arc<Summary>) {
+        let summary = summary.shrink_nodes().map_or(summary, Arc::new);
         let cache = &mut *self.summaries.lock();
         if cache.byte_count < MAX_SUMMARY_BYTES && summary.content.size_bytes > MAX_SMALL_FILE_BYTES
         {

@@ -242,9 +242,7 @@ async fn copied_file_is_proved_without_hashing() {
         // Release 0.1 stored no summaries, and the catalog may be lost.
         for lost_name in ["", "summaries-v1", "files-v1.jsonl"] {
             let fixture = Fixture::restart_after_proof(scheme, LARGE_BYTES).await;
-            if !lost_name.is_empty()
-                && (scheme, lost_name) != (ProofScheme::Compact, "summaries-v1")
-            {
+            if !lost_name.is_empty() {
                 fs::rename(fixture.get_path("state").join(lost_name), fixture.get_path("lost"))
                     .unwrap();
             }
@@ -295,6 +293,24 @@ async fn damaged_tree_or_summary_costs_no_hash_after_a_restart() {
             assert_eq!(fixture.prover.metrics.hashed_bytes.get(), 0);
         }
     }
+}
+
+#[tokio::test]
+async fn large_compact_file_has_a_small_summary_that_replaces_its_index() {
+    let fixture = Fixture::restart_after_proof(ProofScheme::Compact, 70_000_000).await;
+    let summary_path = fixture.prover.store.get_summary_path(fixture.get_key());
+    assert!(fs::metadata(summary_path).unwrap().len() < 33_000);
+    let index = fs::read(fixture.get_tree_path()).unwrap();
+    fixture.block_rebuilds();
+    fs::remove_file(fixture.get_tree_path()).unwrap();
+    assert_eq!(fixture.prove_period(1).await, Ok(()));
+
+    fs::remove_dir_all(fixture.get_path("state")).unwrap();
+    assert_eq!(fixture.prove_period(2).await, Ok(()));
+    assert_eq!(fixture.prover.metrics.hashed_bytes.get(), 0);
+    fs::create_dir(fixture.get_path("state")).unwrap();
+    fixture.prover.restore_permits.add_permits(1);
+    wait_until(|| fs::read(fixture.get_tree_path()).is_ok_and(|bytes| bytes == index)).await;
 }
 
 #[tokio::test]

@@ -1,0 +1,93 @@
+//! One level of a large file's tree, which opens leaves without the index.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::index::LEVEL_STRIDE;
+use super::{FileKeys, IndexHeader, Node, NodeRange, compute_depth, count_nodes};
+
+/// A summary has at most 2,048 nodes, or 32 KiB. An opening reads the file below one of them.
+const LEVELS_BELOW_ROOT: u32 = 11;
+
+/// It holds the mask key, so it is as confidential as its file.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct IndexSummary {
+    keys: FileKeys,
+    level: u32,
+    nodes: Vec<Node>,
+}
+
+impl IndexSummary {
+    /// Returns `None` if `index` is no index, or no larger than its summary would be.
+    pub fn from_index(index: &[u8]) -> Option<Self> {
+        let keys = IndexHeader::read(index).ok()?.keys;
+        let level = compute_depth(keys.size_bytes).saturating_sub(LEVELS_BELOW_ROOT);
+        if level <= LEVEL_STRIDE {
+            return None;
+        }
+        let node_count = count_nodes(keys.size_bytes, LEVEL_STRIDE) as usize;
+        let nodes = index[IndexHeader::BYTES..].as_chunks().0.get(..node_count)?.to_vec();
+        let lowest = NodeRange { level: LEVEL_STRIDE, first_index: 0, nodes };
+        Some(Self { keys, level, nodes: keys.hash_to_level(lowest, level, |_| {}).nodes })
+    }
+
+    /// Appends the opening of leaf `leaf_index` to `output`. `read_file` fills its buffer with the
+    /// file's bytes at an offset. Damage to those bytes yields an invalid opening.
+    pub fn append_opening(
+        &self,
+        leaf_index: u64,
+        read_file: impl FnOnce(u64, &mut [u8]) -> io::Result<()>,
+        output: &mut Vec<u8>,
+    ) -> io::Result<()> {
+        let &Self { keys, level, .. } = self;
+        let first_leaf = leaf_index >> level << level;
+        let leaves = keys.read_leaves(first_leaf, 1 << level, read_file)?;
+        output.extend(leaves[(leaf_index - first_leaf) as usize]);
+        let mut append_sibling = |range: &NodeRange| output.extend(range.get_sibling(leaf_index));
+        keys.hash_to_level(keys.hash_leaves(first_leaf, &leaves), level, &mut append_sibling);
+        let stored = NodeRange { level, first_index: 0, nodes: self.nodes.clone() };
+        keys.hash_to_level(stored, compute_depth(keys.size_bytes), append_sibling);
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Cursor;
+
+    use super::*;
+    use crate::compact::write_index;
+
+    fn build_index(file: &[u8]) -> Vec<u8> {
+        let mut index = Cursor::new(Vec::new());
+        write_index(FileKeys::derive(file).unwrap().0, file, &mut index).unwrap();
+        index.into_inner()
+    }
+
+    fn read_from(bytes: &[u8]) -> impl Fn(u64, &mut [u8]) -> io::Result<()> {
+        |offset, buffer| io::Read::read_exact(&mut &bytes[offset as usize..], buffer)
+    }
+
+    #[test]
+    fn summary_gives_the_openings_of_the_index() {
+        let contents: Vec<_> = (0..70_000_001).map(|offset: u32| (offset % 251) as u8).collect();
+        assert!(IndexSummary::from_index(&build_index(&contents[..32 << 20])).is_none());
+        for size_bytes in [(32 << 20) + 1, 64 << 20, contents.len()] {
+            let (file, leaf_count) = (&contents[..size_bytes], count_nodes(size_bytes as u64, 0));
+            let index = build_index(file);
+            let header = IndexHeader::read(&index[..]).unwrap();
+            let summary = IndexSummary::from_index(&index).unwrap();
+            assert!(crate::encode(&summary).len() < 33_000);
+            assert!(IndexSummary::from_index(&index[..1000]).is_none());
+            for leaf in [0, 1023, 1024, 2048, leaf_count / 3, leaf_count - 2, leaf_count - 1] {
+                let (mut expected, mut actual) = (Vec::new(), Vec::new());
+                header
+                    .append_opening(leaf, read_from(file), read_from(&index), &mut expected)
+                    .unwrap();
+                summary.append_opening(leaf, read_from(file), &mut actual).unwrap();
+                assert_eq!(actual, expected, "leaf {leaf} of {size_bytes} bytes");
+            }
+        }
+    }
+}
