@@ -23,11 +23,11 @@ A request tries every copy before it starts a hash, and never waits for only tha
 ## Damaged trees
 
 The summary in memory was loaded from the tree, so after a restart a damaged tree meant reading the whole file. The summary is now a file
-too, of at most 32 KB. For `compact` it is a whole second copy of the index (0.1% of the file): keeping only the upper levels would make
-each sample read 8 MiB. Only the loss of both costs a full read. `provider index` verifies every node of every stored tree, which takes
+too, of at most 32 KB. For `compact` it was first a whole second copy of the index (0.1% of the file), because keeping only the stored upper levels
+would make each sample read 8 MiB. [The check](#independent-check) replaced that. Only the loss of both costs a full read. `provider index` verifies every node of every stored tree, which takes
 0.15 s per 1.5 GB.
 
-Summaries in memory no longer get coarser as the owed bytes grow. Above 11,000 large files, or 180 under `compact`, the rest are only on
+Summaries in memory no longer get coarser as the owed bytes grow. Above 11,000 large files, the rest are only on
 disk, and a hung state disk then costs their hash.
 
 ## One catalog for both schemes

@@ -157,3 +157,23 @@ fn file_moves_to_a_compact_slot_without_a_slash() {
     let slashes = network.collect_slashes(period + 1);
     assert!(slashes.iter().all(|slash| slash.0 == 0), "{slashes:?}");
 }
+
+#[test]
+fn schedule_upgrade_warns_of_the_slots_that_it_will_release() {
+    let network = Network::start_with(ProofScheme::Token, |config| {
+        (config.protocol_version, config.parameters.period_rounds) = (1, 36_000);
+        config.parameters.slash_amount = INITIAL_COLLATERAL / 2;
+    });
+    let (directory, missing_amount) = (&network.directory, INITIAL_COLLATERAL / 2);
+    directory.run_command(&format!("market add-collateral --provider 1 --amount {missing_amount}"));
+    let command = "market schedule-upgrade --protocol-version 2 --first-period 5 --validator 0";
+    wait_until(|| {
+        directory
+            .run_command("provider list --csv --validator 0")
+            .contains(&format!(",{missing_amount},"))
+    });
+    let output = directory.build_command(command).output().unwrap();
+    let warning = String::from_utf8(output.stderr).unwrap();
+    assert_contains(&warning, "the upgrade will release 1 slots");
+    assert_contains(&warning, &format!("provider 0 needs {missing_amount} more for 1 slots"));
+}

@@ -3,7 +3,7 @@
 use std::io::{Read, Write};
 use std::net::TcpStream;
 
-use proofledger_types::{ProofScheme, ValidatorIndex};
+use proofledger_types::{Amount, ProofScheme, ValidatorIndex, files};
 use rustix::fs::{CWD, Mode, mkfifoat};
 use rustix::process::Signal;
 
@@ -122,4 +122,23 @@ fn damaged_history_is_kept_and_rebuilt_from_the_other_validators() {
     assert!(
         std::fs::read(path.with_added_extension("damaged-1")).unwrap()[4096..] == bytes[4096..]
     );
+}
+
+/// Another chain fails the handshake exactly as another peer protocol version does.
+#[test]
+fn both_ends_of_a_connection_name_another_release_or_chain() {
+    let mut network = Network::start(ProofScheme::Token);
+    let (command, mut genesis) =
+        (network.detach_validator(), network.devnet.chain().genesis().clone());
+    genesis.parameters.slash_amount += Amount(1);
+    files::write_json(&network.devnet.get_genesis_file(), &genesis).unwrap();
+    let data_directory = network.devnet.get_validator(ValidatorIndex(3)).get_data_directory();
+    std::fs::remove_dir_all(data_directory).unwrap();
+    network.directory.run_command(&command.replacen("node", "init", 1));
+
+    let expected = "the peer runs a release with another peer protocol version";
+    let mut listener = network.directory.spawn_command(&command);
+    assert_contains(&listener.wait_for_output(expected), "refused an inbound connection");
+    let dialer_log = network.devnet.get_validator(ValidatorIndex(0)).get_log_file();
+    wait_until(|| std::fs::read_to_string(&dialer_log).unwrap().contains(expected));
 }

@@ -213,7 +213,12 @@ impl Scheduler {
     }
 
     pub fn is_hung(&self, path: &Path) -> bool {
-        self.state.lock().slow_paths.get(path).is_some_and(|slow| slow.hung_since.is_some())
+        self.get_hung_duration(path).is_some()
+    }
+
+    /// Returns for how long the calls on `path` have timed out, if the last one did.
+    pub fn get_hung_duration(&self, path: &Path) -> Option<Duration> {
+        Some(self.state.lock().slow_paths.get(path)?.hung_since?.elapsed())
     }
 
     /// Forgets the paths that had no call since the previous time.

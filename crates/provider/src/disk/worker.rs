@@ -88,10 +88,14 @@ impl<R: Seek> Seek for ProgressReader<R> {
     }
 }
 
-/// The body of the launcher, which must have no other running thread. It forks one worker for each
-/// socket that arrives on standard input.
+/// The body of the launcher. It forks one worker for each socket that arrives on standard input.
+/// Fails if the process has another thread, whose locks a fork would copy.
 #[expect(unsafe_code, reason = "a fork costs a tenth of the time and memory of an exec")]
 pub fn serve_workers() -> io::Result<()> {
+    // The test harness has a second thread, which only waits for this one.
+    if std::fs::read_dir("/proc/self/task")?.count() > 1 + usize::from(cfg!(test)) {
+        return Err(io::Error::other("serve_workers needs a process without other threads"));
+    }
     loop {
         let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
         let (mut control, flags) =
@@ -177,7 +181,14 @@ impl Worker {
     /// Completes when the process has exited. A dead block device, or a FUSE server that has taken
     /// the request, delays that indefinitely.
     pub async fn kill(mut self) {
-        let _ = process::kill_process(self.pid, Signal::KILL);
+        // The process id of a worker that has exited may belong to another process by now.
+        let result = net::send(self.socket.get_ref(), &[], net::SendFlags::NOSIGNAL);
+        if result != Err(rustix::io::Errno::PIPE) {
+            let _ = process::kill_process(self.pid, Signal::KILL);
+        }
         let _ = tokio::io::copy(&mut self.socket, &mut tokio::io::sink()).await;
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -195,13 +195,18 @@ impl Prover {
         summary: Option<Arc<Summary>>,
     ) -> Result<(Evidence, Lease), Failures> {
         let mut candidates = self.index.lock().list_candidates(request.slot, request.key);
-        candidates.sort_by_cached_key(|path| self.scheduler.is_hung(path));
+        candidates.sort_by_cached_key(|path| self.scheduler.get_hung_duration(path));
+        // A worker that cannot be killed in one copy must not keep the request from the others.
+        let exit_timeout = if candidates.len() > 1 { SEARCH_TIMEOUT } else { Duration::MAX };
         let mut failures = Vec::new();
         for path in candidates {
             if self.scheduler.is_hung(&path) {
                 self.search.lock().record_missing(request);
             }
-            self.scheduler.wait_for_exits(&path).await;
+            if timeout(exit_timeout, self.scheduler.wait_for_exits(&path)).await.is_err() {
+                failures.push((path, Failure::TimedOut));
+                continue;
+            }
             let mut lease = self.scheduler.acquire_worker(&path, demand).await;
             // Boxing keeps the many requests that wait for a worker small.
             match Box::pin(self.sample_file(&mut lease, request, &path, summary.clone())).await {

@@ -20,7 +20,7 @@ use super::Prover;
 use super::request::Request;
 use crate::catalog::{CatalogCursor, FileRecord, FileVersion};
 use crate::content_key::ContentKey;
-use crate::disk::{Demand, JobClass, JobError};
+use crate::disk::{Demand, JobClass, JobError, Scheduler};
 use crate::file_index::FileIndex;
 use crate::jobs::{
     FindSlotTrees, ListDirectory, PathKind, ReadCatalog, ReadFingerprint, ReadMetadata,
@@ -44,6 +44,8 @@ struct MissingContent {
     request: Request,
     is_owed: bool,
     since: Instant,
+    /// How long after `since` the files that serve other content are next examined.
+    full_scan_delay: Duration,
     /// `None` until its summary was looked for.
     fingerprint: Option<Option<Digest>>,
 }
@@ -94,6 +96,8 @@ struct Scan {
     keys_by_fingerprint: HashMap<(Digest, Option<OsString>), Vec<ContentKey>>,
     /// The sizes of the unknown files to hash, and whether to do that under `compact`.
     hashed_sizes: HashMap<u64, bool>,
+    /// Also examines the files that serve other content, because another file may have taken the name.
+    is_full: bool,
     /// The canonical directories that it has listed. Links can form cycles.
     visited: Mutex<HashSet<Arc<Path>>>,
 }
@@ -150,7 +154,8 @@ impl SearchState {
         let entry = self.missing.entry(request.key).or_insert_with(|| {
             *self.missing_sizes.entry(request.statement.content.size_bytes).or_default() += 1;
             let fingerprint = (!request.is_large()).then_some(None);
-            MissingContent { request, is_owed: false, since: Instant::now(), fingerprint }
+            let (since, full_scan_delay) = (Instant::now(), FINGERPRINT_SEARCH_DURATION);
+            MissingContent { request, is_owed: false, since, full_scan_delay, fingerprint }
         });
         entry.is_owed |= !request.is_acceptance;
     }
@@ -199,9 +204,9 @@ impl SearchState {
         })
     }
 
-    fn plan_scan(&self, index: &FileIndex) -> Scan {
+    fn plan_scan(&mut self, index: &FileIndex, scheduler: &Scheduler) -> Scan {
         let mut scan = Scan::default();
-        for (&key, missing) in &self.missing {
+        for (&key, missing) in &mut self.missing {
             let (statement, Some(fingerprint)) = (missing.request.statement, missing.fingerprint)
             else {
                 continue;
@@ -212,6 +217,10 @@ impl SearchState {
                     let entry = scan.keys_by_fingerprint.entry((fingerprint, name.map(Into::into)));
                     entry.or_default().push(key);
                 }
+            }
+            if missing.since.elapsed() > missing.full_scan_delay {
+                missing.full_scan_delay = 4 * missing.since.elapsed();
+                scan.is_full |= !index.get_paths(key).iter().any(|path| scheduler.is_hung(path));
             }
             if fingerprint.is_none() || missing.since.elapsed() > FINGERPRINT_SEARCH_DURATION {
                 let is_compact =
@@ -262,7 +271,7 @@ impl Prover {
                 self.search.lock().has_slot_named_trees = output == Some(true);
             }
             self.load_fingerprints().await;
-            let scan = Arc::new(self.search.lock().plan_scan(&self.index.lock()));
+            let scan = Arc::new(self.search.lock().plan_scan(&self.index.lock(), &self.scheduler));
             if !self.search.lock().missing.is_empty() {
                 for root in &self.slot_directories {
                     self.start_step(root.as_path().into(), Step::List, &scan);
@@ -352,10 +361,11 @@ impl Prover {
             {
                 search.announce_content(key, None);
             }
+            let is_suspect = search.may_hold_missing_content(&index, &entry.path, entry.slot)
+                || (scan.is_full && index.get_record(&entry.path).is_some());
             // A request or an earlier step is retrying a hung file.
-            let is_skipped = !entry.is_directory
-                && (!search.may_hold_missing_content(&index, &entry.path, entry.slot)
-                    || self.scheduler.is_hung(&entry.path));
+            let is_skipped =
+                !entry.is_directory && (!is_suspect || self.scheduler.is_hung(&entry.path));
             search.entry_count += if is_skipped { 1 } else { 2 };
             drop((index, search));
             if !is_skipped {
@@ -405,9 +415,13 @@ impl Prover {
                         .get(&path)
                         .into_iter()
                         .flat_map(|known| &known.matched_keys);
+                    // A large file that has replaced a serving one is left to its fingerprint.
+                    let is_replaced =
+                        index.get_record(&path).is_some_and(|record| record.version != version);
                     search.missing_sizes.contains_key(&size_bytes)
                         && !matched_keys.any(|&key| search.is_serving(&index, &path, key))
-                        && search.may_hold_missing_content(&index, &path, None)
+                        && (search.may_hold_missing_content(&index, &path, None)
+                            || (is_replaced && !is_large))
                 };
                 prover.hash_file(&path, scheme, demand, is_needed).await;
                 prover.search.lock().pending_hash_count -= 1;

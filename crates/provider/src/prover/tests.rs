@@ -7,6 +7,7 @@ use tempfile::TempDir;
 
 use super::*;
 use crate::catalog::CatalogCursor;
+use crate::disk::{Demand, JobClass, Lease};
 use crate::test_support::{start_scheduler, wait_until};
 use crate::trees::{MAX_SMALL_FILE_BYTES, TreeName};
 
@@ -100,6 +101,13 @@ impl Fixture {
 
     async fn prove_period(&self, period: Period) -> Result<(), String> {
         self.build_evidence(period, false).await
+    }
+
+    /// No large file is hashed until the result is dropped.
+    async fn take_long_workers(&self) -> Vec<Lease> {
+        let (path, demand) = (Path::new("").into(), Demand::new(JobClass::Long, Round(0)));
+        let leases = (0..8).map(|_| self.prover.scheduler.acquire_worker(&path, demand));
+        futures::future::join_all(leases).await
     }
 
     /// Keeps the job that rebuilds trees from hashing anything.
@@ -237,6 +245,23 @@ async fn large_file_is_hashed_once_without_a_state_directory_and_gets_its_tree_l
 }
 
 #[tokio::test]
+async fn only_a_long_job_hashes_a_large_file() {
+    let fixture = Fixture::new(ProofScheme::Merkle, MAX_SMALL_FILE_BYTES as usize + 1);
+    let leases = fixture.take_long_workers().await;
+    let wait_for_hash =
+        wait_until(|| fixture.prover.hashes.lock().is_running(&fixture.get_path("slots/7")));
+    let mut proof = Box::pin(fixture.prove_period(0));
+    tokio::select! {
+        result = &mut proof => panic!("the request ended without a long job: {result:?}"),
+        () = wait_for_hash => {}
+    }
+    assert!(tokio::time::timeout(Duration::from_secs(1), &mut proof).await.is_err());
+    assert_eq!(fixture.prover.metrics.hashed_bytes.get(), 0);
+    drop(leases);
+    assert_eq!(proof.await, Ok(()));
+}
+
+#[tokio::test]
 async fn copied_file_is_proved_without_hashing() {
     for scheme in SCHEMES {
         // Release 0.1 stored no summaries, and the catalog may be lost.
@@ -259,15 +284,31 @@ async fn copied_file_is_proved_without_hashing() {
 async fn intact_copy_is_used_while_the_hash_of_a_damaged_one_waits() {
     for scheme in SCHEMES {
         let fixture = Fixture::restart_after_proof(scheme, LARGE_BYTES).await;
-        let (path, mut leases) = (Path::new("").into(), Vec::new());
-        for _ in 0..8 {
-            let demand = crate::disk::Demand::new(crate::disk::JobClass::Long, Round(0));
-            leases.push(fixture.prover.scheduler.acquire_worker(&path, demand).await);
-        }
+        let _leases = fixture.take_long_workers().await;
         for (name, contents) in [("7", &vec![0; LARGE_BYTES]), ("copy", &fixture.contents)] {
             fs::write(fixture.get_path("slots").join(name), contents).unwrap();
         }
         assert_eq!(fixture.prove_period(1).await, Ok(()));
+    }
+}
+
+/// The intact copy has timed out too, as it does while its disk spins up.
+#[tokio::test]
+async fn worker_that_cannot_be_killed_in_one_copy_blocks_no_other_copy() {
+    for is_intact_copy_earlier in [false, true] {
+        let fixture = Fixture::new(ProofScheme::Merkle, 50_000);
+        let [intact, dead] = ["slots/7", "dead-disk/7"].map(|name| fixture.get_path(name).into());
+        for path in [&intact, &dead] {
+            fixture.prover.index.lock().insert_path(fixture.get_key(), path);
+        }
+        let scheduler = &fixture.prover.scheduler;
+        if is_intact_copy_earlier {
+            scheduler.simulate_timeout(&intact);
+        }
+        let _worker = scheduler.simulate_timeout(&dead);
+        scheduler.simulate_timeout(&intact);
+        let result = tokio::time::timeout(Duration::from_secs(120), fixture.prove_period(0)).await;
+        assert_eq!(result, Ok(Ok(())));
     }
 }
 

@@ -53,6 +53,49 @@ fn files_that_move_to_another_disk_cost_no_deadline() {
     }
 }
 
+/// The other slot has its proof, so no request shows that its file has been replaced.
+#[test]
+fn file_that_takes_the_name_of_a_proved_file_answers_its_challenge() {
+    for (scheme, size_bytes) in
+        SCHEMES.into_iter().flat_map(|scheme| [(scheme, 20_000), (scheme, 4_000_000)])
+    {
+        let files = (0..2).map(|slot| {
+            let contents = generate_large_contents(slot)[slot as usize..size_bytes].to_vec();
+            (ProviderId(0), format!("slots-0/faulty/{slot}.tar"), contents)
+        });
+        let network = start_network_of_files(files, scheme, |parameters| {
+            (parameters.period_rounds, parameters.response_window_rounds) = (36_000, 300);
+        });
+        let get_path = |name| network.directory.get_path(&format!("slots-0/faulty/{name}.tar"));
+        fs::create_dir(network.directory.get_path("intact")).unwrap();
+        index_files(&network);
+        network.directory.write_file("stop-long-reads", "");
+        let mut agent = start_agent(&network);
+        agent.wait_for_output("confirms every proof");
+        for (from, to) in [(1, 2), (0, 1), (2, 0)] {
+            fs::rename(get_path(from), get_path(to)).unwrap();
+        }
+        assert_challenge_is_answered(&network, 0);
+    }
+}
+
+/// The first certificate is late, which moves the deadline from round 160 to about round 280.
+#[test]
+fn file_that_returns_while_the_deadline_is_postponed_is_proved() {
+    let network = Network::start_with(ProofScheme::Compact, |config| {
+        config.parameters.checkpoint_interval_rounds = 140;
+    });
+    let directory = &network.directory;
+    fs::remove_file(directory.get_path("slots-0/1")).unwrap();
+    let mut agent = network.start_agent(0, "");
+    agent.wait_for_output("found no file");
+    wait_until(|| {
+        directory.query_json("status --validator 0")["ledger"]["commit_round"].as_u64() > Some(180)
+    });
+    directory.write_file("slots-0/restored", generate_contents(1));
+    assert_eq!(list_missing_slots(&network, 0), [3, 4, 5]);
+}
+
 #[test]
 fn damaged_copies_and_trees_cost_no_deadline() {
     for scheme in SCHEMES {

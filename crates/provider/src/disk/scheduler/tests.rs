@@ -16,6 +16,15 @@ impl Outage {
     }
 }
 
+impl Scheduler {
+    /// Records that a call on `path` has timed out. Its worker exits when the result is dropped.
+    pub fn simulate_timeout(&self, path: &Arc<Path>) -> impl Sized + use<> {
+        let mut state = self.state.lock();
+        state.record_call(path, MIN_TIMEOUT, Some(Instant::now()));
+        state.slow_paths[path].killed_workers.subscribe()
+    }
+}
+
 fn start_jobs(
     scheduler: &Arc<Scheduler>,
     class: JobClass,
@@ -93,6 +102,22 @@ async fn hung_files_take_few_workers_in_every_layout_and_in_successive_outages()
             assert_eq!(jobs.join_all().await.len(), 3000);
         }
     }
+}
+
+#[tokio::test]
+async fn file_that_was_slow_gets_its_worker_after_the_others() {
+    let (scheduler, demand) = (start_scheduler(), Demand::new(JobClass::Long, Round(0)));
+    let [slow, fast, other]: [Arc<Path>; 3] =
+        ["/slow", "/fast", "/other"].map(|name| Path::new(name).into());
+    let mut leases = Vec::new();
+    for _ in 0..LANES[JobClass::Long as usize].0 {
+        leases.push(scheduler.acquire_worker(&other, demand).await);
+    }
+    leases[0].call(&slow, &UseProcessor(500)).await.unwrap();
+    let mut waiting = [&slow, &fast].map(|path| Box::pin(scheduler.acquire_worker(path, demand)));
+    assert!(futures::poll!(futures::future::select_all(&mut waiting)).is_pending());
+    leases.pop();
+    assert_eq!(futures::future::select_all(waiting).await.1, 1);
 }
 
 #[tokio::test]
