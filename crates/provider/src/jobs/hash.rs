@@ -25,6 +25,8 @@ use crate::trees::{
 use crate::wire_path::WirePath;
 
 const MODIFIED_MESSAGE: &str = "the file changed while it was read";
+/// A sample may wait behind one read of each hash on its disk. Readahead keeps the throughput.
+const MAX_READ_BYTES: usize = 64 << 10;
 
 /// Reads one version of a file. It fails at the first read after a change, so a file that is still
 /// being written costs little.
@@ -74,7 +76,8 @@ impl VersionReader {
 
 impl Read for VersionReader {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let byte_count = self.file.read(buffer)?;
+        let max_count = buffer.len().min(MAX_READ_BYTES);
+        let byte_count = self.file.read(&mut buffer[..max_count])?;
         let is_unchanged = FileVersion::from(&self.file.0.metadata()?) == self.version;
         is_unchanged.then_some(byte_count).ok_or_else(|| io::Error::other(MODIFIED_MESSAGE))
     }
@@ -243,4 +246,12 @@ impl Job for RebuildTree {
         }
         job.store_file(&store, VersionReader::open(&job.file)?, Some(content)).map(|_| true)
     }
+}
+
+#[test]
+fn hash_reads_little_at_a_time() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    file.as_file().set_len(1 << 20).unwrap();
+    let mut reader = VersionReader::open(file.path()).unwrap();
+    assert_eq!(reader.read(&mut vec![0; 1 << 20]).unwrap(), MAX_READ_BYTES);
 }

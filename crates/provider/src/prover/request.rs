@@ -80,6 +80,8 @@ enum Failure {
     TimedOut,
     /// Only hashing this version of the file can give evidence, or show why it gives none.
     NeedsHash(FileVersion),
+    /// The summary shows damage in this version of a large file. A hash only names the cause.
+    Damaged(FileVersion),
     Wrong(String),
 }
 
@@ -102,7 +104,7 @@ impl Prover {
     ) -> Result<(Evidence, Lease), String> {
         let mut changes = self.search.lock().watch_content(request.key);
         let first_demand = Demand::new(JobClass::Short, request.deadline_round);
-        let (mut demand, mut has_waited) = (first_demand, false);
+        let (mut demand, mut has_waited, mut has_searched) = (first_demand, false, false);
         loop {
             let summary = changes.borrow_and_update().clone();
             let failures = tokio::select! {
@@ -117,10 +119,13 @@ impl Prover {
             };
             self.search.lock().record_missing(&request);
             let (mut messages, mut hashed_paths, mut is_hung) = (Vec::new(), Vec::new(), false);
+            let mut needs_search = false;
             for (path, failure) in failures {
                 match failure {
                     Failure::TimedOut => is_hung = true,
-                    Failure::NeedsHash(version) => {
+                    // Its hash would take the disk from the search for an intact copy.
+                    Failure::Damaged(_) if !has_searched => needs_search = true,
+                    Failure::NeedsHash(version) | Failure::Damaged(version) => {
                         let cause = self.explain_mismatch(&request, &path, version);
                         if (cause.is_none() || !has_waited)
                             && self.start_hash(&path, version, &request)
@@ -146,7 +151,10 @@ impl Prover {
             let started_at = Instant::now();
             while timeout(SEARCH_TIMEOUT, changes.changed()).await.is_err() {
                 let is_scanning = self.is_searching();
-                if !hashed_paths.is_empty() {
+                if needs_search {
+                    has_searched = true;
+                    break;
+                } else if !hashed_paths.is_empty() {
                     if !hashed_paths.iter().all(|path| self.hashes.lock().is_running(path)) {
                         break;
                     }
@@ -278,6 +286,8 @@ impl Prover {
             {
                 self.restore_tree(statement.scheme, path, summary);
                 return Ok(evidence);
+            } else if request.is_large() {
+                return Err(Failure::Damaged(version));
             }
         }
         self.hash_and_sample(lease, request, path, version).await

@@ -292,6 +292,19 @@ async fn intact_copy_is_used_while_the_hash_of_a_damaged_one_waits() {
     }
 }
 
+#[tokio::test]
+async fn damaged_file_is_hashed_only_after_the_search_for_a_copy() {
+    let fixture = Fixture::restart_after_proof(ProofScheme::Merkle, LARGE_BYTES).await;
+    fs::write(fixture.get_path("slots/7"), vec![0; LARGE_BYTES]).unwrap();
+    let started_at = std::time::Instant::now();
+    let wait_for_hash = async {
+        wait_until(|| fixture.prover.metrics.hashed_bytes.get() > 0).await;
+        assert!(started_at.elapsed() >= Duration::from_secs(1));
+    };
+    let (result, ()) = tokio::join!(fixture.prove_period(1), wait_for_hash);
+    assert!(result.unwrap_err().contains("the file has digest"));
+}
+
 /// The intact copy has timed out too, as it does while its disk spins up.
 #[tokio::test]
 async fn worker_that_cannot_be_killed_in_one_copy_blocks_no_other_copy() {
