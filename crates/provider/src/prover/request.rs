@@ -119,7 +119,7 @@ impl Prover {
             };
             self.search.lock().record_missing(&request);
             let (mut messages, mut hashed_paths, mut is_hung) = (Vec::new(), Vec::new(), false);
-            let mut needs_search = false;
+            let (mut needs_search, has_candidates) = (false, !failures.is_empty());
             for (path, failure) in failures {
                 match failure {
                     Failure::TimedOut => is_hung = true,
@@ -146,6 +146,9 @@ impl Prover {
                     self.state_disk.wait_for_probe().await;
                 }
                 continue;
+            }
+            if has_candidates {
+                self.search.lock().request_full_scans(request.key);
             }
             (demand, has_waited) = (first_demand, has_waited || !hashed_paths.is_empty());
             let started_at = Instant::now();

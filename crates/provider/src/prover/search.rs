@@ -20,7 +20,7 @@ use super::Prover;
 use super::request::Request;
 use crate::catalog::{CatalogCursor, FileRecord, FileVersion};
 use crate::content_key::ContentKey;
-use crate::disk::{Demand, JobClass, JobError, Scheduler};
+use crate::disk::{Demand, JobClass, JobError};
 use crate::file_index::FileIndex;
 use crate::jobs::{
     FindSlotTrees, ListDirectory, PathKind, ReadCatalog, ReadFingerprint, ReadMetadata,
@@ -44,8 +44,9 @@ struct MissingContent {
     request: Request,
     is_owed: bool,
     since: Instant,
-    /// How long after `since` the files that serve other content are next examined.
-    full_scan_delay: Duration,
+    /// How long after `since` the files that serve other content are next examined. `None` until
+    /// every known file has turned out absent or wrong.
+    full_scan_delay: Option<Duration>,
     /// `None` until its summary was looked for.
     fingerprint: Option<Option<Digest>>,
 }
@@ -154,10 +155,16 @@ impl SearchState {
         let entry = self.missing.entry(request.key).or_insert_with(|| {
             *self.missing_sizes.entry(request.statement.content.size_bytes).or_default() += 1;
             let fingerprint = (!request.is_large()).then_some(None);
-            let (since, full_scan_delay) = (Instant::now(), FINGERPRINT_SEARCH_DURATION);
+            let (since, full_scan_delay) = (Instant::now(), None);
             MissingContent { request, is_owed: false, since, full_scan_delay, fingerprint }
         });
         entry.is_owed |= !request.is_acceptance;
+    }
+
+    pub fn request_full_scans(&mut self, key: ContentKey) {
+        if let Some(missing) = self.missing.get_mut(&key) {
+            missing.full_scan_delay.get_or_insert(FINGERPRINT_SEARCH_DURATION);
+        }
     }
 
     pub fn report_failure(&self, path: &Path, error: &JobError) {
@@ -204,7 +211,7 @@ impl SearchState {
         })
     }
 
-    fn plan_scan(&mut self, index: &FileIndex, scheduler: &Scheduler) -> Scan {
+    fn plan_scan(&mut self, index: &FileIndex) -> Scan {
         let mut scan = Scan::default();
         for (&key, missing) in &mut self.missing {
             let (statement, Some(fingerprint)) = (missing.request.statement, missing.fingerprint)
@@ -218,9 +225,8 @@ impl SearchState {
                     entry.or_default().push(key);
                 }
             }
-            if missing.since.elapsed() > missing.full_scan_delay {
-                missing.full_scan_delay = 4 * missing.since.elapsed();
-                scan.is_full |= !index.get_paths(key).iter().any(|path| scheduler.is_hung(path));
+            if missing.full_scan_delay.is_some_and(|delay| missing.since.elapsed() > delay) {
+                (missing.full_scan_delay, scan.is_full) = (Some(4 * missing.since.elapsed()), true);
             }
             if fingerprint.is_none() || missing.since.elapsed() > FINGERPRINT_SEARCH_DURATION {
                 let is_compact =
@@ -271,7 +277,7 @@ impl Prover {
                 self.search.lock().has_slot_named_trees = output == Some(true);
             }
             self.load_fingerprints().await;
-            let scan = Arc::new(self.search.lock().plan_scan(&self.index.lock(), &self.scheduler));
+            let scan = Arc::new(self.search.lock().plan_scan(&self.index.lock()));
             if !self.search.lock().missing.is_empty() {
                 for root in &self.slot_directories {
                     self.start_step(root.as_path().into(), Step::List, &scan);
