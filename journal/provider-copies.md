@@ -60,3 +60,30 @@ hashes 16 chunks per SIMD call and writes each node once. A property test compar
 The worst gap on small files was not hashing. A second `index` of 30,000 numbered files took 54 s in 3e8063d and 61 s here, on a busy
 disk, because it replaced every link in `trees-v1`. It now keeps the links that are right. With that and
 [groups of files](provider-workers.md#results), 60,000 files take 3.2 s.
+
+## Independent check
+
+A model that had written none of this read the code, and ran variants under both schemes: six files of 12 MiB, periods of 7 s, and one
+disk of 4 MiB/s that all workers share. Sharing matters: a throttle in a static variable of a preloaded library gives each forked worker a
+disk of its own. Each figure is a single run on a busy machine.
+
+| Variant | Intact slots slashed in three periods, of 6 | Cause | Change, after which none is slashed |
+| --- | --- | --- | --- |
+| `compact`, summaries lost, files moved | 6, 6, 6 | Only the summary had the fingerprint, and the unit test skipped this combination | The stored index ends with the fingerprint |
+| `merkle`, trees damaged, files moved | 0, 4, 4 | Each read of a sample waited behind 256 KiB of each of two rebuilds | Hashes read 64 KiB at a time |
+| Three damaged copies and an intact one | 5, 5, 5 under `merkle`; 5, 2, 2 under `compact` | Hashes of the damaged copies, which only name the cause, took the disk from the search | The smaller reads, and such a hash first waits for the search. They were not measured apart |
+| Two files of 48 MiB swap names after their proofs, then a challenge | The challenge was missed | The search skipped the file that it believed to serve the other slot | Once a known file has proved wrong, scans at growing intervals examine serving files too |
+
+Plain moves, a lost catalog, lost trees, and trees and summaries that are damaged while the daemon runs cost nothing before either. Nor
+does a lost file beside twelve unknown ones, which was run only afterwards.
+
+- **A wrong guess.** A rotation of names, and a swap of small files, were answered before the change too: identifying one file frees the other.
+- **A regression.** The first version of the full scan also started for requests that were only queued, and the test of a hung directory
+  then found 2,350 queued jobs, above its limit of 1,820. That cause is by reading. Four runs after the correction had at most 1,783.
+- **The `compact` summary is now one level of the tree**, eleven below the root, which is computed from the index because the index does
+  not store it. It has at most 32 KiB, and a sample reads 1 MiB of a 1.5 GB file. So memory holds 11,000 such summaries instead of 180. The
+  price is that a lost index of a file above 32 MiB is rebuilt by reading the file, in the background, as a Bao tree is.
+- **The daemon still proves from cataloged files outside its directories.** Refusing would slash intact slots. It warns, and `scrub` does not count them.
+- A file that returns after the original deadline of a postponed period is proved. That now has a test.
+
+Still open: if both the tree and the summary are lost, or the state disk hangs with more than 11,000 large files, a proof needs a full hash.

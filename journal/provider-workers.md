@@ -48,8 +48,8 @@ dead device leaves some for the others.
 | Commands | 131: `batch` | 87: `walk`, which has no code for hangs |
 | Total | 1,705 lines, 31 constants | 1,160 lines, 10 constants |
 
-The code that exists only because calls can hang is the first two rows: 795 lines and 8 constants, or 47% of the old total. Row by row
-the gain is smaller, 38% in those rows and 32% overall. Summaries did not shrink, because they now also [replace damaged trees](provider-copies.md).
+The code that exists only because calls can hang is the first two rows. It fell from 1,277 to 795 lines, which is 62%, and the total fell
+to 68%. **The goal of one half is missed on either count.** Summaries did not shrink, because they now also [replace damaged trees](provider-copies.md).
 
 ## Results
 
@@ -88,3 +88,29 @@ The daemon still makes two round trips per proof. For 60,000 files it takes 0.7 
 - The test of a slow directory requires that some slow files are missed. With 64 workers, 600 of them once fitted in the period, so it has 1,500.
 - A job's error crosses the socket as text. The log's rate limit keyed on the outermost message, which now contained a temporary file's
   name, and a failed hash was not logged at all. One existing test found both.
+
+## Independent check
+
+A model that had written none of this reviewed it.
+
+**Size.** The counts above are right to one line. They omit 107 lines that only worker processes need (`job_group`, `wire_path`), and
+the retry loop in `request`, which took over from hedging. The check's corrections raised 795 to 811, and 1,160 to 1,183. It found no mechanism
+that could go without losing a tested behavior. The crate without its test files grew from 4,632 to about 5,800 lines, with `compact` and the search for copies.
+
+**Faults, found by reading.** Each now has a unit test.
+
+- A request waited without a timeout for a killed worker to leave one copy of a file. If its other copy had timed out once too, as a disk
+  does that spins up, that copy was not tried again. The wait now ends after a second if there is another copy, and the copy that has
+  hung for the shortest time goes first.
+- The launcher reaps dead workers, so the daemon could signal a process id that another process had taken. It now signals only while the
+  worker's socket is open.
+- The fork is sound in the launcher, which is a fresh single-threaded process. But `serve_workers` was a safe public function that only
+  documented this condition. It now fails if the process has another thread.
+
+**Changed tests.**
+
+| Change | Judgement |
+| --- | --- |
+| 1,500 slow files instead of 600 | As strict: the intact files grew to 1,500 too, and the assertions are the same. The limit on the queue grows with the files |
+| `scrub` gets `--slot-directory elsewhere` | Required, since `scrub` reads only its directories. Another test covers the omitted directory |
+| Rewritten scheduler and slot-file tests | Two checks were lost, and are restored: only a long job hashes a large file, and a measured slow call lowers a file's rank. One hung file may now hold several workers until its first timeout, where it held one thread. The property test of damaged trees runs 32 cases instead of 256, over three schemes |
