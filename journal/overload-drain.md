@@ -30,8 +30,8 @@ Saturation now ends when the backlog has drained, and until then nobody admits n
 
 **Why it suffices.** During a saturation only the reserve creates obligations, so the backlog is finite, and challenge deadlines move with the
 rounds. Small providers finish first. Then validators report no queue, and a large provider's windows double with each round trip. Its evidence
-is delayed, so the saturation lasts until it has finished. If its own load saturates the validators, the 96 rounds start again. So each
-burst of challenges meets empty queues, and no backlog carries over.
+is delayed, so the saturation lasts until it has finished. If its own load saturates the validators, the 96 rounds start again. So a
+backlog carries over to the next burst of challenges only if idle validators cannot take it in 96 rounds.
 
 **What a liar gains.** Less than 1/3 of stake cannot start a saturation. A provider or an author that sets `is_delayed` falsely extends a real one by
 96 rounds at most, and the limits of 32 windows and 32 periods still hold. Each customer keeps the reserve.
@@ -51,3 +51,20 @@ No threshold could be deleted. A validator's own `queue_delay` sheds several rou
 bounds Byzantine validators. In the simulator, those now shed nothing.
 
 **Not solved.** Byzantine validators can admit challenges up to that limit. If this keeps an honest one saturated, a large provider's windows stay small.
+
+## Runs
+
+This is every completed run, in the dev profile at opt-level 1 on 5 cores. Runs marked T had the trace on, and those marked S shared their cores with
+heavy other work. The rules were measured only together.
+
+| Code | Periods | Slashes beyond the expected | Slowest receipt, s | Challenges filed, thousands | Sends per submission |
+| --- | --- | --- | --- | --- | --- |
+| Before (04e916e), T | 1 | 0; 0 | 12.1; 5.4 | 623; 414 | 1.52; 1.37 |
+| Before, T | 4 | 3,232 | 110.0 | 1,710 in 155 s | 1.77 |
+| After, the first with T | 1 | 0; 0; 0; 0; 0 | 2.3; 3.2; 4.2; 3.2; 2.5 | 336; 209; 192; 218; 211 | 1.30; 1.41; 1.37; 1.38; 1.38 |
+| After, T, S | 1 | 0 | 6.9 | 91 | 1.59 |
+| After, T | 4 | 0 | 6.3 | 1,000 in 90 s | 1.33 |
+| After, T, S | 4 | 0 | 6.8 | 1,148 in about 100 s | 1.41 |
+
+In the first long run after the change, unanswered openings swing between about 500 and 13,000 with no trend. One period rarely shows the
+failure, so use `periods = 4` to test a change to these rules.
