@@ -106,5 +106,16 @@ starts at 56. At 50 ms those 24 rounds are 1.2 s, and starved validators report 
 | Extrapolate at the measured round duration | Rounds can speed up while certificates are withheld |
 | Fallback copies obey a small window per recipient, which only that recipient can shrink | The most promising. It protects the rest only by postponement, like unsent evidence, so it changes a guarantee and needs the simulator's verdict |
 
+**The simulator's smallest limits still cause misses.** At 3974888, 8 of 91,000 schedules had an SDK miss. I expected the causes above, but six of the seven seeds
+that I replayed still fail at b3a174a. A node always uses the default limits, and all seven schedules lower them:
+
+| Seeds | Limit | What the trace shows | They pass with |
+| --- | --- | --- | --- |
+| 1004632, 1060060, 1079208, 1094115, 1095078 | `signer_queue_bytes` or `mempool_bytes` of 1 to 4 | With a 40-round window and 1 or 2 challenges per round, validators refuse 30% to 60% of the last sends as `overloaded`. Responses wait in the session until their last rounds, or are refused throughout | Both limits at 4 KiB or more |
+| 1002446, 1022105 | `block_items` of 1 in version 2 | Three honest validators order three items per round, against two challenges per round and 128 slots. They hold the proof for 60 rounds or more, and version 2 postpones nothing | The default `block_items` |
+
+A changed limit also changes the rest of a run, so those passes are weak evidence. The first row may show a real weakness at a small scale: after
+refusals a session shrinks its window and backs off, although the response deadline does not move far enough to make up for it.
+
 A client that was started against an abandoned history follows the recovered one only once its commit times are later. A recovery that undoes an
 upgrade needs a restart of the client, because a `Chain` cannot drop an epoch.
