@@ -55,6 +55,7 @@ impl Call<'_> {
             None => (self.rejection_count.max(1), ItemResult::Receipted),
         };
         let targets = match self.client.is_pinned {
+            _ if self.is_shed() => Targets::new(),
             true if self.delivery.count_validators() > 0 => Targets::new(),
             true => self.client.first_choice.into_iter().collect(),
             false if self.delivery.count_validators() == 0 => {
@@ -131,10 +132,14 @@ impl Call<'_> {
             && self.audit_result(context, validator, result);
         let is_complete = self.outcomes.is_settled()
             || (is_audited && matches!(result, ItemResult::Filed { .. }));
-        let is_shed = self.remaining_overloads == 0
-            && self.doubted_result.is_none()
-            && !self.delivery.is_awaiting_answer(context.view);
-        is_complete || is_shed || self.client.is_pinned
+        let is_abandoned = self.is_shed() && self.delivery.iter_in_flight().next().is_none();
+        is_complete || is_abandoned || self.client.is_pinned
+    }
+
+    /// A shed call sends no further copy. It awaits those in flight, even at a failing validator,
+    /// because each may still be committed.
+    fn is_shed(&self) -> bool {
+        self.remaining_overloads == 0 && self.doubted_result.is_none()
     }
 
     fn into_result(self) -> Result<Vec<ItemOutcome>, ClientError> {

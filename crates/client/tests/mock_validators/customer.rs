@@ -85,6 +85,34 @@ async fn challenge_is_sent_once_while_the_network_is_overloaded() {
     panic!("each of 20 challenges was resent after `overloaded`");
 }
 
+/// `FIRST` answers the first challenge late, and fails every later request meanwhile.
+#[tokio::test]
+async fn shed_challenge_awaits_its_copy_at_a_failing_validator() {
+    let has_received = AtomicBool::new(false);
+    let (network, client) = Network::start(move |request| match request.uri.path() {
+        _ if request.validator == FIRST && has_received.load(Relaxed) => {
+            Response::Error(503, "not_ready")
+        }
+        "/v1/submissions" if request.validator == FIRST => {
+            has_received.store(true, Relaxed);
+            let results = vec![ItemResult::Rejected { reason: Rejection::Overloaded }];
+            let body = encode(&SubmitResponse { results, receipt: None });
+            Response::Delayed(Duration::from_secs(3), body)
+        }
+        "/v1/submissions" => request.reject_items(Rejection::Overloaded),
+        _ => answer_certificate(request),
+    })
+    .await;
+    let key = derive_client_key();
+    let file_second_challenge = async {
+        wait_until(async || !network.list_requests("/v1/submissions").is_empty()).await;
+        client.file_challenge(CustomerId(0), &key, SlotId(1)).await
+    };
+    let (result, _) =
+        tokio::join!(client.file_challenge(CustomerId(0), &key, SlotId(0)), file_second_challenge);
+    assert!(matches!(result, Err(ClientError::Rejected(Rejection::Overloaded))), "{result:?}");
+}
+
 #[tokio::test]
 async fn market_operation_skips_a_used_sequence_and_never_signs_an_inflated_one() {
     let get_sequence = |request: &Request| match request.submissions.first()?.body {
