@@ -39,3 +39,6 @@ clean comparison. Without faults, the p99 was 310 ms with BBR and 301 ms with CU
 
 A retransmission after a timeout is not counted, because a partition or a dead peer causes it, and BBR would then be selected just when
 a bare quorum needs CUBIC.
+
+With 0.5% loss at every validator, a 25 s stampede had a receipt p50 / p99 of 161 / 299 ms. Its packets had up to 60,000 bytes, which hides most of CUBIC's
+weakness. The change to BBR has **not been measured with 1,500-byte packets**.

@@ -68,7 +68,7 @@ A seed gives the same schedule only while the generator is unchanged.
 | `Verdict` | 1025384, 1062719 | The reference was wrong. When a closing commit also reaches the next checkpoint's round, that checkpoint waits for the next epoch's first commit. Fixed |
 | The SDK missed a proof or a response | 1002446, 1004632, 1022105, 1060060, 1079208, 1094115, 1095078, and one more | See [the sending policy](client-policy.md) |
 | No catch-up | 1058502 | The only source replaced its snapshot every 0.35 s, and a download took 1.2 s. A server does not keep a snapshot that is being downloaded. **Open** |
-| Slow catch-up | 1023846, 1044582, 1068616, 1070250, 1080158 | Each advances, but no faster than the network. Four have a lowered `catch_up_backlog_bytes`, and one a slow CPU. **Not traced further** |
-| Commits pause for 12 to 21 s | 1006915, 1007080, 1010749, 1026865, 1039027, 1051796, 1054321, 1078139, 1088577 | The two that I replayed start in version 1, with the lowest fetch limits and many small Byzantine validators. **Open** |
+| Slow catch-up | 1023846, 1044582, 1068616, 1070250, 1080158, 1051796 | Each advances, but too slowly. Five have a lowered `catch_up_backlog_bytes`, and one a slow CPU. **Not traced further** |
+| Commits pause for 12 to 21 s | 1006915, 1007080, 1010749, 1026865, 1039027, 1054321, 1078139, 1088577 | All are in version 1 or 2, with a coalition and a `fetch_response_bytes` of 4 to 8 KB. Those versions [lost their defence](payload-streams.md#what-the-deletion-of-credit-costs) against revealed history. **Open** |
 | An epoch does not end in time | 1072199, 1072446, 1087263 | In 1072446, validators withheld their support. **Open** |
 | A certificate takes 18 rounds | 1074372 | **Open** |
