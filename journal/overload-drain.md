@@ -68,3 +68,16 @@ heavy other work. The rules were measured only together.
 
 In the first long run after the change, unanswered openings swing between about 500 and 13,000 with no trend. One period rarely shows the
 failure, so use `periods = 4` to test a change to these rules.
+
+## Starved validators still fail
+
+These are the ten validators on one core of [client-policy.md](client-policy.md#measurements), here at opt-level 1, one run each.
+
+| Load | Code | Result | Sends per submission |
+| --- | --- | --- | --- |
+| 400,000 proofs in 5 s | Before | Finished, with 318 slashes beyond the expected. Those listed were missed proofs | 15.5 |
+| The same | After | Timed out at 250 s with 329,000 proofs counted and no slash so far | 26.5 |
+| 320,000 proofs in 2 s | After | Timed out at 230 s with 303,000 counted and no slash so far | 23.8 |
+
+The runs that timed out checked no verdict. We did not find the cause of the 318 slashes, or whether the slower run is due to the change.
+The SDK's fallback is still not bounded by a window. Evidence that waits for such a window needs a postponement, and a censor alone causes none for a response.
