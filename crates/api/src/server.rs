@@ -66,7 +66,9 @@ pub async fn serve(
     let mut shutdown = pin!(shutdown);
     for accepted_count in 1u64.. {
         if accepted_count.is_multiple_of(MAX_ACCEPTS_PER_TURN) {
-            tokio::task::yield_now().await;
+            // An empty task waits behind all runnable ones. After `yield_now`, the runtime would poll
+            // its main future, which may be this one, ahead of them.
+            tokio::spawn(async {}).await?;
         }
         let (stream, address) = tokio::select! {
             accepted = Listener::accept(&mut listener) => accepted,
