@@ -102,6 +102,7 @@ providers' credentials. That poll is now charged to the account. In the next run
 customer filed only about 450 of its 1,500 challenges a second (one run, at a load average near 90).
 
 Dropping displaced subscriptions took 44% of the API thread. It is not metered, but cannot exceed the metered work by much.
+That holds for the total, but not for the delay: see the independent test below.
 
 ## Wrong guesses about memory
 
@@ -111,10 +112,71 @@ Dropping displaced subscriptions took 44% of the API thread. It is not metered, 
 - Statuses were first reserved step by step while they were built, and then only afterwards in a job. Both kept 131 MiB or more,
   because 16,000 waiting requests and their answers filled the limit in turn. An estimate before the job gave 83 MiB.
 
+## An independent test
+
+A model that wrote none of the API read it, and tried to exceed a share. Four validators shared 3 cores in a lightly optimized
+build, with huge pages. An honest provider sent a proof on a new connection every 100 ms. Each figure is one run.
+
+| Input from one address, whose limit is 96 MiB | Growth before (MiB) | After (MiB) | Change |
+| --- | --- | --- | --- |
+| Empty `merkle` openings beside a proof that waits for its commit | 791 | 100 | Decoded openings are reserved |
+| The same beside a response to an unknown challenge | 268 | 139 | The same |
+| A 15 KB `Content-Type`, which each unread refusal quotes | 568 | 52 | A message has at most 512 bytes |
+| Incomplete header blocks of 80 KB | 402 | 112 | The connection follows the frames, and charges such a block |
+| Bodies that stall just above 64 KiB | 248 | 143 | The buffer's capacity is reserved, not its length |
+| 4 MiB of empty strings in JSON | 146 | 155 | They are refused before decoding. That saved 1.7 cores, but no memory |
+
+Three more faults:
+
+- A gateway kept what it had used when its providers' shares moved on, and a provider without its share still had one client's
+  limits. A unit test shows both. The limits now apply when a share leaves, and a connected provider keeps its own.
+- A displaced connection dropped all its subscriptions at once, and an honest proof waited 981 ms. The notifier now removes them in
+  steps: 86 to 164 ms at most, in three runs.
+- The sequencer emptied its queue of batches without a limit, and hashed 4,096 challenges before it refused a debtor. This comes from
+  reading, and no run stalled it. An iteration now takes 65,536 items, and the refusal comes first. Batches that expire on their way
+  still took 0.28 cores of the sequencer for 2 cores of the API.
+
+### Floods of new connections
+
+One process opened connections as fast as it could. The table has the honest proofs that were receipted; the rest lost their connection.
+
+| Flood | Before | A pool for handshakes | And `yield_now` after 32 accepts | Waiting for the run queue instead |
+| --- | --- | --- | --- | --- |
+| The provider's address, idle | 14 of 88 | 20 of 58 | 11 of 49 | 49 of 49 |
+| The same, 200 invalid signatures each | 29 of 88 | 41 of 58 | 11 of 49 | 49 of 49 |
+| The same, 1,300 HTTP/2 requests each | 1 of 88 | 0 of 58 | 10 of 49 | 49 of 49 |
+| A new address for each | 58 of 87 | 5 of 58 | 16 of 49 | 49 of 49 |
+| One other address | 88 of 88 | 58 of 58 | 49 of 49 | 49 of 49 |
+| Median time with that other address (ms) | 46 | 49 | 47 | 141 |
+
+The first guess was that credentials waited behind expensive requests, so handshakes got a pool of their own, with 512 bytes per
+poll and no handlers. That did not help by itself. The equal results of the third column showed the cause: the accept loop is the
+runtime's main future, which runs ahead of all queued tasks, so connections were displaced before their first poll. The last change
+was not measured without the pool. Its price is that the kernel's queue, which is first come first served, now holds the excess.
+A flood that overflows that queue was not tried, because this sender waits for each connection.
+
+### What held
+
+- Every `GET` path, for 2.5 s each, with 30,000 unread HTTP/2 requests and 20 pipelined HTTP/1.1 connections. Half of the paths
+  had a credential on HTTP/2. Every honest proof was receipted, within 294 ms except for the subscriptions above. The history was
+  almost empty, so long scans were not tested, and validators were reused, so later paths show too little growth.
+- Invalid signatures from 200 addresses delayed an honest proof by 346 ms at most.
+- By reading only: `compact` evidence costs time in proportion to its bytes, and the ledger bounds what `is_delayed` can postpone.
+- The 13 earlier stress scripts slashed no honest provider. Unread streams from 4 addresses let all 60,000 challenges through, and
+  padded acceptances all 2,500. A slow uplink carried 75 MB. The four earlier memory attacks took 6, 62, 108 and 114 MiB.
+  4,096 copies of a challenge per request slowed rounds to between 6 and 9 a second.
+
+The flood of subscriptions from 200 addresses slashed nobody. Its slow customer had shown no credential, so it had the share of
+one address among 201: it filed 10,250 of 60,000 challenges in time. With a credential it filed all, at the full rate. Anonymous
+queries can take over 5 s during that flood, which ended one run at its final query, and `/health/ready` took over 2 s at times.
+
 ## Not covered
 
-- An incomplete block of headers is invisible until it ends. It took 130 KiB per connection at a header limit of 32 KiB, which is
-  why that limit is now 16 KiB.
+- Providers that are most of a validator's recent signers can make it look saturated, by waiting behind their own invalid requests.
+  Two of three did so with 5 proofs a second: `queue_delay` was 480 ms, and 85 of 86 challenges were shed. A minimum number of
+  signers would only raise the coalition's size, and would hide real saturation from a market with few providers.
+- Resident memory exceeds a client's limit by up to 60% with huge pages.
+- The sequencer's time for copies of large submissions is not charged to their client.
 - The fixed memory of connections is bounded in total only by `max_connections`: 3 GiB by default. A lower bound for addresses
   would let a flood of new addresses displace a handshake sooner.
 - With TLS, a stranger at a provider's own address displaces its handshake by opening 768 connections within one round trip.
