@@ -74,7 +74,7 @@ disk of its own. Each figure is a single run on a busy machine.
 | Three damaged copies and an intact one | 5, 5, 5 under `merkle`; 5, 2, 2 under `compact` | Hashes of the damaged copies, which only name the cause, took the disk from the search | The smaller reads, and such a hash first waits for the search. They were not measured apart |
 | Two files of 48 MiB swap names after their proofs, then a challenge | The challenge was missed | The search skipped the file that it believed to serve the other slot | Once a known file has proved wrong, scans at growing intervals examine serving files too |
 
-Plain moves, a lost catalog, lost trees, and trees and summaries that are damaged while the daemon runs cost nothing before either. Nor
+Plain moves, a lost catalog, lost trees, and trees and summaries that are damaged while the daemon runs cost nothing before the changes to hashing either. Nor
 does a lost file beside twelve unknown ones, which was run only afterwards.
 
 - **A wrong guess.** A rotation of names, and a swap of small files, were answered before the change too: identifying one file frees the other.

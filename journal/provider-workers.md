@@ -114,3 +114,9 @@ that could go without losing a tested behavior. The crate without its test files
 | 1,500 slow files instead of 600 | As strict: the intact files grew to 1,500 too, and the assertions are the same. The limit on the queue grows with the files |
 | `scrub` gets `--slot-directory elsewhere` | Required, since `scrub` reads only its directories. Another test covers the omitted directory |
 | Rewritten scheduler and slot-file tests | Two checks were lost, and are restored: only a long job hashes a large file, and a measured slow call lowers a file's rank. One hung file may now hold several workers until its first timeout, where it held one thread. The property test of damaged trees runs 32 cases instead of 256, over three schemes |
+
+**Planted bugs.** Fifteen of the 17 were run, several per build, each against one test. Thirteen were caught, and two showed weaker tests:
+
+- `deleted_tree_cache_stays_deleted`: the first search creates the directory. The test now deletes it a second time.
+- `deadlines_do_not_reach_the_scheduler` **survives**. By reading, the 40 responses of `backlog_of_responses_delays_no_earlier_proof` queued
+  for one thread per file, and now fit in 64 workers. The queue's own test covers the order, but nothing checks that a request passes its deadline.

@@ -214,9 +214,12 @@ async fn tree_that_is_named_by_slot_is_still_used() {
 #[tokio::test]
 async fn deleted_tree_cache_is_rebuilt_and_an_unwritable_one_costs_no_proof() {
     let fixture = Fixture::new(ProofScheme::Merkle, 50_000);
-    fs::remove_dir_all(fixture.get_path("state/trees-v1")).unwrap();
-    fixture.prove_period(0).await.unwrap();
-    fixture.wait_for_stored_state().await;
+    // The first search creates the directory too.
+    for _ in 0..2 {
+        fs::remove_dir_all(fixture.get_path("state/trees-v1")).unwrap();
+        fixture.prove_period(0).await.unwrap();
+        fixture.wait_for_stored_state().await;
+    }
 
     fs::remove_dir_all(fixture.get_path("state/trees-v1")).unwrap();
     fs::write(fixture.get_path("state/trees-v1"), "not a directory").unwrap();
