@@ -214,3 +214,27 @@ as missing.
 | A run had no receipt from its censor, so it did not test censorship | The driver. The censor forges certified receipts, and the client discarded the whole answer. A fifth of the requests now ask only for a plain receipt |
 | 45 wrong balances in `overload` | The driver. It compared balances of a period that opened after it had fetched the slashes |
 | epochs.md named a new version as the only cause of an epoch | The docs. Adopting `compact` is another |
+
+### Runs on cc3fd74
+
+These used the `dev` build on loopback, all six at once, on 17 cores that other work shared. *Receipted* counts proofs and responses with an
+honest validator's receipt. *Covered* counts proofs and challenges with a covering certified receipt.
+
+```sh
+.ci/audit    # local and local-upgrade
+python -m tools.audit run tools/audit/scenarios/NAME.toml --directory NAME    # adoption also takes --old-binary
+```
+
+| Scenario | Faults | Proofs | Challenges | Receipted | Covered | Overdue promises | Postponed rounds | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `crashes` | 13 | 28,194 | 14,085 | 33,775 | 19,065 | 95 | 10 | 0 |
+| `byzantine` | 5 | 14,771 | 7,594 | 17,613 | 11,793 | 334 | 421 | 0 |
+| `overload` | 4 | 17,441 | 7,193 | 20,034 | 6,785 | 0 | 668 | 0 |
+| `adoption` | 6 | 12,575 | 6,765 | 14,066 | 4,588 | 0 | 0 | 0 |
+| `local` | 5 | 8,268 | 3,783 | 8,871 | 4,819 | 34 | 0 | 0 |
+| `local-upgrade` | 2 | 1,882 | 1,236 | 2,445 | 125 | 0 | 0 | 0 |
+
+`release`, `upgrade` and `postponement` passed once, on an earlier build with the fix of 41e6067. The scenarios for separate machines were not run in version 3.
+
+In `overload`, 1,180 obligations with valid evidence were missing. All were proofs that became due less than 20 rounds before their last deadline, or
+after it, which no guarantee covers. In an earlier run that was examined, the driver's own send queue had held each such proof until its period closed.
