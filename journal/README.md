@@ -6,7 +6,8 @@ One file per design decision: the problem, the options with their numbers, and w
 The tag `baseline` is commit **9582913**. It signs receipts at commit, sends explicit parents and has no reputation.
 [baseline.md](baseline.md) compares it with protocol version 1, whose figures are [kept](version-1-figures.md).
 
-Protocol version 3 replaced the data plane. Start with [payload streams](payload-streams.md). Entries marked † describe a mechanism that it removed.
+Protocol version 3 replaced the data plane. Start with [payload streams](payload-streams.md). At commit **bd82b5a**,
+`possession.toml` passes on 100 machines with 1 Gbit/s links, at a receipt p99 of 291 to 294 ms. Entries marked † describe a mechanism that it removed.
 
 | Area | Entries |
 | --- | --- |
@@ -17,7 +18,7 @@ Protocol version 3 replaced the data plane. Start with [payload streams](payload
 | CPU | [100 validators on 32 cores](cpu-budget.md), [per block](consensus-cpu.md), [per commit](ledger-execution.md), [per request](api-request-cost.md), [highest load and overload](throughput.md), [half-aggregation](half-aggregation.md) |
 | Consensus | [compact parents](compact-parents.md), [leader reputation](leader-reputation.md) and [its delay](ranking-delay.md), [invalid payloads](invalid-payloads.md), [the shared floor](shared-floor.md), [the equivocation budget](equivocation-budget.md), [credit for referenced bytes](reference-credit.md)† |
 | Challenges | [shared openings](shared-openings.md) |
-| Periods | [postponed deadlines](postponed-deadlines.md), [deadlines that wait](closing-deadlines.md), [the seed chain](seed-chain.md) |
+| Periods | [postponed deadlines](postponed-deadlines.md), [deadlines that wait](closing-deadlines.md), [draining an overload](overload-drain.md), [the seed chain](seed-chain.md) |
 | Peers | [budgets](peer-budget.md), [slow links](slow-links.md), [starved catch-up](catch-up-starvation.md), [a review of fetches](fetch-review.md), [recovery without a timeout](recovery-without-timeout.md), [the handover between epochs](epoch-handover.md) |
 | Market | [offers](offers.md), [collateral](collateral.md) |
 | Disk | [block log](block-log.md), [verdict history](verdict-history.md), [verdict details](verdict-details.md), [what authenticates a catch-up](catch-up-design.md), [catching up on an hour](catch-up.md), [fetching fragments](fragment-fetching.md), [a damaged history](history-damage.md) |
