@@ -79,5 +79,35 @@ These are the ten validators on one core of [client-policy.md](client-policy.md#
 | The same | After | Timed out at 250 s with 329,000 proofs counted and no slash so far | 26.5 |
 | 320,000 proofs in 2 s | After | Timed out at 230 s with 303,000 counted and no slash so far | 23.8 |
 
-The runs that timed out checked no verdict. We did not find the cause of the 318 slashes, or whether the slower run is due to the change.
+The runs that timed out checked no verdict. We do not know whether the slower run is due to the change.
 The SDK's fallback is still not bounded by a window. Evidence that waits for such a window needs a postponement, and a censor alone causes none for a response.
+
+## Stale deadlines in sessions
+
+**Problem.** In the run with 318 slashes, the last 1,000 proofs counted at about 50 a second while rounds were fast again, and the period's balance ran out.
+We guessed that timers or windows recover slowly on an idle network. A trace of a run with 200,000 proofs showed that the network was not idle:
+
+| Observation | Meaning |
+| --- | --- |
+| After all but 18 proofs had counted, sessions still made about 14,000 sends a second, nearly all in the fallback | The last proofs compete with copies of proofs that have counted |
+| When the period's deadline was round 586, those sends assumed about round 400 | The sessions' statuses were old. They showed neither the postponement nor the counted proofs |
+| Submissions timed out after 10 s. In a later trace, about 3 of 4 status queries failed | The copies keep the statuses old, which causes more copies |
+
+This is the likely cause of the 318 slashes. No later run reproduced them, so it is not proven.
+
+**Change.** All sessions of a client share its newest certified checkpoint. If that shows a later deadline for the period than a session's status,
+the session's proofs take the deadline and the round estimate from it. The deadline is certified and the estimate is still an upper bound,
+so the fallback starts no later than its margin before the real deadline.
+
+These are the runs with 400,000 proofs, unless stated otherwise. A full trace slows the generator.
+
+| Code | Profile | Result | Slowest receipt, s | Sends per submission |
+| --- | --- | --- | --- | --- |
+| Before | Release | 378 slashes, all expected. Failed with `late_certificate`: one checkpoint took 11 rounds | 187 | 19.1 |
+| Before, 200,000 proofs, full trace | Dev | Passed, with 194 slashes | 101 | 11.3 |
+| Before, full trace | Dev | Stopped by hand at 226 s with 319,000 proofs counted | | |
+| After | Dev | Passed, with 379 slashes | 188 | 12.7 |
+
+**Not solved.** The change removes only one cause of the copies. With rounds of 400 ms, the estimate at the minimum interval still starts the fallback,
+and sessions without a status still resend what has counted. In the run after the change, the last 60,000 proofs counted at about 900 a second.
+The balance needs about 750 a second at 14 rounds a second, so the margin is small. A client with one session gains little, because it has few other sources of checkpoints.
