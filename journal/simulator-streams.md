@@ -72,3 +72,13 @@ A seed gives the same schedule only while the generator is unchanged.
 | Commits pause for 12 to 21 s | 1006915, 1007080, 1010749, 1026865, 1039027, 1054321, 1078139, 1088577 | All are in version 1 or 2, with a coalition and a `fetch_response_bytes` of 4 to 8 KB. Those versions [lost their defence](payload-streams.md#what-the-deletion-of-credit-costs) against revealed history. **Open** |
 | An epoch does not end in time | 1072199, 1072446, 1087263 | In 1072446, validators withheld their support. **Open** |
 | A certificate takes 18 rounds | 1074372 | **Open** |
+
+At commit 3cfeeb1, 20 of 97,440 schedules from seed 2,000,000 failed, and again none by a fork, a broken receipt or a wrong missing set. These have not been traced:
+
+| Check | Seeds |
+| --- | --- |
+| The SDK missed a response | 2017407, 2038228, 2061447 |
+| A validator does not catch up in time | 2004569, 2015898, 2031161, 2038079, 2042663, 2056826, 2098769 |
+| Commits pause for 12 to 20 s | 2015126, 2016024, 2024765 |
+| An epoch does not end in time | 2003342, 2097863 |
+| A certificate takes 11 to 13 rounds from its close | 2045867, 2088249, 2092584, 2092941, 2098240 |
