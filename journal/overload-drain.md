@@ -95,7 +95,7 @@ We guessed that timers or windows recover slowly on an idle network. A trace of 
 
 This is the likely cause of the 318 slashes. No later run reproduced them, so it is not proven.
 
-**Change.** All sessions of a client share its newest certified checkpoint. If that shows a later deadline for the period than a session's status,
+**Tried in 7e7c8c6.** All sessions of a client share its newest certified checkpoint. If that shows a later deadline for the period than a session's status,
 the session's proofs take the deadline and the round estimate from it. The deadline is certified and the estimate is still an upper bound,
 so the fallback starts no later than its margin before the real deadline.
 
@@ -106,8 +106,17 @@ These are the runs with 400,000 proofs, unless stated otherwise. A full trace sl
 | Before | Release | 378 slashes, all expected. Failed with `late_certificate`: one checkpoint took 11 rounds | 187 | 19.1 |
 | Before, 200,000 proofs, full trace | Dev | Passed, with 194 slashes | 101 | 11.3 |
 | Before, full trace | Dev | Stopped by hand at 226 s with 319,000 proofs counted | | |
+| Before | Dev | Passed, with 379 slashes and 37 rounds of balance left | 184 | 13.3 |
 | After | Dev | Passed, with 379 slashes | 188 | 12.7 |
+| After, 1 of 64 sessions traced | Dev | 1,275 slashes in period 0, where about 370 were expected | | |
+| After | Dev | 17,906 slashes beyond the expected | 154 | 11.9 |
+| After | Dev | 41,215 slashes in period 0, where about 370 were expected | | |
 
-**Not solved.** The change removes only one cause of the copies. With rounds of 400 ms, the estimate at the minimum interval still starts the fallback,
-and sessions without a status still resend what has counted. In the run after the change, the last 60,000 proofs counted at about 900 a second.
-The balance needs about 750 a second at 14 rounds a second, so the margin is small. A client with one session gains little, because it has few other sources of checkpoints.
+**The change failed.** We merged it after one passing run, compared with runs of another profile or an older build. The same build without it
+sends about as much, and three of four runs with it slashed honest providers. Without it, neither completed run of this size did, though an older build had.
+The last three runs overlapped in time, on separate cores that builds and tests may have shared. The samples are few, but they show no gain and suggest harm.
+
+**Not solved.** When rounds become fast again, proofs count at 100 to 1,600 a second, with or without the change. The balance needs about
+750 a second at 14 rounds a second, and lasts about 7 s without proofs. So whether honest providers are slashed is a matter of chance.
+We did not establish what the uncounted proofs wait for in that phase. The change may do harm because it delays their fallback, which is the only send that ignores the windows.
+Requests that stay open for 10 s, and sessions that resend counted proofs for lack of a status, are the next suspects.
