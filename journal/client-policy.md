@@ -23,7 +23,7 @@ status checks must stay for versions 1 and 2 and for late evidence, and the wind
 
 ## Decisions
 
-- **Only a status that can contradict a plain receipt, or a [certified postponement](overload-drain.md#stale-deadlines-in-sessions), moves its fallback.** A date is the minimum of arrival and the previous date plus the
+- **Only a status that can contradict a plain receipt moves its fallback.** A date is the minimum of arrival and the previous date plus the
   chain's own elapsed time, and the estimate starts from the session's own status. Subtracting the measured delay would have passed the one
   test, and left the estimate depending on checkpoints that say nothing about the evidence.
 - **The newest status is the truth.** Checkpoints are ordered by commit time before index, and whatever the newest status shows as open is sent,

@@ -112,7 +112,7 @@ These are the runs with 400,000 proofs, unless stated otherwise. A full trace sl
 | After | Dev | 17,906 slashes beyond the expected | 154 | 11.9 |
 | After | Dev | 41,215 slashes in period 0, where about 370 were expected | | |
 
-**The change failed.** We merged it after one passing run, compared with runs of another profile or an older build. The same build without it
+**The change failed, and is reverted.** We merged it after one passing run, compared with runs of another profile or an older build. The same build without it
 sends about as much, and three of four runs with it slashed honest providers. Without it, neither completed run of this size did, though an older build had.
 The last three runs overlapped in time, on separate cores that builds and tests may have shared. The samples are few, but they show no gain and suggest harm.
 

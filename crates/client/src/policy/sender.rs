@@ -80,8 +80,8 @@ struct Transfer {
 #[derive(Debug)]
 pub(super) struct Sender {
     pub route: Route,
-    /// From the session's newest status. So only a checkpoint that moves the deadline, or confirms
-    /// or contradicts a plain receipt, can postpone the fallback.
+    /// From the session's newest status. So only a checkpoint that confirms or contradicts a plain
+    /// receipt can postpone the fallback.
     pub rounds: RoundEstimate,
     pub actions: Vec<Action>,
     pub retained_bytes: usize,

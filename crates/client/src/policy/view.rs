@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use proofledger_types::{
-    Chain, Checkpoint, Committee, MAX_VALIDATORS, Period, ProtocolConfig, Round, Stake,
-    UnsupportedVersion, ValidatorIndex,
+    Chain, Checkpoint, Committee, MAX_VALIDATORS, ProtocolConfig, Stake, UnsupportedVersion,
+    ValidatorIndex,
 };
 use rand::{Rng, RngExt};
 use smallvec::SmallVec;
@@ -61,8 +61,6 @@ pub struct NetworkView {
     pub session_count: u32,
     /// According to the newest certified checkpoint.
     pub unsupported_version: Option<UnsupportedVersion>,
-    /// The open period and its deadline, according to the newest certified checkpoint.
-    pub(super) period_deadline: (Period, Round),
     /// When any validator last reported its newest checkpoint.
     pub last_status_at: Duration,
     /// The lowest round-trip time to each validator that has answered, in ascending order.
@@ -86,7 +84,6 @@ impl NetworkView {
             clock: ChainClock::new(timing),
             session_count: 0,
             unsupported_version: None,
-            period_deadline: (0, Round(0)),
             last_status_at: Duration::ZERO,
             pings: Arc::default(),
             initial_latency: INITIAL_LATENCY,
@@ -108,8 +105,6 @@ impl NetworkView {
         self.last_status_at = now;
         if CheckpointPosition::from(checkpoint) > self.clock.head {
             self.unsupported_version = checkpoint.find_unsupported_version();
-            let deadline_round = checkpoint.get_deadline_round(&self.config().parameters);
-            self.period_deadline = (checkpoint.period, deadline_round);
         }
         self.clock.observe_checkpoint(now, checkpoint.into());
     }

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use proofledger_types::api::{ItemResult, Rejection};
-use proofledger_types::{Committee, Obligation, QueueDelay, ValidatorIndex};
+use proofledger_types::{Committee, QueueDelay, ValidatorIndex};
 
 use super::{BatchId, Deadline, Sender, Step, Transfer};
 use crate::policy::view::MIN_TIMEOUT;
@@ -123,29 +123,14 @@ impl Sender {
         self.get_time_before(context, transfer, URGENT_MARGIN_ROUNDS)
     }
 
-    /// Returns the earliest time at which `margin_rounds` or fewer remain to the batch's deadline.
-    ///
-    /// Status queries time out during an overload, so a postponed period deadline is taken from the
-    /// client's newest checkpoint. A stale deadline would start the fallback, whose copies prolong
-    /// the overload.
     fn get_time_before(
         &self,
         context: Context,
         transfer: &Transfer,
         margin_rounds: u64,
     ) -> Duration {
-        let (clock, (open_period, period_deadline)) =
-            (&context.view.clock, context.view.period_deadline);
-        let (rounds, deadline_round) = match transfer.batch.jobs[0].statement.obligation {
-            Obligation::Proof { period, .. }
-                if period == open_period && period_deadline > transfer.deadline.round =>
-            {
-                (clock.estimate_rounds(clock.head), period_deadline)
-            }
-            _ => (self.rounds, transfer.deadline.round),
-        };
-        let rounds = clock.refine_estimate(rounds);
-        rounds.get_time_before(&context.view.timing, deadline_round, margin_rounds)
+        let rounds = context.view.clock.refine_estimate(self.rounds);
+        rounds.get_time_before(&context.view.timing, transfer.deadline.round, margin_rounds)
     }
 
     /// Shortens a wait until `time` that would end after the urgent time.

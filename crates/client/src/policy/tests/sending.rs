@@ -162,28 +162,6 @@ fn fallback_reaches_a_third_of_stake_and_then_everyone_whatever_the_tables_say()
 }
 
 #[test]
-fn fallback_follows_a_postponement_that_only_another_session_has_received() {
-    let mut script = Script::new(3, 0, 1);
-    let mut attempts = script.request_proofs(0..1);
-    let mut count_recipients_at = |round| {
-        while script.get_round() < round {
-            script.advance_time(ROUND_INTERVAL);
-            script.serve_load_tables(|_| 2000);
-            if script.get_round() == Round(900) {
-                let mut checkpoint = build_checkpoint(Round(900));
-                checkpoint.extension.as_mut().unwrap().postponed_rounds = 200;
-                script.view.observe_checkpoint(script.now, &checkpoint);
-            }
-        }
-        attempts.append(&mut script.attempts);
-        collect_validators(&attempts).len()
-    };
-    let counts =
-        [61, 59, 37, 35].map(|margin| count_recipients_at(Round(PERIOD_ROUNDS + 200 - margin)));
-    assert_eq!(counts, [1, 6, 6, VALIDATOR_COUNT]);
-}
-
-#[test]
 fn copies_follow_only_as_fast_as_they_win() {
     for (is_censored, expected_count) in [(true, 8), (false, 0)] {
         let mut script = Script::new(3, 0, 40);
