@@ -125,6 +125,11 @@ impl<Ticket> Mempool<Ticket> {
         QueueDelay::from_duration(self.delay_meter.delay())
     }
 
+    /// Returns whether evidence is queueing, here or at the clients. New obligations would add to it.
+    pub fn has_backlog(&self) -> bool {
+        self.queue_delay() >= QueueDelay::SATURATED || self.delay_meter.are_clients_backlogged()
+    }
+
     /// Returns the highest `cleared_round` that the admitted evidence allows.
     pub fn get_clearing_limit(&self) -> Round {
         self.clearing_limits.get_lowest(self.epoch.config())

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::Signer;
+use super::{Batch, Signer};
 
 /// The weight of a sample of the byte rate falls to 1/e in this time, and a wait for verification
 /// counts for this long.
@@ -17,6 +17,8 @@ const MAX_WAIT_COUNT: usize = 63;
 struct VerificationWait {
     signer: Signer,
     duration: Duration,
+    /// The client says that the evidence also waited before it was sent.
+    is_delayed: bool,
     ended_at: Duration,
 }
 
@@ -40,12 +42,24 @@ impl DelayMeter {
         self.delay
     }
 
-    pub fn record_verification(&mut self, now: Duration, signer: Signer, duration: Duration) {
+    /// Returns whether most of many recent signers report a backlog of their own. It is not part of
+    /// the delay, because clients answer a long delay by sending less.
+    pub fn are_clients_backlogged(&self) -> bool {
+        self.verification_waits.iter().filter(|wait| wait.is_delayed).count() > MAX_WAIT_COUNT / 2
+    }
+
+    pub fn record_verification(&mut self, now: Duration, batch: &Batch) {
+        let &Batch { signer, verification_wait: duration, is_delayed, .. } = batch;
         self.verification_waits.retain(|wait| wait.signer != signer);
         if self.verification_waits.len() == MAX_WAIT_COUNT {
             self.verification_waits.pop_front();
         }
-        self.verification_waits.push_back(VerificationWait { signer, duration, ended_at: now });
+        self.verification_waits.push_back(VerificationWait {
+            signer,
+            duration,
+            is_delayed,
+            ended_at: now,
+        });
     }
 
     /// Records that `taken_bytes` have left the queue. `has_backlog` says whether any batch remains,

@@ -69,7 +69,7 @@ impl<Ticket> Mempool<Ticket> {
         }
         self.rations.record_bytes(batch.signer, 0, byte_count - useful_bytes);
         if batch.is_evidence {
-            self.delay_meter.record_verification(now, batch.signer, batch.verification_wait);
+            self.delay_meter.record_verification(now, &batch);
         }
         self.holders.extend(new_changes.into_iter().map(|change| (change, self.next_id)));
         let awaited_ids = list_awaited_ids(&holder_ids);

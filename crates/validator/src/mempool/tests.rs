@@ -340,12 +340,32 @@ fn one_proof_that_cannot_be_sent_saturates_the_validator() {
     assert_eq!(delays, [0, 29, 30].map(QueueDelay));
 }
 
+fn build_arrival(provider: u32, is_delayed: bool, wait_ms: u64) -> Batch {
+    let body =
+        SubmissionBody::Proofs { provider: ProviderId(provider), period: 0, proofs: Vec::new() };
+    let mut batch = Batch::new(&body, Priority::Regular);
+    batch.record_arrival(is_delayed, Duration::from_millis(wait_ms));
+    batch
+}
+
+#[test]
+fn backlog_at_the_clients_takes_the_word_of_many_providers_and_adds_no_delay() {
+    let mut meter = DelayMeter::default();
+    for provider in (0..31).cycle().take(100).chain([31]) {
+        assert!(!meter.are_clients_backlogged());
+        meter.record_verification(Duration::ZERO, &build_arrival(provider, true, 0));
+    }
+    meter.record_service(Duration::ZERO, 0, false, 0);
+    assert!(meter.are_clients_backlogged() && meter.delay().is_zero());
+    meter.record_service(Duration::from_secs(1), 0, false, 0);
+    assert!(!meter.are_clients_backlogged());
+}
+
 #[test]
 fn wait_for_verification_is_the_median_over_signers() {
     let mut meter = DelayMeter::default();
     let mut measure_delay = |now, provider, wait_ms| {
-        let signer = Signer::Provider(ProviderId(provider));
-        meter.record_verification(now, signer, Duration::from_millis(wait_ms));
+        meter.record_verification(now, &build_arrival(provider, false, wait_ms));
         meter.record_service(now, 0, false, 0);
         meter.delay().as_millis()
     };

@@ -139,8 +139,7 @@ impl<Ticket> Sequencer<Ticket> {
 
     /// Returns whether admission should refuse new challenges and acceptances as overloaded.
     pub fn is_shedding_challenges(&self, now: Duration) -> bool {
-        self.mempool.queue_delay() >= QueueDelay::SATURATED
-            || self.evaluation.get_delay(now) > CONGESTION_DELAY
+        self.mempool.has_backlog() || self.evaluation.get_delay(now) > CONGESTION_DELAY
     }
 }
 
