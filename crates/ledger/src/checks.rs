@@ -311,7 +311,6 @@ impl Ledger {
         if self.state.market.is_applied(sequence, operation) {
             return Ok(ItemCheck::Decided(ItemResult::Applied));
         }
-        self.check_late_move(operation)?;
         self.state.market.check_operation(
             self.epoch.config(),
             &self.accounts,

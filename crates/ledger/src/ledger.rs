@@ -279,9 +279,15 @@ impl Ledger {
     fn open_next_period(&mut self, closed: ClosedPeriod, missing_slots: &[SlotId]) {
         self.schedule_accepted_offers();
         let seed = self.take_opening_seed();
+        let restores_releases = self.must_restore_releases();
         let State { market, challenges, slasher, checkpoint_index, .. } = &mut self.state;
-        if !closed.is_void {
-            market.schedule_evictions(missing_slots, self.epoch.parameters().eviction_miss_count);
+        let evicted_slots = match closed.is_void {
+            true => Vec::new(),
+            false => market
+                .schedule_evictions(missing_slots, self.epoch.parameters().eviction_miss_count),
+        };
+        if restores_releases {
+            market.restore_releases(self.epoch.config(), &mut self.accounts, &evicted_slots);
         }
         self.accounts.clear_proofs();
         market.apply_pending_changes(&mut self.accounts);

@@ -214,33 +214,50 @@ impl Market {
         self.next_sequence += 1;
     }
 
-    /// Returns whether, under the rules of version 1, a pending move may have replaced the release
-    /// of its slot. A move back to the owner cancels a release.
-    pub fn may_have_moved_release(&self, config: &ProtocolConfig, accounts: &Accounts) -> bool {
-        let mut released_slots = HashSet::new();
-        let mut covers_period = self.recent_operations.len() < config.retained_operation_count;
-        for operation in &self.recent_operations {
-            let (slot, is_release) = match *operation {
-                MarketOperation::ReleaseSlot { slot } => (slot, true),
-                MarketOperation::MoveSlot { slot, .. }
-                | MarketOperation::AssignSlot { slot, .. } => (slot, false),
-                _ => continue,
-            };
-            // An operation whose slot has no pending owner is from an earlier period.
-            covers_period |= !self.pending_owners.contains_key(&slot);
-            if is_release {
-                released_slots.insert(slot);
-            } else if let MarketOperation::MoveSlot { provider, .. } = *operation
-                && accounts.get_owner(slot) == Some(provider)
+    /// Under the rules of version 1 a move replaces the release or the eviction of its slot. Restores
+    /// each one that a pending move may have replaced, and turns that move into an offer.
+    pub fn restore_releases(
+        &mut self,
+        config: &ProtocolConfig,
+        accounts: &mut Accounts,
+        evicted_slots: &[SlotId],
+    ) {
+        let recent_releases = self.find_recent_releases(config);
+        for (slot, next_owner) in self.pending_owners.clone() {
+            let may_be_released = evicted_slots.binary_search(&slot).is_ok()
+                || recent_releases.as_ref().is_none_or(|slots| slots.contains(&slot));
+            if let Some((owner, provider)) = accounts.get_owner(slot).zip(next_owner)
+                && owner != provider
+                && may_be_released
             {
-                released_slots.remove(&slot);
+                self.schedule_owner(accounts, slot, None);
+                if self.offers.has_capacity(&config.limits, slot, provider) {
+                    let entry = (slot, self.get_content(slot));
+                    self.offers.insert_offer(accounts, entry, provider, OfferOrigin::Market);
+                }
             }
         }
-        self.pending_owners.iter().any(|(&slot, &next_owner)| {
-            let is_moved =
-                accounts.get_owner(slot).zip(next_owner).is_some_and(|(old, new)| old != new);
-            is_moved && (!covers_period || released_slots.contains(&slot))
-        })
+    }
+
+    /// Returns a superset of the slots that the market has released in the open period of version 1,
+    /// or `None` if `recent_operations` may lack some of that period's operations.
+    fn find_recent_releases(&self, config: &ProtocolConfig) -> Option<HashSet<SlotId>> {
+        let mut released_slots = HashSet::new();
+        for operation in self.recent_operations.iter().rev() {
+            match *operation {
+                // An operation whose slot has no pending owner is from an earlier period.
+                MarketOperation::ReleaseSlot { slot }
+                | MarketOperation::MoveSlot { slot, .. }
+                | MarketOperation::AssignSlot { slot, .. }
+                    if !self.pending_owners.contains_key(&slot) =>
+                {
+                    return Some(released_slots);
+                }
+                MarketOperation::ReleaseSlot { slot } => released_slots.extend([slot]),
+                _ => {}
+            }
+        }
+        (self.recent_operations.len() < config.retained_operation_count).then_some(released_slots)
     }
 
     /// Returns false if `provider` owes `slot`, and no release of it is pending.
@@ -277,10 +294,16 @@ impl Market {
     }
 
     /// Counts the ascending `missing_slots` of a period, and schedules the release of those that
-    /// reach `eviction_miss_count`. A pending market operation on the slot takes precedence.
-    pub fn schedule_evictions(&mut self, missing_slots: &[SlotId], eviction_miss_count: u32) {
+    /// reach `eviction_miss_count`, which it returns. A pending market operation on the slot takes
+    /// precedence.
+    pub fn schedule_evictions(
+        &mut self,
+        missing_slots: &[SlotId],
+        eviction_miss_count: u32,
+    ) -> Vec<SlotId> {
+        let mut evicted_slots = Vec::new();
         if eviction_miss_count == 0 {
-            return;
+            return evicted_slots;
         }
         let previous_counts = take(&mut self.miss_counts);
         for &slot in missing_slots {
@@ -289,8 +312,10 @@ impl Market {
             self.miss_counts.push((slot, miss_count));
             if u32::from(miss_count) >= eviction_miss_count {
                 self.pending_owners.entry(slot).or_insert(None);
+                evicted_slots.push(slot);
             }
         }
+        evicted_slots
     }
 
     /// Makes the pending deposits and owners effective, between two periods.

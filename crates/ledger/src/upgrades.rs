@@ -8,16 +8,30 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_types::api::{ProtocolStatus, Rejection};
 use proofledger_types::{
     CompactAdoption, MarketOperation, Period, ProofScheme, ProtocolConfig, ProtocolVersion, Round,
-    ScheduledUpgrade, Stake, ValidatorIndex,
+    ScheduledUpgrade, Stake, StakeTally, ValidatorIndex,
 };
 
 use crate::Ledger;
 use crate::checks::require;
 
+/// The oldest release that can have evaluated a commit of protocol version 1, by the latest version
+/// that it has. Each of these releases connects to no other one. So a release has evaluated no commit
+/// from the first one in which more than 1/3 of stake, and thus an honest validator, announces a
+/// version that it lacks. Only from there on may the state or a rule differ from that release's.
+#[derive(
+    Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
+enum OldestRelease {
+    #[default]
+    Version1,
+    Version2,
+    Version3,
+}
+
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub struct Upgrades {
-    /// One commit of a version that predates upgrades held announcements of more than 1/3 of stake.
-    is_unlocked: bool,
+    /// It has its default in later versions. The release of version 2 encodes it as a `bool`.
+    oldest_release: OldestRelease,
     /// The validators whose last committed block announced the next version, with the leader round
     /// of that commit.
     supporters: BTreeMap<ValidatorIndex, Round>,
@@ -44,7 +58,16 @@ impl Ledger {
     /// Returns whether the state may hold what release 0.1.0 lacks. If so, an honest validator with
     /// a later binary signed a committed block, so that release evaluated no later commit.
     pub(crate) fn accepts_upgrades(&self) -> bool {
-        !self.epoch.config().predates_upgrades || self.state.upgrades.is_unlocked
+        !self.epoch.config().predates_upgrades
+            || self.state.upgrades.oldest_release >= OldestRelease::Version2
+    }
+
+    /// Returns whether closing the open period ends version 1, in a commit that the release of
+    /// version 2 cannot have evaluated. That release gives every moved slot back to its owner, also
+    /// one that was released or evicted.
+    pub(crate) fn must_restore_releases(&self) -> bool {
+        self.state.upgrades.oldest_release >= OldestRelease::Version3
+            && self.get_due_version().is_some()
     }
 
     pub fn get_scheduled_upgrade(&self) -> Option<ScheduledUpgrade> {
@@ -82,8 +105,18 @@ impl Ledger {
     pub(crate) fn record_support(
         &mut self,
         leader_round: Round,
-        announcements: impl Iterator<Item = (ValidatorIndex, Option<ProtocolVersion>)>,
+        announcements: impl Iterator<Item = (ValidatorIndex, Option<ProtocolVersion>)> + Clone,
     ) {
+        let committee = self.epoch.committee();
+        let version_3_authors = (announcements.clone())
+            .filter_map(|(author, max_version)| (max_version >= Some(3)).then_some(author));
+        if self.epoch.config().predates_upgrades
+            && committee.exceeds_one_third(
+                StakeTally::from_validators(committee, version_3_authors).stake(),
+            )
+        {
+            self.state.upgrades.oldest_release = OldestRelease::Version3;
+        }
         let (config, supporters) = (self.epoch.config(), &mut self.state.upgrades.supporters);
         supporters.retain(|_, round| leader_round < *round + config.support_lifetime_rounds);
         for (author, max_version) in announcements {
@@ -94,7 +127,7 @@ impl Ledger {
         }
         if !self.accepts_upgrades() {
             match self.epoch.committee().exceeds_one_third(self.sum_supporting_stake()) {
-                true => self.state.upgrades.is_unlocked = true,
+                true => self.state.upgrades.oldest_release = OldestRelease::Version2,
                 false => self.state.upgrades.supporters.clear(),
             }
         }

@@ -16,6 +16,7 @@ mod overload;
 mod periods;
 mod postponement;
 mod randomized;
+mod releases;
 mod scale;
 mod seed_schedule;
 mod seeds;

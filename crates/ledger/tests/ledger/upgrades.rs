@@ -1,6 +1,6 @@
 //! Announcements, schedules and the end of an epoch.
 
-use proofledger_ledger::{CommitOutput, PayloadHeader, UpgradeObstacle, split_payload};
+use proofledger_ledger::{CommitOutput, PayloadHeader, split_payload};
 use proofledger_types::api::Rejection;
 use proofledger_types::*;
 
@@ -8,7 +8,7 @@ use crate::harness::*;
 use crate::version_1::start_in_version;
 
 /// The validators that announce the next version. Validator 0 has 70% of stake.
-const QUORUM: &[usize] = &[0];
+pub const QUORUM: &[usize] = &[0];
 const MINORITY: &[usize] = &[1, 2, 3];
 
 impl Harness {
@@ -40,7 +40,7 @@ impl Harness {
         (0..4).map(build_payload).collect()
     }
 
-    fn commit_support(
+    pub fn commit_support(
         &mut self,
         round: u64,
         supporters: &[usize],
@@ -50,7 +50,7 @@ impl Harness {
     }
 
     /// Schedules the next version for period 2, which opens at round 200.
-    fn start_scheduled(version: ProtocolVersion) -> Self {
+    pub fn start_scheduled(version: ProtocolVersion) -> Self {
         let mut harness = Self::start_upgrade_test(version, 100);
         harness.commit_support(1, QUORUM, &[]);
         harness.commit_support(2, QUORUM, &harness.build_schedule(2));
@@ -59,7 +59,7 @@ impl Harness {
     }
 
     /// Closes the open period, and announces the next unless the epoch ends.
-    fn close_period(&mut self, supporters: &[usize]) -> CommitOutput {
+    pub fn close_period(&mut self, supporters: &[usize]) -> CommitOutput {
         let round = self.get_status().deadline_round;
         let output = self.commit_support(round.0, supporters, &[]);
         if output.next_epoch.is_none() {
@@ -283,67 +283,6 @@ fn stopped_supporter_that_the_quorum_does_not_need_delays_nothing() {
     harness.run_supporters(&[0, 1], 150);
     harness.run_supporters(&[0], 400);
     assert_eq!(harness.executor.get_next_epoch().unwrap().first_round, 201);
-}
-
-/// Returns a chain in the last period of version 1, in which the market has applied `operations`.
-fn apply_in_last_period(operations: &[MarketOperation]) -> Harness {
-    let mut harness = Harness::start_scheduled(1);
-    harness.run_supporters(QUORUM, 149);
-    harness.commit_support(150, QUORUM, &harness.build_operations(operations));
-    harness
-}
-
-const RELEASE: MarketOperation = MarketOperation::ReleaseSlot { slot: SlotId(1) };
-const MOVE: MarketOperation =
-    MarketOperation::MoveSlot { slot: SlotId(1), provider: ProviderId(0) };
-
-/// `release`, then `move`, is the documented way to end the old provider's obligations.
-#[test]
-fn release_in_the_last_period_of_version_1_survives_a_later_move() {
-    let mut harness = apply_in_last_period(&[RELEASE, MOVE]);
-    assert_eq!(harness.read_ledger().find_upgrade_obstacle(), Some(UpgradeObstacle::MovedRelease));
-    harness.run_supporters(QUORUM, 400);
-    assert_eq!(harness.executor.get_next_epoch().unwrap().first_round, 301);
-    harness.start_next_epoch();
-    harness.commit_support(301, &[], &[]);
-    harness.close_period(&[]);
-    harness.commit_support(410, &[], &[]);
-    let mut slashes = harness.list_slashes();
-    assert!(slashes.contains(&(1, 1, 1)) && slashes.contains(&(0, 3, 0)));
-    slashes.retain(|&(_, period, provider)| provider == 1 && period >= 2);
-    assert_eq!(slashes, [], "provider 1 was slashed for a slot that the market had released");
-}
-
-#[test]
-fn only_a_move_that_may_replace_a_release_delays_the_end_of_version_1() {
-    let move_back = MarketOperation::MoveSlot { slot: SlotId(1), provider: ProviderId(1) };
-    let deposit = MarketOperation::AddCollateral { provider: ProviderId(0), amount: Amount(1) };
-    let forgotten_release = [vec![RELEASE], vec![deposit; 1 << 16], vec![MOVE]].concat();
-    for (operations, is_delayed) in [
-        (vec![MOVE], false),
-        (vec![MOVE, RELEASE], false),
-        (vec![RELEASE, move_back, MOVE], false),
-        (forgotten_release, true),
-    ] {
-        let mut harness = apply_in_last_period(&[]);
-        for (chunk, round) in operations.chunks(40_000).zip(151..) {
-            harness.commit_support(round, QUORUM, &harness.build_operations(chunk));
-        }
-        assert_eq!(harness.read_ledger().find_upgrade_obstacle().is_some(), is_delayed);
-    }
-}
-
-#[test]
-fn admission_refuses_a_move_in_the_last_rounds_of_version_1() {
-    let mut harness = apply_in_last_period(&[RELEASE]);
-    let body = harness.build_operations(&[MOVE]).remove(0);
-    harness.run_supporters(QUORUM, 179);
-    assert!(harness.check_item(&body).is_admissible());
-    harness.run_supporters(QUORUM, 180);
-    harness.assert_rejected(&body, Rejection::NotReady);
-    harness.run_supporters(QUORUM, 200);
-    harness.start_next_epoch();
-    assert!(harness.check_item(&body).is_admissible());
 }
 
 #[test]

@@ -23,6 +23,8 @@ pub struct Market {
     offer_count: u64,
     /// The owner of each slot in the last closed period.
     previous_owners: Vec<Option<ProviderId>>,
+    /// The slot and the owner that each operation of version 1 named.
+    assignments: Vec<(SlotId, Option<ProviderId>)>,
 }
 
 impl Market {
@@ -120,6 +122,9 @@ impl ReferenceLedger {
     /// Applies a market operation that names `next_owner`. Returns false if it is rejected.
     pub(super) fn assign_slot(&mut self, slot: SlotId, next_owner: Option<ProviderId>) -> bool {
         let offeree = next_owner.filter(|_| self.get_config().requires_acceptance);
+        if !self.get_config().requires_acceptance {
+            self.market.assignments.push((slot, next_owner));
+        }
         let state = &mut self.slots[slot.to_usize()];
         match offeree {
             None => state.next_owner = Some(next_owner),
@@ -165,6 +170,27 @@ impl ReferenceLedger {
         }
         for account in &mut self.market.accounts {
             account.collateral += std::mem::take(&mut account.deposit);
+        }
+    }
+
+    /// Runs at the last close of protocol version 1, before the owners change.
+    pub(super) fn restore_releases(&mut self, is_evicted: impl Fn(&Slot) -> bool) {
+        let is_pending = |slot: SlotId| {
+            let state = &self.slots[slot.to_usize()];
+            state.next_owner.is_some() || is_evicted(state)
+        };
+        let recent = self.market.assignments.iter().rev().take_while(|entry| is_pending(entry.0));
+        let released: BTreeSet<_> =
+            recent.filter_map(|&(slot, owner)| owner.is_none().then_some(slot)).collect();
+        for slot in (0..self.count_slots()).map(SlotId) {
+            let state = &mut self.slots[slot.to_usize()];
+            if let (Some(owner), Some(Some(provider))) = (state.owner, state.next_owner)
+                && owner != provider
+                && (released.contains(&slot) || is_evicted(state))
+            {
+                state.next_owner = Some(None);
+                self.add_offer(slot, provider, OfferOrigin::Market);
+            }
         }
     }
 

@@ -80,9 +80,18 @@ impl ReferenceLedger {
                 slot.consecutive_miss_count =
                     if is_proved { 0 } else { slot.consecutive_miss_count + 1 };
             }
-            let is_evicted = is_void == Some(false)
-                && (1..=slot.consecutive_miss_count).contains(&eviction_miss_count);
-            let owner = slot.next_owner.take().unwrap_or(slot.owner.filter(|_| !is_evicted));
+        }
+        let is_evicted = |slot: &Slot| {
+            is_void == Some(false)
+                && (1..=slot.consecutive_miss_count).contains(&eviction_miss_count)
+        };
+        let ends_version_1 =
+            self.epoch.config().version == 1 && checkpoint.get_next_epoch_digest().is_some();
+        if ends_version_1 && self.upgrades.keeps_releases {
+            self.restore_releases(is_evicted);
+        }
+        for slot in &mut self.slots {
+            let owner = slot.next_owner.take().unwrap_or(slot.owner.filter(|_| !is_evicted(slot)));
             if owner != slot.owner {
                 *slot = Slot::new(slot.content, owner);
             }
