@@ -18,9 +18,9 @@ pub struct ApiConfig {
     /// Open server-sent event streams.
     pub max_streams: usize,
     pub max_streams_per_client: usize,
-    /// The memory for submissions, again for queries, and again for the buffers of connections.
+    /// The resident memory for submissions, again for queries, and again for the buffers of connections.
     pub max_buffered_bytes: usize,
-    /// All of one client's memory, including a fixed amount for each connection.
+    /// All of one client's resident memory, including a fixed amount for each connection.
     pub max_buffered_bytes_per_client: usize,
     /// The sustained request rate. A client may send two seconds' worth at once.
     pub max_requests_per_second_per_client: NonZeroU32,
@@ -53,7 +53,7 @@ impl Default for ApiConfig {
                 max_connections_per_client: NonZeroUsize::new(16_384).unwrap(),
                 max_streams: 65_536,
                 max_streams_per_client: 16_384,
-                max_buffered_bytes: 256 << 20,
+                max_buffered_bytes: 512 << 20,
                 max_buffered_bytes_per_client: 96 << 20,
                 max_requests_per_second_per_client: NonZeroU32::new(50_000).unwrap(),
                 header_timeout_ms: NonZeroU32::new(60_000).unwrap(),

@@ -15,5 +15,5 @@ mod work_queue;
 pub use authentication::Authenticator;
 pub use client::Client;
 pub use cpu_scheduler::{CURRENT_CONNECTION, CpuScheduler};
-pub use resources::{Connection, Reservation, Resource, ResourceTable, estimate_buffer_bytes};
+pub use resources::{Connection, Reservation, Resource, ResourceTable};
 pub use work_queue::WorkQueue;

@@ -12,9 +12,10 @@ use proofledger_types::*;
 
 const SEED: TestnetSeed = TestnetSeed(1);
 const VALIDATOR: ValidatorIndex = ValidatorIndex(0);
-/// `max_buffered_bytes_per_client`, and a quarter more for the headroom of charges and the node's
-/// own growth.
-const MAX_GROWTH_MIB: u64 = 96 + 24;
+/// The default of `max_buffered_bytes_per_client`.
+const MAX_GROWTH_MIB: u64 = 96;
+/// The default on 32 cores. Each thread has a heap of its own, so fewer threads take less memory.
+const API_THREAD_COUNT: i64 = 8;
 /// The client preface, with `SETTINGS_INITIAL_WINDOW_SIZE = 0`, so that no response can be sent.
 const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\x06\x04\0\0\0\0\0\0\x04\0\0\0\0";
 const DATA: u8 = 0;
@@ -62,12 +63,11 @@ fn build_requests(count: u32, build_request: impl Fn(u32) -> Vec<u8>) -> Vec<u8>
 
 /// Sends `frames` on each of `connection_count` connections. Provider 0 has 1,000 open challenges.
 fn assert_memory_is_bounded(connection_count: usize, frames: &[u8]) {
-    // The node inherits this. Partly used huge pages would add up to 50 MiB, by chance.
-    rustix::thread::disable_transparent_huge_pages(true).unwrap();
     let directory = tempfile::tempdir().unwrap();
     let parameters = Parameters { response_window_rounds: 3000, ..Parameters::default() };
     let binary = env!("CARGO_BIN_EXE_proofledger");
-    let config = DevnetConfig::new(directory.path(), binary, SEED, parameters, vec![Stake(1)]);
+    let mut config = DevnetConfig::new(directory.path(), binary, SEED, parameters, vec![Stake(1)]);
+    config.node_settings.insert("api_thread_count".into(), API_THREAD_COUNT.into());
     let registry = SEED.build_registry(1024, 1, [ProviderId(0); 1000]);
     let mut devnet = Devnet::create(config, &registry).unwrap();
     devnet.start_all().unwrap();
@@ -100,6 +100,7 @@ fn assert_memory_is_bounded(connection_count: usize, frames: &[u8]) {
         std::thread::sleep(Duration::from_secs(3));
     }
     let growth_mib = (peak_kib - initial_kib) >> 10;
+    println!("{} grew by {growth_mib} MiB", std::thread::current().name().unwrap_or_default());
     assert!(growth_mib <= MAX_GROWTH_MIB, "the resident memory grew by {growth_mib} MiB");
     runtime.block_on(client.get_status()).unwrap();
 }

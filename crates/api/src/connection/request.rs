@@ -22,7 +22,7 @@ use super::{ConnectionContext, OpenRequest, ReceivedAt, RequestTable};
 use crate::Api;
 use crate::config::to_duration;
 use crate::error::{ApiResult, ErrorCode, check_size};
-use crate::isolation::{Reservation, Resource, estimate_buffer_bytes};
+use crate::isolation::{Reservation, Resource};
 use crate::middleware::RouteLabel;
 use crate::routes::{get_max_body_bytes, is_submission};
 
@@ -138,7 +138,7 @@ async fn call_handler(
     let response = api.answer_request(connection, request).await;
     // An event stream has no length, and reserves each of its chunks.
     if let Some(byte_count) = response.body().size_hint().exact() {
-        reservation.set_amount(estimate_buffer_bytes(byte_count as usize))?;
+        reservation.set_amount(byte_count as usize)?;
     }
     Ok((response, reservation))
 }

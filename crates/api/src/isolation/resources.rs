@@ -21,13 +21,10 @@ use crate::error::{ApiError, ApiResult, ErrorCode};
 /// The memory of a connection's socket, task and HTTP buffers. TLS doubles it.
 const CONNECTION_BYTES: usize = 48 << 10;
 /// Charges may exceed a memory limit by this much, so that a client at its limit can read refusals.
-const CHARGE_HEADROOM_BYTES: usize = 8 << 20;
-
-/// Returns the resident memory of a response buffer. The allocator's size classes and huge pages
-/// add a third (journal/client-isolation.md).
-pub fn estimate_buffer_bytes(length: usize) -> usize {
-    length + length / 3
-}
+const CHARGE_HEADROOM_BYTES: usize = RESIDENT_BYTES_PER_BYTE * (6 << 20);
+/// The limits are on resident memory. Size classes, the heaps of other threads and partly used huge
+/// pages take more than the allocated bytes again (journal/client-isolation.md).
+const RESIDENT_BYTES_PER_BYTE: usize = 3;
 
 /// Something that a client holds for a while.
 #[derive(Clone, Copy, PartialEq)]
@@ -50,13 +47,21 @@ impl Resource {
     ];
     const MEMORY: [Self; 3] = [Self::SubmissionBytes, Self::QueryBytes, Self::TransportBytes];
 
+    /// Returns what `amount` counts against the limits.
+    fn compute_cost(self, amount: usize) -> usize {
+        match self {
+            Self::Connections | Self::Streams => amount,
+            _ => RESIDENT_BYTES_PER_BYTE * amount,
+        }
+    }
+
     /// Returns what each account can hold before weights matter. That is enough for the largest
     /// submission with its results, so large providers cannot keep out a small one.
     pub(super) fn get_unweighted_amount(self) -> usize {
-        match self {
+        self.compute_cost(match self {
             Self::Connections | Self::Streams => 2,
             _ => 2 * MAX_SUBMIT_BYTES,
-        }
+        })
     }
 
     /// Returns the name of the setting, the total limit and the limit per client.
@@ -215,8 +220,9 @@ impl Connection {
 
     /// Replaces the connection's charge of [`Resource::TransportBytes`]. That may close it.
     pub fn set_transport_bytes(&self, byte_count: usize) {
+        let cost = Resource::TransportBytes.compute_cost(byte_count);
         let mut index = self.table.index.lock();
-        index.update_usage(self.id, Resource::TransportBytes, |_| byte_count);
+        index.update_usage(self.id, Resource::TransportBytes, |_| cost);
         self.table.enforce_limits(&mut index, &self.get_client(), Resource::TransportBytes);
     }
 
@@ -264,12 +270,12 @@ impl Reservation {
 
     /// Grows or shrinks the reservation. After an error it is unchanged.
     pub fn set_amount(&mut self, amount: usize) -> ApiResult<()> {
+        let cost = self.resource.compute_cost(amount.abs_diff(self.amount));
         if amount > self.amount {
-            self.connection.reserve_more(self.resource, amount - self.amount)?;
+            self.connection.reserve_more(self.resource, cost)?;
         } else if amount < self.amount {
             let Connection { table, id, .. } = &*self.connection;
-            let release = |usage| usage - (self.amount - amount);
-            table.index.lock().update_usage(*id, self.resource, release);
+            table.index.lock().update_usage(*id, self.resource, |usage| usage - cost);
         }
         self.amount = amount;
         Ok(())

@@ -8,7 +8,7 @@ use tokio::sync::oneshot;
 
 use super::cpu_scheduler::CURRENT_CONNECTION;
 use super::fair_queue::{FairQueue, Ticket};
-use super::{Client, Resource, estimate_buffer_bytes};
+use super::{Client, Resource};
 use crate::error::{ApiResult, ErrorCode};
 
 type Job = (Arc<Client>, Box<dyn FnOnce() + Send>);
@@ -52,13 +52,7 @@ impl WorkQueue {
         let connection = CURRENT_CONNECTION.get();
         let reserving_job = move || {
             let result = job()?;
-            Ok((
-                connection.reserve_resource(
-                    Resource::QueryBytes,
-                    estimate_buffer_bytes(count_bytes(&result)),
-                )?,
-                result,
-            ))
+            Ok((connection.reserve_resource(Resource::QueryBytes, count_bytes(&result))?, result))
         };
         Ok(self.run_job(reserving_job).await?.1)
     }

@@ -23,7 +23,7 @@ use utoipa_axum::routes;
 use crate::connection::{ConnectionContext, attach_guard};
 use crate::error::{ApiResult, ErrorCode};
 use crate::extract::{ProviderList, Query};
-use crate::isolation::{CURRENT_CONNECTION, Reservation, Resource, estimate_buffer_bytes};
+use crate::isolation::{CURRENT_CONNECTION, Reservation, Resource};
 use crate::state::SharedState;
 use crate::subscriptions::{SUBSCRIPTION_BYTES_PER_PROVIDER, Subscription};
 
@@ -251,7 +251,7 @@ async fn start_stream(
 
 /// Counts `chunk` as the client's memory until it is written.
 fn reserve_chunk(chunk: Vec<u8>) -> ApiResult<Bytes> {
-    let byte_count = estimate_buffer_bytes(chunk.capacity()) + CHUNK_OVERHEAD_BYTES;
+    let byte_count = chunk.capacity() + CHUNK_OVERHEAD_BYTES;
     let reservation =
         CURRENT_CONNECTION.get().reserve_resource(Resource::QueryBytes, byte_count)?;
     Ok(attach_guard(chunk, reservation))

@@ -42,7 +42,7 @@ async fn a_stream_or_large_response_over_the_limit_is_refused_until_another_ends
     for (suffix, status, code) in LIMIT_SCOPES {
         for (setting, path) in [
             (format!("max_streams{suffix} = 1"), "/v1/slashes/stream"),
-            (format!("max_buffered_bytes{suffix} = 480000"), LARGE_PAGE),
+            (format!("max_buffered_bytes{suffix} = 1080000"), LARGE_PAGE),
         ] {
             let node = TestNode::start(&setting).await;
             let connection = node.connect().await;
@@ -57,8 +57,8 @@ async fn a_stream_or_large_response_over_the_limit_is_refused_until_another_ends
 
 #[tokio::test]
 async fn concurrent_pages_wait_instead_of_exceeding_the_buffer_limit() {
-    // The 200 pages have 38 MB. The limit also covers the waiting requests and the kernel's buffers.
-    let node = TestNode::start("max_buffered_bytes_per_client = 16_000_000").await;
+    // The 200 pages have 38 MB, which count as 114 MB.
+    let node = TestNode::start("max_buffered_bytes_per_client = 48_000_000").await;
     let connection = node.connect().await;
     let read_page = async |_| connection.send_get(LARGE_PAGE).await.read_body(200).await;
     let pages = join_all((0..200).map(read_page)).await;
@@ -76,7 +76,7 @@ async fn a_request_body_counts_as_buffered_bytes() {
 #[tokio::test]
 async fn the_spare_capacity_of_a_body_counts_as_buffered_bytes() {
     // The connection, the request and the 270,000 bytes of its body would fit.
-    let setting = "max_buffered_bytes = 300000";
+    let setting = "max_buffered_bytes = 900000";
     let node = TestNode::start(setting).await;
     let chunks = stream::repeat(vec![0; 1000]).take(270).map(Ok::<_, std::io::Error>);
     let connection = node.connect().await;
@@ -88,7 +88,7 @@ async fn the_spare_capacity_of_a_body_counts_as_buffered_bytes() {
 
 #[tokio::test]
 async fn decoded_evidence_counts_as_buffered_bytes() {
-    let setting = "max_buffered_bytes_per_client = 2000000";
+    let setting = "max_buffered_bytes_per_client = 6000000";
     let node = TestNode::start(setting).await;
     let build_body = |opening_count, opening_bytes| {
         let evidence = Evidence::Merkle(vec![ChunkOpening(vec![0; opening_bytes]); opening_count]);

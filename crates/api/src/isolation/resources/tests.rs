@@ -95,7 +95,7 @@ fn connect_provider(table: &Arc<ResourceTable>, provider: u32, weight: u32) -> A
 
 #[test]
 fn large_providers_leave_the_smallest_a_whole_submission() {
-    let table = build_table("");
+    let table = build_table("max_buffered_bytes = 268435456");
     let fill_memory = |provider| {
         let reservations = std::iter::from_fn(|| {
             let connection = connect_provider(&table, provider, 100_000);
@@ -140,13 +140,14 @@ fn a_gateway_has_the_shares_of_its_providers_and_each_share_exists_once() {
 fn all_memory_of_a_client_has_one_limit() {
     let table = build_table("max_buffered_bytes_per_client = 1_000_000");
     let [first, second] = [(); 2].map(|()| connect_address(&table, 1));
-    first.set_transport_bytes(300_000);
-    let _query = second.reserve_resource(Resource::QueryBytes, 300_000).unwrap();
-    let remaining_bytes = 400_000 - 2 * CONNECTION_BYTES;
+    first.set_transport_bytes(100_000);
+    let _query = second.reserve_resource(Resource::QueryBytes, 100_000).unwrap();
+    let remaining_bytes = (400_000 - 2 * CONNECTION_BYTES) / RESIDENT_BYTES_PER_BYTE;
     assert!(second.reserve_resource(Resource::SubmissionBytes, remaining_bytes + 1).is_err());
     assert!(second.reserve_resource(Resource::SubmissionBytes, remaining_bytes).is_ok());
 
-    first.set_transport_bytes(300_000 + remaining_bytes + CHARGE_HEADROOM_BYTES);
+    let headroom_bytes = CHARGE_HEADROOM_BYTES / RESIDENT_BYTES_PER_BYTE;
+    first.set_transport_bytes(100_000 + remaining_bytes + headroom_bytes);
     assert!(!first.closed.is_cancelled());
     second.set_transport_bytes(1);
     assert_eq!([&first, &second].map(|each| each.closed.is_cancelled()), [true, false]);
@@ -156,8 +157,8 @@ fn all_memory_of_a_client_has_one_limit() {
 fn new_connections_of_a_client_at_its_memory_limit_displace_its_largest() {
     let table = build_table("");
     let largest = connect_address(&table, 1);
-    let _query = largest.reserve_resource(Resource::QueryBytes, 95 << 20).unwrap();
-    let idle: Vec<_> = (0..200).map(|_| connect_address(&table, 1)).collect();
+    let _query = largest.reserve_resource(Resource::QueryBytes, 31 << 20).unwrap();
+    let idle: Vec<_> = (0..500).map(|_| connect_address(&table, 1)).collect();
     assert!(largest.closed.is_cancelled());
     assert!(idle.iter().all(|connection| !connection.closed.is_cancelled()));
 }
