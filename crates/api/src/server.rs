@@ -65,11 +65,7 @@ pub async fn serve(
     let connections = GracefulShutdown::new();
     let mut shutdown = pin!(shutdown);
     for accepted_count in 1u64.. {
-        if accepted_count.is_multiple_of(MAX_ACCEPTS_PER_TURN) {
-            // An empty task waits behind all runnable ones. After `yield_now`, the runtime would poll
-            // its main future, which may be this one, ahead of them.
-            tokio::spawn(async {}).await?;
-        }
+        pace_accepts(accepted_count).await?;
         let (stream, address) = tokio::select! {
             accepted = Listener::accept(&mut listener) => accepted,
             () = &mut shutdown => break,
@@ -88,6 +84,16 @@ pub async fn serve(
     server.shutdown.cancel();
     if timeout(SHUTDOWN_TIMEOUT, connections.shutdown()).await.is_err() {
         tracing::debug!("client connections were still open at shutdown");
+    }
+    Ok(())
+}
+
+/// Lets the tasks of new connections start, after every [`MAX_ACCEPTS_PER_TURN`] connections.
+async fn pace_accepts(accepted_count: u64) -> io::Result<()> {
+    if accepted_count.is_multiple_of(MAX_ACCEPTS_PER_TURN) {
+        // An empty task waits behind all runnable ones. After `yield_now`, the runtime would poll
+        // its main future, which may be the caller, ahead of them.
+        tokio::spawn(async {}).await?;
     }
     Ok(())
 }
@@ -200,5 +206,18 @@ impl Server {
         });
         let service = service_fn(move |request| accept_request(&api, &context, request));
         watcher.watch(http.serve_connection(TokioIo::new(stream), service)).await
+    }
+}
+
+#[tokio::test]
+async fn accepted_connections_start_before_more_are_accepted() {
+    let unstarted = Arc::new(());
+    for accepted_count in 1..1000 {
+        pace_accepts(accepted_count).await.unwrap();
+        assert!(Arc::strong_count(&unstarted) as u64 <= 1 + MAX_ACCEPTS_PER_TURN);
+        // Other tasks keep the run queue longer than the runtime polls between two main polls.
+        (0..10).for_each(|_| drop(tokio::spawn(async {})));
+        let guard = unstarted.clone();
+        tokio::spawn(async move { drop(guard) });
     }
 }

@@ -22,7 +22,7 @@ use crate::workers::{ServedRequest, Workers};
 /// The number of upcoming rounds whose leaders the API lists.
 const PUBLISHED_LEADER_COUNT: usize = 256;
 const PUBLISH_INTERVAL: Duration = Duration::from_millis(250);
-/// The API's threads can refill the queue of batches faster than this thread empties it.
+/// The batches that have queued up during a pause must not delay the next block for long.
 const MAX_ITEMS_PER_ITERATION: usize = 64 << 10;
 
 pub(crate) struct SequencerLoop<E> {
@@ -83,15 +83,11 @@ impl<E: Extension> SequencerLoop<E> {
 
     /// Batches come first, because a completed sync opens a fragment.
     fn drain_inbox(&mut self, now: Duration) {
-        let mut item_count = 0;
-        while item_count < MAX_ITEMS_PER_ITERATION
-            && let Ok(batches) = self.inbox.batches.try_recv()
-        {
-            for (batch, ticket) in batches {
-                item_count += batch.item_count();
-                self.sequencer.handle_batch(now, batch, ticket);
-            }
-        }
+        drain_requests(self.inbox.batches.try_iter(), |(batch, ticket)| {
+            let item_count = batch.item_count();
+            self.sequencer.handle_batch(now, batch, ticket);
+            item_count
+        });
         for completion in self.inbox.completions.try_iter() {
             match completion {
                 Completion::LogSynced => self.sequencer.handle_log_synced(now),
@@ -197,4 +193,28 @@ fn handle_event(sequencer: &mut Sequencer<Ticket>, now: Duration, event: Transpo
             sequencer.charge_read(peer, byte_count, overhead_bytes);
         }
     }
+}
+
+/// Handles whole requests, until the items that `handle_batch` reports reach an iteration's limit.
+fn drain_requests<T>(
+    mut requests: impl Iterator<Item = Vec<T>>,
+    mut handle_batch: impl FnMut(T) -> usize,
+) {
+    let mut item_count = 0;
+    while item_count < MAX_ITEMS_PER_ITERATION
+        && let Some(batches) = requests.next()
+    {
+        item_count += batches.into_iter().map(&mut handle_batch).sum::<usize>();
+    }
+}
+
+#[test]
+fn an_iteration_handles_whole_requests_up_to_its_limit_and_leaves_the_others() {
+    let mut requests = vec![vec![MAX_ITEMS_PER_ITERATION / 8; 3]; 10].into_iter();
+    let mut handled_count = 0;
+    drain_requests(&mut requests, |item_count| {
+        handled_count += 1;
+        item_count
+    });
+    assert_eq!((handled_count, requests.len()), (9, 7));
 }
