@@ -18,7 +18,8 @@ pub struct ApiConfig {
     /// Open server-sent event streams.
     pub max_streams: usize,
     pub max_streams_per_client: usize,
-    /// The resident memory for submissions, again for queries, and again for the buffers of connections.
+    /// The resident memory for each of four uses: submissions, queries, the buffers of connections,
+    /// and the fixed amount of all connections but one of each account.
     pub max_buffered_bytes: usize,
     /// All of one client's resident memory, including a fixed amount for each connection.
     pub max_buffered_bytes_per_client: usize,

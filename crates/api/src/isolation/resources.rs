@@ -30,6 +30,8 @@ const RESIDENT_BYTES_PER_BYTE: usize = 3;
 #[derive(Clone, Copy, PartialEq)]
 pub enum Resource {
     Connections,
+    /// All connections but one of each account. Their [`CONNECTION_BYTES`] have a total limit.
+    ExtraConnections,
     Streams,
     SubmissionBytes,
     QueryBytes,
@@ -38,8 +40,9 @@ pub enum Resource {
 }
 
 impl Resource {
-    pub(super) const ALL: [Self; 5] = [
+    pub(super) const ALL: [Self; 6] = [
         Self::Connections,
+        Self::ExtraConnections,
         Self::Streams,
         Self::SubmissionBytes,
         Self::QueryBytes,
@@ -50,7 +53,7 @@ impl Resource {
     /// Returns what `amount` counts against the limits.
     fn compute_cost(self, amount: usize) -> usize {
         match self {
-            Self::Connections | Self::Streams => amount,
+            Self::Connections | Self::ExtraConnections | Self::Streams => amount,
             _ => RESIDENT_BYTES_PER_BYTE * amount,
         }
     }
@@ -59,7 +62,7 @@ impl Resource {
     /// submission with its results, so large providers cannot keep out a small one.
     pub(super) fn get_unweighted_amount(self) -> usize {
         self.compute_cost(match self {
-            Self::Connections | Self::Streams => 2,
+            Self::Connections | Self::ExtraConnections | Self::Streams => 2,
             _ => 2 * MAX_SUBMIT_BYTES,
         })
     }
@@ -72,6 +75,11 @@ impl Resource {
                 config.max_connections.get(),
                 config.max_connections_per_client.get(),
             ),
+            Self::ExtraConnections => (
+                "max_buffered_bytes",
+                (config.max_buffered_bytes / get_connection_bytes(config)).max(1),
+                usize::MAX,
+            ),
             Self::Streams => ("max_streams", config.max_streams, config.max_streams_per_client),
             _ => (
                 "max_buffered_bytes",
@@ -82,21 +90,24 @@ impl Resource {
     }
 }
 
+fn get_connection_bytes(config: &ApiConfig) -> usize {
+    CONNECTION_BYTES << u8::from(config.tls.is_some())
+}
+
 pub struct ResourceTable {
     config: ApiConfig,
-    connection_bytes: usize,
     displaced_connections: Counter,
     index: Mutex<UsageIndex>,
 }
 
 impl ResourceTable {
     pub fn new(mut config: ApiConfig, displaced_connections: Counter) -> Arc<Self> {
-        let connection_bytes = CONNECTION_BYTES << u8::from(config.tls.is_some());
         // Idle connections leave a quarter of their client's memory for requests.
-        let connection_count = config.max_buffered_bytes_per_client / 4 * 3 / connection_bytes;
+        let connection_count =
+            config.max_buffered_bytes_per_client / 4 * 3 / get_connection_bytes(&config);
         config.max_connections_per_client = (config.max_connections_per_client)
             .min(connection_count.try_into().unwrap_or(std::num::NonZeroUsize::MIN));
-        Arc::new(Self { config, connection_bytes, displaced_connections, index: Mutex::default() })
+        Arc::new(Self { config, displaced_connections, index: Mutex::default() })
     }
 
     /// Registers a connection. It is never refused, because it may be about to show a credential:
@@ -122,7 +133,7 @@ impl ResourceTable {
         let usage = match Resource::MEMORY.contains(&resource) {
             true => {
                 Resource::MEMORY.iter().map(|&kind| client.get_usage(kind)).sum::<usize>()
-                    + client.get_usage(Resource::Connections) * self.connection_bytes
+                    + client.get_usage(Resource::Connections) * get_connection_bytes(&self.config)
             }
             false => client.get_usage(resource),
         };
@@ -149,7 +160,8 @@ impl ResourceTable {
     }
 
     fn enforce_all_limits(&self, index: &mut UsageIndex, client: &Client) {
-        for resource in [Resource::Connections, Resource::Streams, Resource::TransportBytes] {
+        use Resource::{Connections, ExtraConnections, Streams, TransportBytes};
+        for resource in [Connections, ExtraConnections, Streams, TransportBytes] {
             self.enforce_limits(index, client, resource);
         }
     }
@@ -189,7 +201,11 @@ impl Connection {
         let mut index = self.table.index.lock();
         let client = index.get_client(ClientId::Account(account));
         let previous_holder = index.assign_account(account, weight, &client);
+        index.update_usage(self.id, Resource::ExtraConnections, |_| 1);
         index.move_connection(self.id, &client);
+        if client.get_usage(Resource::ExtraConnections) == client.get_usage(Resource::Connections) {
+            index.update_usage(self.id, Resource::ExtraConnections, |_| 0);
+        }
         for changed_client in previous_holder.iter().chain([&client]) {
             self.table.enforce_all_limits(&mut index, changed_client);
         }

@@ -107,6 +107,7 @@ impl UsageIndex {
         let entry = ConnectionEntry { client, usage, ranked_usage, is_unranked, closed };
         self.connections.insert(id, entry);
         self.update_usage(id, Resource::Connections, |_| 1);
+        self.update_usage(id, Resource::ExtraConnections, |_| 1);
         id
     }
 

@@ -180,3 +180,16 @@ fn a_share_that_moves_on_leaves_no_usage_behind() {
     assert_eq!(table.index.lock().get_total(Resource::Streams), 0);
     assert_eq!(fill_gateway(3).len(), 10);
 }
+
+#[test]
+fn connections_beyond_one_per_account_have_a_total_memory_limit() {
+    let table = build_table(&format!("max_buffered_bytes = {}", 100 * CONNECTION_BYTES));
+    let count_open = |connections: &[Arc<Connection>]| {
+        connections.iter().filter(|connection| !connection.closed.is_cancelled()).count()
+    };
+    let providers: Vec<_> = (0..300).map(|index| connect_provider(&table, index, 1)).collect();
+    let strangers: Vec<_> = (0..300).map(|bits| connect_address(&table, bits)).collect();
+    assert_eq!(count_open(&strangers), 100);
+    let extras: Vec<_> = (0..300).map(|index| connect_provider(&table, index % 3, 1)).collect();
+    assert_eq!([&providers, &strangers, &extras].map(|held| count_open(held)), [300, 49, 51]);
+}
