@@ -9,6 +9,7 @@ mod client;
 mod cpu_scheduler;
 mod fair_queue;
 mod resources;
+mod sequencer_throttle;
 mod usage;
 mod work_queue;
 
@@ -16,4 +17,5 @@ pub use authentication::Authenticator;
 pub use client::Client;
 pub use cpu_scheduler::{CURRENT_CONNECTION, CpuScheduler};
 pub use resources::{Connection, Reservation, Resource, ResourceTable};
+pub use sequencer_throttle::SequencerThrottle;
 pub use work_queue::WorkQueue;

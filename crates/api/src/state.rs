@@ -16,7 +16,7 @@ use tokio::task::{JoinSet, spawn_blocking};
 
 use crate::error::{ApiResult, ErrorCode};
 use crate::format::Format;
-use crate::isolation::{CURRENT_CONNECTION, Resource, WorkQueue};
+use crate::isolation::{CURRENT_CONNECTION, Resource, SequencerThrottle, WorkQueue};
 use crate::metrics::Metrics;
 use crate::progress::ProgressLog;
 use crate::{ApiConfig, ApiContext};
@@ -36,6 +36,9 @@ pub struct ApiState {
     pub point_queries: WorkQueue,
     pub list_queries: WorkQueue,
     pub large_submissions: WorkQueue,
+    /// A job cannot be interrupted, so the longest ones have threads of their own.
+    pub long_verifications: WorkQueue,
+    pub sequencer_throttle: SequencerThrottle,
     /// Dropping the set aborts its tasks.
     _tasks: JoinSet<()>,
 }
@@ -59,6 +62,8 @@ impl ApiState {
             point_queries: WorkQueue::new("point queries", 2),
             list_queries: WorkQueue::new("list queries", 1),
             large_submissions: WorkQueue::new("large submissions", core_count.min(8)),
+            long_verifications: WorkQueue::new("long verifications", core_count.div_ceil(4).min(4)),
+            sequencer_throttle: SequencerThrottle::new(),
             _tasks: tasks,
         }
     }

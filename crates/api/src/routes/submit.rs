@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::body::{Bytes, to_bytes};
+use axum::body::to_bytes;
 use axum::extract::{Query, Request, State};
 use axum::http::HeaderMap;
 use axum::response::Response;
@@ -23,13 +23,15 @@ use crate::connection::ReceivedAt;
 use crate::error::{ApiResult, ErrorCode, check_size};
 use crate::format::Format;
 use crate::isolation::{CURRENT_CONNECTION, Connection, Reservation, Resource};
-use crate::state::SharedState;
+use crate::state::{ApiState, SharedState};
 
 pub const SUBMIT_PATH: &str = "/v1/submissions";
 /// Hexadecimal, field names and indentation make JSON several times as large as the binary form.
 const MAX_JSON_BYTES: usize = 8 * MAX_SUBMIT_BYTES;
 /// A larger body can hold more than 256 signatures, whose check would stall the server's thread.
 const MAX_INLINE_BYTES: usize = 24 << 10;
+/// A request with more signatures is verified apart, so that it delays no request with fewer.
+const MAX_SHORT_JOB_SIGNATURES: usize = 512;
 /// A response waits this long for the commit that seeds its challenge, which is faster than a retry.
 const EARLY_RESPONSE_TIMEOUT: Duration = Duration::from_millis(250);
 const EARLY_RESPONSE_POLL_INTERVAL: Duration = Duration::from_millis(8);
@@ -39,6 +41,12 @@ const RESULT_BYTES_PER_ITEM: usize = 128;
 const BYTES_PER_OPENING: usize = 2 * size_of::<ChunkOpening>() + 8;
 /// Each value takes 4 bytes or more on average in the binary encoding.
 const MAX_JSON_VALUES: usize = MAX_SUBMIT_BYTES / 4;
+
+/// How far the first job has taken a request.
+enum Stage {
+    Decoded(SubmitRequest),
+    Admitted((PendingRequest, Vec<Batch>)),
+}
 
 pub fn build_routes() -> OpenApiRouter<SharedState> {
     OpenApiRouter::new().routes(routes!(post_submissions)).routes(routes!(get_load))
@@ -75,14 +83,29 @@ pub async fn post_submissions(State(state): State<SharedState>, request: Request
 
     let (start, is_small) = (Instant::now(), bytes.len() <= MAX_INLINE_BYTES);
     let (job_state, connection) = (state.clone(), CURRENT_CONNECTION.get());
-    let job =
-        move || admit_body(&job_state.context, &connection, format, bytes, options, received_at);
-    let (mut pending, mut receivers, _reservation) =
+    let job = move || {
+        let (request, reservation) = decode_request(&connection, format, &bytes)?;
+        let stage = match request.submissions.len() > MAX_SHORT_JOB_SIGNATURES {
+            true => Stage::Decoded(request),
+            false => Stage::Admitted(admit_request(&job_state.context, request)),
+        };
+        Ok((stage, reservation))
+    };
+    let (stage, _reservation) =
         if is_small { job()? } else { state.large_submissions.run_job(job).await? };
+    let (mut pending, batches) = match stage {
+        Stage::Admitted(admitted) => admitted,
+        Stage::Decoded(request) => {
+            let job_state = state.clone();
+            let job = move || Ok(admit_request(&job_state.context, request));
+            state.long_verifications.run_job(job).await?
+        }
+    };
+    let mut receivers = submit_batches(&state, batches, options, received_at.elapsed()).await?;
     while is_small && pending.has_early_responses() && start.elapsed() < EARLY_RESPONSE_TIMEOUT {
         sleep(EARLY_RESPONSE_POLL_INTERVAL).await;
         let batches = state.context.admission.admit_early_responses(&mut pending);
-        receivers.extend(submit_batches(&state.context, batches, options, Duration::ZERO));
+        receivers.extend(submit_batches(&state, batches, options, Duration::ZERO).await?);
     }
     let deadline = start + to_duration(state.config.submit_timeout_ms);
     let mut outcomes = Vec::with_capacity(receivers.len());
@@ -111,20 +134,18 @@ pub fn get_max_body_bytes(headers: &HeaderMap) -> ApiResult<usize> {
     })
 }
 
-fn admit_body(
-    context: &ApiContext,
+/// Returns the request, and the reservation for its decoded form and its results.
+fn decode_request(
     connection: &Arc<Connection>,
     format: Format,
-    bytes: Bytes,
-    options: SubmitOptions,
-    received_at: Instant,
-) -> ApiResult<(PendingRequest, Vec<oneshot::Receiver<BatchOutcome>>, Reservation)> {
+    bytes: &[u8],
+) -> ApiResult<(SubmitRequest, Reservation)> {
     if format == Format::Json {
         // Empty values would otherwise decode into many times the memory of the body.
         let comma_count = bytes.iter().filter(|&&byte| byte == b',').count();
         check_size(comma_count, MAX_JSON_VALUES, "JSON values")?;
     }
-    let request: SubmitRequest = format.decode_body(&bytes)?;
+    let request: SubmitRequest = format.decode_body(bytes)?;
     let item_count: usize =
         request.submissions.iter().map(|submission| submission.body.count_items()).sum();
     check_size(item_count, MAX_SUBMIT_ITEMS, "items")?;
@@ -134,11 +155,13 @@ fn admit_body(
     }
     let byte_count =
         item_count * RESULT_BYTES_PER_ITEM + count_openings(&request) * BYTES_PER_OPENING;
-    let reservation = connection.reserve_resource(Resource::SubmissionBytes, byte_count)?;
+    Ok((request, connection.reserve_resource(Resource::SubmissionBytes, byte_count)?))
+}
+
+fn admit_request(context: &ApiContext, request: SubmitRequest) -> (PendingRequest, Vec<Batch>) {
     let phase = context.get_serving_phase();
     let is_shedding = context.sequencing.is_shedding_challenges();
-    let (pending, batches) = context.admission.admit_request(request, phase, is_shedding);
-    Ok((pending, submit_batches(context, batches, options, received_at.elapsed()), reservation))
+    context.admission.admit_request(request, phase, is_shedding)
 }
 
 fn count_openings(request: &SubmitRequest) -> usize {
@@ -150,20 +173,23 @@ fn count_openings(request: &SubmitRequest) -> usize {
     counts.sum()
 }
 
-fn submit_batches(
-    context: &ApiContext,
+async fn submit_batches(
+    state: &ApiState,
     batches: Vec<Batch>,
     options: SubmitOptions,
     verification_wait: Duration,
-) -> Vec<oneshot::Receiver<BatchOutcome>> {
+) -> ApiResult<Vec<oneshot::Receiver<BatchOutcome>>> {
+    if batches.is_empty() {
+        return Ok(Vec::new());
+    }
+    let item_count = batches.iter().map(Batch::item_count).sum();
+    state.sequencer_throttle.wait_for_turn(batches.len(), item_count).await?;
     let add_ticket = |mut batch: Batch| {
         batch.record_arrival(options.is_delayed, verification_wait);
         let (ticket, receiver) = oneshot::channel();
         ((batch, ticket), receiver)
     };
-    let (batches, receivers): (Vec<_>, _) = batches.into_iter().map(add_ticket).unzip();
-    if !batches.is_empty() {
-        context.sequencing.submit_batches(batches);
-    }
-    receivers
+    let (batches, receivers) = batches.into_iter().map(add_ticket).unzip();
+    state.context.sequencing.submit_batches(batches);
+    Ok(receivers)
 }

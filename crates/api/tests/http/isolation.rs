@@ -4,8 +4,10 @@
 use std::time::{Duration, SystemTime};
 
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use proofledger_types::api::*;
-use proofledger_types::{CustomerId, ProviderId, ValidatorId};
+use proofledger_types::{CustomerId, ProviderId, Submission, ValidatorId, encode};
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpSocket, TcpStream};
 
@@ -137,4 +139,21 @@ async fn each_valid_credential_of_a_gateway_adds_to_its_limits() {
         let reply = streams.push_mut(connection.send_request(request, ()).await);
         assert_eq!(reply.0.status(), expected_status, "provider {provider}, signer {signer}");
     }
+}
+
+#[tokio::test]
+async fn requests_with_many_invalid_signatures_delay_no_request_with_few() {
+    let node = TestNode::start("max_buffered_bytes_per_client = 1_000_000_000").await;
+    let invalid =
+        Submission { signature: node.sign_challenge(1).signature, ..node.sign_challenge(0) };
+    let body = encode(&SubmitRequest { submissions: vec![invalid; 2048], wait_for_commit: false });
+    let connection = node.connect().await;
+    let mut flood: FuturesUnordered<_> =
+        (0..60).map(|_| connection.post_body(BINARY_CONTENT_TYPE, body.clone())).collect();
+    flood.next().await.unwrap().read_body(200).await;
+    // It is too large for the server's thread. One client's jobs in one queue run in order.
+    let padded_json = format!("{:1$}{{\"submissions\": []}}", "", 30_000);
+    connection.post_body("application/json", padded_json).await.read_body(200).await;
+    while let Some(Some(_)) = flood.next().now_or_never() {}
+    assert!(flood.len() > 16, "only {} requests remain", flood.len());
 }
