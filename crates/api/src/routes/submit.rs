@@ -56,11 +56,8 @@ pub fn build_routes() -> OpenApiRouter<SharedState> {
 #[utoipa::path(get, path = "/v1/load", tag = "submissions", responses((status = OK, body = LoadTable)))]
 async fn get_load(State(state): State<SharedState>, format: Format) -> Response {
     let ApiContext { sequencing, validator, .. } = &state.context;
-    let own_delay = sequencing.get_consensus_status().queue_delay;
-    let peers = sequencing.get_peer_statuses().into_iter();
-    let queue_delays = peers
-        .map(|peer| if peer.validator == *validator { Some(own_delay) } else { peer.queue_delay });
-    format.encode_response(&LoadTable { queue_delays: queue_delays.collect() })
+    let (status, peers) = (sequencing.get_consensus_status(), sequencing.get_peer_statuses());
+    format.encode_response(&LoadTable::new(*validator, &status, &peers))
 }
 
 /// Submit proofs, responses, challenges and market operations.

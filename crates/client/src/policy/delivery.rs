@@ -109,6 +109,13 @@ impl Delivery {
         self.attempts.iter().all(|attempt| attempt.0 != validator)
     }
 
+    /// Returns whether `validator` is untried, or its attempt has failed.
+    pub fn can_send(&self, validator: ValidatorIndex) -> bool {
+        self.attempts
+            .iter()
+            .all(|&(tried, state)| tried != validator || state == AttemptState::Failed)
+    }
+
     /// Iterates over the validators that it can be sent to: the untried ones of `order`, and then
     /// those whose attempt failed. Failing validators come last.
     pub fn iter_targets(

@@ -2,6 +2,7 @@
 //! all its items.
 
 mod copies;
+mod fallback;
 mod load;
 mod retry;
 mod uplink;
@@ -15,6 +16,7 @@ use proofledger_types::{Obligation, QueueDelay, Round, ValidatorIndex};
 use smallvec::SmallVec;
 
 use self::copies::CopyWindow;
+use self::fallback::Fallback;
 use self::load::LoadView;
 use self::uplink::Uplink;
 use super::batch::BatchId;
@@ -99,6 +101,7 @@ pub(super) struct Sender {
     load: LoadView,
     uplink: Uplink,
     copies: CopyWindow,
+    fallback: Fallback,
 }
 
 impl Sender {
@@ -119,6 +122,7 @@ impl Sender {
             load: LoadView::default(),
             uplink: Uplink::default(),
             copies: CopyWindow::default(),
+            fallback: Fallback::default(),
         }
     }
 
@@ -164,6 +168,7 @@ impl Sender {
             self.timers.remove(&(transfer.timer_at, id));
             self.urgent_checks.remove(&id);
             self.copies.remove_batch(id);
+            self.fallback.remove_batch(id);
             self.set_step(id, &mut transfer, Step::Receipted, Duration::MAX);
             self.set_in_flight(&mut transfer, false);
         }
@@ -274,10 +279,11 @@ impl Sender {
             self.actions.push(Action::QueryLoad(source));
         }
         self.query_third_of_stake(context);
+        let poll_at = self.poll_validators(context);
         let query_at = self.needs_wide_query.then_some(self.next_wide_query_at);
         let retry_at = self.queue.first().map(|_| context.now + context.view.timing.round_interval);
         let timer_at = self.timers.first().map(|timer| timer.0);
-        [query_at, retry_at, timer_at].into_iter().flatten().min().unwrap_or(Duration::MAX)
+        [poll_at, query_at, retry_at, timer_at].into_iter().flatten().min().unwrap_or(Duration::MAX)
     }
 
     pub fn retain_attempt(&mut self, attempt: &Attempt) -> bool {
@@ -356,6 +362,7 @@ impl Sender {
         if !context.view.config().uses_streams {
             return;
         }
+        self.handle_report(context, source, &table);
         self.load.record_table(context.now, source, table);
         let mut ids = BTreeSet::from_iter(self.iter_checks(source).map(|(_, id)| id));
         if !self.urgent_checks.is_empty() && self.load.is_network_idle(context) {

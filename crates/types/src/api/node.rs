@@ -63,6 +63,10 @@ pub struct ConsensusStatus {
     #[borsh(skip)]
     #[serde(default)]
     pub queue_delay: QueueDelay,
+    /// For the load table. The ledger's status has it too, so it is not encoded here.
+    #[borsh(skip)]
+    #[serde(skip)]
+    pub period_deadline_round: Round,
     /// Why the validator signs no blocks after its start. Only in JSON.
     #[borsh(skip)]
     #[serde(skip_serializing_if = "Option::is_none")]

@@ -4,7 +4,11 @@ use borsh::BorshDeserialize;
 use macro_rules_attribute::apply;
 use proofledger_protocol::wire_type;
 
-use crate::{CertifiedReceipt, ChallengeId, DecodeError, QueueDelay, Receipt, Submission, encode};
+use super::{ConsensusStatus, PeerStatus};
+use crate::{
+    CertifiedReceipt, ChallengeId, DecodeError, QueueDelay, Receipt, Round, Submission,
+    ValidatorIndex, encode,
+};
 
 pub use crate::{MAX_SUBMIT_BYTES, MAX_SUBMIT_ITEMS};
 
@@ -195,4 +199,20 @@ impl CertifiedResponse {
 pub struct LoadTable {
     /// The `queue_delay` in the newest block of each validator, or `None` without a recent block.
     pub queue_delays: Vec<Option<QueueDelay>>,
+    /// The highest round of a block that the answering validator has accepted.
+    pub round: Round,
+    /// The open period's deadline after its last evaluated commit, which no certificate may show yet.
+    pub period_deadline_round: Round,
+}
+
+impl LoadTable {
+    /// Returns the table of `validator`. `peers` has an entry for every validator, in order.
+    pub fn new(validator: ValidatorIndex, status: &ConsensusStatus, peers: &[PeerStatus]) -> Self {
+        let &ConsensusStatus { round, period_deadline_round, queue_delay, .. } = status;
+        let get_delay = |peer: &PeerStatus| match peer.validator == validator {
+            true => Some(queue_delay),
+            false => peer.queue_delay,
+        };
+        Self { queue_delays: peers.iter().map(get_delay).collect(), round, period_deadline_round }
+    }
 }

@@ -31,6 +31,7 @@ impl<Ticket> Sequencer<Ticket> {
             network_commit_index: self.core.catch_up.network_commit_index().max(commit_index),
             backfill_checkpoint_count: self.core.catch_up.count_missing_records(),
             queue_delay: self.mempool.queue_delay(),
+            period_deadline_round: self.deadline_clock.period_deadline,
             recovery_wait: self.core.recovery.wait(),
         }
     }

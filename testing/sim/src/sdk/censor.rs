@@ -123,7 +123,10 @@ impl Censor {
             }
             ApiRequest::Load => {
                 let queue_delays = vec![Some(self.queue_delay); view.committee().size()];
-                (ApiResponse::Load(LoadTable { queue_delays }), status_delay)
+                // No deadline looks near, so the fallback sends it nothing.
+                let table =
+                    LoadTable { queue_delays, round: Round(0), period_deadline_round: Round::MAX };
+                (ApiResponse::Load(table), status_delay)
             }
             ApiRequest::CertifiedStatus | ApiRequest::LatestCertificate => {
                 let round = history.last().map_or(Round(0), |newest| newest.checkpoint.round);

@@ -135,11 +135,9 @@ impl Simulation<'_> {
                 })
             }
             (Some(process), ApiRequest::Load) => {
-                let peers = process.sequencer.get_peer_statuses().into_iter();
-                let mut queue_delays = Vec::from_iter(peers.map(|peer| peer.queue_delay));
-                queue_delays[validator.to_usize()] =
-                    Some(process.sequencer.get_status().queue_delay);
-                ApiResponse::Load(LoadTable { queue_delays })
+                let (status, peers) =
+                    (process.sequencer.get_status(), process.sequencer.get_peer_statuses());
+                ApiResponse::Load(LoadTable::new(validator, &status, &peers))
             }
             (Some(process), ApiRequest::Readiness) if process.is_ready() => ApiResponse::Ready,
             _ => ApiResponse::Failure,

@@ -1,8 +1,8 @@
 //! When a batch without a covering receipt is sent again, and to whom.
 //!
 //! A timeout alone cannot tell a censor from an overload, in which copies make things worse. So it
-//! only starts the reading of load tables, and nothing is sent until one arrives. The fallback ignores them: it bounds the
-//! time that false tables, and any other answers, can cost.
+//! only starts the reading of load tables, and nothing is sent until one arrives. The fallback bounds
+//! the time that false tables, and any other answers, can cost.
 
 use std::time::Duration;
 
@@ -17,12 +17,6 @@ use crate::policy::{Action, Attempt, Context, Targets};
 const CHECK_INTERVAL: Duration = Duration::from_millis(200);
 /// All of this many validators, drawn by stake, are faulty with a probability below 1/27.
 const RETRY_TARGET_COUNT: usize = 3;
-/// The first fallback comes this many rounds after the evidence was ready, at the earliest.
-const FALLBACK_AGE_ROUNDS: u32 = 40;
-const FALLBACK_INTERVAL_ROUNDS: u32 = 8;
-/// The rounds before the deadline from which the fallback goes to more than 1/3 of stake, and from
-/// which it goes to every validator.
-const FALLBACK_MARGIN_ROUNDS: [u64; 2] = [56, 32];
 /// This close to its deadline, evidence does not wait for a status or for gradual retries.
 const URGENT_MARGIN_ROUNDS: u64 = 16;
 
@@ -84,6 +78,7 @@ impl Sender {
     ) {
         self.update_transfer(context, id, |sender, transfer| {
             transfer.deadline = deadline;
+            sender.fallback.update_deadline(id, transfer);
             if let Step::Queued((_, queued_at)) = transfer.step {
                 sender.set_step(
                     id,
@@ -96,7 +91,7 @@ impl Sender {
                 for signer in transfer.delivery.iter_supporters(ItemResult::Receipted) {
                     sender.route.add_suspect(context, signer);
                 }
-                sender.send_by_stake(context, id, transfer, usize::MAX, ItemResult::Receipted);
+                sender.send_wide(context, id, transfer);
             }
         });
     }
@@ -106,7 +101,7 @@ impl Sender {
         for id in Vec::from_iter(expired) {
             self.update_transfer(context, id, |sender, transfer| {
                 if context.now >= sender.get_fallback_time(context, transfer) {
-                    sender.send_fallback(context, id, transfer);
+                    sender.start_fallback(context, id, transfer);
                 } else if context.now >= sender.get_step_end(context, transfer) {
                     sender.end_step(context, id, transfer);
                 }
@@ -123,7 +118,7 @@ impl Sender {
         self.get_time_before(context, transfer, URGENT_MARGIN_ROUNDS)
     }
 
-    fn get_time_before(
+    pub(super) fn get_time_before(
         &self,
         context: Context,
         transfer: &Transfer,
@@ -303,21 +298,18 @@ impl Sender {
         self.send_batch(context, id, transfer, &targets);
     }
 
-    fn get_fallback_time(&self, context: Context, transfer: &Transfer) -> Duration {
-        let round_duration = context.view.clock.round_duration;
-        if transfer.delivery.count_validators() == 0 {
-            return Duration::MAX;
-        }
-        let (earliest, margin_rounds) = match transfer.fallback_at {
-            None => (
-                transfer.ready_at + round_duration * FALLBACK_AGE_ROUNDS,
-                FALLBACK_MARGIN_ROUNDS[0],
-            ),
-            Some(time) => {
-                (time + round_duration * FALLBACK_INTERVAL_ROUNDS, FALLBACK_MARGIN_ROUNDS[1])
-            }
-        };
-        let time = self.get_time_before(context, transfer, margin_rounds).max(earliest);
+    /// Sends to more than 1/3 of stake.
+    pub(super) fn send_wide(&mut self, context: Context, id: BatchId, transfer: &mut Transfer) {
+        self.send_by_stake(context, id, transfer, usize::MAX, ItemResult::Receipted);
+    }
+
+    /// Returns `time`, unless the batch has a reason to wait longer for its fallback.
+    pub(super) fn defer_fallback(
+        &self,
+        context: Context,
+        transfer: &Transfer,
+        time: Duration,
+    ) -> Duration {
         let is_first_wait = transfer.delivery.count_validators() == 1
             && (transfer.step, transfer.check_count) == (Step::Sent, 0);
         match transfer.step {
@@ -326,23 +318,5 @@ impl Sender {
             Step::Receipted if !self.queue.is_empty() => self.defer_copies(context, time),
             _ => time,
         }
-    }
-
-    fn send_fallback(&mut self, context: Context, id: BatchId, transfer: &mut Transfer) {
-        if transfer.fallback_at.replace(context.now).is_none() {
-            return self.send_by_stake(context, id, transfer, usize::MAX, ItemResult::Receipted);
-        }
-        // A failing validator gets a ping instead of another copy, until it works again. So does one
-        // with an open request, whose connection breaks at the ping if it has restarted.
-        let (view, delivery) = (context.view, &transfer.delivery);
-        let (targets, failing): (Targets, Targets) = delivery
-            .iter_targets(view, view.committee().iter_validators())
-            .partition(|&validator| delivery.is_untried(validator) || !view.is_failing(validator));
-        for validator in delivery.iter_in_flight().chain(failing) {
-            if self.load.get_window(validator).try_start_ping(context.now) {
-                self.actions.push(Action::QueryLoad(validator));
-            }
-        }
-        self.send_batch(context, id, transfer, &targets);
     }
 }

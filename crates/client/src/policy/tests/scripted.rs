@@ -181,13 +181,27 @@ impl Script {
 
     /// Answers each requested load table with the delays, in ms, that `get_delay` gives.
     pub fn serve_load_tables(&mut self, get_delay: impl Fn(ValidatorIndex) -> u64) {
+        self.serve_reports(get_delay, |_| Round(PERIOD_ROUNDS));
+    }
+
+    /// Does the same, and each source reports the period's deadline that `get_deadline` gives for it.
+    pub fn serve_reports(
+        &mut self,
+        get_delay: impl Fn(ValidatorIndex) -> u64,
+        get_deadline: impl Fn(ValidatorIndex) -> Round,
+    ) {
         let validators = self.view.committee().iter_validators();
         let delays = validators.map(|validator| Duration::from_millis(get_delay(validator)));
-        let queue_delays = delays.map(|delay| Some(QueueDelay::from_duration(delay))).collect();
-        let table = Arc::new(LoadTable { queue_delays });
+        let queue_delays =
+            Vec::from_iter(delays.map(|delay| Some(QueueDelay::from_duration(delay))));
         for source in std::mem::take(&mut self.load_sources) {
+            let table = LoadTable {
+                queue_delays: queue_delays.clone(),
+                round: self.get_round(),
+                period_deadline_round: get_deadline(source),
+            };
             self.update_session(|session, context| {
-                session.handle_load_table(context, source, table.clone());
+                session.handle_load_table(context, source, table.into());
             });
         }
     }

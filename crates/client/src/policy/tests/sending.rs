@@ -145,20 +145,25 @@ fn silent_validator_is_avoided_only_once_another_answers() {
 }
 
 #[test]
-fn fallback_reaches_a_third_of_stake_and_then_everyone_whatever_the_tables_say() {
+fn fallback_reaches_each_validator_that_reports_the_deadline_as_near() {
     let mut script = Script::new(3, 0, 1);
     let mut attempts = script.request_proofs(0..1);
+    let first_validator = attempts[0].validator;
+    // Three validators report no postponement. All report an overload, so no timeout causes a copy.
+    let is_early = |source: ValidatorIndex| source != first_validator && source.0 % 4 == 1;
+    let get_deadline = |source| Round(PERIOD_ROUNDS + if is_early(source) { 0 } else { 200 });
     let mut count_recipients_at = |round| {
-        while script.get_round() < round {
+        while script.get_round() < Round(round) {
             script.advance_time(ROUND_INTERVAL);
-            script.serve_load_tables(|_| 2000);
+            script.serve_reports(|_| 2000, get_deadline);
         }
         attempts.append(&mut script.attempts);
-        collect_validators(&attempts).len()
+        attempts.len()
     };
-    // The session allows for the four rounds that a certificate takes.
-    let counts = [61, 59, 37, 35].map(|margin| count_recipients_at(Round(PERIOD_ROUNDS - margin)));
-    assert_eq!(counts, [1, 6, 6, VALIDATOR_COUNT]);
+    let counts = [57, 47].map(|margin| count_recipients_at(PERIOD_ROUNDS - margin));
+    assert_eq!(counts, [1, 4]);
+    let counts = [57, 47].map(|margin| count_recipients_at(PERIOD_ROUNDS + 200 - margin));
+    assert_eq!(counts, [4, VALIDATOR_COUNT]);
 }
 
 #[test]

@@ -297,7 +297,13 @@ impl Simulation {
             Fault::Adaptive => *[QueueDelay(0), QueueDelay(u8::MAX)].choose(&mut self.rng).unwrap(),
             _ => honest_delay,
         };
-        let table = LoadTable { queue_delays: vec![Some(delay); self.validators.len()] };
+        let round = self.model.get_round(self.now + latency);
+        let period_deadline_round = self.model.get_period_deadline(self.model.get_period(round));
+        let table = LoadTable {
+            queue_delays: vec![Some(delay); self.validators.len()],
+            round: if delay == honest_delay { round } else { Round(0) },
+            period_deadline_round,
+        };
         self.schedule_update(self.now + 2 * latency, move |session, context| {
             session.handle_load_table(context, validator, table.into())
         });

@@ -1,0 +1,200 @@
+//! Copies overdue evidence to each validator that reports its deadline as near.
+//!
+//! The session's own estimate of the round is an upper bound, which under overload is far too high:
+//! rounds are slow, and certificates show a postponement late. So the estimate only starts the polling
+//! of validators. Whether one gets a copy depends on its own answers alone, and so no faulty
+//! validator can prevent a copy to an honest one, or cause one.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use proofledger_types::api::LoadTable;
+use proofledger_types::{Obligation, Round, ValidatorIndex};
+
+use super::{BatchId, Sender, Transfer};
+use crate::policy::{Action, Context, Targets};
+
+/// Evidence is overdue this many rounds after it was ready, at the earliest.
+const AGE_ROUNDS: u32 = 40;
+/// A deadline is near from this many rounds before it.
+const MARGIN_ROUNDS: u64 = 56;
+/// The time between two polls of one validator.
+const POLL_ROUNDS: u32 = 8;
+/// Before version 3, the rounds before the deadline from which every validator gets a copy.
+const LAST_MARGIN_ROUNDS: u64 = 32;
+
+/// A lower bound on a deadline. Only a period's deadline is in the validators' reports.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct KnownDeadline {
+    is_proof: bool,
+    round: Round,
+}
+
+impl From<&Transfer> for KnownDeadline {
+    fn from(transfer: &Transfer) -> Self {
+        let obligation = transfer.batch.jobs[0].statement.obligation;
+        let is_proof = matches!(obligation, Obligation::Proof { .. });
+        Self { is_proof, round: transfer.deadline.round }
+    }
+}
+
+/// The last poll of one validator, and its last report.
+#[derive(Clone, Copy, Debug, Default)]
+struct Progress {
+    polled_at: Option<Duration>,
+    report: Option<Report>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Report {
+    round: Round,
+    period_deadline_round: Round,
+    received_at: Duration,
+}
+
+impl Report {
+    /// Returns the validator's rounds until `deadline` is near.
+    fn count_slack_rounds(self, deadline: KnownDeadline) -> u64 {
+        let postponed = if deadline.is_proof { self.period_deadline_round } else { Round(0) };
+        deadline.round.max(postponed).saturating_sub(self.round).saturating_sub(MARGIN_ROUNDS)
+    }
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Fallback {
+    overdue: BTreeMap<BatchId, KnownDeadline>,
+    /// Empty while no batch is overdue.
+    validators: BTreeMap<ValidatorIndex, Progress>,
+    next_poll_at: Duration,
+}
+
+impl Fallback {
+    pub fn remove_batch(&mut self, id: BatchId) {
+        if self.overdue.remove(&id).is_some() && self.overdue.is_empty() {
+            *self = Self::default();
+        }
+    }
+
+    /// Takes the deadline from `transfer`, if it is overdue.
+    pub fn update_deadline(&mut self, id: BatchId, transfer: &Transfer) {
+        self.overdue.entry(id).and_modify(|deadline| *deadline = transfer.into());
+    }
+}
+
+impl Sender {
+    pub(super) fn get_fallback_time(&self, context: Context, transfer: &Transfer) -> Duration {
+        let round_duration = context.view.clock.round_duration;
+        let (earliest, margin_rounds) = match transfer.fallback_at {
+            _ if transfer.delivery.count_validators() == 0 => return Duration::MAX,
+            None => (transfer.ready_at + round_duration * AGE_ROUNDS, MARGIN_ROUNDS),
+            Some(_) if context.view.config().uses_streams => return Duration::MAX,
+            Some(time) => (time + round_duration * POLL_ROUNDS, LAST_MARGIN_ROUNDS),
+        };
+        let time = self.get_time_before(context, transfer, margin_rounds).max(earliest);
+        self.defer_fallback(context, transfer, time)
+    }
+
+    pub(super) fn start_fallback(
+        &mut self,
+        context: Context,
+        id: BatchId,
+        transfer: &mut Transfer,
+    ) {
+        let is_first = transfer.fallback_at.replace(context.now).is_none();
+        if !context.view.config().uses_streams {
+            return self.send_unconditionally(context, id, transfer, is_first);
+        }
+        let deadline = KnownDeadline::from(&*transfer);
+        self.fallback.overdue.insert(id, deadline);
+        let near = self.fallback.validators.iter().filter(|(_, progress)| {
+            progress.report.is_some_and(|report| report.count_slack_rounds(deadline) == 0)
+        });
+        let near = Targets::from_iter(near.map(|(&validator, _)| validator));
+        self.send_copies(context, id, transfer, near);
+    }
+
+    /// Versions 1 and 2 postpone nothing for an overload, and their validators report nothing.
+    fn send_unconditionally(
+        &mut self,
+        context: Context,
+        id: BatchId,
+        transfer: &mut Transfer,
+        is_first: bool,
+    ) {
+        if is_first {
+            return self.send_wide(context, id, transfer);
+        }
+        // A failing validator gets a ping instead of another copy, until it works again. So does one
+        // with an open request, whose connection breaks at the ping if it has restarted.
+        let (view, delivery) = (context.view, &transfer.delivery);
+        let (targets, failing): (Targets, Targets) = delivery
+            .iter_targets(view, view.committee().iter_validators())
+            .partition(|&validator| delivery.is_untried(validator) || !view.is_failing(validator));
+        for validator in delivery.iter_in_flight().chain(failing) {
+            if self.load.get_window(validator).try_start_ping(context.now) {
+                self.actions.push(Action::QueryLoad(validator));
+            }
+        }
+        self.send_batch(context, id, transfer, &targets);
+    }
+
+    fn send_copies(
+        &mut self,
+        context: Context,
+        id: BatchId,
+        transfer: &mut Transfer,
+        mut targets: Targets,
+    ) {
+        targets.retain(|validator| transfer.delivery.can_send(*validator));
+        if !targets.is_empty() {
+            self.send_batch(context, id, transfer, &targets);
+        }
+    }
+
+    /// Polls the validators at which a deadline can be near by the next poll. Returns its time.
+    pub(super) fn poll_validators(&mut self, Context { now, view }: Context) -> Option<Duration> {
+        let Fallback { overdue, validators, next_poll_at } = &mut self.fallback;
+        if overdue.is_empty() || now < *next_poll_at {
+            return (!overdue.is_empty()).then_some(*next_poll_at);
+        }
+        let interval = view.timing.round_interval * POLL_ROUNDS;
+        *next_poll_at = now + interval;
+        let earliest = [false, true].map(|is_proof| {
+            overdue.values().filter(|deadline| deadline.is_proof == is_proof).min().copied()
+        });
+        for validator in view.committee().iter_validators() {
+            let Progress { polled_at, report } = validators.entry(validator).or_default();
+            let can_be_near = |deadline| {
+                report.is_none_or(|report| {
+                    let slack = view.timing.get_min_duration(report.count_slack_rounds(deadline));
+                    polled_at.unwrap_or_default().min(report.received_at) + slack < *next_poll_at
+                })
+            };
+            if earliest.into_iter().flatten().any(can_be_near) {
+                *polled_at = Some(now);
+                self.actions.push(Action::QueryLoad(validator));
+            }
+        }
+        Some(*next_poll_at)
+    }
+
+    /// Sends `source` the overdue batches that it lacks and whose deadline it reports as near.
+    pub(super) fn handle_report(
+        &mut self,
+        context: Context,
+        source: ValidatorIndex,
+        &LoadTable { round, period_deadline_round, .. }: &LoadTable,
+    ) {
+        let Some(progress) = self.fallback.validators.get_mut(&source) else { return };
+        let report = Report { round, period_deadline_round, received_at: context.now };
+        progress.report = Some(report);
+        let near = self.fallback.overdue.iter().filter(|&(id, &deadline)| {
+            report.count_slack_rounds(deadline) == 0 && self.transfers[id].delivery.can_send(source)
+        });
+        for id in Vec::from_iter(near.map(|(&id, _)| id)) {
+            self.update_transfer(context, id, |sender, transfer| {
+                sender.send_copies(context, id, transfer, Targets::from_slice(&[source]));
+            });
+        }
+    }
+}
