@@ -4,6 +4,7 @@
 mod copies;
 mod fallback;
 mod load;
+mod report;
 mod retry;
 mod uplink;
 
@@ -18,6 +19,7 @@ use smallvec::SmallVec;
 use self::copies::CopyWindow;
 use self::fallback::Fallback;
 use self::load::LoadView;
+use self::report::Report;
 use self::uplink::Uplink;
 use super::batch::BatchId;
 use super::chain_clock::RoundEstimate;
@@ -93,7 +95,7 @@ pub(super) struct Sender {
     timers: BTreeSet<(Duration, BatchId)>,
     /// The batches that wait for each validator's load table.
     checks: BTreeSet<(ValidatorIndex, BatchId)>,
-    /// The batches near their deadline, which any table of an idle network releases.
+    /// The batches near their deadline, until a table shows that and an idle network.
     urgent_checks: BTreeSet<BatchId>,
     /// A batch near its deadline needs load tables from more than 1/3 of stake.
     needs_wide_query: bool,
@@ -362,11 +364,12 @@ impl Sender {
         if !context.view.config().uses_streams {
             return;
         }
-        self.handle_report(context, source, &table);
+        self.handle_report(context, source, Report::from(&*table));
         self.load.record_table(context.now, source, table);
         let mut ids = BTreeSet::from_iter(self.iter_checks(source).map(|(_, id)| id));
         if !self.urgent_checks.is_empty() && self.load.is_network_idle(context) {
-            ids.append(&mut self.urgent_checks);
+            let is_urgent = |id: &&_| self.is_reported_urgent(context, &self.transfers[*id]);
+            ids.extend(self.urgent_checks.iter().filter(is_urgent));
         }
         for id in ids {
             self.update_transfer(context, id, |sender, transfer| {

@@ -8,9 +8,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use proofledger_types::api::LoadTable;
-use proofledger_types::{Obligation, Round, ValidatorIndex};
+use proofledger_types::ValidatorIndex;
 
+use super::report::{KnownDeadline, Report};
 use super::{BatchId, Sender, Transfer};
 use crate::policy::{Action, Context, Targets};
 
@@ -23,41 +23,16 @@ const POLL_ROUNDS: u32 = 8;
 /// Before version 3, the rounds before the deadline from which every validator gets a copy.
 const LAST_MARGIN_ROUNDS: u64 = 32;
 
-/// A lower bound on a deadline. Only a period's deadline is in the validators' reports.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-struct KnownDeadline {
-    is_proof: bool,
-    round: Round,
-}
-
-impl From<&Transfer> for KnownDeadline {
-    fn from(transfer: &Transfer) -> Self {
-        let obligation = transfer.batch.jobs[0].statement.obligation;
-        let is_proof = matches!(obligation, Obligation::Proof { .. });
-        Self { is_proof, round: transfer.deadline.round }
-    }
-}
-
-/// The last poll of one validator, and its last report.
+/// The time of one validator's last poll, and its last report.
 #[derive(Clone, Copy, Debug, Default)]
 struct Progress {
-    polled_at: Option<Duration>,
+    polled_at: Duration,
     report: Option<Report>,
 }
 
-#[derive(Clone, Copy, Debug)]
-struct Report {
-    round: Round,
-    period_deadline_round: Round,
-    received_at: Duration,
-}
-
-impl Report {
-    /// Returns the validator's rounds until `deadline` is near.
-    fn count_slack_rounds(self, deadline: KnownDeadline) -> u64 {
-        let postponed = if deadline.is_proof { self.period_deadline_round } else { Round(0) };
-        deadline.round.max(postponed).saturating_sub(self.round).saturating_sub(MARGIN_ROUNDS)
-    }
+/// Returns the rounds until `deadline` is near, according to `report`.
+fn count_slack_rounds(report: Report, deadline: KnownDeadline) -> u64 {
+    report.count_remaining_rounds(deadline).saturating_sub(MARGIN_ROUNDS)
 }
 
 #[derive(Debug, Default)]
@@ -107,7 +82,7 @@ impl Sender {
         let deadline = KnownDeadline::from(&*transfer);
         self.fallback.overdue.insert(id, deadline);
         let near = self.fallback.validators.iter().filter(|(_, progress)| {
-            progress.report.is_some_and(|report| report.count_slack_rounds(deadline) == 0)
+            progress.report.is_some_and(|report| count_slack_rounds(report, deadline) == 0)
         });
         let near = Targets::from_iter(near.map(|(&validator, _)| validator));
         self.send_copies(context, id, transfer, near);
@@ -166,12 +141,12 @@ impl Sender {
             let Progress { polled_at, report } = validators.entry(validator).or_default();
             let can_be_near = |deadline| {
                 report.is_none_or(|report| {
-                    let slack = view.timing.get_min_duration(report.count_slack_rounds(deadline));
-                    polled_at.unwrap_or_default().min(report.received_at) + slack < *next_poll_at
+                    let slack = view.timing.get_min_duration(count_slack_rounds(report, deadline));
+                    *polled_at + slack < *next_poll_at
                 })
             };
             if earliest.into_iter().flatten().any(can_be_near) {
-                *polled_at = Some(now);
+                *polled_at = now;
                 self.actions.push(Action::QueryLoad(validator));
             }
         }
@@ -183,13 +158,13 @@ impl Sender {
         &mut self,
         context: Context,
         source: ValidatorIndex,
-        &LoadTable { round, period_deadline_round, .. }: &LoadTable,
+        report: Report,
     ) {
         let Some(progress) = self.fallback.validators.get_mut(&source) else { return };
-        let report = Report { round, period_deadline_round, received_at: context.now };
         progress.report = Some(report);
         let near = self.fallback.overdue.iter().filter(|&(id, &deadline)| {
-            report.count_slack_rounds(deadline) == 0 && self.transfers[id].delivery.can_send(source)
+            count_slack_rounds(report, deadline) == 0
+                && self.transfers[id].delivery.can_send(source)
         });
         for id in Vec::from_iter(near.map(|(&id, _)| id)) {
             self.update_transfer(context, id, |sender, transfer| {

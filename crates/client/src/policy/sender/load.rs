@@ -7,6 +7,7 @@ use std::time::Duration;
 use proofledger_types::api::LoadTable;
 use proofledger_types::{QueueDelay, ValidatorIndex};
 
+use super::report::Report;
 use crate::policy::{Context, MAX_BATCH_BYTES, NetworkView, Route};
 
 /// New evidence avoids a validator with this much queue, if another has less.
@@ -131,6 +132,19 @@ impl LoadView {
     /// Returns whether more than half of the stake is idle.
     pub fn is_network_idle(&self, context: Context) -> bool {
         context.view.sum_stake(self.iter_idle(context)) * 2 > context.view.committee().total_stake()
+    }
+
+    /// Returns whether more than half of the stake is saturated.
+    pub fn is_network_saturated(&self, Context { now, view }: Context) -> bool {
+        let is_saturated =
+            |&other: &_| self.get_queue_delay(now, other) >= Some(QueueDelay::SATURATED);
+        let saturated = view.committee().iter_validators().filter(is_saturated);
+        view.sum_stake(saturated) * 2 > view.committee().total_stake()
+    }
+
+    /// Returns the report in the last table, and when it arrived.
+    pub fn get_report(&self) -> Option<(Report, Duration)> {
+        self.table.as_ref().map(|(table, received_at)| (Report::from(&**table), *received_at))
     }
 
     /// Returns whether to read a load table now, because a choice lacked a recent one.

@@ -118,6 +118,16 @@ impl Sender {
         self.get_time_before(context, transfer, URGENT_MARGIN_ROUNDS)
     }
 
+    /// Returns false if the last load table shows that the deadline is further away than the session
+    /// has to assume. Under overload that is the rule, because its status is old.
+    pub(super) fn is_reported_urgent(&self, context: Context, transfer: &Transfer) -> bool {
+        self.load.get_report().is_none_or(|(report, received_at)| {
+            let remaining_rounds = report.count_remaining_rounds(transfer.into());
+            let slack_rounds = remaining_rounds.saturating_sub(2 * URGENT_MARGIN_ROUNDS);
+            context.now >= received_at + context.view.timing.get_min_duration(slack_rounds)
+        })
+    }
+
     pub(super) fn get_time_before(
         &self,
         context: Context,
@@ -180,6 +190,7 @@ impl Sender {
         let (Transfer { batch, delivery, .. }, view) = (&*self.transfers[&id], context.view);
         let order = self.route.iter_by_stake(view, id);
         if context.now >= self.get_urgent_time(context, &self.transfers[&id])
+            && self.is_reported_urgent(context, &self.transfers[&id])
             && self.load.is_network_idle(context)
         {
             return Some(delivery.select_targets(view, order, usize::MAX, ItemResult::Receipted));
@@ -245,19 +256,20 @@ impl Sender {
         let is_busy = self.load.get_queue_delay(now, validator) >= Some(QueueDelay::BUSY)
             && !self.is_unresponsive(context, validator);
         let is_network_idle = self.load.is_network_idle(context);
-        if is_network_idle {
+        let is_reported_urgent = self.is_reported_urgent(context, transfer);
+        if is_network_idle && is_reported_urgent {
             self.urgent_checks.remove(&id);
         }
         // A busy validator that has answered may have dropped the batch.
         let is_holding = transfer.receipted_at.is_some()
             || transfer.delivery.iter_in_flight().next().is_some()
             || transfer.check_count < 4;
-        if is_busy && !is_network_idle && is_holding {
+        if is_holding && !is_network_idle && (is_busy || self.load.is_network_saturated(context)) {
             let interval = CHECK_INTERVAL * (1 << (transfer.check_count.clamp(1, 5) - 1));
             return self.set_step(id, transfer, Step::Sent, now + interval);
         }
         let urgent_at = self.get_urgent_time(context, transfer);
-        let is_urgent = now >= urgent_at;
+        let is_urgent = now >= urgent_at && is_reported_urgent;
         if !(is_urgent && is_network_idle || self.copies.try_enter(id)) {
             let check_at = urgent_at.max(now + CHECK_INTERVAL * transfer.check_count.min(16));
             return self.set_step(id, transfer, Step::Sent, check_at);
