@@ -37,6 +37,11 @@ pub(super) struct Deadline {
     pub certifiable_until: Duration,
 }
 
+impl Deadline {
+    /// For evidence that has counted and only lacks a receipt. It is sent after all other evidence.
+    pub const NONE: Self = Self { round: Round::MAX, certifiable_until: Duration::ZERO };
+}
+
 /// The deadline, and the time at which the batch was queued. So a retry goes behind first sends.
 type QueueKey = (Round, Duration);
 
@@ -325,7 +330,9 @@ impl Sender {
             }
             for validator in transfer.delivery.iter_in_flight() {
                 // Another validator has answered a later request, so the silence is not the client's.
-                if std::mem::take(&mut self.load.get_window(validator).is_silent) {
+                if std::mem::take(&mut self.load.get_window(validator).is_silent)
+                    && !self.load.is_network_saturated(context)
+                {
                     self.actions.push(Action::Avoid(validator));
                 }
             }

@@ -13,6 +13,7 @@ use proofledger_types::{
 
 use super::pending::{Pending, Stage};
 use super::{CertifiedState, Session};
+use crate::policy::sender::Deadline;
 use crate::policy::{Context, SessionEvent, SessionProgress};
 
 /// An overdue streamed challenge is forgotten after this many response windows.
@@ -155,8 +156,10 @@ impl Session {
             }
             self.uncertified_count += usize::from(!pending.is_certified());
             if let Stage::Sending((id, _)) = pending.stage {
-                let entry =
-                    batches.entry(id).or_insert((self.get_deadline(context, pending), false));
+                let entry = batches.entry(id).or_insert((Deadline::NONE, false));
+                if !pending.is_counted {
+                    entry.0 = self.get_deadline(context, pending);
+                }
                 entry.1 |= state == ObligationState::Open && !pending.lacks_receipt;
             }
             true
