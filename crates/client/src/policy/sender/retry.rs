@@ -253,8 +253,10 @@ impl Sender {
 
     pub(super) fn decide_retry(&mut self, context: Context, id: BatchId, transfer: &mut Transfer) {
         let (Context { now, view }, validator) = (context, transfer.validator);
+        // In a saturated network, honest validators are silent too.
         let is_busy = self.load.get_queue_delay(now, validator) >= Some(QueueDelay::BUSY)
-            && !self.is_unresponsive(context, validator);
+            && (!self.is_unresponsive(context, validator)
+                || self.load.is_network_saturated(context));
         let is_network_idle = self.load.is_network_idle(context);
         let is_reported_urgent = self.is_reported_urgent(context, transfer);
         if is_network_idle && is_reported_urgent {
@@ -264,7 +266,7 @@ impl Sender {
         let is_holding = transfer.receipted_at.is_some()
             || transfer.delivery.iter_in_flight().next().is_some()
             || transfer.check_count < 4;
-        if is_holding && !is_network_idle && (is_busy || self.load.is_network_saturated(context)) {
+        if is_busy && !is_network_idle && is_holding {
             let interval = CHECK_INTERVAL * (1 << (transfer.check_count.clamp(1, 5) - 1));
             return self.set_step(id, transfer, Step::Sent, now + interval);
         }

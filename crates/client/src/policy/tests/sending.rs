@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use proofledger_types::api::Rejection;
-use proofledger_types::{Round, ValidatorIndex};
+use proofledger_types::{Round, SlotId, ValidatorIndex};
 
 use super::scripted::*;
-use crate::policy::Answer;
+use crate::policy::{Answer, Attempt};
 
 /// The longest wait for the first timeout of a single submission.
 const TIMEOUT: Duration = Duration::from_millis(370);
@@ -164,6 +164,50 @@ fn fallback_reaches_each_validator_that_reports_the_deadline_as_near() {
     assert_eq!(counts, [1, 4]);
     let counts = [57, 47].map(|margin| count_recipients_at(PERIOD_ROUNDS + 200 - margin));
     assert_eq!(counts, [4, VALIDATOR_COUNT]);
+}
+
+#[test]
+fn old_status_causes_no_copies_of_evidence_whose_deadline_has_moved() {
+    let mut script = Script::new(3, 0, 40);
+    script.batch_bytes = 100;
+    script.request_proofs(0..40);
+    let mut serve_until = |round, delay_ms| {
+        while script.get_round() < Round(round) {
+            script.advance_time(ROUND_INTERVAL);
+            let deadline_round = script.get_round() + 96;
+            script.serve_reports(|_| delay_ms, |_| deadline_round);
+        }
+        script.take_attempts().len()
+    };
+    assert_eq!(serve_until(PERIOD_ROUNDS, 2000), 0);
+    // The overload ends after the deadline of the status. Only the window's 4 batches are copied.
+    let copy_count = serve_until(PERIOD_ROUNDS + 40, 0);
+    assert!((4 * 3..4 * VALIDATOR_COUNT).contains(&copy_count), "{copy_count} copies");
+}
+
+#[test]
+fn counted_evidence_that_lacks_a_receipt_is_sent_last() {
+    let mut script = Script::new(3, 0, 40);
+    let mut attempts = script.request_proofs(0..40);
+    let get_slot = |attempt: &Attempt| attempt.batch.jobs[0].slot;
+    // Failing validators get one submission at a time, so most retries stay queued.
+    for validator in script.view.committee().iter_validators().collect::<Vec<_>>() {
+        script.view.set_failing(validator, true);
+    }
+    for attempt in std::mem::take(&mut attempts) {
+        let answer = Answer::from_rejection(Rejection::NotReady, 1);
+        script.update_session(|session, context| session.handle_answer(context, &attempt, answer));
+    }
+    script.advance_time(ROUND_INTERVAL);
+    let attempts = script.take_attempts();
+    let is_queued = |slot: &SlotId| attempts.iter().all(|attempt| get_slot(attempt) != *slot);
+    let open_slot = (0..40).map(SlotId).rfind(is_queued).unwrap();
+    (0..40)
+        .filter(|&index| index != open_slot.0)
+        .for_each(|index| _ = script.status.proved.insert(index as usize));
+    script.serve_status(&build_checkpoint(script.get_round() + 10));
+    script.answer(&attempts[0], None, 0);
+    assert_eq!(get_slot(&script.attempts[0]), open_slot);
 }
 
 #[test]
