@@ -96,7 +96,7 @@ With all three, each of the two short-window tests has no miss in 12,000 seeds (
 
 ## Not solved
 
-**Starved validators still get a flood.** The aim was 1.5 sends. In an instrumented run at half the size, the fallback made 1.17 million of the
+**Starved validators still got a flood**, until [the fallback asked them first](client-fallback.md). The aim was 1.5 sends. In an instrumented run at half the size, the fallback made 1.17 million of the
 first 1.5 million sends, when 90 rounds or more were left. Overload keeps a deadline 96 rounds ahead, its certificate shows about 80, and the fallback
 starts at 56. At 50 ms those 24 rounds are 1.2 s, and starved validators report their rounds later than that. So the session cannot rule out that the deadline is near.
 

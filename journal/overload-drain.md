@@ -69,7 +69,9 @@ heavy other work. The rules were measured only together.
 In the first long run after the change, unanswered openings swing between about 500 and 13,000 with no trend. One period rarely shows the
 failure, so use `periods = 4` to test a change to these rules.
 
-## Starved validators still fail
+## Starved validators still failed
+
+This section and the next record what did not work. [client-fallback.md](client-fallback.md) has the causes and the fix.
 
 These are the ten validators on one core of [client-policy.md](client-policy.md#measurements), here at opt-level 1, one run each.
 

@@ -34,7 +34,7 @@ pub struct ClientConfig {
     pub first_choice: Option<ValidatorIndex>,
     /// Roots or servers' own certificates, trusted for `https://` in addition to Mozilla's roots.
     pub root_certificate_pem: Option<Vec<u8>>,
-    /// The limit for one request to one validator.
+    /// The limit for one request to one validator. The evidence of sessions gets six times as long.
     pub request_timeout: Duration,
     /// The limit for a submission with all its retries, and for reconnecting a stream.
     pub retry_timeout: Duration,

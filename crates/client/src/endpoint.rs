@@ -26,6 +26,9 @@ use crate::tls::build_tls_config;
 use crate::{ClientConfig, ClientError};
 
 /// The longest list of open challenges in a certified status fits.
+/// Extends `request_timeout` for the evidence of sessions, which fail over by their own timers. Ending
+/// a request that waits at an overloaded validator would only add its retry to the load.
+const SESSION_TIMEOUT_FACTOR: u32 = 6;
 const MAX_RESPONSE_BYTES: usize = 16 << 20;
 const MAX_ERROR_BYTES: usize = 8 << 10;
 const STREAM_WINDOW_BYTES: u32 = 2 << 20;
@@ -182,7 +185,9 @@ impl Endpoint {
             (true, false) => "/v1/submissions?certified=true",
             (true, true) => "/v1/submissions?certified=true&is_delayed=true",
         };
-        let bytes = self.fetch_bytes(path, BINARY_CONTENT_TYPE, Some(body)).await?;
+        let factor = if options.certified { SESSION_TIMEOUT_FACTOR } else { 1 };
+        let endpoint = Self { request_timeout: self.request_timeout * factor, ..self.clone() };
+        let bytes = endpoint.fetch_bytes(path, BINARY_CONTENT_TYPE, Some(body)).await?;
         CertifiedResponse::decode_answer(&bytes).map_err(|error| self.to_invalid_response(error))
     }
 
