@@ -24,7 +24,7 @@ One run each of the same workload, at opt-level 1, with one core for the validat
 
 | Code | All proofs counted, s after the start | Least distance to the deadline while proofs were missing, rounds | Sends per submission |
 | --- | --- | --- | --- |
-| Before | Not in 250 | 87 | 12.1 |
+| Before | Not in 250 | 83 | 12.1 |
 | Polls before copies, two runs | 126; 136 | 71; 12 | Not recorded; 6.4 |
 | Tables refute urgency, counted evidence goes last, and silence under saturation causes no copy | 90 | 83 | 2.6 |
 | Sessions wait 60 s | 81 | 83 | 1.4 |
