@@ -79,5 +79,5 @@ matched. Those runs sent each proof three times and had a p99 of 9 s, but still 
   that descriptors already had. It works once: other sample counts would invalidate the responses to open challenges.
 - **The default of `genesis`.** `provider index` runs before genesis and printed BLAKE3 digests. With `compact` as the default, the plain sequence
   of commands founded a network whose every slot was slashed. Changing the default of `index` would have done that to `--proof-scheme merkle`.
-  Without a known scheme, `index` now prints both commitments.
+  Without a known scheme, `index` now prints both commitments. For rows with only one, `genesis` first warned, and now requires the scheme.
 - **Small files.** Openings are public, so anybody can soon prove a file of a few kilobytes. Without a signature, that includes third parties.

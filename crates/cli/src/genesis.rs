@@ -135,13 +135,12 @@ impl GenesisArguments {
             }
             Ok(record)
         })?;
-        if self.proof_scheme.is_none() && unlabeled_count > 0 {
-            print_diagnostic!(
-                "warning: {unlabeled_count} slots have no {COMPACT_COLUMN}, so their commitment is \
-                 taken as one of the compact scheme. If it is a BLAKE3 digest, they will be slashed: \
-                 index the files again, or pass --proof-scheme merkle"
-            );
-        }
+        // Nothing in a commitment shows its scheme, and under a wrong one every slot is slashed.
+        ensure!(
+            self.proof_scheme.is_some() || unlabeled_count == 0,
+            "{unlabeled_count} slots have no {COMPACT_COLUMN}, so the scheme of their commitment is \
+             unknown; pass --proof-scheme compact, or --proof-scheme merkle for BLAKE3 digests"
+        );
         Ok(Registry { providers, customers, slots })
     }
 }

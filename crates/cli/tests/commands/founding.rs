@@ -58,8 +58,7 @@ fn genesis_defaults_to_compact_and_takes_the_commitment_that_the_owner_computes(
     assert_eq!(digest, proofledger_types::Digest::hash_bytes(&generate_contents(0)).to_string());
     directory.assert_error("commitment absent", "cannot read absent");
     let command = command.replace("--proof-scheme merkle", "--set proof_sample_count=2");
-    let mut process = directory.spawn_command(&format!("{command} --output-directory unlabeled"));
-    process.wait_for_output("6 slots have no compact_commitment");
+    directory.assert_error(&command, "6 slots have no compact_commitment");
 
     directory.write_file("slots.csv", directory.run_command("provider index files --provider 0"));
     directory.run_command(&command);
