@@ -18,7 +18,11 @@ const ROUND: Round = Round(36);
 const DEADLINE: Round = Round(100);
 
 fn start_cluster() -> Cluster {
-    let (signatures, period_rounds) = (SignatureMode::Simulated, DEADLINE.0);
+    start_cluster_with_period(DEADLINE.0)
+}
+
+fn start_cluster_with_period(period_rounds: u64) -> Cluster {
+    let signatures = SignatureMode::Simulated;
     let parameters = Parameters { signatures, period_rounds, ..Parameters::default() };
     let mut cluster = Cluster::start(parameters, &STAKES, WITNESSES.end);
     WITNESSES.for_each(|witness| cluster.connect_authors(witness));
@@ -159,14 +163,22 @@ fn due_round_outside_its_limits_gets_no_promise() {
 
 #[test]
 fn due_round_after_the_earliest_end_of_the_epoch_gets_no_promise() {
-    let mut cluster = start_cluster();
-    let commit_limit = cluster.get_consensus(0).commit_limit();
-    cluster.run_until_round(commit_limit - 50);
-    let (round, commit_limit) = (commit_limit - 50, cluster.get_consensus(0).commit_limit());
-    for due_round in [round + 50, round + 51] {
-        let body = FragmentBody { round, due_round, ..build_body(Vec::new()) };
-        assert_eq!(cluster.request_promise(0, &body), due_round <= commit_limit);
+    let (mut cluster, commit_limit) = (start_cluster_with_period(45), Round(90));
+    assert_eq!(cluster.get_consensus(0).commit_limit(), commit_limit);
+    for (due_round, is_promised) in [(commit_limit, true), (commit_limit + 1, false)] {
+        let body = FragmentBody { due_round, ..build_body(Vec::new()) };
+        assert_eq!(cluster.request_promise(0, &body), is_promised);
     }
+}
+
+/// The forwarded batch alone would hold back only `DEADLINE`.
+#[test]
+fn open_promise_holds_back_a_due_round_below_the_deadline() {
+    let (mut cluster, due_round) = (start_cluster(), ROUND + 40);
+    let body = FragmentBody { due_round, ..build_body(vec![cluster.encode_proof()]) };
+    assert!([0, 2].into_iter().all(|witness| cluster.request_promise(witness, &body)));
+    cluster.run_without_fragments(due_round + 10);
+    assert_eq!(cluster.get_stream_header(0).cleared_round, due_round - 1);
 }
 
 /// The restarts precede the forwarding, follow it, and follow the expiry of the fragment.
@@ -201,6 +213,8 @@ fn evidence_of_an_ignored_fragment_is_forwarded_alone_even_after_a_restart() {
             WITNESSES.clone().all(|index| cluster.get_validator(index).ignored_block_count == 1)
         });
         if is_restarted {
+            // The evaluation of that commit is durable by then, and no witness has forwarded yet.
+            cluster.run_until_round(ROUND + 13);
             WITNESSES.for_each(|witness| cluster.restart_witness(witness));
         }
         assert!(!cluster.is_slashed());
