@@ -25,6 +25,9 @@ const MIN_SNAPSHOT_ROUNDS: u64 = 4;
 /// An absence that outlasts the blocks that peers keep in memory, and so needs catch-up from disk.
 const LONG_ABSENCE_ROUNDS: u32 = 130;
 
+/// Selects a second random stream for a seed, whose draws leave all others as they are.
+const VARIANT_STREAM: u64 = 1 << 63;
+
 /// Returns the schedule of `seed`.
 pub fn generate_schedule(seed: u64) -> Schedule {
     // The run seeds its own generator with `seed`, and must not repeat this sequence.
@@ -96,6 +99,7 @@ pub fn generate_schedule(seed: u64) -> Schedule {
     if let Some(sdk) = &mut schedule.load.sdk {
         sdk.first_choice = censor.filter(|_| generator.0.random_bool(0.7));
     }
+    Generator(Random::seed_from_u64(seed ^ VARIANT_STREAM)).add_stream_variants(&mut schedule);
     schedule
 }
 

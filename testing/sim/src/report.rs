@@ -81,6 +81,8 @@ pub struct Report {
     pub counters: Counters,
     /// The agreed history, from checkpoint 1.
     pub records: Vec<Arc<CheckpointRecord>>,
+    /// For each of `records`, when it was first computed and the proofs that had counted since genesis.
+    pub counted_proofs: Vec<(Duration, u64)>,
     /// The obligations for which the clients chose to send no valid evidence.
     pub cheated_obligations: BTreeSet<Obligation>,
     /// For each checkpoint round, the round of the block that completed its first certificate.

@@ -189,6 +189,9 @@ pub enum FaultKind {
     Crash(DiskFault),
     /// The validators restart with a binary whose latest version is this one, and again at the end.
     OldBinary(ProtocolVersion),
+    /// The validators act as authors of a release before version 3 that never propose their clients'
+    /// submissions. Every peer logs those as a promised prefix, and reads it at its next start.
+    OldPromises,
     Pause,
     /// Cuts the links to the other validators. Unless `is_detected`, connections stay open.
     Partition {

@@ -24,8 +24,6 @@ use monitor::Monitor;
 
 /// A provider is punctual if it starts each proof this many rounds before its deadline.
 pub const PUNCTUAL_MARGIN_ROUNDS: u64 = 100;
-/// Keeps a submission within the lowest valid `Limits::submit_bytes`.
-const MAX_PROOFS_PER_SUBMISSION: usize = 20;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub type CallId = u64;
@@ -242,8 +240,13 @@ impl SdkClient {
                     Obligation::Proof { period, .. } => Some(period),
                     Obligation::Response { .. } => None,
                 };
-                let max_count = MAX_PROOFS_PER_SUBMISSION
-                    .min(self.view.chain.genesis_epoch().limits().submit_items);
+                let epoch = self.view.chain.genesis_epoch();
+                // Both counts keep a submission within the lowest valid `Limits::submit_bytes`.
+                let max_count = match epoch.parameters().proof_scheme {
+                    ProofScheme::Compact => 5,
+                    _ => 20,
+                };
+                let max_count = epoch.limits().submit_items.min(max_count);
                 jobs.chunk_by(|first, second| {
                     get_period(first).is_some_and(|period| get_period(second) == Some(period))
                 })

@@ -64,6 +64,7 @@ pub struct ReferenceLedger {
     overload: Overload,
     /// The rounds that overload has added to all deadlines of periods.
     pub overload_rounds: u64,
+    pub counted_proof_count: u64,
     pub period: Period,
     pub period_seed: Digest,
     pub market_sequence: u64,
@@ -94,6 +95,7 @@ impl ReferenceLedger {
             settled_round: Round(0),
             overload: Overload::default(),
             overload_rounds: 0,
+            counted_proof_count: 0,
             period: 0,
             period_seed: chain.id(),
             market_sequence: 0,

@@ -85,6 +85,8 @@ pub enum FragmentDefect {
     Nested,
     /// Authentic proofs for a period that never opens. Such a fragment is sent even without evidence.
     UnknownObligation,
+    /// An undecodable element of this many bytes. Such a fragment is also sent without evidence.
+    Padding(usize),
 }
 
 /// The fragments that a member's block lists.
@@ -97,6 +99,8 @@ pub enum Listing {
     Newest,
     /// Any one, even if it is ordered or expired.
     Random,
+    /// The newest one of any member, with a false size if it is the block's author.
+    Forged,
 }
 
 /// The authors for whose lists a member votes. It holds none of their fragments.

@@ -7,7 +7,7 @@ use proofledger_consensus::Consensus;
 use proofledger_types::*;
 use proofledger_validator::{PeerMessage, StreamAcknowledgement, StreamMessage};
 use rand::RngExt;
-use rand::seq::{IndexedRandom, SliceRandom};
+use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 
 use super::{Clearing, Coalition, FragmentDefect, Listing, Promising, StreamStrategy, Voting};
 use crate::byzantine::acknowledge_fragment;
@@ -74,17 +74,28 @@ impl HeaderFactory {
         author: ValidatorIndex,
         random: &mut Random,
     ) -> Vec<FragmentRef> {
-        let listable = self.listable.entry(author).or_default();
+        let listing = choose_item(&self.strategy.listings, random);
+        let source = match listing {
+            Listing::Forged => self.listable.keys().copied().choose(random).unwrap_or(author),
+            _ => author,
+        };
+        let listable = self.listable.entry(source).or_default();
         listable.retain(|&(first_round, _)| round <= first_round + LISTING_ROUNDS);
-        let listed: Vec<_> = match choose_item(&self.strategy.listings, random) {
+        let listed: Vec<_> = match listing {
             Listing::Nothing => Vec::new(),
             Listing::Once => {
                 listable.extract_if(.., |(first, _)| *first <= round).take(1).collect()
             }
             Listing::Newest => listable.last().into_iter().cycle().take(2).copied().collect(),
             Listing::Random => listable.choose(random).into_iter().copied().collect(),
+            Listing::Forged => listable.last().into_iter().copied().collect(),
         };
-        listed.into_iter().map(|(_, reference)| reference).collect()
+        let size_error = u32::from(listing == Listing::Forged && source == author);
+        let list_fragment = |(_, reference): (Round, FragmentRef)| FragmentRef {
+            byte_count: reference.byte_count - size_error,
+            ..reference
+        };
+        listed.into_iter().map(list_fragment).collect()
     }
 }
 
@@ -124,7 +135,9 @@ impl Coalition {
         let defect = choose_item(&streams.defects, random);
         let limits = self.dag.epoch.limits();
         let mut submissions = Vec::from_iter(self.evidence.drain(..self.evidence.len().min(4)));
-        if submissions.is_empty() && defect != FragmentDefect::UnknownObligation {
+        let needs_evidence =
+            !matches!(defect, FragmentDefect::UnknownObligation | FragmentDefect::Padding(_));
+        if submissions.is_empty() && needs_evidence {
             return None;
         }
         let mut forged = submissions.first().cloned().unwrap_or_default();
@@ -136,6 +149,7 @@ impl Coalition {
             }
             FragmentDefect::Nested => submissions.insert(0, forged.repeat(2)),
             FragmentDefect::UnknownObligation => submissions.push(self.filler.clone()),
+            FragmentDefect::Padding(byte_count) => submissions.push(vec![u8::MAX; byte_count]),
         }
         let round = state
             .highest_round()

@@ -1,5 +1,6 @@
 //! Draws what the streams of protocol version 3 need: long deadlines, finite machines and attackers.
 
+use proofledger_types::ProofScheme;
 use rand::RngExt;
 
 use super::Generator;
@@ -23,6 +24,21 @@ impl Generator {
         parameters.response_window_rounds = self.choose_value([8, 30, 55, 70]);
         load.late_rounds = self.choose_value([25, 60, parameters.period_rounds]);
         load.period_count = self.0.random_range(1..=2);
+    }
+
+    /// Gives some schedules of version 3 `compact` evidence, and some coalitions forged lists.
+    pub(super) fn add_stream_variants(&mut self, schedule: &mut Schedule) {
+        let (is_compact, has_forged_lists) = (self.0.random_bool(0.25), self.0.random_bool(0.25));
+        if is_compact && schedule.genesis_version >= 3 {
+            // Each further sample would cost another hash of a leaf.
+            schedule.parameters.proof_sample_count = Some(1);
+            schedule.parameters = schedule.parameters.clone().with_scheme(ProofScheme::Compact);
+        }
+        for fault in schedule.faults.iter_mut().filter(|_| has_forged_lists) {
+            if let FaultKind::Byzantine(Attack::Coalition(strategy)) = &mut fault.kind {
+                strategy.streams.listings.push(Listing::Forged);
+            }
+        }
     }
 
     pub(super) fn draw_capacity(&mut self, schedule: &Schedule) -> Capacity {

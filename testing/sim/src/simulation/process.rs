@@ -12,6 +12,7 @@ use tracing::{debug, trace};
 
 use super::requests::{Call, Requests, Ticket};
 use super::{Event, Simulation};
+use crate::checker::Checker;
 use crate::disk::ArchiveWrite;
 use crate::network::HostId;
 use crate::time::{Clock, WorkQueue, compute_service_time, draw_delay};
@@ -373,7 +374,9 @@ impl Simulation<'_> {
         }
         let period = self.checker.ledger.period;
         let Some(write) = self.checker.check_archive_command(command)? else { return Ok(()) };
-        if self.checker.ledger.period > period {
+        let Checker { report, ledger, .. } = &mut self.checker;
+        report.counted_proofs.resize(report.records.len(), (self.now, ledger.counted_proof_count));
+        if ledger.period > period {
             self.plan_proofs();
         }
         process.archive_writes.push(self.now, self.draw_short_delay(), write);

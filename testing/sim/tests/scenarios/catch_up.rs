@@ -2,12 +2,10 @@
 
 use std::time::Duration;
 
-use proofledger_sim::{
-    AnswerDefect, Attack, Counter, Fault, FaultKind, PayloadDefect, Schedule, Trigger,
-};
-use proofledger_types::Round;
+use proofledger_sim::*;
+use proofledger_types::{Round, Stake};
 
-use crate::{POWER_CUT, run_variants, sum_counter};
+use crate::*;
 
 /// Stops validator 0 for longer than its peers keep blocks in memory. Odd seeds prune the logs,
 /// which forces a snapshot.
@@ -88,6 +86,37 @@ fn catch_up_with_a_slow_evaluator_stays_within_a_memory_limit() {
         ];
     });
     assert!(reports[0].counters.get(Counter::IgnoredBlocks) > 400);
+    assert!(reports[0].counters.get(Counter::FetchedCommits) > 250);
+}
+
+/// In version 3, two small members put about 380 MiB into the fragments of the missed history.
+#[test]
+fn catch_up_through_large_fragments_stays_within_a_memory_limit() {
+    let reports = run_variants(1, |schedule| {
+        schedule.stakes = [4, 4, 4, 4, 4, 1, 1].map(Stake).into();
+        schedule.max_heap_bytes = 128 << 20;
+        schedule.parameters.snapshot_interval_checkpoints = 1000;
+        let streams = StreamStrategy {
+            audiences: vec![Audience::Everyone],
+            defects: vec![FragmentDefect::Padding(500 << 10)],
+            due_offsets: vec![0],
+            listings: vec![Listing::Once],
+            votings: vec![Voting::Everything],
+            clearings: vec![Clearing::OnTime],
+            ..Default::default()
+        };
+        let slow_evaluator = FaultKind::SlowEvaluator(Duration::from_millis(80));
+        schedule.faults = vec![
+            build_stream_attack(5..7, streams).with_duration_ms(40_000),
+            Fault::new(POWER_CUT, [0], Round(10)).with_duration_ms(40_000),
+            Fault::new(slow_evaluator, [0], Round(10)).with_duration_ms(50_000),
+            Fault {
+                delay: Duration::from_secs(50),
+                ..Fault::new(POWER_CUT, [0], Round(10)).with_duration_ms(10)
+            },
+        ];
+    });
+    assert!(reports[0].counters.get(Counter::IgnoredBlocks) > 600);
     assert!(reports[0].counters.get(Counter::FetchedCommits) > 250);
 }
 

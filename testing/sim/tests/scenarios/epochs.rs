@@ -246,6 +246,41 @@ fn rolling_upgrade_takes_effect_once_a_quorum_has_the_new_binary() {
     reports.iter().for_each(assert_only_cheaters_missed);
 }
 
+/// Validator 0 keeps its old binary, and the proofs of period 0 exist only as its promised prefixes
+/// in the other logs, due in rounds 27 to 29. The others restart in turn with the new binary, which
+/// reads those. In the last case all restart too late, which shows that nothing else orders the proofs.
+#[test]
+fn promises_in_old_logs_are_kept_during_a_rolling_upgrade() {
+    for (restart_rounds, missing_count) in
+        [([15, 18, 21], 0), ([18, 33, 36], 0), ([32, 34, 36], 16)]
+    {
+        for report in run_upgrades(2, |schedule| {
+            schedule.load = Load {
+                last_epoch: EpochIndex(3 - schedule.genesis_version),
+                slot_count: 16,
+                dark_slot_count: 0,
+                challenges_per_round: 0,
+                cheating_probability: 0.0,
+                late_probability: 1.0,
+                late_rounds: 30,
+                min_lead_rounds: 28,
+                target_count: Some(1),
+                ..schedule.load
+            };
+            let build_restart =
+                |(index, round)| Fault::new(POWER_CUT, [index], Round(round)).with_duration_ms(10);
+            schedule.faults = (1..4).zip(restart_rounds).map(build_restart).collect();
+            schedule.faults.extend([
+                Fault::new(FaultKind::OldBinary(schedule.genesis_version), [0], Round(1)),
+                Fault::new(FaultKind::OldPromises, [0], Round(9)).with_duration_ms(2500),
+            ]);
+        }) {
+            assert_eq!(crate::get_first_close(&report).missing_proof_count, missing_count);
+            assert_eq!(report.counters.get(Counter::OutdatedStops), 1);
+        }
+    }
+}
+
 /// A block holds one submission, and a period has four times as many proofs as blocks.
 #[test]
 fn network_that_proofs_saturate_still_upgrades() {

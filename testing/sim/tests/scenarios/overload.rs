@@ -1,7 +1,9 @@
 //! More evidence than the links can carry before the deadline.
 
+use std::ops::Range;
+
 use proofledger_sim::*;
-use proofledger_types::{Round, Stake};
+use proofledger_types::{Checkpoint, Round, Stake};
 
 use crate::*;
 
@@ -9,46 +11,93 @@ const PERIOD_ROUNDS: u64 = 120;
 const LEAD_ROUNDS: u64 = 20;
 /// About what a proof takes in a fragment.
 const PROOF_BYTES: u64 = 55;
-const LINK_BYTES_PER_SECOND: u64 = 100_000;
+/// The rate of the bottleneck. Each validator receives, logs and evaluates every proof.
+const BYTES_PER_SECOND: u64 = 100_000;
+/// Ten times what the bottleneck carries in `LEAD_ROUNDS` of 100 ms.
+const PROOF_COUNT: u64 = 10 * (BYTES_PER_SECOND * LEAD_ROUNDS / 10) / PROOF_BYTES;
 
-/// Starts ten times as many proofs as every link carries in the last 20 rounds of the period. The
-/// checker allows the SDK no miss.
-fn start_stampede(schedule: &mut Schedule, provider_count: u32) {
+const UNLIMITED: Capacity = Capacity {
+    link_bytes_per_second: None,
+    disk_bytes_per_second: None,
+    cpu_bytes_per_second: None,
+};
+const LIMITED_LINKS: Capacity =
+    Capacity { link_bytes_per_second: Some(BYTES_PER_SECOND), ..UNLIMITED };
+
+/// The SDK's sessions start `PROOF_COUNT` proofs `LEAD_ROUNDS` before the deadline, and the checker
+/// allows them no miss. With several sessions, one more provider omits half of its proofs and sends
+/// invalid evidence for the others during the same rounds.
+fn start_stampede(schedule: &mut Schedule, capacity: Capacity, session_count: u32) {
     (schedule.parameters.period_rounds, schedule.max_heap_bytes) = (PERIOD_ROUNDS, 64 << 20);
-    schedule.capacity.link_bytes_per_second = Some(LINK_BYTES_PER_SECOND);
-    let capacity_bytes = LINK_BYTES_PER_SECOND * LEAD_ROUNDS / 10;
+    schedule.capacity = capacity;
+    let provider_count = session_count + u32::from(session_count > 1);
+    let lead_rounds = Some(LEAD_ROUNDS);
     schedule.load = Load {
         period_count: 1,
         provider_count,
-        slot_count: (10 * capacity_bytes / PROOF_BYTES) as u32,
+        slot_count: PROOF_COUNT as u32 / session_count * provider_count,
+        proofs_per_submission: 20,
         challenges_per_round: 0,
-        sdk: Some(SdkLoad { provider_count, first_choice: None, lead_rounds: Some(LEAD_ROUNDS) }),
+        cheating_probability: 1.0,
+        late_probability: 1.0,
+        late_rounds: LEAD_ROUNDS,
+        sdk: Some(SdkLoad { provider_count: session_count, first_choice: None, lead_rounds }),
         ..schedule.load
     };
 }
 
-fn assert_deadline_moved(report: &Report, max_sends_per_proof: u64) {
-    let postponed_rounds = get_first_close(report).round.0 - PERIOD_ROUNDS;
-    let proof_count = 10 * LINK_BYTES_PER_SECOND * LEAD_ROUNDS / 10 / PROOF_BYTES;
-    let send_count = report.counters.get(Counter::SdkProofs);
-    println!("{postponed_rounds} rounds later, {send_count} sends of {proof_count} proofs");
-    assert!((LEAD_ROUNDS..=5 * PERIOD_ROUNDS).contains(&postponed_rounds));
-    assert!(send_count <= max_sends_per_proof * proof_count);
-    assert_eq!(report.counters.get(Counter::Slashes), 0);
+/// Returns the rate at which the proofs of period 0 counted, and their number. It measures between
+/// checkpoints, from the last without a proof.
+fn compute_goodput(report: &Report) -> (f64, u64) {
+    let open_count = report.records.partition_point(|record| record.checkpoint.period == 0);
+    let samples = &report.counted_proofs[..=open_count];
+    let proof_count = samples[open_count].1;
+    let (start, _) = samples[samples.partition_point(|&(_, count)| count == 0) - 1];
+    let (end, _) = samples[samples.partition_point(|&(_, count)| count < proof_count)];
+    (proof_count as f64 / (end - start).as_secs_f64(), proof_count)
+}
+
+/// Runs one stampede for each of `SIM_SEED_COUNT` seeds, or for one.
+fn check_stampede(capacity: Capacity, validator_count: usize, session_count: u32) {
+    let seed_count = std::env::var("SIM_SEED_COUNT")
+        .map_or(1, |count| count.parse().expect("SIM_SEED_COUNT is an integer"));
+    for seed in 0..seed_count {
+        let mut schedule = Schedule::new(seed, validator_count);
+        start_stampede(&mut schedule, capacity, session_count);
+        let report = run_checked(&schedule);
+        let postponed_rounds = get_first_close(&report).round.0 - PERIOD_ROUNDS;
+        let (goodput, proof_count) = compute_goodput(&report);
+        let utilization = goodput * PROOF_BYTES as f64 / BYTES_PER_SECOND as f64;
+        let sends_per_proof = report.counters.get(Counter::SdkProofs) as f64 / proof_count as f64;
+        println!(
+            "{}, seed {seed}: closed {postponed_rounds} rounds late, {goodput:.0} proofs/s \
+             ({:.0}% of capacity), {sends_per_proof:.2} sends per submission, heap of {} KiB",
+            std::thread::current().name().unwrap_or_default(),
+            100.0 * utilization,
+            report.max_heap_bytes >> 10
+        );
+        assert!((LEAD_ROUNDS..=5 * PERIOD_ROUNDS).contains(&postponed_rounds));
+        assert!(sends_per_proof <= 2.0);
+        let cheated_count = u64::from(schedule.load.slot_count) - proof_count;
+        assert_eq!(u64::from(get_first_close(&report).missing_proof_count), cheated_count);
+        assert_eq!(report.cheated_obligations.len() as u64, cheated_count);
+        assert_eq!(report.counters.get(Counter::Slashes), cheated_count);
+    }
 }
 
 #[test]
-fn one_provider_at_ten_times_the_capacity_misses_nothing() {
-    assert_deadline_moved(&run_variants(1, |schedule| start_stampede(schedule, 1))[0], 2);
+fn one_provider_at_ten_times_the_link_capacity_misses_nothing() {
+    check_stampede(LIMITED_LINKS, 4, 1);
 }
 
 #[test]
-fn eight_gateways_at_ten_times_the_capacity_miss_nothing() {
-    assert_deadline_moved(&run_variants(1, |schedule| start_stampede(schedule, 8))[0], 2);
+fn eight_gateways_at_ten_times_the_link_capacity_miss_nothing() {
+    check_stampede(LIMITED_LINKS, 4, 8);
 }
 
-/// Returns three of ten validators, which report the longest queue and mark their fragments as delayed.
-fn claim_overload(schedule: &mut Schedule) -> Fault {
+/// Returns `members` of ten validators, which report the longest queue and mark their fragments as
+/// delayed.
+fn claim_overload(schedule: &mut Schedule, members: Range<u16>) -> Fault {
     (schedule.stakes, schedule.max_heap_bytes) = (vec![Stake(1); 10], 64 << 20);
     let streams = StreamStrategy {
         audiences: vec![Audience::Everyone],
@@ -59,7 +108,7 @@ fn claim_overload(schedule: &mut Schedule) -> Fault {
         claims_overload: true,
         ..Default::default()
     };
-    build_stream_attack(7..10, streams)
+    build_stream_attack(members, streams)
 }
 
 /// With the claims of 30% of stake, one validator whose link is full saturates the commits. The
@@ -75,7 +124,7 @@ fn false_claims_and_one_flooded_validator_postpone_within_the_limit() {
             ..schedule.load
         };
         let link = Fault::new(FaultKind::LimitedLinks(150_000), [0], Round(10));
-        schedule.faults = vec![claim_overload(schedule), link.with_duration_ms(30_000)];
+        schedule.faults = vec![claim_overload(schedule, 7..10), link.with_duration_ms(30_000)];
     })[0];
     assert!(report.counters.get(Counter::SaturatedCommits) > 0);
     assert!(get_first_close(report).round <= LONG_DEADLINE + 32 * LONG_DEADLINE.0 + 96);
@@ -97,8 +146,79 @@ fn customer_that_fills_the_limit_on_openings_displaces_no_other() {
             ..schedule.load
         };
         let link = Fault::new(FaultKind::LimitedLinks(150_000), [0], Round(3));
-        schedule.faults = vec![claim_overload(schedule), link.with_duration_ms(15_000)];
+        schedule.faults = vec![claim_overload(schedule, 7..10), link.with_duration_ms(15_000)];
     })[0];
     assert!(report.counters.get(Counter::LimitedChallenges) > 0);
     assert_eq!(report.counters.get(Counter::LimitedOtherChallenges), 0);
+}
+
+/// The most that overload adds to a deadline before any proof has counted.
+const INITIAL_BALANCE_ROUNDS: u64 = 96;
+/// The rounds that seeding and announcing a challenge, and rounding its deadline, may take.
+const MAX_ANNOUNCEMENT_ROUNDS: u64 = 50;
+
+/// The providers hold their proofs back, and release them through the coalition at the rate that
+/// earns the most rounds. A customer files challenges throughout.
+#[test]
+fn false_claims_alone_postpone_by_at_most_one_period_and_the_initial_balance() {
+    let report = &run_variants(1, |schedule| {
+        use_long_deadlines(schedule, 10, -150);
+        schedule.load = Load {
+            slot_count: 32 * LONG_DEADLINE.0 as u32,
+            dark_slot_count: 0,
+            cheating_probability: 0.0,
+            proofs_per_submission: 8,
+            challenges_per_round: 2,
+            target_count: Some(3),
+            ..schedule.load
+        };
+        schedule.faults = vec![claim_overload(schedule, 0..3)];
+    })[0];
+    let (delay, limit) =
+        (get_first_close(report).round - LONG_DEADLINE, LONG_DEADLINE.0 + INITIAL_BALANCE_ROUNDS);
+    assert!((limit - 20..=limit).contains(&delay), "the close is {delay} rounds late");
+    assert_eq!(report.counters.get(Counter::SaturatedCommits), 0);
+}
+
+/// The providers send everything to one honest validator, whose link carries about as many proofs
+/// per round as earn one round. With the coalition's claims, commits are saturated for longer than 32
+/// response windows, and the responses wait behind the proofs.
+#[test]
+fn lasting_saturation_postpones_by_at_most_32_periods_or_response_windows() {
+    let (period_rounds, window_rounds) = (20, 8);
+    let report = &run_variants(1, |schedule| {
+        let parameters = &mut schedule.parameters;
+        (parameters.period_rounds, parameters.response_window_rounds) =
+            (period_rounds, window_rounds);
+        schedule.load = Load {
+            period_count: 1,
+            slot_count: 32 * period_rounds as u32 * 20,
+            dark_slot_count: 0,
+            cheating_probability: 0.0,
+            proofs_per_submission: 20,
+            late_probability: 1.0,
+            late_rounds: 15,
+            min_lead_rounds: 10,
+            target_count: Some(1),
+            ..schedule.load
+        };
+        let link = Fault::new(FaultKind::LimitedLinks(80_000), [0], Round(3));
+        schedule.faults = vec![claim_overload(schedule, 7..10), link.with_duration_ms(90_000)];
+    })[0];
+    let delay = get_first_close(report).round.0 - period_rounds;
+    let limit = 32 * period_rounds + INITIAL_BALANCE_ROUNDS;
+    assert!((limit / 2..=limit).contains(&delay), "the close is {delay} rounds late");
+
+    let checkpoints = Vec::from_iter(report.records.iter().map(|record| &record.checkpoint));
+    let find_close = |filed: &&Checkpoint| {
+        let close =
+            checkpoints.iter().find(|close| close.closed_challenge_end.0 >= filed.challenge_count);
+        Some(close?.round.saturating_sub(filed.round))
+    };
+    let max_open_rounds = checkpoints.iter().filter_map(find_close).max().unwrap();
+    let limit = 33 * window_rounds;
+    assert!(
+        (limit..=limit + MAX_ANNOUNCEMENT_ROUNDS).contains(&max_open_rounds),
+        "a challenge was open for {max_open_rounds} rounds"
+    );
 }

@@ -164,26 +164,33 @@ fn due_round_past_the_end_of_the_epoch_gets_no_promise() {
     assert!(sum_counter(&reports, Counter::HostilePromises) > 0);
 }
 
-/// Only validator 1 gets the responses, and blocks queue on its link, so it promises some before it
-/// has committed their challenges. The checker requires it to get those counted.
+/// Validator 2 and the coalition are a quorum for rounds, and validator 1 gets the blocks of
+/// validator 2 several rounds late. Only validator 1 gets the coalition's fragments, without delay,
+/// so it promises responses before it has committed their challenges. The checker requires it to get
+/// those counted.
 #[test]
 fn witness_that_lags_behind_the_obligation_keeps_its_promise() {
     let reports = run_variants(8, |schedule| {
+        schedule.stakes = [3, 1, 7].map(Stake).into();
         (schedule.parameters.response_window_rounds, schedule.max_heap_bytes) = (60, 4 << 20);
         (schedule.load.late_probability, schedule.load.late_rounds) = (1.0, 80);
-        (schedule.load.min_lead_rounds, schedule.load.slot_count) = (70, 8);
-        (schedule.load.period_count, schedule.load.challenges_per_round) = (3, 2);
-        (schedule.load.dark_slot_count, schedule.load.cheating_probability) = (0, 0.0);
-        schedule.load.target_count = Some(1);
+        (schedule.load.min_lead_rounds, schedule.load.period_count) = (70, 4);
+        // A promise for a proof would become overdue, and so prevent those for responses.
+        (schedule.load.slot_count, schedule.load.dark_slot_count) = (4, 4);
+        (schedule.load.target_count, schedule.load.cheating_probability) = (Some(1), 0.0);
         let streams = StreamStrategy {
-            round_offsets: vec![-4, -3],
+            round_offsets: vec![-3, -2],
             votings: vec![Voting::Everything],
             promisings: vec![Promising::Everything],
+            clearings: vec![Clearing::Nothing],
             ..withhold_fragments(Audience::Minority)
         };
-        let link = FaultKind::LimitedLinks(5000 + 1500 * schedule.seed);
-        let link = Fault::new(link, [1], Round(15)).with_duration_ms(5000);
-        schedule.faults = vec![build_stream_attack([0], streams), link];
+        let strategy = Strategy { streams, ..build_strategy(&[], &[]) };
+        let delay = Duration::from_millis(500 + 50 * schedule.seed);
+        schedule.faults = vec![
+            Fault::new(FaultKind::Byzantine(Attack::Coalition(strategy)), [0], Round(1)),
+            Fault::new(FaultKind::SlowLinks(delay), [2], Round(5)).with_duration_ms(15_000),
+        ];
     });
     assert!(sum_counter(&reports, Counter::OrderedFragments) > 0);
 }

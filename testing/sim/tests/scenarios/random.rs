@@ -1,13 +1,16 @@
 //! A quick sample of the random schedules.
 
-use proofledger_sim::{Counter, Report, Schedule, generate_schedule};
-use proofledger_types::{Parameters, ProofScheme};
+use std::collections::BTreeSet;
+
+use proofledger_sim::*;
+use proofledger_types::ProofScheme;
 
 use crate::{run_checked, sum_counter};
 
 #[test]
 fn random_schedules_keep_every_promise() {
-    let reports: Vec<_> = (0..200).map(|seed| run_checked(&generate_schedule(seed))).collect();
+    let schedules = Vec::from_iter((0..200).map(generate_schedule));
+    let reports = Vec::from_iter(schedules.iter().map(run_checked));
     use Counter::*;
     for counter in [
         CoalitionMoves,
@@ -31,21 +34,53 @@ fn random_schedules_keep_every_promise() {
     ] {
         assert!(sum_counter(&reports, counter) > 0, "no schedule had any {counter:?}");
     }
+    // `compact` evidence is ordered and forwarded without its signature.
+    let is_compact = |schedule: &Schedule| schedule.parameters.proof_scheme == ProofScheme::Compact;
+    let runs = schedules.iter().zip(reports);
+    let reports =
+        Vec::from_iter(runs.filter_map(|(each, report)| is_compact(each).then_some(report)));
+    for counter in [ReceiptedObligations, CertifiedBatches, Slashes] {
+        assert!(sum_counter(&reports, counter) > 0, "no `compact` schedule had any {counter:?}");
+    }
 }
 
-/// `compact` evidence is ordered and forwarded without its signature.
+/// Returns whether a strategy has authors that fork, poison, reorder, withhold and forge.
+fn classify_authors(
+    Strategy { streams, may_equivocate, .. }: &Strategy,
+) -> [(&'static str, bool); 5] {
+    let has_listing = |listing| streams.listings.contains(&listing);
+    let has_defect = |defect| streams.defects.contains(&defect);
+    [
+        ("fork", *may_equivocate && streams.listings.iter().any(|&each| each != Listing::Nothing)),
+        (
+            "poison",
+            has_defect(FragmentDefect::InvalidSignature) || has_defect(FragmentDefect::Nested),
+        ),
+        ("reorder", has_listing(Listing::Newest) || has_listing(Listing::Random)),
+        ("withhold", streams.listings.iter().all(|&each| each == Listing::Nothing)),
+        ("forge", has_listing(Listing::Forged)),
+    ]
+}
+
+/// The checker allows no miss of evidence that a quorum has promised to such an author.
 #[test]
-fn random_schedules_keep_every_promise_with_compact_evidence() {
-    let schedules = (200..).map(generate_schedule).filter(|schedule| schedule.genesis_version >= 3);
-    let run_schedule = |mut schedule: Schedule| {
-        schedule.parameters = Parameters { proof_sample_count: Some(1), ..schedule.parameters }
-            .with_scheme(ProofScheme::Compact);
-        run_checked(&schedule)
-    };
-    let reports: Vec<_> = schedules.take(60).map(run_schedule).collect();
-    for counter in [Counter::ReceiptedObligations, Counter::CertifiedBatches, Counter::Slashes] {
-        assert!(sum_counter(&reports, counter) > 0, "no schedule had any {counter:?}");
+fn random_schedules_certify_the_evidence_of_each_kind_of_hostile_author() {
+    let mut remaining = BTreeSet::from(["fork", "poison", "reorder", "withhold", "forge"]);
+    for schedule in (200..2000).map(generate_schedule) {
+        let mut kinds = Vec::new();
+        for fault in &schedule.faults {
+            if let FaultKind::Byzantine(Attack::Coalition(strategy)) = &fault.kind {
+                let classes = classify_authors(strategy).into_iter();
+                kinds.extend(classes.filter_map(|(kind, is_used)| is_used.then_some(kind)));
+            }
+        }
+        if kinds.iter().any(|kind| remaining.contains(kind))
+            && run_checked(&schedule).counters.get(Counter::HostilePromises) > 0
+        {
+            remaining.retain(|kind| !kinds.contains(kind));
+        }
     }
+    assert!(remaining.is_empty(), "no quorum promised the evidence of authors that {remaining:?}");
 }
 
 #[test]

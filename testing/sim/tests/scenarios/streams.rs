@@ -54,6 +54,28 @@ fn ordered_conflicting_blocks_with_different_lists_order_nothing_that_is_unavail
     assert!(sum_counter(&reports, Counter::OrderedEquivocations) > 0);
 }
 
+/// The members list each other's fragments, and their own with a false size.
+#[test]
+fn forged_lists_get_no_vote_and_their_promised_evidence_is_forwarded() {
+    for report in run_variants(2, |schedule| {
+        use_long_deadlines(schedule, 62, 58);
+        (schedule.stakes, schedule.max_heap_bytes) = (vec![Stake(1); 7], 4 << 20);
+        schedule.load = Load { slot_count: 12, target_count: Some(2), ..schedule.load };
+        let streams = StreamStrategy {
+            audiences: vec![Audience::Everyone],
+            due_offsets: vec![50],
+            listings: vec![Listing::Forged],
+            votings: vec![Voting::Everything],
+            clearings: vec![Clearing::Everything],
+            ..Default::default()
+        };
+        schedule.faults = vec![build_stream_attack([0, 1], streams)];
+    }) {
+        assert!(report.counters.get(Counter::HostilePromises) > 0);
+        assert_only_cheaters_missed_until(&report, 1);
+    }
+}
+
 /// Validator 1 sends its fragments to only half of the others.
 fn withhold_from_some(schedule: &mut Schedule) {
     (schedule.load.slot_count, schedule.load.challenges_per_round) = (200, 12);

@@ -58,6 +58,7 @@ impl ReferenceLedger {
             32 * owed_count.div_ceil(32 * self.epoch.parameters().period_rounds).max(1);
         let (overload, max_balance) = (&mut self.overload, POSTPONEMENT_ROUNDS * round_cost);
         let proofs = std::mem::take(&mut overload.counted_proofs);
+        self.counted_proof_count += proofs.len() as u64;
         if proofs.contains(&true) {
             overload.delayed_round = Some(leader_round);
         }
