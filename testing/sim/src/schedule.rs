@@ -239,6 +239,9 @@ pub enum Attack {
     Coalition(Strategy),
     /// Drops submissions and serves no certified status.
     Censor,
+    /// Answers every submission of the SDK with `overloaded`, and reports the longest queue for every
+    /// validator. It applies to all Byzantine validators, for the whole run.
+    RefuseSubmissions,
     Equivocate,
     Withhold,
     BadVotes,

@@ -74,6 +74,12 @@ impl Censor {
         }
     }
 
+    /// Returns the censor of `Attack::RefuseSubmissions`.
+    pub fn with_refusals() -> Self {
+        let result = ItemResult::Rejected { reason: Rejection::Overloaded };
+        Self { result, queue_delay: QueueDelay(u8::MAX), ..Self::with_forwarding(0) }
+    }
+
     /// Returns whether the SDK gets the honest validator's answer to a forwarded submission, which
     /// can have a certified receipt.
     pub fn relays_answers(&self) -> bool {

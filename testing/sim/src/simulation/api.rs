@@ -83,6 +83,7 @@ impl Simulation<'_> {
                     info!(?censor, "the censors change their behavior");
                 }
                 self.update_late_certificates();
+                self.update_refusals();
                 self.update_sdk(|client, _| client.handle_tick());
             }
             ApiEvent::Request(call_id, validator, request) => {
@@ -172,6 +173,15 @@ impl Simulation<'_> {
             }
         }
         self.events.push(self.now + latency, Event::Api(ApiEvent::Response(call_id, response)));
+    }
+
+    fn update_refusals(&mut self) {
+        let attack = FaultKind::Byzantine(Attack::RefuseSubmissions);
+        if let Some(api) = &mut self.api
+            && self.schedule.faults.iter().any(|fault| fault.kind == attack)
+        {
+            api.censor = Censor::with_refusals();
+        }
     }
 
     /// In a schedule with `Attack::LateCertificates`, that attack decides the censors' behavior.

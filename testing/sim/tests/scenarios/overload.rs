@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use proofledger_sim::*;
-use proofledger_types::{Checkpoint, Round, Stake};
+use proofledger_types::{Checkpoint, Round, Stake, ValidatorIndex};
 
 use crate::*;
 
@@ -23,6 +23,8 @@ const UNLIMITED: Capacity = Capacity {
 };
 const LIMITED_LINKS: Capacity =
     Capacity { link_bytes_per_second: Some(BYTES_PER_SECOND), ..UNLIMITED };
+const LIMITED_CPU: Capacity =
+    Capacity { cpu_bytes_per_second: Some(BYTES_PER_SECOND), ..UNLIMITED };
 
 /// The SDK's sessions start `PROOF_COUNT` proofs `LEAD_ROUNDS` before the deadline, and the checker
 /// allows them no miss. With several sessions, one more provider omits half of its proofs and sends
@@ -93,6 +95,31 @@ fn one_provider_at_ten_times_the_link_capacity_misses_nothing() {
 #[test]
 fn eight_gateways_at_ten_times_the_link_capacity_miss_nothing() {
     check_stampede(LIMITED_LINKS, 4, 8);
+}
+
+#[test]
+fn eight_gateways_at_ten_times_the_cpu_capacity_miss_nothing() {
+    check_stampede(LIMITED_CPU, 4, 8);
+}
+
+/// An answer names no retry time, so the most that a validator can do is to refuse until after the
+/// deadline. Three of ten do, including every session's first choice. The checker allows the SDK no miss.
+#[test]
+fn refusals_that_last_past_the_deadline_cause_no_miss() {
+    for report in run_variants(4, |schedule| {
+        (schedule.stakes, schedule.max_heap_bytes) = (vec![Stake(1); 10], 8 << 20);
+        let parameters = &mut schedule.parameters;
+        (parameters.period_rounds, parameters.response_window_rounds) = (PERIOD_ROUNDS, 80);
+        let first_choice = Some(ValidatorIndex(0));
+        let lead_rounds = (schedule.seed % 2 == 1).then_some(LEAD_ROUNDS);
+        schedule.load.sdk = Some(SdkLoad { provider_count: 4, first_choice, lead_rounds });
+        schedule.load.period_count = 1;
+        let attack = FaultKind::Byzantine(Attack::RefuseSubmissions);
+        schedule.faults = vec![Fault::new(attack, 0..3, Round(1))];
+    }) {
+        assert!(report.counters.get(Counter::CensoredSdkRequests) > 0);
+        assert_eq!(report.counters.get(Counter::Slashes), 0);
+    }
 }
 
 /// Returns `members` of ten validators, which report the longest queue and mark their fragments as
