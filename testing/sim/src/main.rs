@@ -1,13 +1,15 @@
 //! Runs a range of random schedules, or replays one with a trace.
 
+use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
-use std::ops::Range;
 use std::process::ExitCode;
-use std::sync::{Mutex, mpsc};
-use std::time::Instant;
+use std::sync::mpsc;
+use std::time::{Duration, Instant};
 
 use clap::{Args, Parser};
-use proofledger_sim::{Counters, Property, generate_schedule, run_schedule};
+use proofledger_sim::{Counters, Property, Schedule, generate_schedule, run_schedule};
+
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(30);
 
 #[derive(Parser)]
 #[command(about)]
@@ -17,6 +19,9 @@ enum Command {
     /// Print the schedule of one seed, and run it with a trace.
     Replay {
         seed: u64,
+        /// As for `run`.
+        #[arg(long)]
+        schedule: Option<u64>,
         /// `info` shows faults and phases, `debug` blocks, commits and receipts, `trace` messages.
         #[arg(long, default_value = "debug")]
         level: tracing::Level,
@@ -37,6 +42,12 @@ struct RunArguments {
     /// Stop after this many failures.
     #[arg(long, default_value_t = 1)]
     max_failures: u64,
+    /// A schedule that runs for this many seconds of real time counts as a failure.
+    #[arg(long, default_value_t = 600)]
+    timeout_s: u64,
+    /// Keep the faults and parameters of this seed, and vary only the timing and the keys.
+    #[arg(long)]
+    schedule: Option<u64>,
     /// Count only violations of this property as failures, to test its checker.
     #[arg(long)]
     only: Option<Property>,
@@ -45,70 +56,82 @@ struct RunArguments {
 fn main() -> ExitCode {
     let has_passed = match Command::parse() {
         Command::Run(arguments) => run_seeds(&arguments),
-        Command::Replay { seed, level } => replay_seed(seed, level),
+        Command::Replay { seed, schedule, level } => {
+            replay_schedule(&build_schedule(seed, schedule), level)
+        }
     };
     if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
+fn build_schedule(seed: u64, schedule_seed: Option<u64>) -> Schedule {
+    Schedule { seed, ..generate_schedule(schedule_seed.unwrap_or(seed)) }
+}
+
 fn run_seeds(arguments: &RunArguments) -> bool {
-    let seeds = Mutex::new(arguments.start..arguments.start.saturating_add(arguments.count));
-    let take_seed = |seeds: &Mutex<Range<u64>>| seeds.lock().expect("no holder panics").next();
+    let mut seeds = arguments.start..arguments.start.saturating_add(arguments.count);
     let thread_count = arguments.threads.or(std::thread::available_parallelism().ok());
+    let timeout = Duration::from_secs(arguments.timeout_s);
     let (mut counters, mut run_count, mut failure_count, mut max_heap_bytes) =
         (Counters::default(), 0, 0, 0);
     let start_time = Instant::now();
-    std::thread::scope(|scope| {
-        let (sender, results) = mpsc::sync_channel(0);
-        for _ in 0..thread_count.map_or(1, NonZeroUsize::get) {
-            let (sender, seeds) = (sender.clone(), &seeds);
-            scope.spawn(move || {
-                while let Some(seed) = take_seed(seeds)
-                    && sender.send((seed, run_schedule(&generate_schedule(seed)))).is_ok()
-                {
-                }
-            });
+    let mut next_progress_at = start_time + PROGRESS_INTERVAL;
+    let mut start_times = BTreeMap::new();
+    let (sender, results) = mpsc::channel();
+    while failure_count < arguments.max_failures {
+        while start_times.len() < thread_count.map_or(1, NonZeroUsize::get)
+            && let Some(seed) = seeds.next()
+        {
+            start_times.insert(seed, Instant::now());
+            let sender = sender.clone();
+            let schedule = build_schedule(seed, arguments.schedule);
+            // The thread is detached, so that a schedule that hangs does not block the exit.
+            std::thread::spawn(move || sender.send((seed, run_schedule(&schedule))));
         }
-        drop(sender);
-        for (seed, result) in results {
-            run_count += 1;
-            match result {
-                Ok(report) => {
-                    report
-                        .counters
-                        .0
-                        .into_iter()
-                        .for_each(|(counter, count)| counters.add(counter, count));
-                    max_heap_bytes = report.max_heap_bytes.max(max_heap_bytes);
+        // Seeds start in order, so the lowest has run longest.
+        let Some((&oldest_seed, oldest_start)) = start_times.first_key_value() else { break };
+        match results.recv_timeout(timeout.saturating_sub(oldest_start.elapsed())) {
+            Ok((seed, _)) if start_times.remove(&seed).is_none() => continue,
+            Ok((_, Ok(report))) => {
+                for (counter, count) in report.counters.0 {
+                    counters.add(counter, count);
                 }
-                Err(violation) => {
-                    println!("seed {seed}: {violation}");
-                    failure_count +=
-                        u64::from(arguments.only.is_none_or(|only| only == violation.property));
-                    if failure_count >= arguments.max_failures {
-                        break;
-                    }
-                }
+                max_heap_bytes = report.max_heap_bytes.max(max_heap_bytes);
+            }
+            Ok((seed, Err(violation))) => {
+                println!("seed {seed}: {violation}");
+                failure_count +=
+                    u64::from(arguments.only.is_none_or(|only| only == violation.property));
+            }
+            Err(_) => {
+                println!("seed {oldest_seed}: the run did not end within {timeout:?}");
+                start_times.remove(&oldest_seed);
+                failure_count += 1;
             }
         }
-    });
+        run_count += 1;
+        if Instant::now() >= next_progress_at {
+            next_progress_at = Instant::now() + PROGRESS_INTERVAL;
+            let lowest_seed = start_times.keys().next().unwrap_or(&seeds.start);
+            eprintln!("{run_count} schedules have ended, including all below seed {lowest_seed}");
+        }
+    }
     print_counters(&counters);
     println!("{max_heap_bytes:>12} bytes in the largest validator heap");
     println!("{failure_count} of {run_count} schedules failed in {:.1?}", start_time.elapsed());
     failure_count == 0
 }
 
-fn replay_seed(seed: u64, level: tracing::Level) -> bool {
+fn replay_schedule(schedule: &Schedule, level: tracing::Level) -> bool {
     tracing_subscriber::fmt()
         .with_max_level(level)
         .without_time()
         .with_target(false)
         .with_ansi(false)
         .init();
-    let schedule = generate_schedule(seed);
     println!("{schedule:?}");
-    run_schedule(&schedule)
+    run_schedule(schedule)
         .inspect(|report| print_counters(&report.counters))
-        .inspect_err(|violation| println!("seed {seed}: {violation}"))
+        .inspect_err(|violation| println!("seed {}: {violation}", schedule.seed))
         .is_ok()
 }
 
