@@ -40,11 +40,12 @@ impl SnapshotFetch {
     }
 
     /// Returns the next blob. A download starts only if `is_needed` holds once its size is known,
-    /// and continues until `commit_index` has passed its snapshot.
+    /// and continues until `commit_index` has passed its snapshot. A complete one is then dropped too.
     pub fn plan_blob(&mut self, commit_index: CommitIndex, is_needed: bool) -> Option<BlobRequest> {
         let is_declined = std::mem::take(&mut self.is_checkpoint_new) && !is_needed;
         self.certified
             .take_if(|certified| is_declined || certified.checkpoint.commit_index <= commit_index);
+        self.downloaded.take_if(|(_, state)| state.commits.index() <= commit_index);
         match &self.certified {
             Some(CertifiedCheckpoint { checkpoint, .. }) => {
                 Some((BlobId::Snapshot(checkpoint.index), checkpoint.snapshot?.byte_count))
