@@ -9,6 +9,10 @@ use crate::message::MAX_FETCHED_BLOCKS;
 use crate::view::View;
 use crate::{BlockQuery, Message};
 
+/// A history response has the blocks of at most this many full rounds. A requester repeats a late
+/// request to other peers, so an answer must arrive in time on any link that can carry the rounds.
+const MAX_HISTORY_ROUNDS: usize = 8;
+
 /// Returns a response with a prefix of `nodes`. It ends with the block that reaches `max_bytes`.
 pub(crate) fn build_response<'a>(
     dag: &Dag,
@@ -65,11 +69,13 @@ pub(crate) fn select_history(
     let is_retained =
         known_rounds.iter().any(|round| (dag.lowest_round() - 1..Round::MAX).contains(round));
     let last_round = if is_retained { dag.highest_round() } else { Round(0) };
-    Round::iter(dag.lowest_round()..=last_round).flat_map(|round| dag.get_nodes(round)).filter(
-        move |node| {
+    let max_count = MAX_HISTORY_ROUNDS * known_rounds.len();
+    Round::iter(dag.lowest_round()..=last_round)
+        .flat_map(|round| dag.get_nodes(round))
+        .filter(move |node| {
             let known_round = known_rounds.get(node.reference.author.to_usize());
             known_round.is_some_and(|&round| node.reference.round > round)
                 && (node.reference.round <= floor || node.is_committed || node.is_in_own_history)
-        },
-    )
+        })
+        .take(max_count)
 }

@@ -101,10 +101,14 @@ fn restarted_validator_serves_the_retained_rounds() {
     dag.add_full_rounds(100);
     let mut observer = Observer::observe(&dag);
     observer.restart();
-    observer.receive_message(1, Message::HistoryRequest { known_rounds: vec![Round(0); 4] });
-    let Some((1, Message::FetchResponse(served))) = observer.sent.pop() else {
-        panic!("no response was sent");
-    };
+    let mut served = Vec::new();
+    for known_round in (0..100).step_by(8).map(Round) {
+        observer.receive_message(1, Message::HistoryRequest { known_rounds: vec![known_round; 4] });
+        let Some((1, Message::FetchResponse(envelopes))) = observer.sent.pop() else {
+            panic!("no response was sent");
+        };
+        served.extend(envelopes);
+    }
     assert!(served.is_sorted_by_key(|envelope| envelope.block.round()));
     let history = dag.collect_history(dag.get_reference(dag.get_highest_round(), 0), |_| true);
     assert!(history.iter().all(|reference| served.contains(&dag.blocks[reference])));

@@ -244,7 +244,8 @@ fn history_answer_omits_blocks_that_commits_have_passed_over() {
     }
     server.deliver_all(&dag);
     client.receive_blocks(&dag, &[dag.get_reference(Round(30), 1)]);
-    assert_eq!(count_round_trips(&mut client, &mut server, dag.get_reference(Round(30), 1)), 1);
+    // The 90 cited blocks take three responses of at most 32. The uncited ones would add twelve.
+    assert_eq!(count_round_trips(&mut client, &mut server, dag.get_reference(Round(30), 1)), 3);
 }
 
 fn withhold_ten_full_parents() -> (Observer, Observer, BlockRef) {
