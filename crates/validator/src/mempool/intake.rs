@@ -17,6 +17,9 @@ const MAX_AWAITED_ENTRIES: usize = 8;
 const ENTRY_OVERHEAD_BYTES: usize = 768;
 /// In a full mempool, a signer may queue this fraction, as a divisor, of `signer_queue_bytes`.
 const FULL_QUEUE_DIVISOR: usize = 32;
+/// A provider may always queue a client's initial window. Only queued evidence adds to
+/// `queue_delay`, so a refusal below that would slow the client without moving a deadline.
+const MIN_EVIDENCE_QUEUE_BYTES: usize = 32 << 10;
 
 /// A request that waits for an entry: the one that brought the batch, or one with a copy of it.
 pub(super) struct Client<Ticket> {
@@ -106,7 +109,10 @@ impl<Ticket> Mempool<Ticket> {
             _ => queue.byte_count() >= limits.signer_queue_bytes,
         };
         let divisor = if is_full { FULL_QUEUE_DIVISOR } else { 1 };
-        queue.count_signer_bytes(batch.signer) < limits.signer_queue_bytes.div_ceil(divisor)
+        let is_protected = batch.is_evidence && self.epoch.config().uses_streams;
+        let min_bytes = if is_protected { MIN_EVIDENCE_QUEUE_BYTES } else { 0 };
+        queue.count_signer_bytes(batch.signer)
+            < limits.signer_queue_bytes.div_ceil(divisor).max(min_bytes)
     }
 
     fn insert_entry(
