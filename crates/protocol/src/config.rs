@@ -123,10 +123,6 @@ impl ProtocolConfig {
         if uses_streams {
             parameters.gc_depth = parameters.gc_depth.min(20);
             limits.block_votes = limits.block_votes.min(16);
-            // With less than a round of blocks in an answer, a coalition that shows each validator
-            // other blocks costs a round trip per block, and stalls commits.
-            let round_bytes = crate::MAX_VALIDATORS * (MAX_HEADER_BYTES + MAX_HEADER_BYTES / 4);
-            limits.fetch_response_bytes = limits.fetch_response_bytes.max(round_bytes);
         }
         if version == crate::TEST_PROTOCOL_VERSION {
             parameters.slash_amount = parameters.slash_amount.saturating_mul(2);

@@ -85,8 +85,6 @@ define_limits! {
     /// The uncertified own checkpoints, and the votes of one author. A later certificate covers a
     /// dropped one. The minimum exceeds the checkpoints that close while one is being certified.
     pending_checkpoints: 32..=256,
-    /// The own votes that await a certificate.
-    uncertified_votes: 1..=1024,
 
     /// The waiting blocks of one peer, from which those far above the DAG are dropped.
     waiting_bytes: 64 << 10..=8 << 20,
@@ -94,8 +92,9 @@ define_limits! {
     equivocation_bytes: 16 << 10..=4 << 20,
     /// The queries of one fetch request, and the open queries that one peer causes.
     fetch_queries: 4..=256,
-    /// A fetch response ends with the block that takes it to this size.
-    fetch_response_bytes: 4 << 10..=4 << 20,
+    /// A fetch response ends with the block that takes it to this size. With only a few blocks in each,
+    /// a coalition that reveals a withheld history would stall commits for many round trips.
+    fetch_response_bytes: 128 << 10..=4 << 20,
     /// The payload below the shared floor, which is kept only to serve fetches.
     retained_bytes: 0..=32 << 20,
     /// The unverified blocks at which verification no longer waits for a larger batch.
@@ -106,7 +105,8 @@ define_limits! {
     /// Catch-up pauses while this much awaits the evaluator or the disk.
     catch_up_backlog_bytes: dirty_log_bytes..=48 << 20,
     /// Blocks are dropped while this much awaits the evaluator or the disk. Catch-up replaces them.
-    backlog_bytes: catch_up_backlog_bytes..=192 << 20,
+    /// The minimum exceeds the blocks that arrive during an ordinary sync.
+    backlog_bytes: catch_up_backlog_bytes.max(32 << 10)..=192 << 20,
 
     /// The checkpoints of one backfill request. It also bounds the hash chain in the evidence for a
     /// backfilled verdict, if any peer has the certificates for that.
@@ -135,6 +135,12 @@ define_limits! {
 }
 
 impl Limits {
+    /// Returns the size of the commits whose fragments may be requested at once. A window of only a
+    /// few commits would take one round trip for each, and so never gain on the network.
+    pub fn get_fetch_window_bytes(&self) -> usize {
+        self.catch_up_backlog_bytes.max(128 << 10)
+    }
+
     /// Returns the longest encoding of a fragment, which can hold any one request. A submission is
     /// one byte longer there, because its signature is optional.
     pub fn get_max_fragment_bytes(&self) -> usize {

@@ -35,6 +35,8 @@ use snapshot::SnapshotFetch;
 const BEHIND_PROBE_INTERVAL: Duration = Duration::from_millis(300);
 /// Without a commit for this long, plus four round intervals, peers are asked whether they have any.
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);
+/// Peers are asked for their snapshots while this many commits wait for fragments.
+const PAYLOAD_LAG_COMMITS: u64 = 20;
 const PROGRESS_LOG_INTERVAL: Duration = Duration::from_secs(2);
 /// One more chunk is in flight for each such part of the round trip, which sustains 4 MiB/s.
 const CHUNK_INTERVAL: Duration = Duration::from_millis(500);
@@ -320,6 +322,7 @@ impl CatchUp {
             self.has_snapshot_failed = true;
         }
         let interval = if is_behind { BEHIND_PROBE_INTERVAL } else { STALL_TIMEOUT };
+        let is_payload_behind = commit_index >= complete + PAYLOAD_LAG_COMMITS;
         let (last_end, last_probe_at) = self.last_probe;
         let is_probe_due = now >= last_probe_at + interval.max(link.round_trip / 8);
         match self.commits.get_probe_start(link).filter(|_| is_behind || is_stalled) {
@@ -332,7 +335,8 @@ impl CatchUp {
             }
             // No commit has index 0, so this only measures the round trip and refreshes the claims.
             // If the attested commits were pruned, only a new claim reveals the snapshot after them.
-            None if is_probe_due && (has_late_chunk || is_stalled) => {
+            // The same holds while the DAG is current and the fragments arrive too slowly.
+            None if is_probe_due && (has_late_chunk || is_stalled || is_payload_behind) => {
                 self.last_probe.1 = now;
                 self.request_summary_pages(now, CommitIndex(0), &mut requests);
             }

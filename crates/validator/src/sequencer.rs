@@ -340,13 +340,10 @@ impl<Ticket> Sequencer<Ticket> {
         self.effects.push_back(Effect::Log(LogCommand::AppendBlock(envelope)));
     }
 
-    fn count_backlog_bytes(&self) -> usize {
-        self.evaluation.byte_count().max(self.log.count_bytes())
-    }
-
     /// Returns whether consensus messages are being dropped.
     pub fn is_backlog_full(&self) -> bool {
-        self.count_backlog_bytes() > self.core.epoch.limits().backlog_bytes
+        self.evaluation.byte_count().max(self.log.count_bytes())
+            > self.core.epoch.limits().backlog_bytes
     }
 }
 

@@ -36,7 +36,7 @@ impl VoteOutbox {
                 push_bounded(
                     &mut self.uncertified,
                     (vote, checkpoint_round),
-                    limits.uncertified_votes,
+                    limits.pending_checkpoints,
                 );
             }
             EvaluatorReport::Certified(certificate) if certificate.index > self.certified_index => {

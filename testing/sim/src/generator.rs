@@ -64,10 +64,6 @@ pub fn generate_schedule(seed: u64) -> Schedule {
         delays,
         ..defaults
     };
-    // With pruned logs and small fetch responses, only a snapshot gains on the network.
-    if limits.fetch_response_bytes < 64 << 10 {
-        schedule.snapshot_threshold_commits = schedule.snapshot_threshold_commits.min(30);
-    }
     if generator.0.random_bool(0.5) {
         generator.lengthen_deadlines(&mut schedule);
     }

@@ -46,16 +46,20 @@ impl<Ticket> Sequencer<Ticket> {
     /// the commits that lack fragments, because peers may have pruned those.
     fn apply_fetched(&mut self, now: Duration) -> Result<bool, FatalError> {
         let LocalIndexes { committed, complete } = self.get_local_indexes();
-        let max_bytes = self.core.epoch.limits().catch_up_backlog_bytes;
+        let limits = *self.core.epoch.limits();
+        if self.evaluation.evaluating_bytes().max(self.log.count_bytes())
+            >= limits.catch_up_backlog_bytes
+        {
+            return Ok(false);
+        }
         if let Some(epoch) = self.core.catch_up.get_snapshot_epoch(complete) {
-            if self.evaluation.evaluating_bytes().max(self.log.count_bytes()) < max_bytes
-                && (epoch == self.core.epoch.index() || self.can_leave_epoch())
+            if (epoch == self.core.epoch.index() || self.can_leave_epoch())
                 && let Some((snapshot, state)) = self.core.catch_up.take_snapshot(complete)
             {
                 self.install_snapshot(now, snapshot, state)?;
                 return Ok(true);
             }
-        } else if self.count_backlog_bytes() < max_bytes
+        } else if self.evaluation.byte_count() < limits.get_fetch_window_bytes()
             && !self.core.consensus.is_at_commit_limit()
             && let Some((commit, ignored_blocks)) = self.core.catch_up.take_commit(committed)
         {

@@ -242,7 +242,7 @@ impl Assembler {
     }
 
     /// Returns the requests to send, for the oldest commits first. A commit waits while
-    /// `catch_up_backlog_bytes` precede it, of which the evaluator has `evaluating_bytes`.
+    /// a full fetch window precedes it, of which the evaluator has `evaluating_bytes`.
     pub fn plan_requests(
         &mut self,
         now: Duration,
@@ -260,7 +260,7 @@ impl Assembler {
         let mut free_bytes = self.sources.compute_free_bytes(now, round_trip);
         let mut preceding_bytes = evaluating_bytes;
         'commits: for (offset, waiting) in self.waiting.iter_mut().enumerate() {
-            if preceding_bytes >= self.epoch.limits().catch_up_backlog_bytes {
+            if preceding_bytes >= self.epoch.limits().get_fetch_window_bytes() {
                 break;
             }
             preceding_bytes += waiting.byte_count;

@@ -51,16 +51,15 @@ fn forks_with_slow_fetches_delay_commits_only_briefly() {
         schedule.delays.jitter = Duration::from_millis(60);
         schedule.delays.disk_sync = Duration::from_millis(20);
         schedule.delays.wake_up = Duration::from_millis(10);
-        schedule.leader_timeout = 3 * schedule.delays.compute_block_delay();
+        schedule.leader_timeout = schedule.delays.compute_block_delay();
         let limits = &mut schedule.limits;
-        (limits.fetch_queries, limits.fetch_response_bytes, limits.unverified_bytes) = (4, 4096, 1);
-        (limits.dirty_log_bytes, limits.catch_up_backlog_bytes, limits.backlog_bytes) = (2, 2, 2);
+        (limits.fetch_queries, limits.unverified_bytes) = (4, 1);
         let audience = [2, 3, 4, 5, 6].map(ValidatorIndex).into();
         let fork = FaultKind::Byzantine(Attack::Fork { audience, is_isolated: false });
         schedule.faults = vec![Fault::new(fork, 0..4, Round(5))];
     });
     let round_count = reports.iter().map(|report| report.max_uncommitted_rounds).max().unwrap();
-    assert!(round_count <= 10, "{round_count} rounds were uncommitted");
+    assert!(round_count <= 6, "{round_count} rounds were uncommitted");
 }
 
 #[test]

@@ -128,3 +128,51 @@ fn heap_does_not_grow_with_the_length_of_a_run() {
     });
     assert!(long_run < short_run + short_run / 10, "the heap grew from {short_run} to {long_run}");
 }
+
+/// A round trip takes three rounds, and every commit orders fragments that validator 0 lacks.
+#[test]
+fn catch_up_with_a_tiny_backlog_limit_fetches_many_commits_per_round_trip() {
+    let reports = run_variants(2, |schedule| {
+        schedule.delays.latency = 3 * schedule.parameters.min_round_interval() / 2;
+        schedule.leader_timeout = 3 * schedule.delays.compute_block_delay();
+        (schedule.limits.dirty_log_bytes, schedule.limits.catch_up_backlog_bytes) = (1, 1);
+        (schedule.snapshot_threshold_commits, schedule.retained_rounds) = (u64::MAX, u64::MAX);
+        schedule.faults.push(Fault::new(POWER_CUT, [0], Round(10)).with_duration_ms(40_000));
+    });
+    assert!(sum_counter(&reports, Counter::FetchedCommits) > 400);
+    let round_count = sum_counter(&reports, Counter::Rounds);
+    assert!(round_count < 2 * 600, "two catch-ups ended after {round_count} rounds in total");
+}
+
+/// All the missed blocks would occupy the downlink for several request timeouts.
+#[test]
+fn duplicate_history_responses_do_not_fill_a_slow_downlink() {
+    let reports = run_variants(3, |schedule| {
+        *schedule = Schedule::new(schedule.seed, 16);
+        schedule.capacity.link_bytes_per_second = Some(300_000);
+        (schedule.parameters.min_round_interval_ms, schedule.retained_rounds) = (200, 5);
+        schedule.leader_timeout = Duration::from_millis(300);
+        schedule.faults.push(Fault::new(POWER_CUT, [0], Round(5)).with_duration_ms(17_000));
+    });
+    let round_count = sum_counter(&reports, Counter::Rounds);
+    assert!(round_count < 3 * 150, "three catch-ups ended after {round_count} rounds in total");
+}
+
+/// A snapshot waits for the slow evaluator, and the commits pass it meanwhile. The logs are pruned,
+/// so the next lag needs another snapshot.
+#[test]
+fn snapshot_that_the_commits_have_passed_does_not_block_the_next_one() {
+    let reports = run_variants(8, |schedule| {
+        (schedule.snapshot_threshold_commits, schedule.retained_rounds) = (1, 0);
+        schedule.parameters.snapshot_interval_checkpoints = 1;
+        (schedule.limits.dirty_log_bytes, schedule.limits.catch_up_backlog_bytes) = (1, 1);
+        let slow_evaluator = FaultKind::SlowEvaluator(Duration::from_millis(300));
+        let partition = FaultKind::Partition { direction: Direction::Both, is_detected: true };
+        schedule.faults = vec![
+            Fault::new(slow_evaluator, [0], Round(5)).with_duration_ms(4000),
+            Fault::new(partition.clone(), [0], Round(12)).with_duration_ms(1000),
+            Fault::new(partition, [0], Round(70)).with_duration_ms(13_000),
+        ];
+    });
+    assert!(sum_counter(&reports, Counter::InstalledSnapshots) >= 8);
+}

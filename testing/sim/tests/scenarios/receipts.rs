@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use proofledger_sim::{
-    Attack, Counter, Direction, Fault, FaultKind, Load, Report, Schedule, Trigger, run_schedule,
+    Attack, Counter, Direction, Fault, FaultKind, Load, Report, Schedule, SdkLoad, Trigger,
+    run_schedule,
 };
 use proofledger_types::{Round, ValidatorIndex};
 
@@ -129,4 +130,25 @@ fn validator_whose_blocks_are_never_ordered_answers_at_the_submit_timeout() {
 
     schedule.faults.push(Fault::new(FaultKind::Byzantine(Attack::FalseWitness), [0], Round(1)));
     assert!(crate::run_checked(&schedule).counters.get(Counter::TimedOutRequests) > 0);
+}
+
+/// The response window is too short for certified receipts, so each refusal would cost the SDK the
+/// time of a commit.
+#[test]
+fn sdk_answers_every_challenge_with_the_lowest_queue_limit() {
+    let reports = run_variants(2, |schedule| {
+        *schedule = Schedule::new(schedule.seed, 1);
+        (schedule.parameters.period_rounds, schedule.parameters.response_window_rounds) = (170, 40);
+        schedule.limits.signer_queue_bytes = 1;
+        let sdk = Some(SdkLoad { provider_count: 1, first_choice: None, lead_rounds: None });
+        schedule.load = Load {
+            period_count: 1,
+            provider_count: 1,
+            dark_slot_count: 0,
+            challenges_per_round: 2,
+            sdk,
+            ..schedule.load
+        };
+    });
+    assert!(sum_counter(&reports, Counter::ReceiptedObligations) > 300);
 }
