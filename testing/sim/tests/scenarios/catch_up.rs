@@ -52,7 +52,8 @@ fn power_cut_during_a_catch_up_leaves_a_usable_disk() {
 /// The slow evaluator leaves a full window of attested commits, and no snapshot exists yet.
 #[test]
 fn catch_up_switches_to_a_new_snapshot_when_attested_commits_are_pruned() {
-    let reports = run_variants(2, |schedule| {
+    let reports = run_variants(4, |schedule| {
+        schedule.genesis_version = 2 + (schedule.seed / 2) as u32;
         add_long_absence(schedule);
         (schedule.retained_rounds, schedule.parameters.snapshot_interval_checkpoints) = (0, 34);
         let limits = &mut schedule.limits;
@@ -62,7 +63,7 @@ fn catch_up_switches_to_a_new_snapshot_when_attested_commits_are_pruned() {
         let slow_evaluator = FaultKind::SlowEvaluator(Duration::from_secs(1));
         schedule.faults.push(Fault::new(slow_evaluator, [0], Round(10)).with_duration_ms(20_000));
     });
-    assert!(sum_counter(&reports, Counter::InstalledSnapshots) >= 2);
+    assert!(sum_counter(&reports, Counter::InstalledSnapshots) >= 4);
 }
 
 /// One author's padding makes the missed history about 400 MiB, which only the blocks of version 2
@@ -73,7 +74,7 @@ fn catch_up_with_a_slow_evaluator_stays_within_a_memory_limit() {
         (schedule.genesis_version, schedule.max_heap_bytes) = (2, 160 << 20);
         schedule.parameters.snapshot_interval_checkpoints = 1000;
         let padding = Attack::InvalidPayload(PayloadDefect::Malformed { byte_count: 1 << 20 });
-        let slow_evaluator = FaultKind::SlowEvaluator(Duration::from_millis(80));
+        let slow_evaluator = FaultKind::SlowEvaluator(Duration::from_millis(400));
         // The second crash measures the heap in the middle of the catch-up.
         schedule.faults = vec![
             Fault::new(FaultKind::Byzantine(padding), [1], Round(1)),
