@@ -45,6 +45,20 @@ pub(crate) struct Timeline {
     pub stampedes: Vec<(f64, f64)>,
 }
 
+/// The longest wait for an answer among the proofs and responses that started in one round.
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct EvidenceWait {
+    pub latency_ms: u64,
+    pub answered_round: Round,
+}
+
+impl EvidenceWait {
+    pub fn merge(&mut self, other: Self) {
+        self.latency_ms = self.latency_ms.max(other.latency_ms);
+        self.answered_round = self.answered_round.max(other.answered_round);
+    }
+}
+
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Measurements {
     /// By the window in which the submission was due.
@@ -53,6 +67,8 @@ pub(crate) struct Measurements {
     pub receipt_by_region: Vec<LatencyHistogram>,
     /// By the region of the provider. Empty without `client_regions`.
     pub receipt_by_client_region: Vec<LatencyHistogram>,
+    /// By the round in which the evidence started.
+    pub evidence_waits: Vec<EvidenceWait>,
     /// The longest time from an undo to the answer for a submission that was due before it.
     pub recovery_seconds_max: f64,
     pub confirmation: LatencyHistogram,
@@ -69,6 +85,9 @@ impl Measurements {
         merge_by_index(&mut self.receipt_by_window, &other.receipt_by_window);
         merge_by_index(&mut self.receipt_by_region, &other.receipt_by_region);
         merge_by_index(&mut self.receipt_by_client_region, &other.receipt_by_client_region);
+        for (index, &wait) in other.evidence_waits.iter().enumerate() {
+            get_or_extend(&mut self.evidence_waits, index).merge(wait);
+        }
         self.recovery_seconds_max = self.recovery_seconds_max.max(other.recovery_seconds_max);
         self.confirmation.merge(&other.confirmation);
         self.challenge.merge(&other.challenge);

@@ -12,6 +12,7 @@ use proofledger_types::{Digest, Period, Round, ValidatorIndex};
 use tokio::time::{Interval, MissedTickBehavior};
 
 use crate::faults::FaultState;
+use crate::samples::ProofCount;
 
 /// How often a condition on the polled state is evaluated.
 pub(crate) const CONDITION_INTERVAL: Duration = Duration::from_millis(5);
@@ -30,6 +31,20 @@ struct PolledState {
     head: Option<NodeStatus>,
     /// The last head of each period.
     periods: BTreeMap<Period, LedgerStatus>,
+    proof_counts: BTreeMap<Period, Vec<ProofCount>>,
+}
+
+impl PolledState {
+    fn set_head(&mut self, status: NodeStatus) {
+        let LedgerStatus { period, commit_round, owed_count, proved_count, .. } = status.ledger;
+        let (counts, unproved_count) =
+            (self.proof_counts.entry(period).or_default(), owed_count - proved_count);
+        if counts.last().is_none_or(|last| last.unproved_count != unproved_count) {
+            counts.push(ProofCount { commit_round, owed_count, unproved_count });
+        }
+        self.periods.insert(period, status.ledger);
+        self.head = Some(status);
+    }
 }
 
 impl Monitor {
@@ -58,6 +73,10 @@ impl Monitor {
     pub fn get_status(&self, validator: ValidatorIndex, since: Instant) -> Option<NodeStatus> {
         let (requested_at, status) = self.state.lock().statuses.get(&validator)?.clone();
         (requested_at >= since).then_some(status)
+    }
+
+    pub fn get_proof_counts(&self) -> BTreeMap<Period, Vec<ProofCount>> {
+        self.state.lock().proof_counts.clone()
     }
 
     pub fn get_period_seed(&self, period: Period) -> Option<Digest> {
@@ -94,8 +113,7 @@ impl Monitor {
                     .as_ref()
                     .is_none_or(|head| head.ledger.commit_index <= ledger.commit_index)
                 {
-                    state.periods.insert(ledger.period, ledger);
-                    state.head = Some(status.clone());
+                    state.set_head(status.clone());
                 }
             }
             state.statuses.insert(validator, (requested_at, status));

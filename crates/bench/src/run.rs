@@ -14,7 +14,7 @@ use crate::collect::{fetch_certified_state, fetch_histories};
 use crate::history::{History, LedgerRecord};
 use crate::load::{Generator, Shard};
 use crate::report::{Outcome, evaluate_history};
-use crate::samples::{SharedSamples, sample_validator};
+use crate::samples::{Samples, SharedSamples, sample_validator};
 use crate::scenario::Scenario;
 use crate::supervisor::{Progress, Scope, Supervisor};
 use crate::upgrade::{check_upgrade, schedule_upgrades};
@@ -158,7 +158,7 @@ async fn record_history(
         measurements,
         faults: supervisor.injector.record().clone(),
         ledger,
-        samples: samples.lock().clone(),
+        samples: Samples { proof_counts: monitor.get_proof_counts(), ..samples.lock().clone() },
     })
 }
 

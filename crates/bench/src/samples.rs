@@ -7,7 +7,9 @@ use std::time::{Duration, Instant};
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use proofledger_types::api::{CertificateTiming, CheckpointInfo};
-use proofledger_types::{Certificate, CheckpointIndex, Digest, ValidatorIndex, encode};
+use proofledger_types::{
+    Certificate, CheckpointIndex, Digest, Period, Round, ValidatorIndex, encode,
+};
 
 use crate::history::get_or_extend;
 use crate::monitor::{Monitor, create_staggered_timer};
@@ -28,6 +30,14 @@ pub(crate) struct ResourceSample {
     pub stored_bytes: f64,
 }
 
+/// The proofs of the open period, after the commit at `commit_round`.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct ProofCount {
+    pub commit_round: Round,
+    pub owed_count: u32,
+    pub unproved_count: u32,
+}
+
 /// What is collected throughout the run, because a validator can forget it in a crash.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Samples {
@@ -38,6 +48,8 @@ pub(crate) struct Samples {
     /// Each distinct certificate that an honest validator served, by the digest of its encoding.
     pub certificates: BTreeMap<Digest, Certificate>,
     pub timings: BTreeMap<CheckpointIndex, BTreeMap<ValidatorIndex, CertificateTiming>>,
+    /// The first sample of each distinct count, in ascending order of round.
+    pub proof_counts: BTreeMap<Period, Vec<ProofCount>>,
 }
 
 pub(crate) type SharedSamples = Arc<Mutex<Samples>>;

@@ -1,14 +1,13 @@
 //! Late closes and postponements of protocol version 3, with four validators and periods of 600 rounds.
 
-use std::time::Duration;
-
 use proofledger_types::*;
 
 use super::Findings;
 use super::deadlines::{Causes, check_deadlines};
-use crate::history::{FaultRecord, History, LedgerHistory, RoundSpan};
-use crate::latency::LatencyHistogram;
+use crate::history::{FaultRecord, History, LedgerHistory, RoundSpan, get_or_extend};
 use crate::load::Shard;
+use crate::measurements::EvidenceWait;
+use crate::samples::ProofCount;
 use crate::scenario::Scenario;
 use crate::workload::Workload;
 
@@ -20,8 +19,11 @@ struct Run {
     waiting_rounds: Option<(u64, u64)>,
     closes_challenges: bool,
     saturated_until: u64,
-    max_latency_ms: u64,
-    margin_rounds: i32,
+    /// The start round, the round of the answer and the latency in ms of the slowest evidence.
+    waits: Vec<(u64, u64, u64)>,
+    /// Commit rounds, each with how many of 600 owed proofs were unproved. None is missing at the close.
+    unproved_counts: Vec<(u64, u32)>,
+    workload: &'static str,
     faults: FaultRecord,
 }
 
@@ -33,6 +35,21 @@ impl Run {
     fn with_outage(mut self, validator: u16, first: u64, last: u64) -> Self {
         self.faults.outage_spans.insert(ValidatorIndex(validator), vec![build_span(first, last)]);
         self
+    }
+
+    fn with_saturation(mut self, last_round: u64) -> Self {
+        self.saturated_until = last_round;
+        self.waits.extend((0..last_round).map(|round| (round, round + 2, 200)));
+        self
+    }
+
+    /// Asserts that period 0 may move by `max_rounds`, and not to the following checkpoint.
+    #[track_caller]
+    fn assert_max_postponement(&self, max_rounds: u64) {
+        for (postponed_rounds, violation_count) in [(max_rounds, 0), (max_rounds + 10, 1)] {
+            let run = Self { postponed_rounds, ..self.clone() };
+            assert_eq!(run.check_run(), (violation_count, postponed_rounds, 0));
+        }
     }
 
     fn build_checkpoints(&self) -> Vec<Checkpoint> {
@@ -74,8 +91,7 @@ impl Run {
 
     /// Returns the violations, `postponed_rounds` and `close_delay_rounds_max`.
     fn check_run(self) -> (u64, u64, u64) {
-        let text = format!("load.deadline_margin_rounds = {}", self.margin_rounds);
-        let scenario = Scenario::new(Workload::parse(&text).unwrap());
+        let scenario = Scenario::new(Workload::parse(self.workload).unwrap());
         let chain = Chain::new(scenario.build_genesis()).unwrap();
         let ledger = LedgerHistory { checkpoints: self.build_checkpoints(), ..Default::default() };
         let mut history = History {
@@ -89,11 +105,18 @@ impl Run {
             ledger: Default::default(),
             samples: Default::default(),
         };
-        let mut latencies = LatencyHistogram::default();
-        latencies.record_latency(Some(Duration::from_millis(self.max_latency_ms)));
-        history.measurements.receipt_by_window.push(latencies);
+        for (start_round, answered_round, latency_ms) in self.waits {
+            *get_or_extend(&mut history.measurements.evidence_waits, start_round as usize) =
+                EvidenceWait { latency_ms, answered_round: Round(answered_round) };
+        }
+        let counts = self.unproved_counts.iter().map(|&(round, unproved_count)| ProofCount {
+            commit_round: Round(round),
+            owed_count: 600,
+            unproved_count,
+        });
+        history.samples.proof_counts.insert(0, counts.collect());
         let (causes, mut findings) =
-            (Causes::new(&scenario.workload, &chain, &history), Findings::default());
+            (Causes::new(&scenario.workload, &history), Findings::default());
         check_deadlines(&chain, 1, &causes, &ledger, &mut findings);
         let Findings { violations, postponed_rounds, close_delay_rounds_max, .. } = findings;
         (violations.late_certificate, postponed_rounds, close_delay_rounds_max)
@@ -115,7 +138,7 @@ fn late_close_needs_the_restart_of_a_validator_that_the_quorum_needs() {
 fn late_close_ends_soon_after_a_stall_or_saturation() {
     for (last_round, violation_count) in [(700, 0), (710, 1)] {
         let late = Run { waiting_rounds: Some((600, last_round)), ..Run::default() };
-        assert_eq!(Run { saturated_until: 600, ..late.clone() }.check_run().0, violation_count);
+        assert_eq!(late.clone().with_saturation(600).check_run().0, violation_count);
         let faults =
             FaultRecord { no_quorum_spans: vec![build_span(590, 600)], ..Default::default() };
         assert_eq!(Run { faults, ..late }.check_run().0, violation_count);
@@ -130,29 +153,55 @@ fn wait_counts_only_if_it_delays_an_obligation() {
 }
 
 #[test]
-fn postponement_needs_overload_and_stays_within_its_limit() {
-    // Each case has the latency, the margin, the end of saturation and the largest postponement.
-    for (max_latency_ms, margin_rounds, saturated_until, max_rounds) in [
-        (290, 20, 0, 0),
-        (310, 20, 0, 690),
-        (8000, 100, 0, 0),
-        (8300, 100, 0, 690),
-        (0, 20, 700, 190),
-        (310, 20, 700, 32 * 600 + 90),
-    ] {
-        for (postponed_rounds, violation_count) in [(max_rounds, 0), (max_rounds + 10, 1)] {
-            let run = Run {
-                postponed_rounds,
-                saturated_until,
-                max_latency_ms,
-                margin_rounds,
-                ..Run::default()
-            };
-            assert_eq!(
-                run.check_run(),
-                (violation_count, postponed_rounds, 0),
-                "{max_latency_ms} ms"
-            );
-        }
+fn late_close_is_explained_by_recent_evidence_that_waited_many_rounds() {
+    for (wait, violation_count) in
+        [((570, 582, 1200), 0), ((570, 581, 1200), 1), ((400, 500, 9000), 1)]
+    {
+        let late = Run { waiting_rounds: Some((600, 610)), waits: vec![wait], ..Run::default() };
+        assert_eq!(late.check_run().0, violation_count, "{wait:?}");
+    }
+}
+
+#[test]
+fn postponement_needs_a_delayed_proof_that_counts_in_the_last_rounds() {
+    let build_run = |wait, last_proof_round| Run {
+        waits: vec![wait],
+        unproved_counts: vec![(580, 300), (last_proof_round, 0)],
+        ..Run::default()
+    };
+    let (slow, fast, old) = ((585, 589, 300), (585, 588, 299), (400, 480, 8000));
+    build_run(slow, 595).assert_max_postponement(90);
+    build_run(slow, 650).assert_max_postponement(140);
+    build_run(slow, 590).assert_max_postponement(0);
+    build_run(fast, 595).assert_max_postponement(0);
+    build_run(old, 595).assert_max_postponement(0);
+
+    build_run(fast, 595).with_outage(0, 550, 560).assert_max_postponement(90);
+    build_run(fast, 590).with_outage(0, 550, 560).assert_max_postponement(0);
+    build_run(fast, 595).with_outage(0, 100, 400).assert_max_postponement(0);
+}
+
+#[test]
+fn hostile_providers_postpone_by_at_most_their_share_of_a_period() {
+    let workload = "fault = [{ kind = 'hostile_clients', providers = 1 }]";
+    let run = Run { workload, unproved_counts: vec![(580, 60), (2000, 0)], ..Run::default() };
+    run.assert_max_postponement(150);
+    let workload = "fault = [{ kind = 'hostile_clients', strangers = 1 }]";
+    Run { workload, ..run }.assert_max_postponement(0);
+}
+
+#[test]
+fn saturation_needs_slow_evidence_and_postpones_within_its_limit() {
+    let run = Run { unproved_counts: vec![(500, 0)], ..Run::default() };
+    assert_eq!(Run { saturated_until: 10, ..run.clone() }.check_run().0, 1);
+    run.clone().with_saturation(700).assert_max_postponement(190);
+    run.with_saturation(20_500).assert_max_postponement(32 * 600 + 90);
+}
+
+#[test]
+fn stall_postpones_only_a_period_whose_announcement_it_delays() {
+    for (stall, max_rounds) in [(build_span(20, 200), 210), (build_span(30, 200), 0)] {
+        let faults = FaultRecord { disruption_spans: vec![stall], ..Default::default() };
+        Run { faults, ..Run::default() }.assert_max_postponement(max_rounds);
     }
 }

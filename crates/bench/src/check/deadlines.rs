@@ -1,17 +1,25 @@
 //! Checks that every postponement and every late close has a cause, and stays within its limit.
 
+use std::collections::BTreeMap;
+
 use proofledger_types::{Chain, Checkpoint, Committee, Period, ProtocolConfig, Round, StakeTally};
 
 use super::{Findings, record_violation};
 use crate::history::{FaultRecord, History, LedgerHistory, RoundSpan};
+use crate::measurements::EvidenceWait;
+use crate::samples::ProofCount;
 use crate::workload::{FaultKind, Workload};
 
 /// Without a fault, a checkpoint's certificate is ordered within this many rounds.
 const ANNOUNCEMENT_ROUNDS: u64 = 22;
 /// Evidence is delayed if it has waited this long.
-const DELAY_MS: f64 = 300.0;
-/// A delayed proof postpones its period if it counts in the last 10 rounds, and ordering takes 8.
-const DELAY_MARGIN_ROUNDS: f64 = 18.0;
+const DELAY_MS: u64 = 300;
+/// Validators only estimate that their queues reach `DELAY_MS`, so half of it confirms saturation.
+const SATURATION_DELAY_MS: u64 = DELAY_MS / 2;
+/// A delayed proof postpones its period if it counts in this many last rounds.
+const DELAY_MARGIN_ROUNDS: u64 = 10;
+/// Queued evidence holds a deadline back after 20 rounds, of which its receipt may precede 8.
+const HOLDING_ROUNDS: u64 = 12;
 /// Saturation postpones a period by at most this many periods, beside `postponement_rounds`.
 const MAX_SATURATED_PERIODS: u64 = 32;
 /// Deadlines wait at most this long for a validator that has restarted.
@@ -19,22 +27,43 @@ const RESTART_ROUNDS: u64 = 40;
 /// After a stall or saturation, a restart and the expiry of a fragment can precede the close.
 const DRAIN_ROUNDS: u64 = RESTART_ROUNDS + 64;
 
-/// What a run shows, apart from its checkpoints, that may move or delay a deadline.
+/// What the load generator has observed that may move or delay a deadline.
 pub(super) struct Causes<'a> {
-    pub faults: &'a FaultRecord,
-    /// A delayed proof can have counted in the last rounds of a period.
-    pub has_delayed_proofs: bool,
+    faults: &'a FaultRecord,
+    evidence_waits: &'a [EvidenceWait],
+    proof_counts: &'a BTreeMap<Period, Vec<ProofCount>>,
+    /// The waits of their evidence are not measured.
+    has_hostile_providers: bool,
 }
 
 impl<'a> Causes<'a> {
-    pub fn new(workload: &Workload, chain: &Chain, history: &'a History) -> Self {
-        let windows = history.measurements.receipt_by_window.iter();
-        let max_latency_ms = windows.map(|window| window.get_quantile_ms(1.0)).fold(0.0, f64::max);
-        let round_ms = chain.genesis_epoch().parameters().min_round_interval_ms as f64;
-        let slack_rounds = f64::from(workload.load.deadline_margin_rounds) - DELAY_MARGIN_ROUNDS;
-        let has_delayed_proofs = max_latency_ms >= DELAY_MS.max(slack_rounds * round_ms)
-            || workload.faults.iter().any(|fault| fault.kind == FaultKind::HostileClients);
-        Self { faults: &history.faults, has_delayed_proofs }
+    pub fn new(workload: &Workload, history: &'a History) -> Self {
+        Self {
+            faults: &history.faults,
+            evidence_waits: &history.measurements.evidence_waits,
+            proof_counts: &history.samples.proof_counts,
+            has_hostile_providers: workload
+                .faults
+                .iter()
+                .any(|fault| fault.kind == FaultKind::HostileClients && fault.providers > Some(0)),
+        }
+    }
+
+    /// Iterates over the rounds and the latency of each wait that overlaps `span`.
+    fn iter_waits(&self, span: RoundSpan) -> impl Iterator<Item = (RoundSpan, u64)> {
+        let waits = Round::iter(0..).zip(self.evidence_waits);
+        waits
+            .map(|(first, wait)| (RoundSpan { first, last: wait.answered_round }, wait.latency_ms))
+            .filter(move |&(rounds, _)| span.overlaps_any(&[rounds]))
+    }
+
+    /// Returns whether evidence that waited `min_latency_ms` can be queued or counted in `span`.
+    fn explains_delay(&self, span: RoundSpan, min_latency_ms: u64) -> bool {
+        let span = RoundSpan { first: span.first.saturating_sub(DRAIN_ROUNDS), ..span };
+        // The evidence that a failed validator has receipted can wait long after its receipt.
+        self.has_hostile_providers
+            || self.faults.outage_spans.values().any(|spans| span.overlaps_any(spans))
+            || self.iter_waits(span).any(|(_, latency_ms)| latency_ms >= min_latency_ms)
     }
 
     /// Returns whether deadlines may still wait at the checkpoint of `round`.
@@ -53,6 +82,9 @@ impl<'a> Causes<'a> {
             || !committee.is_quorum(StakeTally::from_validators(committee, steady).stake())
             || drain.overlaps_any(&self.faults.no_quorum_spans)
             || drain.overlaps_any(saturated)
+            || self
+                .iter_waits(drain)
+                .any(|(rounds, _)| rounds.first + HOLDING_ROUNDS <= rounds.last)
     }
 }
 
@@ -64,6 +96,16 @@ pub(super) fn check_deadlines(
     findings: &mut Findings,
 ) {
     let saturated = list_saturated_spans(&ledger.checkpoints);
+    for span in saturated.iter().filter(|&&span| !causes.explains_delay(span, SATURATION_DELAY_MS))
+    {
+        record_violation!(
+            findings,
+            late_certificate,
+            "nothing explains the saturation between rounds {} and {}",
+            span.first,
+            span.last
+        );
+    }
     check_postponements(chain, period_count, causes, &saturated, &ledger.checkpoints, findings);
     let committee = chain.latest_epoch().committee();
     for (index, checkpoint) in ledger.checkpoints.iter().enumerate() {
@@ -132,7 +174,8 @@ fn check_postponements(
         let timing = checkpoint.get_timing();
         let deadline = timing.and_then(|timing| timing.closed_period_deadline).unwrap_or(round);
         let open = RoundSpan { first: opening_round, last: deadline };
-        let latest_deadline = compute_latest_deadline(&config, causes, saturated, open);
+        let latest_deadline =
+            compute_latest_deadline(&config, causes, saturated, open, (period, checkpoint));
         if deadline > latest_deadline {
             record_violation!(
                 findings,
@@ -146,36 +189,71 @@ fn check_postponements(
     }
 }
 
-/// Returns the latest deadline that `causes` allow for a period that was `open` in these rounds.
+/// Returns the latest deadline that the announcement can give a period that opens in `opening_round`.
+fn compute_announced_deadline(
+    config: &ProtocolConfig,
+    faults: &FaultRecord,
+    opening_round: Round,
+) -> Round {
+    let (parameters, window_rounds) = (&config.parameters, config.min_proof_window_rounds);
+    // Period 0 cannot be announced before the first checkpoint.
+    let start_round = opening_round.max(parameters.round_up_to_checkpoint(Round(1)));
+    let undelayed = start_round + parameters.period_rounds.min(ANNOUNCEMENT_ROUNDS + window_rounds);
+    let mut stalls = [&faults.no_quorum_spans[..], &faults.disruption_spans].concat();
+    stalls.sort_by_key(|span| span.first);
+    let recovery_rounds = parameters.checkpoint_interval_rounds + RESTART_ROUNDS;
+    // A stall that has just ended delays the announcement too.
+    let (mut announcement_round, mut deadline) = (start_round + ANNOUNCEMENT_ROUNDS, undelayed);
+    for stall in stalls {
+        let recovered_round = stall.last.saturating_add(recovery_rounds);
+        if stall.first <= announcement_round && opening_round <= recovered_round {
+            announcement_round = announcement_round.max(recovered_round);
+            deadline = announcement_round.saturating_add(window_rounds);
+        }
+    }
+    deadline.max(opening_round + parameters.period_rounds)
+}
+
+/// Returns the latest deadline that `causes` allow for `period`, which was `open` in these rounds
+/// until the checkpoint `closing`.
 fn compute_latest_deadline(
     config: &ProtocolConfig,
     causes: &Causes,
     saturated: &[RoundSpan],
     open: RoundSpan,
+    (period, closing): (Period, &Checkpoint),
 ) -> Round {
-    let (period_rounds, window_rounds) =
-        (config.parameters.period_rounds, config.min_proof_window_rounds);
-    let unannounced = RoundSpan { last: open.last.saturating_sub(window_rounds), ..open };
-    if unannounced.overlaps_any(&causes.faults.no_quorum_spans)
-        || unannounced.overlaps_any(&causes.faults.disruption_spans)
-    {
-        return Round::MAX;
-    }
-    // Period 0 cannot be announced before the first checkpoint.
-    let first_deadline = config.parameters.round_up_to_checkpoint(Round(1))
-        + period_rounds.min(ANNOUNCEMENT_ROUNDS + window_rounds);
-    let announced = first_deadline.max(open.first + period_rounds);
+    let announced = compute_announced_deadline(config, causes.faults, open.first);
     if !config.uses_streams {
         return announced;
     }
-    // The evidence that a failed validator has receipted can count long after its receipt.
-    let has_outage = causes.faults.outage_spans.values().any(|spans| open.overlaps_any(spans));
-    let last_saturated = saturated.iter().rfind(|&&span| open.overlaps_any(&[span]));
-    let period_count = if last_saturated.is_some() { MAX_SATURATED_PERIODS } else { 1 };
-    let limit = announced + period_count * period_rounds + config.postponement_rounds;
-    match last_saturated {
-        _ if causes.has_delayed_proofs || has_outage => limit,
-        Some(span) => (span.last + config.postponement_rounds).clamp(announced, limit),
-        None => announced,
-    }
+    let period_rounds = config.parameters.period_rounds;
+    let counts = causes.proof_counts.get(&period).map_or(&[][..], Vec::as_slice);
+    let complete = counts.iter().find(|count| count.unproved_count == closing.missing_proof_count);
+    let last_proof_round = complete.map_or(closing.commit_round, |count| count.commit_round);
+    let find_delay_after = |round: Round| {
+        let span = RoundSpan { first: round + 1, last: last_proof_round };
+        (round < last_proof_round && causes.explains_delay(span, DELAY_MS)).then_some(span.last)
+    };
+    let (last_cause_round, credit_rounds) = match saturated
+        .iter()
+        .rfind(|&&span| open.overlaps_any(&[span]))
+    {
+        Some(span) => {
+            (find_delay_after(span.last).or(Some(span.last)), MAX_SATURATED_PERIODS * period_rounds)
+        }
+        None => {
+            // The share of the proofs that count from here on pays for that share of a period.
+            let near_round = (open.first + period_rounds).saturating_sub(DELAY_MARGIN_ROUNDS);
+            let earlier = counts.iter().rfind(|count| count.commit_round <= near_round);
+            let credit_rounds = earlier.map_or(period_rounds, |count| {
+                let late_count = count.unproved_count.saturating_sub(closing.missing_proof_count);
+                period_rounds * u64::from(late_count) / u64::from(count.owed_count.max(1))
+            });
+            (find_delay_after(near_round), credit_rounds)
+        }
+    };
+    let limit = announced.saturating_add(credit_rounds + config.postponement_rounds);
+    last_cause_round
+        .map_or(announced, |round| (round + config.postponement_rounds).clamp(announced, limit))
 }

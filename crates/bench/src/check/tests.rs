@@ -301,10 +301,11 @@ fn postponement_needs_a_fault_before_the_announcement() {
     let mut fixture = Fixture::build_valid();
     let mut ledger = fixture.build_ledger(&list_true_misses(), &[]);
     ledger.checkpoints[0].round += 50;
-    for (fault_round, expected_count) in [(Round(83), 1), (Round(82), 0)] {
-        let (faults, mut findings) = (&mut fixture.history.faults, super::Findings::default());
-        faults.disruption_spans = vec![RoundSpan { first: fault_round, last: DEADLINE_ROUND }];
-        let causes = Causes { faults, has_delayed_proofs: false };
+    for (fault_round, expected_count) in [(Round(40), 1), (Round(20), 0)] {
+        fixture.history.faults.disruption_spans =
+            vec![RoundSpan { first: fault_round, last: DEADLINE_ROUND }];
+        let (causes, mut findings) =
+            (Causes::new(&fixture.scenario.workload, &fixture.history), super::Findings::default());
         super::deadlines::check_deadlines(&fixture.chain, 1, &causes, &ledger, &mut findings);
         assert_eq!(findings.violations.late_certificate, expected_count);
         assert_eq!(findings.postponed_rounds, 50);
@@ -320,7 +321,7 @@ fn nothing_excuses_a_void_period_in_version_2() {
     super::deadlines::check_deadlines(
         &fixture.chain,
         1,
-        &Causes { faults: &fixture.history.faults, has_delayed_proofs: false },
+        &Causes::new(&fixture.scenario.workload, &fixture.history),
         &ledger,
         &mut findings,
     );

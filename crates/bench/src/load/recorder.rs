@@ -7,12 +7,12 @@ use std::time::{Duration, Instant};
 use foldhash::HashMap;
 use proofledger_client::ClientError;
 use proofledger_types::api::Rejection;
-use proofledger_types::{ChallengeId, Obligation, Opening, SlotId, ValidatorIndex};
+use proofledger_types::{ChallengeId, Obligation, Opening, Round, SlotId, ValidatorIndex};
 
 use super::LoadContext;
 use super::filings::{FilingMatcher, Notification};
 use crate::history::{IgnoredChallenge, ObligationFlags as Flags, ObligationRecord, get_or_extend};
-use crate::measurements::{Measurements, WINDOW_SECONDS};
+use crate::measurements::{EvidenceWait, Measurements, WINDOW_SECONDS};
 
 pub(super) struct Recorder {
     context: Arc<LoadContext>,
@@ -29,6 +29,7 @@ pub(super) struct Recorder {
 #[derive(Clone, Copy)]
 struct PendingSubmission {
     due: Instant,
+    start_round: Round,
     confirmed_at: Option<Instant>,
     /// That of the first choice or, if the SDK chooses, of the first validator that signs a receipt.
     region: Option<u8>,
@@ -83,6 +84,7 @@ impl Recorder {
                 self.count_if_stampede(obligation_count);
             let pending = PendingSubmission {
                 due,
+                start_round: self.context.monitor.get_round(),
                 confirmed_at: None,
                 region: region.map(|region| region as u8),
                 obligation_count,
@@ -117,6 +119,8 @@ impl Recorder {
         let pending = *pending;
         if pending.confirmed_at.is_some() {
             self.pending.remove(&obligation);
+        } else {
+            self.record_wait(pending, now);
         }
         self.measurements.counts.receipted_in_stampede +=
             self.count_if_stampede(pending.obligation_count);
@@ -127,6 +131,9 @@ impl Recorder {
     pub fn record_outcome(&mut self, obligation: Obligation, outcome: Flags, now: Instant) {
         self.obligations.add_flags(obligation, outcome);
         let Some(pending) = self.pending.remove(&obligation) else { return };
+        if !pending.is_receipted {
+            self.record_wait(pending, now);
+        }
         if outcome == Flags::CONFIRMED {
             self.measurements
                 .confirmation
@@ -259,6 +266,16 @@ impl Recorder {
             }
         }
         self.record_recovery(pending.due, answered_at);
+    }
+
+    /// Records the time to the first honest answer.
+    fn record_wait(&mut self, pending: PendingSubmission, now: Instant) {
+        let wait = EvidenceWait {
+            latency_ms: (now - pending.due).as_millis() as u64,
+            answered_round: self.context.monitor.get_round(),
+        };
+        get_or_extend(&mut self.measurements.evidence_waits, pending.start_round.0 as usize)
+            .merge(wait);
     }
 
     fn record_recovery(&mut self, due: Instant, answered_at: Option<Instant>) {
