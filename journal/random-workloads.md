@@ -55,6 +55,26 @@ was rejected without a trial, because an active equivocator would then split eac
 validator ends an exclusion when the blocks of a later round show that no quorum shares it. The scenario now takes
 at most 4 rounds, and five of the six seeds pass. The sixth is in [simulator-findings.md](simulator-findings.md).
 
+## Workload tests on a starved machine
+
+At a load average of 190, the `agreement`, `crashes` and `upgrade` tests once slashed honest providers. Busy loops reproduce that, with two causes.
+
+**The generator had one thread.** It needs 0.10 to 0.15 cores for these workloads. A busy machine shares its cores among threads, so the generator got less than that, while each
+validator's many threads kept the rounds going. Its 60 providers then stalled together, with proofs that no validator had seen, and nothing can postpone a deadline for those.
+
+| Busy loops per core | Generator threads | Lag p99 | Runs in version 3 that slashed an honest provider |
+| --- | --- | --- | --- |
+| 20, and the whole run on one core | 1 | 1.5 to 1.7 s | 2 of 2 |
+| The same | 4 | 0.25 to 0.8 s | 0 of 3 |
+| 12 | 1 | 250 to 470 ms | 0 of 2 |
+| 12 | 4 | 81 ms | 0 of 2 |
+
+**Versions 1 and 2 do not postpone under overload.** `upgrade.toml` failed in 4 of 5 runs with 6 to 12 busy loops per core, once with four threads. In the two runs that were traced, the missing proofs
+had started 20 to 26 rounds before a deadline of those versions, while a commit took over 20 rounds. That is their documented limit.
+A first guess, that the generator classified late proofs as punctual by an outdated round, could explain only the proofs that started exactly at the margin.
+
+The tests now give the generator four threads, and run one workload per four cores. Before, all ran at once from eight cores on. No workload or assertion changed.
+
 ## Review of the checker
 
 These were more lenient than the definitions of the report, and were changed:

@@ -5,6 +5,7 @@ use std::io::{BufRead, BufReader};
 use std::net::TcpListener;
 use std::path::PathBuf;
 use std::process::{Child, Command, Output, Stdio};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
@@ -18,8 +19,9 @@ load = { periods = 1, stampede_rounds = 30, challenges_per_second = 30 }
 cheaters = { silent_slot_fraction = 0.05 }
 ";
 
-/// With fewer cores, a file lock serializes the runs.
-const MIN_CORES_FOR_CONCURRENT_RUNS: usize = 8;
+/// File locks limit the concurrent runs to one for this many cores. Protocol versions 1 and 2 slash
+/// honest providers when rounds advance while clients wait for a core.
+const CORES_PER_RUN: usize = 4;
 
 /// The directory of one run.
 struct Bench {
@@ -29,10 +31,13 @@ struct Bench {
 
 impl Bench {
     fn new(workload: &str) -> Self {
-        let lock = File::create(concat!(env!("CARGO_TARGET_TMPDIR"), "/bench.lock")).unwrap();
-        if std::thread::available_parallelism().unwrap().get() < MIN_CORES_FOR_CONCURRENT_RUNS {
-            lock.lock().unwrap();
-        }
+        static RUN_COUNT: AtomicUsize = AtomicUsize::new(0);
+        let lock_count =
+            (std::thread::available_parallelism().unwrap().get() / CORES_PER_RUN).max(1);
+        let lock_index = RUN_COUNT.fetch_add(1, Ordering::Relaxed) % lock_count;
+        let lock = File::create(format!("{}/bench-{lock_index}.lock", env!("CARGO_TARGET_TMPDIR")));
+        let lock = lock.unwrap();
+        lock.lock().unwrap();
         let directory = TempDir::new().unwrap();
         fs::write(directory.path().join("workload.toml"), workload).unwrap();
         Self { directory, _lock: lock }
@@ -41,6 +46,8 @@ impl Bench {
     fn build_command(&self, arguments: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_proofledger"));
         command.current_dir(&self.directory).args(["bench", "workload.toml", "--data-dir", "data"]);
+        // A busy machine shares its cores among threads, and the validators have dozens of them.
+        command.args(["--threads", "4"]);
         command.args(arguments.split_whitespace()).stdout(Stdio::piped()).stderr(Stdio::piped());
         command
     }
