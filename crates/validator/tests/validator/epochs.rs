@@ -332,3 +332,21 @@ fn handover_with_a_certificate_of_the_next_epoch_is_ignored() {
     cluster.packets.push(Packet { from: 0, to: 3, epoch: EpochIndex(1), message });
     cluster.run_until_epoch(1, &EVERYONE);
 }
+
+/// Three of four validators have the next version, and one of them returns to its previous binary.
+#[test]
+fn upgrade_waits_for_a_supporter_that_stops_shortly_before_it() {
+    let mut cluster = start_cluster();
+    cluster.max_protocol_version = 1;
+    cluster.restart_validator(3);
+    cluster.approach_close(50);
+    cluster.stop_validator(2);
+    cluster.run_until(|cluster| cluster.get_ledger_status(0).period == 2);
+    assert!(!cluster.is_closed(0) && cluster.get_epoch(0).index() == EpochIndex(0));
+
+    cluster.start_validator(2);
+    cluster.run_until(|cluster| {
+        EVERYONE.iter().all(|&index| cluster.get_ledger_status(index).period == 4)
+    });
+    assert_eq!(cluster.get_epoch(0).index(), EpochIndex(0));
+}
