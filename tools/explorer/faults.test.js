@@ -59,6 +59,13 @@ describe("after every slot is evicted", () => {
     await getPanel("Validators").getByText("450 ms").first().waitFor();
   });
 
+  test("the overview shows refusals", async () => {
+    const json = await (await devnet.waitForResponse("v1/status")).json();
+    json.overloaded_item_count = 1200;
+    await page.route("**/v1/status", (route) => route.fulfill({ json }));
+    await page.getByText("1,200 items refused here as overloaded").waitFor();
+  });
+
   test("the verdict of a closed period shows a slash for a challenge", async () => {
     const path = "v1/periods/0/slots/0/explanation";
     const json = await (await devnet.waitForResponse(path)).json();

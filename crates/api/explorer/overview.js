@@ -108,6 +108,9 @@ function renderStatistics(network) {
       formatNumber(ledger.challenge_count),
       "since genesis",
       `${formatNumber(ledger.challenge_count - ledger.closed_challenge_count)} before their deadline`,
+      ...(status.overloaded_item_count
+        ? [`${formatNumber(status.overloaded_item_count)} items refused here as overloaded`]
+        : []),
     ),
     createStatistic(
       "Slashes",

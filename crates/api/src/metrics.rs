@@ -12,7 +12,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
-use proofledger_types::api::{ItemResult, NodePhase, NodeStatus, SubmitResponse};
+use proofledger_types::api::{ItemResult, NodePhase, NodeStatus, Rejection, SubmitResponse};
 use proofledger_types::{QueueDelay, StakeTally};
 use rustix::time::{ClockId, clock_gettime};
 
@@ -85,6 +85,11 @@ impl Metrics {
     pub fn record_request(&self, route: Cow<'static, str>, status: StatusCode, duration: Duration) {
         let labels = RequestLabels { route, status: status.as_u16() };
         self.request_durations.get_or_create(&labels).observe(duration.as_secs_f64());
+    }
+
+    pub fn count_overloaded_items(&self) -> u64 {
+        let label = ResultLabel(ItemResult::Rejected { reason: Rejection::Overloaded });
+        self.item_counts.get(&[("result", label)]).map_or(0, |counter| counter.get())
     }
 
     pub fn record_submission(&self, response: &SubmitResponse, latency: Duration) {

@@ -95,6 +95,7 @@ impl ApiState {
                 .estimate_duration_ms(remaining_rounds)
                 .max(paced_ms),
             protocol,
+            overloaded_item_count: self.metrics.count_overloaded_items(),
         }
     }
 

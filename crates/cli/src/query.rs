@@ -6,7 +6,7 @@ use anyhow::Result;
 use clap::{Args, Subcommand};
 use proofledger_types::api::{NodePhase, NodeStatus, PeerStatus};
 use proofledger_types::{
-    CheckpointIndex, Offer, OfferOrigin, Period, ProviderId, SlotId, ValidatorEntry,
+    CheckpointIndex, Offer, OfferOrigin, Period, ProviderId, QueueDelay, SlotId, ValidatorEntry,
 };
 use serde_json::json;
 
@@ -125,6 +125,16 @@ pub fn describe_deadline(status: &NodeStatus) -> String {
     )
 }
 
+fn describe_load(status: &NodeStatus) -> String {
+    let queue_delay = status.consensus.queue_delay;
+    format!(
+        "evidence waits {} ms here{}; the network has been saturated for {} rounds in total",
+        queue_delay.to_duration().as_millis(),
+        if queue_delay >= QueueDelay::SATURATED { " (SATURATED)" } else { "" },
+        status.ledger.saturated_rounds
+    )
+}
+
 async fn print_status(options: QueryOptions) -> Result<()> {
     let Connection { status, stale_reason, .. } = options.network.connect_pinned().await?;
     if options.json {
@@ -147,6 +157,8 @@ async fn print_status(options: QueryOptions) -> Result<()> {
             ("certified checkpoint", status.certified_checkpoint_index.to_string()),
             ("period", ledger.period.to_string()),
             ("deadline", describe_deadline(&status)),
+            ("load", describe_load(&status)),
+            ("refused items", format!("{} as overloaded", status.overloaded_item_count)),
             ("proofs", format!("{} of {}", ledger.proved_count, ledger.owed_count)),
             ("challenges", format!("{filed_count} filed, {closed_count} closed")),
             ("slashes", ledger.slash_count.to_string()),

@@ -148,6 +148,9 @@ async fn a_refusal_a_timeout_and_a_catch_up_give_no_receipt() {
     let outcome = BatchOutcome::Refused(Rejection::Overloaded);
     let response = node.submit_with_outcome(request.submissions.clone(), outcome).await;
     assert_eq!(response, expect_rejection(Rejection::Overloaded));
+    let status: serde_json::Value =
+        node.connect().await.send_get("/v1/status").await.read_json().await;
+    assert_eq!(status["overloaded_item_count"], 1);
 
     let node = TestNode::start("submit_timeout_ms = 20").await;
     let connection = node.connect().await;

@@ -126,6 +126,7 @@ impl Request {
             certified_checkpoint_index: CheckpointIndex(0),
             deadline_earliest_in_ms: 0,
             deadline_estimated_in_ms: 0,
+            overloaded_item_count: 0,
             protocol: None,
         })
     }

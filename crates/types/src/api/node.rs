@@ -184,6 +184,10 @@ pub struct NodeStatus {
     /// Only in JSON, and absent from release 0.1.0.
     #[borsh(skip)]
     pub protocol: Option<ProtocolStatus>,
+    /// The submitted items that it has refused as `overloaded` since its start. Only in JSON.
+    #[borsh(skip)]
+    #[serde(default)]
+    pub overloaded_item_count: u64,
 }
 
 /// `GET /v1/progress` gives a page of these, by `commit_time_ms`: one a second, for the last two
