@@ -21,9 +21,14 @@ Withholding failed in these ways. A move that was ordered in the last rounds sti
 an acceptance. A market that released and moved a slot in every period delayed the upgrade for ever, which the simulator found as two schedules whose epoch
 did not end (seeds 2003342 and 2097863). It ignored evictions. And it took `release`, a move back and a move away for harmless, although that owner owes nothing under either version.
 
-**The wrong assumption** behind withholding was that validators with the previous binary evaluate the closing commit too. They cannot connect to this release. A commit in which more
-than 1/3 of stake announces version 3 holds a block of an honest validator with this release, so 3e8063d has evaluated neither it nor a later one. That is the argument by
-which 3e8063d itself [changed version 1](protocol-upgrades.md). Its flag, a `bool`, became an enumeration whose first two values have the same bytes, so no format changed. The six pinned
+**The rule needs a premise**: 3e8063d evaluates no commit that holds a block of an honest validator with this release. Then it has evaluated no commit from the first one in which more than
+1/3 of stake announces version 3. That is the argument by which 3e8063d itself [changed version 1](protocol-upgrades.md).
+
+The first attempt, fefc2e7, took that premise from docs/upgrading.md, and a review found it false. The two releases did connect, and a validator could return to 3e8063d. A version 1 network with
+both binaries would have signed two checkpoints. Now a validator that starts in version 1 offers no ALPN name of 3e8063d, and raises the format version of its directory. The price is that such a network
+restarts all validators together, as it did for 3e8063d. One in version 2 still upgrades one validator at a time.
+
+The flag of 3e8063d, a `bool`, became an enumeration whose first two values have the same bytes, so no format changed. The six pinned
 histories of 3e8063d keep their digests. The rule deleted the withholding for moves, and the refusal of moves in the last 20 rounds.
 
 **A release leaves no trace** in the state of version 1, where the last operation wins. Recording releases would miss those that the old binary ordered earlier in the

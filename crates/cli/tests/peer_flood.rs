@@ -44,6 +44,7 @@ impl Flood {
             transport_seed: derive_keys(FLOODER).transport_seed,
             listen_address: devnet.chain().genesis().validators[0].peer_address.parse().unwrap(),
             protocol_version: PEER_PROTOCOL_VERSION,
+            accepts_older_release: false,
             max_message_bytes: MAX_PEER_MESSAGE_BYTES,
         })
         .unwrap();

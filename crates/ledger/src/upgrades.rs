@@ -15,9 +15,10 @@ use crate::Ledger;
 use crate::checks::require;
 
 /// The oldest release that can have evaluated a commit of protocol version 1, by the latest version
-/// that it has. Each of these releases connects to no other one. So a release has evaluated no commit
-/// from the first one in which more than 1/3 of stake, and thus an honest validator, announces a
-/// version that it lacks. Only from there on may the state or a rule differ from that release's.
+/// that it has. In version 1 these releases do not connect to each other, and none opens the data
+/// directory of a later one. So a release has evaluated no commit from the first one in which more
+/// than 1/3 of stake, and thus an honest validator, announces a version that it lacks. Only from
+/// there on may the state or a rule differ from that release's.
 #[derive(
     Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
 )]

@@ -9,7 +9,7 @@ use prometheus_client::metrics::counter::Counter;
 use proofledger_api::{ApiContext, Feeds};
 use proofledger_storage::Storage;
 use proofledger_transport::{Transport, TransportConfig};
-use proofledger_types::{ValidatorIndex, ValidatorKeys, files};
+use proofledger_types::{Epoch, ValidatorIndex, ValidatorKeys, files};
 use proofledger_validator::{
     Config, Evaluator, MAX_PEER_MESSAGE_BYTES, PEER_PROTOCOL_VERSION, Sequencer, restore,
 };
@@ -56,7 +56,7 @@ pub(crate) fn run<E: Extension>(config: &NodeConfig, control_stdin: bool) -> any
     }
     let own_index = identity.find_own_index(sequencer.epoch())?;
     extension.start_epoch(sequencer.epoch());
-    let mut transport = bind_transport(config, &identity, own_index)?;
+    let mut transport = bind_transport(config, &identity, own_index, sequencer.epoch())?;
     let (handle, inbox) = SequencerHandle::new(transport.get_waker());
 
     let supervisor = Supervisor::new();
@@ -166,6 +166,7 @@ fn bind_transport(
     config: &NodeConfig,
     identity: &Config,
     own_index: ValidatorIndex,
+    epoch: &Epoch,
 ) -> anyhow::Result<Transport> {
     let listen_address = config.peer_listen_address;
     Transport::bind(TransportConfig {
@@ -174,6 +175,8 @@ fn bind_transport(
         transport_seed: identity.keys.transport_seed.clone(),
         listen_address,
         protocol_version: PEER_PROTOCOL_VERSION,
+        // That release evaluates version 1 differently once this one has announced version 3.
+        accepts_older_release: !epoch.config().predates_upgrades,
         max_message_bytes: MAX_PEER_MESSAGE_BYTES,
     })
     .with_context(|| format!("cannot listen on peer_listen_address {listen_address}"))

@@ -38,8 +38,6 @@ pub struct History {
     database: Database,
     /// The checkpoint of the snapshot from which evaluation last started.
     snapshot_checkpoint: Mutex<Option<Checkpoint>>,
-    /// Before it was opened, only the release of protocol version 1 had written the database.
-    pub(crate) was_of_first_release: bool,
 }
 
 impl History {
@@ -51,9 +49,7 @@ impl History {
     /// file is renamed, and replaced with an empty one.
     pub fn open(path: &Path) -> Result<Self> {
         let database = repair::open_database(path)?;
-        let was_of_first_release = is_of_first_release(&database.begin_read()?)?;
-        let history =
-            Self { database, snapshot_checkpoint: Mutex::new(None), was_of_first_release };
+        let history = Self { database, snapshot_checkpoint: Mutex::new(None) };
         let writer = history.begin_write()?;
         create_tables(&writer.0)?;
         writer.commit_durably()?;

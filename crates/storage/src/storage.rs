@@ -39,11 +39,11 @@ pub struct Storage {
 }
 
 /// A directory of protocol version 2 keeps its format version, because the release of that version
-/// reads only format version 1.
+/// reads only format version 1. It cannot continue what this release has evaluated in version 1.
 fn update_format_version(directory: &Directory, epoch: &EpochDescriptor) -> Result<()> {
     match epoch.protocol_version {
-        ..=2 => Ok(()),
-        version => directory.require_protocol_version(version),
+        2 => Ok(()),
+        version => directory.require_protocol_version(version.max(3)),
     }
 }
 
@@ -86,9 +86,6 @@ impl Storage {
             directory.create_file(&history_path, |path| Ok(History::create_file(&path)?))?;
         }
         let history = Arc::new(History::open(&history_path)?);
-        if history.was_of_first_release {
-            directory.require_protocol_version(2)?;
-        }
         if let Some(certified) = snapshots.get_latest_checkpoint() {
             history.set_snapshot_checkpoint(certified.checkpoint);
         }

@@ -168,6 +168,7 @@ impl Transport {
                 config.chain.clone(),
                 &config.transport_seed,
                 config.protocol_version,
+                config.accepts_older_release,
             )
             .map_err(io::Error::other)?,
             resolver: Resolver::new(&config.chain, options.resolve_name, waker.clone()),

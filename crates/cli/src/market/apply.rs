@@ -61,8 +61,7 @@ impl MarketArguments {
         } else if assigns_slots && let Ok(Some(upgrade)) = client.get_scheduled_upgrade().await {
             print_diagnostic!(
                 "warning: protocol version {} is scheduled for period {}; an assignment or move in \
-                 the period before it starts becomes an offer, which the provider must accept. \
-                 Moving a released slot in that period delays the upgrade, and then needs no acceptance",
+                 the period before it starts becomes an offer, which the provider must accept",
                 upgrade.protocol_version,
                 upgrade.first_period
             );

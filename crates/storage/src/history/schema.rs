@@ -84,12 +84,6 @@ pub fn create_tables(transaction: &WriteTransaction) -> Result<()> {
     Ok(())
 }
 
-/// Returns whether only the release of protocol version 1 has written the database.
-pub fn is_of_first_release(transaction: &ReadTransaction) -> Result<bool> {
-    let names: Vec<_> = transaction.list_tables()?.map(|table| table.name().to_owned()).collect();
-    Ok(!names.is_empty() && !names.iter().any(|name| name == DETAILS.0))
-}
-
 /// Checks the checksum of every row.
 pub fn check_tables(transaction: &ReadTransaction) -> Result<()> {
     if transaction.list_tables()?.next().is_some() {

@@ -403,7 +403,6 @@ fn database_without_the_later_tables_is_not_damaged() {
     drop(database);
     let (storage, _) = directory.open_storage().unwrap();
     assert_lists(storage.history(), &RECORDS[..2], None);
-    assert!(storage.history().was_of_first_release);
 }
 
 #[test]

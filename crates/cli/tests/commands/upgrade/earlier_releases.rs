@@ -177,3 +177,26 @@ fn running_network_of_version_1_keeps_its_old_clients() {
 fn running_network_of_version_2_keeps_its_old_clients() {
     upgrade_running_network(2);
 }
+
+#[test]
+#[ignore = "needs PROOFLEDGER_V2_BINARY, the absolute path of `proofledger` built from 3e8063d"]
+fn second_release_connects_and_reopens_a_directory_only_in_version_2() {
+    let old_binary = &std::env::var("PROOFLEDGER_V2_BINARY").expect("PROOFLEDGER_V2_BINARY");
+    for version in [1, 2] {
+        let network = StoredNetwork::extract(version);
+        let _old_validators = [0, 1, 2].map(|index| network.start_validator(old_binary, index));
+        let mut upgraded = network.start_validator(BINARY, 3);
+        if version == 1 {
+            upgraded.wait_for_output("connects to no earlier release");
+            drop(upgraded);
+            let arguments = "node --config validator-3/node.toml";
+            let mut restored = network.directory.spawn_program(old_binary, arguments, |_| {});
+            restored.wait_for_output("format version 3");
+        } else {
+            network.wait_for_ledger("period", 3);
+            drop(upgraded);
+            let _restored = network.start_validator(old_binary, 3);
+            network.wait_for_ledger("period", 4);
+        }
+    }
+}
