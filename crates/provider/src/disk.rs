@@ -8,12 +8,12 @@ mod queue;
 mod scheduler;
 mod worker;
 
-use std::path::Path;
-use std::sync::Arc;
+use std::collections::HashMap;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use futures::stream::{FuturesUnordered, StreamExt};
+use tokio::time::timeout;
 
 pub use self::scheduler::{Demand, JobClass, Lease, Scheduler};
 pub use self::worker::{
@@ -21,40 +21,17 @@ pub use self::worker::{
 };
 
 /// Runs `futures`, which use `scheduler`, and returns their results in order. The unfinished ones
-/// fail once no call of any job has returned for `timeout`.
+/// fail once no call of any job has returned for `limit`.
 pub async fn run_batch<T>(
     scheduler: &Scheduler,
-    timeout: Duration,
+    limit: Duration,
     futures: impl Iterator<Item = impl Future<Output = Result<T>>>,
 ) -> Vec<Result<T>> {
-    let mut running: FuturesUnordered<_> =
+    let running: FuturesUnordered<_> =
         futures.enumerate().map(|(index, future)| async move { (index, future.await) }).collect();
-    let mut results: Vec<_> = (0..running.len()).map(|_| None).collect();
-    let mut wait_duration = timeout;
-    while !wait_duration.is_zero() && !running.is_empty() {
-        match tokio::time::timeout(wait_duration, running.next()).await {
-            Ok(Some((index, result))) => (results[index], wait_duration) = (Some(result), timeout),
-            _ => wait_duration = timeout.saturating_sub(scheduler.get_idle_duration()),
-        }
-    }
-    let fail = || Err(anyhow!("the file or its disk hangs: no answer within {timeout:?}"));
-    results.into_iter().map(|result| result.unwrap_or_else(fail)).collect()
-}
-
-impl Scheduler {
-    /// Repeats `job` until it does not time out.
-    pub async fn run_job<J: Job>(
-        self: &Arc<Self>,
-        path: &Arc<Path>,
-        mut demand: Demand,
-        job: &J,
-    ) -> Result<J::Output, JobError> {
-        loop {
-            self.wait_for_exits(path).await;
-            match self.acquire_worker(path, demand).await.call(path, job).await {
-                Err(JobError::TimedOut) => demand.record_timeout(),
-                result => return result,
-            }
-        }
-    }
+    let indexes = 0..running.len();
+    let stall = async { while timeout(limit, scheduler.progress.notified()).await.is_ok() {} };
+    let mut results: HashMap<_, _> = running.take_until(stall).collect().await;
+    let fail = || Err(anyhow!("the file or its disk hangs: no answer within {limit:?}"));
+    indexes.map(|index| results.remove(&index).unwrap_or_else(fail)).collect()
 }

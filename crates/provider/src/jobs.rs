@@ -33,9 +33,9 @@ pub fn run_named_job(name: &str, path: &Arc<Path>, job: &[u8]) -> io::Result<Vec
             })*
         };
     }
-    try_jobs!(FindTree, SampleFile, HashFile, IndexFile, ListDirectory, ReadMetadata);
+    try_jobs!(FindTree, SampleFile, HashFile, IndexFile, ReadPath);
     try_jobs!(ReadFingerprint, LoadSummary, StoreSummary, ReadCatalog, AppendRecord, FindSlotTrees);
-    try_jobs!(RebuildTree, JobGroup<ReadMetadata>, JobGroup<IndexFile>);
+    try_jobs!(RebuildTree, JobGroup<ReadPath>, JobGroup<IndexFile>);
     #[cfg(test)]
     try_jobs!(crate::test_support::WaitForRemoval, crate::test_support::UseProcessor);
     Err(io::Error::other(format!("unknown job {name}")))
@@ -49,38 +49,32 @@ fn open_file(path: &Path) -> Result<(File, FileVersion)> {
     Ok((File::open(path).inspect(|_| report_progress())?, FileVersion::from(&metadata)))
 }
 
-/// Returns the canonical path of a directory, and its entries.
-#[derive(BorshSerialize, BorshDeserialize)]
-pub struct ListDirectory;
-
-impl Job for ListDirectory {
-    type Output = (WirePath, Vec<DirectoryEntry>);
-
-    fn run(self, path: &Arc<Path>) -> Result<Self::Output> {
-        let directory = fs::canonicalize(path)?;
-        Ok((WirePath(directory.as_path().into()), list_directory(&directory)?))
-    }
-}
-
 #[derive(BorshSerialize, BorshDeserialize)]
 pub enum PathKind {
     File(FileVersion),
-    Directory,
+    /// Its canonical path, and its entries.
+    Directory(WirePath, Vec<DirectoryEntry>),
     /// A pipe, a socket or a device.
     Other,
 }
 
-/// Follows links.
+/// Follows links, and lists a directory.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub struct ReadMetadata;
+pub struct ReadPath;
 
-impl Job for ReadMetadata {
+impl Job for ReadPath {
     type Output = PathKind;
 
     fn run(self, path: &Arc<Path>) -> Result<PathKind> {
         Ok(match fs::metadata(path)? {
             metadata if metadata.is_file() => PathKind::File(FileVersion::from(&metadata)),
-            metadata if metadata.is_dir() => PathKind::Directory,
+            metadata if metadata.is_dir() => {
+                let directory = fs::canonicalize(path)?;
+                PathKind::Directory(
+                    WirePath(directory.as_path().into()),
+                    list_directory(&directory)?,
+                )
+            }
             _ => PathKind::Other,
         })
     }

@@ -26,7 +26,6 @@ mod receipts;
 mod risk;
 mod scrub;
 mod slashes;
-mod state_disk;
 mod state_lock;
 mod summary;
 #[cfg(test)]

@@ -1,12 +1,12 @@
 //! Turns the session's evidence requests into disk jobs.
 
 mod hashing;
-mod repair;
 mod request;
 mod search;
+mod state_disk;
 mod summaries;
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::convert::Infallible;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -18,12 +18,13 @@ use parking_lot::Mutex;
 use proofledger_client::{EvidenceError, EvidenceRequest, EvidenceScheduler};
 use proofledger_types::{Evidence, OwedSlot, Parameters};
 use tokio::runtime::Handle;
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 
 use self::hashing::HashHistory;
 use self::request::Request;
 use self::search::SearchState;
-use self::summaries::SummaryCache;
+use self::state_disk::Outage;
+use self::summaries::MAX_SUMMARY_BYTES;
 use crate::catalog::Catalog;
 use crate::cleanup::remove_obsolete_state;
 use crate::content_key::ContentKey;
@@ -31,7 +32,7 @@ use crate::disk::Scheduler;
 use crate::file_index::FileIndex;
 use crate::log_limit::LogLimit;
 use crate::metrics::Metrics;
-use crate::state_disk::StateDisk;
+use crate::summary::Summary;
 use crate::trees::TreeStore;
 use crate::walk::{DirectoryWalk, walk_directories};
 
@@ -50,7 +51,10 @@ pub type ParameterSource = Box<dyn Fn() -> Parameters + Send + Sync>;
 pub struct Prover {
     slot_directories: Vec<PathBuf>,
     scheduler: Arc<Scheduler>,
-    state_disk: StateDisk,
+    /// Of the state directory.
+    outage: watch::Sender<Option<Outage>>,
+    /// How long after the start of an outage essential calls wait for its end.
+    state_timeout: Duration,
     store: TreeStore,
     catalog: Catalog,
     get_parameters: ParameterSource,
@@ -59,13 +63,15 @@ pub struct Prover {
     search: Mutex<SearchState>,
     index: Mutex<FileIndex>,
     hashes: Mutex<HashHistory>,
-    summaries: Mutex<SummaryCache>,
+    /// Each summary holds a permit for each of its bytes.
+    summaries: Mutex<HashMap<ContentKey, (Arc<Summary>, OwnedSemaphorePermit)>>,
+    summary_permits: Arc<Semaphore>,
     write_permits: Arc<Semaphore>,
     /// The trees whose replacement has started in this period.
-    restored_keys: Mutex<HashSet<ContentKey>>,
+    rebuilt_keys: Mutex<HashSet<ContentKey>>,
     /// These limit the background jobs that load summaries and rebuild trees.
     preload_permits: Semaphore,
-    restore_permits: Semaphore,
+    rebuild_permits: Semaphore,
     /// The files outside the slot directories that gave evidence: the new and the checked ones.
     outside_paths: Mutex<[HashSet<Arc<Path>>; 2]>,
     is_cleaning_up: AtomicBool,
@@ -104,7 +110,8 @@ impl Prover {
         let state_timeout = parameters.compute_min_duration(shortest_window / 4);
         let prover = Arc::new_cyclic(|weak_self| Self {
             slot_directories,
-            state_disk: StateDisk::new(scheduler.clone(), metrics.clone(), state_timeout),
+            outage: watch::Sender::default(),
+            state_timeout,
             scheduler,
             store: TreeStore::new(state_directory),
             catalog: Catalog::new(state_directory),
@@ -114,10 +121,11 @@ impl Prover {
             index: Mutex::default(),
             hashes: Mutex::default(),
             summaries: Mutex::default(),
+            summary_permits: Semaphore::new(MAX_SUMMARY_BYTES).into(),
             write_permits: Semaphore::new(MAX_QUEUED_WRITE_BYTES).into(),
             preload_permits: Semaphore::new(1),
-            restore_permits: Semaphore::new(2),
-            restored_keys: Mutex::default(),
+            rebuild_permits: Semaphore::new(2),
+            rebuilt_keys: Mutex::default(),
             outside_paths: Mutex::default(),
             is_cleaning_up: AtomicBool::new(false),
             evidence_sender,
@@ -148,10 +156,9 @@ impl Prover {
     pub fn open_period(self: &Arc<Self>, owed_slots: Arc<[OwedSlot]>) {
         let mut search = self.search.lock();
         search.open_period(owed_slots.clone());
-        let summary_count = self.summaries.lock().open_period(|key| search.is_needed(key));
-        self.metrics.tree_summaries.set(summary_count as u64);
+        self.summaries.lock().retain(|&key, _| search.is_needed(key));
         drop(search);
-        self.restored_keys.lock().clear();
+        self.rebuilt_keys.lock().clear();
         self.scheduler.remove_unused_paths();
         if self.is_cleaning_up.swap(true, Relaxed) {
             return;
@@ -171,6 +178,7 @@ impl Prover {
         let (metrics, log_limit) = (&self.metrics, LogLimit::default());
         loop {
             tokio::time::sleep(REPORT_INTERVAL).await;
+            metrics.tree_summaries.set(self.summaries.lock().len() as u64);
             let (duration, path) = self.scheduler.update_metrics(metrics).unzip();
             let duration = duration.unwrap_or_default();
             metrics.longest_disk_call_seconds.set(duration.as_secs());

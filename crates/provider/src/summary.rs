@@ -23,8 +23,8 @@ pub struct Summary {
 }
 
 impl Summary {
-    pub fn count_bytes(&self) -> usize {
-        borsh::object_length(self).expect("lengths fit in 32 bits")
+    pub fn count_bytes(&self) -> u32 {
+        borsh::object_length(self).expect("lengths fit in 32 bits") as u32
     }
 
     /// Returns the summary to keep in place of one that has all of a large `compact` index.
@@ -56,34 +56,26 @@ impl GroupHashes {
         Self { size_bytes, group_bytes, hashes }
     }
 
-    /// Returns the index of the group that `subtree` is, if it is one.
-    fn find_group(&self, subtree: &Subtree) -> Option<usize> {
-        let (start, size) = (subtree.range.start, subtree.get_size());
-        (start % self.group_bytes == 0 && size == self.group_bytes.min(self.size_bytes - start))
-            .then_some((start / self.group_bytes) as usize)
-    }
-
     /// Keeps `hash` if `subtree` is a group. Returns whether it is larger than one.
     pub fn visit_subtree(&mut self, subtree: &Subtree, hash: ChainingValue) -> bool {
-        if let Some(index) = self.find_group(subtree) {
-            self.hashes[index] = hash;
+        let (start, size) = (subtree.range.start, subtree.get_size());
+        if start % self.group_bytes == 0 && size == self.group_bytes.min(self.size_bytes - start) {
+            self.hashes[(start / self.group_bytes) as usize] = hash;
         }
-        subtree.get_size() > self.group_bytes
+        size > self.group_bytes
     }
 
-    /// If `subtree` is only part of a group, `group` has the bytes of that group.
-    fn compute_hash(&self, subtree: &Subtree, group: &[u8]) -> ChainingValue {
-        if let Some(index) = self.find_group(subtree) {
-            self.hashes[index]
-        } else if subtree.get_size() > self.group_bytes {
-            subtree.merge_children(&subtree.split().map(|child| self.compute_hash(&child, group)))
+    /// `group` has the bytes of the group at `group_start`, which is the only one that is divided.
+    fn compute_hash(&self, subtree: &Subtree, group_start: u64, group: &[u8]) -> ChainingValue {
+        let (start, size) = (subtree.range.start, subtree.get_size());
+        if size > self.group_bytes {
+            let children = subtree.split();
+            subtree.merge_children(&children.map(|it| self.compute_hash(&it, group_start, group)))
+        } else if start / self.group_bytes == group_start / self.group_bytes {
+            hash_subtree(start, &group[(start - group_start) as usize..][..size as usize])
         } else {
-            hash_subtree(subtree.range.start, self.slice_group(group, subtree))
+            self.hashes[(start / self.group_bytes) as usize]
         }
-    }
-
-    fn slice_group<'a>(&self, group: &'a [u8], subtree: &Subtree) -> &'a [u8] {
-        &group[(subtree.range.start % self.group_bytes) as usize..][..subtree.get_size() as usize]
     }
 
     /// The opening is invalid if the group at `offset` is damaged.
@@ -95,13 +87,15 @@ impl GroupHashes {
         let mut subtree = Subtree::new_root(self.size_bytes);
         while subtree.get_size() > CHUNK_BYTES {
             for child in subtree.split() {
-                opening.extend(self.compute_hash(&child, &group));
+                opening.extend(self.compute_hash(&child, start, &group));
                 if child.range.contains(&offset) {
                     subtree = child;
                 }
             }
         }
-        opening.extend(self.slice_group(&group, &subtree));
+        opening.extend(
+            &group[(subtree.range.start - start) as usize..][..subtree.get_size() as usize],
+        );
         Ok(ChunkOpening(opening))
     }
 }

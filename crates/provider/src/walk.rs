@@ -1,17 +1,19 @@
 //! Lists every file below some directories.
 
 use std::collections::HashSet;
-use std::path::{Path, PathBuf};
+use std::mem::take;
+use std::path::{Path, PathBuf, absolute};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Error;
-use proofledger_types::{Round, SlotId};
+use proofledger_types::SlotId;
 
 use crate::catalog::FileVersion;
-use crate::disk::{Demand, JobClass, Scheduler, run_batch};
+use crate::disk::Scheduler;
 use crate::job_group::run_short_jobs;
-use crate::jobs::{ListDirectory, PathKind, ReadMetadata};
+use crate::jobs::{PathKind, ReadPath};
+use crate::wire_path::WirePath;
 
 /// A regular file below a directory that was walked.
 pub struct FoundFile {
@@ -41,48 +43,34 @@ pub async fn walk_directories(
     roots: &[PathBuf],
     timeout: Duration,
 ) -> DirectoryWalk {
-    let (mut walk, demand) = (DirectoryWalk::default(), Demand::new(JobClass::Short, Round::MAX));
-    let to_absolute = |root: &PathBuf| std::path::absolute(root).unwrap_or(root.clone()).into();
-    let mut directories: Vec<(PathBuf, Arc<Path>)> =
-        roots.iter().map(|root| (root.clone(), to_absolute(root))).collect();
-    while !directories.is_empty() {
-        directories.sort_unstable();
-        let list = async |path| Ok(scheduler.run_job(path, demand, &ListDirectory).await?);
-        let listings =
-            run_batch(scheduler, timeout, directories.iter().map(|(_, path)| list(path))).await;
-        let mut entries = Vec::new();
-        for ((name, path), listing) in directories.drain(..).zip(listings) {
-            match listing {
-                Ok((directory, listed)) if walk.directories.insert(directory.0.clone()) => {
-                    entries
-                        .extend(listed.into_iter().map(|entry| (name.join(&**entry.name), entry)));
-                }
-                Ok(_) => {}
-                Err(error) => walk.add_failure(name, path, error),
-            }
-        }
-        let jobs: Vec<_> =
-            entries.iter().map(|(_, entry)| (entry.path.clone(), ReadMetadata)).collect();
+    // The final slash makes a root fail unless it is a directory.
+    let to_absolute = |root: &PathBuf| absolute(root).unwrap_or(root.clone()).join("").into();
+    let mut entries: Vec<_> =
+        roots.iter().map(|root| (root.clone(), None, WirePath(to_absolute(root)))).collect();
+    let mut walk = DirectoryWalk::default();
+    while !entries.is_empty() {
+        entries.sort_unstable_by(|left, right| left.0.as_os_str().cmp(right.0.as_os_str()));
+        let jobs: Vec<_> = entries.iter().map(|(.., path)| (path.clone(), ReadPath)).collect();
         let kinds = run_short_jobs(scheduler, timeout, &jobs).await;
-        for ((name, entry), kind) in entries.into_iter().zip(kinds) {
-            let (slot, path) = (entry.slot, entry.path.0);
+        for ((name, slot, WirePath(path)), kind) in take(&mut entries).into_iter().zip(kinds) {
             match kind {
                 Ok(PathKind::File(version)) => {
                     walk.files.push(FoundFile { name, slot, path, version })
                 }
-                Ok(PathKind::Directory) => directories.push((name, path)),
-                Ok(PathKind::Other) => {}
-                Err(error) => walk.add_failure(name, path, error),
+                Ok(PathKind::Directory(path, listed))
+                    if walk.directories.insert(path.0.clone()) =>
+                {
+                    let listed = listed.into_iter();
+                    entries.extend(listed.map(|it| (name.join(&**it.name), it.slot, it.path)));
+                }
+                Ok(_) => {}
+                Err(error) => {
+                    walk.failures.push((name, error));
+                    walk.failed_paths.insert(path);
+                }
             }
         }
     }
     walk.files.sort_unstable_by(|left, right| left.name.as_os_str().cmp(right.name.as_os_str()));
     walk
-}
-
-impl DirectoryWalk {
-    fn add_failure(&mut self, name: PathBuf, path: Arc<Path>, error: Error) {
-        self.failures.push((name, error));
-        self.failed_paths.insert(path);
-    }
 }

@@ -17,7 +17,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use procfs::process::Process;
 use proofledger_types::encode;
+use rustix::io::Errno;
 use rustix::net::{self, RecvAncillaryMessage, SendAncillaryMessage};
 use rustix::process::{self, Pid, Signal, WaitOptions};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
@@ -126,56 +128,75 @@ fn serve_jobs(socket: UnixStream) -> io::Result<()> {
     }
 }
 
-pub struct Launcher(UnixStream);
+pub struct Launcher {
+    socket: UnixStream,
+    build_command: fn() -> Command,
+}
 
 impl Launcher {
-    /// `command` calls [`serve_workers`]. The launcher and its workers end when this is dropped.
-    pub fn start(mut command: Command) -> io::Result<Self> {
-        let (socket, remote) = UnixStream::pair()?;
+    /// The command calls [`serve_workers`]. The launcher and its workers end when this is dropped.
+    pub fn start(build_command: fn() -> Command) -> io::Result<Self> {
+        let ((socket, remote), mut command) = (UnixStream::pair()?, build_command());
         command.stdin(OwnedFd::from(remote)).stdout(Stdio::null()).stderr(Stdio::null());
         // Signals from the terminal are for the parent.
         tokio::process::Command::from(command).process_group(0).spawn()?;
-        Ok(Self(socket))
+        Ok(Self { socket, build_command })
     }
 
-    /// Fails with `BrokenPipe` if the launcher has died.
-    pub async fn fork_worker(&self) -> io::Result<Worker> {
+    /// Fails and starts another launcher if this one has died.
+    pub async fn fork_worker(&mut self) -> io::Result<Worker> {
         let (socket, remote) = UnixStream::pair()?;
         let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
         let (mut control, sockets) = (net::SendAncillaryBuffer::new(&mut space), [remote.as_fd()]);
         control.push(SendAncillaryMessage::ScmRights(&sockets));
-        net::sendmsg(&self.0, &[IoSlice::new(&[0])], &mut control, net::SendFlags::NOSIGNAL)?;
+        let (bytes, flags) = ([IoSlice::new(&[0])], net::SendFlags::NOSIGNAL);
+        if net::sendmsg(&self.socket, &bytes, &mut control, flags) == Err(Errno::PIPE) {
+            *self = Self::start(self.build_command)?;
+        }
         drop(remote);
         socket.set_nonblocking(true)?;
         let mut socket = BufReader::new(tokio::net::UnixStream::from_std(socket)?);
         let pid = Pid::from_raw(socket.read_i32_le().await?).ok_or(io::ErrorKind::InvalidData)?;
-        Ok(Worker { socket, pid })
+        Ok(Worker { socket, pid, call_path: None, mount_token: None })
     }
 }
 
 pub struct Worker {
     socket: BufReader<tokio::net::UnixStream>,
     pid: Pid,
+    /// The path of the call that has not returned.
+    pub call_path: Option<Arc<Path>>,
+    /// Present while it is a reserved worker in use.
+    pub mount_token: Option<Arc<()>>,
 }
 
 impl Worker {
-    pub async fn send_job<J: Job>(&mut self, path: &Arc<Path>, job: &J) -> io::Result<()> {
+    /// The job times out if the worker is silent for `limit`, and not merely waiting for a CPU.
+    pub async fn run_job<J: Job>(
+        &mut self,
+        path: &Arc<Path>,
+        job: &J,
+        limit: Duration,
+        mut record_progress: impl FnMut(),
+    ) -> io::Result<Result<J::Output, JobError>> {
+        self.call_path = Some(path.clone());
         let request = (std::any::type_name::<J>(), WirePath(path.clone()), encode(job));
-        self.socket.write_all(&encode(&request)).await
-    }
-
-    /// Returns `None` if the worker is silent for `limit`, and not merely waiting for a CPU.
-    pub async fn receive_frame(&mut self, limit: Duration) -> io::Result<Option<Vec<u8>>> {
-        while tokio::time::timeout(limit, self.socket.fill_buf()).await.is_err() {
-            let stat =
-                procfs::process::Process::new(self.pid.as_raw_pid()).and_then(|it| it.stat());
-            let is_runnable = stat.is_ok_and(|stat| stat.state == 'R');
-            if !is_runnable && rustix::io::ioctl_fionread(self.socket.get_ref())? == 0 {
-                return Ok(None);
+        self.socket.write_all(&encode(&request)).await?;
+        let mut frame = Vec::new();
+        while frame.is_empty() {
+            while tokio::time::timeout(limit, self.socket.fill_buf()).await.is_err() {
+                let stat = Process::new(self.pid.as_raw_pid()).and_then(|it| it.stat());
+                let is_runnable = stat.is_ok_and(|stat| stat.state == 'R');
+                if !is_runnable && rustix::io::ioctl_fionread(self.socket.get_ref())? == 0 {
+                    return Ok(Err(JobError::TimedOut));
+                }
             }
+            frame = vec![0; self.socket.read_u32_le().await? as usize];
+            record_progress();
         }
-        let mut frame = vec![0; self.socket.read_u32_le().await? as usize];
-        self.socket.read_exact(&mut frame).await.map(|_| Some(frame))
+        self.socket.read_exact(&mut frame).await?;
+        self.call_path = None;
+        borsh::from_slice(&frame)
     }
 
     /// Completes when the process has exited. A dead block device, or a FUSE server that has taken
@@ -183,7 +204,7 @@ impl Worker {
     pub async fn kill(mut self) {
         // The process id of a worker that has exited may belong to another process by now.
         let result = net::send(self.socket.get_ref(), &[], net::SendFlags::NOSIGNAL);
-        if result != Err(rustix::io::Errno::PIPE) {
+        if result != Err(Errno::PIPE) {
             let _ = process::kill_process(self.pid, Signal::KILL);
         }
         let _ = tokio::io::copy(&mut self.socket, &mut tokio::io::sink()).await;

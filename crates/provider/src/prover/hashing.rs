@@ -151,8 +151,7 @@ impl Prover {
         let is_needed =
             self.search.lock().is_needed(ContentKey::from_file(scheme, record.get_content()));
         if is_needed {
-            self.store_summary(scheme, summary.clone());
-            self.rebuild_tree(scheme, &record.path, summary);
+            self.store_tree(scheme, &record.path, summary.clone());
         }
         is_needed
     }

@@ -15,7 +15,7 @@ use super::Prover;
 use crate::catalog::{FileRecord, FileVersion};
 use crate::content_key::ContentKey;
 use crate::disk::{Demand, JobClass, JobError, Lease};
-use crate::jobs::{FindTree, HashFile, PathKind, ReadMetadata, SampleFile, TreeSource};
+use crate::jobs::{FindTree, HashFile, PathKind, ReadPath, SampleFile, TreeSource};
 use crate::summary::Summary;
 use crate::trees::{MAX_SMALL_FILE_BYTES, TreeName};
 
@@ -142,8 +142,8 @@ impl Prover {
             }
             if is_hung {
                 demand.record_timeout();
-                if request.is_large() && self.summaries.lock().get_summary(request.key).is_none() {
-                    self.state_disk.wait_for_probe().await;
+                if request.is_large() && self.get_summary(request.key).is_none() {
+                    self.wait_for_probe().await;
                 }
                 continue;
             }
@@ -211,7 +211,7 @@ impl Prover {
         let exit_timeout = if candidates.len() > 1 { SEARCH_TIMEOUT } else { Duration::MAX };
         let mut failures = Vec::new();
         for path in candidates {
-            if self.scheduler.is_hung(&path) {
+            if self.scheduler.get_hung_duration(&path).is_some() {
                 self.search.lock().record_missing(request);
             }
             if timeout(exit_timeout, self.scheduler.wait_for_exits(&path)).await.is_err() {
@@ -258,17 +258,17 @@ impl Prover {
         }
         let parameters = (self.get_parameters)();
         let sample = |tree| SampleFile { statement, parameters: parameters.clone(), tree };
-        let mut summary = summary.or_else(|| self.summaries.lock().get_summary(key));
+        let mut summary = summary.or_else(|| self.get_summary(key));
         let tree_path = self.store.get_tree_path(TreeName::Content(key));
         let job =
             FindTree { store: self.store.clone(), slot, statement, parameters: parameters.clone() };
         let is_essential = summary.is_none() && request.is_large();
         if let Some(Some(tree)) =
-            self.state_disk.call(lease, (&tree_path, &job), is_essential).await?
+            self.call_state_disk(lease, (&tree_path, &job), is_essential).await?
             && let Some(evidence) = lease.call(path, &sample(tree)).await?
         {
             if is_essential {
-                self.preload_summary(*request);
+                tokio::spawn(self.clone().preload_summary(*request));
             }
             return Ok(evidence);
         }
@@ -276,8 +276,7 @@ impl Prover {
         if is_essential {
             let (summary_path, job) = self.build_load_job(request);
             summary = self
-                .state_disk
-                .call(lease, (&summary_path, &job), true)
+                .call_state_disk(lease, (&summary_path, &job), true)
                 .await?
                 .flatten()
                 .map(Arc::new);
@@ -287,7 +286,7 @@ impl Prover {
             if let Some(evidence) =
                 lease.call(path, &sample(TreeSource::Summary(summary.clone()))).await?
             {
-                self.restore_tree(statement.scheme, path, summary);
+                self.store_tree(statement.scheme, path, summary);
                 return Ok(evidence);
             } else if request.is_large() {
                 return Err(Failure::Damaged(version));
@@ -304,7 +303,7 @@ impl Prover {
         path: &Arc<Path>,
     ) -> Result<FileVersion, Failure> {
         let expected = request.statement.content.size_bytes;
-        let cause = match lease.call(path, &ReadMetadata).await? {
+        let cause = match lease.call(path, &ReadPath).await? {
             PathKind::File(version) if version.size_bytes == expected => return Ok(version),
             PathKind::File(version) => {
                 format!("the file has {} bytes, expected {expected}", version.size_bytes)

@@ -22,9 +22,7 @@ use crate::catalog::{CatalogCursor, FileRecord, FileVersion};
 use crate::content_key::ContentKey;
 use crate::disk::{Demand, JobClass, JobError};
 use crate::file_index::FileIndex;
-use crate::jobs::{
-    FindSlotTrees, ListDirectory, PathKind, ReadCatalog, ReadFingerprint, ReadMetadata,
-};
+use crate::jobs::{FindSlotTrees, PathKind, ReadCatalog, ReadFingerprint, ReadPath};
 use crate::log_limit::LogLimit;
 use crate::summary::Summary;
 use crate::trees::MAX_SMALL_FILE_BYTES;
@@ -264,15 +262,14 @@ impl Prover {
             }
             let job = ReadCatalog(cursor);
             if let Some((records, next_cursor)) =
-                self.state_disk.run_job(&self.catalog.path, demand, &job).await
+                self.run_state_job(&self.catalog.path, demand, &job).await
             {
                 cursor = next_cursor;
                 self.add_records(records);
             }
             if !has_listed_trees && !self.search.lock().missing.is_empty() {
                 let job = FindSlotTrees(self.store.clone());
-                let output =
-                    self.state_disk.run_job(&self.store.state_directory, demand, &job).await;
+                let output = self.run_state_job(&self.store.state_directory, demand, &job).await;
                 has_listed_trees = output.is_some();
                 self.search.lock().has_slot_named_trees = output == Some(true);
             }
@@ -315,7 +312,7 @@ impl Prover {
             unknown.map(|missing| missing.request).collect()
         };
         let load = async |request: &Request| {
-            let summary = self.load_summary(request, request.deadline_round).await;
+            let summary = self.load_summary(request).await;
             if let Some(missing) = self.search.lock().missing.get_mut(&request.key) {
                 missing.fingerprint = Some(summary.map(|summary| summary.fingerprint));
             }
@@ -355,7 +352,11 @@ impl Prover {
         scan: &Arc<Scan>,
     ) -> Result<(), JobError> {
         let demand = Demand::new(JobClass::Short, Round(0));
-        let (directory, entries) = self.scheduler.run_job(path, demand, &ListDirectory).await?;
+        let PathKind::Directory(directory, entries) =
+            self.scheduler.run_job(path, demand, &ReadPath).await?
+        else {
+            return Err(anyhow::anyhow!("not a directory").into());
+        };
         if !scan.visited.lock().insert(directory.0) {
             return Ok(());
         }
@@ -370,8 +371,8 @@ impl Prover {
             let is_suspect = search.may_hold_missing_content(&index, &entry.path, entry.slot)
                 || (scan.is_full && index.get_record(&entry.path).is_some());
             // A request or an earlier step is retrying a hung file.
-            let is_skipped =
-                !entry.is_directory && (!is_suspect || self.scheduler.is_hung(&entry.path));
+            let is_skipped = !entry.is_directory
+                && (!is_suspect || self.scheduler.get_hung_duration(&entry.path).is_some());
             search.entry_count += if is_skipped { 1 } else { 2 };
             drop((index, search));
             if !is_skipped {
@@ -389,9 +390,9 @@ impl Prover {
     ) -> Result<(), JobError> {
         // The proofs of known files go first.
         let demand = Demand::new(JobClass::Short, Round::MAX);
-        let version = match self.scheduler.run_job(path, demand, &ReadMetadata).await? {
+        let version = match self.scheduler.run_job(path, demand, &ReadPath).await? {
             PathKind::File(version) => version,
-            PathKind::Directory => {
+            PathKind::Directory(..) => {
                 self.start_step(path.clone(), Step::List, scan);
                 return Ok(());
             }

@@ -1,54 +1,34 @@
-//! Keeps the summaries of large files in memory, so that they are proved without the state directory.
+//! Keeps two sources of openings for each large file: its stored tree, and a summary that is also in
+//! memory. Background jobs restore whichever is lost, and no proof waits for them.
 
-use std::collections::{HashMap, HashSet};
 use std::path::Path;
 use std::sync::Arc;
 
-use proofledger_types::Round;
+use anyhow::Context;
+use proofledger_types::{ProofScheme, Round};
 
 use super::Prover;
 use super::request::Request;
 use crate::content_key::ContentKey;
-use crate::disk::{Demand, JobClass};
-use crate::jobs::LoadSummary;
-use crate::summary::Summary;
-use crate::trees::MAX_SMALL_FILE_BYTES;
+use crate::disk::{Demand, Job, JobClass};
+use crate::jobs::{IndexFile, LoadSummary, RebuildTree, StoreSummary};
+use crate::summary::{Summary, SummaryNodes};
+use crate::trees::{MAX_SMALL_FILE_BYTES, TreeName};
+use crate::wire_path::WirePath;
 
 /// Further summaries stay only in the state directory.
-const MAX_SUMMARY_BYTES: usize = 256 << 20;
-
-#[derive(Default)]
-pub(super) struct SummaryCache {
-    summaries: HashMap<ContentKey, Arc<Summary>>,
-    byte_count: usize,
-    /// The summaries whose loading has started in this period.
-    preloaded_keys: HashSet<ContentKey>,
-}
-
-impl SummaryCache {
-    /// Returns the number of summaries that stay.
-    pub fn open_period(&mut self, is_needed: impl Fn(ContentKey) -> bool) -> usize {
-        self.summaries.retain(|&key, _| is_needed(key));
-        self.byte_count = self.summaries.values().map(|summary| summary.count_bytes()).sum();
-        self.preloaded_keys.clear();
-        self.summaries.len()
-    }
-
-    pub fn get_summary(&self, key: ContentKey) -> Option<Arc<Summary>> {
-        self.summaries.get(&key).cloned()
-    }
-}
+pub(super) const MAX_SUMMARY_BYTES: usize = 256 << 20;
 
 impl Prover {
-    pub(super) fn cache_summary(&self, key: ContentKey, summary: Arc<Summary>) {
-        let summary = summary.shrink_nodes().map_or(summary, Arc::new);
-        let cache = &mut *self.summaries.lock();
-        if cache.byte_count < MAX_SUMMARY_BYTES && summary.content.size_bytes > MAX_SMALL_FILE_BYTES
-        {
-            cache.byte_count += summary.count_bytes();
-            cache.byte_count -=
-                cache.summaries.insert(key, summary).map_or(0, |old| old.count_bytes());
-            self.metrics.tree_summaries.set(cache.summaries.len() as u64);
+    pub(super) fn get_summary(&self, key: ContentKey) -> Option<Arc<Summary>> {
+        self.summaries.lock().get(&key).map(|(summary, _)| summary.clone())
+    }
+
+    fn cache_summary(&self, key: ContentKey, summary: &Arc<Summary>) {
+        let summary = summary.shrink_nodes().map_or(summary.clone(), Arc::new);
+        let permit = self.summary_permits.clone().try_acquire_many_owned(summary.count_bytes());
+        if let (Ok(permit), true) = (permit, summary.content.size_bytes > MAX_SMALL_FILE_BYTES) {
+            self.summaries.lock().insert(key, (summary, permit));
         }
     }
 
@@ -58,30 +38,70 @@ impl Prover {
         (store.get_summary_path(key), LoadSummary { store, slot, scheme, content })
     }
 
-    pub(super) async fn load_summary(
-        &self,
-        request: &Request,
-        deadline_round: Round,
-    ) -> Option<Arc<Summary>> {
-        if let Some(summary) = self.summaries.lock().get_summary(request.key) {
+    pub(super) async fn load_summary(&self, request: &Request) -> Option<Arc<Summary>> {
+        if let Some(summary) = self.get_summary(request.key) {
             return Some(summary);
         }
-        let ((path, job), demand) =
-            (self.build_load_job(request), Demand::new(JobClass::Short, deadline_round));
-        let summary = Arc::new(self.state_disk.run_job(&path, demand, &job).await??);
-        self.cache_summary(request.key, summary.clone());
+        let (path, job) = self.build_load_job(request);
+        let demand = Demand::new(JobClass::Short, request.deadline_round);
+        let summary = Arc::new(self.run_state_job(&path, demand, &job).await??);
+        self.cache_summary(request.key, &summary);
         Some(summary)
     }
 
-    pub(super) fn preload_summary(self: &Arc<Self>, request: Request) {
-        if self.summaries.lock().preloaded_keys.insert(request.key) {
-            let prover = self.clone();
-            tokio::spawn(async move {
-                let _permit = prover.preload_permits.acquire().await;
-                if prover.summaries.lock().byte_count < MAX_SUMMARY_BYTES {
-                    prover.load_summary(&request, Round::MAX).await;
-                }
-            });
+    /// Loads one summary at a time, while the largest one would fit.
+    pub(super) async fn preload_summary(self: Arc<Self>, request: Request) {
+        let _permit = self.preload_permits.acquire().await;
+        if self.summary_permits.available_permits() > 64 << 10 {
+            self.load_summary(&Request { deadline_round: Round::MAX, ..request }).await;
+        }
+    }
+
+    /// Keeps and stores `summary`. If it is only a part of its tree and the stored tree is not intact,
+    /// the file at `path` is read again, once per period.
+    pub(super) fn store_tree(
+        self: &Arc<Self>,
+        scheme: ProofScheme,
+        path: &Arc<Path>,
+        summary: Arc<Summary>,
+    ) {
+        let (content, store) = (summary.content, self.store.clone());
+        let key = ContentKey::from_commitment(scheme, content.commitment);
+        let (prover, tree_path) = (self.clone(), store.get_tree_path(TreeName::Content(key)));
+        self.cache_summary(key, &summary);
+        let job = StoreSummary(store.clone(), scheme, summary.clone());
+        self.start_write(tree_path.clone(), summary.count_bytes(), job);
+        if matches!(summary.nodes, SummaryNodes::Tree(_)) || !self.rebuilt_keys.lock().insert(key) {
+            return;
+        }
+        let known = self.index.lock().get_record(path).cloned();
+        let job = IndexFile { known, ..IndexFile::new(WirePath(path.clone()), scheme) };
+        tokio::spawn(async move {
+            let _permit = prover.rebuild_permits.acquire().await;
+            if prover.outage.borrow().is_some() {
+                return;
+            }
+            let demand = Demand::new(JobClass::Long, Round::MAX);
+            let mut lease = prover.scheduler.acquire_worker(&tree_path, demand).await;
+            let result = lease.call(&tree_path, &RebuildTree { store, content, job }).await;
+            if let Ok(true) = result {
+                prover.count_hashed_bytes(scheme, content.size_bytes);
+            }
+            prover.metrics.report_state_result(result.map(drop).context("cannot rebuild a tree"));
+        });
+    }
+
+    /// A failure is reported, and costs no proof.
+    pub(super) fn start_write(
+        self: &Arc<Self>,
+        path: Arc<Path>,
+        byte_count: u32,
+        job: impl Job<Output = ()> + Send + Sync + 'static,
+    ) {
+        let permit_count = (byte_count + 1024).min(super::MAX_QUEUED_WRITE_BYTES as u32);
+        if let Ok(permit) = self.write_permits.clone().try_acquire_many_owned(permit_count) {
+            let (prover, demand) = (self.clone(), Demand::new(JobClass::Short, Round::MAX));
+            tokio::spawn(async move { (prover.run_state_job(&path, demand, &job).await, permit) });
         }
     }
 }

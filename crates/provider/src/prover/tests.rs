@@ -112,7 +112,7 @@ impl Fixture {
 
     /// Keeps the job that rebuilds trees from hashing anything.
     fn block_rebuilds(&self) {
-        self.prover.restore_permits.forget_permits(usize::MAX);
+        self.prover.rebuild_permits.forget_permits(usize::MAX);
     }
 }
 
@@ -362,11 +362,12 @@ async fn large_compact_file_has_a_small_summary_that_replaces_its_index() {
     fs::remove_file(fixture.get_tree_path()).unwrap();
     assert_eq!(fixture.prove_period(1).await, Ok(()));
 
+    fixture.wait_for_writes().await;
     fs::remove_dir_all(fixture.get_path("state")).unwrap();
     assert_eq!(fixture.prove_period(2).await, Ok(()));
     assert_eq!(fixture.prover.metrics.hashed_bytes.get(), 0);
-    fs::create_dir(fixture.get_path("state")).unwrap();
-    fixture.prover.restore_permits.add_permits(1);
+    fs::create_dir_all(fixture.get_path("state")).unwrap();
+    fixture.prover.rebuild_permits.add_permits(1);
     wait_until(|| fs::read(fixture.get_tree_path()).is_ok_and(|bytes| bytes == index)).await;
 }
 

@@ -4,9 +4,8 @@ use super::*;
 
 const WORKER_COUNT: usize = 32;
 
-/// Each task is its deadline.
 struct Fixture {
-    queue: FairQueue<Round>,
+    queue: FairQueue,
     next_sequence: u64,
 }
 
@@ -15,16 +14,18 @@ impl Fixture {
         Self { queue: FairQueue::default(), next_sequence: 0 }
     }
 
-    fn push_task(&mut self, path: &str, deadline_round: Round, duration_class: u32) -> Rank {
+    fn push_task(&mut self, path: &str, deadline_round: Round, duration_seconds: u64) -> Rank {
         self.next_sequence += 1;
-        let rank = Rank { deadline_round, duration_class, sequence: self.next_sequence };
-        self.queue.push_task(&Path::new(path).into(), rank, deadline_round);
+        let duration = Duration::from_secs(duration_seconds);
+        let rank = Rank { deadline_round, duration, sequence: self.next_sequence };
+        self.queue.push_task(&Path::new(path).into(), rank);
         rank
     }
 
     fn start_task(&mut self) -> Option<(Arc<Path>, Round)> {
-        let path = self.queue.get_next_path()?.clone();
-        self.queue.start_task(&path).map(|deadline_round| (path, deadline_round))
+        let (rank, path) = self.queue.get_next_task()?;
+        self.queue.start_task(&path, rank);
+        Some((path, rank.deadline_round))
     }
 
     /// Runs until hung tasks hold every worker, and returns the number of finished tasks.
@@ -66,10 +67,9 @@ fn hung_file_with_earlier_deadlines_blocks_no_other_and_its_queue_can_be_cancell
     fixture.push_task("/slots/intact", Round(9000), 0);
     assert_eq!(fixture.run_tasks(), 1);
 
-    let removed = ranks[..4999]
-        .iter()
-        .filter(|&&rank| fixture.queue.remove_task(Path::new("/slots/hung"), rank));
-    assert_eq!(removed.count(), 4999 - WORKER_COUNT);
+    for &rank in &ranks[WORKER_COUNT..4999] {
+        fixture.queue.remove_task(Path::new("/slots/hung"), rank);
+    }
     assert_eq!(fixture.start_task().unwrap().1, 4999);
     assert!(fixture.start_task().is_none());
 }

@@ -20,7 +20,7 @@ impl Scheduler {
     /// Records that a call on `path` has timed out. Its worker exits when the result is dropped.
     pub fn simulate_timeout(&self, path: &Arc<Path>) -> impl Sized + use<> {
         let mut state = self.state.lock();
-        state.record_call(path, MIN_TIMEOUT, Some(Instant::now()));
+        state.record_call(path, Duration::MAX, Some(Instant::now()));
         state.slow_paths[path].killed_workers.subscribe()
     }
 }
