@@ -313,6 +313,23 @@ fn backlog_of_responses_delays_no_earlier_proof() {
     assert!(list_missing_slots(&network, fetch_period(&agent) + 1).is_empty());
 }
 
+/// Each proof takes 1.6 s, so 64 workers need 75 s for the backlog. Without deadlines, the response
+/// would get its worker when no other job is queued.
+#[test]
+fn response_overtakes_a_backlog_of_proofs_with_a_later_deadline() {
+    let network = start_network_with(3001, 3000, ProofScheme::Token, |parameters| {
+        (parameters.period_rounds, parameters.response_window_rounds) = (36_000, 2400);
+        parameters.merkle_sample_count = 32;
+    });
+    index_files(&network);
+    network.directory.write_file("slow", "");
+    let agent = start_agent(&network);
+    wait_until(|| fetch_metric(&agent, "queued_disk_tasks") > 2000);
+    network.directory.run_command(&format!("{} --slot 2999 --no-wait", super::CHALLENGE_COMMAND));
+    wait_until(|| fetch_metric(&agent, "confirmed_responses_total") == 1);
+    assert!(fetch_metric(&agent, "queued_disk_tasks") > 500);
+}
+
 /// Set `FAULT` to `hang` or `slow`, `PROOF_SCHEME` to `merkle` or `token`, and `PERIOD_ROUNDS`.
 #[test]
 #[ignore = "takes 20 periods with 60,000 files"]
