@@ -72,10 +72,6 @@ pub use crate::walk::FoundFile;
 /// A hung disk delays the start or the exit by at most this long.
 const START_TIMEOUT: Duration = Duration::from_millis(500);
 const EXIT_TIMEOUT: Duration = Duration::from_secs(10);
-/// Receipts that may wait for the disk. Further ones are dropped, so that proving continues.
-const MAX_QUEUED_RECEIPTS: usize = 16_384;
-/// The same for certified receipts, each of which includes a submission.
-const MAX_QUEUED_CERTIFIED_RECEIPTS: usize = 2048;
 
 pub struct AgentConfig {
     pub provider: ProviderId,
@@ -118,12 +114,12 @@ pub async fn run_agent(
         Prover::start(scheduler, roots, &state_directory, get_parameters, metrics.clone())?;
 
     let open_log = |name, max_bytes| ReceiptLog::new(state_directory.join(name), max_bytes);
-    let (plain_sender, plain_writer) = open_log(RECEIPT_DIRECTORY, config.max_receipt_bytes)
-        .start_writer(MAX_QUEUED_RECEIPTS, &metrics);
-    let (certified_sender, certified_writer) =
+    let (plain, plain_writer) =
+        open_log(RECEIPT_DIRECTORY, config.max_receipt_bytes).start_writer(&metrics);
+    let (certified, certified_writer) =
         open_log(CERTIFIED_RECEIPT_DIRECTORY, config.max_certified_receipt_bytes)
-            .start_writer(MAX_QUEUED_CERTIFIED_RECEIPTS, &metrics);
-    let queues = ReceiptQueues { plain: plain_sender, certified: certified_sender };
+            .start_writer(&metrics);
+    let queues = ReceiptQueues { plain, certified };
 
     let observer = Arc::new(Observer::new(prover.clone(), queues, metrics.clone()));
     let account = AccountMonitor::new(client, provider, &state_directory, &observer, &metrics);

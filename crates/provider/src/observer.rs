@@ -9,12 +9,13 @@ use proofledger_types::api::Rejection;
 use proofledger_types::{
     CertifiedSubmission, Obligation, OwedSlot, Period, ProviderId, Receipt, Signature,
 };
-use tokio::sync::{Notify, mpsc::Sender};
+use tokio::sync::Notify;
 use tracing::{debug, error, info, warn};
 
 use crate::log_limit::LogLimit;
 use crate::metrics::Metrics;
 use crate::prover::Prover;
+use crate::receipts::ReceiptQueue;
 use crate::slashes::format_slots;
 
 /// A receipt is reported once per obligation, interleaved with those on other threads.
@@ -22,8 +23,8 @@ const RECENT_RECEIPT_COUNT: usize = 256;
 const RECENT_PERIOD_COUNT: usize = 64;
 
 pub struct ReceiptQueues {
-    pub plain: Sender<Arc<Receipt>>,
-    pub certified: Sender<CertifiedSubmission>,
+    pub plain: ReceiptQueue<Arc<Receipt>>,
+    pub certified: ReceiptQueue<CertifiedSubmission>,
 }
 
 pub struct Observer {
@@ -92,11 +93,11 @@ impl Observer {
         recent_receipts.push_front(receipt.signature);
         recent_receipts.truncate(RECENT_RECEIPT_COUNT);
         self.metrics.receipts.inc();
-        self.queue_receipt(|queues| queues.plain.try_send(receipt).is_ok());
+        self.queue_receipt(|queues| queues.plain.try_push(receipt));
     }
 
-    fn queue_receipt(&self, try_send: impl FnOnce(&ReceiptQueues) -> bool) {
-        if !self.receipt_queues.lock().as_ref().is_some_and(try_send) {
+    fn queue_receipt(&self, try_push: impl FnOnce(&ReceiptQueues) -> bool) {
+        if !self.receipt_queues.lock().as_ref().is_some_and(try_push) {
             self.metrics.lost_receipts.inc();
         }
     }
@@ -105,7 +106,7 @@ impl Observer {
 impl SessionObserver for Observer {
     fn handle_certified_receipt(&self, _provider: ProviderId, certified: &CertifiedSubmission) {
         self.metrics.certified_receipts.inc();
-        self.queue_receipt(|queues| queues.certified.try_send(certified.clone()).is_ok());
+        self.queue_receipt(|queues| queues.certified.try_push(certified.clone()));
     }
 
     fn handle_event(&self, _provider: ProviderId, event: SessionEvent) {

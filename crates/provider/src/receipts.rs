@@ -4,11 +4,14 @@ use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use borsh::BorshSerialize;
 use proofledger_types::{Obligation, Receipt};
 use serde::Serialize;
-use tokio::sync::mpsc::{self, Receiver, Sender};
+use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::{JoinHandle, spawn_blocking};
 
 use crate::metrics::Metrics;
@@ -18,6 +21,25 @@ pub const CERTIFIED_RECEIPT_DIRECTORY: &str = "certified-receipts-v1";
 /// The size limit is divided into this many segments.
 const SEGMENT_COUNT: u64 = 16;
 const MAX_RECEIPTS_PER_SYNC: usize = 256;
+/// The receipts of one log that may wait for the disk, by the size of their binary encoding.
+const MAX_QUEUED_BYTES: usize = 64 << 20;
+/// The memory of a queued receipt beyond that size.
+const RECEIPT_OVERHEAD_BYTES: usize = 256;
+
+pub struct ReceiptQueue<T> {
+    sender: UnboundedSender<(T, OwnedSemaphorePermit)>,
+    byte_permits: Arc<Semaphore>,
+}
+
+impl<T: BorshSerialize> ReceiptQueue<T> {
+    /// Returns false and drops `receipt` if the queue is full, so that proving continues.
+    pub fn try_push(&self, receipt: T) -> bool {
+        let byte_count = borsh::object_length(&receipt).expect("lengths fit in 32 bits");
+        let permit_count = (byte_count + RECEIPT_OVERHEAD_BYTES) as u32;
+        let permit = self.byte_permits.clone().try_acquire_many_owned(permit_count);
+        permit.is_ok_and(|permit| self.sender.send((receipt, permit)).is_ok())
+    }
+}
 
 pub struct ReceiptLog {
     directory: PathBuf,
@@ -31,33 +53,45 @@ impl ReceiptLog {
         Self { directory, max_bytes, segment: None }
     }
 
-    /// Returns a queue of `capacity` receipts, and the task that stores them until it closes.
+    /// Returns a queue, and the task that stores its receipts until it is dropped.
     pub fn start_writer<T: Serialize + Send + 'static>(
         self,
-        capacity: usize,
         metrics: &Metrics,
-    ) -> (Sender<T>, JoinHandle<()>) {
-        let ((sender, receiver), metrics) = (mpsc::channel(capacity), metrics.clone());
-        (sender, spawn_blocking(move || self.write_receipts(receiver, &metrics)))
+    ) -> (ReceiptQueue<T>, JoinHandle<()>) {
+        let ((sender, receiver), metrics) = (mpsc::unbounded_channel(), metrics.clone());
+        let queue = ReceiptQueue { sender, byte_permits: Semaphore::new(MAX_QUEUED_BYTES).into() };
+        (queue, spawn_blocking(move || self.write_receipts(receiver, &metrics)))
     }
 
     /// Blocks until `receiver` closes. A write error loses receipts, but does not stop proving.
-    fn write_receipts(mut self, mut receiver: Receiver<impl Serialize>, metrics: &Metrics) {
+    fn write_receipts(
+        mut self,
+        mut receiver: UnboundedReceiver<(impl Serialize, OwnedSemaphorePermit)>,
+        metrics: &Metrics,
+    ) {
         let message = format!("cannot store receipts in {}", self.directory.display());
         metrics.report_state_result(fs::create_dir_all(&self.directory).context(message.clone()));
-        let mut receipts = Vec::new();
-        while receiver.blocking_recv_many(&mut receipts, MAX_RECEIPTS_PER_SYNC) > 0 {
-            let result = self.append_receipts(&receipts);
-            metrics.lost_receipts.inc_by(if result.is_err() { receipts.len() as u64 } else { 0 });
-            metrics.report_state_result(result.with_context(|| message.clone()));
-            receipts.clear();
+        let mut queued = Vec::new();
+        while receiver.blocking_recv_many(&mut queued, MAX_RECEIPTS_PER_SYNC) > 0 {
+            let result = self.append_receipts(queued.iter().map(|(receipt, _)| receipt));
+            metrics.lost_receipts.inc_by(*result.as_ref().unwrap_or(&queued.len()) as u64);
+            metrics.report_state_result(result.map(drop).with_context(|| message.clone()));
+            queued.clear();
         }
     }
 
-    fn append_receipts(&mut self, receipts: &[impl Serialize]) -> io::Result<()> {
-        let mut lines = String::new();
+    /// Returns the number of receipts that were skipped because each alone exceeds `max_bytes`.
+    fn append_receipts(
+        &mut self,
+        receipts: impl IntoIterator<Item = impl Serialize>,
+    ) -> io::Result<usize> {
+        let (mut lines, mut skipped_count) = (String::new(), 0);
         for receipt in receipts {
-            let line = serde_json::to_string(receipt)? + "\n";
+            let line = serde_json::to_string(&receipt)? + "\n";
+            if line.len() as u64 > self.max_bytes {
+                skipped_count += 1;
+                continue;
+            }
             if !lines.is_empty()
                 && (lines.len() + line.len()) as u64 > self.max_bytes / SEGMENT_COUNT
             {
@@ -65,7 +99,7 @@ impl ReceiptLog {
             }
             lines += &line;
         }
-        self.append_lines(&lines)
+        self.append_lines(&lines).map(|()| skipped_count)
     }
 
     fn append_lines(&mut self, lines: &str) -> io::Result<()> {

@@ -7,7 +7,7 @@ use super::*;
 fn append_receipt(log: &mut ReceiptLog, challenge: u64) {
     let obligations = vec![Obligation::Response { challenge: ChallengeId(challenge) }];
     let receipt = Receipt { validator: ValidatorId(0), obligations, signature: Signature([0; 64]) };
-    log.append_receipts(&[receipt]).unwrap();
+    log.append_receipts([receipt]).unwrap();
 }
 
 fn count_receipts(directory: &TempDir, challenge: u64) -> usize {
@@ -33,10 +33,29 @@ fn oldest_receipts_are_deleted_at_the_size_limit() {
 fn burst_of_receipts_stays_within_the_size_limit() {
     let directory = TempDir::new().unwrap();
     let mut log = ReceiptLog::new(directory.path().into(), 16_000);
-    log.append_receipts(&vec!["x".repeat(500); MAX_RECEIPTS_PER_SYNC]).unwrap();
+    log.append_receipts(vec!["x".repeat(500); MAX_RECEIPTS_PER_SYNC]).unwrap();
     let segments = list_segments(&log.directory).unwrap();
     let total_bytes: u64 = segments.iter().map(|(_, path)| path.metadata().unwrap().len()).sum();
     assert!((8000..=16_000).contains(&total_bytes), "{total_bytes}");
+}
+
+#[test]
+fn receipt_above_the_size_limit_is_skipped_and_deletes_no_other() {
+    let directory = TempDir::new().unwrap();
+    let mut log = ReceiptLog::new(directory.path().join(RECEIPT_DIRECTORY), 16_000);
+    append_receipt(&mut log, 1);
+    assert_eq!(log.append_receipts(["x".repeat(16_000)]).unwrap(), 1);
+    assert_eq!(count_receipts(&directory, 1), 1);
+}
+
+#[test]
+fn queue_is_limited_in_bytes_until_the_writer_takes_a_receipt() {
+    let (sender, mut receiver) = mpsc::unbounded_channel();
+    let queue = ReceiptQueue { sender, byte_permits: Semaphore::new(MAX_QUEUED_BYTES).into() };
+    let push_receipt = || queue.try_push(vec![0u8; 1 << 20]);
+    assert_eq!((0..100).filter(|_| push_receipt()).count(), 63);
+    drop(receiver.try_recv().unwrap());
+    assert_eq!([push_receipt(), push_receipt()], [true, false]);
 }
 
 proptest! {

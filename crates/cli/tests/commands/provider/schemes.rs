@@ -3,6 +3,7 @@
 use std::fs;
 
 use proofledger_types::*;
+use rustix::process::Signal;
 
 use super::disks::assert_challenge_is_answered;
 use super::fetch_metric;
@@ -66,6 +67,26 @@ fn daemon_proves_real_files_under_compact_with_certified_receipts_by_default() {
     directory.write_file("slots-0/1", vec![0; generate_contents(1).len()]);
     agent.wait_for_output("slots-0/1: the file has digest");
     agent.wait_for_output("is certified as missing");
+}
+
+/// Each period yields about 3 MB of certified receipts.
+#[test]
+fn certified_receipts_stay_within_their_size_limit() {
+    let files = (0..200u32)
+        .map(|slot| (ProviderId(0), format!("slots-0/{slot}"), slot.to_le_bytes().repeat(1024)));
+    let network = Network::start_with_files(ProofScheme::Merkle, files, |config| {
+        config.parameters.period_rounds = 80
+    });
+    let mut agent = network.start_agent(0, "--max-certified-receipt-mib 1");
+    let directory = network.directory.get_path("state-0/certified-receipts-v1");
+    let list_segments = || fs::read_dir(&directory).into_iter().flatten().flatten();
+    wait_until(|| list_segments().any(|entry| entry.file_name() > *"0000000040.jsonl"));
+    assert!(agent.stop_with_signal(Signal::TERM).success());
+    let total_bytes: u64 = list_segments().map(|entry| entry.metadata().unwrap().len()).sum();
+    assert!((1 << 19..=1 << 20).contains(&total_bytes), "{total_bytes} bytes");
+    let receipts = read_certified_receipts(&network);
+    assert!(receipts.len() >= 8);
+    receipts.iter().for_each(|certified| certified.verify(network.devnet.chain()).unwrap());
 }
 
 #[test]
