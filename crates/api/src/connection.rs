@@ -37,6 +37,7 @@ use crate::isolation::{Authenticator, Connection};
 const READ_BYTES_PER_POLL: u64 = 16 << 10;
 /// Lower, so that a handshake includes few requests after its first one.
 const HANDSHAKE_READ_BYTES_PER_POLL: u64 = 512;
+const CLIENT_HELLO_BYTES_PER_POLL: u64 = 2 << 10;
 /// A handshake ends with the first request, or after this much traffic in both directions.
 const MAX_HANDSHAKE_BYTES: usize = 12 << 10;
 /// The task and the body reader of an open request, with a refusal as its response.
@@ -132,6 +133,7 @@ impl ConnectionContext {
         let poll_connection = |context: &mut Context| {
             let is_handshake = self.resources.get_handshake_client().is_some();
             socket.start_poll(match is_handshake {
+                true if self.resources.is_reading_client_hello() => CLIENT_HELLO_BYTES_PER_POLL,
                 true => HANDSHAKE_READ_BYTES_PER_POLL,
                 false => READ_BYTES_PER_POLL,
             });

@@ -13,7 +13,7 @@ mod sequencer_throttle;
 mod usage;
 mod work_queue;
 
-pub use authentication::Authenticator;
+pub use authentication::{Authenticator, read_handshake_credential};
 pub use client::Client;
 pub use cpu_scheduler::{CURRENT_CONNECTION, CpuScheduler};
 pub use resources::{Connection, Reservation, Resource, ResourceTable};

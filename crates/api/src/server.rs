@@ -15,14 +15,15 @@ use hyper_util::server::graceful::{GracefulShutdown, Watcher};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
-use tokio_rustls::TlsAcceptor;
+use tokio_rustls::LazyConfigAcceptor;
+use tokio_rustls::server::TlsStream;
 use tokio_util::either::Either;
 use tokio_util::io::InspectReader;
 use tokio_util::sync::CancellationToken;
 
 use crate::config::to_duration;
 use crate::connection::{ConnectionContext, Socket, accept_request};
-use crate::isolation::{Connection, CpuScheduler, ResourceTable};
+use crate::isolation::{Connection, CpuScheduler, ResourceTable, read_handshake_credential};
 use crate::tls::{ServerCertificate, serve_reloads};
 use crate::{Api, ApiConfig};
 
@@ -126,7 +127,7 @@ impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for Request
 struct Server {
     api: Arc<Api>,
     scheduler: Arc<CpuScheduler>,
-    tls: Option<TlsAcceptor>,
+    tls: Option<Arc<rustls::ServerConfig>>,
     config: ApiConfig,
     shutdown: CancellationToken,
 }
@@ -137,7 +138,7 @@ impl Server {
         let reloads = serve_reloads(certificate.clone(), api.tls_reload_requests.clone());
         let shutdown = CancellationToken::new();
         tokio::spawn(shutdown.clone().run_until_cancelled_owned(reloads));
-        let tls = certificate.map(ServerCertificate::build_acceptor);
+        let tls = certificate.map(ServerCertificate::build_config);
         let scheduler = Arc::new(CpuScheduler::new());
         let (api, config) = (Arc::new(api), config.clone());
         Ok(Self { api, scheduler, tls, config, shutdown })
@@ -182,6 +183,26 @@ impl Server {
         Ok(timeout(write_timeout, context.wait_for_acknowledgement(&socket)).await?)
     }
 
+    async fn accept_tls(
+        &self,
+        socket: Socket,
+        config: &Arc<rustls::ServerConfig>,
+        resources: &Connection,
+    ) -> io::Result<TlsStream<Socket>> {
+        let handshake = LazyConfigAcceptor::new(Default::default(), socket).await?;
+        let context = &self.api.state.context;
+        read_handshake_credential(
+            context,
+            resources,
+            handshake.client_hello().alpn().into_iter().flatten(),
+        );
+        // The key exchange must wait for its turn.
+        tokio::task::yield_now().await;
+        let limit_buffer =
+            |tls: &mut rustls::ServerConnection| tls.set_buffer_limit(Some(MAX_TLS_BUFFER_BYTES));
+        handshake.into_stream_with(config.clone(), limit_buffer).await
+    }
+
     async fn serve_http(
         &self,
         socket: Socket,
@@ -190,11 +211,9 @@ impl Server {
     ) -> Result<(), BoxError> {
         let stream = match &self.tls {
             None => Either::Left(socket),
-            Some(acceptor) => {
+            Some(config) => {
                 // Boxed, so that the task of a plain connection does not carry the TLS state.
-                let handshake = Box::pin(acceptor.accept_with(socket, |connection| {
-                    connection.set_buffer_limit(Some(MAX_TLS_BUFFER_BYTES));
-                }));
+                let handshake = Box::pin(self.accept_tls(socket, config, &context.resources));
                 let handshake_timeout = to_duration(self.config.header_timeout_ms);
                 Either::Right(Box::new(timeout(handshake_timeout, handshake).await??))
             }

@@ -14,7 +14,6 @@ use rustls::server::{ClientHello, ParsedCertificate, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
 use rustls::{CertificateError, RootCertStore};
 use tokio::sync::Notify;
-use tokio_rustls::TlsAcceptor;
 use tracing::{error, info, warn};
 
 use crate::TlsConfig;
@@ -36,14 +35,14 @@ impl ServerCertificate {
         Ok(Arc::new(Self { config: config.clone(), current: RwLock::new(key.into()) }))
     }
 
-    pub fn build_acceptor(self: Arc<Self>) -> TlsAcceptor {
+    pub fn build_config(self: Arc<Self>) -> Arc<rustls::ServerConfig> {
         let mut config = rustls::ServerConfig::builder_with_provider(default_provider().into())
             .with_safe_default_protocol_versions()
             .expect("the default provider supports the default versions")
             .with_no_client_auth()
             .with_cert_resolver(self);
         config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
-        Arc::new(config).into()
+        Arc::new(config)
     }
 
     fn reload_files(&self) -> io::Result<()> {

@@ -15,8 +15,9 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use crate::ClientError;
 use crate::certificates::VerifiedCache;
 use crate::challenge_batches::ChallengeQueues;
+use crate::connector::ConnectionSettings;
 use crate::credentials::Credentials;
-use crate::endpoint::{Endpoint, build_connector};
+use crate::endpoint::Endpoint;
 use crate::health::CheckHistory;
 use crate::policy::{Context, NetworkView, Route, START_TIME, Timing};
 use crate::session::{ChunkCache, MAX_ACCEPTANCE_THREADS, SessionLinks, SessionTimers};
@@ -165,14 +166,14 @@ impl Client {
         let view = NetworkView::new(chain.clone(), &mut rand::rng());
         let first_choice = config.first_choice;
         first_choice.map(|validator| check_member(&chain, validator)).transpose()?;
-        let connector = build_connector(&config)?;
+        let connection_settings = ConnectionSettings::new(&config)?;
         let credentials = Arc::new(Credentials::new(chain.clone()));
         let validators = chain.latest_epoch().committee().iter_validators();
         let links = validators.map(|index| Link {
             endpoint: Endpoint::new(
                 index,
                 &chain.get_addresses(index).api_url,
-                connector.clone(),
+                connection_settings.clone(),
                 credentials.clone(),
                 config.request_timeout,
             ),

@@ -62,6 +62,14 @@ impl Credentials {
         validators.entry(validator).or_default().urgent_count = keys.len().saturating_sub(1);
     }
 
+    /// Returns the handshake credential of a new connection to `validator`.
+    pub fn build_protocol_name(&self, validator: ValidatorIndex) -> Option<Vec<u8>> {
+        let (state, now) = (self.state.lock(), SystemTime::now());
+        let (&account, key) = state.keys.first()?;
+        let id = self.chain.latest_epoch().get_member(validator).id;
+        Some(Credential::sign_for_handshake(&self.chain, id, account, key, now).to_protocol_name())
+    }
+
     /// Returns the credential headers of the next request to `validator`.
     pub fn build_headers(&self, validator: ValidatorIndex) -> Vec<HeaderValue> {
         let State { keys, validators } = &mut *self.state.lock();

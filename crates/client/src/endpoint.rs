@@ -11,8 +11,7 @@ use http_body_util::{BodyExt, Full, Limited};
 use hyper::body::Incoming;
 use hyper::header::{ACCEPT, CONTENT_TYPE};
 use hyper::{Method, Request};
-use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
-use hyper_util::client::legacy::{Client as HttpClient, connect::HttpConnector};
+use hyper_util::client::legacy::Client as HttpClient;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use proofledger_types::api::{
     BINARY_CONTENT_TYPE, CREDENTIAL_HEADER, CertifiedResponse, ErrorBody, LoadTable, STALE_HEADER,
@@ -21,9 +20,9 @@ use proofledger_types::api::{
 use proofledger_types::{DecodeError, MAX_VALIDATORS, ValidatorIndex};
 use serde::de::DeserializeOwned;
 
+use crate::ClientError;
+use crate::connector::{ConnectionSettings, Connector};
 use crate::credentials::Credentials;
-use crate::tls::build_tls_config;
-use crate::{ClientConfig, ClientError};
 
 /// The longest list of open challenges in a certified status fits.
 /// Extends `request_timeout` for the evidence of sessions, which fail over by their own timers. Ending
@@ -33,20 +32,6 @@ const MAX_RESPONSE_BYTES: usize = 16 << 20;
 const MAX_ERROR_BYTES: usize = 8 << 10;
 const STREAM_WINDOW_BYTES: u32 = 2 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
-
-pub(crate) type Connector = HttpsConnector<HttpConnector>;
-
-pub(crate) fn build_connector(config: &ClientConfig) -> Result<Connector, ClientError> {
-    let tls = build_tls_config(config.root_certificate_pem.as_deref()).map_err(|error| {
-        ClientError::InvalidArgument(format!("root_certificate_pem is not valid: {error}"))
-    })?;
-    let mut tcp = HttpConnector::new();
-    tcp.enforce_http(false);
-    tcp.set_nodelay(true);
-    tcp.set_connect_timeout(Some(config.request_timeout));
-    let builder = HttpsConnectorBuilder::new().with_tls_config(tls);
-    Ok(builder.https_or_http().enable_http2().wrap_connector(tcp))
-}
 
 #[derive(Clone)]
 pub(crate) struct Endpoint {
@@ -63,7 +48,7 @@ impl Endpoint {
     pub fn new(
         validator: ValidatorIndex,
         api_url: &str,
-        connector: Connector,
+        settings: ConnectionSettings,
         credentials: Arc<Credentials>,
         request_timeout: Duration,
     ) -> Self {
@@ -74,7 +59,7 @@ impl Endpoint {
             .http2_initial_connection_window_size(CONNECTION_WINDOW_BYTES)
             .http2_keep_alive_interval(request_timeout)
             .http2_keep_alive_timeout(request_timeout)
-            .build(connector);
+            .build(Connector { settings, credentials: credentials.clone(), validator });
         Self {
             validator,
             base_url: api_url.trim_end_matches('/').into(),

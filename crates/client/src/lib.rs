@@ -12,6 +12,7 @@ mod batch_queue;
 mod certificates;
 mod challenge_batches;
 mod client;
+mod connector;
 mod credentials;
 mod customer;
 mod endpoint;

@@ -57,16 +57,18 @@ pub enum Domain {
     Receipt,
     Credential,
     Promise,
+    HandshakeCredential,
 }
 
 /// Returns the namespace of each [`Domain`], in declaration order.
-pub(crate) fn build_namespaces(chain_id: Digest) -> [Vec<u8>; 5] {
+pub(crate) fn build_namespaces(chain_id: Digest) -> [Vec<u8>; 6] {
     [
         "proofledger/v1/block",
         "proofledger/v1/submission",
         "proofledger/v1/receipt",
         "proofledger/v2/credential",
         "proofledger/v3/promise",
+        "proofledger/v3/handshake-credential",
     ]
     .map(|tag| [tag.as_bytes(), &chain_id.0].concat())
 }

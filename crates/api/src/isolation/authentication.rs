@@ -3,6 +3,7 @@
 use std::time::SystemTime;
 
 use axum::http::HeaderMap;
+use proofledger_types::Domain;
 use proofledger_types::api::{Account, CREDENTIAL_HEADER, Credential, MAX_CREDENTIALS_PER_REQUEST};
 
 use super::Connection;
@@ -43,7 +44,8 @@ impl Authenticator {
             let Some(credential) = Credential::from_header(header.as_bytes()) else { continue };
             let account = credential.account;
             if index == 0 {
-                let Some(weight) = find_weight(context, &credential, false) else {
+                let Some(weight) = find_weight(context, Domain::Credential, &credential, false)
+                else {
                     // A stranger's handshake must not cost more than one check.
                     if connection.get_handshake_client().is_some() {
                         self.check_count = MAX_CREDENTIALS_PER_REQUEST;
@@ -54,8 +56,12 @@ impl Authenticator {
                 self.accepted_header = header.as_bytes().to_vec();
             } else if connection.get_client().id.get_pool_index()
                 == ClientId::Account(account).get_pool_index()
-                && let Some(weight) =
-                    find_weight(context, &credential, connection.has_account(account))
+                && let Some(weight) = find_weight(
+                    context,
+                    Domain::Credential,
+                    &credential,
+                    connection.has_account(account),
+                )
             {
                 connection.add_account(account, weight);
             }
@@ -63,8 +69,25 @@ impl Authenticator {
     }
 }
 
+/// Checks the first handshake credential among the `protocol_names` of a TLS `ClientHello`.
+pub fn read_handshake_credential<'a>(
+    context: &ApiContext,
+    connection: &Connection,
+    mut protocol_names: impl Iterator<Item = &'a [u8]>,
+) {
+    let credential = protocol_names.find_map(Credential::from_protocol_name).filter(|credential| {
+        find_weight(context, Domain::HandshakeCredential, credential, false).is_some()
+    });
+    connection.end_client_hello(credential.map(|credential| credential.account));
+}
+
 /// Returns the weight of the account, if `is_verified` or if `credential` is valid.
-fn find_weight(context: &ApiContext, credential: &Credential, is_verified: bool) -> Option<u32> {
+fn find_weight(
+    context: &ApiContext,
+    domain: Domain,
+    credential: &Credential,
+    is_verified: bool,
+) -> Option<u32> {
     let (public_key, weight) = match credential.account {
         Account::Provider(provider) => {
             let account = context.ledger.read().get_provider(provider)?;
@@ -73,6 +96,7 @@ fn find_weight(context: &ApiContext, credential: &Credential, is_verified: bool)
         Account::Customer(customer) => (context.ledger.read().get_customer_key(customer)?, 1),
     };
     let validator = context.chain.latest_epoch().get_member(context.validator).id;
-    (is_verified || credential.is_valid(&context.chain, validator, public_key, SystemTime::now()))
-        .then_some(weight)
+    (is_verified
+        || credential.is_valid(domain, &context.chain, validator, public_key, SystemTime::now()))
+    .then_some(weight)
 }

@@ -23,6 +23,9 @@ pub enum ClientId {
     Account(Account),
     /// The connections of an address until their first request. It has only a share of CPU time.
     Handshakes(IpAddr),
+    /// The connections with a handshake credential, until their first request. Anyone who reads
+    /// that credential can replay it, so this client has nothing in common with the account.
+    AccountHandshakes(Account),
 }
 
 fn to_prefix(address: IpAddr) -> IpAddr {
@@ -47,7 +50,7 @@ impl ClientId {
             Self::Account(Account::Provider(_)) => 0,
             Self::Account(Account::Customer(_)) => 1,
             Self::Address(_) => 2,
-            Self::Handshakes(_) => 3,
+            Self::Handshakes(_) | Self::AccountHandshakes(_) => 3,
         }
     }
 }

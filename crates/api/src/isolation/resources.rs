@@ -6,6 +6,7 @@
 
 use std::net::IpAddr;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU8;
 use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
@@ -25,6 +26,10 @@ const CHARGE_HEADROOM_BYTES: usize = RESIDENT_BYTES_PER_BYTE * (6 << 20);
 /// The limits are on resident memory. Size classes, the heaps of other threads and partly used huge
 /// pages take more than the allocated bytes again (journal/client-isolation.md).
 const RESIDENT_BYTES_PER_BYTE: usize = 3;
+/// The connections that one account's handshake credential can protect at once.
+const MAX_ACCOUNT_HANDSHAKES: usize = 8;
+/// Enough for a TLS `ClientHello` in three packets.
+const MAX_CLIENT_HELLO_POLLS: u8 = 4;
 
 /// Something that a client holds for a while.
 #[derive(Clone, Copy, PartialEq)]
@@ -118,7 +123,10 @@ impl ResourceTable {
         let id = index.add_connection(client.clone(), closed.clone());
         self.enforce_all_limits(&mut index, &client);
         let handshakes = Some(index.get_client(ClientId::from_handshake_address(address))).into();
-        Arc::new(Connection { table: self.clone(), id, client: client.into(), handshakes, closed })
+        let hello_poll_count =
+            (MAX_CLIENT_HELLO_POLLS * u8::from(self.config.tls.is_some())).into();
+        let (table, client) = (self.clone(), client.into());
+        Arc::new(Connection { table, id, address, client, handshakes, hello_poll_count, closed })
     }
 
     /// Returns whether `amount` more of `resource` exceeds the limit of `client` plus `headroom`.
@@ -137,7 +145,10 @@ impl ResourceTable {
             }
             false => client.get_usage(resource),
         };
-        let (_, _, limit) = resource.get_limits(&self.config);
+        let limit = match (client.id, resource) {
+            (ClientId::AccountHandshakes(_), Resource::Connections) => MAX_ACCOUNT_HANDSHAKES,
+            _ => resource.get_limits(&self.config).2,
+        };
         usage + amount > limit.saturating_mul(client.count_accounts()).saturating_add(headroom)
     }
 
@@ -175,9 +186,13 @@ impl ResourceTable {
 pub struct Connection {
     table: Arc<ResourceTable>,
     pub(super) id: ConnectionId,
+    address: IpAddr,
     client: Mutex<Arc<Client>>,
     /// Pays for the CPU time until the first request, so that no request delays a credential.
     handshakes: Mutex<Option<Arc<Client>>>,
+    /// The remaining polls that may read a TLS `ClientHello` without waiting for a turn. In the
+    /// queue of its address, the connection could be displaced before its credential is read.
+    hello_poll_count: AtomicU8,
     /// Cancelling it ends every task of the connection.
     pub closed: CancellationToken,
 }
@@ -192,8 +207,36 @@ impl Connection {
         self.handshakes.lock().clone()
     }
 
+    pub fn is_reading_client_hello(&self) -> bool {
+        self.hello_poll_count.load(Relaxed) > 0
+    }
+
+    pub(super) fn count_client_hello_poll(&self) {
+        _ = self.hello_poll_count.fetch_update(Relaxed, Relaxed, |count| count.checked_sub(1));
+    }
+
+    /// With a handshake credential of `account`, the connection leaves its address's limits.
+    pub(super) fn end_client_hello(&self, account: Option<Account>) {
+        self.hello_poll_count.store(0, Relaxed);
+        if let Some(account) = account.filter(|_| self.get_handshake_client().is_some()) {
+            self.move_to_client(ClientId::AccountHandshakes(account));
+            *self.handshakes.lock() = Some(self.get_client());
+        }
+    }
+
     pub fn end_handshake(&self) {
         self.handshakes.lock().take();
+        if matches!(self.get_client().id, ClientId::AccountHandshakes(_)) {
+            self.move_to_client(ClientId::from_address(self.address));
+        }
+    }
+
+    fn move_to_client(&self, id: ClientId) {
+        let mut index = self.table.index.lock();
+        let client = index.get_client(id);
+        index.move_connection(self.id, &client);
+        self.table.enforce_all_limits(&mut index, &client);
+        *self.client.lock() = client;
     }
 
     /// Moves the connection, with all that it holds, to `account`.

@@ -1,15 +1,18 @@
 use std::sync::Arc;
+use std::time::SystemTime;
 
-use proofledger_types::api::{Page, SlotInfo};
+use proofledger_types::api::{Account, CREDENTIAL_HEADER, Credential, Page, SlotInfo};
+use proofledger_types::{ProviderId, ValidatorId};
 use rcgen::{CertifiedKey, KeyPair};
 use rustls::crypto::aws_lc_rs::default_provider;
 use tempfile::NamedTempFile;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 
 use crate::connection::{Connection, exchange_text, wait_until};
-use crate::node::TestNode;
+use crate::node::{SEED, TestNode};
 
 fn issue_certificate(pem_file: &NamedTempFile) -> CertifiedKey<KeyPair> {
     let identity = rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap();
@@ -17,19 +20,17 @@ fn issue_certificate(pem_file: &NamedTempFile) -> CertifiedKey<KeyPair> {
     identity
 }
 
-async fn start_tls_node() -> (TestNode, NamedTempFile, CertifiedKey<KeyPair>) {
+async fn start_tls_node(settings: &str) -> (TestNode, NamedTempFile, CertifiedKey<KeyPair>) {
     let pem_file = NamedTempFile::new().unwrap();
     let identity = issue_certificate(&pem_file);
-    let settings =
-        format!("tls = {{ certificate_file = {0:?}, key_file = {0:?} }}", pem_file.path());
+    let settings = format!(
+        "{settings}\ntls = {{ certificate_file = {0:?}, key_file = {0:?} }}",
+        pem_file.path()
+    );
     (TestNode::start(&settings).await, pem_file, identity)
 }
 
-async fn connect_tls(
-    node: &TestNode,
-    trusted: &CertifiedKey<KeyPair>,
-    protocol: &[u8],
-) -> std::io::Result<TlsStream<TcpStream>> {
+fn build_connector(trusted: &CertifiedKey<KeyPair>, protocols: Vec<Vec<u8>>) -> TlsConnector {
     let mut roots = rustls::RootCertStore::empty();
     roots.add(trusted.cert.der().clone()).unwrap();
     let mut config = rustls::ClientConfig::builder_with_provider(default_provider().into())
@@ -37,14 +38,83 @@ async fn connect_tls(
         .unwrap()
         .with_root_certificates(roots)
         .with_no_client_auth();
-    config.alpn_protocols = vec![protocol.to_vec()];
+    config.alpn_protocols = protocols;
+    Arc::new(config).into()
+}
+
+async fn connect_tls(
+    node: &TestNode,
+    trusted: &CertifiedKey<KeyPair>,
+    protocol: &[u8],
+) -> std::io::Result<TlsStream<TcpStream>> {
+    let (connector, stream) = (
+        build_connector(trusted, vec![protocol.to_vec()]),
+        TcpStream::connect(node.address).await.unwrap(),
+    );
+    connector.connect("localhost".try_into().unwrap(), stream).await
+}
+
+/// Returns a connection whose handshake offers `credential`, and that has sent no request.
+async fn offer_credential(
+    node: &TestNode,
+    trusted: &CertifiedKey<KeyPair>,
+    credential: Credential,
+) -> TlsStream<TcpStream> {
+    let connector =
+        build_connector(trusted, vec![b"http/1.1".to_vec(), credential.to_protocol_name()]);
     let stream = TcpStream::connect(node.address).await.unwrap();
-    TlsConnector::from(Arc::new(config)).connect("localhost".try_into().unwrap(), stream).await
+    connector.connect("localhost".try_into().unwrap(), stream).await.unwrap()
+}
+
+/// Returns the credentials of provider 0 for a handshake and for a request.
+fn sign_credentials(node: &TestNode) -> [Credential; 2] {
+    let key = SEED.derive_provider_seed(ProviderId(0)).to_signing_key();
+    let account = Account::Provider(ProviderId(0));
+    [Credential::sign_for_handshake, Credential::sign]
+        .map(|sign| sign(&node.chain, ValidatorId(0), account, &key, SystemTime::now()))
+}
+
+/// Returns the refusal of a stream, which names the client, or nothing if the connection is closed.
+async fn request_stream(mut stream: TlsStream<TcpStream>, credential: Credential) -> String {
+    let request = format!(
+        "GET /v1/slashes/stream HTTP/1.1\r\nconnection: close\r\n{CREDENTIAL_HEADER}: {}\r\n\r\n",
+        credential.to_header()
+    );
+    let mut response = String::new();
+    _ = stream.write_all(request.as_bytes()).await;
+    _ = stream.read_to_string(&mut response).await;
+    response
+}
+
+#[tokio::test]
+async fn a_handshake_credential_protects_a_few_handshakes_from_their_address_and_gives_no_share() {
+    let settings = "max_connections_per_client = 20\nmax_streams_per_client = 0";
+    let (node, _pem_file, identity) = start_tls_node(settings).await;
+    let [for_handshake, for_request] = sign_credentials(&node);
+    let replayed = offer_credential(&node, &identity, for_handshake).await;
+    let response = request_stream(replayed, for_handshake).await;
+    assert!(response.contains("client 127.0.0.1 exceeds"), "{response}");
+
+    let (mut streams, mut strangers) = (Vec::new(), Vec::new());
+    for credential in [for_request].into_iter().chain([for_handshake; 9]) {
+        streams.push(offer_credential(&node, &identity, credential).await);
+    }
+    for _ in 0..20 {
+        strangers.push(connect_tls(&node, &identity, b"h2").await.unwrap());
+    }
+    // The first has the wrong signature domain, and the second is the oldest of nine.
+    for stream in streams.drain(..2) {
+        assert_eq!(request_stream(stream, for_request).await, "");
+    }
+    for stream in streams {
+        let response = request_stream(stream, for_request).await;
+        assert!(response.contains("client provider 0 exceeds"), "{response}");
+    }
 }
 
 #[tokio::test]
 async fn a_reload_serves_the_new_certificate_and_keeps_open_connections() {
-    let (node, pem_file, initial) = start_tls_node().await;
+    let (node, pem_file, initial) = start_tls_node("").await;
     let connection = Connection::open(connect_tls(&node, &initial, b"h2").await.unwrap()).await;
     let renewed = issue_certificate(&pem_file);
     node.tls_reload_requests.notify_one();
@@ -54,7 +124,7 @@ async fn a_reload_serves_the_new_certificate_and_keeps_open_connections() {
 
 #[tokio::test]
 async fn tls_serves_both_http_versions() {
-    let (node, _pem_file, identity) = start_tls_node().await;
+    let (node, _pem_file, identity) = start_tls_node("").await;
     let connect = async |protocol: &[u8]| {
         let stream = connect_tls(&node, &identity, protocol).await.unwrap();
         assert_eq!(stream.get_ref().1.alpn_protocol(), Some(protocol));

@@ -1,11 +1,16 @@
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use proofledger_client::{ClientConfig, ClientError};
+use proofledger_types::api::Credential;
+use proofledger_types::{CustomerId, Domain, SlotId, ValidatorId};
 use rcgen::{
     BasicConstraints, Certificate, CertificateParams, DnType, IsCa, Issuer, KeyPair, date_time_ymd,
 };
 use rustls::pki_types::PrivateKeyDer;
+use rustls::server::{ClientHello, ResolvesServerCert};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
+use tokio::sync::mpsc;
 
 use crate::network::*;
 
@@ -92,4 +97,48 @@ async fn certificate_issued_by_a_trusted_root_is_accepted() {
     let parameters = CertificateParams::new([HOST.to_owned()]).unwrap();
     let certificate = parameters.signed_by(&key, &Issuer::new(root, root_key)).unwrap();
     query_server(&certificate, &key, Some(root_pem)).await.unwrap();
+}
+
+/// Sends the ALPN list of each handshake to a channel, and has no certificate.
+#[derive(Debug)]
+struct ProtocolRecorder(mpsc::UnboundedSender<Vec<Vec<u8>>>);
+
+impl ResolvesServerCert for ProtocolRecorder {
+    fn resolve(&self, hello: ClientHello) -> Option<Arc<CertifiedKey>> {
+        _ = self.0.send(hello.alpn()?.map(Vec::from).collect());
+        None
+    }
+}
+
+#[tokio::test]
+async fn a_handshake_offers_a_credential_that_no_request_can_show() {
+    let (sender, mut protocol_lists) = mpsc::unbounded_channel();
+    let provider = rustls::crypto::aws_lc_rs::default_provider();
+    let builder = rustls::ServerConfig::builder_with_provider(provider.into());
+    let builder = builder.with_safe_default_protocol_versions().unwrap().with_no_client_auth();
+    let tls = Arc::new(builder.with_cert_resolver(Arc::new(ProtocolRecorder(sender))));
+    let network =
+        Network::start_with_tls(Some(tls.into()), |request| request.answer_status(0)).await;
+    let client = network.create_client(ClientConfig::default());
+    let key = SEED.derive_customer_seed(CustomerId(0)).to_signing_key();
+    let receive_credential = async {
+        loop {
+            if let [http, name] = &protocol_lists.recv().await.unwrap()[..] {
+                assert_eq!(http, b"h2");
+                break Credential::from_protocol_name(name).unwrap();
+            }
+        }
+    };
+    let credential = tokio::select! {
+        biased;
+        credential = receive_credential => credential,
+        _ = client.file_challenge(CustomerId(0), &key, SlotId(0)) => panic!("no credential was offered"),
+    };
+    let is_valid = |domain| {
+        let now = SystemTime::now();
+        (0..4).any(|id| {
+            credential.is_valid(domain, &network.chain, ValidatorId(id), key.public_key(), now)
+        })
+    };
+    assert_eq!([Domain::HandshakeCredential, Domain::Credential].map(is_valid), [true, false]);
 }

@@ -10,6 +10,7 @@ use crate::{
 };
 
 pub const CREDENTIAL_HEADER: &str = "proofledger-credential";
+const PROTOCOL_NAME_PREFIX: &[u8] = b"proofledger-credential/";
 /// A gateway repeats the header, once for each account. A validator ignores further ones.
 pub const MAX_CREDENTIALS_PER_REQUEST: usize = 16;
 /// The largest difference between the time of a credential and the validator's clock.
@@ -56,14 +57,37 @@ impl Credential {
         key: &SigningKey,
         now: SystemTime,
     ) -> Self {
+        Self::sign_in_domain(Domain::Credential, chain, validator, account, key, now)
+    }
+
+    /// Signs for the clear text of a TLS handshake. A request cannot show the result.
+    pub fn sign_for_handshake(
+        chain: &Chain,
+        validator: ValidatorId,
+        account: Account,
+        key: &SigningKey,
+        now: SystemTime,
+    ) -> Self {
+        Self::sign_in_domain(Domain::HandshakeCredential, chain, validator, account, key, now)
+    }
+
+    fn sign_in_domain(
+        domain: Domain,
+        chain: &Chain,
+        validator: ValidatorId,
+        account: Account,
+        key: &SigningKey,
+        now: SystemTime,
+    ) -> Self {
         let unix_time_seconds = to_unix_seconds(now);
         let message = encode(&(validator, account, unix_time_seconds));
-        let signature = chain.identity().sign_message(Domain::Credential, key, &message);
+        let signature = chain.identity().sign_message(domain, key, &message);
         Self { account, unix_time_seconds, signature }
     }
 
     pub fn is_valid(
         &self,
+        domain: Domain,
         chain: &Chain,
         validator: ValidatorId,
         public_key: PublicKey,
@@ -73,7 +97,7 @@ impl Credential {
         let message = &encode(&(validator, account, unix_time_seconds));
         let signed = SignedMessage { public_key, message, signature };
         to_unix_seconds(now).abs_diff(unix_time_seconds) <= CREDENTIAL_LIFETIME.as_secs()
-            && chain.identity().verify_signature(Domain::Credential, &signed)
+            && chain.identity().verify_signature(domain, &signed)
     }
 
     pub fn to_header(&self) -> String {
@@ -82,5 +106,14 @@ impl Credential {
 
     pub fn from_header(header: &[u8]) -> Option<Self> {
         decode(&hex::decode(header).ok()?).ok()
+    }
+
+    /// Returns the entry for the ALPN list of a TLS handshake.
+    pub fn to_protocol_name(&self) -> Vec<u8> {
+        [PROTOCOL_NAME_PREFIX, self.to_header().as_bytes()].concat()
+    }
+
+    pub fn from_protocol_name(name: &[u8]) -> Option<Self> {
+        Self::from_header(name.strip_prefix(PROTOCOL_NAME_PREFIX)?)
     }
 }

@@ -1,0 +1,61 @@
+//! Opens the connections to one validator.
+
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use hyper::Uri;
+use hyper_rustls::HttpsConnector;
+use hyper_util::client::legacy::connect::HttpConnector;
+use proofledger_types::ValidatorIndex;
+use tower_service::Service;
+
+use crate::credentials::Credentials;
+use crate::tls::build_tls_config;
+use crate::{ClientConfig, ClientError};
+
+/// What the connections to all validators share.
+#[derive(Clone)]
+pub(crate) struct ConnectionSettings {
+    tcp: HttpConnector,
+    tls: Arc<rustls::ClientConfig>,
+}
+
+impl ConnectionSettings {
+    pub fn new(config: &ClientConfig) -> Result<Self, ClientError> {
+        let tls = build_tls_config(config.root_certificate_pem.as_deref()).map_err(|error| {
+            ClientError::InvalidArgument(format!("root_certificate_pem is not valid: {error}"))
+        })?;
+        let mut tcp = HttpConnector::new();
+        tcp.enforce_http(false);
+        tcp.set_nodelay(true);
+        tcp.set_connect_timeout(Some(config.request_timeout));
+        Ok(Self { tcp, tls: tls.into() })
+    }
+}
+
+/// Offers HTTP/2 and a fresh handshake credential in each TLS handshake.
+#[derive(Clone)]
+pub(crate) struct Connector {
+    pub settings: ConnectionSettings,
+    pub credentials: Arc<Credentials>,
+    pub validator: ValidatorIndex,
+}
+
+type LibraryConnector = HttpsConnector<HttpConnector>;
+
+impl Service<Uri> for Connector {
+    type Response = <LibraryConnector as Service<Uri>>::Response;
+    type Error = <LibraryConnector as Service<Uri>>::Error;
+    type Future = <LibraryConnector as Service<Uri>>::Future;
+
+    fn poll_ready(&mut self, context: &mut Context) -> Poll<Result<(), Self::Error>> {
+        self.settings.tcp.poll_ready(context).map_err(Into::into)
+    }
+
+    fn call(&mut self, uri: Uri) -> Self::Future {
+        let mut tls = rustls::ClientConfig::clone(&self.settings.tls);
+        tls.alpn_protocols = vec![b"h2".to_vec()];
+        tls.alpn_protocols.extend(self.credentials.build_protocol_name(self.validator));
+        LibraryConnector::from((self.settings.tcp.clone(), tls)).call(uri)
+    }
+}
