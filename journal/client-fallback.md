@@ -29,7 +29,15 @@ One run each of the same workload, at opt-level 1, with one core for the validat
 | Tables refute urgency, counted evidence goes last, and silence under saturation causes no copy | 90 | 83 | 2.6 |
 | Sessions wait 60 s | 81 | 83 | 1.4 |
 
-The three changes of the third row were measured only together.
+The three changes of the third row were measured only together. The merged code (6715d75) then ran each workload three times without the counters.
+All six runs passed, with exactly the expected slashes:
+
+| Workload | Sends per submission |
+| --- | --- |
+| 400,000 proofs in 5 s | 1.31, 1.92, 1.44 |
+| 320,000 proofs in 2 s, which used to time out | 1.65, 1.29, 1.56 |
+
+So half of the runs still miss the target of 1.5. We did not count the remaining sends by cause.
 
 ## Why each validator decides for itself
 
