@@ -1,6 +1,8 @@
 //! Measures the CPU time of the executor on a synthetic market, without that of the generator.
 //!
-//! `RAYON_NUM_THREADS=1 cargo run --release -p proofledger-bench --example measure_execution`
+//! `cargo run --release -p proofledger-bench --example measure_execution`
+//!
+//! The executor has one thread, named `executor`, which `perf report --comms` can select.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,6 +14,8 @@ use proofledger_types::testnet::TestnetSeed;
 use proofledger_types::*;
 use rand::prelude::*;
 use rand_distr::Zipf;
+use rayon::ThreadPoolBuilder;
+use rayon::prelude::*;
 use rustix::time::{ClockId, clock_gettime};
 
 #[global_allocator]
@@ -23,7 +27,7 @@ const CUSTOMER_COUNT: u32 = 2000;
 const SLOT_STRIDE: u64 = 2_654_435_761;
 
 /// The defaults are the production market in its stampede: 16,700 items per checkpoint.
-/// For tenfold, pass `--rounds 300 --challenges-per-commit 5000 --proof-sample-count 1`.
+/// `journal/tenfold.md` has the arguments for ten times that.
 #[derive(Parser)]
 struct Arguments {
     #[arg(long, default_value_t = 40_000)]
@@ -37,6 +41,9 @@ struct Arguments {
     challenges_per_commit: u32,
     #[arg(long, default_value_t = 1)]
     challenges_per_submission: u32,
+    /// The Zipf exponent of the challenged slots. With a lower one, fewer challenges share an opening.
+    #[arg(long, default_value_t = 1.0)]
+    challenge_exponent: f64,
     #[arg(long, default_value_t = 500)]
     fragments_per_commit: usize,
     /// Use `token` evidence instead of `compact`.
@@ -104,9 +111,8 @@ impl Generator {
     fn build_submissions(&mut self, round: Round, previous: &CommitOutput) -> Vec<Submission> {
         let (chain, slot_count) = (&self.chain, u64::from(self.arguments.slots));
         let count_proofs = |round: Round| round.0 * slot_count / self.arguments.rounds;
-        let mut submissions = Vec::new();
-        for index in (count_proofs(round - 1)..count_proofs(round)).filter(|index| index % 1000 > 0)
-        {
+        let indexes = (count_proofs(round - 1)..count_proofs(round)).into_par_iter();
+        let proofs = indexes.filter(|index| index % 1000 > 0).map(|index| {
             let slot = SlotId((index * SLOT_STRIDE % slot_count) as u32);
             let SlotRecord { provider, content } = self.registry.slots[slot.to_usize()];
             let obligation = Obligation::Proof { slot, period: 0 };
@@ -114,13 +120,15 @@ impl Generator {
             let evidence = self.files.build_evidence(slot, &statement);
             let proofs = vec![SlotProof { slot, evidence }];
             let body = SubmissionBody::Proofs { provider, period: 0, proofs };
-            submissions.push(body.sign(chain, &self.provider_keys[provider.to_usize()]));
-        }
+            body.sign(chain, &self.provider_keys[provider.to_usize()])
+        });
+        let mut submissions: Vec<_> = proofs.collect();
         let batch_size = self.arguments.challenges_per_submission;
         for offset in (0..self.arguments.challenges_per_commit).step_by(batch_size as usize) {
             let customer = CustomerId(self.rng.random_range(0..CUSTOMER_COUNT));
+            let Arguments { slots, challenge_exponent, .. } = self.arguments;
             let ranks =
-                (0..batch_size).map(|_| sample_zipf(&mut self.rng, self.arguments.slots, 1.0));
+                (0..batch_size).map(|_| sample_zipf(&mut self.rng, slots, challenge_exponent));
             let slots =
                 ranks.map(|rank| SlotId((u64::from(rank) * SLOT_STRIDE % slot_count) as u32));
             let body = SubmissionBody::Challenges {
@@ -131,14 +139,15 @@ impl Generator {
             };
             submissions.push(body.sign(chain, &self.customer_keys[customer.to_usize()]));
         }
-        for info in previous.new_challenges.iter().filter(|info| info.terms.challenge.0 % 1000 > 0)
-        {
+        let answered =
+            previous.new_challenges.par_iter().filter(|info| info.terms.challenge.0 % 1000 > 0);
+        submissions.par_extend(answered.map(|info| {
             let (provider, challenge) = (info.provider, info.terms.challenge);
             let statement = info.terms.to_statement(info.content, self.files.scheme());
             let evidence = self.files.build_evidence(info.terms.slot, &statement);
             let body = SubmissionBody::Response { provider, challenge, evidence };
-            submissions.push(body.sign(chain, &self.provider_keys[provider.to_usize()]));
-        }
+            body.sign(chain, &self.provider_keys[provider.to_usize()])
+        }));
         submissions.shuffle(&mut self.rng);
         submissions
     }
@@ -150,7 +159,7 @@ impl Generator {
             Arc::new(Fragment::new(FragmentBody { submissions, ..FragmentBody::default() }))
         };
         let group_size = submissions.len().div_ceil(self.arguments.fragments_per_commit).max(1);
-        submissions.chunks(group_size).map(build_fragment).collect()
+        submissions.par_chunks(group_size).map(build_fragment).collect()
     }
 
     fn build_header(&self, round: Round, previous: &CommitOutput) -> Vec<u8> {
@@ -174,9 +183,9 @@ fn sample_zipf(rng: &mut StdRng, count: u32, exponent: f64) -> u32 {
     Zipf::new(count.into(), exponent).unwrap().sample(rng) as u32 - 1
 }
 
-/// Returns the CPU time of all threads, which excludes the time spent waiting for a core.
+/// Returns the CPU time of this thread, which excludes the time spent waiting for a core.
 fn time_call<T>(call: impl FnOnce() -> T) -> (T, Duration) {
-    let read_clock = || Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap();
+    let read_clock = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
     let start = read_clock();
     (call(), read_clock() - start)
 }
@@ -199,6 +208,8 @@ fn run_period(generator: &mut Generator, executor: &mut Executor) -> Option<(Che
     let (mut total_time, mut item_count) = (Duration::ZERO, 0);
     let mut durations: [Vec<Duration>; 4] = Default::default();
     let known_ignored = (!generator.arguments.verify_signatures).then_some(&[][..]);
+    let pool_builder = ThreadPoolBuilder::new().num_threads(1).thread_name(|_| "executor".into());
+    let pool = pool_builder.build().unwrap();
     for round in 1..=generator.arguments.rounds {
         let submissions = generator.build_submissions(Round(round), &output);
         let header = generator.build_header(Round(round), &output);
@@ -216,8 +227,9 @@ fn run_period(generator: &mut Generator, executor: &mut Executor) -> Option<(Che
             is_saturated: false,
         };
         let duration;
-        (output, duration) =
-            time_call(|| executor.execute_commit(&commit, known_ignored, Vec::new).unwrap());
+        (output, duration) = pool.install(|| {
+            time_call(|| executor.execute_commit(&commit, known_ignored, Vec::new).unwrap())
+        });
         assert!(output.ignored_blocks.is_empty());
         let [plain, checkpoints, snapshots, closes] = &mut durations;
         match output.records.last().map(|record| &record.checkpoint) {
@@ -263,6 +275,7 @@ fn main() {
                 .unwrap()
         });
         println!("installed a snapshot of {} bytes in {duration:.2?}", bytes.len());
+        println!("its checkpoint has the digest {}", checkpoint.compute_digest());
         let providers = (0..generator.arguments.providers).map(ProviderId);
         let (count, duration) =
             time_call(|| providers.filter_map(|id| view.prove_status(id)).count());
