@@ -66,7 +66,7 @@ define_limits! {
 
     /// The unevaluated fragments that a validator holds, which the authors share equally. Each
     /// author's share is at least two fragments of the largest size.
-    receive_window_bytes: 1..=128 << 20,
+    receive_window_bytes: 1..=256 << 20,
     /// The fragments of one author that a validator holds. An honest author has at most about 2,000.
     held_fragments: 64..=4096,
 

@@ -2,8 +2,9 @@
 
 use proofledger_types::Epoch;
 
-/// A window that is completely spent reopens in this many minimum round intervals.
-const REOPENING_INTERVALS: f64 = 11.0;
+/// A window that is completely spent reopens in this many minimum round intervals. With the default
+/// limits, all windows together reopen at the rate of a gigabit link.
+const REOPENING_INTERVALS: f64 = 22.0;
 
 /// Returns the size of each author's window.
 pub(crate) fn get_window_bytes(epoch: &Epoch) -> usize {
