@@ -188,6 +188,11 @@ impl ProtocolConfig {
             limits,
         }
     }
+
+    /// Returns how far above a fragment's `round` a leader can be and still order it.
+    pub fn get_fragment_expiry_rounds(&self) -> u64 {
+        2 * self.payload_lifetime_rounds
+    }
 }
 
 impl Default for ProtocolConfig {

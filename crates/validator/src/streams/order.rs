@@ -9,8 +9,8 @@ use std::collections::{BTreeMap, HashMap, btree_map};
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_consensus::{Block, Commit};
 use proofledger_types::{
-    Bitmap, Committee, Digest, Epoch, FormatVersion, FragmentRef, QueueDelay, Round, Stake,
-    StreamHeader, ValidatorIndex,
+    Bitmap, Committee, Digest, Epoch, FormatVersion, FragmentRef, ProtocolConfig, QueueDelay,
+    Round, Stake, StreamHeader, ValidatorIndex,
 };
 
 use super::decode_stream_header;
@@ -111,7 +111,7 @@ impl PayloadOrder {
         self.settled_round
     }
 
-    /// Returns the leader round that ordered `digest`, for `2 * payload_lifetime_rounds` after it.
+    /// Returns the leader round that ordered `digest`, for `get_fragment_expiry_rounds` after it.
     pub fn get_ordering_round(&self, digest: &Digest) -> Option<Round> {
         self.ordering_rounds.get(digest).copied()
     }
@@ -136,7 +136,7 @@ impl PayloadOrder {
         self.add_votes(epoch, commit, &headers);
         self.leader_round = commit.leader().round();
         let lists = self.order_entries(epoch.committee());
-        self.remove_expired(epoch.config().payload_lifetime_rounds);
+        self.remove_expired(epoch.config());
         self.update_settled_round(epoch.committee());
         OrderedPayload { lists, is_saturated: self.is_saturated(epoch.committee()) }
     }
@@ -220,13 +220,13 @@ impl PayloadOrder {
         lists
     }
 
-    /// A fragment can be listed for `lifetime_rounds`, and its list can then collect votes for as
-    /// long. So no list that contains a forgotten digest can reach a quorum.
-    fn remove_expired(&mut self, lifetime_rounds: u64) {
-        let first_round = self.leader_round.saturating_sub(lifetime_rounds);
+    /// A fragment can be listed for `payload_lifetime_rounds`, and its list can then collect votes
+    /// for as long. So no list that contains a forgotten digest can reach a quorum.
+    fn remove_expired(&mut self, config: &ProtocolConfig) {
+        let first_round = self.leader_round.saturating_sub(config.payload_lifetime_rounds);
         self.entries = self.entries.split_off(&(first_round, ValidatorIndex(0)));
         while let Some(digests) = self.ordered_digests.first_entry()
-            && *digests.key() + 2 * lifetime_rounds < self.leader_round
+            && *digests.key() + config.get_fragment_expiry_rounds() < self.leader_round
         {
             digests.remove().iter().for_each(|digest| _ = self.ordering_rounds.remove(digest));
         }

@@ -203,10 +203,12 @@ impl Sender {
     /// Retries the batches of the fragments that can no longer be listed or ordered. Every later
     /// own block is above `passed_round`.
     fn expire_fragments<Ticket>(&mut self, passed_round: Round, mempool: &mut Mempool<Ticket>) {
-        let lifetime_rounds = self.epoch.config().payload_lifetime_rounds;
+        let config = self.epoch.config();
         let is_expired = |_: &u64, own: &mut OwnFragment| match own.listed_round {
-            None => passed_round >= own.fragment.round + lifetime_rounds,
-            Some(_) => self.evaluated_round > own.fragment.round + 2 * lifetime_rounds,
+            None => passed_round >= own.fragment.round + config.payload_lifetime_rounds,
+            Some(_) => {
+                self.evaluated_round > own.fragment.round + config.get_fragment_expiry_rounds()
+            }
         };
         for (_, own) in self.fragments.extract_if(.., is_expired) {
             let (round, listed_round) = (own.fragment.round, own.listed_round);

@@ -80,8 +80,8 @@ impl Witness {
         order: &PayloadOrder,
         store: &impl Store,
     ) -> StoreResult<()> {
-        let lifetime_rounds = self.epoch.config().payload_lifetime_rounds;
-        let min_round = self.leader_round.saturating_sub(2 * lifetime_rounds);
+        let expiry_rounds = self.epoch.config().get_fragment_expiry_rounds();
+        let min_round = self.leader_round.saturating_sub(expiry_rounds);
         store.scan_stream_fragments(min_round, |LoggedFragment { fragment, is_promised }| {
             if is_promised && fragment.due_round > order.settled_round() {
                 self.promises.open_promise(&fragment);
@@ -153,7 +153,7 @@ impl Witness {
     }
 
     fn is_expired(&self, round: Round) -> bool {
-        self.leader_round > round.saturating_add(2 * self.epoch.config().payload_lifetime_rounds)
+        self.leader_round > round.saturating_add(self.epoch.config().get_fragment_expiry_rounds())
     }
 
     fn is_needed(&self, fragment: &Fragment) -> bool {
@@ -164,7 +164,7 @@ impl Witness {
 
     fn hold_fragment(&mut self, fragment: Arc<Fragment>) {
         let author = &mut self.authors[fragment.author.to_usize()];
-        author.window.hold_bytes(fragment.reference().byte_count as usize);
+        author.window.hold_bytes(fragment.count_bytes());
         author.held_count += 1;
         self.expiry_index.entry(fragment.round).or_default().push(fragment.digest());
         self.held.insert(fragment.digest(), fragment);
@@ -174,7 +174,7 @@ impl Witness {
     fn release_fragment(&mut self, digest: &Digest) -> bool {
         let Some(fragment) = self.held.remove(digest) else { return false };
         let author = &mut self.authors[fragment.author.to_usize()];
-        author.window.release_bytes(fragment.reference().byte_count as usize);
+        author.window.release_bytes(fragment.count_bytes());
         author.held_count -= 1;
         true
     }
