@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use macro_rules_attribute::apply;
 
-use crate::merkle::{MerkleTree, hash_leaf_bytes};
+use crate::merkle::{MerkleTree, hash_leaves};
 use crate::{Bitmap, Digest, EpochIndex, FormatVersion, Limits, QueueDelay, Round, ValidatorIndex};
 
 /// Everything in a fragment except its submissions, to which it commits. Promises sign its digest.
@@ -71,7 +71,7 @@ impl FragmentBody {
     }
 
     pub fn build_tree(&self) -> MerkleTree {
-        MerkleTree::new(self.submissions.iter().map(|bytes| hash_leaf_bytes(bytes)).collect())
+        MerkleTree::new(hash_leaves(&self.submissions))
     }
 
     /// Returns the header, given the result of [`Self::build_tree`].

@@ -3,8 +3,8 @@
 use std::iter::successors;
 use std::ops::Range;
 
-use blake3::IncrementCounter;
-use blake3::platform::{Platform, words_from_le_bytes_32};
+use blake3::platform::{Platform, le_bytes_from_words_32, words_from_le_bytes_32};
+use blake3::{BLOCK_LEN, CHUNK_LEN, IncrementCounter};
 use borsh::BorshSerialize;
 
 use crate::{Digest, encode};
@@ -12,9 +12,67 @@ use crate::{Digest, encode};
 const LEAF_KEY: &[u8; 32] = b"proofledger/v1/merkle-tree/leaf.";
 const NODE_KEY: &[u8; 32] = b"proofledger/v1/merkle-tree/node.";
 
+// The flags of a compression, from the BLAKE3 specification.
+const CHUNK_START: u8 = 1;
+const CHUNK_END: u8 = 2;
+const ROOT: u8 = 8;
+const KEYED_HASH: u8 = 16;
+
 /// Returns the digest of the leaf whose canonical encoding is `bytes`.
 pub fn hash_leaf_bytes(bytes: &[u8]) -> Digest {
     blake3::keyed_hash(LEAF_KEY, bytes).into()
+}
+
+/// Returns [`hash_leaf_bytes`] of each of `encodings`. Those of one BLAKE3 chunk with the same number
+/// of blocks share SIMD compressions, except for their last block, whose length varies.
+pub fn hash_leaves(encodings: &[impl AsRef<[u8]>]) -> Vec<Digest> {
+    let mut digests = vec![Digest::default(); encodings.len()];
+    // By the number of blocks before the last.
+    let mut groups: [Vec<(&[u8], &mut Digest)>; CHUNK_LEN / BLOCK_LEN] = Default::default();
+    for (bytes, digest) in encodings.iter().map(AsRef::as_ref).zip(&mut digests) {
+        match bytes.len().saturating_sub(1) / BLOCK_LEN {
+            block_count if (1..groups.len()).contains(&block_count) => {
+                groups[block_count].push((bytes, digest));
+            }
+            _ => *digest = hash_leaf_bytes(bytes),
+        }
+    }
+    // `hash_many` takes the length as a constant.
+    macro_rules! hash_groups {
+        ($($count:literal)*) => { $(hash_leaf_group::<{ $count * BLOCK_LEN }>(&mut groups[$count]);)* };
+    }
+    hash_groups!(1 2 3 4 5 6 7 8 9 10 11 12 13 14 15);
+    digests
+}
+
+/// Writes the digests of leaves that have one last block after `PREFIX_BYTES`.
+fn hash_leaf_group<const PREFIX_BYTES: usize>(group: &mut [(&[u8], &mut Digest)]) {
+    let prefixes: Vec<&[u8; PREFIX_BYTES]> =
+        group.iter().map(|(bytes, _)| bytes.first_chunk().expect("the leaf is longer")).collect();
+    if prefixes.is_empty() {
+        return;
+    }
+    let (platform, key) = (Platform::detect(), words_from_le_bytes_32(LEAF_KEY));
+    let mut chaining_values = vec![[0; 32]; group.len()];
+    let output = chaining_values.as_flattened_mut();
+    platform.hash_many(
+        &prefixes,
+        &key,
+        0,
+        IncrementCounter::No,
+        KEYED_HASH,
+        CHUNK_START,
+        0,
+        output,
+    );
+    for ((bytes, digest), chaining_value) in group.iter_mut().zip(&chaining_values) {
+        let (suffix, mut block) = (&bytes[PREFIX_BYTES..], [0; BLOCK_LEN]);
+        block[..suffix.len()].copy_from_slice(suffix);
+        let (mut words, flags) =
+            (words_from_le_bytes_32(chaining_value), CHUNK_END | ROOT | KEYED_HASH);
+        platform.compress_in_place(&mut words, &block, suffix.len() as u8, 0, flags);
+        digest.0 = le_bytes_from_words_32(&words);
+    }
 }
 
 pub fn hash_leaf(value: &impl BorshSerialize) -> Digest {
@@ -88,9 +146,20 @@ fn iter_lower_levels(leaf_count: usize) -> impl Iterator<Item = Range<usize>> + 
 /// Writes the keyed BLAKE3 hash of each of `blocks` to `digests`. Up to 16 blocks share one SIMD
 /// compression.
 pub(crate) fn hash_blocks(key: &[u8; 32], blocks: &[[u8; 64]], digests: &mut [[u8; 32]]) {
-    /// `CHUNK_START | CHUNK_END | ROOT | KEYED_HASH` in the BLAKE3 specification.
-    const FLAGS: u8 = 1 | 2 | 8 | 16;
+    const FLAGS: u8 = CHUNK_START | CHUNK_END | ROOT | KEYED_HASH;
     let blocks: Vec<&[u8; 64]> = blocks.iter().collect();
     let (key, output) = (words_from_le_bytes_32(key), digests.as_flattened_mut());
     Platform::detect().hash_many(&blocks, &key, 0, IncrementCounter::No, FLAGS, 0, 0, output);
+}
+
+#[test]
+fn batched_leaves_equal_single_ones_at_every_length() {
+    let bytes: Vec<u8> = (0..3 * CHUNK_LEN).map(|index| (index * 7 % 251) as u8).collect();
+    let encodings: Vec<_> = (0..=CHUNK_LEN + 70).map(|length| &bytes[length..2 * length]).collect();
+    // The steps give groups that fill the SIMD lanes, and groups that leave a remainder.
+    for step in [1, 3, 13, 50] {
+        let encodings: Vec<_> = encodings.iter().copied().step_by(step).collect();
+        let expected: Vec<_> = encodings.iter().copied().map(hash_leaf_bytes).collect();
+        assert_eq!(hash_leaves(&encodings), expected, "step {step}");
+    }
 }
