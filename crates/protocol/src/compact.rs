@@ -62,17 +62,24 @@ pub fn compute_salt(file_digest: Digest, size_bytes: u64) -> Salt {
 fn build_block(salt: &Salt, level: u32, index: u64, payload: &[u8; 32]) -> [u8; 64] {
     let mut block = [0; 64];
     block[..16].copy_from_slice(salt);
-    block[16..24].copy_from_slice(&u64::from(level).to_le_bytes());
-    block[24..32].copy_from_slice(&index.to_le_bytes());
-    block[32..].copy_from_slice(payload);
+    write_position(&mut block, level, index).as_flattened_mut().copy_from_slice(payload);
     block
 }
 
-/// Returns the nodes that `blocks` hash to. There are at most [`LANE_COUNT`].
-fn hash_nodes(blocks: &[[u8; 64]]) -> impl Iterator<Item = Node> + use<> {
-    let (mut digests, block_count) = ([[0; 32]; LANE_COUNT], blocks.len());
-    hash_blocks(NODE_KEY, blocks, &mut digests);
-    (0..block_count).map(move |lane| *digests[lane].first_chunk().expect("a digest has 32 bytes"))
+/// Sets the `level` and the `index` of a `block`, and returns the two halves of its payload.
+fn write_position(block: &mut [u8; 64], level: u32, index: u64) -> &mut [Node] {
+    block[16..24].copy_from_slice(&u64::from(level).to_le_bytes());
+    block[24..32].copy_from_slice(&index.to_le_bytes());
+    block[32..].as_chunks_mut().0
+}
+
+/// Returns the nodes that `blocks` hash to. `digests` is scratch space.
+fn hash_nodes<'a>(
+    blocks: &[[u8; 64]],
+    digests: &'a mut [[u8; 32]; LANE_COUNT],
+) -> impl Iterator<Item = Node> + use<'a> {
+    hash_blocks(NODE_KEY, blocks, digests);
+    digests[..blocks.len()].iter().map(|digest| *digest.first_chunk().expect("it has 32 bytes"))
 }
 
 /// What the tree of one file derives from the whole file. The mask key is as secret as the file.
@@ -155,13 +162,13 @@ impl FileKeys {
 
     fn hash_payloads(&self, level: u32, first_index: u64, payloads: &[[u8; 32]]) -> NodeRange {
         let mut nodes = Vec::with_capacity(payloads.len() + 1);
-        let mut blocks = [[0; 64]; LANE_COUNT];
+        let (mut blocks, mut digests) = ([[0; 64]; LANE_COUNT], [[0; 32]; LANE_COUNT]);
         for group in payloads.chunks(LANE_COUNT) {
             let indexes = first_index + nodes.len() as u64..;
             for ((block, payload), index) in blocks.iter_mut().zip(group).zip(indexes) {
                 *block = build_block(&self.salt, level, index, payload);
             }
-            nodes.extend(hash_nodes(&blocks[..group.len()]));
+            nodes.extend(hash_nodes(&blocks[..group.len()], &mut digests));
         }
         NodeRange { level, first_index, nodes }
     }

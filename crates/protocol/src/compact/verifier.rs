@@ -2,7 +2,10 @@
 
 use std::cmp::Reverse;
 
-use super::{LANE_COUNT, LEAF_BYTES, Node, Salt, build_block, compute_opening_bytes, hash_nodes};
+use super::{
+    LANE_COUNT, LEAF_BYTES, Node, Salt, build_block, compute_opening_bytes, hash_nodes,
+    write_position,
+};
 use crate::SlotContent;
 
 /// One opening that awaits verification.
@@ -66,9 +69,9 @@ impl<'a> OpeningVerifier<'a> {
         for (block, lane) in blocks.iter_mut().zip(&self.lanes) {
             *block = build_block(&lane.salt, 0, lane.leaf_index, lane.leaf);
         }
-        let mut level = 0;
+        let (mut level, mut digests) = (0, [[0; 32]; LANE_COUNT]);
         while !self.lanes.is_empty() {
-            let nodes = hash_nodes(&blocks[..self.lanes.len()]);
+            let nodes = hash_nodes(&blocks[..self.lanes.len()], &mut digests);
             for ((node, block), lane) in nodes.zip(&mut blocks).zip(&self.lanes) {
                 let Some(&sibling) = lane.siblings.get(level as usize) else {
                     self.results[lane.claim_index] &= node == lane.root;
@@ -76,10 +79,10 @@ impl<'a> OpeningVerifier<'a> {
                 };
                 // The side is an array index, because a branch on it would be unpredictable.
                 let index = lane.leaf_index >> level;
-                let mut children = [sibling; 2];
+                // The children go straight into the block: reading them back would stall the CPU.
+                let children = write_position(block, level + 1, index / 2);
                 children[index as usize % 2] = node;
-                let payload = &children.as_flattened().as_chunks().0[0];
-                *block = build_block(&lane.salt, level + 1, index / 2, payload);
+                children[1 - index as usize % 2] = sibling;
             }
             level += 1;
             while self.lanes.pop_if(|lane| lane.siblings.len() < level as usize).is_some() {}
