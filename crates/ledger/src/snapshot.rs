@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use borsh::BorshDeserialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_types::{
     Amount, Checkpoint, CheckpointIndex, DecodeError, Digest, Epoch, ProviderId, Registry,
     SnapshotSummary, decode, encode,
@@ -54,7 +54,11 @@ pub fn encode_snapshot(ledger: &Ledger, log: &CheckpointLog, consensus_state: &[
     let has_extension = ledger.accepts_upgrades();
     let uses_streams = ledger.epoch.config().uses_streams;
     let header = HEADERS[usize::from(has_extension) + usize::from(uses_streams)];
-    let mut bytes = encode(&(header, consensus_state, log, &ledger.state, changed_collateral));
+    // A buffer that doubles would copy the snapshot, and touch twice its size in new memory.
+    let mut bytes = Vec::with_capacity(estimate_bytes(ledger) + consensus_state.len());
+    (header, consensus_state, log, &ledger.state, changed_collateral)
+        .serialize(&mut bytes)
+        .expect("a Vec accepts every write");
     match has_extension {
         true => encode_extension(&ledger.state, &mut bytes),
         false => debug_assert!(is_extension_empty(&ledger.state)),
@@ -63,6 +67,11 @@ pub fn encode_snapshot(ledger: &Ledger, log: &CheckpointLog, consensus_state: &[
         bytes.extend(encode(&StreamExtension::new(&ledger.state)));
     }
     bytes
+}
+
+/// Returns the size of the largest parts of a snapshot: the challenges and two bitmaps of slots.
+fn estimate_bytes(ledger: &Ledger) -> usize {
+    ledger.state.challenges.estimate_bytes() + ledger.state.market.count_slots() as usize / 4
 }
 
 /// Returns the format version of a snapshot, and the bytes after its header.

@@ -11,6 +11,8 @@ use super::{ChallengeBatch, ChallengeQueue, Member};
 
 /// Starts the current format. Version 1 has the number of challenges there, which is far lower.
 const FORMAT_MARKER: u32 = u32::MAX;
+/// A member, an opening of its own and a request.
+const MAX_CHALLENGE_BYTES: usize = 9 + 55 + 24;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct ChallengeV1 {
@@ -37,8 +39,16 @@ impl BorshSerialize for ChallengeQueue {
         if !self.needs_current_format {
             return self.write_version_1(writer);
         }
-        (FORMAT_MARKER, members, first_id, closed_end, batches, openings, requests)
-            .serialize(writer)
+        (FORMAT_MARKER, members, first_id, closed_end, batches, openings).serialize(writer)?;
+        (requests.len() as u32).serialize(writer)?;
+        // These are the bytes of Borsh's encoding of a map, which sorts references and is slower.
+        requests.iter().try_for_each(|(expiry_round, requests)| {
+            let mut entries: Vec<_> = requests.iter().map(|(&key, &id)| (key, id)).collect();
+            entries.sort_unstable_by_key(|&((customer, slot, nonce), _)| {
+                u128::from(customer.0) << 96 | u128::from(slot.0) << 64 | u128::from(nonce)
+            });
+            (expiry_round, entries).serialize(writer)
+        })
     }
 }
 
@@ -66,6 +76,11 @@ pub struct ChallengeTimes {
 }
 
 impl ChallengeQueue {
+    /// Returns about an upper bound on the length of the encoding.
+    pub fn estimate_bytes(&self) -> usize {
+        self.members.len() * MAX_CHALLENGE_BYTES
+    }
+
     pub fn export_times(&self) -> ChallengeTimes {
         ChallengeTimes {
             seeded_rounds: self.openings.list_seeded_rounds(),
