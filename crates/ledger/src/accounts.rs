@@ -32,7 +32,7 @@ pub struct Account {
 /// The owner of a slot, and the index of the slot in the owner's `owed_slots`.
 #[derive(Clone, Copy)]
 pub struct Placement {
-    owner: ProviderId,
+    pub owner: ProviderId,
     owed_index: u32,
 }
 
@@ -112,6 +112,10 @@ impl Accounts {
     pub fn take_changed(&mut self) -> ChangedProviders {
         let cleared = vec![0; self.changed.len()];
         std::mem::replace(&mut self.changed, cleared)
+    }
+
+    pub fn is_proved(&self, Placement { owner, owed_index }: Placement) -> bool {
+        self.accounts[owner.to_usize()].proved.contains(owed_index as usize)
     }
 
     /// Records the first counted proof for the slot with this placement.

@@ -6,6 +6,7 @@ mod encoding;
 mod openings;
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::hint::black_box;
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -164,6 +165,12 @@ impl ChallengeQueue {
             is_closed: id < self.closed_end,
             remaining_rounds: batch.remaining_rounds,
         })
+    }
+
+    /// Loads the opening of `id` into the cache and returns its target, if `id` is retained.
+    pub fn prefetch_opening(&self, id: ChallengeId) -> Option<Target> {
+        let member = self.members.get(id.0.checked_sub(self.first_id.0)? as usize)?;
+        Some(black_box(*self.openings.get_state(member.opening)).target)
     }
 
     /// `id` must be retained.

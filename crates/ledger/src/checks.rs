@@ -1,6 +1,5 @@
 //! The validity of items. Admission and execution share these rules.
 
-use std::hint::black_box;
 use std::sync::Arc;
 
 use proofledger_types::api::{ItemResult, Rejection};
@@ -122,7 +121,7 @@ impl Ledger {
         bodies: impl IntoIterator<Item = &'a SubmissionBody, IntoIter: Clone>,
     ) -> PendingChecks<'a> {
         let (bodies, mut pending) = (bodies.into_iter(), self.create_pending_checks());
-        bodies.clone().for_each(|body| self.prefetch_slots(body));
+        bodies.clone().for_each(|body| self.prefetch_checks(body));
         for body in bodies {
             (0..body.count_items()).for_each(|index| self.append_check(&mut pending, body, index));
         }
@@ -191,29 +190,6 @@ impl Ledger {
             self.get_signer_key(body).ok_or(Rejection::UnknownSigner).map(Some)
         } else {
             require(body.is_self_authenticating(), Rejection::InvalidSignature).map(|()| None)
-        }
-    }
-
-    /// Loads the slot records that `body` names into the cache. In a loop that does nothing else,
-    /// the misses of successive submissions overlap.
-    pub fn prefetch_slots(&self, body: &SubmissionBody) {
-        let registry = &self.state.market.registry;
-        let load_owner = |slot| _ = black_box(self.accounts.get_owner(slot));
-        let load_record =
-            |slot: SlotId| _ = black_box(registry.slots.get(slot.to_usize()).copied());
-        match *body {
-            SubmissionBody::Proofs { ref proofs, .. } => {
-                for proof in proofs {
-                    load_owner(proof.slot);
-                    load_record(proof.slot);
-                    black_box(self.state.open_period.proved.contains(proof.slot.to_usize()));
-                }
-            }
-            SubmissionBody::Challenge { slot, .. } => load_owner(slot),
-            SubmissionBody::Challenges { ref slots, .. } => {
-                slots.iter().copied().for_each(load_owner)
-            }
-            _ => {}
         }
     }
 

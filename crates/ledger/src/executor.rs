@@ -12,6 +12,7 @@ use proofledger_types::{
 use crate::checkpoint_log::CheckpointLog;
 use crate::parallel::map_items;
 use crate::payload::{ParsedPayload, parse_block, parse_fragment};
+use crate::prefetch::PREFETCH_GROUP_SIZE;
 use crate::signatures::{BlockSignatures, verify_blocks};
 use crate::snapshot::{decode_snapshot, encode_snapshot, summarize_snapshot};
 use crate::{Divergence, Ledger, SharedLedger, SnapshotError, StatusView};
@@ -259,10 +260,13 @@ impl Executor {
         let seeded =
             ledger.apply_commit(commit, payloads.iter().flatten(), self.log.certified_index());
         let ledger = RwLockWriteGuard::downgrade(ledger);
-        seeded
-            .into_iter()
-            .map(|id| ledger.get_challenge(id).expect("a new challenge is retained"))
-            .collect()
+        let describe = |&id| ledger.get_challenge(id).expect("a new challenge is retained");
+        let mut challenges = Vec::with_capacity(seeded.len());
+        for group in seeded.chunks(PREFETCH_GROUP_SIZE) {
+            group.iter().for_each(|&id| ledger.prefetch_challenge(id));
+            challenges.extend(group.iter().map(describe));
+        }
+        challenges
     }
 
     fn emit_checkpoints(

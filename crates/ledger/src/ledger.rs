@@ -17,6 +17,7 @@ use crate::market::Market;
 use crate::overload::{Balance, CountedEvidence, Overload};
 use crate::payload::{Item, ParsedPayload};
 use crate::period::PeriodState;
+use crate::prefetch::PREFETCH_GROUP_SIZE;
 use crate::seed_chain::{SeedChain, SeedSchedule};
 use crate::slashing::{PendingMisses, Slasher};
 use crate::upgrades::Upgrades;
@@ -134,7 +135,10 @@ impl Ledger {
             evidence.has_delayed_response |=
                 payload.is_delayed && payload.items.iter().any(is_new_response);
             let previous_count = self.accounts.proved_count();
-            payload.items.iter().for_each(|item| self.apply_item(item));
+            for group in payload.items.chunks(PREFETCH_GROUP_SIZE) {
+                group.iter().for_each(|item| self.prefetch_changes(item));
+                group.iter().for_each(|item| self.apply_item(item));
+            }
             let added_count = self.accounts.proved_count() - previous_count;
             evidence.proof_count += u64::from(added_count);
             evidence.has_delayed_proof |= payload.is_delayed && added_count > 0;

@@ -23,6 +23,7 @@ mod overload;
 mod parallel;
 mod payload;
 mod period;
+mod prefetch;
 mod queries;
 mod seed_chain;
 mod signatures;

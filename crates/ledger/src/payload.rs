@@ -12,9 +12,8 @@ use proofledger_types::{
 
 use crate::Ledger;
 use crate::accounts::Placement;
+use crate::prefetch::{PREFETCH_GROUP_SIZE, prefetch_fragment};
 
-/// Submissions are checked in groups whose bodies and slot records fit in the L1 cache.
-const CHECK_GROUP_SIZE: usize = 64;
 /// The encoded size of a submission with one `token` proof.
 const TYPICAL_SUBMISSION_BYTES: usize = 114;
 
@@ -107,6 +106,7 @@ pub fn parse_fragment<'a>(
     fragment: &'a Fragment,
     is_replay: bool,
 ) -> Option<ParsedPayload<'a>> {
+    prefetch_fragment(fragment);
     let submissions = fragment.submissions.iter().map(|bytes| {
         let mut unread = &bytes[..];
         let (body, message) = read_body(&mut unread)?;
@@ -156,7 +156,7 @@ fn parse_submissions<'a>(
 ) -> Option<ParsedPayload<'a>> {
     let mut items = Vec::with_capacity(capacity);
     let mut signatures = Vec::with_capacity(if is_replay { 0 } else { capacity });
-    let mut bodies = Vec::with_capacity(capacity.min(CHECK_GROUP_SIZE));
+    let mut bodies = Vec::with_capacity(capacity.min(PREFETCH_GROUP_SIZE));
     let mut check_group = |bodies: &mut Vec<SubmissionBody>| {
         append_items(ledger, bodies, &mut items);
         bodies.clear();
@@ -173,7 +173,7 @@ fn parse_submissions<'a>(
             signatures.push(SignedMessage { public_key, message, signature });
         }
         bodies.push(body);
-        if bodies.len() == CHECK_GROUP_SIZE {
+        if bodies.len() == PREFETCH_GROUP_SIZE {
             check_group(&mut bodies);
         }
     }
@@ -183,7 +183,7 @@ fn parse_submissions<'a>(
 
 /// Appends the items of `bodies` that can count, in order. Their evidence is verified in one batch.
 fn append_items(ledger: &Ledger, bodies: &[SubmissionBody], items: &mut Vec<Item>) {
-    bodies.iter().for_each(|body| ledger.prefetch_slots(body));
+    bodies.iter().for_each(|body| ledger.prefetch_checks(body));
     let (mut candidates, mut claims) = (Vec::with_capacity(bodies.len()), Vec::new());
     for body in bodies {
         for item_index in 0..body.count_items() {

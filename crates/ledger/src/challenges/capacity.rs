@@ -1,8 +1,8 @@
 //! Divides the memory for challenges among the customers.
 
-use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 
+use foldhash::HashMap;
 use proofledger_types::CustomerId;
 
 /// The fraction of the limit, as a divisor, that is reserved in equal shares.

@@ -1,9 +1,10 @@
 //! Openings: which challenges share one, when it is seeded, and which ones a provider owes.
 
 use std::collections::hash_map::Entry;
-use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use foldhash::HashMap;
 use proofledger_types::{ChallengeId, Digest, Opening, Period, ProviderId, Round, SlotId};
 
 use crate::accounts::Accounts;
@@ -20,7 +21,7 @@ pub struct Target {
     pub provider: ProviderId,
 }
 
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub struct OpeningState {
     pub target: Target,
     pub summary: Opening,
@@ -162,7 +163,7 @@ impl Openings {
         let next_number = self.get_next_number();
         let interval = self.intervals.entry(end_round).or_insert_with(|| Interval {
             first_challenge: id,
-            openings: HashMap::new(),
+            openings: HashMap::default(),
             due_reveal_count: None,
         });
         let number = *interval.openings.entry(target).or_insert(next_number);
@@ -221,14 +222,18 @@ impl Openings {
     ) -> Vec<ChallengeId> {
         let mut numbers = std::mem::take(&mut self.due_numbers);
         numbers.sort_unstable_by_key(|number| number.wrapping_sub(self.first_number));
-        let mut first_challenges = Vec::with_capacity(numbers.len());
-        for (number, sequence) in numbers.into_iter().zip(self.seeded_count..) {
+        let sequences = self.seeded_count..;
+        let seed_opening = |(number, sequence)| {
             let OpeningState { target, summary, .. } = self.edit_state(number);
             summary.sequence = Some(sequence);
-            let (provider, first_challenge) = (target.provider, summary.first_challenge);
-            self.seeded.insert((provider, sequence), first_challenge);
-            first_challenges.push(first_challenge);
-        }
+            ((target.provider, sequence), summary.first_challenge)
+        };
+        // Without the insertions in this loop, its cache misses overlap.
+        let mut entries: Vec<_> = numbers.into_iter().zip(sequences).map(seed_opening).collect();
+        let first_challenges: Vec<_> = entries.iter().map(|&(_, id)| id).collect();
+        // Successive insertions then follow the same path through the tree.
+        entries.sort_unstable_by_key(|&((provider, _), _)| provider);
+        self.seeded.extend(entries);
         if !first_challenges.is_empty() {
             self.seeded_count += first_challenges.len() as u64;
             self.seeds.push_back(SeedRange {
