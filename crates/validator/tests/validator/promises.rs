@@ -328,14 +328,16 @@ fn window_bounds_what_an_author_sends_and_reopens_after_the_expiry() {
         let answer = cluster.send_fragment(0, &body);
         answer.limit_offset - answer.synced_offset
     };
+    let expected_count = Limits::default().receive_window_bytes / 6 / MAX_SUBMIT_BYTES;
+    let sent_count = expected_count as u32 + 8;
     let free_bytes: Vec<_> =
-        (0..50).map(|index| send_large_fragment(&mut cluster, index)).collect();
+        (0..sent_count).map(|index| send_large_fragment(&mut cluster, index)).collect();
     let mut held_count = 0;
     cluster.get_validator(0).storage.scan_stream_fragments(Round(0), |_| held_count += 1).unwrap();
-    assert_eq!(held_count, (128 << 20) / 6 / MAX_SUBMIT_BYTES);
+    assert_eq!(held_count, expected_count);
     assert!(free_bytes[held_count - 1..].iter().all(|&count| count < MAX_SUBMIT_BYTES as u64));
     cluster.run_until_round(ROUND + 110);
-    assert_eq!(send_large_fragment(&mut cluster, 50), free_bytes[0]);
+    assert_eq!(send_large_fragment(&mut cluster, sent_count), free_bytes[0]);
 }
 
 /// In memory, an empty submission takes eight times what the window charges for it.
