@@ -56,7 +56,15 @@ struct OwnFragment {
     recipients: Option<StakeTally>,
     synced: StakeTally,
     listable_at: Duration,
+    /// The round of the first block that listed it.
     listed_round: Option<Round>,
+    is_relisted: bool,
+}
+
+impl OwnFragment {
+    fn is_stalled(&self, evaluated_round: Round) -> bool {
+        self.listed_round.is_some_and(|round| round + STALL_ROUNDS <= evaluated_round)
+    }
 }
 
 /// A connected witness.
@@ -108,8 +116,7 @@ impl Sender {
 
     /// Returns whether the network has failed to order a listed own fragment for a while.
     pub fn is_stalled(&self) -> bool {
-        let mut listed_rounds = self.fragments.values().filter_map(|own| own.listed_round);
-        listed_rounds.any(|round| round + STALL_ROUNDS <= self.evaluated_round)
+        self.fragments.values().any(|own| own.is_stalled(self.evaluated_round))
     }
 
     /// Opens fragments for the next batches. Returns the messages to send, distant peers first.
@@ -197,7 +204,24 @@ impl Sender {
             own.listed_round = Some(block_round);
             own.fragment.reference()
         };
-        listable.take(MAX_LISTED_FRAGMENTS).map(list_fragment).collect()
+        let list: Vec<_> = listable.take(MAX_LISTED_FRAGMENTS).map(list_fragment).collect();
+        if list.is_empty() { self.take_stalled(block_round) } else { list }
+    }
+
+    /// Lists the stalled fragments once more, because their block may never be committed. They share
+    /// no list with a new fragment: a witness that has since evaluated one cannot vote for the list.
+    fn take_stalled(&mut self, block_round: Round) -> Vec<FragmentRef> {
+        let lifetime_rounds = self.epoch.config().payload_lifetime_rounds;
+        let stalled = self.fragments.values_mut().filter(|own| {
+            own.is_stalled(self.evaluated_round)
+                && !own.is_relisted
+                && block_round <= own.fragment.round + lifetime_rounds
+        });
+        let relist_fragment = |own: &mut OwnFragment| {
+            own.is_relisted = true;
+            own.fragment.reference()
+        };
+        stalled.take(MAX_LISTED_FRAGMENTS).map(relist_fragment).collect()
     }
 
     /// Retries the batches of the fragments that can no longer be listed or ordered. Every later
@@ -303,6 +327,7 @@ impl Sender {
             synced: StakeTally::new(epoch.committee()),
             listable_at: Duration::MAX,
             listed_round: None,
+            is_relisted: false,
         });
         own.batch_ids.extend(batch_ids);
     }

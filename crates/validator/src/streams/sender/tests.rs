@@ -339,6 +339,24 @@ fn unordered_fragment_stalls_the_author_and_is_retried_alone_without_a_promise()
 }
 
 #[test]
+fn stalled_fragment_is_listed_once_more_apart_from_new_ones() {
+    let mut network = Network::start();
+    let (_, first) = network.send_proof(0);
+    network.promise_all(0..4);
+    assert_eq!(network.take_list(2), [first.reference()]);
+    network.evaluate_commit(17, &[]);
+    assert_eq!(network.take_list(19), []);
+    let (_, second) = network.send_proof(1);
+    network.promise_all(0..4);
+    network.evaluate_commit(18, &[]);
+    let lists = [20, 21, 22].map(|block_round| network.take_list(block_round));
+    assert_eq!(lists, [vec![second.reference()], vec![first.reference()], vec![]]);
+    assert!(network.sender.is_stalled());
+    network.evaluate_commit(23, &[first]);
+    assert!(!network.sender.is_stalled());
+}
+
+#[test]
 fn retries_lead_by_more_and_more_rounds() {
     let mut network = Network::start();
     let (_, mut fragment) = network.send_proof(0);
