@@ -13,6 +13,9 @@ const PRIOR_BYTES: f64 = 8192.0;
 const PRIOR_SECONDS: f64 = 0.02;
 /// The most waits for verification of which the median is taken.
 const MAX_WAIT_COUNT: usize = 63;
+/// The most waiting that one recent new item can explain. A signer can wait behind its own useless
+/// requests at no cost, but it has only so many obligations.
+const MAX_WAIT_PER_NEW_ITEM: Duration = Duration::from_millis(4);
 
 struct VerificationWait {
     signer: Signer,
@@ -25,6 +28,8 @@ pub(super) struct DelayMeter {
     /// The decayed sums of the bytes and the seconds of the intervals that had a backlog.
     busy_bytes: f64,
     busy_seconds: f64,
+    /// The decayed number of the items of evidence that were new at their admission.
+    new_item_count: f64,
     is_busy: bool,
     updated_at: Duration,
     /// When a batch last left the queue, or no evidence was queued.
@@ -40,7 +45,14 @@ impl DelayMeter {
         self.delay
     }
 
-    pub fn record_verification(&mut self, now: Duration, signer: Signer, duration: Duration) {
+    pub fn record_verification(
+        &mut self,
+        now: Duration,
+        signer: Signer,
+        duration: Duration,
+        new_item_count: usize,
+    ) {
+        self.new_item_count += new_item_count as f64;
         self.verification_waits.retain(|wait| wait.signer != signer);
         if self.verification_waits.len() == MAX_WAIT_COUNT {
             self.verification_waits.pop_front();
@@ -60,6 +72,7 @@ impl DelayMeter {
         let interval = now.saturating_sub(std::mem::replace(&mut self.updated_at, now));
         let decay = (-interval.div_duration_f64(MEMORY)).exp();
         (self.busy_bytes, self.busy_seconds) = (decay * self.busy_bytes, decay * self.busy_seconds);
+        self.new_item_count *= decay;
         // The interval in which a backlog begins was not busy, and the one in which it ends was.
         let was_busy = std::mem::replace(&mut self.is_busy, has_backlog);
         if was_busy || has_backlog {
@@ -73,7 +86,9 @@ impl DelayMeter {
         }
         let byte_rate = (PRIOR_BYTES + self.busy_bytes) / (PRIOR_SECONDS + self.busy_seconds);
         let service_time = Duration::from_secs_f64(evidence_bytes as f64 / byte_rate);
-        self.delay = service_time.max(now - self.progressed_at) + self.find_median_wait(now);
+        let max_wait = MAX_WAIT_PER_NEW_ITEM.mul_f64(self.new_item_count);
+        let verification_wait = self.find_median_wait(now).min(max_wait);
+        self.delay = service_time.max(now - self.progressed_at) + verification_wait;
     }
 
     fn find_median_wait(&mut self, now: Duration) -> Duration {

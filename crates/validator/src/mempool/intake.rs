@@ -72,7 +72,8 @@ impl<Ticket> Mempool<Ticket> {
         }
         self.rations.record_bytes(batch.signer, 0, byte_count - useful_bytes);
         if batch.is_evidence {
-            self.delay_meter.record_verification(now, batch.signer, batch.verification_wait);
+            let wait = batch.verification_wait;
+            self.delay_meter.record_verification(now, batch.signer, wait, new_changes.len());
         }
         self.holders.extend(new_changes.into_iter().map(|change| (change, self.next_id)));
         let awaited_ids = list_awaited_ids(&holder_ids);

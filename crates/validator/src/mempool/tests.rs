@@ -345,7 +345,7 @@ fn wait_for_verification_is_the_median_over_signers() {
     let mut meter = DelayMeter::default();
     let mut measure_delay = |now, provider, wait_ms| {
         let signer = Signer::Provider(ProviderId(provider));
-        meter.record_verification(now, signer, Duration::from_millis(wait_ms));
+        meter.record_verification(now, signer, Duration::from_millis(wait_ms), 100);
         meter.record_service(now, 0, false, 0);
         meter.delay().as_millis()
     };
@@ -353,6 +353,20 @@ fn wait_for_verification_is_the_median_over_signers() {
     assert_eq!([(); 9].map(|()| measure_delay(Duration::ZERO, 1, 900)), [5; 9]);
     assert_eq!(measure_delay(Duration::ZERO, 2, 400), 400);
     assert_eq!(measure_delay(Duration::from_secs(1), 0, 7), 7);
+}
+
+#[test]
+fn waits_for_verification_saturate_only_with_many_new_items() {
+    let measure_delay = |items_per_request| {
+        let (mut meter, signer) = (DelayMeter::default(), Signer::Provider(ProviderId(0)));
+        for now in (0..100).map(|index| index * Duration::from_millis(100)) {
+            meter.record_verification(now, signer, Duration::from_secs(1), items_per_request);
+            meter.record_service(now, 0, false, 0);
+        }
+        meter.delay()
+    };
+    assert!(measure_delay(7) < QueueDelay::SATURATED.to_duration());
+    assert_eq!(measure_delay(30), Duration::from_secs(1));
 }
 
 mod inline {
