@@ -4,7 +4,7 @@
 //! every body frame leaves the HTTP library for reserved memory, or is dropped. What the library and
 //! the kernel still hold is then charged. So no buffer can grow while a handler waits.
 
-mod header_block;
+mod frame_tracker;
 mod request;
 mod response;
 mod socket;
@@ -25,7 +25,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
-use self::header_block::HeaderBlockTracker;
+use self::frame_tracker::{FrameCounts, FrameTracker};
 pub use self::request::accept_request;
 pub use self::response::{ResponseGuard, attach_guard};
 use self::socket::NEGLIGIBLE_KERNEL_BYTES;
@@ -62,15 +62,13 @@ type RequestId = u64;
 struct RequestTable {
     next_id: RequestId,
     open_count: usize,
-    /// Also counts the finished requests whose last frame may be waiting for the socket.
+    /// Also counts the finished or refused streams whose last frame may be waiting for the socket.
     held_count: usize,
     peak_held_count: usize,
-    /// The body frames of the current poll.
-    frame_count: usize,
     peak_frame_count: usize,
     /// The number of unwritten chunks of each response that has any, and its last progress.
     unwritten: HashMap<RequestId, (usize, Instant)>,
-    /// Since then, every poll has left input in the socket.
+    /// Since then, every poll has read all that it may.
     backlogged_since: Option<Instant>,
 }
 
@@ -80,9 +78,10 @@ pub struct ReceivedAt(pub Instant);
 
 impl RequestTable {
     /// Returns the memory of the requests, beside their reservations.
-    fn finish_poll(&mut self, is_write_blocked: bool) -> usize {
+    fn finish_poll(&mut self, frames: FrameCounts, is_write_blocked: bool) -> usize {
+        self.held_count = self.open_count.max(self.held_count + frames.headers);
         self.peak_held_count = self.peak_held_count.max(self.held_count);
-        self.peak_frame_count = self.peak_frame_count.max(std::mem::take(&mut self.frame_count));
+        self.peak_frame_count = self.peak_frame_count.max(frames.data);
         if !is_write_blocked {
             self.held_count = self.open_count;
         }
@@ -98,7 +97,7 @@ pub struct ConnectionContext {
     /// Not shared within a client, so that a stalled connection delays only itself.
     pub page_permits: Arc<Semaphore>,
     pub shutdown: CancellationToken,
-    pub header_block: Mutex<HeaderBlockTracker>,
+    pub frames: Mutex<FrameTracker>,
     authenticator: Mutex<Authenticator>,
     requests: Arc<Mutex<RequestTable>>,
     body_readers: Mutex<FuturesUnordered<BoxFuture<'static, ()>>>,
@@ -107,12 +106,12 @@ pub struct ConnectionContext {
 impl ConnectionContext {
     pub fn new(resources: Arc<Connection>, shutdown: CancellationToken) -> Arc<Self> {
         let page_permits = Semaphore::new(MAX_ACTIVE_PAGES).into();
-        let (header_block, authenticator, requests, body_readers) = Default::default();
+        let (frames, authenticator, requests, body_readers) = Default::default();
         Arc::new(Self {
             resources,
             page_permits,
             shutdown,
-            header_block,
+            frames,
             authenticator,
             requests,
             body_readers,
@@ -159,13 +158,13 @@ impl ConnectionContext {
                     self.resources.end_handshake();
                 }
             }
-            let request_bytes = requests.finish_poll(activity.is_write_blocked);
-            let is_backlogged = !activity.is_awaiting_input && !activity.is_write_blocked;
+            let request_bytes =
+                requests.finish_poll(self.frames.lock().take_counts(), activity.is_write_blocked);
+            let is_backlogged = activity.has_reached_input_limit && !activity.is_write_blocked;
             requests.backlogged_since =
                 is_backlogged.then(|| requests.backlogged_since.unwrap_or(now));
             drop(requests);
-            let header_bytes =
-                HEADER_BLOCK_BYTES * usize::from(self.header_block.lock().is_incomplete());
+            let header_bytes = HEADER_BLOCK_BYTES * usize::from(self.frames.lock().is_incomplete());
             let byte_count =
                 (kernel_bytes + request_bytes + header_bytes).saturating_sub(INCLUDED_BYTES);
             if std::mem::replace(&mut charged_bytes, byte_count) != byte_count {
@@ -220,7 +219,6 @@ impl OpenRequest {
         let mut requests = table.lock();
         requests.next_id += 1;
         requests.open_count += 1;
-        requests.held_count += 1;
         Self { id: requests.next_id, table: table.clone() }
     }
 }

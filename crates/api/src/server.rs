@@ -221,7 +221,7 @@ impl Server {
         let (api, http) = (self.api.clone(), self.build_http(&context.resources));
         let input_context = context.clone();
         let stream = InspectReader::new(stream, move |input| {
-            input_context.header_block.lock().record_input(input)
+            input_context.frames.lock().record_input(input)
         });
         let service = service_fn(move |request| accept_request(&api, &context, request));
         watcher.watch(http.serve_connection(TokioIo::new(stream), service)).await

@@ -163,3 +163,24 @@ fn incomplete_header_blocks() {
     let continuations = build_frame(CONTINUATION, 0, 0, &[b'c'; 16_384]).repeat(5);
     assert_memory_is_bounded(900, &[build_frame(HEADERS, 0, 0, &block), continuations].concat());
 }
+
+#[test]
+fn streams_that_the_library_refuses() {
+    let large_header = [b"\x40\x01a", &encode_string(&"b".repeat(4000))[..]].concat();
+    let frames = build_requests(1000, |index| {
+        let headers = if index == 0 { &large_header[..] } else { &[0xbe; 5] };
+        build_get_request(index, "/", END_STREAM, headers)
+    });
+    assert_memory_is_bounded(500, &frames);
+}
+
+#[test]
+fn trailers_of_connect_requests() {
+    let requests = build_requests(800, |index| {
+        build_frame(HEADERS, END_HEADERS, index, b"\x02\x07CONNECT\x01\x03a:1")
+    });
+    let trailers = build_requests(800, |index| {
+        build_frame(HEADERS, END_HEADERS | END_STREAM, index, &build_repeated_headers(index == 0))
+    });
+    assert_memory_is_bounded(25, &[requests, trailers].concat());
+}

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use axum::body::{Body, HttpBody};
 use axum::http::request::Parts;
-use axum::http::{HeaderName, HeaderValue, Request, Version};
+use axum::http::{HeaderName, HeaderValue, Method, Request, Version};
 use axum::response::{IntoResponse, Response};
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -43,6 +43,10 @@ pub fn accept_request(
     let (start, open_request) = (Instant::now(), OpenRequest::new(&connection.requests));
     let (parts, body) = request.into_parts();
     let (state, resources) = (&api.state, &connection.resources);
+    if parts.method == Method::CONNECT && parts.version == Version::HTTP_2 {
+        // The library withholds the body of this stream, so nothing could discard its trailers.
+        resources.closed.cancel();
+    }
     connection.authenticator.lock().read_credentials(&state.context, resources, &parts.headers);
 
     let mut destination = None;
@@ -201,7 +205,6 @@ impl BodyReader {
     /// Returns no bytes for trailers.
     async fn read_frame(&mut self) -> Option<ApiResult<Bytes>> {
         let result = self.body.frame().await?;
-        self.table.lock().frame_count += 1;
         let frame = result.map_err(|error| ErrorCode::InvalidBody.with_message(error));
         Some(frame.map(|frame| frame.into_data().unwrap_or_default()))
     }

@@ -23,6 +23,7 @@ pub struct Activity {
     pub byte_count: usize,
     /// The kernel has no input, and will wake the task when some arrives.
     pub is_awaiting_input: bool,
+    pub has_reached_input_limit: bool,
     pub is_write_blocked: bool,
 }
 
@@ -91,6 +92,7 @@ impl AsyncRead for Socket {
     ) -> Poll<io::Result<()>> {
         let mut state = self.0.lock();
         if state.stream.limit() == 0 {
+            state.activity.has_reached_input_limit = true;
             context.waker().wake_by_ref();
             return Poll::Pending;
         }
