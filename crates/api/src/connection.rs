@@ -25,6 +25,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
+pub use self::frame_tracker::TrackedStream;
 use self::frame_tracker::{FrameCounts, FrameTracker};
 pub use self::request::accept_request;
 pub use self::response::{ResponseGuard, attach_guard};
@@ -97,7 +98,7 @@ pub struct ConnectionContext {
     /// Not shared within a client, so that a stalled connection delays only itself.
     pub page_permits: Arc<Semaphore>,
     pub shutdown: CancellationToken,
-    pub frames: Mutex<FrameTracker>,
+    pub frames: Arc<Mutex<FrameTracker>>,
     authenticator: Mutex<Authenticator>,
     requests: Arc<Mutex<RequestTable>>,
     body_readers: Mutex<FuturesUnordered<BoxFuture<'static, ()>>>,

@@ -10,7 +10,7 @@ use axum::http::{HeaderMap, HeaderValue, header};
 use axum::response::{IntoResponse, Response};
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_types::api::BINARY_CONTENT_TYPE;
-use proofledger_types::{decode, encode};
+use proofledger_types::decode;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -60,14 +60,36 @@ impl Format {
     }
 
     pub fn encode_response(self, value: &(impl BorshSerialize + Serialize)) -> Response {
-        let (content_type, bytes) = match self {
+        self.encode_with_capacity(value, 128)
+    }
+
+    /// Returns about the most bytes for a value whose binary encoding has `binary_length`.
+    pub fn estimate_length(self, binary_length: usize) -> usize {
+        match self {
+            Self::Json => 4 * binary_length,
+            Self::Binary => binary_length,
+        }
+    }
+
+    /// A `capacity` that suffices saves all copies of a large value.
+    pub fn encode_with_capacity(
+        self,
+        value: &(impl BorshSerialize + Serialize),
+        capacity: usize,
+    ) -> Response {
+        let mut bytes = Vec::with_capacity(capacity);
+        let (content_type, result) = match self {
             Self::Json => {
-                (JSON_CONTENT_TYPE, serde_json::to_vec(value).expect("every key is a string"))
+                (JSON_CONTENT_TYPE, serde_json::to_writer(&mut bytes, value).map_err(Into::into))
             }
-            Self::Binary => (BINARY_CONTENT_TYPE, encode(value)),
+            Self::Binary => (BINARY_CONTENT_TYPE, borsh::to_writer(&mut bytes, value)),
         };
-        // The copy has no spare capacity, so that its length is the memory to reserve.
-        let body = Body::from(Bytes::copy_from_slice(&bytes));
+        result.expect("every key is a string, and every length fits in 32 bits");
+        // Only the length is reserved, so a body must not keep much spare capacity.
+        let body = Body::from(match bytes.capacity() <= bytes.len() + bytes.len() / 2 {
+            true => bytes.into(),
+            false => Bytes::copy_from_slice(&bytes),
+        });
         ([(header::CONTENT_TYPE, HeaderValue::from_static(content_type))], body).into_response()
     }
 }

@@ -18,11 +18,10 @@ use tokio::time::timeout;
 use tokio_rustls::LazyConfigAcceptor;
 use tokio_rustls::server::TlsStream;
 use tokio_util::either::Either;
-use tokio_util::io::InspectReader;
 use tokio_util::sync::CancellationToken;
 
 use crate::config::to_duration;
-use crate::connection::{ConnectionContext, Socket, accept_request};
+use crate::connection::{ConnectionContext, Socket, TrackedStream, accept_request};
 use crate::isolation::{Connection, CpuScheduler, ResourceTable, read_handshake_credential};
 use crate::tls::{ServerCertificate, serve_reloads};
 use crate::{Api, ApiConfig};
@@ -219,10 +218,7 @@ impl Server {
             }
         };
         let (api, http) = (self.api.clone(), self.build_http(&context.resources));
-        let input_context = context.clone();
-        let stream = InspectReader::new(stream, move |input| {
-            input_context.frames.lock().record_input(input)
-        });
+        let stream = TrackedStream { stream, tracker: context.frames.clone() };
         let service = service_fn(move |request| accept_request(&api, &context, request));
         watcher.watch(http.serve_connection(TokioIo::new(stream), service)).await
     }

@@ -23,6 +23,8 @@ use crate::{ApiConfig, ApiContext};
 
 /// The largest value, by the length of its binary encoding, that the server's thread turns into JSON.
 const MAX_INLINE_JSON_SOURCE_BYTES: usize = 16 << 10;
+/// The largest response of a known size that the server's thread builds.
+const MAX_INLINE_RESPONSE_BYTES: usize = 64 << 10;
 
 pub type SharedState = Arc<ApiState>;
 
@@ -149,6 +151,27 @@ impl ApiState {
         self.build_large_response(move || {
             let _reservation = reservation;
             Ok(format.encode_response(&value))
+        })
+        .await
+    }
+
+    /// Answers with the result of `build_value`, whose binary encoding has about `binary_length`
+    /// bytes. A large one is reserved first, and is built on another thread.
+    pub async fn build_sized_response<T: BorshSerialize + Serialize>(
+        &self,
+        format: Format,
+        binary_length: usize,
+        build_value: impl FnOnce() -> ApiResult<T> + Send + 'static,
+    ) -> ApiResult {
+        let length = format.estimate_length(binary_length);
+        if length <= MAX_INLINE_RESPONSE_BYTES {
+            return Ok(format.encode_response(&build_value()?));
+        }
+        let reservation =
+            CURRENT_CONNECTION.get().reserve_resource(Resource::QueryBytes, length)?;
+        self.build_large_response(move || {
+            let _reservation = reservation;
+            Ok(format.encode_with_capacity(&build_value()?, length))
         })
         .await
     }

@@ -12,8 +12,8 @@ use proofledger_types::*;
 
 const SEED: TestnetSeed = TestnetSeed(1);
 const VALIDATOR: ValidatorIndex = ValidatorIndex(0);
-/// The default of `max_buffered_bytes_per_client`.
-const MAX_GROWTH_MIB: u64 = 96;
+/// `max_buffered_bytes_per_client`, and a quarter more for the node's own growth.
+const MAX_GROWTH_MIB: u64 = 96 + 24;
 /// The default on 32 cores. Each thread has a heap of its own, so fewer threads take less memory.
 const API_THREAD_COUNT: i64 = 8;
 /// The client preface, with `SETTINGS_INITIAL_WINDOW_SIZE = 0`, so that no response can be sent.

@@ -69,11 +69,21 @@ impl StatusView {
         entry.map_or(&[], |(_, offers)| offers)
     }
 
+    /// Returns the length of the encoded status, or 0 if `provider` was not registered.
+    pub fn count_status_bytes(&self, provider: ProviderId) -> usize {
+        self.find_status(provider).map_or(0, |(page, index)| page.get_byte_range(index).len())
+    }
+
+    fn find_status(&self, provider: ProviderId) -> Option<(&Page, usize)> {
+        let (page, index) =
+            (self.pages.get(provider.to_usize() / PAGE_SIZE)?, provider.to_usize() % PAGE_SIZE);
+        (index < page.end_offsets.len()).then_some((page, index))
+    }
+
     /// Returns `None` if `provider` was not registered at the checkpoint.
     pub fn prove_status(&self, provider: ProviderId) -> Option<StatusProof> {
-        let (page_index, index) =
-            (provider.to_usize() / PAGE_SIZE, provider.to_usize() % PAGE_SIZE);
-        let page = self.pages.get(page_index).filter(|page| index < page.end_offsets.len())?;
+        let ((page, index), page_index) =
+            (self.find_status(provider)?, provider.to_usize() / PAGE_SIZE);
         let status = decode(&page.bytes[page.get_byte_range(index)]);
         let mut path = Vec::with_capacity((self.pages.len() * PAGE_SIZE).ilog2() as usize + 1);
         path.extend(page.tree.iter_path(index));

@@ -1,6 +1,14 @@
 //! Follows the HTTP/2 frames of a connection's input, because the library reports neither an
 //! incomplete header block nor the streams that it refuses by itself.
 
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+
+use parking_lot::Mutex;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+
 const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 const FRAME_HEADER_BYTES: usize = 9;
 const DATA: u8 = 0;
@@ -8,12 +16,16 @@ const HEADERS: u8 = 1;
 /// `HEADERS`, `PUSH_PROMISE` and `CONTINUATION`.
 const HEADER_FRAME_TYPES: [u8; 3] = [HEADERS, 5, 9];
 const END_HEADERS: u8 = 4;
+/// `SETTINGS` and `GOAWAY`, for each of which the library visits every open stream.
+const SCANNING_FRAME_TYPES: [u8; 2] = [4, 7];
+const MAX_SCANNING_FRAMES_PER_POLL: usize = 8;
 
 /// The frames for which the library may have allocated a stream, or an entry of its frame queue.
 #[derive(Clone, Copy, Default)]
 pub struct FrameCounts {
     pub headers: usize,
     pub data: usize,
+    scanning: usize,
 }
 
 #[derive(Default)]
@@ -38,7 +50,7 @@ impl FrameTracker {
         std::mem::take(&mut self.counts)
     }
 
-    pub fn record_input(&mut self, mut input: &[u8]) {
+    fn record_input(&mut self, mut input: &[u8]) {
         while !self.is_http1
             && let Some((&byte, rest)) = input.split_first()
         {
@@ -63,9 +75,76 @@ impl FrameTracker {
                     HEADER_FRAME_TYPES.contains(&frame_type) && flags & END_HEADERS == 0;
                 self.counts.headers += usize::from(frame_type == HEADERS);
                 self.counts.data += usize::from(frame_type == DATA);
+                self.counts.scanning += usize::from(SCANNING_FRAME_TYPES.contains(&frame_type));
                 self.frame_header_length = 0;
             }
         }
+    }
+}
+
+/// Shows its input to a [`FrameTracker`], and fails instead of passing on a flood of costly frames.
+pub struct TrackedStream<S> {
+    pub stream: S,
+    pub tracker: Arc<Mutex<FrameTracker>>,
+}
+
+impl<S: AsyncRead + Unpin> AsyncRead for TrackedStream<S> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        buffer: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        let initial_length = buffer.filled().len();
+        ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
+        let mut tracker = self.tracker.lock();
+        tracker.record_input(&buffer.filled()[initial_length..]);
+        if tracker.counts.scanning > MAX_SCANNING_FRAMES_PER_POLL {
+            buffer.set_filled(initial_length);
+            return Poll::Ready(Err(io::Error::other(format!(
+                "more than {MAX_SCANNING_FRAMES_PER_POLL} SETTINGS or GOAWAY frames arrived at once"
+            ))));
+        }
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl<S: AsyncWrite + Unpin> AsyncWrite for TrackedStream<S> {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.stream).poll_write(context, bytes)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        slices: &[IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.stream).poll_write_vectored(context, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.stream.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_shutdown(context)
+    }
+}
+
+#[tokio::test]
+async fn a_flood_of_settings_frames_fails_before_the_library_reads_it() {
+    for (frame_count, is_passed) in [(8, true), (9, false)] {
+        let input = [PREFACE, &[0, 0, 0, 4, 0, 0, 0, 0, 0].repeat(frame_count)].concat();
+        let mut stream = TrackedStream { stream: &input[..], tracker: Arc::default() };
+        let result = tokio::io::AsyncReadExt::read(&mut stream, &mut [0; 1000]).await;
+        assert_eq!(result.ok(), is_passed.then_some(input.len()));
     }
 }
 
@@ -89,7 +168,7 @@ fn a_block_is_incomplete_between_its_first_and_last_frame_however_the_input_is_s
             frame.chunks(chunk_length).for_each(|chunk| tracker.record_input(chunk));
             assert_eq!(tracker.is_incomplete(), *is_incomplete && preface == PREFACE);
         }
-        let FrameCounts { headers, data } = tracker.take_counts();
+        let FrameCounts { headers, data, .. } = tracker.take_counts();
         assert_eq!([headers, data], if preface == PREFACE { [2, 1] } else { [0, 0] });
     }
 }

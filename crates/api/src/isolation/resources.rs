@@ -19,8 +19,9 @@ use super::usage::{ConnectionId, UsageIndex};
 use crate::ApiConfig;
 use crate::error::{ApiError, ApiResult, ErrorCode};
 
-/// The memory of a connection's socket, task and HTTP buffers. TLS doubles it.
-const CONNECTION_BYTES: usize = 48 << 10;
+/// The memory of a connection's socket, task and HTTP buffers, once all of these have been full.
+const CONNECTION_BYTES: usize = 80 << 10;
+const TLS_BYTES: usize = 48 << 10;
 /// Charges may exceed a memory limit by this much, so that a client at its limit can read refusals.
 const CHARGE_HEADROOM_BYTES: usize = RESIDENT_BYTES_PER_BYTE * (6 << 20);
 /// The limits are on resident memory. Size classes, the heaps of other threads and partly used huge
@@ -68,7 +69,7 @@ impl Resource {
     pub(super) fn get_unweighted_amount(self) -> usize {
         self.compute_cost(match self {
             Self::Connections | Self::ExtraConnections | Self::Streams => 2,
-            _ => 2 * MAX_SUBMIT_BYTES,
+            _ => 4 * MAX_SUBMIT_BYTES,
         })
     }
 
@@ -96,7 +97,7 @@ impl Resource {
 }
 
 fn get_connection_bytes(config: &ApiConfig) -> usize {
-    CONNECTION_BYTES << u8::from(config.tls.is_some())
+    CONNECTION_BYTES + TLS_BYTES * usize::from(config.tls.is_some())
 }
 
 pub struct ResourceTable {

@@ -24,10 +24,8 @@ use crate::state::{ApiState, SharedState};
 
 /// The items that a list reads before it releases the ledger lock and the server's thread.
 const SCAN_STEP_ITEMS: usize = 512;
-/// The most Merkle paths that a request computes on the server's thread.
-const MAX_INLINE_STATUSES: usize = 64;
-/// A typical status with its path. A queued request reserves it, so that a refusal precedes the work.
-const STATUS_BYTES: usize = 512;
+/// The Merkle path of a status among a million providers.
+const PATH_BYTES: usize = 4 + 20 * 32;
 
 pub fn build_routes() -> OpenApiRouter<SharedState> {
     OpenApiRouter::new()
@@ -61,22 +59,21 @@ async fn get_certified_status(
     format: Format,
 ) -> ApiResult {
     let ProviderList(providers) = query.providers;
-    let (is_small, job_state) = (providers.len() <= MAX_INLINE_STATUSES, state.clone());
-    let byte_count = if is_small { 0 } else { providers.len() * STATUS_BYTES };
-    let reservation =
-        CURRENT_CONNECTION.get().reserve_resource(Resource::QueryBytes, byte_count)?;
+    let length = estimate_status_bytes(&*get_certified_view(&state)?, &providers);
+    // A waiting job must not keep an old view allocated.
+    let job_state = state.clone();
     let build_status = move || {
-        let _reservation = reservation;
         let view = get_certified_view(&job_state)?;
         let statuses = providers.iter().filter_map(|&id| view.statuses.prove_status(id)).collect();
-        ApiResult::Ok(CertifiedStatus { certified: view.certified.clone(), statuses })
+        Ok(CertifiedStatus { certified: view.certified.clone(), statuses })
     };
-    match is_small {
-        true => state.encode_large_response(format, build_status()?).await,
-        false => {
-            state.build_large_response(move || Ok(format.encode_response(&build_status()?))).await
-        }
-    }
+    state.build_sized_response(format, length, build_status).await
+}
+
+/// Returns about the binary length of the certified statuses of `providers`.
+pub(super) fn estimate_status_bytes(view: &CertifiedView, providers: &[ProviderId]) -> usize {
+    let statuses = providers.iter().map(|&id| view.statuses.count_status_bytes(id) + PATH_BYTES);
+    borsh::object_length(&view.certified).unwrap_or_default() + statuses.sum::<usize>()
 }
 
 /// List the providers.

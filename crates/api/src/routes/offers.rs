@@ -9,7 +9,7 @@ use utoipa::IntoParams;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use super::market::{find_provider, get_certified_view, scan_page};
+use super::market::{estimate_status_bytes, find_provider, get_certified_view, scan_page};
 use crate::error::{ApiResult, ErrorCode};
 use crate::extract::{PageLimit, PageQuery, Path, Query};
 use crate::format::Format;
@@ -65,16 +65,22 @@ async fn get_certified_offers(
     Path(provider): Path<ProviderId>,
     format: Format,
 ) -> ApiResult {
-    let view = get_certified_view(&state)?;
-    let proof = view.statuses.prove_status(provider).ok_or_else(|| {
-        let index = view.certified.checkpoint.index;
-        ErrorCode::NotFound.with_message(format_args!(
-            "provider {provider} is not registered at checkpoint {index}"
-        ))
+    let length = get_certified_view(&state).map(|view| {
+        estimate_status_bytes(&view, &[provider]) + size_of_val(view.statuses.get_offers(provider))
     })?;
-    let offers = view.statuses.get_offers(provider).to_vec();
-    let answer = CertifiedOffers { certified: view.certified.clone(), proof, offers };
-    state.encode_large_response(format, answer).await
+    let job_state = state.clone();
+    let build_offers = move || {
+        let view = get_certified_view(&job_state)?;
+        let proof = view.statuses.prove_status(provider).ok_or_else(|| {
+            let index = view.certified.checkpoint.index;
+            ErrorCode::NotFound.with_message(format_args!(
+                "provider {provider} is not registered at checkpoint {index}"
+            ))
+        })?;
+        let offers = view.statuses.get_offers(provider).to_vec();
+        Ok(CertifiedOffers { certified: view.certified.clone(), proof, offers })
+    };
+    state.build_sized_response(format, length, build_offers).await
 }
 
 /// Get the provider and the customer that are registered with a public key.

@@ -35,8 +35,10 @@ const MAX_SHORT_JOB_SIGNATURES: usize = 512;
 /// A response waits this long for the commit that seeds its challenge, which is faster than a retry.
 const EARLY_RESPONSE_TIMEOUT: Duration = Duration::from_millis(250);
 const EARLY_RESPONSE_POLL_INTERVAL: Duration = Duration::from_millis(8);
-/// The memory of an item's result while it is pending, and in a JSON response.
-const RESULT_BYTES_PER_ITEM: usize = 128;
+/// The memory of a decoded item with its check, and of its result in a JSON response.
+const BYTES_PER_ITEM: usize = 320;
+/// The memory of a decoded submission with its check, its batch and the channel for its outcome.
+const BYTES_PER_SUBMISSION: usize = 1024;
 /// The memory of a decoded `merkle` opening beside its bytes, in a list with spare capacity.
 const BYTES_PER_OPENING: usize = 2 * size_of::<ChunkOpening>() + 8;
 /// Each value takes 4 bytes or more on average in the binary encoding.
@@ -150,8 +152,9 @@ fn decode_request(
         let binary_length = borsh::object_length(&request).unwrap_or(usize::MAX);
         check_size(binary_length, MAX_SUBMIT_BYTES, "bytes in the binary encoding")?;
     }
-    let byte_count =
-        item_count * RESULT_BYTES_PER_ITEM + count_openings(&request) * BYTES_PER_OPENING;
+    let byte_count = request.submissions.len() * BYTES_PER_SUBMISSION
+        + item_count * BYTES_PER_ITEM
+        + count_openings(&request) * BYTES_PER_OPENING;
     Ok((request, connection.reserve_resource(Resource::SubmissionBytes, byte_count)?))
 }
 

@@ -31,7 +31,7 @@ async fn assert_provider_is_served(node: &mut TestNode) {
 
 #[tokio::test]
 async fn unread_responses_refuse_no_provider() {
-    let mut node = TestNode::start("max_buffered_bytes = 12_000_000").await;
+    let mut node = TestNode::start("max_buffered_bytes = 18_000_000").await;
     let mut unread = Vec::new();
     for host in STRANGER_HOSTS {
         let connection = Connection::open(connect_stranger(&node, host).await).await;
@@ -46,12 +46,12 @@ async fn unread_responses_refuse_no_provider() {
 
 #[tokio::test]
 async fn incomplete_bodies_refuse_no_provider() {
-    // 200 bodies of 20,000 bytes do not fit.
+    // 200 bodies of 40,000 bytes do not fit.
     let mut node =
-        TestNode::start("max_buffered_bytes = 12_000_000\nbody_timeout_ms = 600000").await;
+        TestNode::start("max_buffered_bytes = 18_000_000\nbody_timeout_ms = 600000").await;
     let request = format!(
         "POST /v1/submissions HTTP/1.1\r\ncontent-type: application/json\r\n\
-         content-length: 20001\r\n\r\n{:20000}",
+         content-length: 40001\r\n\r\n{:40000}",
         ""
     );
     let mut streams = Vec::new();

@@ -25,7 +25,7 @@ async fn a_connection_over_the_limit_displaces_the_oldest() {
     for setting in [
         "max_connections = 2",
         "max_connections_per_client = 2",
-        "max_buffered_bytes_per_client = 150_000",
+        "max_buffered_bytes_per_client = 250_000",
     ] {
         let node = TestNode::start(setting).await;
         let oldest = TcpStream::connect(node.address).await.unwrap();
@@ -87,7 +87,7 @@ async fn the_spare_capacity_of_a_body_counts_as_buffered_bytes() {
 }
 
 #[tokio::test]
-async fn decoded_evidence_counts_as_buffered_bytes() {
+async fn decoded_evidence_and_submissions_count_as_buffered_bytes() {
     let setting = "max_buffered_bytes_per_client = 6000000";
     let node = TestNode::start(setting).await;
     let build_body = |opening_count, opening_bytes| {
@@ -100,6 +100,10 @@ async fn decoded_evidence_counts_as_buffered_bytes() {
     let connection = node.connect().await;
     connection.submit_request(&build_body(400, 1000)).await;
     let reply = connection.post_body(BINARY_CONTENT_TYPE, encode(&build_body(100_000, 0))).await;
+    reply.assert_error(429, "client_limit", setting).await;
+    let submissions = vec![node.sign_challenge(0); 2000];
+    let copies = encode(&SubmitRequest { submissions, wait_for_commit: false });
+    let reply = connection.post_body(BINARY_CONTENT_TYPE, copies).await;
     reply.assert_error(429, "client_limit", setting).await;
     let json = serde_json::to_vec(&build_body(200_000, 0)).unwrap();
     let reply = connection.post_body("application/json", json).await;
@@ -189,4 +193,18 @@ fn an_unknown_or_zero_setting_is_refused() {
         let error = toml::from_str::<ApiConfig>(setting).unwrap_err().to_string();
         assert!(error.contains(cause), "{error}");
     }
+}
+
+#[tokio::test]
+async fn a_certified_status_is_reserved_by_its_size_before_it_is_built() {
+    // The status has 102 KB. Its JSON would fit, but the estimate of four times that does not.
+    let setting = "max_buffered_bytes_per_client = 1_250_000";
+    let mut node = TestNode::start(setting).await;
+    node.commit_seeded_challenges((0..3000).step_by(3));
+    node.advance_to_round(Round(20));
+    let (connection, path) = (node.connect().await, "/v1/certified-status?providers=0");
+    let request = build_request("GET", path).header("accept", BINARY_CONTENT_TYPE);
+    let bytes = connection.send_request(request, ()).await.read_body(200).await;
+    assert!(bytes.len() > 100_000, "{} bytes", bytes.len());
+    connection.send_get(path).await.assert_error(429, "client_limit", "1250000").await;
 }

@@ -106,7 +106,7 @@ fn large_providers_leave_the_smallest_a_whole_submission() {
     let _held = [0, 1, 2].map(fill_memory);
     let small_provider = connect_provider(&table, 3, 1);
     let _submission =
-        small_provider.reserve_resource(Resource::SubmissionBytes, 2 * MAX_SUBMIT_BYTES).unwrap();
+        small_provider.reserve_resource(Resource::SubmissionBytes, 4 * MAX_SUBMIT_BYTES).unwrap();
     let _held = [0, 1, 2].map(fill_memory);
     assert!(!small_provider.closed.is_cancelled());
     let refusal = small_provider.reserve_resource(Resource::SubmissionBytes, 1 << 20).err();
