@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use proofledger_protocol::{Epoch, Round, SigningKey, ValidatorIndex};
 
-use crate::dag::ResolvedBlock;
+use crate::dag::{Node, ResolvedBlock};
 use crate::fetch_server::{build_response, select_history, select_queried};
 use crate::intake::Intake;
 use crate::pacemaker::{MAX_UNCOMMITTED_ROUNDS, Pacemaker};
@@ -215,10 +215,15 @@ impl Consensus {
     }
 
     /// Returns the blocks that [`Self::propose`] would cite in `round`, without those that are known
-    /// only from a snapshot.
-    pub fn list_parents(&self, round: Round) -> Vec<&Block> {
+    /// only from a snapshot. An uncommitted parent comes with its predecessor: the block of its own
+    /// author that it cites in the previous round.
+    pub fn list_parents(&self, round: Round) -> Vec<(&Block, Option<&Block>)> {
         let parents = self.pacemaker.select_parents(&self.view, round).into_iter();
-        parents.filter_map(|parent| Some(&*parent.envelope.as_ref()?.block)).collect()
+        let blocks = parents.filter_map(|parent| {
+            let predecessor = self.view.dag.find_predecessor(parent).and_then(Node::get_block);
+            Some((parent.get_block()?, predecessor))
+        });
+        blocks.collect()
     }
 
     /// Signs the next block. The host logs it after the blocks of all earlier events, syncs the

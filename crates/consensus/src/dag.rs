@@ -6,7 +6,7 @@ use std::time::Duration;
 use proofledger_protocol::{Committee, Digest, Round, Stake, ValidatorIndex};
 
 use crate::verified_block::{VerifiedBlock, VerifiedEnvelope};
-use crate::{BlockEnvelope, BlockQuery, BlockRef};
+use crate::{Block, BlockEnvelope, BlockQuery, BlockRef};
 
 /// The location of a node: its round and its index in that round's order of acceptance.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -41,6 +41,10 @@ impl Node {
     /// The node must be uncommitted.
     pub fn get_envelope(&self) -> &VerifiedEnvelope {
         self.envelope.as_ref().expect("only a committed node can lack its block")
+    }
+
+    pub fn get_block(&self) -> Option<&Block> {
+        Some(&self.envelope.as_ref()?.block)
     }
 
     /// Returns whether this block has a parent by `author` in the previous round.
@@ -177,6 +181,14 @@ impl Dag {
 
     fn find_first_id(&self, round: Round, author: ValidatorIndex) -> Option<NodeId> {
         self.find_node(BlockQuery { round, author, digest: None }).map(|(id, _)| id)
+    }
+
+    /// Returns the block of its own author that `node` cites in the previous round, unless `node` is
+    /// committed.
+    pub fn find_predecessor(&self, node: &Node) -> Option<&Node> {
+        let BlockRef { round, author, .. } = node.reference;
+        let envelope = node.envelope.as_ref().filter(|_| !node.is_committed)?;
+        Some(self.find_node(envelope.find_parent(round - 1, author)?)?.1)
     }
 
     /// Calls `visit` for each retained parent of an uncommitted node.

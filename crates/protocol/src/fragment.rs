@@ -155,6 +155,9 @@ pub struct StreamHeader {
     pub fragments: Vec<FragmentRef>,
     /// The authors of the parents whose listed fragments the block's author holds.
     pub held_parents: Bitmap,
+    /// The same vote for the block that each parent cites as its author's in the previous round. Of
+    /// two blocks that arrive between two proposals, only the later one becomes a parent.
+    pub held_predecessors: Bitmap,
     /// The same vote for committed blocks, by round and author.
     pub held_committed: Vec<(Round, Bitmap)>,
     /// The author knows no reason why a deadline up to this round should not pass.

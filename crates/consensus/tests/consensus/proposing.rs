@@ -168,6 +168,22 @@ fn equivocator_is_cited_only_when_the_quorum_needs_it() {
     }
 }
 
+/// A vote for a predecessor must mean a block in the voter's history.
+#[test]
+fn predecessor_of_a_parent_is_the_block_that_it_cites() {
+    let mut dag = DagBuilder::with_rounds(4, 0);
+    let [own, first, second, other] =
+        [0, 1, 1, 2].map(|author| dag.add_block(author, Round(1), &[]));
+    let parents = [(0, first), (1, second), (2, first)]
+        .map(|(author, cited)| dag.add_block(author, Round(2), &[own, cited, other]));
+    let mut observer = Observer::new(&dag, 3);
+    observer.receive_blocks(&dag, &[own, first, other]);
+    parents.into_iter().for_each(|parent| observer.deliver_history(&dag, parent));
+    let listed = observer.consensus.list_parents(Round(3)).into_iter();
+    let predecessors = listed.map(|(_, predecessor)| predecessor.map(|block| block.reference()));
+    assert_eq!(Vec::from_iter(predecessors), [own, second, other].map(Some));
+}
+
 #[test]
 fn nothing_is_proposed_until_the_latest_own_block_is_accepted() {
     let mut dag = DagBuilder::with_rounds(4, 1);

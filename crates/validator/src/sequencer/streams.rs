@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use proofledger_consensus::Block;
 use proofledger_types::{Bitmap, QueueDelay, Round, StreamHeader, ValidatorIndex};
 
 use super::epoch_core::EpochCore;
@@ -156,11 +157,17 @@ impl<Ticket> Sequencer<Ticket> {
     pub(super) fn build_stream_header(&mut self, now: Duration, round: Round) -> StreamHeader {
         let EpochCore { epoch, consensus, order, witness, sender, .. } = &mut self.core;
         let no_votes = Bitmap::new(epoch.committee().size());
-        let mut held_parents = no_votes.clone();
-        for parent in consensus.list_parents(round) {
-            let list = decode_stream_header(parent, epoch.limits()).fragments;
-            if witness.can_vote(parent.round(), parent.author(), &list) {
-                held_parents.insert(parent.author().to_usize());
+        let (mut held_parents, mut held_predecessors) = (no_votes.clone(), no_votes.clone());
+        let add_vote = |votes: &mut Bitmap, block: &Block| {
+            let list = decode_stream_header(block, epoch.limits()).fragments;
+            if witness.can_vote(block.round(), block.author(), &list) {
+                votes.insert(block.author().to_usize());
+            }
+        };
+        for (parent, predecessor) in consensus.list_parents(round) {
+            add_vote(&mut held_parents, parent);
+            if let Some(predecessor) = predecessor {
+                add_vote(&mut held_predecessors, predecessor);
             }
         }
         let mut held_committed = BTreeMap::new();
@@ -175,6 +182,7 @@ impl<Ticket> Sequencer<Ticket> {
             version: Default::default(),
             fragments: sender.take_listable(now, round),
             held_parents,
+            held_predecessors,
             held_committed: held_committed.into_iter().collect(),
             cleared_round: promised_limit.min(self.mempool.get_clearing_limit()),
             queue_delay: self.mempool.queue_delay(),

@@ -180,18 +180,21 @@ impl PayloadOrder {
         }
         for (block, header) in commit.blocks.iter().zip(headers) {
             let (voter, stake) = (block.author(), epoch.committee().get_stake(block.author()));
-            let mut add_vote = |round, author_index: usize, is_for_parent: bool| {
+            let mut add_vote = |round, author_index: usize, is_for_ancestor: bool| {
                 let slot = rows.get_mut(&round).and_then(|row| row.get_mut(author_index));
                 let Some(Some(entry)) = slot else { return };
-                // Such a parent can be another block than the one whose list the entry holds.
+                // Such an ancestor can be another block than the one whose list the entry holds.
                 let is_ambiguous = entry.is_conflicting || round <= previous_floor;
-                if !(is_for_parent && is_ambiguous) && entry.voters.insert(voter.to_usize()) {
+                if !(is_for_ancestor && is_ambiguous) && entry.voters.insert(voter.to_usize()) {
                     entry.voter_stake += stake;
                 }
             };
             for (round, author) in block.iter_parent_positions() {
                 if header.held_parents.contains(author.to_usize()) {
                     add_vote(round, author.to_usize(), true);
+                }
+                if header.held_predecessors.contains(author.to_usize()) {
+                    add_vote(round.saturating_sub(1), author.to_usize(), true);
                 }
             }
             for (round, authors) in &header.held_committed {

@@ -140,11 +140,15 @@ impl ReferenceOrder {
             if entry.list.is_empty() {
                 continue;
             }
-            let holds_parent = header.held_parents.contains(author.to_usize())
-                && block.iter_parent_positions().any(|parent| parent == (round, author));
+            let has_vote = |votes: &Bitmap, parent_round: Round| {
+                votes.contains(author.to_usize())
+                    && block.iter_parent_positions().any(|parent| parent == (parent_round, author))
+            };
+            let holds_ancestor = has_vote(&header.held_parents, round)
+                || has_vote(&header.held_predecessors, round + 1);
             let holds_committed = (header.held_committed.iter())
                 .any(|(voted, authors)| *voted == round && authors.contains(author.to_usize()));
-            if holds_committed || (holds_parent && entry.block_count == 1 && round > floor) {
+            if holds_committed || (holds_ancestor && entry.block_count == 1 && round > floor) {
                 entry.voters.insert(block.author());
             }
         }

@@ -58,6 +58,7 @@ impl HeaderFactory {
             version: FormatVersion::default(),
             fragments: self.draw_list(round, author, random),
             held_committed: voted_rounds.map(|round| (round, held_parents.clone())).collect(),
+            held_predecessors: held_parents.clone(),
             held_parents,
             cleared_round: match choose_item(&self.strategy.clearings, random) {
                 Clearing::Nothing => Round(0),

@@ -47,6 +47,18 @@ impl Harness {
         voters.map(|voter| build_block(&self.epoch, (round, voter), &parents, &header)).collect()
     }
 
+    /// Returns a successor of `block`, and blocks of `voters` that cite it and vote for `block`.
+    fn vote_as_grandchild(&self, voters: Range<u16>, block: &Block) -> Vec<Arc<Block>> {
+        let (round, author) = (block.round().0, block.author().0);
+        let parent = build_block(&self.epoch, (round + 1, author), &[block.reference()], &[]);
+        let held_predecessors = build_bitmap([author]);
+        let header = encode(&StreamHeader { held_predecessors, ..Default::default() });
+        let parents = [parent.reference()];
+        let votes =
+            voters.map(|voter| build_block(&self.epoch, (round + 2, voter), &parents, &header));
+        [parent].into_iter().chain(votes).collect()
+    }
+
     fn vote_by_position(&self, round: u64, voters: Range<u16>, block: &Block) -> Vec<Arc<Block>> {
         let held_committed = vec![(block.round(), build_bitmap([block.author().0]))];
         let header = StreamHeader { held_committed, ..Default::default() };
@@ -123,6 +135,31 @@ fn votes_for_a_conflicting_block_do_not_order_the_first_list() {
     harness.assert_orders([vec![available], votes].concat(), &[]);
     // A vote by position names the first block.
     harness.assert_orders(harness.vote_by_position(3, 1..4, &withheld), &[1]);
+}
+
+#[test]
+fn votes_for_a_predecessor_order_its_list_unless_it_is_conflicting() {
+    for (labels, expected_labels) in [(&[1][..], &[1][..]), (&[1, 2], &[])] {
+        let mut harness = Harness::new(&[1; 4]);
+        let listings: Vec<_> =
+            labels.iter().map(|&label| harness.list_fragments((1, 0), &[label])).collect();
+        let votes = harness.vote_as_grandchild(1..4, listings.last().unwrap());
+        harness.assert_orders([listings, votes].concat(), expected_labels);
+    }
+}
+
+#[test]
+fn votes_for_a_predecessor_at_the_floor_do_not_order_the_first_list() {
+    for (rounds_below_floor, expected_labels) in [(0, &[1][..]), (1, &[])] {
+        let mut harness = Harness::new(&[1; 4]);
+        let gc_depth = harness.epoch.parameters().gc_depth;
+        let listing = harness.list_fragments((2, 0), &[1]);
+        harness.assert_orders(vec![listing.clone()], &[]);
+        harness.advance_leader(1 + gc_depth + rounds_below_floor);
+        let votes = harness.vote_as_grandchild(0..3, &listing);
+        let leader = harness.list_fragments((3 + gc_depth, 3), &[]);
+        harness.assert_orders([votes, vec![leader]].concat(), expected_labels);
+    }
 }
 
 #[test]
