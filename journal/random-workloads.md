@@ -73,6 +73,9 @@ validator's many threads kept the rounds going. Its 60 providers then stalled to
 had started 20 to 26 rounds before a deadline of those versions, while a commit took over 20 rounds. That is their documented limit.
 A first guess, that the generator classified late proofs as punctual by an outdated round, could explain only the proofs that started exactly at the margin.
 
+**A refused challenge could count as lost.** The tests require that every unanswered challenge was refused, which failed in 5 of 20 starved runs and 6 of 62 random workloads. The SDK had begun
+to report an [unknown result](unknown-results.md) when validators refuse a challenge after an earlier send got no answer, and the generator took that for a timeout. It again counts those as refused.
+
 The tests now give the generator four threads, and run one workload per four cores. Before, all ran at once from eight cores on. No workload or assertion changed.
 
 ## Review of the checker

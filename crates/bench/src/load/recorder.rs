@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
-use proofledger_client::ClientError;
+use proofledger_client::{ClientConfig, ClientError};
 use proofledger_types::api::Rejection;
 use proofledger_types::{ChallengeId, Obligation, Opening, Round, SlotId, ValidatorIndex};
 
@@ -167,9 +167,15 @@ impl Recorder {
                     self.record_match(challenge, due, notification);
                 }
             }
-            Err(ClientError::Rejected(reason)) if reason != Rejection::Undecided => {
-                self.measurements.counts.refused_challenges += 1;
+            // Before its timeout the SDK gives up only because validators refuse the challenge as
+            // `overloaded`. The result is then unknown if an earlier send got no answer.
+            Err(
+                ClientError::Rejected(Rejection::Undecided) | ClientError::UnknownResult { .. },
+            ) => {
+                let is_refused = due.elapsed() < ClientConfig::default().retry_timeout;
+                self.measurements.counts.refused_challenges += u64::from(is_refused);
             }
+            Err(ClientError::Rejected(_)) => self.measurements.counts.refused_challenges += 1,
             Err(_) => {}
         }
     }

@@ -185,3 +185,16 @@ fn arrivals_fill_the_window_with_exponential_gaps() {
         times.windows(2).filter(|pair| pair[1] - pair[0] > Duration::from_millis(1)).count();
     assert!((long_gap_count as f64 / 1e5 - (-1.0_f64).exp()).abs() < 0.01);
 }
+
+#[tokio::test]
+async fn challenge_with_an_unknown_result_is_refused_unless_it_has_timed_out() {
+    let retry_timeout = ClientConfig::default().retry_timeout;
+    for (age, expected_count) in [(Duration::ZERO, 1), (retry_timeout, 0)] {
+        let (mut recorder, due) = (create_recorder(), Instant::now() - age);
+        recorder.record_filing(due);
+        let error = ClientError::UnknownResult { cause: String::new(), instruction: String::new() };
+        recorder.record_filing_result(SlotId(0), due, Err(error));
+        let counts = recorder.finish().1.counts;
+        assert_eq!((counts.unanswered_challenges, counts.refused_challenges), (1, expected_count));
+    }
+}
