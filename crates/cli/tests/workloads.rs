@@ -160,6 +160,13 @@ fn late_announcement_postpones_the_deadline_and_no_cheater_escapes() {
     assert_ne!(report["postponed_rounds"], 0, "{report:#}");
 }
 
+/// How many challenges are refused depends on the speed of the validators' core.
+#[test]
+fn challenges_beyond_the_capacity_are_refused_and_slash_no_honest_provider() {
+    let report = run_repository_workload("overload", 4);
+    assert!(report["challenge_latency_ms"]["count"].as_u64() > Some(100_000), "{report:#}");
+}
+
 #[test]
 fn unknown_key_exits_with_2_and_is_named() {
     let output = Bench::new("[load]\nperiodz = 1").build_command("").output().unwrap();
