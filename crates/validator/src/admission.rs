@@ -20,6 +20,9 @@ use self::response::CheckedSubmission;
 pub use self::response::PendingRequest;
 use crate::mempool::{Batch, Priority};
 
+/// Bounds the working memory of a batch verification, which stays in its thread's heap.
+const MAX_SIGNATURES_PER_CHECK: usize = 512;
+
 /// The client-facing part of a validator. It is cheap to clone and may run on any thread.
 #[derive(Clone)]
 pub struct Admission {
@@ -226,7 +229,7 @@ impl Admission {
             let (public_key, signature) = inspection.signer_key.ok()?.zip(inspection.signature)?;
             Some(((public_key, encode(inspection.body), signature), &mut inspection.signer_key))
         });
-        let (signed, signer_keys): (Vec<_>, Vec<_>) = unverified.unzip();
+        let (signed, mut signer_keys): (Vec<_>, Vec<_>) = unverified.unzip();
         let messages: Vec<_> = (signed.iter())
             .map(|&(public_key, ref message, signature)| SignedMessage {
                 public_key,
@@ -235,12 +238,15 @@ impl Admission {
             })
             .collect();
         let identity = self.epoch.identity();
-        if identity.verify_signatures(Domain::Submission, &messages) {
-            return;
-        }
-        for (message, signer_key) in zip(&messages, signer_keys) {
-            if !identity.verify_signature(Domain::Submission, message) {
-                *signer_key = Err(Rejection::InvalidSignature);
+        let key_chunks = signer_keys.chunks_mut(MAX_SIGNATURES_PER_CHECK);
+        for (messages, signer_keys) in zip(messages.chunks(MAX_SIGNATURES_PER_CHECK), key_chunks) {
+            if identity.verify_signatures(Domain::Submission, messages) {
+                continue;
+            }
+            for (message, signer_key) in zip(messages, signer_keys) {
+                if !identity.verify_signature(Domain::Submission, message) {
+                    **signer_key = Err(Rejection::InvalidSignature);
+                }
             }
         }
     }

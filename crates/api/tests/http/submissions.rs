@@ -114,11 +114,14 @@ async fn a_response_waits_for_the_commit_that_seeds_its_challenge() {
 }
 
 #[tokio::test]
-async fn a_large_request_is_receipted() {
+async fn a_large_request_is_receipted_except_for_an_invalid_signature() {
     let mut node = TestNode::start("").await;
-    let submissions = (0..2000).map(|slot| node.sign_proofs([slot])).collect();
+    let mut submissions: Vec<_> = (0..2000).map(|slot| node.sign_proofs([slot])).collect();
+    submissions[1500].signature = submissions[0].signature;
     let response = node.submit_with_outcome(submissions, build_certified_outcome()).await;
-    assert_eq!(response.results, [ItemResult::Receipted; 2000]);
+    let mut expected = [ItemResult::Receipted; 2000];
+    expected[1500] = build_rejection(Rejection::InvalidSignature);
+    assert_eq!(response.results, expected);
 }
 
 #[tokio::test]
