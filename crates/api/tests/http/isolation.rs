@@ -157,3 +157,14 @@ async fn requests_with_many_invalid_signatures_delay_no_request_with_few() {
     while let Some(Some(_)) = flood.next().now_or_never() {}
     assert!(flood.len() > 16, "only {} requests remain", flood.len());
 }
+
+#[tokio::test]
+async fn a_burst_of_connections_waits_in_the_listen_backlog() {
+    let node = TestNode::start("").await;
+    node.connect().await.send_get("/health/live").await.read_text().await;
+    let kernel_limit = std::fs::read_to_string("/proc/sys/net/core/somaxconn").unwrap();
+    // The server shares this thread, so it accepts none of these.
+    let connect = |_| std::net::TcpStream::connect_timeout(&node.address, Duration::from_secs(30));
+    let count = kernel_limit.trim().parse::<usize>().unwrap().min(200);
+    (0..count).map(connect).collect::<Result<Vec<_>, _>>().unwrap();
+}
