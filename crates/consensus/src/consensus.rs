@@ -201,6 +201,11 @@ impl Consensus {
         self.view.commit_limit = round;
     }
 
+    /// While it is set, no missing block is requested. Broadcast blocks are still accepted.
+    pub fn set_fetching_suspended(&mut self, is_suspended: bool) {
+        self.intake.fetcher.is_suspended = is_suspended;
+    }
+
     pub fn commit_limit(&self) -> Round {
         self.view.commit_limit
     }

@@ -85,6 +85,8 @@ pub(crate) struct Fetcher {
     /// Rebuilt by each sweep, so a query disappears with the last block that needs it.
     requests: BTreeMap<BlockQuery, Request>,
     pub tracker: RequestTracker,
+    /// Sweeps continue, but send no request.
+    pub is_suspended: bool,
     history: HistoryFetcher,
     /// When each peer last failed to deliver.
     failure_times: Vec<Option<Duration>>,
@@ -100,6 +102,7 @@ impl Fetcher {
         Self {
             requests: BTreeMap::new(),
             tracker: RequestTracker::new(validator_count),
+            is_suspended: false,
             history: HistoryFetcher::new(validator_count),
             failure_times: vec![None; validator_count],
             has_delivered: vec![false; validator_count],
@@ -149,6 +152,9 @@ impl Fetcher {
         }
         self.paused_until = now + MIN_SWEEP_INTERVAL;
         self.next_sweep_at = Some(now + MAX_SWEEP_INTERVAL);
+        if self.is_suspended {
+            return self.requests.clear();
+        }
         let previous_requests = std::mem::take(&mut self.requests);
         for request in previous_requests.values().filter(|request| request.is_expired(now)) {
             self.failure_times[request.peer.to_usize()] = Some(now);

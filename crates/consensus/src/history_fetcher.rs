@@ -11,6 +11,9 @@ use crate::waiting::WaitingSet;
 use crate::{BlockQuery, Message};
 
 const TIMEOUT: Duration = Duration::from_secs(1);
+/// The timeout once the DAG has advanced without the answer. The answer is then probably queued
+/// behind other blocks on a full downlink, which a duplicate would keep full.
+const ADVANCING_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a peer that did not help is asked after the others. It is short, because those may all
 /// be faulty.
 const FAILURE_PENALTY: Duration = Duration::from_secs(8);
@@ -109,12 +112,11 @@ impl HistoryFetcher {
         let has_progress = previous.known_rounds != known_rounds;
         let answered_count =
             if has_progress { previous.count_answered_stripes(tracker) } else { 0 };
+        let is_short = view.dag.highest_round() < previous.highest_round + MIN_ROUNDS_PER_REQUEST;
         if answered_count == stripe_count {
-            let is_short =
-                view.dag.highest_round() < previous.highest_round + MIN_ROUNDS_PER_REQUEST;
             return Some((1, if is_short { 2 * stripe_count } else { stripe_count / 2 }));
         }
-        if now < previous.sent_at + TIMEOUT {
+        if now < previous.sent_at + if is_short { TIMEOUT } else { ADVANCING_TIMEOUT } {
             return None;
         }
         if answered_count > 0 {

@@ -7,6 +7,9 @@ use std::time::Duration;
 use proofledger_consensus::Commit;
 use proofledger_types::{CommitIndex, Fragment, Round};
 
+/// No block is proposed while this many commits await evaluation.
+pub(crate) const MAX_UNEVALUATED_COMMITS: usize = 12;
+
 /// A commit or snapshot that the evaluator has not finished.
 pub(crate) struct Unevaluated {
     pub index: CommitIndex,

@@ -19,6 +19,7 @@ use proofledger_types::{
 };
 use tracing::{debug, info};
 
+use crate::backlog::MAX_UNEVALUATED_COMMITS;
 use crate::sequence_state::SequenceState;
 use crate::{
     ArchiveCommand, BlobId, CatchUpRequest, CatchUpResponse, Config, HistoryGap, Snapshot,
@@ -35,8 +36,6 @@ use snapshot::SnapshotFetch;
 const BEHIND_PROBE_INTERVAL: Duration = Duration::from_millis(300);
 /// Without a commit for this long, plus four round intervals, peers are asked whether they have any.
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);
-/// Peers are asked for their snapshots while this many commits wait for fragments.
-const PAYLOAD_LAG_COMMITS: u64 = 20;
 const PROGRESS_LOG_INTERVAL: Duration = Duration::from_secs(2);
 /// One more chunk is in flight for each such part of the round trip, which sustains 4 MiB/s.
 const CHUNK_INTERVAL: Duration = Duration::from_millis(500);
@@ -72,6 +71,13 @@ pub(crate) struct LocalIndexes {
     pub committed: CommitIndex,
     /// The last commit that the evaluator has been given. Later ones wait for fragments.
     pub complete: CommitIndex,
+}
+
+impl LocalIndexes {
+    /// Returns whether so many commits wait for fragments that no block can be proposed.
+    pub fn is_payload_behind(self) -> bool {
+        self.committed >= self.complete + MAX_UNEVALUATED_COMMITS as u64
+    }
 }
 
 /// A blob that is needed, and the most bytes that it can have.
@@ -258,9 +264,10 @@ impl CatchUp {
     pub fn plan_requests(
         &mut self,
         now: Duration,
-        LocalIndexes { committed: commit_index, complete }: LocalIndexes,
+        indexes: LocalIndexes,
         is_behind: bool,
     ) -> Vec<(ValidatorIndex, CatchUpRequest)> {
+        let LocalIndexes { committed: commit_index, complete } = indexes;
         self.has_new_response = false;
         if complete != self.progress.0 {
             self.progress = (complete, now);
@@ -321,8 +328,13 @@ impl CatchUp {
             self.snapshot.forget_checkpoint();
             self.has_snapshot_failed = true;
         }
-        let interval = if is_behind { BEHIND_PROBE_INTERVAL } else { STALL_TIMEOUT };
-        let is_payload_behind = commit_index >= complete + PAYLOAD_LAG_COMMITS;
+        let is_payload_behind = indexes.is_payload_behind();
+        let interval = match (is_payload_behind, is_behind) {
+            // Summary pages overtake the fragments, without which further commits are of no use.
+            (true, _) => STALL_TIMEOUT.max(link.round_trip),
+            (false, true) => BEHIND_PROBE_INTERVAL,
+            (false, false) => STALL_TIMEOUT,
+        };
         let (last_end, last_probe_at) = self.last_probe;
         let is_probe_due = now >= last_probe_at + interval.max(link.round_trip / 8);
         match self.commits.get_probe_start(link).filter(|_| is_behind || is_stalled) {

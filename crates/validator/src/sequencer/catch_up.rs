@@ -121,6 +121,8 @@ impl<Ticket> Sequencer<Ticket> {
     /// Dispatches the commits that have become complete, and requests the missing fragments.
     pub(super) fn advance_assembler(&mut self, now: Duration) {
         self.dispatch_complete_commits();
+        // Fetched blocks overtake fetched fragments, and on a full downlink would starve them.
+        self.core.consensus.set_fetching_suspended(self.get_local_indexes().is_payload_behind());
         let EpochCore { assembler, witness, catch_up, .. } = &mut self.core;
         let (round_trip, evaluating_bytes) =
             (catch_up.get_round_trip(), self.evaluation.evaluating_bytes());

@@ -6,6 +6,7 @@ use std::time::Duration;
 use proofledger_types::{Parameters, QueueDelay, Round};
 
 use super::Sequencer;
+use crate::backlog::MAX_UNEVALUATED_COMMITS;
 
 /// A block this many rounds after a committed checkpoint round waits for the own vote, which
 /// leaves two rounds of slack in the promise of a certificate within ten.
@@ -13,8 +14,6 @@ const VOTE_DUE_ROUNDS: u64 = 8;
 /// The least interval between rounds while a certificate is overdue, in protocol version 3. A signer
 /// can wait for a fragment through one fetch timeout, which must fit in the remaining rounds.
 const MIN_UNCERTIFIED_INTERVAL: Duration = Duration::from_millis(250);
-/// No block is proposed while this many commits await evaluation.
-const MAX_UNEVALUATED_COMMITS: usize = 12;
 /// Rounds have stalled when none begins for this long, plus one interval.
 const STALL_TIMEOUT: Duration = Duration::from_millis(1500);
 /// This many rounds after a stall are slow, so that clients can reconnect and resubmit.
