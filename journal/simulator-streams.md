@@ -32,7 +32,7 @@ its own replacements.
 
 | Frequency | Symptom | Cause | Fix |
 | --- | --- | --- | --- |
-| 2 in 4,000 schedules | Commits pause for over 10 s under `RevealHistory` | A lowered `fetch_response_bytes` held one block | Version 3 raises it to a round of the largest blocks |
+| 2 in 4,000 schedules | Commits pause for over 10 s under `RevealHistory` | A lowered `fetch_response_bytes` held one block | Its minimum is 128 KiB |
 | 4 in 9,000, with the next row | A certificate takes 11 rounds from its close | A signer drew several silent voters in a row for one fragment, with a timeout for each, while the others continued | A retry for the oldest commit asks holders with more than 1/3 of stake, as far as the fetch window allows |
 | | The same with a leader timeout of 16 ms | Slow rounds lasted one leader timeout, which is shorter than one fetch timeout | They last at least 250 ms while a certificate is overdue |
 
@@ -68,17 +68,74 @@ A seed gives the same schedule only while the generator is unchanged.
 | `Verdict` | 1025384, 1062719 | The reference was wrong. When a closing commit also reaches the next checkpoint's round, that checkpoint waits for the next epoch's first commit. Fixed |
 | The SDK missed a proof or a response | 1002446, 1004632, 1022105, 1060060, 1079208, 1094115, 1095078, and one more | See [the sending policy](client-policy.md) |
 | No catch-up | 1058502 | The only source replaced its snapshot every 0.35 s, and a download took 1.2 s. A server does not keep a snapshot that is being downloaded. **Open** |
-| Slow catch-up | 1023846, 1044582, 1068616, 1070250, 1080158, 1051796 | Each advances, but too slowly. Five have a lowered `catch_up_backlog_bytes`, and one a slow CPU. **Not traced further** |
-| Commits pause for 12 to 21 s | 1006915, 1007080, 1010749, 1026865, 1039027, 1054321, 1078139, 1088577 | All are in version 1 or 2, with a coalition and a `fetch_response_bytes` of 4 to 8 KB. Those versions [lost their defence](payload-streams.md#what-the-deletion-of-credit-costs) against revealed history. **Open** |
-| An epoch does not end in time | 1072199, 1072446, 1087263 | In 1072446, validators withheld their support. **Open** |
-| A certificate takes 18 rounds | 1074372 | **Open** |
+| Slow catch-up | 1023846, 1044582, 1068616, 1070250, 1080158, 1051796 | Each advances, but too slowly. Five have a lowered `catch_up_backlog_bytes`, and one a slow CPU. Not traced; the second batch had the same symptom |
+| Commits pause for 12 to 21 s | 1006915, 1007080, 1010749, 1026865, 1039027, 1054321, 1078139, 1088577 | All are in version 1 or 2, with a coalition and a `fetch_response_bytes` of 4 to 8 KB. Those versions [lost their defence](payload-streams.md#what-the-deletion-of-credit-costs) against revealed history. See the second batch |
+| An epoch does not end in time | 1072199, 1072446, 1087263 | In 1072446, validators withheld their support. See the second batch |
+| A certificate takes 18 rounds | 1074372 | Not traced; the second batch had the same symptom |
 
-At commit 3cfeeb1, 20 of 97,440 schedules from seed 2,000,000 failed, and again none by a fork, a broken receipt or a wrong missing set. These have not been traced:
+## The second batch
 
-| Check | Seeds |
+At commit 3cfeeb1, 20 of 97,440 schedules from seed 2,000,000 failed, and again none by a fork, a broken receipt or a wrong missing set.
+They had eight causes. No check was changed, and all 20 pass with the generator of that commit.
+
+Any change alters a trace, so one passing seed proves little. `run --schedule` repeats a schedule with other timings, and the last column
+counts the failures among such runs. Resetting one group of limits at a time to its default found the cause of 2016024.
+
+| Seeds | Symptom | Cause | Fix | Before; after |
+| --- | --- | --- | --- | --- |
+| 2056826 | No catch-up | Commits passed a downloaded snapshot before it was installed. It stayed in memory, and no other was ever requested. **This needs no lowered limit** | It is dropped | A scenario |
+| 2031161, 2098769 | Slow catch-up on finite links | A history response of up to 100 rounds took longer than its timeout of 1 s, so up to 15 peers sent it. **Also at the default limits** | A response has at most 8 rounds | 8 of 12; 0 of 12 |
+| 2004569, 2015898, 2038079, 2042663 | Slow catch-up | With a `catch_up_backlog_bytes` below one commit, fragments were fetched for one commit per round trip | The fetch window is at least 128 KiB. A validator whose fragments lag also asks for snapshots | 11 of 18; 0 of 18, for the first three |
+| 2016024 | Commits pause | With a `backlog_bytes` of 97, each ordinary sync dropped the blocks that arrived during it | Its minimum is 32 KiB | 3 of 3; 0 of 6 |
+| 2015126, 2024765 | Commits pause in version 2 | A fetch response of 6 KB held one block of a revealed history | The minimum of `fetch_response_bytes` is 128 KiB in every version | 1 of 12; 0 of 12 |
+| 2045867, 2088249, 2092584, 2092941, 2098240 | Late certificates | With an `uncertified_votes` of 1 or 2, pacing forgot the overdue checkpoint and never slowed the rounds | The limit is deleted. `pending_checkpoints`, at least 32, bounds that list | 1 of 12; 0 of 12, for two of them |
+| 2017407, 2038228, 2061447 | The SDK missed a response | A `signer_queue_bytes` of one submission refused evidence. A refusal shrinks the client's window, but adds nothing to `queue_delay`, so no deadline moved | Version 3 queues at least 32 KiB of a provider's evidence | 23 of 30; 0 of 30 |
+| 2003342, 2097863 | An epoch does not end | The [upgrade guard](upgrade-guard.md) withheld support in every period | See there | |
+| 2022183 | No output for minutes | No hang: 22 validators, a permanent flood and three upgrades, with a `backlog_bytes` of 1 | A batch prints its progress, and names a schedule that runs for 10 minutes | Over 240 s; 49 s, on a busy machine |
+
+**Why minimums are no narrower test.** A node always uses the default limits. Lower ones exist so that a short run reaches them, and are a
+fair model only while they keep their ratio to the load. At the defaults, one response fills a link for longer than a round trip, a sync is far
+below the backlog limit, and a refused provider has a queue. The removed values broke those ratios. The product now refuses or raises them,
+and the generator still draws every value that it accepts. The cost is that random schedules drop blocks less often. The scenario for forks
+relied on that, and now has a short leader timeout instead: 3 rounds are uncommitted, and 9 with its planted bug.
+
+Versions 1 and 2 still have no bound on the bytes of a revealed history. The minimum removes only the round trips.
+
+**History responses.** I first made the timeout adapt, doubling at each expiry and falling to twice an answer's time. It fixed both seeds, but
+not a scenario with 16 validators on 300 KB/s, whose absence ends in about round 90. It also slowed the search for an honest peer, so it was dropped.
+
+| Rounds in a response | Last round of three runs, fixed timeout | With the adaptive timeout |
+| --- | --- | --- |
+| All | No catch-up | No catch-up |
+| 32 | | No catch-up |
+| 16 | 199, 202, 180 | 187, 136, 145 |
+| **8** | **119, 110, 110** | 119, 110, 110 |
+
+## A lost list
+
+In one of the next 6,000 schedules, a deadline stayed open for over a minute. A coalition kept a needed validator's blocks from being committed, until
+slow rounds ended that. But a fragment in a lost block was sent again only at its expiry, and 64 slow rounds took 54 s. The specification
+lists each fragment once. An author now lists a stalled fragment a second time, which the order already allows, because it skips a remembered digest.
+In 20 timings of that schedule, expiries fell from 107 to 1, and the runs took 2,828 rounds instead of 4,145.
+
+Expiring the fragment early was rejected on paper. Each expiry doubles the lead of the retry, which is counted in rounds and so grows again when they slow down.
+
+## A downlink that stays full
+
+With 10 validators on 100 KB/s and 16 sessions at ten times that, a validator could evaluate nothing for over 100 s, long after the overload.
+Its blocks arrived late on some connections, so it fetched them on others. Fetched blocks took 47 KB/s, summary pages 27 and broadcast blocks 18.
+All three overtake fetched fragments, of which none arrived. I expected the retry timeout of 60 s to be the cause, but the requests were never answered.
+
+| Change, added to those above | Runs without a catch-up in 60 s |
 | --- | --- |
-| The SDK missed a response | 2017407, 2038228, 2061447 |
-| A validator does not catch up in time | 2004569, 2015898, 2031161, 2038079, 2042663, 2056826, 2098769 |
-| Commits pause for 12 to 20 s | 2015126, 2016024, 2024765 |
-| An epoch does not end in time | 2003342, 2097863 |
-| A certificate takes 11 to 13 rounds from its close | 2045867, 2088249, 2092584, 2092941, 2098240 |
+| None | 4 of 6 |
+| No block is fetched while 12 commits wait for fragments | 3 of 11 |
+| Summaries are then requested once per round trip | 2 of 12 |
+| **A history request waits 5 s instead of 1 s once the DAG has advanced** | 2 of 18 |
+| Summaries are requested once per round trip whenever the DAG is behind; dropped | 3 of 24 |
+
+The seeds differ between the rows, and only the first change is beyond their noise. The next two remove duplicates that the traces showed.
+
+**Open.** In the traced runs that still fail, the validator evaluates, but trails by 5 to 30 rounds, because duplicate answers to parent queries and summary
+requests keep its downlink full. Their timeouts do not follow the link. A server also still deletes a snapshot that is being downloaded once it
+has two newer ones (seed 1058502).
