@@ -120,6 +120,11 @@ In 20 timings of that schedule, expiries fell from 107 to 1, and the runs took 2
 
 Expiring the fragment early was rejected on paper. Each expiry doubles the lead of the retry, which is counted in rounds and so grows again when they slow down.
 
+## A stale round trip
+
+In seed 3026646 at d50d029, a certificate took 12 rounds. A needed signer asked a silent voter for a fragment, and retried only after 2.8 s, because the
+timeout still had a round trip of 1.25 s from a fault that had ended 7 s earlier. A round trip now counts only while it is being measured.
+
 ## A downlink that stays full
 
 With 10 validators on 100 KB/s and 16 sessions at ten times that, a validator could evaluate nothing for over 100 s, long after the overload.

@@ -146,9 +146,9 @@ impl CatchUp {
         self.network.last_commit_index
     }
 
-    /// Returns the longest round trip that more than 1/3 of stake has shown, or 0.
-    pub fn get_round_trip(&self) -> Duration {
-        self.round_trips.network()
+    /// Returns the longest round trip that more than 1/3 of stake has recently shown, or 0.
+    pub fn get_round_trip(&self, now: Duration) -> Duration {
+        self.round_trips.get_recent(now)
     }
 
     pub fn count_missing_records(&self) -> u64 {

@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use proofledger_types::{Committee, ValidatorIndex};
 
+use super::STALL_TIMEOUT;
+
 /// The longest round trip that timeouts follow. A request is forgotten after twice as long.
 const MAX_ROUND_TRIP: Duration = Duration::from_secs(60);
 /// A peer with this many unanswered summary requests gets no further one.
@@ -20,16 +22,27 @@ struct Peer {
 pub(super) struct RoundTrips {
     peers: Vec<Peer>,
     network: Duration,
+    measured_at: Duration,
 }
 
 impl RoundTrips {
     pub fn new(validator_count: usize) -> Self {
-        Self { peers: vec![Peer::default(); validator_count], network: Duration::ZERO }
+        Self {
+            peers: vec![Peer::default(); validator_count],
+            network: Duration::ZERO,
+            measured_at: Duration::ZERO,
+        }
     }
 
     /// The longest round trip that more than 1/3 of stake has, so faulty peers cannot inflate it.
     pub fn network(&self) -> Duration {
         self.network
+    }
+
+    /// Returns [`Self::network`], or 0 once the requests have ended. It may then reflect a past fault.
+    pub fn get_recent(&self, now: Duration) -> Duration {
+        let is_recent = now < self.measured_at + STALL_TIMEOUT + 2 * self.network;
+        if is_recent { self.network } else { Duration::ZERO }
     }
 
     pub fn forget_requests(&mut self, peer: ValidatorIndex) {
@@ -59,6 +72,17 @@ impl RoundTrips {
         let mut values: Vec<_> = values.zip(committee.iter_validators()).collect();
         let threshold = committee.find_threshold(&mut values, Committee::exceeds_one_third);
         self.network = threshold.unwrap_or_default().0;
+        self.measured_at = now;
         Some(round_trip)
     }
+}
+
+#[test]
+fn round_trip_is_not_recent_after_the_requests_have_ended() {
+    let (committee, peer) = (Committee::new(vec![proofledger_types::Stake(1)]), ValidatorIndex(0));
+    let mut round_trips = RoundTrips::new(1);
+    assert!(round_trips.try_open_request(Duration::ZERO, peer));
+    round_trips.record_answer(Duration::from_secs(2), &committee, peer);
+    let recent = [2, 6, 7].map(|time| round_trips.get_recent(Duration::from_secs(time)).as_secs());
+    assert_eq!(recent, [2, 2, 0]);
 }

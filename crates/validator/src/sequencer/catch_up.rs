@@ -125,7 +125,7 @@ impl<Ticket> Sequencer<Ticket> {
         self.core.consensus.set_fetching_suspended(self.get_local_indexes().is_payload_behind());
         let EpochCore { assembler, witness, catch_up, .. } = &mut self.core;
         let (round_trip, evaluating_bytes) =
-            (catch_up.get_round_trip(), self.evaluation.evaluating_bytes());
+            (catch_up.get_round_trip(now), self.evaluation.evaluating_bytes());
         let requests = assembler.plan_requests(now, round_trip, evaluating_bytes, |digest| {
             witness.get_fragment(digest).cloned()
         });
