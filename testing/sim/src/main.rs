@@ -85,7 +85,7 @@ fn run_seeds(arguments: &RunArguments) -> bool {
             let sender = sender.clone();
             let schedule = build_schedule(seed, arguments.schedule);
             // The thread is detached, so that a schedule that hangs does not block the exit.
-            std::thread::spawn(move || sender.send((seed, run_schedule(&schedule))));
+            std::thread::spawn(move || _ = sender.send((seed, run_schedule(&schedule))));
         }
         // Seeds start in order, so the lowest has run longest.
         let Some((&oldest_seed, oldest_start)) = start_times.first_key_value() else { break };

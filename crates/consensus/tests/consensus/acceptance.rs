@@ -427,6 +427,38 @@ fn history_is_requested_from_twice_as_many_peers_after_silence() {
 }
 
 #[test]
+fn history_request_is_repeated_later_while_the_dag_advances() {
+    let dag = DagBuilder::with_rounds(4, 20);
+    let mut observer = Observer::new(&dag, 0);
+    for source in 1..4 {
+        observer.peer = source;
+        observer.receive_blocks(&dag, &[dag.get_reference(Round(20), source)]);
+    }
+    let request_counts = [0, 1, 2, 3, 4, 5].map(|second| {
+        if second == 1 {
+            (1..=4).for_each(|round| observer.receive_blocks(&dag, &dag.list_round(Round(round))));
+        }
+        observer.advance_ms(1000);
+        let messages = observer.sent.drain(..);
+        messages.filter(|(_, message)| matches!(message, Message::HistoryRequest { .. })).count()
+    });
+    assert_eq!(request_counts, [1, 0, 0, 0, 0, 2]);
+}
+
+#[test]
+fn missing_blocks_are_requested_only_after_fetching_resumes() {
+    let dag = DagBuilder::with_rounds(4, 3);
+    let mut observer = Observer::new(&dag, 0);
+    observer.consensus.set_fetching_suspended(true);
+    observer.receive_blocks(&dag, &[dag.get_reference(Round(3), 1)]);
+    observer.advance_ms(500);
+    assert_eq!(observer.take_queries(), []);
+    observer.consensus.set_fetching_suspended(false);
+    observer.advance_ms(100);
+    assert_ne!(observer.take_queries(), []);
+}
+
+#[test]
 fn rounds_larger_than_a_response_are_fetched_in_parallel() {
     let mut dag = DagBuilder::with_rounds(10, 0);
     for round in Round::iter(1..=12) {
