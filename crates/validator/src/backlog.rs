@@ -135,6 +135,12 @@ impl EvaluationBacklog {
         self.iter_entries().next().map_or(Duration::ZERO, |entry| now - entry.queued_at)
     }
 
+    /// Returns [`Self::get_delay`], or zero while the evaluator only waits for fragments, which a
+    /// faulty author can cause.
+    pub fn get_evaluator_delay(&self, now: Duration) -> Duration {
+        self.evaluating.front().map_or(Duration::ZERO, |entry| now - entry.queued_at)
+    }
+
     /// Returns the round of the oldest checkpoint that is committed but has no own vote yet.
     pub fn get_oldest_checkpoint_round(&self) -> Option<Round> {
         self.iter_entries().find_map(|entry| entry.checkpoint_round)

@@ -9,6 +9,7 @@ use proofledger_types::{Limits, Round};
 #[derive(Default)]
 pub(crate) struct SyncGroup {
     byte_count: usize,
+    requested_at: Duration,
     pub has_proposal: bool,
     /// The leader round of the last commit before the sync.
     pub leader_round: Round,
@@ -55,6 +56,7 @@ impl LogBacklog {
         self.requested.push_back(SyncGroup {
             has_proposal,
             leader_round,
+            requested_at: now,
             ..std::mem::take(&mut self.open)
         });
         self.last_sync_at = now;
@@ -63,6 +65,11 @@ impl LogBacklog {
 
     pub fn is_syncing(&self) -> bool {
         !self.requested.is_empty()
+    }
+
+    /// Returns how long the oldest requested sync has waited.
+    pub fn get_delay(&self, now: Duration) -> Duration {
+        self.requested.front().map_or(Duration::ZERO, |group| now - group.requested_at)
     }
 
     /// The number of syncs that have completed.
@@ -77,7 +84,8 @@ impl LogBacklog {
     /// Drops the proposal that awaits a sync, because its epoch is over.
     pub fn cancel_completions(&mut self) {
         for group in self.requested.iter_mut().chain([&mut self.open]) {
-            *group = SyncGroup { byte_count: group.byte_count, ..SyncGroup::default() };
+            let SyncGroup { byte_count, requested_at, .. } = *group;
+            *group = SyncGroup { byte_count, requested_at, ..SyncGroup::default() };
         }
     }
 

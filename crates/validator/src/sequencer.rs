@@ -18,7 +18,7 @@ use std::time::Duration;
 use proofledger_consensus::{Block, BlockEnvelope, Consensus, Event};
 use proofledger_ledger::split_payload;
 use proofledger_types::api::{NodePhase, Rejection};
-use proofledger_types::{CommitIndex, Epoch, Limits, Round, ValidatorIndex};
+use proofledger_types::{CommitIndex, Epoch, Limits, QueueDelay, Round, ValidatorIndex};
 use tracing::{debug, warn};
 
 use crate::backlog::EvaluationBacklog;
@@ -81,6 +81,8 @@ pub struct Sequencer<Ticket> {
     evaluation: EvaluationBacklog,
     deadline_clock: DeadlineClock,
     log: LogBacklog,
+    /// How far the log or the evaluator is behind, if that is as much as a saturated queue.
+    stall_delay: QueueDelay,
     is_archive_busy: bool,
     phase: NodePhase,
     /// The commit whose evaluation ends the catch-up. It is set once the validator is not behind.
@@ -150,6 +152,7 @@ impl<Ticket> Sequencer<Ticket> {
             evaluation: EvaluationBacklog::new(leader_round),
             deadline_clock: DeadlineClock::new(&evaluator.ledger().read()),
             log: LogBacklog::default(),
+            stall_delay: QueueDelay::default(),
             is_archive_busy: false,
             phase: NodePhase::Starting,
             catch_up_target: Some(CommitIndex(0)),
@@ -264,6 +267,7 @@ impl<Ticket> Sequencer<Ticket> {
             self.next_tick_at = now + TICK_INTERVAL;
             self.forward_votes();
             self.update_phase(now);
+            self.update_stall_delay(now);
         }
     }
 

@@ -30,7 +30,7 @@ impl<Ticket> Sequencer<Ticket> {
             commit_index,
             network_commit_index: self.core.catch_up.network_commit_index().max(commit_index),
             backfill_checkpoint_count: self.core.catch_up.count_missing_records(),
-            queue_delay: self.mempool.queue_delay(),
+            queue_delay: self.mempool.queue_delay().max(self.stall_delay),
             period_deadline_round: self.deadline_clock.period_deadline,
             recovery_wait: self.core.recovery.wait(),
         }
@@ -47,12 +47,21 @@ impl<Ticket> Sequencer<Ticket> {
         self.core.epoch.committee().iter_validators().map(get_status).collect()
     }
 
-    /// Returns the `queue_delay` in the newest block of `validator`, if that block is recent.
+    /// Returns the `queue_delay` in the newest block of `validator`, if that block is recent. During a
+    /// stall that block is old, so the result is at least `stall_delay`.
     fn find_queue_delay(&self, validator: ValidatorIndex) -> Option<QueueDelay> {
         let (epoch, consensus) = (&self.core.epoch, &self.core.consensus);
         let block = consensus.get_latest_block(validator)?;
         (epoch.config().uses_streams && block.round() + RECENT_ROUNDS >= consensus.highest_round())
-            .then(|| decode_stream_header(block, epoch.limits()).queue_delay)
+            .then(|| decode_stream_header(block, epoch.limits()).queue_delay.max(self.stall_delay))
+    }
+
+    /// A slow disk or evaluator stops the blocks while the mempools are empty. Clients would take
+    /// that for an idle network with a censor, and add copies to the overload.
+    pub(super) fn update_stall_delay(&mut self, now: Duration) {
+        let delay = self.log.get_delay(now).max(self.evaluation.get_evaluator_delay(now));
+        let delay = QueueDelay::from_duration(delay);
+        self.stall_delay = if delay >= QueueDelay::SATURATED { delay } else { QueueDelay(0) };
     }
 
     pub(super) fn update_phase(&mut self, now: Duration) {
