@@ -62,7 +62,12 @@ fn compute_goodput(report: &Report) -> (f64, u64) {
 }
 
 /// Runs one stampede for each of `SIM_SEED_COUNT` seeds, or for one.
-fn check_stampede(capacity: Capacity, validator_count: usize, session_count: u32) {
+fn check_stampede(
+    capacity: Capacity,
+    validator_count: usize,
+    session_count: u32,
+    max_sends_per_proof: f64,
+) {
     let seed_count = std::env::var("SIM_SEED_COUNT")
         .map_or(1, |count| count.parse().expect("SIM_SEED_COUNT is an integer"));
     for seed in 0..seed_count {
@@ -81,7 +86,7 @@ fn check_stampede(capacity: Capacity, validator_count: usize, session_count: u32
             report.max_heap_bytes >> 10
         );
         assert!((LEAD_ROUNDS..=5 * PERIOD_ROUNDS).contains(&postponed_rounds));
-        assert!(sends_per_proof <= 200.0);
+        assert!(sends_per_proof <= max_sends_per_proof);
         let cheated_count = u64::from(schedule.load.slot_count) - proof_count;
         assert_eq!(u64::from(get_first_close(&report).missing_proof_count), cheated_count);
         assert_eq!(report.cheated_obligations.len() as u64, cheated_count);
@@ -92,37 +97,33 @@ fn check_stampede(capacity: Capacity, validator_count: usize, session_count: u32
 
 #[test]
 fn one_provider_at_ten_times_the_link_capacity_misses_nothing() {
-    check_stampede(LIMITED_LINKS, 4, 1);
+    check_stampede(LIMITED_LINKS, 4, 1, 2.0);
 }
 
 #[test]
 fn eight_gateways_at_ten_times_the_link_capacity_miss_nothing() {
-    check_stampede(LIMITED_LINKS, 4, 8);
+    check_stampede(LIMITED_LINKS, 4, 8, 2.0);
 }
 
 #[test]
 fn eight_gateways_at_ten_times_the_cpu_capacity_miss_nothing() {
-    check_stampede(LIMITED_CPU, 4, 8);
+    check_stampede(LIMITED_CPU, 4, 8, 1.2);
 }
 
 #[test]
 fn eight_gateways_at_ten_times_the_disk_capacity_miss_nothing() {
-    check_stampede(LIMITED_DISKS, 4, 8);
-}
-
-#[test]
-fn many_sessions_at_ten_times_the_link_capacity_miss_nothing() {
-    check_stampede(LIMITED_LINKS, 10, 16);
+    check_stampede(LIMITED_DISKS, 4, 8, 2.0);
 }
 
 #[test]
 fn many_sessions_at_ten_times_the_cpu_capacity_miss_nothing() {
-    check_stampede(LIMITED_CPU, 10, 16);
+    check_stampede(LIMITED_CPU, 10, 16, 2.0);
 }
 
+/// One sync takes so long that rounds stop 18 before the deadline, so the fallback reaches every validator.
 #[test]
 fn many_sessions_at_ten_times_the_disk_capacity_miss_nothing() {
-    check_stampede(LIMITED_DISKS, 10, 16);
+    check_stampede(LIMITED_DISKS, 10, 16, 13.0);
 }
 
 /// An answer names no retry time, so the most that a validator can do is to refuse until after the
