@@ -73,6 +73,8 @@ fn catch_up_with_a_slow_evaluator_stays_within_a_memory_limit() {
     let reports = run_variants(1, |schedule| {
         (schedule.genesis_version, schedule.max_heap_bytes) = (2, 160 << 20);
         schedule.parameters.snapshot_interval_checkpoints = 1000;
+        // With short periods, the commit limit would bound the backlog too.
+        (schedule.parameters.period_rounds, schedule.load.period_count) = (500, 1);
         let padding = Attack::InvalidPayload(PayloadDefect::Malformed { byte_count: 1 << 20 });
         let slow_evaluator = FaultKind::SlowEvaluator(Duration::from_millis(400));
         // The second crash measures the heap in the middle of the catch-up.
@@ -97,6 +99,8 @@ fn catch_up_through_large_fragments_stays_within_a_memory_limit() {
         schedule.stakes = [4, 4, 4, 4, 4, 1, 1].map(Stake).into();
         schedule.max_heap_bytes = 128 << 20;
         schedule.parameters.snapshot_interval_checkpoints = 1000;
+        // With short periods, the commit limit would bound the backlog too.
+        (schedule.parameters.period_rounds, schedule.load.period_count) = (500, 1);
         let streams = StreamStrategy {
             audiences: vec![Audience::Everyone],
             defects: vec![FragmentDefect::Padding(500 << 10)],
