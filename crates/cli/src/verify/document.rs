@@ -188,6 +188,7 @@ impl<'a> Verifier<'a> {
             obligation: proof.obligation,
             verdict,
             slot: proof.find_challenged_slot(),
+            provider: proof.find_missing_provider(proof.obligation),
         });
         self.findings.extend(proof.find_missed_challenge().and_then(|miss| {
             let (challenge, first_challenge) = (miss.challenge, miss.first_challenge?);

@@ -25,6 +25,9 @@ pub enum Finding {
         /// The slot of a challenge, if the evidence shows it.
         #[serde(skip_serializing_if = "Option::is_none")]
         slot: Option<SlotId>,
+        /// Who owed a missing proof or response, if the evidence shows it.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        provider: Option<ProviderId>,
     },
     SharedOpening {
         challenge: ChallengeId,
@@ -92,8 +95,10 @@ impl Finding {
                 chain.latest_epoch().committee().total_stake()
             ),
             Self::Checkpoint(checkpoint) => describe_checkpoint(checkpoint),
-            Self::Verdict { obligation, verdict, slot } => {
-                format!("Valid verdict: {}.", describe_verdict(*obligation, *verdict, *slot))
+            Self::Verdict { obligation, verdict, slot, provider } => {
+                let verdict = describe_verdict(*obligation, *verdict, *slot);
+                let owner = provider.map(|provider| format!(" Provider {provider} owed it."));
+                format!("Valid verdict: {verdict}.{}", owner.unwrap_or_default())
             }
             Self::Slash(Slash { sequence, slot, period, provider, amount, time_ms, .. }) => {
                 let time =
