@@ -38,18 +38,38 @@ dead device leaves some for the others.
 
 ## Size
 
-`wc -l` of the formatted files, with comments and without test files. Constants are the lines that match `const [A-Z_]*:`.
+The goal was at most half of 1,705 lines, which is 852. **It is missed: the code has 1,048 lines, or 61%.**
 
-| | 3e8063d | Now |
+The count is `wc -l` of the files that `cargo fmt` has formatted, with comments and imports and without test files. The rows have the
+files that do the same work in each version. Constants are the lines that match `const [A-Z_]*:`.
+
+| | 3e8063d | First version | 82410fa |
+| --- | --- | --- | --- |
+| Scheduling, timeouts, processes and hedging | 1,084: `scheduler`, `queue`, `quarantine`, `io_timer`, `probe`, `hedging` | 685 | 652: `disk`, `queue`, `scheduler`, `worker` |
+| A hung state directory | 193: `state_disk`, `state_lock`, `tree_excerpt` | 126 | 112: `state_disk`, `state_lock` |
+| Summaries, and rebuilding trees | 297: `tree_summary`, `summary_cache` | 284 | 208: `summary`, `summaries` |
+| Commands | 131: `batch` | 88 | 76: `walk` |
+| Total | 1,705 lines, 31 constants | 1,183 lines | 1,048 lines, 10 constants |
+
+The count omits 107 lines that only worker processes need (`job_group`, `wire_path`), and the retry loop in `request`, which took over
+from hedging. The first two rows are the code that exists only because calls can hang: 764 of 1,277 lines, or 60%.
+
+82410fa removed no behavior. One job now reads a path and lists a directory, one function stores or restores a tree, a semaphore limits
+the cached summaries, and the state directory needs no type of its own. The whole crate shrank by as much, so nothing moved out of the count.
+
+Each further cut removes a protection against slashes. None was built, so the savings are estimates.
+
+| Cut | Lines | What it costs |
 | --- | --- | --- |
-| Scheduling, timeouts, processes and hedging | 1,084: `scheduler`, `queue`, `quarantine`, `io_timer`, `probe`, `hedging` | 669: `disk`, `queue`, `scheduler`, `worker` |
-| A hung state directory | 193: `state_disk`, `state_lock`, `tree_excerpt` | 126: `state_disk`, `state_lock` |
-| Summaries, and rebuilding trees | 297: `tree_summary`, `summary_cache` | 278: `summary`, `summaries`, `repair` |
-| Commands | 131: `batch` | 87: `walk`, which has no code for hangs |
-| Total | 1,705 lines, 31 constants | 1,160 lines, 10 constants |
+| A flat queue by deadline | 80 | A slow or hung directory takes the workers of the intact ones |
+| One `exec` per worker, without the launcher | 75 | The daemon holds receipt files open, so a state directory that hangs on FUSE stops every new worker |
+| Treat the state directory as any other path | 35 | Each tree on a dead disk keeps a worker, and no request knows when to hash instead |
+| No reserve for other mounts | 35 | One dead disk takes every process, and the slots of the other disks are slashed too |
+| Read progress from `/proc/PID/io` instead of frames | 30 | Listing a slow directory looks like a hang, and not every kernel has that file |
+| A library that passes descriptors | 9 | One more dependency |
 
-The code that exists only because calls can hang is the first two rows. It fell from 1,277 to 795 lines, which is 62%, and the total fell
-to 68%. **The goal of one half is missed on either count.** Summaries did not shrink, because they now also [replace damaged trees](provider-copies.md).
+Reaching 852 takes the first two cuts and at least two more. One circuit breaker for the reserve and the state directory was considered too. They
+differ in what they count, workers that cannot exit against any timeout, and in the remedy, so it would have kept both rules.
 
 ## Results
 
@@ -118,5 +138,6 @@ that could go without losing a tested behavior. The crate without its test files
 **Planted bugs.** Fifteen of the 17 were run, several per build, each against one test. Thirteen were caught, and two showed weaker tests:
 
 - `deleted_tree_cache_stays_deleted`: the first search creates the directory. The test now deletes it a second time.
-- `deadlines_do_not_reach_the_scheduler` **survives**. By reading, the 40 responses of `backlog_of_responses_delays_no_earlier_proof` queued
-  for one thread per file, and now fit in 64 workers. The queue's own test covers the order, but nothing checks that a request passes its deadline.
+- `deadlines_do_not_reach_the_scheduler` survived. By reading, the 40 responses of `backlog_of_responses_delays_no_earlier_proof` queued
+  for one thread per file, and now fit in 64 workers. A new test catches it: a response must count while 500 of 3,000 slow proofs are
+  still queued. Its first version failed on correct code, because it waited for the challenge's verdict, which came only after the queue had drained.
