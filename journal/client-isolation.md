@@ -66,7 +66,7 @@ address whose limit is 96 MiB:
 | Certified statuses of 1,024 providers | 1,119 | 83 |
 | Trailers of answered requests | not measured | 98 |
 
-The last column is one run of `crates/cli/tests/api_memory.rs`, which disables huge pages and sends fewer headers and bodies than
+The last column is one run of `crates/cli/tests/api_memory.rs`, which then disabled huge pages, and sends fewer headers and bodies than
 the first runs. With huge pages, the backlogs took 138 MiB instead of 97 in the same attack. Tiny frames, reset streams, `HEAD`
 requests on a blocked socket, bursts of 8,000 streams and 8,000 idle connections each took 74 to 120 MiB, with huge pages.
 
@@ -170,13 +170,4 @@ The flood of subscriptions from 200 addresses slashed nobody. Its slow customer 
 one address among 201: it filed 10,250 of 60,000 challenges in time. With a credential it filed all, at the full rate. Anonymous
 queries can take over 5 s during that flood, which ended one run at its final query, and `/health/ready` took over 2 s at times.
 
-## Not covered
-
-- Providers that are most of a validator's recent signers can make it look saturated, by waiting behind their own invalid requests.
-  Two of three did so with 5 proofs a second: `queue_delay` was 480 ms, and 85 of 86 challenges were shed. A minimum number of
-  signers would only raise the coalition's size, and would hide real saturation from a market with few providers.
-- Resident memory exceeds a client's limit by up to 60% with huge pages.
-- The sequencer's time for copies of large submissions is not charged to their client.
-- The fixed memory of connections is bounded in total only by `max_connections`: 3 GiB by default. A lower bound for addresses
-  would let a flood of new addresses displace a handshake sooner.
-- With TLS, a stranger at a provider's own address displaces its handshake by opening 768 connections within one round trip.
+The remaining faults of this test, and a second one, are in [client-shares.md](client-shares.md).

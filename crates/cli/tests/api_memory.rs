@@ -171,7 +171,7 @@ fn streams_that_the_library_refuses() {
         let headers = if index == 0 { &large_header[..] } else { &[0xbe; 5] };
         build_get_request(index, "/", END_STREAM, headers)
     });
-    assert_memory_is_bounded(500, &frames);
+    assert_memory_is_bounded(250, &frames);
 }
 
 #[test]
