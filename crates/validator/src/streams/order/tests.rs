@@ -149,29 +149,20 @@ fn votes_for_a_predecessor_order_its_list_unless_it_is_conflicting() {
 }
 
 #[test]
-fn votes_for_a_predecessor_at_the_floor_do_not_order_the_first_list() {
-    for (rounds_below_floor, expected_labels) in [(0, &[1][..]), (1, &[])] {
-        let mut harness = Harness::new(&[1; 4]);
-        let gc_depth = harness.epoch.parameters().gc_depth;
-        let listing = harness.list_fragments((2, 0), &[1]);
-        harness.assert_orders(vec![listing.clone()], &[]);
-        harness.advance_leader(1 + gc_depth + rounds_below_floor);
-        let votes = harness.vote_as_grandchild(0..3, &listing);
-        let leader = harness.list_fragments((3 + gc_depth, 3), &[]);
-        harness.assert_orders([votes, vec![leader]].concat(), expected_labels);
-    }
-}
-
-#[test]
-fn votes_for_a_parent_at_the_floor_do_not_order_the_first_list() {
-    for (rounds_below_floor, expected_labels) in [(0, &[1][..]), (1, &[])] {
+fn votes_for_an_ancestor_at_the_floor_do_not_order_the_first_list() {
+    let cases =
+        [(0, &[1][..]), (1, &[])].into_iter().flat_map(|case| [(case, true), (case, false)]);
+    for ((rounds_below_floor, expected_labels), is_parent) in cases {
         let mut harness = Harness::new(&[1; 4]);
         let gc_depth = harness.epoch.parameters().gc_depth;
         let listing = harness.list_fragments((2, 0), &[1]);
         harness.assert_orders(vec![listing.clone()], &[]);
         // At the floor, no commit would reveal that the voters cite another block.
         harness.advance_leader(1 + gc_depth + rounds_below_floor);
-        let votes = harness.vote_as_child(3, 0..3, &[&listing]);
+        let votes = match is_parent {
+            true => harness.vote_as_child(3, 0..3, &[&listing]),
+            false => harness.vote_as_grandchild(0..3, &listing),
+        };
         let leader = harness.list_fragments((3 + gc_depth, 3), &[]);
         harness.assert_orders([votes, vec![leader]].concat(), expected_labels);
     }
