@@ -79,7 +79,7 @@ real overload is far above the 75 a second that saturation needs. The `is_delaye
 
 ## A second independent test
 
-Another model tried every kind of request from one address. Each figure is one run.
+Another model tried every kind of request from one address. Each figure is one run, and a range is several.
 
 | Input | Before | After | Change |
 | --- | --- | --- | --- |
@@ -87,7 +87,7 @@ Another model tried every kind of request from one address. Each figure is one r
 | Headers without a path | 1,007 MiB | 86 MiB | The same |
 | `CONNECT` with trailers | 155 MiB | 4 to 16 MiB | The connection is closed, because the library withholds the body |
 | Idle connections whose buffers have been full | 121 MiB | 86 MiB | A connection counts as 80 KiB instead of 48 |
-| 4,096 submissions per request | 193 MiB | 89 MiB | Each is reserved, beside its items |
+| 4,096 submissions per request | 193 MiB | 89 to 129 MiB | Each is reserved, beside its items |
 | 1,100 `SETTINGS` frames per read, with 4,500 streams | Honest proofs took 640 ms | 47 ms | More than 8 close the connection |
 | Certified statuses of 15 MB | Every honest request timed out | 46 ms | The size is known before the work, which is reserved and queued |
 
@@ -100,6 +100,7 @@ excess of the market operations above, but only took it from 132 to 113 MiB.
 - Providers that are most of a validator's recent signers can still fake saturation, with 75 new obligations a second. The same
   proofs count as new at every validator. Whoever sends enough of them to fill the links causes a real saturation.
 - The threads' heaps can take one client's growth above its limit on a machine with many cores. 500 connections with oversized
-  headers took 84 to 104 MiB with 8 threads, and 53 MiB without huge pages.
+  headers took 84 to 104 MiB with 8 threads, and 53 MiB without huge pages. Requests of 4,096 submissions or items took
+  89 to 133 MiB on 16 cores, and 60 to 78 MiB on 2. Fewer verification threads would lower that, and the throughput of large requests.
 - A client without a handshake credential can lose its TLS handshake to a flood from its own address.
 - A flood above the rate of accepts overflows the kernel's queue, which delays all new connections.
