@@ -76,7 +76,18 @@ A first guess, that the generator classified late proofs as punctual by an outda
 **A refused challenge could count as lost.** The tests require that every unanswered challenge was refused, which failed in 5 of 20 starved runs and 6 of 62 random workloads. The SDK had begun
 to report an [unknown result](unknown-results.md) when validators refuse a challenge after an earlier send got no answer, and the generator took that for a timeout. It again counts those as refused.
 
-The tests now give the generator four threads, and run one workload per four cores. Before, all ran at once from eight cores on. No workload or assertion changed.
+**Postponement can rescue every late proof.** The `receipts` test required a slash for a late proof, to show that the load crossed a deadline. In 2 of 8 starved runs, delayed proofs postponed both
+deadlines, as they should. The test now also accepts that outcome. `bench` checks that each postponement has a cause.
+
+The tests now give the generator four threads, and run one workload per four cores. Before, all ran at once from eight cores on. No workload changed.
+
+## Random workloads in version 3
+
+`tools/random-workloads.py` draws 4 to 10 validators, all three proof schemes, client regions, margins down to -10, and up to four faults of any kind near a deadline.
+Seeds 0 to 209 all passed at the first attempt, on three successive builds. Five or six ran at once on five cores, one of which had no validator, and three had a generator lag above 100 ms.
+
+Each of the 13 kinds of fault fired in at least 12 runs. 63 runs postponed a deadline and 22 closed one late, and the [check of their causes](deadline-check.md) raised no alarm.
+The longest `recovery_seconds_max` was 9.3 s. These are small markets, of at most 1,000 slots, so they say nothing about overload.
 
 ## Review of the checker
 
