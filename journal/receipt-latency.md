@@ -39,7 +39,7 @@ busy, which makes the extra syncs and messages cost what they gain.
 The target for submission to commit is a p99 of 750 ms, and the runs give 900 to 1,000 ms. For a Tokyo author the trace shows up to 120 ms until a block lists the
 fragment, four to six rounds of 100 ms until that block commits, and 40 ms of evaluation. From opening to evaluation, p50 / p99 is 605 / 824 ms in
 Frankfurt and 774 / 1,183 ms in Tokyo. A Tokyo block needs 115 ms to reach Europe, so it misses the next round there and is
-referenced one or two rounds later. No verdict depends on this time. Shorter rounds are the remaining option, and were not tried.
+referenced one or two rounds later. No verdict depends on this time. [tenfold.md](tenfold.md#the-commit) has the cause of the tail, and shorter rounds.
 
 ## Ten times the load does not hold
 
@@ -53,7 +53,7 @@ referenced one or two rounds later. No verdict depends on this time. Shorter rou
 | Messages wait in the network path | Yes: a fragment was certified after 312 ms at p50, twice the usual time. The machine's network tunnel took 1.1 of its 4 hyperthreads |
 | The receive window | Probably next: a fragment was evaluated 1.5 s after it was opened, and 2.2 s at p95. A window of 1.28 MB then allows 0.6 to 0.85 MB/s per author, and the mean need is 0.59 |
 
-I did not separate the link's rate limit from the tunnel's CPU. A larger window and batched hashing of leaves are untried.
+I did not separate the link's rate limit from the tunnel's CPU. [tenfold.md](tenfold.md) continues from here.
 
 ## What version 3 costs on one machine
 
