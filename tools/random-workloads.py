@@ -141,7 +141,7 @@ def run_workload(binary: Path, output_directory: Path, seed: int) -> bool:
         "report.json",
     ]
     with (directory / "output.txt").open("w") as output:
-        command = [binary.resolve(), *arguments]
+        command = [str(binary.resolve()), *arguments]
         result = subprocess.run(
             command, check=False, cwd=directory, stdout=output, stderr=output
         )
