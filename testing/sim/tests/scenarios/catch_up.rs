@@ -72,6 +72,8 @@ fn catch_up_switches_to_a_new_snapshot_when_attested_commits_are_pruned() {
 fn catch_up_with_a_slow_evaluator_stays_within_a_memory_limit() {
     let reports = run_variants(1, |schedule| {
         (schedule.genesis_version, schedule.max_heap_bytes) = (2, 160 << 20);
+        // Commits stop two periods ahead of the evaluator, so short periods would bound the heap too.
+        (schedule.parameters.period_rounds, schedule.load.period_count) = (500, 1);
         schedule.parameters.snapshot_interval_checkpoints = 1000;
         // With short periods, the commit limit would bound the backlog too.
         (schedule.parameters.period_rounds, schedule.load.period_count) = (500, 1);
@@ -98,6 +100,7 @@ fn catch_up_through_large_fragments_stays_within_a_memory_limit() {
     let reports = run_variants(1, |schedule| {
         schedule.stakes = [4, 4, 4, 4, 4, 1, 1].map(Stake).into();
         schedule.max_heap_bytes = 128 << 20;
+        (schedule.parameters.period_rounds, schedule.load.period_count) = (500, 1);
         schedule.parameters.snapshot_interval_checkpoints = 1000;
         // With short periods, the commit limit would bound the backlog too.
         (schedule.parameters.period_rounds, schedule.load.period_count) = (500, 1);

@@ -16,7 +16,7 @@ fn conflicting_premature_and_repeated_lists_order_nothing_that_is_unavailable() 
         (schedule.parameters.gc_depth, schedule.max_heap_bytes) = ([3, 10][index % 2], 8 << 20);
         (schedule.load.period_count, schedule.load.challenges_per_round) = (3, 0);
         let streams = StreamStrategy {
-            audiences: vec![Audience::Everyone, Audience::Everyone, Audience::Minority],
+            audiences: vec![Audience::Everyone, Audience::BareQuorum, Audience::Minority],
             defects: vec![FragmentDefect::UnknownObligation],
             round_offsets: vec![1, 1, 4, -31],
             listings: vec![Listing::Once, Listing::Newest, Listing::Random],
