@@ -51,6 +51,10 @@ The witness must lag in consensus. Four earlier variants limited its link, and n
 validators with stakes of 3, 1 and 7. The large one and the coalition are a quorum for rounds, so delaying the large one's messages leaves only the small one behind. It also sends no proofs, because an
 overdue promise for one would prevent the promises for responses.
 
+**The heap of a catch-up.** The new scenario with 380 MiB of fragments passed even without the limits on the backlog, and so did the older one for version 2.
+We first blamed the rate of fetching, and measured later, which changed nothing. The cause was the commit limit: with periods of 40 rounds, commits stop
+80 rounds ahead of the evaluator. With periods of 500 rounds, the planted bugs raise the heaps to 259 and 365 MiB, above limits of 128 and 160.
+
 **`promises.toml`** caught 13 of its 16 bugs at its first run, and all after these repairs:
 
 | Survivor | Why | Repair |
@@ -75,7 +79,7 @@ deadline make a session copy everything. Now a validator whose log or evaluator 
 | 4, 8 | CPU | 1.39 to 1.48 | 1.00 | 68 to 78 |
 | 4, 8 | Disks | 2.59 to 2.70 | 1.27 to 1.60 | 72 to 74 |
 | 10, 16 | CPU | No commit for 15 s at the first seed | 1.32 to 1.45 | 71 to 88 |
-| 10, 16 | Disks | 10.7 to 11.0 | Not measured over three seeds | |
+| 10, 16 | Disks | 10.7 to 11.0 | 10.6, at one seed | 65 |
 | 10, 64 | Disks | 11.5 to 11.7 | 11.2 to 11.4 | 51 to 54 |
 
 The target of 80% is mostly missed. Goodput counts from the last checkpoint without a proof to the first with all, and the capacity of a link ignores blocks.
@@ -98,8 +102,8 @@ These cases have no test, because they fail. `check_stampede` in `overload.rs` r
 | Validators, sessions | Bottleneck | Result |
 | --- | --- | --- |
 | 10, 64 | CPU | One of two seeds has no commit for 15 s. The sessions' initial windows hold the whole load, which takes 20 s to evaluate |
-| 10, 16 | Links | About 3.3 sends. In one of three seeds a validator evaluates nothing for over 100 s, even on an idle network. Its requests for the oldest commit's fragments were 60 s apart, while it also fetched later commits and a snapshot |
-| 10, 64 | Links | At the first seed, two validators fall into catch-up, and one is not back 60 s after the close |
+| 10, 16 | Links | About 3.3 sends. In one of three seeds a validator evaluated nothing for over 100 s, even on an idle network. After [a fix](simulator-streams.md), 2 of 18 seeds still fail, with a validator that trails by 5 to 30 rounds |
+| 10, 64 | Links | At the first seed, two validators fall into catch-up, and one is not back 60 s after the close. Not repeated after that fix |
 
 With slow disks and ten validators, the first sync stops the rounds before any commit can postpone the deadline. The fallback then correctly sends to
 every validator, which explains the 11 sends.

@@ -25,8 +25,7 @@ its own replacements.
   wait. The scenarios now assert that the close is late, and `ParentSelection::Timely` ignores such validators.
 - In the scenario for restarts, the two honest validators had promised each other's fragments, which hid a missing wait for resubmissions.
 - In the scenario for lost disks, the others ordered the evidence before the recovered validator could clear it.
-- One planted bug is still not caught: a witness that checks a promise before it has evaluated the fragment's `round`. The check waits
-  behind the commits in the evaluator's queue, so it needs a lag of a few rounds in consensus. Four variants of the scenario did not reach that.
+- A witness that lags behind an obligation needed [a fifth variant](simulator-scenarios.md#tests-that-caught-nothing) of its scenario.
 
 ## Bugs in the product
 
@@ -54,7 +53,7 @@ In version 2 it reached 9.8 s, with another schedule ([review](review-consensus.
 | A coalition's heap allowance has 512 bytes per block | Its blocks now carry votes for 32 rounds. This cause of one failure was inferred, not measured |
 | Two runs of a seed may differ by 10% in their heap, and in nothing else | The witness's hash tables have random keys. The largest difference was 2% |
 | Period 0 may close in round 25 if periods are shorter | A validator clears nothing in its first 20 blocks |
-| The catch-up through 400 MiB of blocks runs in version 2 | Version 3 has no such blocks. No scenario measures its heap with that many bytes of fragments |
+| The catch-up through 400 MiB of blocks runs in version 2 | Version 3 has no such blocks. Another scenario has that many bytes of fragments |
 | The power cut during a catch-up needs 500 replayed commits in version 3, and still 1,000 in version 2 | It had 769, probably because a restart resumes logged commits as decided ones |
 | The two million proofs are spread over 110 rounds | Sent at once they are an overload, which postponed the deadline from round 60 to 202 |
 
