@@ -1,0 +1,110 @@
+# An audit of client shares
+
+A model that wrote none of the product read the API, admission and the mempool, and then tried to exceed a
+[share](../docs/api.md#shares) with every kind of request. [client-shares.md](client-shares.md) has the fixes.
+
+**The audit did not come out clean.** It found nine faults. Six are closed, and three [remain](#what-remains) at ef60cc2.
+
+## Method
+
+Four validators ran protocol version 3 with `token` evidence and default API limits, in a lightly optimized build with huge pages.
+They shared 16 cores with other work, at a load average of 45 to 125, and had 1, 2 or 4 API threads. Each input ran for 6 to 12 s.
+
+Meanwhile an honest provider sent a proof and a status query, and an honest customer a challenge. Each did so every 200 ms, on a new
+connection with a credential. Without an attack these took 29 ms, 2 ms and 500 ms.
+
+*Growth* is the rise of peak resident memory. One client's limit is 96 MiB, and an idle validator grew by 5 to 7 MiB.
+Each figure is one run, and a range is several.
+
+## Faults that are closed
+
+Each input comes from one address. The last column is from 7c52411.
+
+| Input | At 585fde1 | After the fix |
+| --- | --- | --- |
+| 1,500 HTTP/2 connections, each with 1,000 requests whose headers exceed the limit | 1,205 MiB; 456 with TLS | 53 MiB; 73 with TLS |
+| The same on 100 connections that read nothing | 605 MiB | 43 MiB |
+| The same with requests that have no path | 1,007 MiB | 91 MiB |
+| `CONNECT` with trailers, or with tiny `DATA` frames | 155 and 133 MiB | 7 MiB |
+| Idle HTTP/2 connections whose buffers have been full | 121 MiB | 83 MiB |
+| `SETTINGS` frames on a connection with 4,500 open streams, with one API thread | Proofs took up to 973 ms | 80 ms |
+| Queries for one certified status of 15 MB | Proofs took up to 7.4 s | 54 ms |
+| Queries for eight such statuses | 1,360 MiB, and all honest requests timed out after 10 s | 37 ms |
+| One provider pipelines slow requests before 2 proofs a second | 23 of 24 challenges were shed | None |
+
+The first three rows are one fault, and so are the two about statuses. The HTTP/2 faults have a common cause: the library does work
+that never reaches the service, where the accounting was. The status route chose its thread by the number of providers, not by bytes.
+
+## What remains
+
+### A flood from new addresses keeps out new connections
+
+One process opened 4,000 to 14,000 connections a second, each from a new address. Once they fill the total of 6,553, an address with
+two or three connections is the furthest above its share. It loses them before their credentials are read.
+
+| The honest clients use | Proofs receipted, of 24 |
+| --- | --- |
+| One address, for three connections at once | 0, 4 and 14 |
+| One address for each kind of request | 19 |
+
+The first independent test had 49 of 49, so this probably came with the total limit of dcc21f0. The docs say that such a flood delays
+new connections, not that it closes them. It needs thousands of addresses. Its effect on a provider daemon, which keeps its
+connections and retries, was not measured.
+
+### A few providers can fake saturation
+
+The providers wait behind their own invalid requests at two of four validators. The whole network then sheds challenges, and
+challenge deadlines move. Receipts are not delayed.
+
+| New evidence at those validators, per second | Saturated rounds, of about 120 | Honest challenges shed |
+| --- | --- | --- |
+| 120 proofs of one hostile provider | 73 | 33 of 52 |
+| 120 of an honest provider, and 3 each of two hostile ones | 55 | 24 of 50 |
+| 120 of the honest provider, beside the same invalid requests | 0 | 0 of 52 |
+
+The docs now state this. The hostile providers must be most of a validator's recent signers, which is easy only while few are active.
+
+### Large submissions exceed one client's memory limit
+
+| Each request has | At 585fde1 (MiB) | After the fix (MiB) |
+| --- | --- | --- |
+| 4,096 copies of a challenge | 123 to 193 | 110 to 129 |
+| 4,096 market operations with invalid signatures | 107 to 110 | 117 to 129 |
+| One proof and 4,095 empty ones | 100 to 136 | 103 to 133 |
+| One proof and 130,000 empty openings | not measured | 129 |
+
+The docs now attribute the excess to the heaps of the verification threads, and allow 135 MiB on 16 cores. Honest proofs took 463 ms at
+most before the fix, and 273 ms after it.
+
+## What held
+
+- **Every `GET` route**, in both encodings, with 6,000 unread HTTP/2 requests and 16 pipelined HTTP/1.1 connections. The ledger had
+  230,000 slots without a proof, 65,536 missed challenges and 131,072 offers. Honest statuses took at most 43 ms without TLS (585fde1),
+  and 31 ms with it (ef60cc2). The largest growth was 87 MiB. Validators were reused, so later routes show too little growth.
+- **Submissions:** padded proofs, invalid acceptances, responses to unknown challenges, expiring challenges, escapes in JSON,
+  too many items and unread results. Growth was 29 to 101 MiB.
+- **Invalid signatures** from 200 addresses, or from a gateway of 16 providers, delayed a proof by 273 ms at most.
+- **Frames:** `PING`, `WINDOW_UPDATE`, `GOAWAY`, reset streams, trailers, and incomplete TLS handshakes.
+- **14,000 connections** of strangers took 443 MiB at 585fde1 and 263 MiB at ef60cc2, within the total of 512 MiB.
+- **Fixes of the first test:** quoted headers, incomplete header blocks, stalled bodies, empty JSON strings and subscriptions took
+  39 to 68 MiB. A flood from the provider's own address let 23 of 24 proofs through.
+- **Handshake credentials.** During a flood from its own address, a client that paused 250 ms finished 0 of 10 TLS handshakes without
+  one, and 10 of 10 with one. If the flood replayed that credential, it finished 2 of 10, as the docs now say.
+- **A customer with a quota of 3 million** filed up to 490,000 challenges a second. In the worst run on three reserved cores, rounds
+  fell to 5 a second and 10 of 34 honest challenges were refused. Validators grew by up to 438 MiB, much of it for the filed challenges.
+  The docs allow this, so only the quota bounds it.
+
+No input caused a slash of the honest provider, but that is weak evidence: only the runs over the routes reached a deadline, and there
+no provider tried to prove all its slots.
+
+## Wrong guesses
+
+- I first attacked saturation at the validator that the honest provider used, and saw nothing. With two signers the median is the lower
+  wait, so the attack has to go to the other validators.
+- I reported 146 and 153 MiB for unread challenge streams. With a million open challenges, a validator grows by 130 MiB without any
+  request. Later runs also measured a validator that was not attacked.
+
+## Not tested
+
+Valid `compact` and `merkle` evidence, valid responses and acceptances, provider daemons as victims, `is_delayed`, kernel memory,
+protocol versions 1 and 2, more than four validators, and runs longer than 12 s.
