@@ -17,6 +17,10 @@ use super::client::{Client, ClientId, POOL_COUNT};
 pub const RESOURCE_COUNT: usize = Resource::ALL.len();
 /// Bounds the work of one update of the order.
 const MAX_UNRANKED_CONNECTIONS: usize = 256;
+/// Addresses with up to this many connections rank equally, so the oldest connection is displaced.
+/// Otherwise a flood of addresses with one each would displace a client's second new connection
+/// before its credential is read.
+const MIN_RANKED_ADDRESS_CONNECTIONS: usize = 8;
 
 pub type ConnectionId = u64;
 /// A connection's usage of one resource. Of equal ones, the oldest is the largest.
@@ -58,8 +62,14 @@ pub struct UsageIndex {
 }
 
 fn compute_share(client: &Client, resource: Resource, added_amount: usize) -> Share {
-    let (usage, account_count) =
-        (client.get_usage(resource) + added_amount, client.count_accounts());
+    let min_usage = match (client.id, resource) {
+        (ClientId::Address(_), Resource::Connections | Resource::ExtraConnections) => {
+            MIN_RANKED_ADDRESS_CONNECTIONS
+        }
+        _ => 0,
+    };
+    let usage = (client.get_usage(resource) + added_amount).max(min_usage);
+    let account_count = client.count_accounts();
     let weighted_usage = usage.saturating_sub(resource.get_unweighted_amount() * account_count);
     (client.divide_by_weight(weighted_usage as u128), usage.div_ceil(account_count))
 }

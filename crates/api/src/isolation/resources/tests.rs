@@ -193,3 +193,20 @@ fn connections_beyond_one_per_account_have_a_total_memory_limit() {
     let extras: Vec<_> = (0..300).map(|index| connect_provider(&table, index % 3, 1)).collect();
     assert_eq!([&providers, &strangers, &extras].map(|held| count_open(held)), [300, 49, 51]);
 }
+
+#[test]
+fn a_flood_of_addresses_displaces_old_connections_before_up_to_eight_new_ones_of_one_address() {
+    let total_limits = [
+        "max_connections = 100".into(),
+        format!("max_buffered_bytes = {}", 100 * CONNECTION_BYTES),
+    ];
+    for (settings, connection_count) in itertools::iproduct!(&total_limits, [3, 8, 20]) {
+        let table = build_table(settings);
+        let _earlier: Vec<_> = (1..=100).map(|bits| connect_address(&table, bits)).collect();
+        let connections: Vec<_> =
+            (0..connection_count).map(|_| connect_address(&table, 0)).collect();
+        let _later: Vec<_> = (101..=180).map(|bits| connect_address(&table, bits)).collect();
+        let open_connections = connections.iter().filter(|each| !each.closed.is_cancelled());
+        assert_eq!(open_connections.count(), connection_count.min(8), "{settings}");
+    }
+}
