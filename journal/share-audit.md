@@ -3,7 +3,7 @@
 A model that wrote none of the product read the API, admission and the mempool, and then tried to exceed a
 [share](../docs/api.md#shares) with every kind of request. [client-shares.md](client-shares.md) has the fixes.
 
-**The audit did not come out clean.** It found nine faults. Six are closed, and three [remain](#what-remains) at ef60cc2.
+**The audit did not come out clean.** It found nine faults. Six are closed, and three [remain](#what-remains) in part.
 
 ## Method
 
@@ -37,19 +37,23 @@ that never reaches the service, where the accounting was. The status route chose
 
 ## What remains
 
-### A flood from new addresses keeps out new connections
+### A flood from new addresses closes some new connections
 
 One process opened 4,000 to 14,000 connections a second, each from a new address. Once they fill the total of 6,553, an address with
-two or three connections is the furthest above its share. It loses them before their credentials are read.
+two or three connections was the furthest above its share. It lost them before their credentials were read. The first independent test
+had no such loss, so this probably came with the total limit of dcc21f0.
 
-| The honest clients use | Proofs receipted, of 24 |
-| --- | --- |
-| One address, for three connections at once | 0, 4 and 14 |
-| One address for each kind of request | 19 |
+Addresses with up to 8 connections now rank equally, so the oldest connection goes first. The auditing model wrote this fix, and no
+other has tested it.
 
-The first independent test had 49 of 49, so this probably came with the total limit of dcc21f0. The docs say that such a flood delays
-new connections, not that it closes them. It needs thousands of addresses. Its effect on a provider daemon, which keeps its
-connections and retries, was not measured.
+| The honest clients use | Proofs receipted at ef60cc2, of 24 | After the fix, of 23 |
+| --- | --- | --- |
+| One address, for 15 connections a second | 0, 4 and 14 | 20, 21, 21 and 22 |
+| One address for each kind of request | 19 | All, in two runs |
+
+The flood delays a new connection by up to 900 ms, so the first row probably still exceeds 8 at times. A higher minimum has a price:
+with 8, it takes about 820 addresses instead of 6,553 to displace an old connection that has no credential. The effect on a provider
+daemon, which keeps its connections and retries, was not measured.
 
 ### A few providers can fake saturation
 
@@ -62,7 +66,9 @@ challenge deadlines move. Receipts are not delayed.
 | 120 of an honest provider, and 3 each of two hostile ones | 55 | 24 of 50 |
 | 120 of the honest provider, beside the same invalid requests | 0 | 0 of 52 |
 
-The docs now state this. The hostile providers must be most of a validator's recent signers, which is easy only while few are active.
+These runs are from ef60cc2. Counting only the items that waited themselves closes the second row: no challenge was shed in two runs.
+The first row remains, with 28 of 51 shed, and the docs state it. The hostile providers must be most of a validator's recent
+signers, which is easy only while few are active.
 
 ### Large submissions exceed one client's memory limit
 
