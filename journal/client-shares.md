@@ -97,9 +97,9 @@ excess of the market operations above, but only took it from 132 to 113 MiB.
 
 ## Not covered
 
-- Providers that are most of a validator's recent signers can still fake saturation, while it admits 75 new obligations a second.
-  I assumed that these had to be their own, but honest ones count too: beside 120 honest proofs a second, two providers with 3 each
-  got 24 of 50 challenges shed. The same proofs count as new at every validator. Whoever sends enough of them to fill the links causes a real saturation.
+- Providers that are most of a validator's recent signers can still fake saturation, with 75 new obligations a second.
+  At first honest ones counted too: beside 120 honest proofs a second, two providers with 3 each got 24 of 50 challenges shed.
+  An item now counts in proportion to its own wait. The same proofs count as new at every validator. Whoever sends enough of them to fill the links causes a real saturation.
 - The threads' heaps can take one client's growth above its limit on a machine with many cores. 500 connections with oversized
   headers took 84 to 104 MiB with 8 threads, and 53 MiB without huge pages. Requests of 4,096 submissions or items took
   89 to 133 MiB on 16 cores, and 60 to 78 MiB on 2. Fewer verification threads would lower that, and the throughput of large requests.

@@ -3,6 +3,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use proofledger_types::QueueDelay;
+
 use super::Signer;
 
 /// The weight of a sample of the byte rate falls to 1/e in this time, and a wait for verification
@@ -28,7 +30,8 @@ pub(super) struct DelayMeter {
     /// The decayed sums of the bytes and the seconds of the intervals that had a backlog.
     busy_bytes: f64,
     busy_seconds: f64,
-    /// The decayed number of the items of evidence that were new at their admission.
+    /// The decayed number of the items of evidence that were new at their admission. One that waited
+    /// less than saturation takes counts in part, so that prompt items explain no other's wait.
     new_item_count: f64,
     is_busy: bool,
     updated_at: Duration,
@@ -52,7 +55,8 @@ impl DelayMeter {
         duration: Duration,
         new_item_count: usize,
     ) {
-        self.new_item_count += new_item_count as f64;
+        let weight = duration.div_duration_f64(QueueDelay::SATURATED.to_duration()).min(1.0);
+        self.new_item_count += weight * new_item_count as f64;
         self.verification_waits.retain(|wait| wait.signer != signer);
         if self.verification_waits.len() == MAX_WAIT_COUNT {
             self.verification_waits.pop_front();

@@ -361,6 +361,18 @@ fn waits_for_verification_saturate_only_with_many_new_items() {
         let (mut meter, signer) = (DelayMeter::default(), Signer::Provider(ProviderId(0)));
         for now in (0..100).map(|index| index * Duration::from_millis(100)) {
             meter.record_verification(now, signer, Duration::from_secs(1), items_per_request);
+            meter.record_verification(
+                now,
+                Signer::Provider(ProviderId(1)),
+                Duration::from_secs(1),
+                0,
+            );
+            meter.record_verification(
+                now,
+                Signer::Provider(ProviderId(2)),
+                Duration::from_millis(1),
+                20,
+            );
             meter.record_service(now, 0, false, 0);
         }
         meter.delay()
