@@ -358,7 +358,7 @@ impl CatchUp {
     }
 
     /// Returns whether the backfill's search for certificates has reached a quorum and every
-    /// connected peer, and no answer is outstanding.
+    /// responsive peer, and no answer is outstanding. Silent peers would cost a timeout in each batch.
     fn has_asked_every_peer(&self) -> bool {
         let (Some(peers), Some((blob, _))) =
             (self.backfill.asked_peers(), self.backfill.plan_blob())
@@ -368,7 +368,7 @@ impl CatchUp {
         let committee = self.epoch.committee();
         let validators = peers.iter().copied().chain([self.own_index]);
         committee.is_quorum(StakeTally::from_validators(committee, validators).stake())
-            && self.downloader.iter_connected_peers().all(|peer| peers.contains(&peer))
+            && self.downloader.iter_responsive_peers().all(|peer| peers.contains(&peer))
             && !self.downloader.is_downloading(blob)
     }
 

@@ -21,6 +21,8 @@ const MAX_CHUNK_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_millis(300);
 /// The latency assumed for a peer that has not answered anything.
 const UNKNOWN_LATENCY: Duration = Duration::from_millis(500);
+/// A peer counts as unresponsive after this many consecutive timeouts.
+const UNRESPONSIVE_TIMEOUT_COUNT: u32 = 2;
 
 #[derive(Clone, Default)]
 struct Peer {
@@ -29,6 +31,8 @@ struct Peer {
     latency: Option<Duration>,
     /// A charge for each false or broken-off answer. Later answers do not reset it.
     penalty: Duration,
+    /// The chunks that have timed out since its last answer.
+    timeout_count: u32,
     retry_at: Duration,
 }
 
@@ -81,6 +85,12 @@ impl Downloader {
     pub fn iter_connected_peers(&self) -> impl Iterator<Item = ValidatorIndex> {
         let peers = self.peers.iter().zip(0..).filter(|(peer, _)| peer.is_connected);
         peers.map(|(_, index)| ValidatorIndex(index))
+    }
+
+    /// Iterates over the connected peers, except those whose last requests have all timed out.
+    pub fn iter_responsive_peers(&self) -> impl Iterator<Item = ValidatorIndex> {
+        self.iter_connected_peers()
+            .filter(|peer| self.peers[peer.to_usize()].timeout_count < UNRESPONSIVE_TIMEOUT_COUNT)
     }
 
     pub fn is_downloading(&self, blob: BlobId) -> bool {
@@ -150,6 +160,7 @@ impl Downloader {
         offset: u64,
         chunk: Option<Vec<u8>>,
     ) -> Option<Vec<u8>> {
+        self.peers[peer.to_usize()].timeout_count = 0;
         let download = self.downloads.get_mut(&blob)?;
         if (download.peer, download.bytes.len() as u64) != (peer, offset) {
             return None;
@@ -185,12 +196,12 @@ impl Downloader {
         self.downloads.retain(|blob, _| blobs.iter().any(|(needed, _)| needed == blob));
         let mut requests = Vec::new();
         for &(blob, max_bytes) in blobs {
-            if self
-                .downloads
-                .get(&blob)
-                .is_some_and(|download| self.is_overdue(now, link, download))
-                || self.abandon_slow_snapshot(now, link, blob)
+            let download = self.downloads.get(&blob);
+            if let Some(download) = download.filter(|download| self.is_overdue(now, link, download))
             {
+                self.peers[download.peer.to_usize()].timeout_count += 1;
+                self.fail_download(now, blob);
+            } else if self.abandon_slow_snapshot(now, link, blob) {
                 self.fail_download(now, blob);
             }
             if !self.downloads.contains_key(&blob)
