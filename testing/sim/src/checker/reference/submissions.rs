@@ -74,10 +74,12 @@ impl ReferenceLedger {
             SubmissionBody::Market { sequence, operation } if sequence == self.market_sequence => {
                 self.market_sequence += u64::from(self.apply_operation(operation));
             }
-            SubmissionBody::Acceptances { acceptances, .. } => {
+            SubmissionBody::Acceptances { period, acceptances, .. } if period == self.period => {
                 acceptances.iter().for_each(|acceptance| self.apply_acceptance(acceptance));
             }
-            SubmissionBody::Proofs { .. } | SubmissionBody::Market { .. } => {}
+            SubmissionBody::Proofs { .. }
+            | SubmissionBody::Market { .. }
+            | SubmissionBody::Acceptances { .. } => {}
         }
     }
 }
