@@ -257,7 +257,8 @@ impl Sender {
                 sender.decide_retry(context, id, transfer);
             });
         }
-        while let Some(&(_, id)) = self.queue.first().filter(|_| self.uplink.has_room()) {
+        while let Some(&(_, id)) = self.queue.first().filter(|_| self.uplink.has_room(context.now))
+        {
             let Transfer { batch, delivery, .. } = &*self.transfers[&id];
             let targets = if delivery.count_validators() > 0 {
                 self.select_retry_targets(context, id)
@@ -275,6 +276,7 @@ impl Sender {
                     && context.now >= self.get_urgent_time(context, &self.transfers[&id]);
                 break;
             };
+            self.uplink.defer_probe(context.now);
             self.update_transfer(context, id, |sender, transfer| {
                 transfer.validator = *targets.first().unwrap_or(&transfer.validator);
                 sender.send_batch(context, id, transfer, &targets);

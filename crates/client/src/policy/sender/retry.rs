@@ -57,6 +57,7 @@ impl Sender {
                     }
                     sender.copies.remove_batch(id);
                     let retry_at = sender.limit_timeout(context, transfer, retry_at);
+                    sender.uplink.defer_probe(retry_at);
                     sender.set_step(id, transfer, Step::Backoff, retry_at);
                 }
                 _ => {

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use crate::policy::Attempt;
+use crate::policy::view::MIN_TIMEOUT;
 
 /// The limit is what the link delivers in this time.
 const MAX_QUEUE_TIME: Duration = Duration::from_secs(1);
@@ -18,6 +19,8 @@ pub(super) struct Uplink {
     limit_bytes: usize,
     /// Each batch counts once, from its send until its answer or the end of its backoff.
     pub flight_bytes: usize,
+    /// When a batch last left the queue, or the latest end of a backoff.
+    active_until: Duration,
     receipted_at: Duration,
     /// The latest time at which a request with a receipt was sent.
     receipted_send_time: Duration,
@@ -28,6 +31,7 @@ impl Default for Uplink {
         Self {
             limit_bytes: INITIAL_LIMIT_BYTES,
             flight_bytes: 0,
+            active_until: Duration::ZERO,
             receipted_at: Duration::ZERO,
             receipted_send_time: Duration::ZERO,
         }
@@ -35,8 +39,17 @@ impl Default for Uplink {
 }
 
 impl Uplink {
-    pub fn has_room(&self) -> bool {
-        self.flight_bytes < self.limit_bytes
+    /// A limit that refusals have lowered admits one more batch per timeout. Only a receipt raises it
+    /// again, and the batch in flight may be at a validator that never answers.
+    pub fn has_room(&self, now: Duration) -> bool {
+        let is_probe_due =
+            self.flight_bytes < MIN_LIMIT_BYTES && now >= self.active_until + MIN_TIMEOUT;
+        self.flight_bytes < self.limit_bytes || is_probe_due
+    }
+
+    /// Records that a batch leaves the queue, or ends its backoff, at `time`.
+    pub fn defer_probe(&mut self, time: Duration) {
+        self.active_until = self.active_until.max(time);
     }
 
     /// Returns how long the bytes in flight may delay a new request.
@@ -70,4 +83,15 @@ impl Uplink {
             self.limit_bytes = (7 * self.limit_bytes + sample) / 8;
         }
     }
+}
+
+#[test]
+fn limit_after_refusals_admits_one_more_batch_per_timeout() {
+    let mut uplink = Uplink::default();
+    uplink.record_refusal();
+    uplink.flight_bytes = 100;
+    assert!(!uplink.has_room(MIN_TIMEOUT / 2));
+    assert!(uplink.has_room(MIN_TIMEOUT));
+    uplink.flight_bytes = MIN_LIMIT_BYTES;
+    assert!(!uplink.has_room(MIN_TIMEOUT));
 }
