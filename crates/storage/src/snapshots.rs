@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use proofledger_types::{CertifiedCheckpoint, CheckpointIndex};
 use proofledger_validator::Snapshot;
 
@@ -11,7 +11,7 @@ use crate::directory::{Directory, SNAPSHOT_EXTENSION, run_paced};
 use crate::error::Result;
 use crate::record_file::{HEADER_BYTES, RecordWriter};
 
-/// The previous snapshot is kept too, so that a download in progress can finish.
+/// The previous snapshot is kept too, so that a download can start after its checkpoint was sent.
 const RETAINED_COUNT: usize = 2;
 const CHUNK_BYTES: usize = 256 << 10;
 /// A chunk is encoded with its length.
@@ -36,6 +36,9 @@ pub struct Snapshots {
     /// The checkpoints of the stored snapshots, in ascending order. A reader of a file holds the
     /// lock, because removal truncates the file.
     stored: RwLock<Vec<CertifiedCheckpoint>>,
+    /// The snapshot of the latest read, unless that reached its end. It is kept as well, so that a
+    /// download can take longer than the interval between snapshots.
+    downloading_index: Mutex<Option<CheckpointIndex>>,
 }
 
 impl Snapshots {
@@ -47,7 +50,8 @@ impl Snapshots {
                 .0
                 .certified)
         });
-        Ok(Self { stored: RwLock::new(stored.collect::<Result<_>>()?), directory })
+        let stored = RwLock::new(stored.collect::<Result<_>>()?);
+        Ok(Self { stored, directory, downloading_index: Mutex::default() })
     }
 
     pub fn get_latest_checkpoint(&self) -> Option<CertifiedCheckpoint> {
@@ -73,7 +77,11 @@ impl Snapshots {
             // An install on the log thread can overtake a save on the archive thread.
             stored.sort_by_key(|certified| certified.checkpoint.index);
             let obsolete_count = stored.len().saturating_sub(RETAINED_COUNT);
-            stored.drain(..obsolete_count).map(|certified| certified.checkpoint.index).collect()
+            let downloading_index = *self.downloading_index.lock();
+            let obsolete = stored.extract_if(..obsolete_count, |certified| {
+                Some(certified.checkpoint.index) != downloading_index
+            });
+            obsolete.map(|certified| certified.checkpoint.index).collect()
         };
         obsolete
             .into_iter()
@@ -102,6 +110,7 @@ impl Snapshots {
             bytes.extend_from_slice(&rest[..rest.len().min(end - position)]);
             position += rest.len();
         }
+        *self.downloading_index.lock() = (bytes.len() == max_bytes).then_some(index);
         Ok(Some(bytes))
     }
 }

@@ -177,7 +177,8 @@ pub trait Store {
     fn read_snapshot_checkpoint(&self) -> StoreResult<Option<CertifiedCheckpoint>>;
 
     /// Returns up to `max_bytes` of [`Snapshot::bytes`] from `offset`, which may be past the end.
-    /// The snapshot before the latest must stay readable, so that a peer can finish its download.
+    /// The snapshot before the latest must stay readable. So must the one that was read last, unless
+    /// that read reached its end, so that a peer can finish its download.
     fn read_snapshot_bytes(
         &self,
         index: CheckpointIndex,

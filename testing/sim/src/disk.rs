@@ -1,5 +1,6 @@
 //! An in-memory [`Store`] that loses as much in a power cut as its contract allows.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::sync::Arc;
 
@@ -96,6 +97,8 @@ pub struct Disk {
     handovers: Vec<Arc<Handover>>,
     snapshot: Option<Arc<Snapshot>>,
     previous_snapshot: Option<Arc<Snapshot>>,
+    /// The snapshot of the latest read, unless that reached its end.
+    downloading_snapshot: RefCell<Option<Arc<Snapshot>>>,
     records: BTreeMap<CheckpointIndex, Arc<CheckpointRecord>>,
     certificates: BTreeMap<CheckpointIndex, Certificate>,
     /// Archive entries that are readable but not durable, in write order.
@@ -422,10 +425,15 @@ impl Store for Disk {
         offset: u64,
         max_bytes: usize,
     ) -> StoreResult<Option<Vec<u8>>> {
-        let mut snapshots = self.snapshot.iter().chain(&self.previous_snapshot);
+        let mut downloading = self.downloading_snapshot.borrow_mut();
+        let mut snapshots =
+            self.snapshot.iter().chain(&self.previous_snapshot).chain(&*downloading);
         let snapshot = snapshots.find(|stored| stored.certified.checkpoint.index == index);
-        Ok(snapshot.map(|stored| {
-            stored.bytes.iter().skip(offset as usize).take(max_bytes).copied().collect()
+        Ok(snapshot.cloned().map(|stored| {
+            let rest = stored.bytes.get(offset as usize..).unwrap_or_default();
+            let bytes = rest[..rest.len().min(max_bytes)].to_vec();
+            *downloading = (bytes.len() == max_bytes).then_some(stored);
+            bytes
         }))
     }
 

@@ -29,6 +29,24 @@ fn newest_two_snapshots_are_kept() {
 }
 
 #[test]
+fn snapshot_is_kept_until_its_download_ends() {
+    let directory = DataDirectory::new();
+    let storage = directory.open_storage().unwrap().0;
+    let save_snapshot = |index| {
+        let snapshot = build_snapshot_at(Round(index), 100);
+        storage.archive(vec![ArchiveCommand::SaveSnapshot(snapshot)]).unwrap();
+    };
+    let read_chunk = |offset| storage.read_snapshot_bytes(CheckpointIndex(10), offset, 60).unwrap();
+    save_snapshot(10);
+    assert_eq!(read_chunk(0).unwrap().len(), 60);
+    [20, 30, 40].into_iter().for_each(save_snapshot);
+    assert_eq!(directory.list_files("snapshot").len(), 3);
+    assert_eq!(read_chunk(60).unwrap().len(), 40);
+    save_snapshot(50);
+    assert_eq!((read_chunk(0), directory.list_files("snapshot").len()), (None, 2));
+}
+
+#[test]
 fn any_range_of_a_snapshot_can_be_read() {
     let (directory, snapshot) = (DataDirectory::new(), build_snapshot_at(Round(1), 600_000));
     let storage = directory.open_storage().unwrap().0;
