@@ -66,7 +66,7 @@ A seed gives the same schedule only while the generator is unchanged.
 | --- | --- | --- |
 | `Verdict` | 1025384, 1062719 | The reference was wrong. When a closing commit also reaches the next checkpoint's round, that checkpoint waits for the next epoch's first commit. Fixed |
 | The SDK missed a proof or a response | 1002446, 1004632, 1022105, 1060060, 1079208, 1094115, 1095078, and one more | See [the sending policy](client-policy.md) |
-| No catch-up | 1058502 | The only source replaced its snapshot every 0.35 s, and a download took 1.2 s. A server does not keep a snapshot that is being downloaded. **Open** |
+| No catch-up | 1058502 | The only source replaced its snapshot every 0.35 s, and a download took 1.2 s. Fixed after the third batch |
 | Slow catch-up | 1023846, 1044582, 1068616, 1070250, 1080158, 1051796 | Each advances, but too slowly. Five have a lowered `catch_up_backlog_bytes`, and one a slow CPU. Not traced; the second batch had the same symptom |
 | Commits pause for 12 to 21 s | 1006915, 1007080, 1010749, 1026865, 1039027, 1054321, 1078139, 1088577 | All are in version 1 or 2, with a coalition and a `fetch_response_bytes` of 4 to 8 KB. Those versions [lost their defence](payload-streams.md#what-the-deletion-of-credit-costs) against revealed history. See the second batch |
 | An epoch does not end in time | 1072199, 1072446, 1087263 | In 1072446, validators withheld their support. See the second batch |
@@ -141,5 +141,17 @@ All three overtake fetched fragments, of which none arrived. I expected the retr
 The seeds differ between the rows, and only the first change is beyond their noise. The next two remove duplicates that the traces showed.
 
 **Open.** In the traced runs that still fail, the validator evaluates, but trails by 5 to 30 rounds, because duplicate answers to parent queries and summary
-requests keep its downlink full. Their timeouts do not follow the link. A server also still deletes a snapshot that is being downloaded once it
-has two newer ones (seed 1058502).
+requests keep its downlink full. Their timeouts do not follow the link.
+
+## The third batch
+
+These failed at ef60cc2, from seed 4,000,000.
+
+| Seeds | Symptom | Cause | Fix |
+| --- | --- | --- | --- |
+| 4022428, 4062879, 4063170, 4065862, 4083585, 4085728 | The owed slots differ from the reference | **The reference was wrong.** It counted an acceptance that names an earlier period, which the ledger rejects as `too_late`. With `token` that evidence was invalid anyway, but `compact` evidence with one sample can be the same in two periods | The reference checks the period, as it does for proofs |
+| 4035172, 4036291, 4041910, 4076918 | The SDK missed a response | A restart of the honest validators lowered the session's uplink limit to one batch, and that batch went to a censor that never answered. Only a receipt raises the limit | One more batch is sent after 350 ms without a send or a backoff. A first version that ignored backoffs kept loading a network that refuses everything |
+| 4069505, 4075223 | No catch-up | Servers deleted each snapshot while it was being downloaded, as in seed 1058502. Once that was fixed, 4075223 installed one snapshot after another and never fetched a commit | A server keeps the snapshot that was read last. After an install, commits are fetched beside the next snapshot |
+| 4003516 | The backfill does not end | Where honest peers lacked certificates, each batch waited for a timeout of up to 10 s from each silent peer | The search skips a peer whose last two requests timed out |
+
+A server keeps only one such snapshot, so a second downloader or a faulty peer can displace it. A faulty peer that answers just in time can still slow the backfill.

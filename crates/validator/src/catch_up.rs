@@ -110,8 +110,9 @@ pub(crate) struct CatchUp {
     last_probe: (CommitIndex, Duration),
     next_log_at: Duration,
     has_new_response: bool,
-    /// Peers may replace their snapshots faster than one downloads, so commits are fetched too.
-    has_snapshot_failed: bool,
+    /// A snapshot has failed, or has been installed and the next is already preferred. Peers may make
+    /// snapshots faster than one downloads, so commits are fetched too.
+    needs_commits_too: bool,
 }
 
 impl CatchUp {
@@ -138,7 +139,7 @@ impl CatchUp {
             last_probe: (CommitIndex(0), now),
             next_log_at: now,
             has_new_response: false,
-            has_snapshot_failed: false,
+            needs_commits_too: false,
         }
     }
 
@@ -247,6 +248,7 @@ impl CatchUp {
         &mut self,
         commit_index: CommitIndex,
     ) -> Option<(Arc<Snapshot>, SequenceState)> {
+        self.needs_commits_too = true;
         self.snapshot.take_snapshot(commit_index)
     }
 
@@ -298,8 +300,8 @@ impl CatchUp {
         let mut blobs = Vec::from_iter(
             self.snapshot.plan_blob(complete, prefers_snapshot || are_commits_overdue),
         );
-        self.has_snapshot_failed &= prefers_snapshot;
-        if !prefers_snapshot || is_stalled || self.has_snapshot_failed {
+        self.needs_commits_too &= prefers_snapshot;
+        if !prefers_snapshot || is_stalled || self.needs_commits_too {
             blobs.extend(self.commits.plan_blobs(link));
         }
         if self.has_asked_every_peer() {
@@ -326,7 +328,7 @@ impl CatchUp {
         }
         if self.downloader.take_snapshot_failure() {
             self.snapshot.forget_checkpoint();
-            self.has_snapshot_failed = true;
+            self.needs_commits_too = true;
         }
         let is_payload_behind = indexes.is_payload_behind();
         let interval = match (is_payload_behind, is_behind) {
