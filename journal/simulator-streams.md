@@ -145,13 +145,13 @@ requests keep its downlink full. Their timeouts do not follow the link.
 
 ## The third batch
 
-These failed at ef60cc2, from seed 4,000,000.
+At ef60cc2, 15 of 100,000 schedules from seed 4,000,000 failed. All 15 pass after these fixes.
 
 | Seeds | Symptom | Cause | Fix |
 | --- | --- | --- | --- |
 | 4022428, 4062879, 4063170, 4065862, 4083585, 4085728 | The owed slots differ from the reference | **The reference was wrong.** It counted an acceptance that names an earlier period, which the ledger rejects as `too_late`. With `token` that evidence was invalid anyway, but `compact` evidence with one sample can be the same in two periods | The reference checks the period, as it does for proofs |
 | 4035172, 4036291, 4041910, 4076918 | The SDK missed a response | A restart of the honest validators lowered the session's uplink limit to one batch, and that batch went to a censor that never answered. Only a receipt raises the limit | One more batch is sent after 350 ms without a send or a backoff. A first version that ignored backoffs kept loading a network that refuses everything |
-| 4069505, 4075223 | No catch-up | Servers deleted each snapshot while it was being downloaded, as in seed 1058502. Once that was fixed, 4075223 installed one snapshot after another and never fetched a commit | A server keeps the snapshot that was read last. After an install, commits are fetched beside the next snapshot |
+| 4069505, 4075223, 4091573, 4091972 | No catch-up | Servers deleted each snapshot while it was being downloaded, as in seed 1058502. Once that was fixed, 4075223 installed one snapshot after another and never fetched a commit | A server keeps the snapshot that was read last. After an install, commits are fetched beside the next snapshot |
 | 4003516 | The backfill does not end | Where honest peers lacked certificates, each batch waited for a timeout of up to 10 s from each silent peer | The search skips a peer whose last two requests timed out |
 
 A server keeps only one such snapshot, so a second downloader or a faulty peer can displace it. A faulty peer that answers just in time can still slow the backfill.
