@@ -97,6 +97,9 @@ impl Call<'_> {
             Err(error) => matches!(error, ClientError::Rejected(_)),
         };
         self.open_send_count -= usize::from(is_refused);
+        // The client's own requests in flight cause this refusal, so it ends when they complete.
+        let is_client_limit =
+            matches!(&answer, Err(ClientError::Api { code, .. }) if code == "client_limit");
         let result = match answer {
             Ok(answer) => self.outcomes.add_answer(
                 context.view.chain.latest_epoch().committee(),
@@ -120,7 +123,7 @@ impl Call<'_> {
                 self.client.shared.mark_failing(silent, &"another validator answered a later copy");
             }
         }
-        if result == (ItemResult::Rejected { reason: Rejection::Overloaded }) {
+        if result == (ItemResult::Rejected { reason: Rejection::Overloaded }) && !is_client_limit {
             self.remaining_overloads =
                 match self.is_challenge && self.record_overload(context, validator) {
                     true => 0,
