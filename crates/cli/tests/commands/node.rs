@@ -136,7 +136,7 @@ fn both_ends_of_a_connection_name_another_release_or_chain() {
     std::fs::remove_dir_all(data_directory).unwrap();
     network.directory.run_command(&command.replacen("node", "init", 1));
 
-    let expected = "the peer runs a release with another peer protocol version";
+    let expected = "the peer has another chain id, or runs an incompatible release";
     let mut listener = network.directory.spawn_command(&command);
     assert_contains(&listener.wait_for_output(expected), "refused an inbound connection");
     let dialer_log = network.devnet.get_validator(ValidatorIndex(0)).get_log_file();
