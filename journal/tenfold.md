@@ -88,3 +88,18 @@ for the reason in [round-interval.md](round-interval.md).
 
 **Listing at once**, instead of one tick after sending, gained about 25 ms at p50, and nothing clear at p99 with the usual jitter. Unlimited links favor it, because a block
 cannot overtake its fragments there. It was not kept.
+
+## On 100 machines
+
+Commit ef60cc2 has all of the above. Each row is one run on 100 machines with 4 vCPUs and 1 Gbit/s links, with ten load generators.
+
+| Workload | Offered/s | Receipted/s | Receipt p50 / p99 | Cores | MiB | Verdicts |
+| --- | --- | --- | --- | --- | --- | --- |
+| `possession` | 16,700 | all | 163 / 296 | 0.80 | 347 | exact |
+| `possession-tenfold`, cut to a 30 s stampede and 1.94 million slots | 135,039 | 104,215 | 314 / 3,095 | 1.27 | 1,644 | exact |
+
+The commit p99 of `possession` was 1,051 ms, against 899 to 1,034 before the votes for predecessors. The gain seen with 15 validators did not appear, and the target of 750 is missed.
+Rounds of 50 ms, which gave 625 ms locally, have not been tried there.
+
+The tenfold load is still not carried: 1,131,436 challenges were refused, and rounds fell to 7.3 a second. A validator used 1.27 of its 4 cores, so total CPU is not the limit.
+No profile was taken of this run. Whether one thread, the links or the ten generators stopped it is not known.
