@@ -66,8 +66,8 @@ impl PartialRecord {
 
 /// Creates the TLS sessions of one validator.
 pub(crate) struct TlsContext {
-    client: Arc<ClientConfig>,
-    server: Arc<ServerConfig>,
+    pub client: Arc<ClientConfig>,
+    pub server: Arc<ServerConfig>,
     verifier: Arc<CommitteeVerifier>,
 }
 
@@ -121,7 +121,11 @@ impl TlsContext {
     /// Returns the validator at the other end of a completed handshake.
     pub fn identify_peer(&self, session: &Connection) -> Option<ValidatorIndex> {
         session.alpn_protocol().filter(|_| !session.is_handshaking())?;
-        self.verifier.find_validator(session.peer_certificates()?.first()?).ok()
+        self.find_validator(session.peer_certificates()?)
+    }
+
+    pub fn find_validator(&self, keys: &[CertificateDer]) -> Option<ValidatorIndex> {
+        self.verifier.find_validator(keys.first()?).ok()
     }
 }
 
