@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use proofledger_types::{Chain, SecretSeed, ValidatorIndex};
 
-use crate::QuicCongestionControl;
 use crate::resolver::{ResolveName, resolve_with_system};
 
 pub struct TransportConfig {
@@ -28,17 +27,10 @@ pub struct TransportOptions {
     /// handshake. The other timeouts are multiples of it.
     pub idle_timeout: Duration,
     pub resolve_name: ResolveName,
-    /// Dials with QUIC first, and with TCP if that gets no answer. The default is the value of
-    /// `PROOFLEDGER_QUIC`, and only TCP without it. It exists to compare the two transports.
-    pub quic: Option<QuicCongestionControl>,
 }
 
 impl Default for TransportOptions {
     fn default() -> Self {
-        Self {
-            idle_timeout: Duration::from_secs(10),
-            resolve_name: Arc::new(resolve_with_system),
-            quic: QuicCongestionControl::from_environment(),
-        }
+        Self { idle_timeout: Duration::from_secs(10), resolve_name: Arc::new(resolve_with_system) }
     }
 }

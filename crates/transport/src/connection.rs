@@ -1,22 +1,23 @@
 //! One non-blocking TLS connection.
 
-use std::io;
+use std::io::{self, BufRead, ErrorKind, Read, Write};
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
+use mio::net::TcpStream;
 use proofledger_types::ValidatorIndex;
 
+use crate::congestion::LossMonitor;
 use crate::instance::Hello;
-use crate::quic::QuicChannel;
 use crate::receive_buffer::ReceiveBuffer;
 use crate::send_queue::SendQueue;
-use crate::tcp::TcpChannel;
-use crate::tls::TlsContext;
+use crate::tls::{PartialRecord, convert_error};
 use crate::{Frame, Priority};
 
 pub(crate) struct Connection {
-    pub channel: Channel,
+    socket: TcpStream,
     pub address: SocketAddr,
+    pub session: rustls::Connection,
     /// The validator that was dialed or, after the handshake, authenticated.
     pub peer: Option<ValidatorIndex>,
     /// `None` until the connection is established.
@@ -28,27 +29,42 @@ pub(crate) struct Connection {
     /// The peer's release can receive chunks.
     pub supports_chunks: bool,
     pub received: ReceiveBuffer,
+    partial_record: PartialRecord,
+    loss_monitor: LossMonitor,
     pub queue: SendQueue,
     /// The bytes read, less those of messages and those that [`Self::take_overhead`] returned.
     overhead_bytes: isize,
 }
 
-pub(crate) enum Channel {
-    Tcp(Box<TcpChannel>),
-    Quic(Box<QuicChannel>),
+/// Maps `WouldBlock` to `None`.
+fn unless_blocked<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(None),
+        result => result.map(Some),
+    }
 }
 
 impl Connection {
-    pub fn new(channel: Channel, address: SocketAddr, peer: Option<ValidatorIndex>) -> Self {
+    pub fn new(
+        socket: TcpStream,
+        address: SocketAddr,
+        mut session: rustls::Connection,
+        peer: Option<ValidatorIndex>,
+    ) -> Self {
+        // The session gets a batch only when it has written the previous one.
+        session.set_buffer_limit(None);
         Self {
-            channel,
+            socket,
             address,
+            session,
             peer,
             handshake_duration: None,
             last_received_at: Instant::now(),
             has_sent: false,
             supports_chunks: false,
             received: ReceiveBuffer::default(),
+            partial_record: PartialRecord::default(),
+            loss_monitor: LossMonitor::new(Instant::now()),
             queue: SendQueue::default(),
             overhead_bytes: 0,
         }
@@ -58,35 +74,37 @@ impl Connection {
         self.handshake_duration.and(self.peer)
     }
 
-    pub fn is_handshaking(&self) -> bool {
-        match &self.channel {
-            Channel::Tcp(tcp) => tcp.session.is_handshaking(),
-            Channel::Quic(quic) => quic.connection.is_handshaking(),
-        }
-    }
-
-    pub fn identify_peer(&self, tls: &TlsContext) -> Option<ValidatorIndex> {
-        match &self.channel {
-            Channel::Tcp(tcp) => tls.identify_peer(&tcp.session),
-            Channel::Quic(quic) => tls.find_validator(&quic.get_peer_keys()?),
-        }
-    }
-
     pub fn update_congestion_control(&mut self, now: Instant) -> io::Result<()> {
-        let Channel::Tcp(tcp) = &mut self.channel else { return Ok(()) };
-        tcp.update_congestion_control(now)
+        self.loss_monitor.update_socket(now, &self.socket)
     }
 
     /// Reads and decrypts up to one `buffer`. Returns the bytes read.
     pub fn read_socket(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let byte_count = match &mut self.channel {
-            Channel::Tcp(tcp) => tcp.read_socket(buffer, &mut self.received)?,
-            Channel::Quic(quic) => {
-                let is_established = self.handshake_duration.is_some();
-                quic.read_streams(buffer.len(), &mut self.received, is_established)?
-            }
+        let mut ciphertext = match unless_blocked(self.socket.read(buffer))? {
+            None => return Ok(0),
+            Some(0) => return Err(ErrorKind::UnexpectedEof.into()),
+            Some(length) => &buffer[..length],
         };
+        let byte_count = ciphertext.len();
         self.overhead_bytes += byte_count as isize;
+        self.partial_record.add_ciphertext(ciphertext);
+        while !ciphertext.is_empty() {
+            self.session.read_tls(&mut ciphertext)?;
+            let state = self.session.process_new_packets().map_err(|error| {
+                // The alert tells the peer the cause. The connection is closed whether or not it is sent.
+                let _ = self.session.write_tls(&mut self.socket);
+                convert_error(error)
+            })?;
+            if state.peer_has_closed() {
+                return Err(ErrorKind::UnexpectedEof.into());
+            }
+            let mut reader = self.session.reader();
+            while let Some(plaintext) = unless_blocked(reader.fill_buf())? {
+                let length = plaintext.len();
+                self.received.append_bytes(plaintext);
+                reader.consume(length);
+            }
+        }
         Ok(byte_count)
     }
 
@@ -96,24 +114,17 @@ impl Connection {
         max_bytes: usize,
         mut deliver: impl FnMut(&[u8]),
     ) -> io::Result<()> {
-        let mut count_and_deliver = |message: &[u8]| {
+        self.received.drain_messages(max_bytes, |message| {
             self.overhead_bytes -= message.len() as isize;
             if !message.is_empty() {
                 deliver(message);
             }
-        };
-        self.received.drain_messages(max_bytes, &mut count_and_deliver)?;
-        let Channel::Quic(quic) = &mut self.channel else { return Ok(()) };
-        quic.received_bulk.drain_messages(max_bytes, count_and_deliver)
+        })
     }
 
     /// Returns the bytes of TLS framing, length prefixes and heartbeats since the last call.
     pub fn take_overhead(&mut self) -> usize {
-        let buffered_bytes = self.received.count_bytes()
-            + match &self.channel {
-                Channel::Tcp(tcp) => tcp.partial_record.byte_count,
-                Channel::Quic(quic) => quic.received_bulk.count_bytes(),
-            };
+        let buffered_bytes = self.received.count_bytes() + self.partial_record.byte_count;
         let byte_count = (self.overhead_bytes - buffered_bytes as isize).max(0);
         self.overhead_bytes -= byte_count;
         byte_count as usize
@@ -131,11 +142,22 @@ impl Connection {
         self.queue.push_frame(frame)
     }
 
-    /// Returns the bytes written. `batch` is scratch space.
+    /// Writes until nothing is queued or the socket is full, and returns the bytes written. Small
+    /// frames share a TLS record and a system call. `batch` is scratch space.
     pub fn write_socket(&mut self, batch: &mut Vec<u8>) -> io::Result<usize> {
-        match &mut self.channel {
-            Channel::Tcp(tcp) => tcp.write_socket(&mut self.queue, batch),
-            Channel::Quic(quic) => quic.write_streams(&mut self.queue, batch),
+        let mut written_bytes = 0;
+        loop {
+            if !self.session.wants_write() {
+                if self.queue.is_empty() {
+                    return Ok(written_bytes);
+                }
+                self.queue.take_batch(batch);
+                self.session.writer().write_all(batch)?;
+            }
+            match unless_blocked(self.session.write_tls(&mut self.socket))? {
+                Some(length) => written_bytes += length,
+                None => return Ok(written_bytes),
+            }
         }
     }
 }

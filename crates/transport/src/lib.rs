@@ -10,11 +10,9 @@ mod connection;
 mod emulation;
 mod frame;
 mod instance;
-mod quic;
 mod receive_buffer;
 mod resolver;
 mod send_queue;
-mod tcp;
 mod tls;
 mod transport;
 
@@ -22,6 +20,5 @@ pub use config::{TransportConfig, TransportOptions};
 pub use emulation::LinkConditions;
 pub use frame::{Frame, Priority};
 pub use mio::Waker;
-pub use quic::QuicCongestionControl;
 pub use resolver::ResolveName;
 pub use transport::{Transport, TransportEvent};

@@ -97,13 +97,6 @@ impl SendQueue {
     /// of bulk frames. Nothing can overtake the bytes of a batch.
     pub fn take_batch(&mut self, batch: &mut Vec<u8>) {
         batch.clear();
-        self.append_urgent_frames(batch);
-        if self.queues[Priority::Urgent as usize].frames.is_empty() {
-            self.append_bulk_frames(batch);
-        }
-    }
-
-    pub fn append_urgent_frames(&mut self, batch: &mut Vec<u8>) {
         let urgent = &mut self.queues[Priority::Urgent as usize];
         while let Some(bytes) = urgent.peek_bytes(MAX_URGENT_BYTES - batch.len()) {
             if bytes.is_empty() {
@@ -112,9 +105,6 @@ impl SendQueue {
             batch.extend_from_slice(bytes);
             urgent.consume_bytes(bytes.len(), &mut self.keys);
         }
-    }
-
-    pub fn append_bulk_frames(&mut self, batch: &mut Vec<u8>) {
         let end = batch.len() + CHUNK_BYTES;
         while batch.len() < end && (self.append_chunk(batch) || self.append_chunk(batch)) {}
     }

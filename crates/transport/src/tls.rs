@@ -66,8 +66,8 @@ impl PartialRecord {
 
 /// Creates the TLS sessions of one validator.
 pub(crate) struct TlsContext {
-    pub client: Arc<ClientConfig>,
-    pub server: Arc<ServerConfig>,
+    client: Arc<ClientConfig>,
+    server: Arc<ServerConfig>,
     verifier: Arc<CommitteeVerifier>,
 }
 
@@ -121,11 +121,7 @@ impl TlsContext {
     /// Returns the validator at the other end of a completed handshake.
     pub fn identify_peer(&self, session: &Connection) -> Option<ValidatorIndex> {
         session.alpn_protocol().filter(|_| !session.is_handshaking())?;
-        self.find_validator(session.peer_certificates()?)
-    }
-
-    pub fn find_validator(&self, keys: &[CertificateDer]) -> Option<ValidatorIndex> {
-        self.verifier.find_validator(keys.first()?).ok()
+        self.verifier.find_validator(session.peer_certificates()?.first()?).ok()
     }
 }
 

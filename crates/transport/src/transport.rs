@@ -1,6 +1,5 @@
 //! The set of connections: the event loop, reading, writing and timeouts.
 
-mod datagrams;
 mod handshake;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,14 +18,12 @@ use crate::congestion::Algorithm;
 use crate::connection::Connection;
 use crate::emulation::DelayQueue;
 use crate::instance::{InstanceHistory, InstanceId, KeyStatus};
-use crate::quic::QuicEndpoint;
 use crate::resolver::Resolver;
 use crate::tls::TlsContext;
 use crate::{Frame, LinkConditions, TransportConfig, TransportOptions};
 
 const LISTENER: Token = Token(0);
-const UDP_SOCKET: Token = Token(1);
-const WAKER: Token = Token(2);
+const WAKER: Token = Token(1);
 /// Lost peers are dialed at this interval.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(200);
 /// The first dials wait at most this long for the probe of the own address, so that a second
@@ -110,9 +107,6 @@ pub struct Transport {
     waker: Arc<Waker>,
     listener: TcpListener,
     tls: TlsContext,
-    quic: Option<Arc<QuicEndpoint>>,
-    datagram_buffer: Vec<u8>,
-    has_unread_datagrams: bool,
     resolver: Resolver,
     /// Tokens are never reused, so the first entry is the oldest connection.
     connections: BTreeMap<Token, Box<Connection>>,
@@ -159,17 +153,6 @@ impl Transport {
                  and add both to net.ipv4.tcp_allowed_congestion_control"
             );
         }
-        let tls = TlsContext::new(
-            config.chain.clone(),
-            &config.transport_seed,
-            config.protocol_version,
-            config.accepts_older_release,
-        )
-        .map_err(io::Error::other)?;
-        let bind_endpoint = |control| {
-            QuicEndpoint::bind(listener.local_addr()?, &tls, control, poll.registry(), UDP_SOCKET)
-        };
-        let quic = options.quic.map(bind_endpoint).transpose()?;
         let validator_count = config.chain.latest_epoch().committee().size();
         let first_dial_at = Instant::now() + FIRST_PROBE_TIMEOUT;
         let mut peers = vec![Peer::new(first_dial_at); validator_count];
@@ -181,10 +164,13 @@ impl Transport {
             idle_timeout: options.idle_timeout,
             max_message_bytes: config.max_message_bytes,
             events: Events::with_capacity(2 * MAX_VALIDATORS),
-            tls,
-            quic,
-            datagram_buffer: Vec::new(),
-            has_unread_datagrams: false,
+            tls: TlsContext::new(
+                config.chain.clone(),
+                &config.transport_seed,
+                config.protocol_version,
+                config.accepts_older_release,
+            )
+            .map_err(io::Error::other)?,
             resolver: Resolver::new(&config.chain, options.resolve_name, waker.clone()),
             connections: BTreeMap::new(),
             last_token: WAKER,
@@ -287,19 +273,15 @@ impl Transport {
             self.maintain_connections(now);
         }
         self.write_connections(now);
-        let has_input = self.has_unread_datagrams
-            || !self.readable.is_empty()
-            || !self.unreported_disconnects.is_empty();
+        let has_input = !self.readable.is_empty() || !self.unreported_disconnects.is_empty();
         let wake_at = self.next_maintenance_at.min(if has_input { now } else { now + timeout });
         std::thread::sleep(
             wake_at.min(self.last_wake_at + self.min_poll_interval) - Instant::now(),
         );
-        let wake_at = self.get_next_quic_timeout().map_or(wake_at, |due_at| due_at.min(wake_at));
         self.wait_for_events(
             self.delayed.get_next_due_time().map_or(wake_at, |due_at| due_at.min(wake_at)),
         )?;
 
-        self.receive_datagrams()?;
         self.handle_lookups();
         let mut handshake_count = 0;
         for (token, is_closed) in std::mem::take(&mut self.readable) {

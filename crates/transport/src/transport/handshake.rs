@@ -13,9 +13,8 @@ use tracing::{debug, error, warn};
 
 use super::{LogTopic, MAX_ATTEMPTS_PER_PEER, MAX_HANDSHAKES_PER_POLL, Transport, TransportEvent};
 use crate::congestion::Algorithm;
-use crate::connection::{Channel, Connection};
+use crate::connection::Connection;
 use crate::instance::{Hello, KeyStatus};
-use crate::tcp::TcpChannel;
 use crate::tls::supports_chunks;
 
 /// The delay before a process that was refused as a duplicate dials that peer again.
@@ -59,16 +58,6 @@ impl Transport {
 
     fn dial_peer(&mut self, peer: ValidatorIndex) -> io::Result<()> {
         let Some(address) = self.resolver.choose_address(peer)? else { return Ok(()) };
-        // A pending attempt may mean that the peer's release, or its firewall, allows only TCP.
-        if let Some(endpoint) = &self.quic
-            && peer != self.own_index
-            && !self.has_connection(peer)
-        {
-            self.last_token.0 += 1;
-            let channel = endpoint.dial_address(address, self.last_token)?;
-            self.writable.push(self.last_token);
-            return self.add_channel(Channel::Quic(channel), address, Some(peer));
-        }
         self.add_connection(TcpStream::connect(address)?, address, Some(peer))
     }
 
@@ -112,7 +101,7 @@ impl Transport {
 
     /// At the limit of unauthenticated connections, closes the oldest one of the IP address that
     /// has the most. A flood from elsewhere then cannot displace a slow handshake.
-    pub(super) fn evict_handshake(&mut self) {
+    fn evict_handshake(&mut self) {
         let max_count = MAX_VALIDATORS.max(self.peers.len() * MAX_ATTEMPTS_PER_PEER as usize / 2);
         let anonymous = self.connections.iter().filter(|(_, connection)| connection.peer.is_none());
         if self.connections.len() < max_count || anonymous.clone().count() < max_count {
@@ -142,17 +131,7 @@ impl Transport {
         let interest = Interest::READABLE | Interest::WRITABLE;
         self.poll.registry().register(&mut socket, self.last_token, interest)?;
         let session = self.tls.start_session(dialed.is_some()).map_err(io::Error::other)?;
-        self.add_channel(Channel::Tcp(Box::new(TcpChannel::new(socket, session))), address, dialed)
-    }
-
-    /// The connection gets `last_token`.
-    pub(super) fn add_channel(
-        &mut self,
-        channel: Channel,
-        address: SocketAddr,
-        dialed: Option<ValidatorIndex>,
-    ) -> io::Result<()> {
-        let mut connection = Box::new(Connection::new(channel, address, dialed));
+        let mut connection = Box::new(Connection::new(socket, address, session, dialed));
         if let Some(peer) = dialed {
             let recipient_status = self.peers[peer.to_usize()].instances.get_status(Instant::now());
             connection.queue_hello(Hello { instance_id: self.instance_id, recipient_status })?;
@@ -169,11 +148,11 @@ impl Transport {
     ) -> io::Result<()> {
         let (now, own_index) = (Instant::now(), self.own_index);
         let connection = self.connections.get_mut(&token).expect("the caller read from it");
-        if connection.is_handshaking() {
+        if connection.session.is_handshaking() {
             return Ok(());
         }
         let (dialed, address) = (connection.peer, connection.address);
-        let peer = (connection.identify_peer(&self.tls))
+        let peer = (self.tls.identify_peer(&connection.session))
             .filter(|&peer| dialed.map_or(peer <= own_index, |dialed| dialed == peer))
             .ok_or_else(|| io::Error::other("the key belongs to an unexpected validator"))?;
         let Some(hello) = connection.received.take_hello()? else {
@@ -231,14 +210,7 @@ impl Transport {
         let connection = self.connections.get_mut(&token).expect("only others were closed");
         connection.peer = Some(peer);
         connection.handshake_duration = Some(now - connection.last_received_at);
-        connection.supports_chunks = match &connection.channel {
-            Channel::Tcp(tcp) => supports_chunks(&tcp.session),
-            Channel::Quic(_) => {
-                // The bulk stream was not read during the handshake.
-                self.readable.push((token, false));
-                true
-            }
-        };
+        connection.supports_chunks = supports_chunks(&connection.session);
         let state = &mut self.peers[peer.to_usize()];
         (state.token, state.last_failure) = (Some(token), None);
         if !connection.supports_chunks && state.try_log(now, LogTopic::OlderRelease) {
