@@ -1,87 +1,56 @@
-//! Chooses the TCP congestion control of each connection by its packet loss.
+//! Keeps the BBR congestion control of a connection without a backlog in its startup phase.
 //!
-//! BBR paces a connection at its recent rate and pauses it every 10 s, which delays the bursts of a
-//! mostly idle connection by hundreds of milliseconds. CUBIC sends a burst at once, but its rate
-//! collapses when a long link loses packets. `journal/congestion-control.md` has the figures.
+//! The rate of CUBIC collapses when a long link loses packets. BBR tolerates loss, but every 10 s it
+//! cuts its window to four packets to measure the round trip, and after its startup it paces bursts
+//! at the recent rate. A restart keeps the window, sets the pacing rate to 2.9 windows per round trip
+//! and postpones that measurement. `journal/quic-and-loss.md` has the figures.
 
 use std::io;
 use std::os::fd::AsRawFd;
 use std::time::{Duration, Instant};
 
-use mio::net::TcpStream;
 use socket2::SockRef;
 
-const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
-/// A connection is lossy once this many samples show retransmissions, with gaps of at most
-/// `LOSS_MEMORY`. A single burst of losses, as in a partition, takes fewer.
-const LOSSY_SAMPLE_COUNT: u32 = 4;
-const LOSS_MEMORY: Duration = Duration::from_secs(30);
+/// Leaves 6 s in which to find the connection without a backlog, before BBR cuts its window.
+const RESTART_INTERVAL: Duration = Duration::from_secs(4);
+/// The `tcpi_ca_state` of a connection that is not recovering from a loss.
+const TCP_CA_OPEN: u8 = 0;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Algorithm {
-    Cubic,
-    Bbr,
+pub(crate) fn select_bbr(socket: &SockRef) -> io::Result<()> {
+    socket.set_tcp_congestion(b"bbr")
 }
 
-impl Algorithm {
-    pub fn select(self, socket: SockRef) -> io::Result<()> {
-        socket.set_tcp_congestion(if self == Self::Cubic { b"cubic" } else { b"bbr" })
-    }
+/// Schedules the restarts of BBR on one connection.
+pub(crate) struct RestartTimer {
+    next_restart_at: Instant,
 }
 
-/// The recent retransmissions of one connection, which starts with [`Algorithm::Cubic`].
-pub(crate) struct LossMonitor {
-    next_sample_at: Instant,
-    retransmission_count: u32,
-    lossy_sample_count: u32,
-    last_loss_at: Instant,
-}
-
-impl LossMonitor {
+impl RestartTimer {
     pub fn new(now: Instant) -> Self {
-        Self {
-            next_sample_at: now,
-            retransmission_count: 0,
-            lossy_sample_count: 0,
-            last_loss_at: now,
-        }
+        Self { next_restart_at: now + RESTART_INTERVAL }
     }
 
-    /// Samples `socket` if that is due, and changes its algorithm if its loss has changed.
-    pub fn update_socket(&mut self, now: Instant, socket: &TcpStream) -> io::Result<()> {
-        if now < self.next_sample_at {
-            return Ok(());
+    /// Restarts BBR on `socket` if that is due, and returns whether it did.
+    pub fn try_restart(&mut self, now: Instant, socket: &SockRef) -> io::Result<bool> {
+        if now < self.next_restart_at || !can_restart(&read_tcp_info(socket)?) {
+            return Ok(false);
         }
-        self.next_sample_at = now + SAMPLE_INTERVAL;
-        let change = self.record_sample(now, &read_tcp_info(socket)?);
-        change.map_or(Ok(()), |algorithm| algorithm.select(socket.into()))
+        // The kernel ignores a selection of the current algorithm. Every process may select Reno.
+        socket.set_tcp_congestion(b"reno")?;
+        select_bbr(socket)?;
+        self.next_restart_at = now + RESTART_INTERVAL;
+        Ok(true)
     }
+}
 
-    fn get_algorithm(&self) -> Algorithm {
-        if self.lossy_sample_count >= LOSSY_SAMPLE_COUNT {
-            Algorithm::Bbr
-        } else {
-            Algorithm::Cubic
-        }
-    }
-
-    /// Returns the algorithm if it changes. Retransmissions after timeouts show an outage, not loss.
-    fn record_sample(&mut self, now: Instant, info: &libc::tcp_info) -> Option<Algorithm> {
-        let previous = self.get_algorithm();
-        let previous_count =
-            std::mem::replace(&mut self.retransmission_count, info.tcpi_total_retrans);
-        if info.tcpi_total_retrans != previous_count && info.tcpi_retransmits == 0 {
-            self.lossy_sample_count = self.lossy_sample_count.saturating_add(1);
-            self.last_loss_at = now;
-        } else if now >= self.last_loss_at + LOSS_MEMORY {
-            self.lossy_sample_count = 0;
-        }
-        Some(self.get_algorithm()).filter(|&algorithm| algorithm != previous)
-    }
+/// A connection with a backlog needs BBR's estimate of the link's rate. One that recovers from a
+/// loss has a reduced window, which a restarted BBR would not restore.
+fn can_restart(info: &libc::tcp_info) -> bool {
+    info.tcpi_notsent_bytes == 0 && info.tcpi_ca_state == TCP_CA_OPEN
 }
 
 #[expect(unsafe_code, reason = "no library has a safe interface to TCP_INFO")]
-fn read_tcp_info(socket: &TcpStream) -> io::Result<libc::tcp_info> {
+fn read_tcp_info(socket: &SockRef) -> io::Result<libc::tcp_info> {
     let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
     // SAFETY: zeros are a valid `tcp_info`, and the kernel writes at most `length` bytes to it.
     unsafe {
@@ -94,19 +63,45 @@ fn read_tcp_info(socket: &TcpStream) -> io::Result<libc::tcp_info> {
     }
 }
 
-#[test]
-fn only_repeated_loss_selects_bbr_and_only_while_it_lasts() {
-    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-    let socket = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-    let (start, mut info) = (Instant::now(), read_tcp_info(&socket).unwrap());
-    let (mut monitor, mut changes) = (LossMonitor::new(start), Vec::new());
-    for second in 0..300 {
-        let is_outage = (10..20).contains(&second);
-        let is_lossy = (100..150).contains(&second) && second % 5 == 0;
-        info.tcpi_retransmits = is_outage.into();
-        info.tcpi_total_retrans += u32::from(is_outage || is_lossy || second == 21);
-        let change = monitor.record_sample(start + Duration::from_secs(second), &info);
-        changes.extend(change.map(|algorithm| (second, algorithm)));
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+    use std::net::{TcpListener, TcpStream};
+
+    use super::*;
+
+    fn connect_stream() -> (TcpListener, TcpStream) {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let stream = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        stream.set_nonblocking(true).unwrap();
+        (listener, stream)
     }
-    assert_eq!(changes, [(115, Algorithm::Bbr), (175, Algorithm::Cubic)]);
+
+    #[test]
+    fn backlog_or_loss_recovery_prevents_a_restart() {
+        let (_listener, mut stream) = connect_stream();
+        let mut info = read_tcp_info(&SockRef::from(&stream)).unwrap();
+        assert!(can_restart(&info));
+        info.tcpi_ca_state = 3; // TCP_CA_Recovery
+        assert!(!can_restart(&info));
+
+        while stream.write(&[0; 64 << 10]).is_ok() {}
+        assert!(!can_restart(&read_tcp_info(&SockRef::from(&stream)).unwrap()));
+    }
+
+    #[test]
+    fn idle_connection_restarts_bbr_once_per_interval() {
+        let (_listener, stream) = connect_stream();
+        let (socket, start) = (SockRef::from(&stream), Instant::now());
+        let mut timer = RestartTimer::new(start);
+        let mut restart_at =
+            |second| timer.try_restart(start + Duration::from_secs(second), &socket);
+        if let Err(error) = select_bbr(&socket) {
+            // The host does not allow BBR.
+            return assert_eq!(restart_at(4).unwrap_err().kind(), error.kind());
+        }
+        let restart_seconds = Vec::from_iter((0..14).filter(|&second| restart_at(second).unwrap()));
+        assert_eq!(restart_seconds, [4, 8, 12]);
+        assert!(socket.tcp_congestion().unwrap().starts_with(b"bbr"));
+    }
 }

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use mio::net::TcpStream;
 use proofledger_types::ValidatorIndex;
 
-use crate::congestion::LossMonitor;
+use crate::congestion::RestartTimer;
 use crate::instance::Hello;
 use crate::receive_buffer::ReceiveBuffer;
 use crate::send_queue::SendQueue;
@@ -30,7 +30,7 @@ pub(crate) struct Connection {
     pub supports_chunks: bool,
     pub received: ReceiveBuffer,
     partial_record: PartialRecord,
-    loss_monitor: LossMonitor,
+    restart_timer: RestartTimer,
     pub queue: SendQueue,
     /// The bytes read, less those of messages and those that [`Self::take_overhead`] returned.
     overhead_bytes: isize,
@@ -64,7 +64,7 @@ impl Connection {
             supports_chunks: false,
             received: ReceiveBuffer::default(),
             partial_record: PartialRecord::default(),
-            loss_monitor: LossMonitor::new(Instant::now()),
+            restart_timer: RestartTimer::new(Instant::now()),
             queue: SendQueue::default(),
             overhead_bytes: 0,
         }
@@ -75,7 +75,7 @@ impl Connection {
     }
 
     pub fn update_congestion_control(&mut self, now: Instant) -> io::Result<()> {
-        self.loss_monitor.update_socket(now, &self.socket)
+        self.restart_timer.try_restart(now, &(&self.socket).into()).map(drop)
     }
 
     /// Reads and decrypts up to one `buffer`. Returns the bytes read.

@@ -14,7 +14,7 @@ use proofledger_types::{MAX_VALIDATORS, ValidatorIndex};
 use socket2::SockRef;
 use tracing::{debug, warn};
 
-use crate::congestion::Algorithm;
+use crate::congestion::select_bbr;
 use crate::connection::Connection;
 use crate::emulation::DelayQueue;
 use crate::instance::{InstanceHistory, InstanceId, KeyStatus};
@@ -121,8 +121,8 @@ pub struct Transport {
     unreported_disconnects: Vec<ValidatorIndex>,
     read_buffer: Vec<u8>,
     write_buffer: Vec<u8>,
-    /// The kernel allows each [`Algorithm`].
-    has_congestion_control: bool,
+    /// The kernel allows BBR.
+    has_bbr: bool,
     first_dial_at: Instant,
     next_maintenance_at: Instant,
     next_heartbeat_at: Instant,
@@ -144,13 +144,12 @@ impl Transport {
         let waker = Arc::new(Waker::new(poll.registry(), WAKER)?);
         let mut listener = TcpListener::bind(config.listen_address)?;
         poll.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
-        let select_algorithm = |algorithm: Algorithm| algorithm.select(SockRef::from(&listener));
-        let selection = select_algorithm(Algorithm::Bbr).and(select_algorithm(Algorithm::Cubic));
+        let selection = select_bbr(&SockRef::from(&listener));
         if let Err(error) = &selection {
             warn!(
                 %error,
-                "cannot select BBR and CUBIC, so receipts may be slower; load the module tcp_bbr \
-                 and add both to net.ipv4.tcp_allowed_congestion_control"
+                "cannot select BBR, so packet loss will delay receipts; load the module tcp_bbr \
+                 and add bbr to net.ipv4.tcp_allowed_congestion_control"
             );
         }
         let validator_count = config.chain.latest_epoch().committee().size();
@@ -182,7 +181,7 @@ impl Transport {
             unreported_disconnects: Vec::new(),
             read_buffer: vec![0; READ_BUFFER_BYTES],
             write_buffer: Vec::new(),
-            has_congestion_control: selection.is_ok(),
+            has_bbr: selection.is_ok(),
             next_maintenance_at: Instant::now(),
             next_heartbeat_at: Instant::now(),
             min_poll_interval: Duration::ZERO,
@@ -401,7 +400,7 @@ impl Transport {
         self.accept_connections();
         self.close_expired_connections(now);
         self.dial_peers(now);
-        for connection in self.connections.values_mut().filter(|_| self.has_congestion_control) {
+        for connection in self.connections.values_mut().filter(|_| self.has_bbr) {
             // An error is that of a broken socket, which its next read reports.
             let _ = connection.update_congestion_control(now);
         }

@@ -12,7 +12,7 @@ use socket2::SockRef;
 use tracing::{debug, error, warn};
 
 use super::{LogTopic, MAX_ATTEMPTS_PER_PEER, MAX_HANDSHAKES_PER_POLL, Transport, TransportEvent};
-use crate::congestion::Algorithm;
+use crate::congestion::select_bbr;
 use crate::connection::Connection;
 use crate::instance::{Hello, KeyStatus};
 use crate::tls::supports_chunks;
@@ -124,8 +124,8 @@ impl Transport {
     ) -> io::Result<()> {
         socket.set_nodelay(true)?;
         SockRef::from(&socket).set_tcp_notsent_lowat(MAX_KERNEL_UNSENT_BYTES)?;
-        if self.has_congestion_control {
-            Algorithm::Cubic.select(SockRef::from(&socket))?;
+        if self.has_bbr {
+            select_bbr(&SockRef::from(&socket))?;
         }
         self.last_token.0 += 1;
         let interest = Interest::READABLE | Interest::WRITABLE;
