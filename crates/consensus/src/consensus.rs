@@ -144,6 +144,12 @@ impl Consensus {
         self.view.events.extend(messages.map(|message| Event::Send { to: peer, message }));
     }
 
+    /// Sets the measured round trip to the network, including its queues. Each fetch timeout
+    /// grows by twice `round_trip`.
+    pub fn set_round_trip(&mut self, round_trip: Duration) {
+        self.intake.fetcher.link_delay = 2 * round_trip;
+    }
+
     pub fn handle_disconnected(&mut self, _now: Duration, peer: ValidatorIndex) {
         self.view.peers[peer.to_usize()].is_connected = false;
     }

@@ -87,6 +87,8 @@ pub(crate) struct Fetcher {
     pub tracker: RequestTracker,
     /// Sweeps continue, but send no request.
     pub is_suspended: bool,
+    /// Extends every timeout. On a full downlink, a repeated request only lengthens the queue.
+    pub link_delay: Duration,
     history: HistoryFetcher,
     /// When each peer last failed to deliver.
     failure_times: Vec<Option<Duration>>,
@@ -103,6 +105,7 @@ impl Fetcher {
             requests: BTreeMap::new(),
             tracker: RequestTracker::new(validator_count),
             is_suspended: false,
+            link_delay: Duration::ZERO,
             history: HistoryFetcher::new(validator_count),
             failure_times: vec![None; validator_count],
             has_delivered: vec![false; validator_count],
@@ -156,7 +159,8 @@ impl Fetcher {
             return self.requests.clear();
         }
         let previous_requests = std::mem::take(&mut self.requests);
-        for request in previous_requests.values().filter(|request| request.is_expired(now)) {
+        let is_expired = |request: &&Request| request.is_expired(now, self.link_delay);
+        for request in previous_requests.values().filter(is_expired) {
             self.failure_times[request.peer.to_usize()] = Some(now);
         }
         let sources = self.rank_sources(now, view, waiting);
@@ -183,7 +187,7 @@ impl Fetcher {
         };
         let peers = (sources.iter().map(|source| source.peer))
             .filter(|&peer| waiting.iter_source(peer).any(follows_gap));
-        self.history.send_requests(now, view, waiting, &mut self.tracker, peers);
+        self.history.send_requests(now, self.link_delay, view, waiting, &mut self.tracker, peers);
         sources.iter().for_each(|source| self.tracker.probe_peer(now, view, source.peer));
     }
 
@@ -212,7 +216,8 @@ impl Fetcher {
             let times = waiting.iter_source(peer).map(|block| block.received.received_at);
             let received_at = times.fold(now, Duration::min);
             let stall_duration = now.saturating_sub(received_at.max(committed_at));
-            let doublings = stall_duration.as_millis() / STALL_TIMEOUT.as_millis();
+            let doublings =
+                stall_duration.as_millis() / (STALL_TIMEOUT + self.link_delay).as_millis();
             Source { peer, fanout: 2_usize.saturating_pow(doublings as u32) }
         };
         sources.into_iter().map(build_source).collect()
@@ -313,7 +318,7 @@ impl Fetcher {
         if asked_peers.clone().any(|asked| asked == peer) {
             return false;
         }
-        if request.is_expired(now) {
+        if request.is_expired(now, self.link_delay) {
             (request.peer, request.sent_at) = (peer, now);
             request.timeout = MAX_REQUEST_TIMEOUT.min(request.timeout + REQUEST_TIMEOUT);
         } else if peer == request.peer {
@@ -336,8 +341,8 @@ impl Fetcher {
 }
 
 impl Request {
-    fn is_expired(&self, now: Duration) -> bool {
-        now >= self.sent_at + self.timeout
+    fn is_expired(&self, now: Duration, link_delay: Duration) -> bool {
+        now >= self.sent_at + self.timeout + link_delay
     }
 }
 

@@ -11,9 +11,6 @@ use crate::waiting::WaitingSet;
 use crate::{BlockQuery, Message};
 
 const TIMEOUT: Duration = Duration::from_secs(1);
-/// The timeout once the DAG has advanced without the answer. The answer is then probably queued
-/// behind other blocks on a full downlink, which a duplicate would keep full.
-const ADVANCING_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a peer that did not help is asked after the others. It is short, because those may all
 /// be faulty.
 const FAILURE_PENALTY: Duration = Duration::from_secs(8);
@@ -64,6 +61,7 @@ impl HistoryFetcher {
     pub fn send_requests(
         &mut self,
         now: Duration,
+        link_delay: Duration,
         view: &mut View,
         waiting: &WaitingSet,
         tracker: &mut RequestTracker,
@@ -76,7 +74,8 @@ impl HistoryFetcher {
             return;
         }
         let known_rounds = list_known_rounds(view, waiting);
-        let Some((peer_count, stripe_count)) = self.plan_request(now, view, tracker, &known_rounds)
+        let Some((peer_count, stripe_count)) =
+            self.plan_request(now, link_delay, view, tracker, &known_rounds)
         else {
             return;
         };
@@ -103,6 +102,7 @@ impl HistoryFetcher {
     fn plan_request(
         &mut self,
         now: Duration,
+        link_delay: Duration,
         view: &View,
         tracker: &RequestTracker,
         known_rounds: &[Round],
@@ -116,7 +116,7 @@ impl HistoryFetcher {
         if answered_count == stripe_count {
             return Some((1, if is_short { 2 * stripe_count } else { stripe_count / 2 }));
         }
-        if now < previous.sent_at + if is_short { TIMEOUT } else { ADVANCING_TIMEOUT } {
+        if now < previous.sent_at + TIMEOUT + link_delay {
             return None;
         }
         if answered_count > 0 {

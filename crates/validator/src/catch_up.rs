@@ -28,7 +28,7 @@ use crate::{
 use backfill::Backfill;
 use commits::CommitFetch;
 use downloader::Downloader;
-use round_trips::RoundTrips;
+use round_trips::{EMPTY_PAGE_START, RoundTrips};
 pub use server::serve_request;
 use snapshot::SnapshotFetch;
 
@@ -347,12 +347,12 @@ impl CatchUp {
                     self.last_probe.0 += self.epoch.limits().catch_up_items as u64;
                 }
             }
-            // No commit has index 0, so this only measures the round trip and refreshes the claims.
+            // This only measures the round trip and refreshes the claims.
             // If the attested commits were pruned, only a new claim reveals the snapshot after them.
             // The same holds while the DAG is current and the fragments arrive too slowly.
             None if is_probe_due && (has_late_chunk || is_stalled || is_payload_behind) => {
                 self.last_probe.1 = now;
-                self.request_summary_pages(now, CommitIndex(0), &mut requests);
+                self.request_summary_pages(now, EMPTY_PAGE_START, &mut requests);
             }
             _ => {}
         }
@@ -381,9 +381,11 @@ impl CatchUp {
         start: CommitIndex,
         requests: &mut Vec<(ValidatorIndex, CatchUpRequest)>,
     ) {
-        let peers = self.downloader.iter_connected_peers();
-        let peers = peers.filter(|&peer| self.round_trips.try_open_request(now, peer));
-        requests.extend(peers.map(|peer| (peer, CatchUpRequest::Summaries { start })));
+        let page = start..start + self.epoch.limits().catch_up_items as u64;
+        requests.extend(self.downloader.iter_connected_peers().filter_map(|peer| {
+            let start = self.round_trips.open_request(now, peer, page.clone())?;
+            Some((peer, CatchUpRequest::Summaries { start }))
+        }));
     }
 }
 

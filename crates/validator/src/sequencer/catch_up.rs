@@ -123,9 +123,10 @@ impl<Ticket> Sequencer<Ticket> {
         self.dispatch_complete_commits();
         // Fetched blocks overtake fetched fragments, and on a full downlink would starve them.
         self.core.consensus.set_fetching_suspended(self.get_local_indexes().is_payload_behind());
-        let EpochCore { assembler, witness, catch_up, .. } = &mut self.core;
+        let EpochCore { assembler, witness, catch_up, consensus, .. } = &mut self.core;
         let (round_trip, evaluating_bytes) =
             (catch_up.get_round_trip(now), self.evaluation.evaluating_bytes());
+        consensus.set_round_trip(round_trip);
         let requests = assembler.plan_requests(now, round_trip, evaluating_bytes, |digest| {
             witness.get_fragment(digest).cloned()
         });
