@@ -32,6 +32,12 @@ pub(crate) fn needs_approval(view: &View, block: &Block) -> bool {
         && cites_equivocator(view, block)
 }
 
+/// Returns whether `root` can approve conflicting blocks. An equivocator's block can only if a quorum
+/// may need it.
+pub(crate) fn has_budget(view: &View, root: BlockRef) -> bool {
+    !view.is_equivocator(root.author) || root.round == view.dag.quorum_round() + 1
+}
+
 /// The incremental computation of one root's cost.
 struct Traversal {
     /// The last committed leader round at the start.
@@ -142,12 +148,10 @@ impl Growth {
         }
     }
 
-    /// Returns the budget of `root`. An equivocator's block has one only if a quorum may need it.
     fn get_budget(&self, view: &View, root: BlockRef) -> Option<usize> {
         let is_equivocator = view.is_equivocator(root.author);
         let base_bytes = if is_equivocator { 0 } else { view.epoch.limits().equivocation_bytes };
-        (!is_equivocator || root.round == view.dag.quorum_round() + 1)
-            .then_some(base_bytes + self.extra_bytes)
+        has_budget(view, root).then_some(base_bytes + self.extra_bytes)
     }
 }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 use proofledger_protocol::ValidatorIndex;
 
 use crate::dag::Blocker;
+use crate::equivocation_budget::has_budget;
 use crate::history_fetcher::HistoryFetcher;
 use crate::request_tracker::{RequestId, RequestTracker};
 use crate::verified_block::VerifiedEnvelope;
@@ -244,8 +245,12 @@ impl Fetcher {
         // own come first, because the invented parents of the others could fill every request.
         if source.fanout > 1 && view.get_signed_round(source.peer) > near_limit {
             roots = waiting.iter_blocks().map(|(_, block)| block).take_while(is_near).collect();
-            roots.sort_by_key(|block| !is_own(block));
         }
+        // A conflicting block is dropped unless a root with a budget reaches it, so the queries of the
+        // other roots could fill every request too.
+        roots.sort_by_key(|block| {
+            (!is_own(block), !has_budget(view, block.received.envelope.block.reference()))
+        });
         let (due, recent): (Vec<_>, Vec<_>) = (roots.into_iter())
             .filter(|block| !block.is_conflicting)
             .partition(|block| now >= get_fetch_time(block));

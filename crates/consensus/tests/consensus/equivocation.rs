@@ -208,3 +208,22 @@ fn short_stalls_do_not_add_up_to_a_large_budget() {
         dag.blocks.retain(|reference, _| reference.author.0 < 7);
     }
 }
+
+/// Requests are truncated, and a conflicting parent that no root approves is requested indefinitely.
+#[test]
+fn parents_of_a_root_are_requested_before_those_of_an_equivocator() {
+    let mut dag = build_honest_rounds();
+    let mut observer = Observer::observe(&dag);
+    let [first, second] =
+        [0, 1].map(|variant| dag.fixture.sign_block(7, Round(1), variant, &[]).block);
+    let proof = EquivocationProof::new(&first, &second);
+    observer.receive_message(1, Message::Equivocation(proof.into()));
+    let blocks = [(7, Round(4)), (10, Round(8))].map(|(author, round)| {
+        let reference = add_conflicting_tree(&mut dag, author, round, 1);
+        dag.blocks[&reference].clone()
+    });
+    observer.receive_message(1, Message::FetchResponse(blocks.into()));
+    observer.advance_ms(100);
+    let rounds = observer.take_queries().into_iter().map(|(_, query)| query.round.0);
+    assert_eq!(Vec::from_iter(rounds), [7, 7, 7, 3, 3, 3]);
+}
