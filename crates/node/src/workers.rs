@@ -118,7 +118,7 @@ impl WorkerContext {
         let read_cpu_time = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime));
         for (peer, request, epoch) in requests {
             let start_time = read_cpu_time()?;
-            let message = serve_request(&*self.storage, &request, &Limits::default())?;
+            let message = serve_request(&*self.storage, peer, &request, &Limits::default())?;
             let answer = encode_frame(&message.into_envelope(epoch));
             let cpu_time = read_cpu_time()? - start_time;
             let served = ServedRequest { peer, request, answer, cpu_time };

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::{Mutex, RwLock};
 use proofledger_types::{CertifiedCheckpoint, CheckpointIndex};
-use proofledger_validator::Snapshot;
+use proofledger_validator::{Snapshot, SnapshotPins};
 
 use crate::directory::{Directory, SNAPSHOT_EXTENSION, run_paced};
 use crate::error::Result;
@@ -36,9 +36,8 @@ pub struct Snapshots {
     /// The checkpoints of the stored snapshots, in ascending order. A reader of a file holds the
     /// lock, because removal truncates the file.
     stored: RwLock<Vec<CertifiedCheckpoint>>,
-    /// The snapshot of the latest read, unless that reached its end. It is kept as well, so that a
-    /// download can take longer than the interval between snapshots.
-    downloading_index: Mutex<Option<CheckpointIndex>>,
+    /// Pinned snapshots are kept too, so that a download can outlast the interval between snapshots.
+    pub pins: Mutex<SnapshotPins>,
 }
 
 impl Snapshots {
@@ -51,7 +50,7 @@ impl Snapshots {
                 .certified)
         });
         let stored = RwLock::new(stored.collect::<Result<_>>()?);
-        Ok(Self { stored, directory, downloading_index: Mutex::default() })
+        Ok(Self { stored, directory, pins: Mutex::default() })
     }
 
     pub fn get_latest_checkpoint(&self) -> Option<CertifiedCheckpoint> {
@@ -77,9 +76,10 @@ impl Snapshots {
             // An install on the log thread can overtake a save on the archive thread.
             stored.sort_by_key(|certified| certified.checkpoint.index);
             let obsolete_count = stored.len().saturating_sub(RETAINED_COUNT);
-            let downloading_index = *self.downloading_index.lock();
+            let mut pins = self.pins.lock();
+            pins.record_save();
             let obsolete = stored.extract_if(..obsolete_count, |certified| {
-                Some(certified.checkpoint.index) != downloading_index
+                !pins.is_pinned(certified.checkpoint.index)
             });
             obsolete.map(|certified| certified.checkpoint.index).collect()
         };
@@ -110,7 +110,6 @@ impl Snapshots {
             bytes.extend_from_slice(&rest[..rest.len().min(end - position)]);
             position += rest.len();
         }
-        *self.downloading_index.lock() = (bytes.len() == max_bytes).then_some(index);
         Ok(Some(bytes))
     }
 }

@@ -296,6 +296,10 @@ impl Store for Storage {
         Ok(self.snapshots.read_bytes(index, offset, max_bytes)?)
     }
 
+    fn set_snapshot_pin(&self, peer: ValidatorIndex, index: Option<CheckpointIndex>) {
+        self.snapshots.pins.lock().set_pin(peer, index);
+    }
+
     fn read_checkpoint(
         &self,
         index: CheckpointIndex,

@@ -6,6 +6,7 @@ mod downloader;
 mod round_trips;
 mod server;
 mod snapshot;
+mod snapshot_pins;
 
 use std::cmp::Reverse;
 use std::sync::Arc;
@@ -31,6 +32,7 @@ use downloader::Downloader;
 use round_trips::{EMPTY_PAGE_START, RoundTrips};
 pub use server::serve_request;
 use snapshot::SnapshotFetch;
+pub use snapshot_pins::SnapshotPins;
 
 /// The interval between summary requests for the same commits while the DAG is behind.
 const BEHIND_PROBE_INTERVAL: Duration = Duration::from_millis(300);

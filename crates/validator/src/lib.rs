@@ -33,7 +33,7 @@ mod streams;
 mod vote_outbox;
 
 pub use admission::{Admission, PendingEvidence, PendingRequest};
-pub use catch_up::serve_request;
+pub use catch_up::{SnapshotPins, serve_request};
 pub use deadline_clock::DeadlineClock;
 pub use error::FatalError;
 pub use evaluator::{

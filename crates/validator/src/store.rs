@@ -177,14 +177,16 @@ pub trait Store {
     fn read_snapshot_checkpoint(&self) -> StoreResult<Option<CertifiedCheckpoint>>;
 
     /// Returns up to `max_bytes` of [`Snapshot::bytes`] from `offset`, which may be past the end.
-    /// The snapshot before the latest must stay readable. So must the one that was read last, unless
-    /// that read reached its end, so that a peer can finish its download.
+    /// The snapshot before the latest must stay readable.
     fn read_snapshot_bytes(
         &self,
         index: CheckpointIndex,
         offset: u64,
         max_bytes: usize,
     ) -> StoreResult<Option<Vec<u8>>>;
+
+    /// Keeps snapshot `index` readable while `peer` downloads it, as [`crate::SnapshotPins`] specifies.
+    fn set_snapshot_pin(&self, peer: ValidatorIndex, index: Option<CheckpointIndex>);
 
     /// Returns the checkpoint of a record, and its own certificate if one is stored.
     fn read_checkpoint(

@@ -66,8 +66,12 @@ impl Peers {
         let PeerMessage::CatchUpRequest(request) = decode::<PeerEnvelope>(bytes)?.message else {
             return Ok(None);
         };
-        let mut reply =
-            serve_request(&*self.storage, &request, self.chain.genesis_epoch().limits())?;
+        let mut reply = serve_request(
+            &*self.storage,
+            crate::scenario::ABSENT_VALIDATOR,
+            &request,
+            self.chain.genesis_epoch().limits(),
+        )?;
         if let PeerMessage::CatchUpResponse(CatchUpResponse::Summaries(page)) = &mut reply
             && !self.offers_snapshot.load(Ordering::Relaxed)
         {

@@ -12,7 +12,7 @@ use proofledger_types::{
 };
 use proofledger_validator::{
     CommitSummary, HistoryGap, LogCommand, LoggedFragment, PayloadPosition, PrefixFragment,
-    Snapshot, Store, StoreResult,
+    Snapshot, SnapshotPins, Store, StoreResult,
 };
 use rand::RngExt;
 
@@ -97,8 +97,9 @@ pub struct Disk {
     handovers: Vec<Arc<Handover>>,
     snapshot: Option<Arc<Snapshot>>,
     previous_snapshot: Option<Arc<Snapshot>>,
-    /// The snapshot of the latest read, unless that reached its end.
-    downloading_snapshot: RefCell<Option<Arc<Snapshot>>>,
+    /// The snapshots before `previous_snapshot` that were pinned at the last save.
+    pinned_snapshots: Vec<Arc<Snapshot>>,
+    snapshot_pins: RefCell<SnapshotPins>,
     records: BTreeMap<CheckpointIndex, Arc<CheckpointRecord>>,
     certificates: BTreeMap<CheckpointIndex, Certificate>,
     /// Archive entries that are readable but not durable, in write order.
@@ -251,7 +252,11 @@ impl Disk {
     fn save_snapshot(&mut self, snapshot: Arc<Snapshot>) {
         let index = snapshot.certified.checkpoint.index;
         if self.get_snapshot_checkpoint().is_none_or(|stored| stored.index < index) {
+            self.pinned_snapshots.extend(self.previous_snapshot.take());
             self.previous_snapshot = self.snapshot.replace(snapshot);
+            let pins = self.snapshot_pins.get_mut();
+            pins.record_save();
+            self.pinned_snapshots.retain(|old| pins.is_pinned(old.certified.checkpoint.index));
         }
     }
 
@@ -425,16 +430,17 @@ impl Store for Disk {
         offset: u64,
         max_bytes: usize,
     ) -> StoreResult<Option<Vec<u8>>> {
-        let mut downloading = self.downloading_snapshot.borrow_mut();
         let mut snapshots =
-            self.snapshot.iter().chain(&self.previous_snapshot).chain(&*downloading);
+            self.snapshot.iter().chain(&self.previous_snapshot).chain(&self.pinned_snapshots);
         let snapshot = snapshots.find(|stored| stored.certified.checkpoint.index == index);
-        Ok(snapshot.cloned().map(|stored| {
+        Ok(snapshot.map(|stored| {
             let rest = stored.bytes.get(offset as usize..).unwrap_or_default();
-            let bytes = rest[..rest.len().min(max_bytes)].to_vec();
-            *downloading = (bytes.len() == max_bytes).then_some(stored);
-            bytes
+            rest[..rest.len().min(max_bytes)].to_vec()
         }))
+    }
+
+    fn set_snapshot_pin(&self, peer: ValidatorIndex, index: Option<CheckpointIndex>) {
+        self.snapshot_pins.borrow_mut().set_pin(peer, index);
     }
 
     fn read_checkpoint(

@@ -1,7 +1,9 @@
 //! Saving, retaining and reading snapshots.
 
-use proofledger_types::{CheckpointIndex, Round};
-use proofledger_validator::{ArchiveCommand, Store};
+use proofledger_types::{CheckpointIndex, Limits, Round, ValidatorIndex};
+use proofledger_validator::{
+    ArchiveCommand, BlobId, CatchUpRequest, CatchUpResponse, PeerMessage, Store, serve_request,
+};
 
 use super::fixtures::*;
 
@@ -36,14 +38,29 @@ fn snapshot_is_kept_until_its_download_ends() {
         let snapshot = build_snapshot_at(Round(index), 100);
         storage.archive(vec![ArchiveCommand::SaveSnapshot(snapshot)]).unwrap();
     };
-    let read_chunk = |offset| storage.read_snapshot_bytes(CheckpointIndex(10), offset, 60).unwrap();
+    let limits = Limits { blob_chunk_bytes: 60, ..Limits::default() };
+    let count_served_bytes = |peer, index, offset| {
+        let request =
+            CatchUpRequest::Chunk { blob: BlobId::Snapshot(CheckpointIndex(index)), offset };
+        match serve_request(&*storage, ValidatorIndex(peer), &request, &limits).unwrap() {
+            PeerMessage::CatchUpResponse(CatchUpResponse::Chunk { bytes, .. }) => {
+                Some(bytes?.len())
+            }
+            message => panic!("expected a chunk, got {message:?}"),
+        }
+    };
     save_snapshot(10);
-    assert_eq!(read_chunk(0).unwrap().len(), 60);
-    [20, 30, 40].into_iter().for_each(save_snapshot);
-    assert_eq!(directory.list_files("snapshot").len(), 3);
-    assert_eq!(read_chunk(60).unwrap().len(), 40);
-    save_snapshot(50);
-    assert_eq!((read_chunk(0), directory.list_files("snapshot").len()), (None, 2));
+    assert_eq!(count_served_bytes(0, 10, 0), Some(60));
+    // Another peer completes the same snapshot, and starts the next.
+    assert_eq!(count_served_bytes(1, 10, 60), Some(40));
+    save_snapshot(20);
+    assert_eq!(count_served_bytes(1, 20, 0), Some(60));
+    [30, 40, 50].into_iter().for_each(save_snapshot);
+    assert_eq!(directory.list_files("snapshot").len(), 4);
+    assert_eq!(count_served_bytes(0, 10, 60), Some(40));
+    assert_eq!(count_served_bytes(1, 50, 0), Some(60));
+    save_snapshot(60);
+    assert_eq!((count_served_bytes(0, 10, 0), directory.list_files("snapshot").len()), (None, 2));
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Answers a peer's catch-up requests from disk.
 
-use proofledger_types::{CheckpointIndex, CommitIndex, Limits, encode};
+use proofledger_types::{CheckpointIndex, CommitIndex, Limits, ValidatorIndex, encode};
 
 use crate::{
     BlobId, CatchUpRequest, CatchUpResponse, PeerMessage, Store, StoreResult, SummaryPage,
@@ -9,6 +9,7 @@ use crate::{
 /// Builds the answer to `request`. It reads the disk, so it belongs off the sequencer's thread.
 pub fn serve_request(
     store: &impl Store,
+    peer: ValidatorIndex,
     request: &CatchUpRequest,
     limits: &Limits,
 ) -> StoreResult<PeerMessage> {
@@ -24,7 +25,12 @@ pub fn serve_request(
             })
         }
         CatchUpRequest::Chunk { blob, offset } => {
-            CatchUpResponse::Chunk { blob, offset, bytes: read_chunk(store, limits, blob, offset)? }
+            let bytes = read_chunk(store, limits, blob, offset)?;
+            if let BlobId::Snapshot(index) = blob {
+                let has_more = bytes.as_ref().map(Vec::len) == Some(limits.blob_chunk_bytes);
+                store.set_snapshot_pin(peer, has_more.then_some(index));
+            }
+            CatchUpResponse::Chunk { blob, offset, bytes }
         }
         CatchUpRequest::Fragments(ref request) => {
             CatchUpResponse::Fragments(request.read_response(store, limits)?)

@@ -214,7 +214,7 @@ impl<'a> Cluster<'a> {
                 Effect::Serve { peer, request } => {
                     send_message(
                         peer,
-                        serve_request(&*self.network.storage, &request, &Limits::default())
+                        serve_request(&*self.network.storage, peer, &request, &Limits::default())
                             .unwrap(),
                     );
                 }

@@ -105,7 +105,10 @@ pub fn check_catch_up(
 /// is within the limits.
 pub fn check_catch_up_request(history: &Network, request: CatchUpRequest) {
     let limits = Limits::default();
-    match (request.clone(), serve_request(&*history.storage, &request, &limits).unwrap()) {
+    match (
+        request.clone(),
+        serve_request(&*history.storage, ValidatorIndex(0), &request, &limits).unwrap(),
+    ) {
         (
             CatchUpRequest::Summaries { start },
             PeerMessage::CatchUpResponse(CatchUpResponse::Summaries(page)),

@@ -230,7 +230,8 @@ impl Cluster {
                 Effect::Stop(error) => validator.error = Some(error),
                 Effect::Serve { peer, request } => {
                     let response =
-                        serve_request(&*validator.storage, &request, &Limits::default()).unwrap();
+                        serve_request(&*validator.storage, peer, &request, &Limits::default())
+                            .unwrap();
                     send_message(
                         peer.to_usize(),
                         response.into_envelope(validator.sequencer.epoch().index()),

@@ -196,7 +196,7 @@ impl Simulation<'_> {
             Effect::Evaluate(input) => self.queue_evaluation(process, input),
             Effect::Serve { peer, request } => {
                 let limits = *self.chain.genesis_epoch().limits();
-                let answer = serve_request(&self.get_host(id).disk, &request, &limits)
+                let answer = serve_request(&self.get_host(id).disk, peer, &request, &limits)
                     .map_err(Violation::from_error)?;
                 self.send_message(
                     process,
