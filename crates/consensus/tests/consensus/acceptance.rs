@@ -427,9 +427,10 @@ fn history_is_requested_from_twice_as_many_peers_after_silence() {
 }
 
 #[test]
-fn history_request_is_repeated_later_while_the_dag_advances() {
+fn history_request_is_repeated_two_round_trips_later() {
     let dag = DagBuilder::with_rounds(4, 20);
     let mut observer = Observer::new(&dag, 0);
+    observer.consensus.set_round_trip(std::time::Duration::from_secs(2));
     for source in 1..4 {
         observer.peer = source;
         observer.receive_blocks(&dag, &[dag.get_reference(Round(20), source)]);
@@ -443,6 +444,22 @@ fn history_request_is_repeated_later_while_the_dag_advances() {
         messages.filter(|(_, message)| matches!(message, Message::HistoryRequest { .. })).count()
     });
     assert_eq!(request_counts, [1, 0, 0, 0, 0, 2]);
+}
+
+#[test]
+fn parent_query_goes_to_another_peer_two_round_trips_later() {
+    let dag = DagBuilder::with_rounds(4, 3);
+    let mut observer = Observer::new(&dag, 0);
+    observer.consensus.set_round_trip(std::time::Duration::from_secs(2));
+    for source in 1..4 {
+        observer.peer = source;
+        observer.receive_blocks(&dag, &[dag.get_reference(Round(3), source)]);
+    }
+    let has_queries = [100, 1000, 3100, 200].map(|duration_ms| {
+        observer.advance_ms(duration_ms);
+        !observer.take_queries().is_empty()
+    });
+    assert_eq!(has_queries, [true, false, false, true]);
 }
 
 #[test]
