@@ -347,7 +347,8 @@ impl Fetcher {
 
 impl Request {
     fn is_expired(&self, now: Duration, link_delay: Duration) -> bool {
-        now >= self.sent_at + self.timeout + link_delay
+        // A query that has never been sent has no timeout.
+        self.timeout.is_zero() || now >= self.sent_at + self.timeout + link_delay
     }
 }
 

@@ -457,7 +457,7 @@ fn parent_query_goes_to_another_peer_two_round_trips_later() {
     }
     let has_queries = [100, 1000, 3100, 200].map(|duration_ms| {
         observer.advance_ms(duration_ms);
-        !observer.take_queries().is_empty()
+        observer.take_queries().iter().any(|(_, query)| query.round == 2 && query.author.0 == 1)
     });
     assert_eq!(has_queries, [true, false, false, true]);
 }
