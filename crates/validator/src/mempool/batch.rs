@@ -78,6 +78,8 @@ pub struct Batch {
     /// The client says that the evidence waited before it was sent.
     pub(crate) is_delayed: bool,
     pub(crate) verification_wait: Duration,
+    /// Its part of the time that verifying the request took, if the host measures that.
+    pub(crate) verification_time: Option<Duration>,
     /// It can be upgraded as long as the request waits for its outcomes.
     pub(crate) request: Weak<()>,
 }
@@ -97,6 +99,7 @@ impl Batch {
             waits_for_commit: true,
             is_delayed: false,
             verification_wait: Duration::ZERO,
+            verification_time: None,
             request: Weak::new(),
         }
     }
@@ -126,6 +129,20 @@ impl Batch {
     /// its verification.
     pub fn record_arrival(&mut self, is_delayed: bool, verification_wait: Duration) {
         (self.is_delayed, self.verification_wait) = (is_delayed, verification_wait);
+    }
+
+    /// Records that verifying the whole request, of `item_count` items in `byte_count` bytes, took
+    /// `duration`. The batch gets the lower of its two fractions, so that padding does not raise it.
+    pub fn record_verification_time(
+        &mut self,
+        duration: Duration,
+        item_count: usize,
+        byte_count: usize,
+    ) {
+        let signed_bytes = self.count_bytes() + size_of::<proofledger_types::Signature>();
+        let byte_fraction = signed_bytes as f64 / byte_count as f64;
+        let item_fraction = self.item_count as f64 / item_count as f64;
+        self.verification_time = Some(duration.mul_f64(byte_fraction.min(item_fraction)));
     }
 
     pub fn item_count(&self) -> usize {

@@ -18,6 +18,9 @@ const MAX_WAIT_COUNT: usize = 63;
 /// The most waiting that one recent new item can explain. A signer can wait behind its own useless
 /// requests at no cost, but it has only so many obligations.
 const MAX_WAIT_PER_NEW_ITEM: Duration = Duration::from_millis(4);
+/// New items explain a wait of at most this multiple of the time that their verification took. The
+/// multiple covers their HTTP requests. Invalid requests and copies explain no wait.
+const MAX_WAIT_PER_VERIFICATION_TIME: u32 = 8;
 
 struct VerificationWait {
     signer: Signer,
@@ -30,9 +33,9 @@ pub(super) struct DelayMeter {
     /// The decayed sums of the bytes and the seconds of the intervals that had a backlog.
     busy_bytes: f64,
     busy_seconds: f64,
-    /// The decayed number of the items of evidence that were new at their admission. One that waited
-    /// less than saturation takes counts in part, so that prompt items explain no other's wait.
-    new_item_count: f64,
+    /// The decayed sum of the waits that new items of evidence explain. An item that waited less
+    /// than saturation takes counts in part, so that prompt items explain no other's wait.
+    explained_wait: Duration,
     is_busy: bool,
     updated_at: Duration,
     /// When a batch last left the queue, or no evidence was queued.
@@ -48,15 +51,21 @@ impl DelayMeter {
         self.delay
     }
 
+    /// Records that `new_item_count` items waited for `duration`, and that verifying them took
+    /// `verification_time`.
     pub fn record_verification(
         &mut self,
         now: Duration,
         signer: Signer,
         duration: Duration,
         new_item_count: usize,
+        verification_time: Option<Duration>,
     ) {
         let weight = duration.div_duration_f64(QueueDelay::SATURATED.to_duration()).min(1.0);
-        self.new_item_count += weight * new_item_count as f64;
+        let item_limit = MAX_WAIT_PER_NEW_ITEM * new_item_count as u32;
+        let time_limit =
+            verification_time.map_or(item_limit, |time| time * MAX_WAIT_PER_VERIFICATION_TIME);
+        self.explained_wait += item_limit.min(time_limit).mul_f64(weight);
         self.verification_waits.retain(|wait| wait.signer != signer);
         if self.verification_waits.len() == MAX_WAIT_COUNT {
             self.verification_waits.pop_front();
@@ -76,7 +85,7 @@ impl DelayMeter {
         let interval = now.saturating_sub(std::mem::replace(&mut self.updated_at, now));
         let decay = (-interval.div_duration_f64(MEMORY)).exp();
         (self.busy_bytes, self.busy_seconds) = (decay * self.busy_bytes, decay * self.busy_seconds);
-        self.new_item_count *= decay;
+        self.explained_wait = self.explained_wait.mul_f64(decay);
         // The interval in which a backlog begins was not busy, and the one in which it ends was.
         let was_busy = std::mem::replace(&mut self.is_busy, has_backlog);
         if was_busy || has_backlog {
@@ -90,8 +99,7 @@ impl DelayMeter {
         }
         let byte_rate = (PRIOR_BYTES + self.busy_bytes) / (PRIOR_SECONDS + self.busy_seconds);
         let service_time = Duration::from_secs_f64(evidence_bytes as f64 / byte_rate);
-        let max_wait = MAX_WAIT_PER_NEW_ITEM.mul_f64(self.new_item_count);
-        let verification_wait = self.find_median_wait(now).min(max_wait);
+        let verification_wait = self.find_median_wait(now).min(self.explained_wait);
         self.delay = service_time.max(now - self.progressed_at) + verification_wait;
     }
 

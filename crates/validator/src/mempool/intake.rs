@@ -73,7 +73,10 @@ impl<Ticket> Mempool<Ticket> {
         self.rations.record_bytes(batch.signer, 0, byte_count - useful_bytes);
         if batch.is_evidence {
             let wait = batch.verification_wait;
-            self.delay_meter.record_verification(now, batch.signer, wait, new_changes.len());
+            let useful_fraction = useful_bytes as f64 / byte_count as f64;
+            let useful_time = batch.verification_time.map(|time| time.mul_f64(useful_fraction));
+            let item_count = new_changes.len();
+            self.delay_meter.record_verification(now, batch.signer, wait, item_count, useful_time);
         }
         self.holders.extend(new_changes.into_iter().map(|change| (change, self.next_id)));
         let awaited_ids = list_awaited_ids(&holder_ids);

@@ -345,7 +345,7 @@ fn wait_for_verification_is_the_median_over_signers() {
     let mut meter = DelayMeter::default();
     let mut measure_delay = |now, provider, wait_ms| {
         let signer = Signer::Provider(ProviderId(provider));
-        meter.record_verification(now, signer, Duration::from_millis(wait_ms), 100);
+        meter.record_verification(now, signer, Duration::from_millis(wait_ms), 100, None);
         meter.record_service(now, 0, false, 0);
         meter.delay().as_millis()
     };
@@ -360,18 +360,20 @@ fn waits_for_verification_saturate_only_with_many_new_items() {
     let measure_delay = |items_per_request| {
         let (mut meter, signer) = (DelayMeter::default(), Signer::Provider(ProviderId(0)));
         for now in (0..100).map(|index| index * Duration::from_millis(100)) {
-            meter.record_verification(now, signer, Duration::from_secs(1), items_per_request);
+            meter.record_verification(now, signer, Duration::from_secs(1), items_per_request, None);
             meter.record_verification(
                 now,
                 Signer::Provider(ProviderId(1)),
                 Duration::from_secs(1),
                 0,
+                None,
             );
             meter.record_verification(
                 now,
                 Signer::Provider(ProviderId(2)),
                 Duration::from_millis(1),
                 20,
+                None,
             );
             meter.record_service(now, 0, false, 0);
         }
@@ -379,6 +381,23 @@ fn waits_for_verification_saturate_only_with_many_new_items() {
     };
     assert!(measure_delay(7) < QueueDelay::SATURATED.to_duration());
     assert_eq!(measure_delay(30), Duration::from_secs(1));
+}
+
+#[test]
+fn a_wait_behind_invalid_requests_does_not_saturate() {
+    let measure_delay = |item_count: usize| {
+        let (mut meter, signer) = (DelayMeter::default(), Signer::Provider(ProviderId(0)));
+        let verification_time = Some(Duration::from_micros(60) * item_count as u32);
+        for now in (0..100).map(|index| index * Duration::from_millis(100)) {
+            let wait = Duration::from_secs(1);
+            meter.record_verification(now, signer, wait, item_count, verification_time);
+            meter.record_service(now, 0, false, 0);
+        }
+        meter.delay()
+    };
+    assert!(measure_delay(12) < Duration::from_millis(100));
+    // Verifying 3,000 new items a second takes 18% of a thread, which explains the whole wait.
+    assert_eq!(measure_delay(300), Duration::from_secs(1));
 }
 
 mod inline {
