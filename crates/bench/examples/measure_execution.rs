@@ -1,11 +1,11 @@
-//! Measures the CPU time of the executor on a synthetic market, without that of the generator.
+//! Measures the elapsed and the CPU time of the executor on a synthetic market, without the generator's.
 //!
 //! `cargo run --release -p proofledger-bench --example measure_execution`
 //!
-//! The executor has one thread, named `executor`, which `perf report --comms` can select.
+//! The executor's threads are named `executor`, which `perf report --comms` can select.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use clap::Parser;
 use proofledger_bench::SlotFiles;
@@ -59,6 +59,9 @@ struct Arguments {
     /// Use Ed25519 and BLS instead of simulated signatures.
     #[arg(long)]
     real_signatures: bool,
+    /// The size of the executor's thread pool.
+    #[arg(long, default_value_t = 1)]
+    threads: usize,
 }
 
 struct Generator {
@@ -183,11 +186,13 @@ fn sample_zipf(rng: &mut StdRng, count: u32, exponent: f64) -> u32 {
     Zipf::new(count.into(), exponent).unwrap().sample(rng) as u32 - 1
 }
 
-/// Returns the CPU time of this thread, which excludes the time spent waiting for a core.
 fn time_call<T>(call: impl FnOnce() -> T) -> (T, Duration) {
-    let read_clock = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
-    let start = read_clock();
-    (call(), read_clock() - start)
+    let started_at = Instant::now();
+    (call(), started_at.elapsed())
+}
+
+fn read_cpu_time() -> Duration {
+    Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap()
 }
 
 fn compute_percentile(durations: &mut [Duration], percentile: usize) -> Duration {
@@ -205,10 +210,12 @@ fn print_resident_memory(label: &str) {
 /// Executes one period, prints its timings and returns the last snapshot.
 fn run_period(generator: &mut Generator, executor: &mut Executor) -> Option<(Checkpoint, Vec<u8>)> {
     let (mut output, mut last_snapshot) = (CommitOutput::default(), None);
-    let (mut total_time, mut item_count) = (Duration::ZERO, 0);
+    let (mut total_time, mut cpu_time, mut item_count) = (Duration::ZERO, Duration::ZERO, 0);
     let mut durations: [Vec<Duration>; 4] = Default::default();
     let known_ignored = (!generator.arguments.verify_signatures).then_some(&[][..]);
-    let pool_builder = ThreadPoolBuilder::new().num_threads(1).thread_name(|_| "executor".into());
+    let pool_builder = ThreadPoolBuilder::new()
+        .num_threads(generator.arguments.threads)
+        .thread_name(|_| "executor".into());
     let pool = pool_builder.build().unwrap();
     for round in 1..=generator.arguments.rounds {
         let submissions = generator.build_submissions(Round(round), &output);
@@ -227,9 +234,11 @@ fn run_period(generator: &mut Generator, executor: &mut Executor) -> Option<(Che
             is_saturated: false,
         };
         let duration;
+        let start_cpu_time = read_cpu_time();
         (output, duration) = pool.install(|| {
             time_call(|| executor.execute_commit(&commit, known_ignored, Vec::new).unwrap())
         });
+        cpu_time += read_cpu_time() - start_cpu_time;
         assert!(output.ignored_blocks.is_empty());
         let [plain, checkpoints, snapshots, closes] = &mut durations;
         match output.records.last().map(|record| &record.checkpoint) {
@@ -245,6 +254,12 @@ fn run_period(generator: &mut Generator, executor: &mut Executor) -> Option<(Che
         item_count += submissions.iter().map(|each| each.body.count_items() as u32).sum::<u32>();
     }
     println!("{item_count} items in {total_time:.2?}, or {:?} each", total_time / item_count);
+    let [plain, checkpoint, snapshot, _] =
+        durations.each_ref().map(|durations| durations.iter().copied().max().unwrap_or_default());
+    println!("CPU time: {cpu_time:.2?}");
+    println!(
+        "longest commit: plain {plain:.1?}, checkpoint {checkpoint:.1?}, snapshot {snapshot:.1?}"
+    );
     // On a loaded machine, the 5th percentile is more repeatable than the median.
     for percentile in [5, 50] {
         let [plain, checkpoint, snapshot, close] =
