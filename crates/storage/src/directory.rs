@@ -3,7 +3,6 @@
 use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_types::{Digest, ProtocolVersion, ValidatorId};
@@ -11,6 +10,7 @@ use proofledger_types::{Digest, ProtocolVersion, ValidatorId};
 use crate::StorageError;
 use crate::error::{Result, access_path, report_corruption};
 use crate::import::remove_plan;
+use crate::pacing::Pacing;
 use crate::record_file::{RecordFile, RecordWriter};
 
 /// The highest format version that this release reads. The releases of protocol versions 1 and 2
@@ -25,25 +25,14 @@ pub const SNAPSHOT_EXTENSION: &str = "snapshot";
 /// Added to the name of a file while it is being written or removed, or awaits reuse.
 const PARTIAL_EXTENSION: &str = "partial";
 /// Freeing blocks occupies the disk if the file system discards them, so it is done in steps.
-const REMOVAL_STEP_BYTES: u64 = 1 << 20;
-const PAUSE_RATIO: u32 = 8;
-const MAX_PAUSE: Duration = Duration::from_millis(100);
-
-/// Runs one step of background I/O, then pauses for a multiple of its duration. That leaves the
-/// disk mostly idle for log syncs, also when other validators share it.
-pub fn run_paced<T>(step: impl FnOnce() -> T) -> T {
-    let start = Instant::now();
-    let output = step();
-    crate::progress::record_archive_step();
-    std::thread::sleep(MAX_PAUSE.min(start.elapsed() * PAUSE_RATIO));
-    output
-}
+const REMOVAL_UNIT_BYTES: u64 = 1 << 20;
 
 pub fn remove_in_steps(path: &Path) -> Result<()> {
     access_path(path, || {
         let file = File::options().write(true).open(path)?;
-        for step_count in (1..file.metadata()?.len().div_ceil(REMOVAL_STEP_BYTES)).rev() {
-            run_paced(|| file.set_len(step_count * REMOVAL_STEP_BYTES))?;
+        let pacing = Pacing::new(file.metadata()?.len(), REMOVAL_UNIT_BYTES);
+        for step_count in (1..pacing.step_count).rev() {
+            pacing.run_step(|| file.set_len(step_count * pacing.step_bytes))?;
         }
         fs::remove_file(path)
     })

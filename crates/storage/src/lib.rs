@@ -10,6 +10,7 @@ mod handovers;
 mod history;
 mod import;
 mod log;
+mod pacing;
 mod progress;
 mod record_file;
 mod snapshots;

@@ -7,8 +7,9 @@ use parking_lot::{Mutex, RwLock};
 use proofledger_types::{CertifiedCheckpoint, CheckpointIndex};
 use proofledger_validator::{Snapshot, SnapshotPins};
 
-use crate::directory::{Directory, SNAPSHOT_EXTENSION, run_paced};
+use crate::directory::{Directory, SNAPSHOT_EXTENSION};
 use crate::error::Result;
+use crate::pacing::Pacing;
 use crate::record_file::{HEADER_BYTES, RecordWriter};
 
 /// The previous snapshot is kept too, so that a download can start after its checkpoint was sent.
@@ -118,9 +119,11 @@ fn write_records(writer: &mut RecordWriter, snapshot: &Snapshot, priority: Prior
     let Snapshot { certified, bytes } = snapshot;
     writer
         .append_record(&Header { certified: certified.clone(), byte_count: bytes.len() as u64 })?;
+    let pacing = Pacing::new(bytes.len() as u64, CHUNK_BYTES as u64);
     for (position, chunk) in bytes.chunks(CHUNK_BYTES).enumerate() {
-        if priority == Priority::Background && position > 0 {
-            run_paced(|| writer.sync_records())?;
+        let starts_step = (position * CHUNK_BYTES).is_multiple_of(pacing.step_bytes as usize);
+        if priority == Priority::Background && position > 0 && starts_step {
+            pacing.run_step(|| writer.sync_records())?;
         }
         writer.append_record(chunk)?;
     }

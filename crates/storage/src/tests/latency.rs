@@ -69,12 +69,13 @@ fn measure_sync_latency_of_a_hundred_validators() {
 }
 
 /// One validator logs 59 MB/s of fragments with a sync every 20 ms. Its archive thread runs
-/// every second, saves a snapshot every 10 s and prunes the log to 1.5 GiB.
+/// every second, saves a 216 MB snapshot every 10 s and prunes the log to 1.5 GiB.
 #[test]
 #[ignore = "prints timings and writes 4 GB; run it with --nocapture"]
 fn measure_sync_latency_with_fragments_and_pruning() {
     const TICK: Duration = Duration::from_millis(20);
     const TICKS_PER_ROUND: u64 = 5;
+    const TENFOLD_SNAPSHOT_BYTES: usize = 216_000_000;
     let directory = DataDirectory::new();
     let (storage, mut writer) = Storage::open(directory.path(), &CHAIN, OWNER, 1536 << 20).unwrap();
     let build_fragment = |round, tick: u64, author| {
@@ -87,7 +88,7 @@ fn measure_sync_latency_with_fragments_and_pruning() {
     let archiver = thread::spawn(move || {
         let archive_round = |round: Round| {
             let snapshot =
-                round.is_multiple_of(100).then(|| build_snapshot_at(round, SNAPSHOT_BYTES));
+                round.is_multiple_of(100).then(|| build_snapshot_at(round, TENFOLD_SNAPSHOT_BYTES));
             let start = Instant::now();
             archive.archive(Vec::from_iter(snapshot.map(ArchiveCommand::SaveSnapshot))).unwrap();
             start.elapsed()
