@@ -103,3 +103,22 @@ Rounds of 50 ms, which gave 625 ms locally, have not been tried there.
 
 The tenfold load is still not carried: 1,131,436 challenges were refused, and rounds fell to 7.3 a second. A validator used 1.27 of its 4 cores, so total CPU is not the limit.
 No profile was taken of this run. Whether one thread, the links or the ten generators stopped it is not known.
+
+## Saving a snapshot
+
+A background save synced each 256 KiB and paused for eight times as long, which was tuned for 10 MiB ([block-log.md](block-log.md)). At ten times the market
+a snapshot has 216 MB, which made 824 steps, and one is due every 14 s. The archive thread neither prunes the log nor writes the history meanwhile,
+and the evaluator waits once 256 groups of commands are queued.
+
+`measure_sync_latency_with_fragments_and_pruning` logs 59 MB/s and now saves 216 MB every 10 s. Each row is one run of 60 s on a shared disk, beside other work.
+
+| Steps and pauses of one file | Longest archive call | Directory after 40, 50 and 60 s | Sync p99 in each 10 s |
+| --- | --- | --- | --- |
+| Unlimited | 31 s; the archive finished over two minutes late | 2,713, 3,441 and 3,589 MB | 19 to 82 ms |
+| **At most 128 steps and 2 s of pauses** | 4.9 s | 2,009 MB each time | 8 to 59 ms |
+
+The other work differed between the runs, so the last column shows only that the longer steps did no visible harm. The limit also shortens the pauses of small
+snapshots on a slow disk; 100 validators on one disk were not measured again. Whether this defect stopped the run on 100 machines is not known.
+
+Two validators and the generator on six cores did not reproduce the tenfold load: the generator took 4.5 cores and lagged by 5 s, even with simulated signatures.
+`tools/measure-threads proofledger bench ...` prints the CPU use of each thread on a machine that is large enough.
