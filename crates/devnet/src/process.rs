@@ -10,7 +10,9 @@ use std::process::{Child, Command, Stdio};
 use anyhow::{Context, Result, bail, ensure};
 use proofledger_node::NodeConfig;
 use proofledger_types::{ValidatorIndex, files};
-use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
+use rustix::process::{
+    Pid, Signal, WaitId, WaitIdOptions, getpriority_process, kill_process, setpriority_pgrp, waitid,
+};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 use crate::placement::Listeners;
@@ -18,6 +20,11 @@ use crate::{Control, DevnetConfig, GENESIS_FILE_NAME, LinkConditions, REGISTRY_F
 
 const CONFIG_FILE_NAME: &str = "node.toml";
 const LOG_TAIL_LINE_COUNT: usize = 20;
+/// The kernel shares busy cores by thread, so the threads of many validators would starve the few
+/// that run all clients. The validators' nice value rises by one for each this many of them.
+const VALIDATORS_PER_NICE_STEP: usize = 10;
+/// A node raises the nice value of its evaluation by 10 more, and the kernel's limit is 19.
+const MAX_NICE_INCREMENT: usize = 9;
 
 /// A local validator. `start`, `kill`, `pause` and `resume` do nothing if it is already in the
 /// requested state.
@@ -27,6 +34,7 @@ pub struct ValidatorProcess {
     listeners: Listeners,
     control: Control,
     cores: CpuSet,
+    nice_value: i32,
     running: Option<RunningProcess>,
 }
 
@@ -51,6 +59,8 @@ impl ValidatorProcess {
             listeners,
             control: Control { links, ..Control::default() },
             cores: select_cores(config.core_limit)?,
+            nice_value: getpriority_process(None)?
+                + (local_count / VALIDATORS_PER_NICE_STEP).min(MAX_NICE_INCREMENT) as i32,
             running: None,
         };
         fs::create_dir_all(&process.directory)?;
@@ -217,7 +227,9 @@ impl ValidatorProcess {
         sched_setaffinity(None, &self.cores)?;
         let child = command.spawn();
         sched_setaffinity(None, &own_cores)?;
-        child.with_context(|| format!("cannot run {}", self.binary.display()))
+        let child = child.with_context(|| format!("cannot run {}", self.binary.display()))?;
+        setpriority_pgrp(Some(Pid::from_child(&child)), self.nice_value)?;
+        Ok(child)
     }
 
     fn send_control(&mut self) -> Result<()> {
