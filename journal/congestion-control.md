@@ -1,6 +1,6 @@
 # TCP congestion control between validators
 
-**Decision.** A connection starts with CUBIC, and uses BBR only while it loses packets (`crates/transport/src/congestion.rs`).
+**Decision, since replaced.** A connection started with CUBIC, and used BBR only while it lost packets. [quic-and-loss.md](quic-and-loss.md) has its successor.
 
 ## The problem
 
@@ -41,4 +41,4 @@ A retransmission after a timeout is not counted, because a partition or a dead p
 a bare quorum needs CUBIC.
 
 With 0.5% loss at every validator, a 25 s stampede had a receipt p50 / p99 of 161 / 299 ms. Its packets had up to 60,000 bytes, which hides most of CUBIC's
-weakness. The change to BBR has **not been measured with 1,500-byte packets**.
+weakness. With 1,500-byte packets the change to BBR [came too late](quic-and-loss.md#the-problem).
