@@ -238,3 +238,16 @@ python -m tools.audit run tools/audit/scenarios/NAME.toml --directory NAME    # 
 
 In `overload`, 1,180 obligations with valid evidence were missing. All were proofs that became due less than 20 rounds before their last deadline, or
 after it, which no guarantee covers. In an earlier run that was examined, the driver's own send queue had held each such proof until its period closed.
+
+### Runs on 99662b0
+
+A model that had written none of the product ran each scenario once, with the `dev` build on loopback, all three at once on 8 cores.
+
+| Scenario | Faults | Proofs | Challenges | Receipted | Covered | Overdue promises | Postponed rounds | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `crashes` | 13 | 28,178 | 14,039 | 33,606 | 18,961 | 44 | 10 | 0 |
+| `byzantine` | 5 | 14,754 | 7,416 | 17,273 | 11,417 | 453 | 413 | 0 |
+| `overload` | 4 | 16,580 | 6,060 | 17,210 | 5,996 | 0 | 514 | 0 |
+
+`overload` counted 2,304 `late_misses`, against 1,180 on cc3fd74 with more cores. `honest_providers` found that no guarantee covers them.
+The cause of the increase was not examined.

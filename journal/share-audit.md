@@ -114,3 +114,43 @@ no provider tried to prove all its slots.
 
 Valid `compact` and `merkle` evidence, valid responses and acceptances, provider daemons as victims, `is_delayed`, kernel memory,
 protocol versions 1 and 2, more than four validators, and runs longer than 12 s.
+
+## A second round, with valid evidence
+
+**This round did not come out clean either.** Another model that wrote none of the product tested 5186cd1 with a draft of the
+[unmerged changes](share-limits.md), so what held here is no evidence for the product. The method was as above, but with 2 API
+threads, 4 cores for the network and its clients, and inputs of 5 or 6 s. The load average reached 300. Each figure is one run.
+
+### Valid proofs of one provider starve a customer
+
+One provider sent valid items to one validator, with `is_delayed`, on 64 connections and in requests of up to 512 KiB. It repeated
+them until the run ended. The honest clients used the same validator, and all their proofs were receipted within 60 ms.
+
+| Input | Honest challenges filed, of 25 | Slowest (s) | Growth (MiB) | Growth of the other validators (MiB) |
+| --- | --- | --- | --- | --- |
+| 40,000 `merkle` proofs | 3 | 8.0 | 160 | 77 to 110 |
+| The same at 60819a2, in a release build | 1 | 8.0 | 162 | 65 to 91 |
+| 40,000 `compact` proofs | 25 | 3.6 | 168 | 57 to 67 |
+| `compact` responses to up to 20,000 challenges | 25 | 0.9 | 110 | 9 |
+| 12,000 `compact` acceptances | 25 | 0.5 | 110 | 29 to 33 |
+| Copies of one request of `compact` proofs, without a credential, with 8 API threads | 25 | 0.5 | 104 | 5 to 7 |
+
+The other challenges of the first two rows were `undecided` at the timeout, and no round counted as saturated. The probable cause is
+the mempool's [order](../docs/mempool.md#order): evidence goes before challenges, and the reserve applies only while challenges are
+shed. This is not fixed. Whether those challenges counted later was not checked.
+
+Valid evidence also exceeds the memory limit of 96 MiB. With new proofs and acceptances, ordering them explains much of the growth,
+as the other validators show. With responses and copies it does not, but the excess is small.
+
+### The three earlier faults
+
+- **New addresses.** With the draft, all 75 honest requests succeeded during each of three floods of 5,000 to 6,500 connections a
+  second: idle connections or 16 forged credentials from new addresses, and `WINDOW_UPDATE` frames from one address.
+  There was no control run without the draft.
+- **False saturation** is inconclusive. No challenge was shed at 120 or 600 proofs a second behind invalid requests, but 120 a second
+  did not saturate 60819a2 either.
+- **Large submissions** were tested only with the valid items above.
+
+Not tested: the earlier invalid submissions, `GET` routes, TLS, `is_delayed` near a deadline, provider daemons as victims, kernel memory,
+protocol versions 1 and 2, and more than four validators. The test client panicked in the only run with `wait_for_commit`, for an
+unknown reason.

@@ -1,7 +1,7 @@
 # Attempts on the three faults that the share audit left
 
 This continues [share-audit.md](share-audit.md#what-remains). **All three faults are still in the product.** The changes below were
-built, but are not merged and have had no independent test.
+built, but are not merged. Only a draft has had an [independent test](share-audit.md#a-second-round-with-valid-evidence).
 
 ## Large submissions
 
