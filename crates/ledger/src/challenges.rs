@@ -4,8 +4,9 @@ mod capacity;
 mod deadlines;
 mod encoding;
 mod openings;
+mod replay_set;
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::VecDeque;
 use std::hint::black_box;
 use std::ops::Range;
 
@@ -20,15 +21,10 @@ pub use self::deadlines::ChallengeClock;
 pub use self::encoding::ChallengeTimes;
 pub use self::openings::Target;
 use self::openings::{OpeningNumber, OpeningState, Openings, compute_interval_end};
+use self::replay_set::ReplaySet;
 use crate::accounts::Accounts;
 use crate::ledger::CommitSummary;
 use crate::seed_chain::SeedChain;
-
-type RequestKey = (CustomerId, SlotId, u64);
-
-fn build_key(request: ChallengeRequest) -> RequestKey {
-    (request.customer, request.slot, request.nonce)
-}
 
 /// What all challenges of one commit share.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -81,8 +77,7 @@ pub struct ChallengeQueue {
     /// The count of forgotten batches modulo 2^32, which a snapshot of protocol version 1 holds.
     first_batch_number: u32,
     openings: Openings,
-    /// The replay set, by `expiry_round`. Borsh sorts each map, so the encoding is canonical.
-    requests: BTreeMap<Round, HashMap<RequestKey, ChallengeId>>,
+    requests: ReplaySet,
     usage: CustomerUsage,
     /// The unanswered openings that each customer has created.
     created_openings: CustomerUsage,
@@ -197,7 +192,7 @@ impl ChallengeQueue {
     }
 
     pub fn find_request(&self, request: ChallengeRequest) -> Option<ChallengeId> {
-        self.requests.get(&request.expiry_round)?.get(&build_key(request)).copied()
+        self.requests.find_request(request)
     }
 
     /// Iterates in ascending order over the first challenges of the openings that `provider` owes.
@@ -285,7 +280,7 @@ impl ChallengeQueue {
             accounts.edit_account(target.provider);
         }
         self.members.push_back(member);
-        self.requests.entry(request.expiry_round).or_default().insert(build_key(request), id);
+        self.requests.insert_request(request, id);
     }
 
     /// Ends the challenges of the commit at `leader_round`. An empty batch is dropped.
@@ -358,11 +353,7 @@ impl ChallengeQueue {
     /// request, so `Limits::retained_challenges` also bounds the replay set.
     pub fn prune_history(&mut self, round: Round, retention_rounds: u64) {
         let cutoff_round = round.saturating_sub(retention_rounds);
-        while let Some(entry) = self.requests.first_entry()
-            && *entry.key() <= cutoff_round
-        {
-            entry.remove();
-        }
+        self.requests.start_commit(cutoff_round);
         let is_obsolete = |batch: &mut ChallengeBatch| {
             batch.end <= self.closed_end
                 && batch.deadline_round <= Some(cutoff_round)

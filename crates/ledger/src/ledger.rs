@@ -32,7 +32,7 @@ pub struct Ledger {
 }
 
 /// The part of a [`Ledger`] that a snapshot holds.
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(BorshDeserialize)]
 pub struct State {
     pub commit: CommitSummary,
     pub checkpoint_index: CheckpointIndex,
@@ -56,6 +56,16 @@ pub struct State {
     pub overload: Overload,
     #[borsh(skip)]
     pub seed_schedule: SeedSchedule,
+}
+
+impl State {
+    /// Appends the fields that `BorshDeserialize` reads.
+    pub fn append_encoding(&self, bytes: &mut Vec<u8>) -> std::io::Result<()> {
+        (&self.commit, self.checkpoint_index, self.next_checkpoint_round).serialize(bytes)?;
+        (&self.open_period, &self.previous_period, &self.market).serialize(bytes)?;
+        self.challenges.append_encoding(bytes)?;
+        self.slasher.serialize(bytes)
+    }
 }
 
 /// The last commit whose items have been applied.

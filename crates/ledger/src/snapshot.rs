@@ -11,6 +11,7 @@ use proofledger_types::{
 use crate::Ledger;
 use crate::checkpoint_log::CheckpointLog;
 use crate::ledger::State;
+use crate::parallel::hash_bytes;
 use crate::snapshot_extension::{
     StreamExtension, decode_extension, encode_extension, is_extension_empty,
 };
@@ -38,7 +39,7 @@ pub enum SnapshotError {
 type ChangedCollateral = Vec<(ProviderId, Amount)>;
 
 pub fn summarize_snapshot(bytes: &[u8]) -> SnapshotSummary {
-    SnapshotSummary { state_digest: Digest::hash_bytes(bytes), byte_count: bytes.len() as u64 }
+    SnapshotSummary { state_digest: hash_bytes(bytes), byte_count: bytes.len() as u64 }
 }
 
 pub fn encode_snapshot(ledger: &Ledger, log: &CheckpointLog, consensus_state: &[u8]) -> Vec<u8> {
@@ -56,8 +57,10 @@ pub fn encode_snapshot(ledger: &Ledger, log: &CheckpointLog, consensus_state: &[
     let header = HEADERS[usize::from(has_extension) + usize::from(uses_streams)];
     // A buffer that doubles would copy the snapshot, and touch twice its size in new memory.
     let mut bytes = Vec::with_capacity(estimate_bytes(ledger) + consensus_state.len());
-    (header, consensus_state, log, &ledger.state, changed_collateral)
+    (header, consensus_state, log)
         .serialize(&mut bytes)
+        .and_then(|()| ledger.state.append_encoding(&mut bytes))
+        .and_then(|()| changed_collateral.serialize(&mut bytes))
         .expect("a Vec accepts every write");
     match has_extension {
         true => encode_extension(&ledger.state, &mut bytes),

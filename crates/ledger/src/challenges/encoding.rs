@@ -1,13 +1,14 @@
 //! The challenges in a snapshot. The format of protocol version 1 is kept while it can hold them.
 
 use std::collections::BTreeSet;
-use std::io::{self, Read, Write};
+use std::io::{self, Read};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_types::{ChallengeId, CheckpointIndex, Digest, Period, ProviderId, Round, SlotId};
 
 use super::openings::{Openings, Target};
 use super::{ChallengeBatch, ChallengeQueue, Member};
+use crate::parallel::append_sequence;
 
 /// Starts the current format. Version 1 has the number of challenges there, which is far lower.
 const FORMAT_MARKER: u32 = u32::MAX;
@@ -31,25 +32,6 @@ struct BatchV1 {
     deadline_round: Option<Round>,
     max_expiry_round: Round,
     end: ChallengeId,
-}
-
-impl BorshSerialize for ChallengeQueue {
-    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { members, first_id, closed_end, batches, openings, requests, .. } = self;
-        if !self.needs_current_format {
-            return self.write_version_1(writer);
-        }
-        (FORMAT_MARKER, members, first_id, closed_end, batches, openings).serialize(writer)?;
-        (requests.len() as u32).serialize(writer)?;
-        // These are the bytes of Borsh's encoding of a map, which sorts references and is slower.
-        requests.iter().try_for_each(|(expiry_round, requests)| {
-            let mut entries: Vec<_> = requests.iter().map(|(&key, &id)| (key, id)).collect();
-            entries.sort_unstable_by_key(|&((customer, slot, nonce), _)| {
-                u128::from(customer.0) << 96 | u128::from(slot.0) << 64 | u128::from(nonce)
-            });
-            (expiry_round, entries).serialize(writer)
-        })
-    }
 }
 
 impl BorshDeserialize for ChallengeQueue {
@@ -76,6 +58,20 @@ pub struct ChallengeTimes {
 }
 
 impl ChallengeQueue {
+    pub fn append_encoding(&self, bytes: &mut Vec<u8>) -> io::Result<()> {
+        let Self { members, first_id, closed_end, batches, openings, requests, .. } = self;
+        if self.needs_current_format {
+            FORMAT_MARKER.serialize(bytes)?;
+            let (front, back) = members.as_slices();
+            append_sequence(bytes, &[front, back], members.len())?;
+            (first_id, closed_end, batches).serialize(bytes)?;
+            openings.append_encoding(bytes)?;
+        } else {
+            self.write_version_1(bytes)?;
+        }
+        requests.append_encoding(bytes)
+    }
+
     /// Returns about an upper bound on the length of the encoding.
     pub fn estimate_bytes(&self) -> usize {
         self.members.len() * MAX_CHALLENGE_BYTES
@@ -96,7 +92,8 @@ impl ChallengeQueue {
         }
     }
 
-    fn write_version_1(&self, writer: &mut impl Write) -> io::Result<()> {
+    /// Writes everything before the replay set.
+    fn write_version_1(&self, writer: &mut Vec<u8>) -> io::Result<()> {
         (self.members.len() as u32).serialize(writer)?;
         let (mut batches, mut start) = (Vec::with_capacity(self.batches.len()), self.first_id);
         for (batch, batch_index) in self.batches.iter().zip(0..) {
@@ -118,9 +115,8 @@ impl ChallengeQueue {
             });
             start = batch.end;
         }
-        let Self { first_id, closed_end, first_batch_number, requests, .. } = self;
-        (first_id, closed_end, batches, first_batch_number, self.openings.open(), requests)
-            .serialize(writer)
+        let Self { first_id, closed_end, first_batch_number, .. } = self;
+        (first_id, closed_end, batches, first_batch_number, self.openings.open()).serialize(writer)
     }
 
     fn read_version_1(reader: &mut impl Read) -> io::Result<Self> {

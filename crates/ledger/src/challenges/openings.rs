@@ -2,12 +2,14 @@
 
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 use proofledger_types::{ChallengeId, Digest, Opening, Period, ProviderId, Round, SlotId};
 
 use crate::accounts::Accounts;
+use crate::parallel::append_sequence;
 
 /// The count of openings that were created earlier, modulo 2^32.
 pub type OpeningNumber = u32;
@@ -61,7 +63,7 @@ struct SeedRange {
 }
 
 /// Every collection has at most one entry per challenge, so the limit on challenges bounds it.
-#[derive(Default, BorshSerialize, BorshDeserialize)]
+#[derive(Default, BorshDeserialize)]
 pub struct Openings {
     /// In order of their first challenges.
     states: VecDeque<OpeningState>,
@@ -94,6 +96,12 @@ impl Openings {
     /// Continues after `seeded_count` openings that have been forgotten.
     pub fn new(seeded_count: u64) -> Self {
         Self { seeded_count, first_number: seeded_count as OpeningNumber, ..Self::default() }
+    }
+
+    pub fn append_encoding(&self, bytes: &mut Vec<u8>) -> io::Result<()> {
+        let (front, back) = self.states.as_slices();
+        append_sequence(bytes, &[front, back], self.states.len())?;
+        (self.first_number, &self.intervals, &self.seeds, self.seeded_count).serialize(bytes)
     }
 
     pub fn seeded_count(&self) -> u64 {
