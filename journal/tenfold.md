@@ -121,4 +121,4 @@ The other work differed between the runs, so the last column shows only that the
 snapshots on a slow disk; 100 validators on one disk were not measured again. Whether this defect stopped the run on 100 machines is not known.
 
 Two validators and the generator on six cores did not reproduce the tenfold load: the generator took 4.5 cores and lagged by 5 s, even with simulated signatures.
-`tools/measure-threads proofledger bench ...` prints the CPU use of each thread on a machine that is large enough.
+`tools/measure-threads.py proofledger bench ...` prints the CPU use of each thread on a machine that is large enough.

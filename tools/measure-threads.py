@@ -2,7 +2,7 @@
 """Runs a command, such as `proofledger bench`, and prints the CPU use of its validators' threads.
 
 Each figure is the mean over the validators, in percent of one core, during the WINDOW_SECONDS in
-which they were busiest together. Usage: measure-threads COMMAND [ARGUMENT...]
+which they were busiest together. Usage: measure-threads.py COMMAND [ARGUMENT...]
 """
 
 import os
@@ -12,14 +12,18 @@ import time
 from collections import defaultdict
 from contextlib import suppress
 from pathlib import Path
+from statistics import fmean
 
 WINDOW_SECONDS = 20
 
+# The CPU ticks of each thread, by (name, pid, tid).
+ThreadTicks = dict[tuple[str, str, str], int]
 
-def read_thread_ticks(parent_pid):
-    """Returns the CPU ticks of each thread of the children of `parent_pid`, by (name, pid, tid)."""
-    ticks = {}
-    children = subprocess.run(["pgrep", "-P", str(parent_pid)], capture_output=True, text=True)
+
+def read_thread_ticks(parent_pid: int) -> ThreadTicks:
+    """Returns the CPU ticks of each thread of the children of `parent_pid`."""
+    ticks: ThreadTicks = {}
+    children = subprocess.run(["pgrep", "-P", str(parent_pid)], capture_output=True, text=True, check=False)
     for pid in children.stdout.split():
         # A thread or process can exit while it is read.
         with suppress(OSError):
@@ -29,7 +33,7 @@ def read_thread_ticks(parent_pid):
     return ticks
 
 
-def print_busiest_window(samples):
+def print_busiest_window(samples: list[tuple[float, ThreadTicks]]) -> None:
     """Prints the table for `samples`, which are pairs of a time and the ticks at that time."""
     windows = list(zip(samples, samples[WINDOW_SECONDS:]))
     if not windows:
@@ -39,17 +43,18 @@ def print_busiest_window(samples):
         windows, key=lambda window: sum(window[1][1].values()) - sum(window[0][1].values())
     )
     scale = 100 / os.sysconf("SC_CLK_TCK") / (end_time - start_time)
-    usage = defaultdict(lambda: defaultdict(list))
+    usage: dict[str, dict[str, list[float]]] = defaultdict(lambda: defaultdict(list))
     for (name, pid, tid), ticks in end.items():
         usage[name][pid].append((ticks - start.get((name, pid, tid), 0)) * scale)
     print(f"{'thread':16} {'total':>6} {'busiest':>8}")
     for name, processes in sorted(usage.items()):
-        total, busiest = (sum(map(fold, processes.values())) / len(processes) for fold in (sum, max))
+        total = fmean(map(sum, processes.values()))
+        busiest = fmean(map(max, processes.values()))
         if total >= 0.5:
             print(f"{name:16} {total:6.0f} {busiest:8.0f}")
 
 
-def main():
+def main() -> None:
     if len(sys.argv) < 2:
         sys.exit(__doc__)
     process, samples = subprocess.Popen(sys.argv[1:]), []
