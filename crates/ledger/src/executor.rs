@@ -11,7 +11,7 @@ use proofledger_types::{
 
 use crate::checkpoint_log::CheckpointLog;
 use crate::parallel::map_items;
-use crate::payload::{ParsedPayload, parse_block, parse_fragment};
+use crate::payload::{ParsedPayload, PayloadSource, parse_payloads};
 use crate::prefetch::PREFETCH_GROUP_SIZE;
 use crate::signatures::{BlockSignatures, verify_blocks};
 use crate::snapshot::{decode_snapshot, encode_snapshot, summarize_snapshot};
@@ -19,6 +19,8 @@ use crate::{Divergence, Ledger, SharedLedger, SnapshotError, StatusView};
 
 /// Commits with fewer payload bytes are parsed on the calling thread.
 const MIN_PARALLEL_BYTES: usize = 512 * 1024;
+/// A thread parses about this many bytes at a time.
+const PART_BYTES: usize = 128 * 1024;
 
 /// One commit of the agreed order. Indexes are consecutive and leader rounds increase.
 pub struct OrderedCommit<'a> {
@@ -197,18 +199,15 @@ impl Executor {
     }
 
     fn parse_payloads<'a>(&self, commit: &OrderedCommit<'a>, is_replay: bool) -> Payloads<'a> {
-        let ledger = &*self.ledger.read();
-        let byte_count: usize = commit.blocks.iter().map(|(_, payload)| payload.len()).sum();
-        let mut payloads =
-            map_items(&commit.blocks, byte_count >= MIN_PARALLEL_BYTES, |&(_, payload)| {
-                parse_block(ledger, payload, is_replay)
-            });
-        let fragments: Vec<&'a Fragment> = commit.fragments.iter().map(Arc::as_ref).collect();
-        let byte_count: usize = fragments.iter().map(|fragment| fragment.count_bytes()).sum();
-        payloads.extend(map_items(&fragments, byte_count >= MIN_PARALLEL_BYTES, |&fragment| {
-            parse_fragment(ledger, fragment, is_replay)
-        }));
-        payloads
+        let blocks = commit.blocks.iter().map(|&(_, payload)| PayloadSource::Block(payload));
+        let fragments = commit.fragments.iter().map(|fragment| PayloadSource::Fragment(fragment));
+        let sources = Vec::from_iter(blocks.chain(fragments));
+        let byte_count: usize = sources.iter().map(PayloadSource::count_bytes).sum();
+        let part_length = sources.len() / (byte_count / PART_BYTES).max(1);
+        let parts = Vec::from_iter(sources.chunks(part_length.max(1)));
+        let parse_part = |part: &&[_]| parse_payloads(&self.epoch, &self.ledger, part, is_replay);
+        let parts = map_items(&parts, byte_count >= MIN_PARALLEL_BYTES, parse_part);
+        parts.into_iter().flatten().collect()
     }
 
     /// Returns the indexes of the blocks that hold an invalid client signature.

@@ -4,15 +4,16 @@
 //! follow. From that version on they are in fragments, and the rest of the payload only orders those.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use proofledger_types::api::Rejection;
 use proofledger_types::{
-    Certificate, ChallengeId, ChallengeRequest, Fragment, Limits, MarketOperation,
+    Certificate, ChallengeId, ChallengeRequest, Epoch, Fragment, Limits, MarketOperation,
     OrderedSubmission, ProtocolConfig, ProtocolVersion, Signature, SignedMessage, SlotId,
     Statement, SubmissionBody, Vote, decode, verify_evidence_batch,
 };
 
-use crate::Ledger;
 use crate::accounts::Placement;
 use crate::prefetch::{PREFETCH_GROUP_SIZE, prefetch_fragment};
+use crate::{Ledger, SharedLedger};
 
 /// The encoded size of a submission with one `token` proof.
 const TYPICAL_SUBMISSION_BYTES: usize = 114;
@@ -83,37 +84,150 @@ pub struct ParsedPayload<'a> {
 /// A submission with the encoding of its body, which its signature covers.
 type EncodedSubmission<'a> = (OrderedSubmission, &'a [u8]);
 
-/// Parses a block's `payload` against the state before its commit. Returns `None` if no honest
-/// validator can have built it. `signatures` stays empty if `is_replay`.
-pub fn parse_block<'a>(
-    ledger: &Ledger,
-    payload: &'a [u8],
-    is_replay: bool,
-) -> Option<ParsedPayload<'a>> {
-    let (header, rest) = split_payload(payload, ledger.epoch.limits())?;
-    let inline = if ledger.epoch.config().uses_streams { &[] } else { rest };
-    let capacity = inline.len() / TYPICAL_SUBMISSION_BYTES;
-    Some(ParsedPayload {
-        announced_version: header.votes.iter().filter_map(Vote::get_announced_version).max(),
-        certificate: header.certificate,
-        ..parse_submissions(ledger, iter_inline_submissions(inline), capacity, is_replay)?
-    })
+/// A block's payload or a fragment.
+#[derive(Clone, Copy)]
+pub enum PayloadSource<'a> {
+    Block(&'a [u8]),
+    Fragment(&'a Fragment),
 }
 
-/// Like [`parse_block`], for a fragment.
-pub fn parse_fragment<'a>(
-    ledger: &Ledger,
-    fragment: &'a Fragment,
+impl PayloadSource<'_> {
+    pub fn count_bytes(&self) -> usize {
+        match self {
+            Self::Block(payload) => payload.len(),
+            Self::Fragment(fragment) => fragment.count_bytes(),
+        }
+    }
+}
+
+/// Parses `sources` against the state before their commit. The result is `None` for one that no
+/// honest validator can have built. `signatures` stays empty if `is_replay`.
+pub fn parse_payloads<'a>(
+    epoch: &Epoch,
+    ledger: &SharedLedger,
+    sources: &[PayloadSource<'a>],
     is_replay: bool,
-) -> Option<ParsedPayload<'a>> {
-    prefetch_fragment(fragment);
-    let submissions = fragment.submissions.iter().map(|bytes| {
+) -> Vec<Option<ParsedPayload<'a>>> {
+    let (payloads, group) =
+        (Vec::with_capacity(sources.len()), Vec::with_capacity(PREFETCH_GROUP_SIZE));
+    let mut parser = Parser { epoch, ledger, is_replay, payloads, group };
+    for (index, &source) in sources.iter().enumerate() {
+        parser.payloads.push(Some(ParsedPayload::default()));
+        if parser.add_payload(index, source).is_none() {
+            parser.payloads[index] = None;
+        }
+    }
+    parser.check_group();
+    parser.payloads
+}
+
+/// Checks submissions in groups that span payloads, because a fragment rarely has enough evidence
+/// to fill the SIMD lanes.
+struct Parser<'a, 'context> {
+    epoch: &'context Epoch,
+    ledger: &'context SharedLedger,
+    is_replay: bool,
+    payloads: Vec<Option<ParsedPayload<'a>>>,
+    /// The unchecked submissions, each with its index in `payloads`.
+    group: Vec<(usize, EncodedSubmission<'a>)>,
+}
+
+impl<'a> Parser<'a, '_> {
+    fn add_payload(&mut self, index: usize, source: PayloadSource<'a>) -> Option<()> {
+        let payload = self.payloads[index].as_mut()?;
+        match source {
+            PayloadSource::Block(bytes) => {
+                let (header, rest) = split_payload(bytes, self.epoch.limits())?;
+                let inline = if self.epoch.config().uses_streams { &[] } else { rest };
+                payload.announced_version =
+                    header.votes.iter().filter_map(Vote::get_announced_version).max();
+                payload.certificate = header.certificate;
+                payload.items.reserve(inline.len() / TYPICAL_SUBMISSION_BYTES);
+                self.add_submissions(index, iter_inline_submissions(inline))
+            }
+            PayloadSource::Fragment(fragment) => {
+                prefetch_fragment(fragment);
+                payload.is_delayed = fragment.is_delayed;
+                payload.items.reserve(fragment.submissions.len());
+                self.add_submissions(index, iter_fragment_submissions(fragment))
+            }
+        }
+    }
+
+    /// Returns `None` if one of `submissions` is malformed, or if they hold too many items.
+    fn add_submissions(
+        &mut self,
+        index: usize,
+        submissions: impl Iterator<Item = Option<EncodedSubmission<'a>>>,
+    ) -> Option<()> {
+        let mut remaining_items = self.epoch.limits().block_items;
+        for submission in submissions {
+            let submission = submission?;
+            remaining_items = remaining_items.checked_sub(submission.0.body.count_items())?;
+            self.group.push((index, submission));
+            if self.group.len() == PREFETCH_GROUP_SIZE {
+                self.check_group();
+            }
+        }
+        Some(())
+    }
+
+    /// Moves the items of `group` that can count to their payloads, in order. Their evidence is
+    /// verified in one batch, without the lock: a statement never changes.
+    fn check_group(&mut self) {
+        let (mut candidates, mut claims) =
+            (Vec::with_capacity(self.group.len()), Vec::with_capacity(self.group.len()));
+        let ledger = self.ledger.read();
+        self.group.iter().for_each(|(_, (submission, _))| ledger.prefetch_checks(&submission.body));
+        for &(index, ref submission @ (OrderedSubmission { ref body, .. }, _)) in &self.group {
+            let signed = match self.is_replay {
+                true => ledger.check_kind(body).map(|()| None),
+                false => find_signed_message(&ledger, submission),
+            };
+            let (Ok(signed), Some(payload)) = (signed, &mut self.payloads[index]) else {
+                self.payloads[index] = None;
+                continue;
+            };
+            payload.signatures.extend(signed);
+            for item_index in 0..body.count_items() {
+                let Some((item, statement)) = build_item(&ledger, body, item_index) else {
+                    continue;
+                };
+                claims.extend(statement.zip(body.get_evidence(item_index)));
+                candidates.push((index, item, statement.is_some()));
+            }
+        }
+        drop(ledger);
+        let mut results = verify_evidence_batch(self.epoch.parameters(), claims).into_iter();
+        for (index, item, has_evidence) in candidates {
+            if (!has_evidence || results.next() == Some(true))
+                && let Some(payload) = &mut self.payloads[index]
+            {
+                payload.items.push(item);
+            }
+        }
+        self.group.clear();
+    }
+}
+
+/// Returns the signature that `submission` needs to be authentic, or an error if it cannot be.
+pub fn find_signed_message<'a>(
+    ledger: &Ledger,
+    &(OrderedSubmission { ref body, signature }, message): &EncodedSubmission<'a>,
+) -> Result<Option<SignedMessage<'a>>, Rejection> {
+    let signed = ledger.find_required_key(body, signature.is_some())?.zip(signature);
+    Ok(signed.map(|(public_key, signature)| SignedMessage { public_key, message, signature }))
+}
+
+/// Iterates over the submissions of `fragment`. A malformed one yields `None`.
+pub fn iter_fragment_submissions(
+    fragment: &Fragment,
+) -> impl Iterator<Item = Option<EncodedSubmission<'_>>> {
+    fragment.submissions.iter().map(|bytes| {
         let mut unread = &bytes[..];
         let (body, message) = read_body(&mut unread)?;
         Some((OrderedSubmission { body, signature: decode(unread).ok()? }, message))
-    });
-    let parsed = parse_submissions(ledger, submissions, fragment.submissions.len(), is_replay)?;
-    Some(ParsedPayload { is_delayed: fragment.is_delayed, ..parsed })
+    })
 }
 
 /// Returns whether execution accepts the encoding of `payload`, whose submissions are inline, and
@@ -144,57 +258,6 @@ fn iter_inline_submissions(
             Some((OrderedSubmission { body, signature }, message))
         })
     })
-}
-
-/// Returns `None` if one of `submissions` is malformed or cannot be authentic, or if they hold too
-/// many items. `capacity` is their expected number.
-fn parse_submissions<'a>(
-    ledger: &Ledger,
-    submissions: impl Iterator<Item = Option<EncodedSubmission<'a>>>,
-    capacity: usize,
-    is_replay: bool,
-) -> Option<ParsedPayload<'a>> {
-    let mut items = Vec::with_capacity(capacity);
-    let mut signatures = Vec::with_capacity(if is_replay { 0 } else { capacity });
-    let mut bodies = Vec::with_capacity(capacity.min(PREFETCH_GROUP_SIZE));
-    let mut check_group = |bodies: &mut Vec<SubmissionBody>| {
-        append_items(ledger, bodies, &mut items);
-        bodies.clear();
-    };
-    let mut remaining_items = ledger.epoch.limits().block_items;
-    for submission in submissions {
-        let (OrderedSubmission { body, signature }, message) = submission?;
-        remaining_items = remaining_items.checked_sub(body.count_items())?;
-        ledger.check_kind(&body).ok()?;
-        if !is_replay
-            && let Some((public_key, signature)) =
-                ledger.find_required_key(&body, signature.is_some()).ok()?.zip(signature)
-        {
-            signatures.push(SignedMessage { public_key, message, signature });
-        }
-        bodies.push(body);
-        if bodies.len() == PREFETCH_GROUP_SIZE {
-            check_group(&mut bodies);
-        }
-    }
-    check_group(&mut bodies);
-    Some(ParsedPayload { items, signatures, ..ParsedPayload::default() })
-}
-
-/// Appends the items of `bodies` that can count, in order. Their evidence is verified in one batch.
-fn append_items(ledger: &Ledger, bodies: &[SubmissionBody], items: &mut Vec<Item>) {
-    bodies.iter().for_each(|body| ledger.prefetch_checks(body));
-    let (mut candidates, mut claims) = (Vec::with_capacity(bodies.len()), Vec::new());
-    for body in bodies {
-        for item_index in 0..body.count_items() {
-            let Some((item, statement)) = build_item(ledger, body, item_index) else { continue };
-            claims.extend(statement.zip(body.get_evidence(item_index)));
-            candidates.push((item, statement.is_some()));
-        }
-    }
-    let mut results = verify_evidence_batch(ledger.epoch.parameters(), claims).into_iter();
-    candidates.retain(|&(_, has_evidence)| !has_evidence || results.next() == Some(true));
-    items.extend(candidates.into_iter().map(|(item, _)| item));
 }
 
 /// Returns an item, with the statement that its evidence must prove, unless it cannot count.
