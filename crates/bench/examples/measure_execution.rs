@@ -230,6 +230,7 @@ fn run_period(generator: &mut Generator, executor: &mut Executor) -> Option<(Che
             is_first_rank: true,
             blocks: vec![(ValidatorIndex(0), &header)],
             fragments: &fragments,
+            verified_fragments: &[],
             settled_round: Round(round),
             is_saturated: false,
         };

@@ -1,5 +1,6 @@
 //! Execution of commits.
 
+use std::iter::zip;
 use std::sync::Arc;
 
 use parking_lot::{RwLock, RwLockWriteGuard};
@@ -34,6 +35,9 @@ pub struct OrderedCommit<'a> {
     pub blocks: Vec<(ValidatorIndex, &'a [u8])>,
     /// The fragments that the commit orders. There are none before protocol version 3.
     pub fragments: &'a [Arc<Fragment>],
+    /// For each of `fragments`, whether an honest validator has found its client signatures valid
+    /// with [`crate::verify_fragment_signatures`]. A missing entry is false.
+    pub verified_fragments: &'a [bool],
     /// The highest round that a quorum has cleared, or `Round::MAX` before protocol version 3.
     pub settled_round: Round,
     /// More than 1/3 of stake reports a long queue. It is false before protocol version 3.
@@ -58,6 +62,7 @@ impl Default for OrderedCommit<'_> {
             is_first_rank: true,
             blocks: Vec::new(),
             fragments: &[],
+            verified_fragments: &[],
             settled_round: Round::MAX,
             is_saturated: false,
         }
@@ -212,11 +217,17 @@ impl Executor {
 
     /// Returns the indexes of the blocks that hold an invalid client signature.
     fn find_invalid_signatures(&self, commit: &OrderedCommit, payloads: &Payloads) -> Vec<u32> {
-        let blocks = commit.iter_authors().zip(payloads).map(|(author, payload)| BlockSignatures {
-            signatures: payload.as_ref().map_or(&[], |payload| &payload.signatures),
-            is_isolated: self.log.is_offender(author),
-        });
-        let results = verify_blocks(&self.epoch, &blocks.collect::<Vec<_>>());
+        let mut blocks: Vec<_> = zip(commit.iter_authors(), payloads)
+            .map(|(author, payload)| BlockSignatures {
+                signatures: payload.as_ref().map_or(&[], |payload| &payload.signatures),
+                is_isolated: self.log.is_offender(author),
+            })
+            .collect();
+        let fragments = zip(&mut blocks[commit.blocks.len()..], commit.verified_fragments);
+        fragments
+            .filter(|&(_, &is_verified)| is_verified)
+            .for_each(|(block, _)| block.signatures = &[]);
+        let results = verify_blocks(&self.epoch, &blocks);
         (0..).zip(results).filter_map(|(index, is_valid)| (!is_valid).then_some(index)).collect()
     }
 

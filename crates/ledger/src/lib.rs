@@ -41,6 +41,7 @@ pub use checks::{ItemCheck, PendingChecks};
 pub use executor::{CommitOutput, Executor, OrderedCommit};
 pub use ledger::{Ledger, SharedLedger};
 pub use payload::{PayloadHeader, is_well_formed, split_payload};
+pub use signatures::verify_fragment_signatures;
 pub use snapshot::{SnapshotError, read_consensus_state};
 pub use status_view::StatusView;
 pub use upgrade_guard::UpgradeObstacle;

@@ -1,8 +1,13 @@
-//! Verification of the client signatures of one commit.
+//! Verification of the client signatures of many blocks or fragments at once.
 
-use proofledger_types::{Domain, Epoch, SignedMessage};
+use std::iter::zip;
+use std::sync::Arc;
 
+use proofledger_types::{Domain, Epoch, Fragment, SignedMessage};
+
+use crate::SharedLedger;
 use crate::parallel::map_items;
+use crate::payload::{find_signed_message, iter_fragment_submissions};
 
 /// Signatures of one key share work within a batch. Larger batches would limit parallelism.
 const MAX_BATCH_SIZE: usize = 4096;
@@ -24,6 +29,39 @@ pub fn verify_blocks(epoch: &Epoch, blocks: &[BlockSignatures]) -> Vec<bool> {
             || verify_batches(epoch, block.signatures.iter().collect())
     };
     blocks.iter().map(verify_block).collect()
+}
+
+/// Returns, for each of `lists`, whether all signatures in its fragments are valid, or `None` if a
+/// submission is malformed or `ledger` lacks its signer. A key never changes, so a result holds in
+/// every state that knows the signers.
+pub fn verify_fragment_signatures(
+    ledger: &SharedLedger,
+    lists: &[Vec<Arc<Fragment>>],
+) -> Vec<Option<bool>> {
+    let lists = Vec::from_iter(lists.iter().map(|list| collect_signatures(ledger, list)));
+    let blocks = lists.iter().map(|signatures| BlockSignatures {
+        signatures: signatures.as_deref().unwrap_or_default(),
+        is_isolated: false,
+    });
+    let epoch = ledger.read().epoch.clone();
+    let results = verify_blocks(&epoch, &Vec::from_iter(blocks));
+    zip(&lists, results)
+        .map(|(signatures, is_valid)| signatures.as_ref().map(|_| is_valid))
+        .collect()
+}
+
+fn collect_signatures<'a>(
+    ledger: &SharedLedger,
+    fragments: &'a [Arc<Fragment>],
+) -> Option<Vec<SignedMessage<'a>>> {
+    let mut signatures = Vec::new();
+    for submission in fragments.iter().flat_map(|fragment| iter_fragment_submissions(fragment)) {
+        let submission = submission?;
+        if submission.0.signature.is_some() {
+            signatures.extend(find_signed_message(&ledger.read(), &submission).ok()?);
+        }
+    }
+    Some(signatures)
 }
 
 fn verify_batches(epoch: &Epoch, mut signatures: Vec<&SignedMessage>) -> bool {

@@ -10,7 +10,8 @@ use prometheus_client::metrics::counter::Counter;
 use proofledger_transport::{Transport, TransportEvent};
 use proofledger_types::{Epoch, Round, ValidatorIndex};
 use proofledger_validator::{
-    ArchiveCommand, Effect, LogCommand, PeerEnvelope, Sequencer, estimate_answer_bytes,
+    ArchiveCommand, Effect, EvaluatorInput, LogCommand, PeerEnvelope, Sequencer,
+    estimate_answer_bytes,
 };
 
 use crate::Extension;
@@ -127,6 +128,9 @@ impl<E: Extension> SequencerLoop<E> {
                     }
                 }
                 Effect::Archive(command) => self.archive_commands.push(command),
+                Effect::Evaluate(EvaluatorInput::CheckSignatures(check)) => {
+                    self.workers.attester.send(check)?;
+                }
                 Effect::Evaluate(input) => evaluator_inputs.push(input),
                 Effect::Serve { peer, request } => {
                     self.serving_bytes[peer.to_usize()] +=

@@ -11,7 +11,7 @@ use proofledger_transport::Frame;
 use proofledger_types::{EpochIndex, Limits, ValidatorIndex};
 use proofledger_validator::{
     ArchiveCommand, CatchUpRequest, Evaluator, EvaluatorEffect, EvaluatorInput, EvaluatorReport,
-    LogCommand, serve_request,
+    LogCommand, SignatureCheck, serve_request,
 };
 use rustix::time::{ClockId, clock_gettime};
 
@@ -30,6 +30,8 @@ pub(crate) struct Workers {
     pub log: Sender<Vec<LogCommand>>,
     /// Each group of inputs has the time at which it was queued.
     pub evaluator: Sender<(Instant, Vec<EvaluatorInput>)>,
+    /// A check that waited for the evaluator would be too late for the peers. There is one at a time.
+    pub attester: Sender<SignatureCheck>,
     pub archive: SyncSender<Vec<ArchiveCommand>>,
     pub server: Sender<(ValidatorIndex, CatchUpRequest, EpochIndex)>,
 }
@@ -86,8 +88,20 @@ impl WorkerContext {
             (mpsc::sync_channel(MAX_QUEUED_ARCHIVE_GROUPS), self.clone());
         supervisor.spawn_thread("archive", move || context.run_archive(&commands))?;
 
+        let ((attester, checks), sequencer) =
+            (mpsc::channel::<SignatureCheck>(), self.sequencer.clone());
+        let ledger = evaluator.ledger().clone();
+        supervisor.spawn_thread("attester", move || {
+            for check in &checks {
+                let report = EvaluatorReport::SignaturesChecked(check.run(&ledger));
+                sequencer.send_completion(Completion::Reports(vec![report]));
+            }
+            Ok(())
+        })?;
+
         let ((input_sender, inputs), context) = (mpsc::channel(), self.clone());
-        let workers = Workers { log, evaluator: input_sender, archive: archive.clone(), server };
+        let workers =
+            Workers { log, evaluator: input_sender, attester, archive: archive.clone(), server };
         supervisor.spawn_thread("evaluator", move || {
             context.run_evaluator(&mut evaluator, &inputs, &archive, &*extension)
         })?;

@@ -144,6 +144,25 @@ impl FragmentRef {
     }
 }
 
+/// States that the author of a block has found every client signature valid in the fragments that
+/// some blocks of one round list.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Attestation {
+    pub round: Round,
+    pub authors: Bitmap,
+    /// The result of [`Self::hash_blocks`], which tells those blocks from conflicting ones.
+    pub blocks_digest: Digest,
+}
+
+impl Attestation {
+    pub const MAX_PER_BLOCK: usize = 4;
+
+    /// Hashes the `digests` of the attested blocks, which are in the order of their authors.
+    pub fn hash_blocks(digests: impl Iterator<Item = Digest>) -> Digest {
+        Digest::hash_value("proofledger/v3/attestation", &Vec::from_iter(digests))
+    }
+}
+
 /// The most fragments that one block lists.
 pub const MAX_LISTED_FRAGMENTS: usize = 32;
 
@@ -163,13 +182,18 @@ pub struct StreamHeader {
     /// The author knows no reason why a deadline up to this round should not pass.
     pub cleared_round: Round,
     pub queue_delay: QueueDelay,
+    pub attestations: Vec<Attestation>,
 }
 
 impl StreamHeader {
     /// Decodes the rest of a payload. A malformed header counts as empty.
     pub fn decode_or_default(bytes: &[u8]) -> Self {
         let header = crate::decode::<Self>(bytes).ok();
-        header.filter(|header| header.fragments.len() <= MAX_LISTED_FRAGMENTS).unwrap_or_default()
+        let is_within_limits = |header: &Self| {
+            header.fragments.len() <= MAX_LISTED_FRAGMENTS
+                && header.attestations.len() <= Attestation::MAX_PER_BLOCK
+        };
+        header.filter(is_within_limits).unwrap_or_default()
     }
 }
 

@@ -16,7 +16,10 @@ use proofledger_types::{
 
 use crate::sequence_state::SequenceState;
 use crate::streams::PayloadOrder;
-use crate::{ArchiveCommand, DeadlineClock, FatalError, PendingEvidence, PromiseCheck, Snapshot};
+use crate::{
+    ArchiveCommand, CheckedLists, DeadlineClock, FatalError, PendingEvidence, PromiseCheck,
+    SignatureCheck, Snapshot,
+};
 
 /// A vote with the position of the block that carried it.
 #[derive(Clone, Copy, Debug)]
@@ -29,9 +32,20 @@ pub struct BlockVote {
 #[derive(Clone, Debug)]
 pub enum CommitSource {
     /// Decided here, when the highest accepted round was `closed_round`.
-    Decided { closed_round: Round },
+    Decided {
+        closed_round: Round,
+        /// See [`OrderedCommit::verified_fragments`].
+        verified_fragments: Vec<bool>,
+    },
     /// Evaluated before, here or by an honest peer.
     Replayed { ignored_blocks: Vec<u32> },
+}
+
+impl CommitSource {
+    /// Returns the source of a decided commit whose client signatures are all unverified.
+    pub fn from_closed_round(closed_round: Round) -> Self {
+        Self::Decided { closed_round, verified_fragments: Vec::new() }
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -44,6 +58,8 @@ pub enum EvaluatorInput {
     /// The verified handover of the epoch that the earlier inputs have closed.
     StartEpoch(Arc<Handover>),
     CheckPromise(PromiseCheck),
+    /// It needs no order with the other inputs, so a host may run it on another thread.
+    CheckSignatures(SignatureCheck),
 }
 
 /// What the sequencer learns from the evaluator.
@@ -60,6 +76,8 @@ pub enum EvaluatorReport {
     Handover(Arc<Handover>),
     /// The result of [`EvaluatorInput::CheckPromise`] for the fragment with this digest.
     PromiseChecked(Digest, PendingEvidence),
+    /// The result of [`EvaluatorInput::CheckSignatures`].
+    SignaturesChecked(CheckedLists),
     /// The last report about a commit or a snapshot.
     Evaluated {
         index: CommitIndex,
@@ -173,6 +191,9 @@ impl Evaluator {
                 let (digest, pending) = check.run();
                 self.send_report(EvaluatorReport::PromiseChecked(digest, pending));
             }
+            EvaluatorInput::CheckSignatures(check) => {
+                self.send_report(EvaluatorReport::SignaturesChecked(check.run(self.ledger())));
+            }
             EvaluatorInput::Votes(votes) => {
                 for BlockVote { author, block_round, vote } in votes {
                     self.certifier.add_vote(author, block_round, vote);
@@ -206,10 +227,12 @@ impl Evaluator {
             commit.index
         );
         let state = &self.sequence.commits;
-        let (closed_round, known_ignored) = match source {
-            CommitSource::Decided { closed_round } => (*closed_round, None),
+        let (closed_round, verified_fragments, known_ignored) = match source {
+            CommitSource::Decided { closed_round, verified_fragments } => {
+                (*closed_round, &verified_fragments[..], None)
+            }
             CommitSource::Replayed { ignored_blocks } => {
-                (get_earliest_close(commit), Some(ignored_blocks.as_slice()))
+                (get_earliest_close(commit), &[][..], Some(ignored_blocks.as_slice()))
             }
         };
         let ordered = OrderedCommit {
@@ -224,6 +247,7 @@ impl Evaluator {
                 .map(|block| (block.author(), &block.payload()[..]))
                 .collect(),
             fragments,
+            verified_fragments,
             settled_round: self.sequence.payloads.settled_round(),
             is_saturated: payload.is_saturated,
         };

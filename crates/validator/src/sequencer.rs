@@ -167,7 +167,7 @@ impl<Ticket> Sequencer<Ticket> {
         }
         for commit in replay.waiting_commits {
             let closed_round = get_earliest_close(&commit);
-            sequencer.queue_commit(now, commit, CommitSource::Decided { closed_round });
+            sequencer.queue_commit(now, commit, CommitSource::from_closed_round(closed_round));
         }
         if let Some(handover) = replay.handover {
             sequencer.handle_handover(now, own_index, handover);
@@ -310,7 +310,11 @@ impl<Ticket> Sequencer<Ticket> {
                     let leader = commit.leader().reference();
                     let evaluation_delay = self.evaluation.mean_delay();
                     debug!(?leader, closed_round = closed_round.0, ?evaluation_delay, "committed");
-                    self.dispatch_commit(now, commit, CommitSource::Decided { closed_round });
+                    self.dispatch_commit(
+                        now,
+                        commit,
+                        CommitSource::from_closed_round(closed_round),
+                    );
                 }
                 Event::Send { to, message } => {
                     self.send_message(to, PeerMessage::Consensus(message))
@@ -340,6 +344,7 @@ impl<Ticket> Sequencer<Ticket> {
 
     fn append_block(&mut self, envelope: BlockEnvelope) {
         self.core.new_votes.extend(extract_votes(&envelope.block, self.core.epoch.limits()));
+        self.core.attestations.handle_block(&envelope.block);
         self.log.add_bytes(envelope.block.encoded_len());
         self.effects.push_back(Effect::Log(LogCommand::AppendBlock(envelope)));
     }

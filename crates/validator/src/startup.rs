@@ -133,7 +133,7 @@ pub fn restore<Ticket>(
         let is_new = summary.is_none();
         let source = match summary {
             Some(CommitSummary { ignored_blocks, .. }) => CommitSource::Replayed { ignored_blocks },
-            None => CommitSource::Decided { closed_round: get_earliest_close(&commit) },
+            None => CommitSource::from_closed_round(get_earliest_close(&commit)),
         };
         let input = EvaluatorInput::Commit(Arc::new(commit), fragments, source);
         let ignored_blocks = evaluate_input(&mut evaluator, input)?;

@@ -1,6 +1,7 @@
 //! The data plane of protocol version 3: submissions travel in fragments, outside blocks.
 
 mod assembler;
+mod attestations;
 #[cfg(test)]
 mod fixtures;
 mod forwarding;
@@ -19,6 +20,8 @@ use proofledger_ledger::split_payload;
 use proofledger_types::{Digest, Fragment, Limits, Round, StreamHeader};
 
 pub(crate) use assembler::{Assembler, CompleteCommit};
+pub(crate) use attestations::Attestations;
+pub use attestations::{CheckedLists, SignatureCheck};
 pub use forwarding::PromiseCheck;
 pub use order::{OrderedList, OrderedPayload, PayloadOrder};
 pub(crate) use promises::get_max_due_distance;

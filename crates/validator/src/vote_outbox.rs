@@ -51,6 +51,7 @@ impl VoteOutbox {
             EvaluatorReport::Certified(_)
             | EvaluatorReport::Handover(_)
             | EvaluatorReport::PromiseChecked(..)
+            | EvaluatorReport::SignaturesChecked(_)
             | EvaluatorReport::Evaluated { .. } => {}
         }
     }

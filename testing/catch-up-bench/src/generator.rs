@@ -187,7 +187,7 @@ impl Recorder<'_> {
         ])?;
         let source = if commit.index.is_multiple_of(VERIFICATION_INTERVAL_COMMITS) {
             self.log_writer.execute([LogCommand::Sync])?;
-            CommitSource::Decided { closed_round: commit.leader().round() }
+            CommitSource::from_closed_round(commit.leader().round())
         } else {
             CommitSource::Replayed { ignored_blocks: Vec::new() }
         };

@@ -12,7 +12,7 @@ use crate::catch_up::CatchUp;
 use crate::peer_budget::PeerBudgets;
 use crate::recovery::Recovery;
 use crate::replication::PromisedPrefixes;
-use crate::streams::{Assembler, PayloadOrder, RecentPayloads, Sender, Witness};
+use crate::streams::{Assembler, Attestations, PayloadOrder, RecentPayloads, Sender, Witness};
 use crate::{BlockVote, Config, FatalError};
 
 /// Every [`ValidatorIndex`] in it is one of `epoch`.
@@ -27,6 +27,7 @@ pub(super) struct EpochCore {
     /// In step with the commit state of `consensus`.
     pub order: PayloadOrder,
     pub assembler: Assembler,
+    pub attestations: Attestations,
     pub recent_payloads: RecentPayloads,
     pub catch_up: CatchUp,
     pub recovery: Recovery,
@@ -63,6 +64,7 @@ impl EpochCore {
             witness: Witness::new(epoch.clone(), own_index, config.keys.signing_key.clone()),
             order: PayloadOrder::new(&epoch),
             assembler: Assembler::new(epoch.clone(), own_index),
+            attestations: Attestations::new(epoch.clone(), own_index),
             recent_payloads: RecentPayloads::default(),
             catch_up: CatchUp::new(config, epoch.clone(), own_index, now),
             recovery: Recovery::new(epoch.clone(), own_index, now),

@@ -27,6 +27,9 @@ impl<Ticket> Sequencer<Ticket> {
                 self.core.witness.promises.handle_checked(digest, pending);
                 self.are_promises_due = true;
             }
+            EvaluatorReport::SignaturesChecked(results) => {
+                self.core.attestations.handle_checked(results);
+            }
             report => self.outbox.handle_report(report, self.core.epoch.limits()),
         }
     }
@@ -113,6 +116,14 @@ impl<Ticket> Sequencer<Ticket> {
             }
             self.evaluation.start_commit(fragments.clone());
             self.forward_votes();
+            let is_verified = |fragment: &Arc<_>| self.core.attestations.is_verified(fragment);
+            let source = match source {
+                CommitSource::Decided { closed_round, .. } => CommitSource::Decided {
+                    closed_round,
+                    verified_fragments: fragments.iter().map(is_verified).collect(),
+                },
+                replayed => replayed,
+            };
             let input = EvaluatorInput::Commit(commit, fragments, source);
             self.effects.push_back(Effect::Evaluate(input));
         }

@@ -19,6 +19,7 @@ impl<Ticket> Sequencer<Ticket> {
         self.core.recovery.record_proposal(envelope.block.reference());
         self.append_block(envelope);
         self.start_sync(now, true);
+        self.start_signature_check(round);
     }
 
     /// Returns the payload of the own block at `round`, or `None` if that block would not count. The

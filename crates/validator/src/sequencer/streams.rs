@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use proofledger_consensus::Block;
-use proofledger_types::{Bitmap, QueueDelay, Round, StreamHeader, ValidatorIndex};
+use proofledger_consensus::{Block, BlockRef};
+use proofledger_types::{Bitmap, FragmentRef, QueueDelay, Round, StreamHeader, ValidatorIndex};
 
 use super::epoch_core::EpochCore;
 use super::{Effect, Sequencer};
@@ -154,14 +154,29 @@ impl<Ticket> Sequencer<Ticket> {
         self.effects.push_back(Effect::Log(command));
     }
 
+    /// Has the client signatures verified that the own block after `round` will attest.
+    pub(super) fn start_signature_check(&mut self, round: Round) {
+        let EpochCore { attestations, consensus, witness, .. } = &mut self.core;
+        let find_fragments = |block: BlockRef, list: &[FragmentRef]| {
+            let fragments = list.iter().filter_map(|entry| witness.get_fragment(&entry.digest));
+            witness.can_vote(block.round, block.author, list).then(|| fragments.cloned().collect())
+        };
+        let has_equivocated = |author| consensus.has_equivocated(author);
+        if let Some(check) = attestations.take_check(round, has_equivocated, find_fragments) {
+            self.effects.push_back(Effect::Evaluate(EvaluatorInput::CheckSignatures(check)));
+        }
+    }
+
     pub(super) fn build_stream_header(&mut self, now: Duration, round: Round) -> StreamHeader {
-        let EpochCore { epoch, consensus, order, witness, sender, .. } = &mut self.core;
+        let EpochCore { epoch, consensus, order, witness, sender, attestations, .. } =
+            &mut self.core;
         let no_votes = Bitmap::new(epoch.committee().size());
         let (mut held_parents, mut held_predecessors) = (no_votes.clone(), no_votes.clone());
-        let add_vote = |votes: &mut Bitmap, block: &Block| {
+        let mut add_vote = |votes: &mut Bitmap, block: &Block| {
             let list = decode_stream_header(block, epoch.limits()).fragments;
             if witness.can_vote(block.round(), block.author(), &list) {
                 votes.insert(block.author().to_usize());
+                attestations.handle_vote(block.reference());
             }
         };
         for (parent, predecessor) in consensus.list_parents(round) {
@@ -186,6 +201,7 @@ impl<Ticket> Sequencer<Ticket> {
             held_committed: held_committed.into_iter().collect(),
             cleared_round: promised_limit.min(self.mempool.get_clearing_limit()),
             queue_delay: self.mempool.queue_delay(),
+            attestations: attestations.take_attestations(round),
         }
     }
 }

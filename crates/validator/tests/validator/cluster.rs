@@ -101,7 +101,7 @@ pub struct Validator {
     pub outcomes: Vec<Option<BatchOutcome>>,
     pub is_evaluator_paused: bool,
     archive: Vec<ArchiveCommand>,
-    unevaluated: Vec<EvaluatorInput>,
+    pub unevaluated: Vec<EvaluatorInput>,
 }
 
 impl Validator {

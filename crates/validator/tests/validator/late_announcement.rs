@@ -49,11 +49,8 @@ fn assert_statuses_published(certified_round: Round, period: Period) {
         let state = evaluator.commit_state();
         let (index, previous_digest) = (state.index() + 1, state.digest());
         let commit = Arc::new(Commit { index, previous_digest, blocks: vec![block.into()] });
-        let input = EvaluatorInput::Commit(
-            commit,
-            Vec::new(),
-            CommitSource::Decided { closed_round: round },
-        );
+        let input =
+            EvaluatorInput::Commit(commit, Vec::new(), CommitSource::from_closed_round(round));
         for effect in evaluator.handle_input(input).unwrap() {
             if let EvaluatorEffect::Report(EvaluatorReport::Voted { vote, checkpoint_round }) =
                 effect

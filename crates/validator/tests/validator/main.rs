@@ -1,6 +1,7 @@
 //! Drives validators through their public API, with loads and inputs that the simulator lacks.
 
 mod admission;
+mod attestations;
 mod backfill;
 mod cluster;
 mod conflicting_history_stall;

@@ -66,6 +66,7 @@ impl HeaderFactory {
                 Clearing::Everything => Round::MAX,
             },
             queue_delay: QueueDelay(u8::MAX * u8::from(self.strategy.claims_overload)),
+            attestations: Vec::new(),
         }
     }
 

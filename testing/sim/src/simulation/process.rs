@@ -258,6 +258,7 @@ impl Simulation<'_> {
         let catch_up_counter = match input {
             EvaluatorInput::Votes(_)
             | EvaluatorInput::StartEpoch(_)
+            | EvaluatorInput::CheckSignatures(_)
             | EvaluatorInput::CheckPromise(_) => {
                 return process.evaluations.push(self.now, Duration::ZERO, input);
             }

@@ -42,7 +42,7 @@ impl Harness {
         self.commit_count += 1;
         let commit =
             build_commit(self.commit_count, vec![build_block(&self.epoch, (1, 0), &[], &[])]);
-        let source = CommitSource::Decided { closed_round: Default::default() };
+        let source = CommitSource::from_closed_round(Default::default());
         self.assembler
             .push_commit(commit, source, &payload, |digest| self.held.get(digest).cloned());
     }

@@ -1,0 +1,262 @@
+//! The largest validators verify the client signatures of listed fragments, and attest that in their
+//! blocks. Once more than 1/3 of stake has attested a list, one honest validator has verified it, so
+//! evaluation need not. `docs/streams.md` has the rules.
+//!
+//! Nothing here changes a result: a fragment without enough attestations is verified as usual.
+
+#[cfg(test)]
+mod tests;
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use proofledger_consensus::{Block, BlockRef};
+use proofledger_ledger::{SharedLedger, verify_fragment_signatures};
+use proofledger_types::{
+    Attestation, Bitmap, Digest, Epoch, Fragment, FragmentRef, Round, StakeTally, StreamHeader,
+    ValidatorIndex,
+};
+
+use super::decode_stream_header;
+
+/// A block attests only lists of this many rounds before its own. Older ones are usually evaluated.
+const MAX_AGE_ROUNDS: u64 = Attestation::MAX_PER_BLOCK as u64;
+/// A validator counts as an attester for this many rounds after a block with an attestation.
+const ATTESTER_ROUNDS: u64 = 16;
+/// A validator attests unless larger ones with this share of stake do. The excess over 1/3 covers
+/// those that are late.
+const ATTESTING_PERCENT: u128 = 45;
+
+/// The fragments that an accepted block lists.
+struct List {
+    block: BlockRef,
+    fragments: Vec<FragmentRef>,
+    attesters: StakeTally,
+    check_state: CheckState,
+}
+
+/// The progress of the own verification of a list.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum CheckState {
+    Accepted,
+    /// An own block has voted for it, so every receiver of a later own block has it too.
+    Voted,
+    /// It is being verified, or will not be.
+    Taken,
+    Valid,
+    Attested,
+}
+
+#[derive(Default)]
+struct Author {
+    /// By ascending round, for the `payload_lifetime_rounds` in which a fragment can be listed.
+    lists: VecDeque<List>,
+    /// The round of the author's latest block with an attestation that matched.
+    attesting_round: Option<Round>,
+    /// The author has listed an invalid signature, which spoiled a batch, or has equivocated, which
+    /// spoils an attestation. Its lists are not attested.
+    is_offender: bool,
+}
+
+impl Author {
+    fn find_list(&mut self, round: Round) -> Option<&mut List> {
+        self.lists.iter_mut().rfind(|list| list.block.round == round)
+    }
+
+    /// Returns whether the list at `index` repeats a fragment, of its own or of a taken list.
+    fn has_repetition(&self, index: usize) -> bool {
+        let taken = self.lists.iter().filter(|list| list.check_state >= CheckState::Taken);
+        let listed = taken.chain([&self.lists[index]]).flat_map(|list| &list.fragments);
+        let is_repeated = |entry| listed.clone().filter(|other| *other == entry).nth(1).is_some();
+        self.lists[index].fragments.iter().any(is_repeated)
+    }
+}
+
+/// The verification of some lists, which is too slow for the sequencer's thread.
+#[derive(Clone, Debug)]
+pub struct SignatureCheck {
+    blocks: Vec<BlockRef>,
+    /// The fragments that each of `blocks` lists.
+    lists: Vec<Vec<Arc<Fragment>>>,
+}
+
+/// Whether all signatures in each block's list are valid. An undecided list is absent.
+pub type CheckedLists = Vec<(BlockRef, bool)>;
+
+impl SignatureCheck {
+    pub fn run(&self, ledger: &SharedLedger) -> CheckedLists {
+        let results = self.blocks.iter().zip(verify_fragment_signatures(ledger, &self.lists));
+        results.filter_map(|(&block, is_valid)| Some((block, is_valid?))).collect()
+    }
+}
+
+pub(crate) struct Attestations {
+    epoch: Arc<Epoch>,
+    /// The validators with more stake than this one, or with as much and a lower index.
+    larger_validators: Vec<ValidatorIndex>,
+    authors: Vec<Author>,
+    /// At most one check runs at a time.
+    is_checking: bool,
+}
+
+impl Attestations {
+    pub fn new(epoch: Arc<Epoch>, own_index: ValidatorIndex) -> Self {
+        let validators = epoch.committee().iter_validators();
+        let get_rank = |index| (Reverse(epoch.committee().get_stake(index)), index);
+        Self {
+            authors: validators.clone().map(|_| Author::default()).collect(),
+            larger_validators: validators
+                .filter(|&index| get_rank(index) < get_rank(own_index))
+                .collect(),
+            is_checking: false,
+            epoch,
+        }
+    }
+
+    /// Takes the list and the attestations of an authentic `block`, after those of its parents.
+    pub fn handle_block(&mut self, block: &Block) {
+        if !self.epoch.config().uses_streams {
+            return;
+        }
+        let StreamHeader { fragments, attestations, .. } =
+            decode_stream_header(block, self.epoch.limits());
+        attestations.iter().for_each(|attestation| self.add_attestation(block, attestation));
+        let lists = &mut self.authors[block.author().to_usize()].lists;
+        if fragments.is_empty() {
+            return;
+        }
+        let first_round = block.round().saturating_sub(self.epoch.config().payload_lifetime_rounds);
+        while lists.pop_front_if(|list| list.block.round < first_round).is_some() {}
+        let Err(index) = lists.binary_search_by_key(&block.round(), |list| list.block.round) else {
+            return;
+        };
+        lists.insert(
+            index,
+            List {
+                block: block.reference(),
+                fragments,
+                attesters: StakeTally::new(self.epoch.committee()),
+                check_state: CheckState::Accepted,
+            },
+        );
+    }
+
+    /// Notes that the next own block votes for the list of `block`, which it cites.
+    pub fn handle_vote(&mut self, block: BlockRef) {
+        let list = self.authors[block.author.to_usize()].find_list(block.round);
+        if let Some(list) = list.filter(|list| list.block == block) {
+            list.check_state = list.check_state.max(CheckState::Voted);
+        }
+    }
+
+    /// The attestation counts only if it is about exactly the blocks whose lists are held here.
+    fn add_attestation(&mut self, block: &Block, attestation: &Attestation) {
+        let authors = self.authors.iter_mut().enumerate();
+        let lists: Option<Vec<_>> = authors
+            .filter(|&(index, _)| attestation.authors.contains(index))
+            .map(|(_, author)| author.find_list(attestation.round))
+            .collect();
+        let Some(lists) = lists.filter(|lists| hash_lists(lists) == attestation.blocks_digest)
+        else {
+            return;
+        };
+        for list in lists {
+            list.attesters.insert(self.epoch.committee(), block.author());
+        }
+        let attesting_round = &mut self.authors[block.author().to_usize()].attesting_round;
+        *attesting_round = Some(block.round()).max(*attesting_round);
+    }
+
+    /// Returns whether an honest validator has found all signatures of `fragment` valid.
+    pub fn is_verified(&self, fragment: &Fragment) -> bool {
+        let Some(author) = self.authors.get(fragment.author.to_usize()) else { return false };
+        author.lists.iter().rev().any(|list| {
+            list.fragments.contains(&fragment.reference())
+                && (list.check_state >= CheckState::Valid
+                    || self.epoch.committee().exceeds_one_third(list.attesters.stake()))
+        })
+    }
+
+    /// A larger validator that crashes, lags or refuses is replaced after `ATTESTER_ROUNDS`.
+    fn is_attester(&self, round: Round) -> bool {
+        let committee = self.epoch.committee();
+        let attesters = self.larger_validators.iter().filter(|index| {
+            let attesting_round = self.authors[index.to_usize()].attesting_round;
+            attesting_round.is_some_and(|latest| round <= latest + ATTESTER_ROUNDS)
+        });
+        let stake: u128 = attesters.map(|&index| u128::from(committee.get_stake(index).0)).sum();
+        100 * stake < ATTESTING_PERCENT * u128::from(committee.total_stake().0)
+    }
+
+    /// Returns the lists to verify for the own block after `round`, if any. Pass the result to
+    /// [`Self::handle_checked`]. `find_fragments` returns those of a list that can get a vote.
+    pub fn take_check(
+        &mut self,
+        round: Round,
+        has_equivocated: impl Fn(ValidatorIndex) -> bool,
+        find_fragments: impl Fn(BlockRef, &[FragmentRef]) -> Option<Vec<Arc<Fragment>>>,
+    ) -> Option<SignatureCheck> {
+        if self.is_checking || !self.is_attester(round) {
+            return None;
+        }
+        let rounds = (round + 1).saturating_sub(MAX_AGE_ROUNDS)..round;
+        let mut check = SignatureCheck { blocks: Vec::new(), lists: Vec::new() };
+        for (validator, author) in self.epoch.committee().iter_validators().zip(&mut self.authors) {
+            author.is_offender |= has_equivocated(validator);
+            if author.is_offender {
+                continue;
+            }
+            for index in 0..author.lists.len() {
+                let list = &author.lists[index];
+                if list.check_state != CheckState::Voted || !rounds.contains(&list.block.round) {
+                    continue;
+                }
+                let Some(fragments) = find_fragments(list.block, &list.fragments) else { continue };
+                // Otherwise an author could have the same bytes verified a thousand times.
+                if !author.has_repetition(index) {
+                    check.blocks.push(list.block);
+                    check.lists.push(fragments);
+                }
+                author.lists[index].check_state = CheckState::Taken;
+            }
+        }
+        self.is_checking = !check.blocks.is_empty();
+        self.is_checking.then_some(check)
+    }
+
+    /// `results` may be those of an earlier epoch, whose blocks match no list.
+    pub fn handle_checked(&mut self, results: CheckedLists) {
+        self.is_checking = false;
+        for (block, is_valid) in results {
+            let Some(author) = self.authors.get_mut(block.author.to_usize()) else { continue };
+            match author.find_list(block.round).filter(|list| list.block == block) {
+                Some(list) if is_valid => list.check_state = CheckState::Valid,
+                Some(_) => author.is_offender = true,
+                None => {}
+            }
+        }
+    }
+
+    /// Returns the attestations for the own block at `round`.
+    pub fn take_attestations(&mut self, round: Round) -> Vec<Attestation> {
+        let rounds = round.saturating_sub(MAX_AGE_ROUNDS)..round;
+        let mut valid_lists = BTreeMap::<Round, Vec<&mut List>>::new();
+        for list in self.authors.iter_mut().flat_map(|author| &mut author.lists) {
+            if list.check_state == CheckState::Valid && rounds.contains(&list.block.round) {
+                list.check_state = CheckState::Attested;
+                valid_lists.entry(list.block.round).or_default().push(list);
+            }
+        }
+        let build_attestation = |(round, lists): (Round, Vec<&mut List>)| {
+            let mut authors = Bitmap::new(self.epoch.committee().size());
+            lists.iter().for_each(|list| _ = authors.insert(list.block.author.to_usize()));
+            Attestation { round, authors, blocks_digest: hash_lists(&lists) }
+        };
+        valid_lists.into_iter().map(build_attestation).collect()
+    }
+}
+
+fn hash_lists(lists: &[&mut List]) -> Digest {
+    Attestation::hash_blocks(lists.iter().map(|list| list.block.digest))
+}
