@@ -81,7 +81,7 @@ impl CpuScheduler {
                 Some(client) => (client, Some(connection.id)),
                 None => (connection.get_client(), None),
             };
-            let needs_turn = !connection.is_reading_client_hello();
+            let needs_turn = !connection.has_unqueued_polls();
             if needs_turn {
                 ready!(waiter.poll_turn(context, &client, ticket));
             }
@@ -91,7 +91,7 @@ impl CpuScheduler {
             let (duration, mut state) = (started_at.elapsed(), self.state.lock());
             match needs_turn {
                 true => state.used_time += duration,
-                false => connection.count_client_hello_poll(),
+                false => connection.count_unqueued_poll(),
             }
             // The poll that shows a credential is charged to that account, and not to the address.
             let owner = connection.get_client();
@@ -156,6 +156,7 @@ async fn a_handshake_does_not_wait_for_the_requests_of_its_address_or_of_new_one
     let mut tasks = tokio::task::JoinSet::new();
     for (bits, is_handshake) in (0..40).map(|bits| (bits / 2, false)).chain([(0, true)]) {
         let connection = table.add_connection(Ipv4Addr::from_bits(bits).into());
+        connection.end_client_hello(None);
         if !is_handshake {
             connection.end_handshake();
         }
@@ -172,7 +173,7 @@ async fn a_handshake_does_not_wait_for_the_requests_of_its_address_or_of_new_one
 }
 
 #[tokio::test]
-async fn only_the_first_polls_of_a_tls_connection_need_no_turn() {
+async fn only_the_first_polls_of_a_connection_need_no_turn() {
     use futures::FutureExt;
 
     let config = toml::from_str("tls = { certificate_file = '', key_file = '' }").unwrap();
@@ -180,9 +181,14 @@ async fn only_the_first_polls_of_a_tls_connection_need_no_turn() {
     let scheduler = CpuScheduler::new();
     scheduler.state.lock().is_contended = true;
     let count_polls = |connection: &Arc<Connection>| {
-        (0..9).filter_map(|_| scheduler.run_task(connection, async {}).now_or_never()).count()
+        (0..20).filter_map(|_| scheduler.run_task(connection, async {}).now_or_never()).count()
     };
     let [reading, finished] = [(); 2].map(|()| table.add_connection([127, 0, 0, 1].into()));
     finished.end_client_hello(None);
     assert_eq!([&reading, &finished].map(count_polls), [4, 0]);
+
+    let table = super::ResourceTable::new(Default::default(), Default::default());
+    let [reading, finished] = [(); 2].map(|()| table.add_connection([127, 0, 0, 1].into()));
+    finished.end_handshake();
+    assert_eq!([&reading, &finished].map(count_polls), [10, 0]);
 }

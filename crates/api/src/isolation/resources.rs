@@ -31,6 +31,8 @@ const RESIDENT_BYTES_PER_BYTE: usize = 3;
 const MAX_ACCOUNT_HANDSHAKES: usize = 8;
 /// Enough for a TLS `ClientHello` in three packets.
 const MAX_CLIENT_HELLO_POLLS: u8 = 4;
+/// Enough for an HTTP/2 preface and a first request with 16 credentials, without TLS.
+const MAX_FIRST_REQUEST_POLLS: u8 = 10;
 
 /// Something that a client holds for a while.
 #[derive(Clone, Copy, PartialEq)]
@@ -124,10 +126,12 @@ impl ResourceTable {
         let id = index.add_connection(client.clone(), closed.clone());
         self.enforce_all_limits(&mut index, &client);
         let handshakes = Some(index.get_client(ClientId::from_handshake_address(address))).into();
-        let hello_poll_count =
-            (MAX_CLIENT_HELLO_POLLS * u8::from(self.config.tls.is_some())).into();
+        let unqueued_poll_count = AtomicU8::new(match self.config.tls {
+            Some(_) => MAX_CLIENT_HELLO_POLLS,
+            None => MAX_FIRST_REQUEST_POLLS,
+        });
         let (table, client) = (self.clone(), client.into());
-        Arc::new(Connection { table, id, address, client, handshakes, hello_poll_count, closed })
+        Arc::new(Connection { table, id, address, client, handshakes, unqueued_poll_count, closed })
     }
 
     /// Returns whether `amount` more of `resource` exceeds the limit of `client` plus `headroom`.
@@ -191,9 +195,10 @@ pub struct Connection {
     client: Mutex<Arc<Client>>,
     /// Pays for the CPU time until the first request, so that no request delays a credential.
     handshakes: Mutex<Option<Arc<Client>>>,
-    /// The remaining polls that may read a TLS `ClientHello` without waiting for a turn. In the
-    /// queue of its address, the connection could be displaced before its credential is read.
-    hello_poll_count: AtomicU8,
+    /// The remaining polls that may read a TLS `ClientHello`, or the first request of a plain
+    /// connection, without waiting for a turn. In the queue of its address, the connection could be
+    /// displaced before its credential is read. The pacing of accepts bounds these polls.
+    unqueued_poll_count: AtomicU8,
     /// Cancelling it ends every task of the connection.
     pub closed: CancellationToken,
 }
@@ -209,16 +214,20 @@ impl Connection {
     }
 
     pub fn is_reading_client_hello(&self) -> bool {
-        self.hello_poll_count.load(Relaxed) > 0
+        self.table.config.tls.is_some() && self.has_unqueued_polls()
     }
 
-    pub(super) fn count_client_hello_poll(&self) {
-        _ = self.hello_poll_count.fetch_update(Relaxed, Relaxed, |count| count.checked_sub(1));
+    pub(super) fn has_unqueued_polls(&self) -> bool {
+        self.unqueued_poll_count.load(Relaxed) > 0
+    }
+
+    pub(super) fn count_unqueued_poll(&self) {
+        _ = self.unqueued_poll_count.fetch_update(Relaxed, Relaxed, |count| count.checked_sub(1));
     }
 
     /// With a handshake credential of `account`, the connection leaves its address's limits.
     pub(super) fn end_client_hello(&self, account: Option<Account>) {
-        self.hello_poll_count.store(0, Relaxed);
+        self.unqueued_poll_count.store(0, Relaxed);
         if let Some(account) = account.filter(|_| self.get_handshake_client().is_some()) {
             self.move_to_client(ClientId::AccountHandshakes(account));
             *self.handshakes.lock() = Some(self.get_client());
@@ -226,6 +235,7 @@ impl Connection {
     }
 
     pub fn end_handshake(&self) {
+        self.unqueued_poll_count.store(0, Relaxed);
         self.handshakes.lock().take();
         if matches!(self.get_client().id, ClientId::AccountHandshakes(_)) {
             self.move_to_client(ClientId::from_address(self.address));

@@ -240,6 +240,14 @@ impl UsageIndex {
             (ranking.pool_usages[pool] + amount * usize::from(pool == own_pool), pool == own_pool)
         })?;
         let &(share, (_, Reverse(id))) = ranking.shares[pool].last()?;
+        if matches!(resource, Resource::Connections | Resource::ExtraConnections)
+            && matches!(self.connections[&id].client.id, ClientId::Address(_))
+        {
+            // The newest quarter may be about to show credentials, however many an address has.
+            let last_old_id = self.connection_count - ranking.pool_usages[pool] as u64 / 4;
+            let mut oldest_ids = ranking.shares[pool].iter().rev().map(|&(_, (_, id))| id.0);
+            return oldest_ids.find(|&id| id <= last_old_id).or(Some(id));
+        }
         // A tie displaces the oldest, so that idle connections cannot keep out a new address.
         (pool != own_pool || share >= compute_share(client, resource, amount)).then_some(id)
     }

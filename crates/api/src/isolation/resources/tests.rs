@@ -210,3 +210,13 @@ fn a_flood_of_addresses_displaces_old_connections_before_up_to_eight_new_ones_of
         assert_eq!(open_connections.count(), connection_count.min(8), "{settings}");
     }
 }
+
+#[test]
+fn a_flood_of_addresses_displaces_none_of_the_newest_connections() {
+    let table = build_table("max_connections = 400");
+    let _earlier: Vec<_> = (1..=400).map(|bits| connect_address(&table, bits)).collect();
+    let connections: Vec<_> = (0..50).map(|_| connect_address(&table, 0)).collect();
+    let _later: Vec<_> = (401..450).map(|bits| connect_address(&table, bits)).collect();
+    assert!(connections.iter().all(|connection| !connection.closed.is_cancelled()));
+    assert_eq!(table.index.lock().get_total(Resource::Connections), 400);
+}
