@@ -9,8 +9,8 @@ use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderValue, header};
 use axum::response::{IntoResponse, Response};
 use borsh::{BorshDeserialize, BorshSerialize};
+use proofledger_types::DecodeError;
 use proofledger_types::api::BINARY_CONTENT_TYPE;
-use proofledger_types::decode;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -23,6 +23,16 @@ pub const JSON_CONTENT_TYPE: &str = "application/json";
 pub enum Format {
     Json,
     Binary,
+}
+
+pub fn decode_json<T: DeserializeOwned>(bytes: &[u8]) -> ApiResult<T> {
+    let decoded = Json::from_bytes(bytes).map(|Json(value)| value);
+    decoded.map_err(|error| ErrorCode::InvalidBody.with_message(error.body_text()))
+}
+
+pub fn decode_binary<T: BorshDeserialize>(reader: &mut impl std::io::Read) -> ApiResult<T> {
+    borsh::from_reader(reader)
+        .map_err(|error| ErrorCode::InvalidBody.with_message(DecodeError::from(error)))
 }
 
 impl Format {
@@ -47,16 +57,6 @@ impl Format {
                 text.unwrap_or_default()
             ))
         })
-    }
-
-    pub fn decode_body<T: BorshDeserialize + DeserializeOwned>(self, bytes: &[u8]) -> ApiResult<T> {
-        let decoded = match self {
-            Self::Json => {
-                Json::from_bytes(bytes).map(|Json(value)| value).map_err(|error| error.body_text())
-            }
-            Self::Binary => decode(bytes).map_err(|error| error.to_string()),
-        };
-        decoded.map_err(|message| ErrorCode::InvalidBody.with_message(message))
     }
 
     pub fn encode_response(self, value: &(impl BorshSerialize + Serialize)) -> Response {

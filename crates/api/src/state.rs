@@ -55,6 +55,10 @@ impl ApiState {
         tasks.spawn(track_history_head(context.history.clone(), history_changes, head_sender));
         tasks.spawn(context.feeds.subscriptions.clone().run_notifier());
         let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+        // A node with more server threads than cores gets the pools of a larger machine.
+        let server_thread_count = tokio::runtime::Handle::current().metrics().num_workers();
+        let large_thread_count = core_count.max(server_thread_count).min(8);
+        let long_thread_count = core_count.div_ceil(4).max(server_thread_count).min(4);
         Self {
             context,
             config,
@@ -63,8 +67,8 @@ impl ApiState {
             history_head,
             point_queries: WorkQueue::new("point queries", 2),
             list_queries: WorkQueue::new("list queries", 1),
-            large_submissions: WorkQueue::new("large submissions", core_count.min(8)),
-            long_verifications: WorkQueue::new("long verifications", core_count.div_ceil(4).min(4)),
+            large_submissions: WorkQueue::new("large submissions", large_thread_count),
+            long_verifications: WorkQueue::new("long verifications", long_thread_count),
             sequencer_throttle: SequencerThrottle::new(),
             _tasks: tasks,
         }

@@ -1,6 +1,6 @@
-//! One address without a credential sends HTTP/2 requests to a real node, and reads nothing.
+//! One address without a credential sends requests to a real node, whose resident memory is measured.
 
-use std::io::Write;
+use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::time::Duration;
 
@@ -61,8 +61,60 @@ fn build_requests(count: u32, build_request: impl Fn(u32) -> Vec<u8>) -> Vec<u8>
     (0..count).flat_map(build_request).collect()
 }
 
-/// Sends `frames` on each of `connection_count` connections. Provider 0 has 1,000 open challenges.
+/// Sends `frames` on each of `connection_count` connections.
 fn assert_memory_is_bounded(connection_count: usize, frames: &[u8]) {
+    assert_growth_is_bounded(|_, address| {
+        let open_connection = |_| {
+            let mut stream = TcpStream::connect(address).unwrap();
+            // The node may close the connection first.
+            _ = stream.write_all(&[PREFACE, frames].concat());
+            stream
+        };
+        (0..connection_count).map(open_connection).collect()
+    });
+}
+
+/// Posts the result of `build_body` 4 times on each of 64 connections, and waits for each answer.
+fn assert_submissions_are_bounded(content_type: &str, build_body: impl FnOnce(&Chain) -> Vec<u8>) {
+    assert_growth_is_bounded(|chain, address| {
+        let body = build_body(chain);
+        let header = format!(
+            "POST /v1/submissions HTTP/1.1\r\nHost: test\r\nConnection: close\r\n\
+             Content-Type: {content_type}\r\nContent-Length: {}\r\n\r\n",
+            body.len()
+        );
+        let request = [header.as_bytes(), &body].concat();
+        let post_request = |_: &u32| {
+            let (mut stream, mut response) = (TcpStream::connect(address).unwrap(), Vec::new());
+            // The node may refuse the request before it has read the body.
+            _ = stream.write_all(&request);
+            _ = stream.read_to_end(&mut response);
+            response.starts_with(b"HTTP/1.1 200")
+        };
+        let answered_count: usize = std::thread::scope(|scope| {
+            let threads = [(); 64].map(|()| scope.spawn(|| (0..4).filter(post_request).count()));
+            threads.into_iter().map(|thread| thread.join().unwrap()).sum()
+        });
+        assert!(answered_count > 0, "every request was refused");
+        Vec::new()
+    });
+}
+
+fn assert_binary_submissions_are_bounded(build: impl FnOnce(&Chain) -> Vec<Submission>) {
+    let content_type = "application/vnd.proofledger.v1+borsh";
+    assert_submissions_are_bounded(content_type, |chain| encode(&(build(chain), false)));
+}
+
+fn sign_proofs(chain: &Chain, evidence: Evidence, proof_count: usize) -> Submission {
+    let (provider, proofs) =
+        (ProviderId(0), vec![SlotProof { slot: SlotId(0), evidence }; proof_count]);
+    let key = SEED.derive_provider_seed(provider).to_signing_key();
+    SubmissionBody::Proofs { provider, period: 0, proofs }.sign(chain, &key)
+}
+
+/// `send_input` gets the node's address, and returns the connections that stay open. Provider 0 has
+/// 1,000 open challenges.
+fn assert_growth_is_bounded(send_input: impl FnOnce(&Chain, &str) -> Vec<TcpStream>) {
     let directory = tempfile::tempdir().unwrap();
     let parameters = Parameters { response_window_rounds: 3000, ..Parameters::default() };
     let binary = env!("CARGO_BIN_EXE_proofledger");
@@ -87,13 +139,7 @@ fn assert_memory_is_bounded(connection_count: usize, frames: &[u8]) {
     let read_status = || Process::new(pid as i32).unwrap().status().unwrap();
     let (initial_kib, url) =
         (read_status().vmrss.unwrap(), &devnet.chain().genesis().validators[0].api_url);
-    let open_connection = |_| {
-        let mut stream = TcpStream::connect(url.trim_start_matches("http://")).unwrap();
-        // The node may close the connection first.
-        _ = stream.write_all(&[PREFACE, frames].concat());
-        stream
-    };
-    let _connections: Vec<_> = (0..connection_count).map(open_connection).collect();
+    let _connections = send_input(devnet.chain(), url.trim_start_matches("http://"));
     // The node has handled all the input when its memory stops growing.
     let mut peak_kib = 0;
     while std::mem::replace(&mut peak_kib, read_status().vmhwm.unwrap()) + 1024 < peak_kib {
@@ -183,4 +229,46 @@ fn trailers_of_connect_requests() {
         build_frame(HEADERS, END_HEADERS | END_STREAM, index, &build_repeated_headers(index == 0))
     });
     assert_memory_is_bounded(25, &[requests, trailers].concat());
+}
+
+#[test]
+fn copies_of_a_challenge() {
+    assert_binary_submissions_are_bounded(|chain| {
+        let (customer, slot) = (CustomerId(0), SlotId(0));
+        let body = SubmissionBody::Challenge { customer, slot, nonce: 0, expiry_round: Round(200) };
+        vec![body.sign(chain, &SEED.derive_customer_seed(customer).to_signing_key()); 4096]
+    });
+}
+
+#[test]
+fn market_operations_with_invalid_signatures() {
+    assert_binary_submissions_are_bounded(|chain| {
+        let (slot, key) = (SlotId(1000), TestnetSeed(2).derive_market_seed().to_signing_key());
+        let operation = MarketOperation::ReleaseSlot { slot };
+        vec![SubmissionBody::Market { sequence: 0, operation }.sign(chain, &key); 4096]
+    });
+}
+
+#[test]
+fn submissions_of_empty_proofs() {
+    assert_binary_submissions_are_bounded(|chain| {
+        vec![sign_proofs(chain, Evidence::Merkle(Vec::new()), 1); 4096]
+    });
+}
+
+#[test]
+fn proofs_of_empty_openings() {
+    let evidence = Evidence::Merkle(vec![ChunkOpening(Vec::new()); 130_000]);
+    assert_binary_submissions_are_bounded(|chain| vec![sign_proofs(chain, evidence, 1)]);
+}
+
+#[test]
+fn padded_json_proofs_of_short_openings() {
+    let evidence = Evidence::Merkle(vec![ChunkOpening(vec![0]); 100_000]);
+    assert_submissions_are_bounded("application/json", |chain| {
+        let request = serde_json::json!({"submissions": [sign_proofs(chain, evidence, 1)]});
+        let mut body = request.to_string().into_bytes();
+        body.resize(1 << 20, b' ');
+        body
+    });
 }

@@ -1,13 +1,15 @@
 //! The state that all connections of one client share.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv6Addr};
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use proofledger_types::api::Account;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::usage::RESOURCE_COUNT;
 use crate::ApiConfig;
@@ -16,6 +18,11 @@ use crate::error::{ApiResult, ErrorCode};
 pub const POOL_COUNT: usize = 4;
 /// A client may send the requests of this much time at once.
 const BURST_DURATION: Duration = Duration::from_secs(2);
+/// Each thread keeps the working memory of its last jobs, so more threads would take one account
+/// above its memory limit (journal/share-limits.md).
+const MAX_THREADS_PER_ACCOUNT: usize = 2;
+/// A job takes the fraction of a client's permits that one thread is of its limit.
+const THREAD_PERMIT_COUNT: usize = 120;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, derive_more::Display)]
 pub enum ClientId {
@@ -67,12 +74,30 @@ pub struct Client {
     pub(super) virtual_times: Mutex<Vec<(&'static str, [u128; 2])>>,
     /// When the client has its whole burst again (the generic cell rate algorithm).
     pub(super) replenished_at: Mutex<Instant>,
+    /// By the name of the work queue.
+    thread_permits: Mutex<BTreeMap<&'static str, Arc<Semaphore>>>,
 }
 
 impl Client {
     pub(super) fn new(id: ClientId) -> Self {
-        let (accounts, weight, usage, virtual_times) = Default::default();
-        Self { id, accounts, weight, usage, virtual_times, replenished_at: Instant::now().into() }
+        let (accounts, weight, usage, virtual_times, thread_permits) = Default::default();
+        let replenished_at = Instant::now().into();
+        Self { id, accounts, weight, usage, virtual_times, replenished_at, thread_permits }
+    }
+
+    /// Waits until the client occupies fewer than [`MAX_THREADS_PER_ACCOUNT`] threads per account
+    /// in the work queue `queue_name`.
+    pub(super) async fn acquire_thread_permit(
+        &self,
+        queue_name: &'static str,
+    ) -> OwnedSemaphorePermit {
+        let thread_limit = MAX_THREADS_PER_ACCOUNT * self.count_accounts();
+        let permit_count = THREAD_PERMIT_COUNT.div_ceil(thread_limit) as u32;
+        let create_permits = || Semaphore::new(THREAD_PERMIT_COUNT).into();
+        let permits =
+            self.thread_permits.lock().entry(queue_name).or_insert_with(create_permits).clone();
+        let permit = permits.acquire_many_owned(permit_count).await;
+        permit.expect("the semaphore is never closed")
     }
 
     /// Returns the factor of its limits, which is at least 1.

@@ -42,7 +42,7 @@ struct WaitingClient<T> {
 
 /// Every waiter holds a reservation, so the resource limits bound the queue.
 pub struct FairQueue<T> {
-    name: &'static str,
+    pub(super) name: &'static str,
     pools: [Pool; POOL_COUNT],
     clock: u128,
     waiters: HashMap<ClientId, WaitingClient<T>>,

@@ -42,6 +42,21 @@ impl WorkQueue {
             .map_err(|_| ErrorCode::NotReady.with_message("the request's job has failed"))?
     }
 
+    /// Like [`Self::run_job`], on one of the verification threads that the client may occupy.
+    pub async fn run_verification<T: Send + 'static>(
+        &self,
+        job: impl FnOnce() -> ApiResult<T> + Send + 'static,
+    ) -> ApiResult<T> {
+        let client = CURRENT_CONNECTION.get().get_client();
+        let queue_name = self.0.lock().queue.name;
+        let permit = client.acquire_thread_permit(queue_name).await;
+        self.run_job(move || {
+            let _permit = permit;
+            job()
+        })
+        .await
+    }
+
     /// Like [`Self::run_job`], for a result that can be large. The result may wait for its task's
     /// turn, so the job reserves the bytes that `count_bytes` returns.
     pub async fn run_large_job<T: Send + 'static>(

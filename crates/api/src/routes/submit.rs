@@ -1,6 +1,7 @@
 //! Takes submissions and waits for their results.
 
-use std::sync::Arc;
+mod decoding;
+
 use std::time::Duration;
 
 use axum::body::to_bytes;
@@ -8,21 +9,21 @@ use axum::extract::{Query, Request, State};
 use axum::http::HeaderMap;
 use axum::response::Response;
 use proofledger_types::api::{
-    CertifiedResponse, LoadTable, MAX_SUBMIT_BYTES, MAX_SUBMIT_ITEMS, SubmitOptions, SubmitRequest,
+    CertifiedResponse, LoadTable, MAX_SUBMIT_BYTES, SubmitOptions, SubmitRequest,
 };
-use proofledger_types::{ChunkOpening, Evidence};
 use proofledger_validator::{Batch, BatchOutcome, PendingRequest};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout_at};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use self::decoding::decode_request;
 use crate::ApiContext;
 use crate::config::to_duration;
 use crate::connection::ReceivedAt;
-use crate::error::{ApiResult, ErrorCode, check_size};
+use crate::error::{ApiResult, ErrorCode};
 use crate::format::Format;
-use crate::isolation::{CURRENT_CONNECTION, Connection, Reservation, Resource};
+use crate::isolation::CURRENT_CONNECTION;
 use crate::state::{ApiState, SharedState};
 
 pub const SUBMIT_PATH: &str = "/v1/submissions";
@@ -35,14 +36,6 @@ const MAX_SHORT_JOB_SIGNATURES: usize = 512;
 /// A response waits this long for the commit that seeds its challenge, which is faster than a retry.
 const EARLY_RESPONSE_TIMEOUT: Duration = Duration::from_millis(250);
 const EARLY_RESPONSE_POLL_INTERVAL: Duration = Duration::from_millis(8);
-/// The memory of a decoded item with its check, and of its result in a JSON response.
-const BYTES_PER_ITEM: usize = 320;
-/// The memory of a decoded submission with its check, its batch and the channel for its outcome.
-const BYTES_PER_SUBMISSION: usize = 1024;
-/// The memory of a decoded `merkle` opening beside its bytes, in a list with spare capacity.
-const BYTES_PER_OPENING: usize = 2 * size_of::<ChunkOpening>() + 8;
-/// Each value takes 4 bytes or more on average in the binary encoding.
-const MAX_JSON_VALUES: usize = MAX_SUBMIT_BYTES / 4;
 
 /// How far the first job has taken a request.
 enum Stage {
@@ -90,14 +83,15 @@ pub async fn post_submissions(State(state): State<SharedState>, request: Request
         };
         Ok((stage, reservation))
     };
-    let (stage, _reservation) =
-        if is_small { job()? } else { state.large_submissions.run_job(job).await? };
-    let (mut pending, batches) = match stage {
-        Stage::Admitted(admitted) => admitted,
+    let (stage, reservation) =
+        if is_small { job()? } else { state.large_submissions.run_verification(job).await? };
+    let ((mut pending, batches), _reservation) = match stage {
+        Stage::Admitted(admitted) => (admitted, reservation),
         Stage::Decoded(request) => {
             let job_state = state.clone();
-            let job = move || Ok(admit_request(&job_state.context, request));
-            state.long_verifications.run_job(job).await?
+            // The job owns the reservation, because it continues if the request is cancelled.
+            let job = move || Ok((admit_request(&job_state.context, request), reservation));
+            state.long_verifications.run_verification(job).await?
         }
     };
     let mut receivers = submit_batches(&state, batches, options, received_at.elapsed()).await?;
@@ -133,44 +127,10 @@ pub fn get_max_body_bytes(headers: &HeaderMap) -> ApiResult<usize> {
     })
 }
 
-/// Returns the request, and the reservation for its decoded form and its results.
-fn decode_request(
-    connection: &Arc<Connection>,
-    format: Format,
-    bytes: &[u8],
-) -> ApiResult<(SubmitRequest, Reservation)> {
-    if format == Format::Json {
-        // Empty values would otherwise decode into many times the memory of the body.
-        let comma_count = bytes.iter().filter(|&&byte| byte == b',').count();
-        check_size(comma_count, MAX_JSON_VALUES, "JSON values")?;
-    }
-    let request: SubmitRequest = format.decode_body(bytes)?;
-    let item_count: usize =
-        request.submissions.iter().map(|submission| submission.body.count_items()).sum();
-    check_size(item_count, MAX_SUBMIT_ITEMS, "items")?;
-    if format == Format::Json {
-        let binary_length = borsh::object_length(&request).unwrap_or(usize::MAX);
-        check_size(binary_length, MAX_SUBMIT_BYTES, "bytes in the binary encoding")?;
-    }
-    let byte_count = request.submissions.len() * BYTES_PER_SUBMISSION
-        + item_count * BYTES_PER_ITEM
-        + count_openings(&request) * BYTES_PER_OPENING;
-    Ok((request, connection.reserve_resource(Resource::SubmissionBytes, byte_count)?))
-}
-
 fn admit_request(context: &ApiContext, request: SubmitRequest) -> (PendingRequest, Vec<Batch>) {
     let phase = context.get_serving_phase();
     let is_shedding = context.sequencing.is_shedding_challenges();
     context.admission.admit_request(request, phase, is_shedding)
-}
-
-fn count_openings(request: &SubmitRequest) -> usize {
-    let evidence = request.submissions.iter().flat_map(|signed| signed.body.iter_evidence());
-    let counts = evidence.map(|evidence| match evidence {
-        Evidence::Merkle(openings) => openings.len(),
-        Evidence::Token(_) | Evidence::Compact(_) => 0,
-    });
-    counts.sum()
 }
 
 async fn submit_batches(
