@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use self::decoding::decode_request;
+use self::decoding::{count_items, decode_request};
 use crate::ApiContext;
 use crate::config::to_duration;
 use crate::connection::ReceivedAt;
@@ -130,7 +130,14 @@ pub fn get_max_body_bytes(headers: &HeaderMap) -> ApiResult<usize> {
 fn admit_request(context: &ApiContext, request: SubmitRequest) -> (PendingRequest, Vec<Batch>) {
     let phase = context.get_serving_phase();
     let is_shedding = context.sequencing.is_shedding_challenges();
-    context.admission.admit_request(request, phase, is_shedding)
+    let byte_count = borsh::object_length(&request).unwrap_or(usize::MAX);
+    let (item_count, started_at) = (count_items(&request), Instant::now());
+    let (pending, mut batches) = context.admission.admit_request(request, phase, is_shedding);
+    let duration = started_at.elapsed();
+    for batch in &mut batches {
+        batch.record_verification_time(duration, item_count, byte_count);
+    }
+    (pending, batches)
 }
 
 async fn submit_batches(
