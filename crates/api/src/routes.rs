@@ -5,6 +5,7 @@ mod history;
 mod market;
 mod node;
 mod offers;
+mod outcomes;
 mod streams;
 mod submit;
 

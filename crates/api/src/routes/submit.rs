@@ -13,13 +13,13 @@ use proofledger_types::api::{
 };
 use proofledger_validator::{Batch, BatchOutcome, PendingRequest};
 use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use self::decoding::{count_items, decode_request};
+use super::outcomes::wait_for_outcomes;
 use crate::ApiContext;
-use crate::config::to_duration;
 use crate::connection::ReceivedAt;
 use crate::error::{ApiResult, ErrorCode};
 use crate::format::Format;
@@ -100,12 +100,7 @@ pub async fn post_submissions(State(state): State<SharedState>, request: Request
         let batches = state.context.admission.admit_early_responses(&mut pending);
         receivers.extend(submit_batches(&state, batches, options, Duration::ZERO).await?);
     }
-    let deadline = start + to_duration(state.config.submit_timeout_ms);
-    let mut outcomes = Vec::with_capacity(receivers.len());
-    for receiver in receivers {
-        let outcome = timeout_at(deadline, receiver).await.ok().and_then(Result::ok);
-        outcomes.push(outcome.unwrap_or(BatchOutcome::Uncertified));
-    }
+    let outcomes = wait_for_outcomes(&state, receivers, options, start).await;
     let certified_receipts = options.certified.then(|| pending.build_certified_receipts(&outcomes));
     let response = state.context.admission.finish_request(pending, &outcomes);
     state.metrics.record_submission(&response, start.elapsed());

@@ -78,6 +78,19 @@ async fn only_a_client_that_asks_gets_certified_receipts_and_the_queue_delay() {
 }
 
 #[tokio::test]
+async fn a_saturated_validator_restarts_the_timeout_of_a_certified_request_six_times() {
+    let node = TestNode::start("submit_timeout_ms = 50").await;
+    node.set_queue_delay(QueueDelay::SATURATED);
+    let body = serde_json::to_vec(&build_submit_request(vec![node.sign_proofs([0])])).unwrap();
+    let head = build_request("POST", "/v1/submissions?certified=true").header("content-type", JSON);
+    let (connection, start) = (node.connect().await, tokio::time::Instant::now());
+    let answer: CertifiedResponse = connection.send_request(head, body).await.read_json().await;
+    assert_eq!(answer.response.results, [build_rejection(Rejection::Undecided)]);
+    // Only a lower bound, which a slow machine cannot break.
+    assert!(start.elapsed().as_millis() >= 7 * 50);
+}
+
+#[tokio::test]
 async fn the_load_table_and_the_metrics_show_the_queue_delay() {
     let node = TestNode::start("").await;
     node.set_queue_delay(QueueDelay(35));

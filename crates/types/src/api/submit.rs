@@ -169,6 +169,20 @@ pub struct SubmitOptions {
     pub is_delayed: bool,
 }
 
+impl SubmitOptions {
+    /// At the default `submit_timeout_ms`, a request ends after 56 s, before a session's 60 s.
+    const MAX_TIMEOUT_RESTARTS: u32 = 6;
+
+    /// Returns whether `submit_timeout_ms` restarts again after `restart_count` restarts, at a
+    /// validator with `queue_delay`. The evidence stays queued in any case, so an answer without a
+    /// result would only make the session send a copy.
+    pub fn restarts_timeout(self, restart_count: u32, queue_delay: QueueDelay) -> bool {
+        self.certified
+            && restart_count < Self::MAX_TIMEOUT_RESTARTS
+            && queue_delay >= QueueDelay::SATURATED
+    }
+}
+
 /// The answer to a request with [`SubmitOptions::certified`].
 #[apply(wire_type)]
 pub struct CertifiedResponse {

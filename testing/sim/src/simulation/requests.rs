@@ -48,6 +48,7 @@ struct OpenRequest {
     unanswered: Option<(PendingRequest, Call)>,
     outcomes: Vec<Option<BatchOutcome>>,
     admitted: Admitted,
+    timeout_restart_count: u32,
 }
 
 /// The requests of one process.
@@ -107,12 +108,26 @@ impl Simulation<'_> {
         while let Some((_, request_id)) = (process.requests.timeouts)
             .pop_front_if(|(time, id)| *time <= self.now || !process.requests.open.contains_key(id))
         {
-            self.answer_request(process, request_id)?;
+            self.handle_submit_timeout(process, request_id)?;
         }
         while let Some((arrival, call)) = process.requests.verifications.pop_completed(self.now) {
             self.admit_request(process, call, self.now - arrival)?;
         }
         Ok(())
+    }
+
+    fn handle_submit_timeout(&mut self, process: &mut Process, request_id: RequestId) -> Checked {
+        let Requests { open, timeouts, .. } = &mut process.requests;
+        if let Some(OpenRequest { unanswered: Some((_, call)), timeout_restart_count, .. }) =
+            open.get_mut(&request_id)
+            && let queue_delay = process.sequencer.get_status().queue_delay
+            && call.options.restarts_timeout(*timeout_restart_count, queue_delay)
+        {
+            *timeout_restart_count += 1;
+            timeouts.push_back((self.now + SUBMIT_TIMEOUT, request_id));
+            return Ok(());
+        }
+        self.answer_request(process, request_id)
     }
 
     fn admit_request(&mut self, process: &mut Process, call: Call, wait: Duration) -> Checked {
@@ -136,7 +151,8 @@ impl Simulation<'_> {
         let request_id = (self.checker.blocks.get_round(), requests.request_count);
         let (is_delayed, outcomes) = (call.options.is_delayed, vec![None; batches.len()]);
         let unanswered = Some((pending, call));
-        requests.open.insert(request_id, OpenRequest { unanswered, outcomes, admitted });
+        let open = OpenRequest { unanswered, outcomes, admitted, timeout_restart_count: 0 };
+        requests.open.insert(request_id, open);
         requests.timeouts.push_back((self.now + SUBMIT_TIMEOUT, request_id));
         for (batch_index, mut batch) in batches.into_iter().enumerate() {
             batch.record_arrival(is_delayed, wait);
