@@ -13,7 +13,7 @@ use std::collections::HashMap;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use axum::BoxError;
@@ -33,10 +33,7 @@ use self::socket::NEGLIGIBLE_KERNEL_BYTES;
 pub use self::socket::Socket;
 use crate::isolation::{Authenticator, Connection};
 
-/// The HTTP/2 library decodes all available input before it hands over one request. This limit
-/// bounds the memory and the CPU time that it takes before either is charged.
-const READ_BYTES_PER_POLL: u64 = 16 << 10;
-/// Lower, so that a handshake includes few requests after its first one.
+/// Low, so that a handshake includes few requests after its first one.
 const HANDSHAKE_READ_BYTES_PER_POLL: u64 = 512;
 const CLIENT_HELLO_BYTES_PER_POLL: u64 = 2 << 10;
 /// A handshake ends with the first request, or after this much traffic in both directions.
@@ -132,10 +129,16 @@ impl ConnectionContext {
         let mut handshake_bytes = 0;
         let poll_connection = |context: &mut Context| {
             let is_handshake = self.resources.get_handshake_client().is_some();
-            socket.start_poll(match is_handshake {
-                true if self.resources.is_reading_client_hello() => CLIENT_HELLO_BYTES_PER_POLL,
-                true => HANDSHAKE_READ_BYTES_PER_POLL,
-                false => READ_BYTES_PER_POLL,
+            let client = self.resources.get_client();
+            // A handshake never waits for its address, because it may be about to show a credential.
+            let permit = match is_handshake {
+                true => None,
+                false => Some(ready!(self.resources.poll_input_permit(&client, context.waker()))),
+            };
+            socket.start_poll(match &permit {
+                Some(permit) => permit.max_input_bytes,
+                None if self.resources.is_reading_client_hello() => CLIENT_HELLO_BYTES_PER_POLL,
+                None => HANDSHAKE_READ_BYTES_PER_POLL,
             });
             self.authenticator.lock().start_poll();
             if let Poll::Ready(result) = protocol.as_mut().poll(context) {

@@ -8,6 +8,7 @@ mod authentication;
 mod client;
 mod cpu_scheduler;
 mod fair_queue;
+mod input_gate;
 mod resources;
 mod sequencer_throttle;
 mod usage;

@@ -169,6 +169,14 @@ fn compressed_trailers_of_answered_requests() {
 }
 
 #[test]
+fn shortest_requests_on_many_connections() {
+    // `GET /` takes 12 bytes, so one read opens the most streams.
+    let build_request =
+        |index| build_frame(HEADERS, END_HEADERS | END_STREAM, index, b"\x82\x86\x84");
+    assert_memory_is_bounded(100, &build_requests(8000, build_request));
+}
+
+#[test]
 fn bodies_of_waiting_requests() {
     let frames = build_requests(40, |index| {
         let body =

@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use proofledger_types::api::Account;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use super::input_gate::InputGate;
 use super::usage::RESOURCE_COUNT;
 use crate::ApiConfig;
 use crate::error::{ApiResult, ErrorCode};
@@ -76,13 +77,24 @@ pub struct Client {
     pub(super) replenished_at: Mutex<Instant>,
     /// By the name of the work queue.
     thread_permits: Mutex<BTreeMap<&'static str, Arc<Semaphore>>>,
+    pub(super) input_gate: InputGate,
 }
 
 impl Client {
     pub(super) fn new(id: ClientId) -> Self {
-        let (accounts, weight, usage, virtual_times, thread_permits) = Default::default();
+        let (accounts, weight, usage, virtual_times, thread_permits, input_gate) =
+            Default::default();
         let replenished_at = Instant::now().into();
-        Self { id, accounts, weight, usage, virtual_times, replenished_at, thread_permits }
+        Self {
+            id,
+            accounts,
+            weight,
+            usage,
+            virtual_times,
+            replenished_at,
+            thread_permits,
+            input_gate,
+        }
     }
 
     /// Waits until the client occupies fewer than [`MAX_THREADS_PER_ACCOUNT`] threads per account

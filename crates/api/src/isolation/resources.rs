@@ -8,6 +8,7 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU8;
 use std::sync::atomic::Ordering::Relaxed;
+use std::task::{Poll, Waker};
 
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
@@ -15,6 +16,7 @@ use proofledger_types::api::{Account, MAX_SUBMIT_BYTES};
 use tokio_util::sync::CancellationToken;
 
 use super::client::{Client, ClientId};
+use super::input_gate::InputPermit;
 use super::usage::{ConnectionId, UsageIndex};
 use crate::ApiConfig;
 use crate::error::{ApiError, ApiResult, ErrorCode};
@@ -56,7 +58,8 @@ impl Resource {
         Self::QueryBytes,
         Self::TransportBytes,
     ];
-    const MEMORY: [Self; 3] = [Self::SubmissionBytes, Self::QueryBytes, Self::TransportBytes];
+    pub(super) const MEMORY: [Self; 3] =
+        [Self::SubmissionBytes, Self::QueryBytes, Self::TransportBytes];
 
     /// Returns what `amount` counts against the limits.
     fn compute_cost(self, amount: usize) -> usize {
@@ -288,6 +291,19 @@ impl Connection {
         reservation.set_amount(amount).map(|()| reservation)
     }
 
+    /// Lets the connection read, unless `client`, which must be its own, is above its memory limit
+    /// because of displaced connections that are not freed yet.
+    pub fn poll_input_permit<'a>(
+        &self,
+        client: &'a Client,
+        waker: &Waker,
+    ) -> Poll<InputPermit<'a>> {
+        let exceeds_limit = |unfreed_bytes| {
+            self.table.exceeds_client_limit(client, Resource::TransportBytes, unfreed_bytes, 0)
+        };
+        client.input_gate.poll_permit((self.id, waker), client.count_accounts(), exceeds_limit)
+    }
+
     /// Replaces the connection's charge of [`Resource::TransportBytes`]. That may close it.
     pub fn set_transport_bytes(&self, byte_count: usize) {
         let cost = Resource::TransportBytes.compute_cost(byte_count);
@@ -300,7 +316,9 @@ impl Connection {
         let table = &self.table;
         let (setting, total_limit, client_limit) = resource.get_limits(&table.config);
         let (mut index, client) = (table.index.lock(), self.get_client());
-        if table.exceeds_client_limit(&client, resource, amount, 0) {
+        let is_memory = Resource::MEMORY.contains(&resource);
+        let unfreed_bytes = if is_memory { client.input_gate.get_unfreed_bytes() } else { 0 };
+        if table.exceeds_client_limit(&client, resource, amount + unfreed_bytes, 0) {
             return Err(ErrorCode::ClientLimit.with_message(format_args!(
                 "client {} exceeds {setting}_per_client = {client_limit}",
                 client.id
@@ -323,7 +341,7 @@ impl Connection {
 
 impl Drop for Connection {
     fn drop(&mut self) {
-        self.table.index.lock().close_connection(self.id);
+        self.table.index.lock().remove_connection(self.id);
     }
 }
 

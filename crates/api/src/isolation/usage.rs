@@ -55,6 +55,8 @@ pub struct UsageIndex {
     /// The one client that has each account's share, and that account's weight.
     holders: HashMap<Account, (ClientId, u32)>,
     connections: HashMap<ConnectionId, ConnectionEntry>,
+    /// The client and the former memory charges of each displaced connection, until it is dropped.
+    unfreed: HashMap<ConnectionId, (Arc<Client>, usize)>,
     connection_count: ConnectionId,
     rankings: [Ranking; RESOURCE_COUNT],
     /// The connections whose usage has changed since it was ranked.
@@ -123,8 +125,22 @@ impl UsageIndex {
 
     /// Releases all that the connection holds. Later updates of it do nothing.
     pub fn close_connection(&mut self, id: ConnectionId) {
+        let Some(ConnectionEntry { client, usage, .. }) = self.connections.get(&id) else { return };
+        let byte_count = Resource::MEMORY.iter().map(|&kind| usage[kind as usize]).sum();
+        if byte_count > 0 {
+            client.input_gate.add_unfreed_bytes(byte_count);
+            self.unfreed.insert(id, (client.clone(), byte_count));
+        }
         self.release_resources(id);
         self.connections.remove(&id).inspect(|entry| entry.closed.cancel());
+    }
+
+    /// Forgets a connection whose tasks have all ended.
+    pub fn remove_connection(&mut self, id: ConnectionId) {
+        self.close_connection(id);
+        if let Some((client, byte_count)) = self.unfreed.remove(&id) {
+            client.input_gate.record_freed_bytes(byte_count);
+        }
     }
 
     pub fn move_connection(&mut self, id: ConnectionId, client: &Arc<Client>) {

@@ -220,3 +220,39 @@ fn a_flood_of_addresses_displaces_none_of_the_newest_connections() {
     assert!(connections.iter().all(|connection| !connection.closed.is_cancelled()));
     assert_eq!(table.index.lock().get_total(Resource::Connections), 400);
 }
+
+#[test]
+fn a_client_reads_and_reserves_nothing_until_its_displaced_connection_is_freed() {
+    let table = build_table("");
+    let [displaced, sibling, other] = [0, 0, 1].map(|bits| connect_address(&table, bits));
+    let is_served = |connection: &Arc<Connection>| {
+        let client = connection.get_client();
+        let can_read = connection.poll_input_permit(&client, Waker::noop()).is_ready();
+        [can_read, connection.reserve_resource(Resource::QueryBytes, 1).is_ok()]
+    };
+    displaced.set_transport_bytes(40 << 20);
+    assert!(displaced.closed.is_cancelled());
+    assert_eq!([&sibling, &other].map(is_served), [[false; 2], [true; 2]]);
+
+    let client = sibling.get_client();
+    let poll_permit = |context: &mut std::task::Context| {
+        sibling.poll_input_permit(&client, context.waker()).map(drop)
+    };
+    let waiter = std::future::poll_fn(poll_permit);
+    futures::executor::block_on(futures::future::join(waiter, async { drop(displaced) }));
+    assert_eq!(is_served(&sibling), [true; 2]);
+}
+
+#[test]
+fn only_one_concurrent_poll_of_a_client_reads_a_whole_buffer() {
+    let connection = connect_address(&build_table(""), 0);
+    let client = connection.get_client();
+    for _ in 0..2 {
+        let permits = [(); 3].map(|()| connection.poll_input_permit(&client, Waker::noop()));
+        let limits = permits.each_ref().map(|permit| match permit {
+            Poll::Ready(permit) => permit.max_input_bytes,
+            Poll::Pending => 0,
+        });
+        assert_eq!(limits, [16 << 10, 1 << 10, 1 << 10]);
+    }
+}

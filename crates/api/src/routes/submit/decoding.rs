@@ -12,8 +12,9 @@ use crate::isolation::{Connection, Reservation, Resource};
 
 /// The memory of a decoded item with its check, and of its result in a JSON response.
 const BYTES_PER_ITEM: usize = 320;
-/// The memory of a decoded submission with its check, its batch and the channel for its outcome.
-const BYTES_PER_SUBMISSION: usize = 1024;
+/// The memory of a decoded submission with its check, its batch and the channel for its outcome,
+/// without the batch's encoding of 89 bytes or more.
+const BYTES_PER_SUBMISSION: usize = 928;
 /// The most memory of one decoded value beside its bytes. The worst case is a `merkle` opening in a
 /// list that has doubled its capacity, whose earlier buffers the allocator has not yet reused.
 const BYTES_PER_VALUE: usize = 4 * size_of::<ChunkOpening>() + 8;
@@ -81,8 +82,10 @@ pub fn decode_request(
     };
     let item_count = count_items(&request);
     check_size(item_count, MAX_SUBMIT_ITEMS, "items")?;
+    // The body's reservation covers the decoded bytes. The batches are another copy of them.
     reservation.set_amount(
-        request.submissions.len() * BYTES_PER_SUBMISSION
+        bytes.len().min(MAX_SUBMIT_BYTES)
+            + request.submissions.len() * BYTES_PER_SUBMISSION
             + item_count * BYTES_PER_ITEM
             + count_openings(&request) * BYTES_PER_VALUE,
     )?;
