@@ -7,9 +7,13 @@ use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use clap::{Args, Parser};
-use proofledger_sim::{Counters, Property, Schedule, generate_schedule, run_schedule};
+use proofledger_sim::{
+    CheckedLimit, Counters, Property, Schedule, generate_schedule, run_schedule,
+};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(30);
+/// The seeds that are printed for each limit.
+const CLOSEST_SEED_COUNT: usize = 8;
 
 #[derive(Parser)]
 #[command(about)]
@@ -76,6 +80,7 @@ fn run_seeds(arguments: &RunArguments) -> bool {
     let start_time = Instant::now();
     let mut next_progress_at = start_time + PROGRESS_INTERVAL;
     let mut start_times = BTreeMap::new();
+    let mut limit_usages: BTreeMap<_, Vec<_>> = BTreeMap::new();
     let (sender, results) = mpsc::channel();
     while failure_count < arguments.max_failures {
         while start_times.len() < thread_count.map_or(1, NonZeroUsize::get)
@@ -91,7 +96,10 @@ fn run_seeds(arguments: &RunArguments) -> bool {
         let Some((&oldest_seed, oldest_start)) = start_times.first_key_value() else { break };
         match results.recv_timeout(timeout.saturating_sub(oldest_start.elapsed())) {
             Ok((seed, _)) if start_times.remove(&seed).is_none() => continue,
-            Ok((_, Ok(report))) => {
+            Ok((seed, Ok(report))) => {
+                for (limit, percent) in report.limit_usage.0 {
+                    limit_usages.entry(limit).or_default().push((percent, seed));
+                }
                 for (counter, count) in report.counters.0 {
                     counters.add(counter, count);
                 }
@@ -117,6 +125,7 @@ fn run_seeds(arguments: &RunArguments) -> bool {
     }
     print_counters(&counters);
     println!("{max_heap_bytes:>12} bytes in the largest validator heap");
+    limit_usages.into_iter().for_each(|(limit, usages)| print_limit_usage(limit, usages));
     println!("{failure_count} of {run_count} schedules failed in {:.1?}", start_time.elapsed());
     failure_count == 0
 }
@@ -139,4 +148,13 @@ fn print_counters(counters: &Counters) {
     for (counter, count) in &counters.0 {
         println!("{count:>12} {counter:?}");
     }
+}
+
+/// `usages` has the percentage of `limit` that each passing run used, and its seed.
+fn print_limit_usage(limit: CheckedLimit, mut usages: Vec<(u64, u64)>) {
+    usages.sort_unstable();
+    let [median, p90, p99] = [50, 90, 99].map(|rank| usages[usages.len() * rank / 100].0);
+    let closest = usages.iter().rev().take(CLOSEST_SEED_COUNT);
+    let closest = Vec::from_iter(closest.map(|(percent, seed)| format!("{seed} ({percent}%)")));
+    println!("{limit:?}: p50 {median}%, p90 {p90}%, p99 {p99}%; highest: {}", closest.join(", "));
 }

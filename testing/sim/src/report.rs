@@ -36,6 +36,8 @@ pub enum Counter {
     SdkProofs,
     CensoredRequests,
     CensoredSdkRequests,
+    /// Certified receipts of `Attack::NonCoveringReceipts`.
+    NonCoveringReceipts,
     Slashes,
     VoidPeriods,
     PostponedRounds,
@@ -74,11 +76,32 @@ impl Counters {
     }
 }
 
+/// A limit that a check enforces, and that a run can approach without failing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum CheckedLimit {
+    CommitTimeout,
+    PeriodTimeout,
+    CatchUpTimeout,
+    CertificateLag,
+}
+
+/// The highest use of each limit, in percent.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct LimitUsage(pub BTreeMap<CheckedLimit, u64>);
+
+impl LimitUsage {
+    pub fn record_ratio(&mut self, limit: CheckedLimit, ratio: f64) {
+        let percent = self.0.entry(limit).or_default();
+        *percent = (*percent).max((100.0 * ratio).round() as u64);
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Report {
     /// A hash of the time and the bytes of every sent message.
     pub trace_hash: u64,
     pub counters: Counters,
+    pub limit_usage: LimitUsage,
     /// The agreed history, from checkpoint 1.
     pub records: Vec<Arc<CheckpointRecord>>,
     /// For each of `records`, when it was first computed and the proofs that had counted since genesis.

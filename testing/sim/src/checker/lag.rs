@@ -8,7 +8,7 @@ use proofledger_types::{
 };
 
 use crate::violation::Checked;
-use crate::{Counter, Report};
+use crate::{CheckedLimit, Counter, Report};
 
 const MAX_LAG_ROUNDS: u64 = 10;
 /// The longest delay of a close after the restart of a validator that the quorum needs.
@@ -122,6 +122,9 @@ impl LagChecker {
                 _ => (Counter::LagExemptions, end_round),
             };
             report.counters.add(counter, 1);
+            let lag_ratio =
+                end_round.0.saturating_sub(start_round.0) as f64 / MAX_LAG_ROUNDS as f64;
+            report.limit_usage.record_ratio(CheckedLimit::CertificateLag, lag_ratio);
             ensure!(
                 CertificateLag,
                 end_round <= start_round + MAX_LAG_ROUNDS,

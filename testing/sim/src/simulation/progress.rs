@@ -16,7 +16,7 @@ use crate::coalition::REVEALED_PAYLOAD_BYTES;
 use crate::network::HostId;
 use crate::time::compute_service_time;
 use crate::violation::Checked;
-use crate::{Attack, Fault, FaultKind, Move};
+use crate::{Attack, CheckedLimit, Fault, FaultKind, Move};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(200);
 /// The time allowed for the next commit, in addition to `STALL_TIMEOUT_ROUNDS`. It covers the
@@ -82,7 +82,11 @@ impl Simulation<'_> {
         }
         ensure!(
             Liveness,
-            self.now < self.progress.last_advance.1 + timeout,
+            self.is_within_timeout(
+                CheckedLimit::CommitTimeout,
+                self.progress.last_advance.1,
+                timeout
+            ),
             "no commit followed leader round {leader_round} for {timeout:?}; the round is {round}"
         );
         self.check_upgrade_progress(has_temporary_fault)?;
@@ -118,10 +122,22 @@ impl Simulation<'_> {
         let timeout = self.compute_catch_up_timeout();
         ensure!(
             Liveness,
-            self.now < target_time + timeout,
+            self.is_within_timeout(CheckedLimit::CatchUpTimeout, target_time, timeout),
             "{lagging:?} did not catch up with round {target_round} in {timeout:?}"
         );
         Ok(())
+    }
+
+    /// Also records which part of `timeout` has passed since `start`.
+    fn is_within_timeout(
+        &mut self,
+        limit: CheckedLimit,
+        start: Duration,
+        timeout: Duration,
+    ) -> bool {
+        let elapsed = self.now - start;
+        self.checker.report.limit_usage.record_ratio(limit, elapsed.div_duration_f64(timeout));
+        elapsed < timeout
     }
 
     /// Returns the time in which a finite uplink sends every peer a history that a coalition has
@@ -152,7 +168,11 @@ impl Simulation<'_> {
         }
         ensure!(
             Liveness,
-            self.now < self.progress.period_due_at + LIVENESS_TIMEOUT,
+            self.is_within_timeout(
+                CheckedLimit::PeriodTimeout,
+                self.progress.period_due_at,
+                LIVENESS_TIMEOUT
+            ),
             "period {period} is open at leader round {leader_round}, {LIVENESS_TIMEOUT:?} after it was due"
         );
         Ok(())
