@@ -7,7 +7,7 @@ use proofledger_protocol::Round;
 use crate::dag::{Dag, Node};
 use crate::message::MAX_FETCHED_BLOCKS;
 use crate::view::View;
-use crate::{BlockQuery, Message};
+use crate::{BlockQuery, BlockRef, Message};
 
 /// A history response has the blocks of at most this many full rounds. A requester repeats a late
 /// request to other peers, so an answer must arrive in time on any link that can carry the rounds.
@@ -30,23 +30,28 @@ pub(crate) fn build_response<'a>(
     Message::FetchResponse(envelopes)
 }
 
-/// Selects the queried blocks, and then the overdue ancestors of the overdue ones, highest first.
+/// Selects the queried blocks, and then the withheld ancestors of the withheld ones, highest first.
+/// Such a history would otherwise cost the requester one round trip for each of its rounds.
 ///
-/// A block is overdue if a committed leader of a higher round did not order it. Such a history was
-/// probably withheld, and would otherwise cost the requester one round trip for each of its rounds.
+/// An uncommitted block was probably withheld if a committed leader of a higher round did not order
+/// it, or if its author equivocates and so can give each validator another history.
 pub(crate) fn select_queried(view: &View, queries: Vec<BlockQuery>) -> impl Iterator<Item = &Node> {
-    let (dag, rounds) = (&view.dag, view.get_shared_floor() + 1..view.state.leader_round());
-    let is_overdue =
-        move |node: &Node| !node.is_committed && rounds.contains(&node.reference.round);
+    let (dag, floor) = (&view.dag, view.get_shared_floor());
+    let is_withheld = move |node: &Node| {
+        let BlockRef { round, author, .. } = node.reference;
+        !node.is_committed
+            && round > floor
+            && (round < view.state.leader_round() || view.is_equivocator(author))
+    };
     let queried = Vec::from_iter(queries.into_iter().filter_map(|query| dag.find_node(query)));
     let roots: BTreeSet<_> =
-        queried.iter().filter(|(_, node)| is_overdue(node)).map(|&(id, _)| id).collect();
+        queried.iter().filter(|(_, node)| is_withheld(node)).map(|&(id, _)| id).collect();
     let mut frontier = roots.clone();
     let ancestors = std::iter::from_fn(move || {
         loop {
             let id = frontier.pop_last()?;
             dag.visit_parents(dag.get_node(id), |parent_id, parent| {
-                frontier.extend(is_overdue(parent).then_some(parent_id));
+                frontier.extend(is_withheld(parent).then_some(parent_id));
             });
             if !roots.contains(&id) {
                 return Some(dag.get_node(id));

@@ -11,6 +11,9 @@ use crate::waiting::WaitingSet;
 use crate::{BlockQuery, Message};
 
 const TIMEOUT: Duration = Duration::from_secs(1);
+/// The minimum timeout once the DAG has advanced without the answer. The answer is then probably
+/// queued behind other blocks on a full downlink, and the host need not be measuring that delay.
+const ADVANCING_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a peer that did not help is asked after the others. It is short, because those may all
 /// be faulty.
 const FAILURE_PENALTY: Duration = Duration::from_secs(8);
@@ -116,7 +119,8 @@ impl HistoryFetcher {
         if answered_count == stripe_count {
             return Some((1, if is_short { 2 * stripe_count } else { stripe_count / 2 }));
         }
-        if now < previous.sent_at + TIMEOUT + link_delay {
+        let min_timeout = if is_short { Duration::ZERO } else { ADVANCING_TIMEOUT };
+        if now < previous.sent_at + min_timeout.max(TIMEOUT + link_delay) {
             return None;
         }
         if answered_count > 0 {

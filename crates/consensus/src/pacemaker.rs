@@ -17,6 +17,8 @@ const MAX_DOUBLINGS: u64 = 6;
 /// The leader timeouts for which a quorum without equivocators is awaited. A block that cites one
 /// is accepted only after fetches, so with a single timeout it would make its peers cite one too.
 const CITABLE_QUORUM_TIMEOUTS: u32 = 4;
+/// The minimum of that wait, because a short leader timeout makes no fetch faster.
+const MIN_CITABLE_QUORUM_WAIT: Duration = Duration::from_secs(1);
 /// From this many uncommitted rounds, the round interval doubles every
 /// `ROUNDS_PER_INTERVAL_DOUBLING` rounds, so the DAG grows with the logarithm of a stall's duration.
 const MAX_FULL_SPEED_ROUNDS: u64 = 32;
@@ -67,7 +69,8 @@ impl Pacemaker {
         let wait = ParentWait { view, now, round: round - 1, timeout };
         let deadline = wait.wait_for_leader().or_else(|| wait.wait_for_votes());
         let factor = (CITABLE_QUORUM_TIMEOUTS * timeout_factor).min(1 << MAX_DOUBLINGS);
-        let wait = ParentWait { timeout: self.leader_timeout * factor, ..wait };
+        let timeout = MIN_CITABLE_QUORUM_WAIT.max(self.leader_timeout * factor);
+        let wait = ParentWait { timeout, ..wait };
         let deadline = deadline.or_else(|| wait.wait_for_citable_quorum()).unwrap_or(now);
         Some((round, deadline))
     }

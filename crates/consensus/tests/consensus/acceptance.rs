@@ -23,7 +23,7 @@ fn sign_orphan(dag: &DagBuilder, round: Round, variant: u64) -> BlockEnvelope {
 
 pub fn fill_payload(dag: &DagBuilder, envelope: BlockEnvelope) -> BlockEnvelope {
     static PAYLOAD: [u8; MAX_PAYLOAD_BYTES] = [0; MAX_PAYLOAD_BYTES];
-    let (Fixture { epoch, keys }, header) = (&dag.fixture, envelope.block.header().clone());
+    let (Fixture { epoch, keys, .. }, header) = (&dag.fixture, envelope.block.header().clone());
     let key = &keys[header.author.to_usize()];
     let block = Arc::new(Block::sign_header(
         epoch,
@@ -426,24 +426,34 @@ fn history_is_requested_from_twice_as_many_peers_after_silence() {
     assert_eq!(request_counts, [1, 2, 4, 8, 16, 1]);
 }
 
-#[test]
-fn history_request_is_repeated_two_round_trips_later() {
+/// Returns the history requests of each second, none of which is answered. After the first, other
+/// blocks advance the DAG by `advance_rounds`.
+fn count_history_requests(round_trip_seconds: u64, advance_rounds: u64) -> [usize; 6] {
     let dag = DagBuilder::with_rounds(4, 20);
     let mut observer = Observer::new(&dag, 0);
-    observer.consensus.set_round_trip(std::time::Duration::from_secs(2));
+    observer.consensus.set_round_trip(std::time::Duration::from_secs(round_trip_seconds));
     for source in 1..4 {
         observer.peer = source;
         observer.receive_blocks(&dag, &[dag.get_reference(Round(20), source)]);
     }
-    let request_counts = [0, 1, 2, 3, 4, 5].map(|second| {
-        if second == 1 {
-            (1..=4).for_each(|round| observer.receive_blocks(&dag, &dag.list_round(Round(round))));
+    [0, 1, 2, 3, 4, 5].map(|second| {
+        for round in (1..=advance_rounds).filter(|_| second == 1) {
+            observer.receive_blocks(&dag, &dag.list_round(Round(round)));
         }
         observer.advance_ms(1000);
         let messages = observer.sent.drain(..);
         messages.filter(|(_, message)| matches!(message, Message::HistoryRequest { .. })).count()
-    });
-    assert_eq!(request_counts, [1, 0, 0, 0, 0, 2]);
+    })
+}
+
+#[test]
+fn history_request_is_repeated_later_while_the_dag_advances() {
+    assert_eq!(count_history_requests(0, 4), [1, 0, 0, 0, 0, 2]);
+}
+
+#[test]
+fn history_request_is_repeated_two_round_trips_later() {
+    assert_eq!(count_history_requests(2, 0), [1, 0, 0, 0, 0, 2]);
 }
 
 #[test]

@@ -131,7 +131,7 @@ fn timeout_grows_until_a_slow_network_commits() {
 #[test]
 fn equivocators_are_detected_and_then_cost_no_rounds() {
     let mut network = start_local_network(&[Stake(1); 7]);
-    let Fixture { epoch, keys } = network.fixture.clone();
+    let Fixture { epoch, keys, .. } = network.fixture.clone();
     network.links = Box::new(move |from, to, message| {
         if let Message::Block(envelope) = message
             && from >= 5

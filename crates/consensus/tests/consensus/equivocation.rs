@@ -107,7 +107,7 @@ fn only_a_valid_proof_is_adopted_and_it_is_relayed_once() {
     let dag = DagBuilder::with_rounds(4, 0);
     let mut observer = Observer::new(&dag, 0);
     let sign_block = |author, variant| dag.fixture.sign_block(author, Round(1), variant, &[]).block;
-    let (Fixture { epoch, keys }, first) = (&dag.fixture, sign_block(3, 0));
+    let (Fixture { epoch, keys, .. }, first) = (&dag.fixture, sign_block(3, 0));
     let sign_header = |signer: usize, header| {
         Arc::new(Block::sign_header(epoch, &keys[signer], header, "".into()))
     };

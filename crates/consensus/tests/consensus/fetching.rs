@@ -79,6 +79,28 @@ fn withheld_chain_is_fetched_in_few_round_trips() {
     }
 }
 
+/// No leader is committed above the chain, as in the stall that such chains cause.
+#[test]
+fn conflicting_chain_above_the_last_leader_is_fetched_in_few_round_trips() {
+    const HONEST: [usize; 5] = [0, 1, 2, 3, 4];
+    let mut dag = DagBuilder::with_rounds(7, 0);
+    dag.add_rounds_by(&HONEST, 12);
+    add_chain(&mut dag, 6, &HONEST, Round(12));
+    let [mut client, mut server] = [0, 1].map(|index| {
+        let mut observer = Observer::new(&dag, index);
+        observer.consensus.set_commit_limit(Round(0));
+        observer.deliver_all(&dag);
+        observer
+    });
+    let chain = add_chain(&mut dag, 6, &HONEST, Round(12));
+    let parents = [&dag.list_blocks(Round(12), &HONEST)[..], &chain[11..]].concat();
+    let root = dag.add_block(2, Round(13), &parents);
+    server.deliver_all(&dag);
+    client.receive_blocks(&dag, &[root]);
+    let count = count_round_trips(&mut client, &mut server, root);
+    assert!(count <= 3, "the fetch took {count} round trips");
+}
+
 /// The client holds an unacceptable chain of validator 9, and its peers cite a block that conflicts
 /// with the chain's last block. Two large conflicting blocks fill every answer to a
 /// `HistoryRequest`.

@@ -17,6 +17,7 @@ pub const ROUND_INTERVAL: Duration = Duration::from_millis(50);
 pub struct Fixture {
     pub epoch: Arc<Epoch>,
     pub keys: Vec<SigningKey>,
+    pub leader_timeout: Duration,
 }
 
 impl Fixture {
@@ -47,7 +48,7 @@ impl Fixture {
         let epoch = Chain::new(genesis).unwrap().genesis_epoch().clone();
         let validators = epoch.committee().iter_validators();
         let keys = validators.map(|index| seed.derive_validator_seed(index).to_signing_key());
-        Self { keys: keys.collect(), epoch }
+        Self { keys: keys.collect(), epoch, leader_timeout: DEFAULT_LEADER_TIMEOUT }
     }
 
     /// Signs a block whose `timestamp_ms` is `variant`, which tells conflicting blocks apart.
@@ -86,7 +87,7 @@ impl Fixture {
             epoch: self.epoch.clone(),
             own_index: to_validator(index),
             signing_key: self.keys[index].clone(),
-            leader_timeout: DEFAULT_LEADER_TIMEOUT,
+            leader_timeout: self.leader_timeout,
         }
     }
 }

@@ -10,11 +10,10 @@ use crate::observer::Observer;
 /// Returns a DAG of four validators with a complete round 1, the ranking of that round, and its
 /// last-ranked validator, which has proposed but has received nothing.
 fn start_first_round() -> (DagBuilder, Vec<usize>, Observer) {
-    start_first_round_with_gc_depth(3)
+    start_first_round_of(DagBuilder::with_gc_depth(3))
 }
 
-fn start_first_round_with_gc_depth(gc_depth: u64) -> (DagBuilder, Vec<usize>, Observer) {
-    let mut dag = DagBuilder::with_gc_depth(gc_depth);
+fn start_first_round_of(mut dag: DagBuilder) -> (DagBuilder, Vec<usize>, Observer) {
     let ranking = dag.get_ranking(Round(1));
     let mut observer = Observer::new(&dag, ranking[3]);
     dag.add_rounds_by(&ranking[..3], 1);
@@ -154,12 +153,16 @@ fn unsynced_proposal_is_neither_sent_nor_counted() {
 
 #[test]
 fn equivocator_is_cited_only_when_the_quorum_needs_it() {
-    for is_needed in [false, true] {
-        let (mut dag, ranking, mut observer) = start_first_round();
+    for (is_needed, leader_timeout_ms, wait_ms) in
+        [(false, 250, 1000), (true, 250, 1000), (true, 10, 1000), (true, 500, 2000)]
+    {
+        let mut dag = DagBuilder::with_gc_depth(3);
+        dag.fixture.leader_timeout = std::time::Duration::from_millis(leader_timeout_ms);
+        let (mut dag, ranking, mut observer) = start_first_round_of(dag);
         let equivocator = dag.add_block(ranking[0], Round(1), &[]).author;
         let senders = if is_needed { &ranking[..2] } else { &ranking[..3] };
         observer.receive_blocks(&dag, &dag.list_blocks(Round(1), senders));
-        observer.advance_ms(999);
+        observer.advance_ms(wait_ms - 1);
         assert_eq!(observer.get_proposal_round().is_none(), is_needed);
         observer.advance_ms(1);
         let proposal = observer.propose_block(&mut dag);

@@ -18,7 +18,7 @@ use crate::observer::Observer;
 fn each_validity_rule_rejects_a_block_that_breaks_it() {
     let mut dag = DagBuilder::with_gc_depth(3);
     dag.add_full_rounds(5);
-    let Fixture { epoch, keys } = &dag.fixture;
+    let Fixture { epoch, keys, .. } = &dag.fixture;
     let valid = &dag.blocks[&dag.get_reference(Round(5), 0)].block;
     let verify = |payload_bytes, edit: fn(&mut BlockHeader)| {
         let mut header = valid.header().clone();
@@ -118,7 +118,7 @@ proptest! {
         let mut observer = Observer::observe(&dag);
         let next = dag.add_round(|_, _| true)[1];
         if let Some(header) = decode_edited(dag.blocks[&next].block.header(), &edits) {
-            let Fixture { epoch, keys } = &dag.fixture;
+            let Fixture { epoch, keys, .. } = &dag.fixture;
             let block = Arc::new(Block::sign_header(epoch, &keys[1], header, "".into()));
             prop_assert_eq!(block.encoded_len(), encode(&block).len());
             observer.receive_message(1, Message::Block(block.clone().into()));
