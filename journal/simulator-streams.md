@@ -154,4 +154,4 @@ At ef60cc2, 15 of 100,000 schedules from seed 4,000,000 failed. All 15 pass afte
 | 4069505, 4075223, 4091573, 4091972 | No catch-up | Servers deleted each snapshot while it was being downloaded, as in seed 1058502. Once that was fixed, 4075223 installed one snapshot after another and never fetched a commit | A server keeps the snapshot that was read last. After an install, commits are fetched beside the next snapshot |
 | 4003516 | The backfill does not end | Where honest peers lacked certificates, each batch waited for a timeout of up to 10 s from each silent peer | The search skips a peer whose last two requests timed out |
 
-A server keeps only one such snapshot, so a second downloader or a faulty peer can displace it. A faulty peer that answers just in time can still slow the backfill.
+A server kept only one such snapshot, and now keeps [four](snapshot-pins.md). A faulty peer that answers just in time can still slow the backfill.

@@ -51,7 +51,8 @@ impl Snapshots {
                 .certified)
         });
         let stored = RwLock::new(stored.collect::<Result<_>>()?);
-        Ok(Self { stored, directory, pins: Mutex::default() })
+        let pins = Mutex::new(SnapshotPins::new(directory.get_file_seed(0)));
+        Ok(Self { stored, directory, pins })
     }
 
     pub fn get_latest_checkpoint(&self) -> Option<CertifiedCheckpoint> {
@@ -78,7 +79,7 @@ impl Snapshots {
             stored.sort_by_key(|certified| certified.checkpoint.index);
             let obsolete_count = stored.len().saturating_sub(RETAINED_COUNT);
             let mut pins = self.pins.lock();
-            pins.record_save();
+            pins.record_save(stored[obsolete_count].checkpoint.index);
             let obsolete = stored.extract_if(..obsolete_count, |certified| {
                 !pins.is_pinned(certified.checkpoint.index)
             });

@@ -255,7 +255,8 @@ impl Disk {
             self.pinned_snapshots.extend(self.previous_snapshot.take());
             self.previous_snapshot = self.snapshot.replace(snapshot);
             let pins = self.snapshot_pins.get_mut();
-            pins.record_save();
+            let previous = self.previous_snapshot.as_ref();
+            pins.record_save(previous.map_or(index, |old| old.certified.checkpoint.index));
             self.pinned_snapshots.retain(|old| pins.is_pinned(old.certified.checkpoint.index));
         }
     }

@@ -1,20 +1,33 @@
 //! The snapshots that peers are downloading, which a store must not remove.
+//!
+//! Faulty peers could pin one snapshot each, so the total is limited. Any order of eviction that
+//! they can predict or influence would let them end every long download. Each snapshot therefore
+//! has a secret random *level*, as in a skip list, and only a newer one of its level evicts it. One
+//! snapshot in 4^k has at least level k, and then outlasts about 4^k saves whatever other peers pin.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use proofledger_types::{CheckpointIndex, ValidatorIndex};
+use proofledger_types::{CheckpointIndex, Digest, ValidatorIndex, encode};
 
 /// A pin expires once this many snapshots have been saved since its peer's last request.
 const MAX_IDLE_SAVE_COUNT: u32 = 64;
+/// The snapshots that only pins retain. It is also the number of levels.
+const MAX_PINNED_COUNT: usize = 4;
 
-/// Each peer has at most one pin, and cannot change another's.
+/// Each peer has at most one pin.
 #[derive(Clone, Default)]
 pub struct SnapshotPins {
+    /// Determines the levels.
+    secret_seed: u64,
     /// Each pinned snapshot with the number of saves since the pin was set.
     pins: BTreeMap<ValidatorIndex, (CheckpointIndex, u32)>,
 }
 
 impl SnapshotPins {
+    pub fn new(secret_seed: u64) -> Self {
+        Self { secret_seed, pins: BTreeMap::new() }
+    }
+
     pub fn set_pin(&mut self, peer: ValidatorIndex, index: Option<CheckpointIndex>) {
         match index {
             Some(index) => self.pins.insert(peer, (index, 0)),
@@ -22,12 +35,32 @@ impl SnapshotPins {
         };
     }
 
-    /// Call it for each new snapshot, so that the pins of abandoned downloads expire.
-    pub fn record_save(&mut self) {
+    /// Call it for each new snapshot, to remove the expired and the excess pins. The store retains
+    /// the snapshots from `first_retained` on without a pin.
+    pub fn record_save(&mut self, first_retained: CheckpointIndex) {
         self.pins.retain(|_, (_, save_count)| {
             *save_count += 1;
             *save_count < MAX_IDLE_SAVE_COUNT
         });
+        while let Some(evicted) = self.find_excess_snapshot(first_retained) {
+            self.pins.retain(|_, (index, _)| *index != evicted);
+        }
+    }
+
+    /// Returns the oldest snapshot of the lowest level that has two, if too many are pinned.
+    fn find_excess_snapshot(&self, first_retained: CheckpointIndex) -> Option<CheckpointIndex> {
+        let indexes = self.pins.values().map(|&(index, _)| index);
+        let pinned: BTreeSet<_> = (indexes.filter(|&index| index < first_retained))
+            .map(|index| (self.compute_level(index), index))
+            .collect();
+        let mut pairs = pinned.iter().zip(pinned.iter().skip(1));
+        let (older, _) = pairs.find(|(older, newer)| older.0 == newer.0)?;
+        (pinned.len() > MAX_PINNED_COUNT).then_some(older.1)
+    }
+
+    fn compute_level(&self, index: CheckpointIndex) -> usize {
+        let random_byte = Digest::hash_bytes(&encode(&(self.secret_seed, index))).0[0];
+        (random_byte.trailing_zeros() as usize / 2).min(MAX_PINNED_COUNT - 1)
     }
 
     pub fn is_pinned(&self, index: CheckpointIndex) -> bool {
@@ -35,14 +68,51 @@ impl SnapshotPins {
     }
 }
 
-#[test]
-fn pin_expires_unless_it_is_renewed() {
-    let mut pins = SnapshotPins::default();
-    pins.set_pin(ValidatorIndex(0), Some(CheckpointIndex(1)));
-    for _ in 0..MAX_IDLE_SAVE_COUNT {
-        assert!(pins.is_pinned(CheckpointIndex(1)));
-        pins.set_pin(ValidatorIndex(1), Some(CheckpointIndex(2)));
-        pins.record_save();
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pin_expires_unless_it_is_renewed() {
+        let mut pins = SnapshotPins::default();
+        pins.set_pin(ValidatorIndex(0), Some(CheckpointIndex(1)));
+        for _ in 0..MAX_IDLE_SAVE_COUNT {
+            assert!(pins.is_pinned(CheckpointIndex(1)));
+            pins.set_pin(ValidatorIndex(1), Some(CheckpointIndex(2)));
+            pins.record_save(CheckpointIndex(3));
+        }
+        assert_eq!([1, 2].map(|index| pins.is_pinned(CheckpointIndex(index))), [false, true]);
     }
-    assert_eq!([1, 2].map(|index| pins.is_pinned(CheckpointIndex(index))), [false, true]);
+
+    /// Returns the number of saves until a download that lasts for `download_save_count` saves ends.
+    /// Each new snapshot is also pinned by one of 33 faulty peers, which renew their pins.
+    fn count_saves_under_attack(secret_seed: u64, download_save_count: u64) -> u64 {
+        let (mut pins, honest_peer) = (SnapshotPins::new(secret_seed), ValidatorIndex(33));
+        let mut download_index = CheckpointIndex(0);
+        for latest in (1..10_000).map(CheckpointIndex) {
+            pins.record_save(latest - 1);
+            let old_indexes = (latest.0.saturating_sub(1000)..latest.0 - 1).map(CheckpointIndex);
+            let pinned_count = old_indexes.filter(|&index| pins.is_pinned(index)).count();
+            assert!(pinned_count <= MAX_PINNED_COUNT, "{pinned_count} old snapshots are pinned");
+            if !pins.is_pinned(download_index) {
+                download_index = latest;
+            } else if latest >= download_index + download_save_count {
+                return latest.0;
+            }
+            pins.pins.values_mut().for_each(|(_, save_count)| *save_count = 0);
+            pins.set_pin(ValidatorIndex((latest.0 % 33) as u16), Some(latest));
+            pins.set_pin(honest_peer, Some(download_index));
+        }
+        panic!("no download of {download_save_count} saves ends with secret_seed {secret_seed}");
+    }
+
+    #[test]
+    fn faulty_peers_neither_exceed_the_limit_nor_prevent_a_long_download() {
+        for (download_save_count, max_mean) in [(4, 20), (16, 160), (48, 800)] {
+            let total: u64 =
+                (0..50).map(|seed| count_saves_under_attack(seed, download_save_count)).sum();
+            println!("{download_save_count} saves take {} on average", total / 50);
+            assert!(total / 50 <= max_mean, "{download_save_count} saves take {}", total / 50);
+        }
+    }
 }
