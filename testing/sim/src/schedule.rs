@@ -247,6 +247,9 @@ pub enum Attack {
     /// Answers every submission of the SDK with `overloaded`, and reports the longest queue for every
     /// validator. It applies to all Byzantine validators, for the whole run.
     RefuseSubmissions,
+    /// Drops the SDK's proofs, and answers with certified receipts that verify but cover nothing. It
+    /// applies to all Byzantine validators, for the whole run.
+    NonCoveringReceipts(ReceiptDefect),
     Equivocate,
     Withhold,
     BadVotes,
@@ -440,4 +443,13 @@ impl Fault {
     pub fn with_trigger(self, trigger: Trigger) -> Self {
         Self { trigger, ..self }
     }
+}
+
+/// Why a certified receipt does not cover its proof.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReceiptDefect {
+    /// The promises are due one round after the deadline.
+    LateDueRound,
+    /// The fragment could be ordered before the period opens.
+    EarlyRound,
 }

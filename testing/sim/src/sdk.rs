@@ -2,6 +2,7 @@
 
 mod censor;
 mod monitor;
+mod receipts;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
@@ -21,6 +22,7 @@ use crate::checker::ReferenceLedger;
 use crate::{Random, SdkLoad};
 pub use censor::Censor;
 use monitor::Monitor;
+pub use receipts::build_non_covering_receipt;
 
 /// A provider is punctual if it starts each proof this many rounds before its deadline.
 pub const PUNCTUAL_MARGIN_ROUNDS: u64 = 100;
@@ -86,6 +88,8 @@ pub struct SdkClient {
     calls: BTreeMap<CallId, Call>,
     call_count: CallId,
     pub outgoing: Vec<(CallId, ValidatorIndex, ApiRequest)>,
+    /// The headers of the certified receipts that sessions have accepted as covering.
+    pub confirming_headers: Vec<FragmentHeader>,
 }
 
 impl SdkClient {
@@ -106,6 +110,7 @@ impl SdkClient {
             calls: BTreeMap::new(),
             call_count: 0,
             outgoing: Vec::new(),
+            confirming_headers: Vec::new(),
             seed,
             load,
             random,
@@ -282,7 +287,10 @@ impl SdkClient {
                 self.start_call(validator, Purpose::Load(provider), ApiRequest::Load);
             }
             Action::Avoid(validator) => self.set_failing(validator, true),
-            Action::Report(_) | Action::ReportCertified(_) => {}
+            Action::ReportCertified(certified) => {
+                self.confirming_headers.push(certified.certified_receipt.header);
+            }
+            Action::Report(_) => {}
         }
     }
 
@@ -321,7 +329,7 @@ impl SdkClient {
         debug!(call_id = self.call_count, %validator, %obligation, "the SDK submits");
     }
 
-    /// Only honest validators build certified receipts here, so each must verify.
+    /// No attacker here forges the signatures of a certified receipt, so each must verify.
     fn verify_answer(&self, attempt: &Attempt, answer: CertifiedResponse) -> Answer {
         let submissions = [&attempt.batch.submission];
         let split = CertifiedSubmission::split_receipts(&answer.certified_receipts, &submissions);

@@ -17,8 +17,11 @@ use super::requests::Call;
 use super::{Event, Simulation};
 use crate::checker::ReferenceLedger;
 use crate::network::HostId;
-use crate::sdk::{ApiRequest, ApiResponse, CallId, Censor, CertifiedStatuses, SdkClient};
-use crate::{Attack, Counter, Fault, FaultKind, Random};
+use crate::sdk::{
+    ApiRequest, ApiResponse, CallId, Censor, CertifiedStatuses, SdkClient,
+    build_non_covering_receipt,
+};
+use crate::{Attack, Counter, Fault, FaultKind, Random, ReceiptDefect};
 
 const TICK_INTERVAL: Duration = Duration::from_millis(20);
 /// The probability per tick that the censors change their behavior.
@@ -47,6 +50,13 @@ fn get_certificate_interval(fault: &Fault) -> Option<Duration> {
     }
 }
 
+fn get_receipt_defect(fault: &Fault) -> Option<ReceiptDefect> {
+    match fault.kind {
+        FaultKind::Byzantine(Attack::NonCoveringReceipts(defect)) => Some(defect),
+        _ => None,
+    }
+}
+
 impl Simulation<'_> {
     pub(super) fn start_sdk(&mut self) {
         let Some(load) = self.schedule.load.sdk else { return };
@@ -63,6 +73,10 @@ impl Simulation<'_> {
         let Some(Api { client, .. }) = &mut self.api else { return };
         client.set_time(self.now);
         update(client, &self.checker.ledger);
+        for header in client.confirming_headers.drain(..) {
+            // Censors relay the receipts of honest authors, and build only those that cover nothing.
+            assert!(self.schedule.is_honest(header.author), "the SDK relies on {header:?}");
+        }
         for (call_id, validator, request) in std::mem::take(&mut client.outgoing) {
             self.transmit_api_event(ApiEvent::Request(call_id, validator, request));
         }
@@ -83,13 +97,13 @@ impl Simulation<'_> {
                     info!(?censor, "the censors change their behavior");
                 }
                 self.update_late_certificates();
-                self.update_refusals();
+                self.update_fixed_behavior();
                 self.update_sdk(|client, _| client.handle_tick());
             }
             ApiEvent::Request(call_id, validator, request) => {
                 match self.schedule.is_honest(validator) {
                     true => self.serve_honestly(call_id, validator, request),
-                    false => self.serve_as_censor(call_id, request),
+                    false => self.serve_as_censor(call_id, validator, request),
                 }
             }
             ApiEvent::Response(call_id, response) => {
@@ -146,7 +160,7 @@ impl Simulation<'_> {
         self.transmit_api_event(ApiEvent::Response(call_id, response));
     }
 
-    fn serve_as_censor(&mut self, call_id: CallId, request: ApiRequest) {
+    fn serve_as_censor(&mut self, call_id: CallId, validator: ValidatorIndex, request: ApiRequest) {
         let Some(Api { client, censor, history, .. }) = &self.api else { return };
         let (mut response, latency) = censor.answer_request(&request, &client.view, history);
         if let ApiRequest::LatestCertificate = request
@@ -155,6 +169,16 @@ impl Simulation<'_> {
             response = ApiResponse::CertifiedStatus(late.into());
         }
         if let ApiRequest::Submit(request, options) = request {
+            if let (Some(defect), ApiResponse::Results(answer)) =
+                (self.schedule.faults.iter().find_map(get_receipt_defect), &mut response)
+            {
+                let signer = (&**self.chain.latest_epoch(), TestnetSeed(self.schedule.seed));
+                let deadline_round = self.checker.ledger.deadline_round;
+                let receipt =
+                    build_non_covering_receipt(signer, validator, &request, deadline_round, defect);
+                answer.certified_receipts.push(receipt);
+                self.checker.report.counters.add(Counter::NonCoveringReceipts, 1);
+            }
             let relayed_id = censor.relays_answers().then_some(call_id);
             let validators = self.chain.genesis_epoch().committee().iter_validators();
             let honest = validators.filter(|&validator| self.schedule.is_honest(validator));
@@ -175,12 +199,15 @@ impl Simulation<'_> {
         self.events.push(self.now + latency, Event::Api(ApiEvent::Response(call_id, response)));
     }
 
-    fn update_refusals(&mut self) {
-        let attack = FaultKind::Byzantine(Attack::RefuseSubmissions);
-        if let Some(api) = &mut self.api
-            && self.schedule.faults.iter().any(|fault| fault.kind == attack)
-        {
-            api.censor = Censor::with_refusals();
+    /// Applies the attacks that fix the censors' behavior for the whole run.
+    fn update_fixed_behavior(&mut self) {
+        let Some(api) = &mut self.api else { return };
+        for fault in &self.schedule.faults {
+            api.censor = match fault.kind {
+                FaultKind::Byzantine(Attack::RefuseSubmissions) => Censor::with_refusals(),
+                FaultKind::Byzantine(Attack::NonCoveringReceipts(_)) => Censor::with_forwarding(0),
+                _ => continue,
+            };
         }
     }
 

@@ -211,3 +211,29 @@ fn witnesses_that_lose_their_disks_in_turn_wait_for_settlement() {
     });
     reports.iter().for_each(assert_promises_were_kept);
 }
+
+/// Each session tries the censor first. In half of the runs one honest validator is down across the
+/// deadline, so the close is later than the `due_round` of those receipts.
+#[test]
+fn receipt_that_is_due_after_the_deadline_or_precedes_its_obligation_confirms_nothing() {
+    let reports = run_variants(4, |schedule| {
+        (schedule.parameters.period_rounds, schedule.max_heap_bytes) = (120, 8 << 20);
+        let first_choice = Some(proofledger_types::ValidatorIndex(0));
+        let sdk = Some(SdkLoad { provider_count: 4, first_choice, lead_rounds: None });
+        schedule.load = Load { sdk, period_count: 1, challenges_per_round: 0, ..schedule.load };
+        let defects = [ReceiptDefect::LateDueRound, ReceiptDefect::EarlyRound];
+        let attack = Attack::NonCoveringReceipts(defects[schedule.seed as usize % 2]);
+        schedule.faults = vec![Fault::new(FaultKind::Byzantine(attack), [0], Round(1))];
+        if schedule.seed >= 2 {
+            let streams =
+                StreamStrategy { votings: vec![Voting::Everything], ..Default::default() };
+            schedule.faults.push(build_stream_attack([0], streams));
+            schedule.faults.push(Fault::new(POWER_CUT, [1], Round(100)).with_duration_ms(15_000));
+        }
+    });
+    for report in &reports {
+        assert!(report.counters.get(Counter::NonCoveringReceipts) > 0);
+        assert_eq!(report.counters.get(Counter::Slashes), 0);
+    }
+    assert!(reports[2..].iter().all(|report| get_first_close(report).round > Round(130)));
+}
