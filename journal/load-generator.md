@@ -61,3 +61,19 @@ the generator's lag was 16 ms at p99. Of 20,200 items a second 4,600 were receip
 were refused, rounds slowed from 20 to 5 a second, and there was no violation. 537 submissions were
 unanswered, and the receipt p99 was 16 s: shedding protects verdicts, not latency.
 [throughput.md](throughput.md) has the cause and the fix.
+
+## Two runs with one genesis
+
+One run on separate machines reported 2,218 `receipted_but_slashed`. Its generators had started in round 609, past the workload's only deadline, while the
+previous run's validators still served. To rule out a fault of the validators, we reproduced that with 4 validators and 3,000 slots:
+
+| The generator starts against | That network is replaced after, s | `receipted_but_slashed` | `conflicting_verdicts` |
+| --- | --- | --- | --- |
+| A finished run, in round 409 | 0.7; 2; 4 | 1,030; 1,562; 2,372 | 79; 81; 84 |
+| A network without load, in round 89; 185; 223; 280 | 2 to 3 | 0; 0; 0; 319 | 36; 60; 64; 123 |
+
+The old network's certificates truthfully confirm each proof, so the session sends nothing, and the new network slashes it. The original run is not recorded to have had
+`conflicting_verdicts`. Those need the primary generator to sample the old network, which it may have missed.
+
+A random value in genesis would separate the runs, but the commands exchange nothing, and an optional argument would be forgotten. So `bench` now recognizes the
+other run. A generator refuses a network that is past its first period, and every command stops at a lower commit with a later commit time, which one history cannot have.

@@ -35,7 +35,7 @@ The prototype also restarted connections with a backlog. One run each cannot tel
 
 Four more runs are void: QUIC without loss in both cases, the old TCP without faults, and plain BBR. I started the first while the previous network, with the same genesis,
 still served. Its generators began in that network's round 609 and continued in the new one, and the checker counted 2,218 `receipted_but_slashed` and one
-`late_certificate`. I attribute them to the two histories, and did not reproduce them. That run's validators then kept the ports from the other three.
+`late_certificate`. The two histories were the cause ([reproduction](load-generator.md#two-runs-with-one-genesis)). That run's validators then kept the ports from the other three.
 
 So the comparison without loss is from one machine: five validators in network namespaces on two vCPUs, half the load and emulated delay.
 The 8 Mbit/s links, which clients share, are overloaded.

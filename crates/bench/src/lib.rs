@@ -8,6 +8,7 @@ mod arguments;
 mod check;
 mod collect;
 mod faults;
+mod foreign_network;
 mod history;
 mod latency;
 mod load;

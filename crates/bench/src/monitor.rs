@@ -1,8 +1,8 @@
 //! Follows the progress of the network by polling the status of every validator.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -12,6 +12,7 @@ use proofledger_types::{Digest, Period, Round, ValidatorIndex};
 use tokio::time::{Interval, MissedTickBehavior};
 
 use crate::faults::FaultState;
+use crate::foreign_network::check_same_network;
 use crate::samples::ProofCount;
 
 /// How often a condition on the polled state is evaluated.
@@ -20,6 +21,10 @@ pub(crate) const CONDITION_INTERVAL: Duration = Duration::from_millis(5);
 pub(crate) struct Monitor {
     pub client: Client,
     pub faults: FaultState,
+    /// The first status of an honest validator.
+    pub first_status: OnceLock<NodeStatus>,
+    /// Set if a validator of another run has answered.
+    pub network_error: OnceLock<anyhow::Error>,
     round: AtomicU64,
     state: Mutex<PolledState>,
 }
@@ -51,7 +56,14 @@ impl Monitor {
     /// Starts to poll one validator per `poll_gap`, in rotation, until the runtime ends.
     pub fn start(client: Client, faults: FaultState, poll_gap: Duration) -> Arc<Self> {
         let committee = client.chain().latest_epoch().committee().clone();
-        let monitor = Arc::new(Self { client, faults, round: 0.into(), state: Mutex::default() });
+        let monitor = Arc::new(Self {
+            client,
+            faults,
+            first_status: OnceLock::new(),
+            network_error: OnceLock::new(),
+            round: 0.into(),
+            state: Mutex::default(),
+        });
         for validator in committee.iter_validators() {
             let timer = create_staggered_timer(validator, committee.size(), poll_gap);
             tokio::spawn(monitor.clone().poll_status(validator, timer));
@@ -106,6 +118,12 @@ impl Monitor {
             let Ok(status) = client.get_status().await else { continue };
             let mut state = self.state.lock();
             if self.faults.is_honest(validator) {
+                let head = state.head.as_ref().unwrap_or(&status);
+                if let Err(error) = check_same_network(client.chain().id(), head, &status) {
+                    self.network_error.get_or_init(|| error);
+                    return;
+                }
+                self.first_status.get_or_init(|| status.clone());
                 self.round.fetch_max(status.consensus.round.0, Relaxed);
                 let ledger = status.ledger;
                 if state

@@ -11,6 +11,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tempfile::TempDir;
 
 use crate::collect::{fetch_certified_state, fetch_histories};
+use crate::foreign_network::check_first_status;
 use crate::history::{History, LedgerRecord};
 use crate::load::{Generator, Shard};
 use crate::report::{Outcome, evaluate_history};
@@ -140,8 +141,7 @@ async fn record_history(
     let (scenario, monitor) = (supervisor.scenario.clone(), supervisor.monitor.clone());
     let generator = Generator::start(scenario.clone(), monitor.clone(), shard, thread_count)?;
     let samples = SharedSamples::default();
-    let load_result =
-        offer_load(supervisor, &generator, shard.is_primary(&scenario).then_some(&samples)).await;
+    let load_result = offer_load(supervisor, &generator, shard, &samples).await;
     let (obligations, measurements) = generator.finish();
     let result = match load_result {
         Ok(Some(record)) => compare_validators(supervisor, record, samples.clone()).await,
@@ -162,14 +162,18 @@ async fn record_history(
     })
 }
 
-/// Runs the load to its last verdict. The one generator that has `samples` also schedules the
-/// upgrade, observes the validators, and returns the certified state.
+/// Runs the load to its last verdict. The primary generator also schedules the upgrade, fills
+/// `samples`, and returns the certified state.
 async fn offer_load(
     supervisor: &mut Supervisor<'_>,
     generator: &Generator,
-    samples: Option<&SharedSamples>,
+    shard: Shard,
+    samples: &SharedSamples,
 ) -> Result<Option<LedgerRecord>> {
     let monitor = supervisor.monitor.clone();
+    let samples = shard.is_primary(&supervisor.scenario).then_some(samples);
+    let first_status = supervisor.wait_for("a validator", |_| monitor.first_status.get()).await?;
+    check_first_status(first_status, shard == Shard::WHOLE)?;
     supervisor.wait_for("the provider sessions", |_| generator.is_ready().then_some(())).await?;
     if samples.is_some() {
         supervisor

@@ -205,6 +205,9 @@ impl<'a> Supervisor<'a> {
             _ = terminate.recv() => bail!("stopped by SIGTERM"),
             () = tokio::time::sleep(CONDITION_INTERVAL) => {}
         }
+        if let Some(error) = self.monitor.network_error.get() {
+            bail!("{error}");
+        }
         let head = self.monitor.get_head();
         if self.starts_at_first_certificate
             && head.as_ref().is_some_and(|head| head.certified_checkpoint_index > 0)
