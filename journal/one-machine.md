@@ -42,8 +42,8 @@ so they checked no verdict. Each row is one run. A temporary patch fixed the tic
 
 The overload moves to the validators, which shed challenges as designed. I had expected longer ticks to help, because they save messages and promises. They did not.
 
-**Not explained.** The starved generator sent each submission 7 and 23 times, and recovered only slowly after the load had ended. So a client that
-lacks CPU may make its own backlog worse. The nice value does not address that.
+The starved generator sent each submission 7 and 23 times, and recovered only slowly after the load had ended.
+[client-local-delay.md](client-local-delay.md) has the cause and the fix.
 
 ## What the validators need
 

@@ -2,9 +2,9 @@
 
 use futures::stream::{FuturesUnordered, StreamExt};
 use proofledger_types::{Committee, Stake, StakeTally};
-use tokio::time::timeout;
 
 use crate::endpoint::Endpoint;
+use crate::local_delay::await_answer;
 use crate::{Client, ClientError};
 
 impl Client {
@@ -38,11 +38,11 @@ impl Client {
                 attempts.push(async move { (validator, attempt.await) });
             }
             let hedge_delay = self.shared.view.load().get_series_hedge_delay(request_count);
-            let (validator, error) = match timeout(hedge_delay, attempts.next()).await {
-                Ok(Some((_, Ok(value)))) => return Ok(value),
-                Ok(Some((validator, Err(error)))) => (validator, error),
-                Ok(None) => return Err(reported_error.expect("at least one attempt failed")),
-                Err(_) => {
+            let (validator, error) = match await_answer(hedge_delay, attempts.next()).await {
+                Some(Some((_, Ok(value)))) => return Ok(value),
+                Some(Some((validator, Err(error)))) => (validator, error),
+                Some(None) => return Err(reported_error.expect("at least one attempt failed")),
+                None => {
                     start_count = 1;
                     continue;
                 }

@@ -21,6 +21,7 @@ mod error;
 mod event_stream;
 mod failover;
 mod health;
+mod local_delay;
 mod market_queries;
 mod pager;
 // Public for the simulator. It is not part of the stable interface.

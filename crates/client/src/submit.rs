@@ -8,8 +8,8 @@ use futures::stream::{self, StreamExt, TryStreamExt};
 use proofledger_types::api::{ItemResult, Rejection, SubmitOptions, SubmitResponse};
 use proofledger_types::{Submission, SubmissionBody, ValidatorIndex};
 use tokio::sync::mpsc;
-use tokio::time::timeout;
 
+use crate::local_delay::await_answer;
 use crate::policy::{Context, Delivery, Route, Targets};
 use crate::submit_outcomes::{
     GroupOutcomes, ItemOutcome, Trust, is_accepted, is_final, is_undecided,
@@ -280,7 +280,7 @@ impl Client {
                 }
             }
             let delay = call.due_at.min(deadline).saturating_sub(shared.get_time());
-            if let Ok(Some(reply)) = timeout(delay, replies.recv()).await
+            if let Some(Some(reply)) = await_answer(delay, replies.recv()).await
                 && shared.with_context(|context| call.handle_reply(context, reply))
             {
                 return call.into_result();

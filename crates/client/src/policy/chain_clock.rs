@@ -205,10 +205,11 @@ impl ChainClock {
         self.get_date(position).saturating_sub(self.round_duration * INCLUSION_ROUNDS)
     }
 
-    /// Returns whether a validator that serves `position` as its newest checkpoint is behind.
-    pub fn is_stale(&self, position: CheckpointPosition) -> bool {
+    /// Returns whether a validator that serves `position` as its newest checkpoint is behind. Its
+    /// answer may have waited in the client for `local_delay`.
+    pub fn is_stale(&self, position: CheckpointPosition, local_delay: Duration) -> bool {
         position.index + 1 != self.head.index
-            && self.measure_elapsed(position, self.head) > self.timing.max_lag
+            && self.measure_elapsed(position, self.head) > self.timing.max_lag + local_delay
     }
 
     pub fn estimate_rounds(&self, position: CheckpointPosition) -> RoundEstimate {

@@ -100,7 +100,7 @@ impl Route {
     ) -> (ValidatorIndex, Duration) {
         let window = view.timing.get_min_duration(view.config().parameters.response_window_rounds);
         let stall_at = view.clock.head_date + (window / 2).max(4 * view.timing.checkpoint_interval);
-        let Some(elapsed) = now.checked_sub(stall_at) else {
+        let Some(elapsed) = view.get_input_time(now).checked_sub(stall_at) else {
             return (self.get_preferred(view), stall_at);
         };
         let interval = (window / SOURCES_PER_WINDOW).max(MIN_SOURCE_INTERVAL);

@@ -40,11 +40,12 @@ impl StatusPoller {
         needed_since: Option<Duration>,
     ) -> (Targets, Duration) {
         let Context { now, view } = context;
+        let input_time = view.get_input_time(now);
         let due_at = self.get_due_time(context, route, needed_since);
-        if now >= self.next_query_at && now < due_at {
+        if input_time >= self.next_query_at && input_time < due_at {
             self.asked.clear();
         }
-        if now < due_at.max(self.next_query_at) {
+        if input_time < due_at.max(self.next_query_at) {
             return (Targets::new(), due_at.max(self.next_query_at));
         }
         if now < self.paused_until {
@@ -52,8 +53,9 @@ impl StatusPoller {
         }
         // A censor would delay the checkpoint that exposes its receipt, so once a confirmation is
         // late, each check starts at another validator.
-        let is_late = needed_since
-            .is_some_and(|since| !since.is_zero() && now > since + view.timing.checkpoint_interval);
+        let is_late = needed_since.is_some_and(|since| {
+            !since.is_zero() && input_time > since + view.timing.checkpoint_interval
+        });
         self.rotation = if is_late { self.rotation + 1 } else { 0 };
         (self.start_query(context, route), self.next_query_at)
     }
@@ -95,7 +97,7 @@ impl StatusPoller {
         let refresh_at = self.get_refresh_time(context, route);
         let overdue_at =
             refresh_at.map_or(self.check_started_at + interval, |time| time + interval / 2);
-        let is_wide = !self.asked.is_empty() && now >= overdue_at;
+        let is_wide = !self.asked.is_empty() && view.get_input_time(now) >= overdue_at;
         if self.asked.len() == view.committee().size() {
             self.asked.clear();
         }
@@ -134,11 +136,13 @@ impl StatusPoller {
         if is_newest {
             self.position = answer;
         }
-        let is_stale = answer.is_some_and(|position| view.clock.is_stale(position));
+        let input_time = view.get_input_time(now);
+        let is_stale =
+            answer.is_some_and(|position| view.clock.is_stale(position, now - input_time));
         if is_stale {
             route.add_suspect(context, validator);
         }
-        let is_fresh = self.get_refresh_time(context, route).is_some_and(|time| now < time);
+        let is_fresh = self.get_refresh_time(context, route).is_some_and(|time| input_time < time);
         if is_fresh && answer.is_some() && !is_stale {
             self.asked = Vec::new();
         }

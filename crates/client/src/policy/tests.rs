@@ -36,6 +36,7 @@ const SHORT_WINDOW: Scenario = Scenario {
     evaluation_backlog: Duration::ZERO,
     avoids_failing: false,
     queue_delay: Duration::ZERO,
+    local_delay: Duration::ZERO,
     registration_round: Round(0),
     has_one_reachable_validator: false,
 };
@@ -185,6 +186,21 @@ fn overload_causes_no_copies() {
         run_seeds(&Scenario { versions: &[3], faulty_thirds: 0, queue_delay, ..LONG_WINDOW });
     assert_eq!(summary.first_missed, None);
     assert!(summary.send_count * 100 <= summary.obligation_count * 101, "{summary:?}");
+}
+
+#[test]
+fn client_without_enough_cpu_sends_no_copies_and_no_more_queries() {
+    let healthy = Scenario { versions: &[3], faulty_thirds: 0, ..LONG_WINDOW };
+    let summary = run_seeds(&Scenario { local_delay: Duration::from_secs(4), ..healthy.clone() });
+    assert_eq!(summary.first_missed, None);
+    assert!(summary.send_count * 100 <= summary.obligation_count * 101, "{summary:?}");
+    assert!(summary.query_count <= run_seeds(&healthy).query_count, "{summary:?}");
+}
+
+#[test]
+fn byzantine_third_causes_no_miss_for_a_client_without_enough_cpu() {
+    let scenario = Scenario { local_delay: Duration::from_secs(1), ..LONG_WINDOW };
+    assert_eq!(run_seeds(&scenario).first_missed, None);
 }
 
 #[test]

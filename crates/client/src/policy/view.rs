@@ -1,6 +1,7 @@
 //! What all sessions of one client know about the network.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -68,6 +69,8 @@ pub struct NetworkView {
     initial_latency: Duration,
     /// Shared with the clones, because every answer updates it.
     latencies: Arc<Mutex<Latencies>>,
+    /// In nanoseconds, and shared with the clones.
+    input_time: Arc<AtomicU64>,
     is_failing: [bool; MAX_VALIDATORS],
     stake_orders: Arc<[Vec<ValidatorIndex>]>,
 }
@@ -88,6 +91,7 @@ impl NetworkView {
             pings: Arc::default(),
             initial_latency: INITIAL_LATENCY,
             latencies: Arc::default(),
+            input_time: Arc::new(u64::MAX.into()),
             is_failing: [false; MAX_VALIDATORS],
         }
     }
@@ -107,6 +111,17 @@ impl NetworkView {
             self.unsupported_version = checkpoint.find_unsupported_version();
         }
         self.clock.observe_checkpoint(now, checkpoint.into());
+    }
+
+    /// Records that the host has handled every answer that would have arrived by `time` if the host
+    /// had no queue of its own. A host without one need not call this.
+    pub fn record_input_time(&self, time: Duration) {
+        self.input_time.store(time.as_nanos() as u64, Relaxed);
+    }
+
+    /// Returns the time with which timeouts are compared. It is behind `now` if the host lacks CPU.
+    pub(super) fn get_input_time(&self, now: Duration) -> Duration {
+        now.min(Duration::from_nanos(self.input_time.load(Relaxed)))
     }
 
     /// Returns whether the newest checkpoint was already old when a validator last served one.

@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 
 use super::Driver;
 use crate::client::Shared;
+use crate::local_delay::wait_for_local_delay;
 
 /// The resolution.
 const TICK_MS: u64 = 10;
@@ -43,7 +44,10 @@ impl Shared {
             let next_tick = get_next_tick(self.get_time());
             let next_time = Duration::from_millis(next_tick * TICK_MS);
             tokio::time::sleep(next_time.saturating_sub(self.get_time())).await;
-            let expired_ticks = ..get_next_tick(self.get_time());
+            let input_time = self.get_time();
+            wait_for_local_delay().await;
+            self.view.load().record_input_time(input_time);
+            let expired_ticks = ..get_next_tick(input_time);
             let expired: Vec<_> =
                 self.timers.wheel.lock().extract_if(expired_ticks, |_, _| true).collect();
             for (tick, drivers) in expired {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use proofledger_client::*;
@@ -226,4 +226,42 @@ async fn forged_certified_receipt_is_replaced_by_another_validators() {
         assert_eq!(network.list_requests("/v1/submissions")[0].validator, FIRST);
         assert_ne!(certified.certified_receipt.header.author, FIRST, "forgery {index}");
     }
+}
+
+/// Each pass of the runtime's only thread through its queue takes 500 ms, and an answer needs three.
+#[tokio::test]
+async fn client_does_not_take_its_own_queue_for_a_slow_validator() {
+    let (network, client) = Network::start(|request| {
+        let response = match request.submissions.is_empty() {
+            true => answer_query(request, Round(1), &BTreeSet::new()),
+            false => encode_response(&request.receipt_items()),
+        };
+        match (response, request.uri.path()) {
+            (Response::Document { binary, .. }, "/v1/certified-status" | "/v1/submissions") => {
+                Response::Delayed(Duration::from_millis(1), binary)
+            }
+            (response, _) => response,
+        }
+    })
+    .await;
+    tokio::spawn(async {
+        loop {
+            std::thread::sleep(Duration::from_millis(500));
+            tokio::task::yield_now().await;
+        }
+    });
+    let (key, observer) = (derive_client_key(), Arc::new(|_, _| {}));
+    let body = SubmissionBody::Response {
+        provider: ProviderId(0),
+        challenge: ChallengeId(0),
+        evidence: Evidence::Token(Digest::default()),
+    };
+    client.submit(vec![body.sign(client.chain(), &key)]).await.unwrap();
+    assert_eq!(client.get_statistics().send_count, 1);
+
+    let config = SessionConfig::new(ProviderId(0), key, Arc::new(TokenEvidence), observer);
+    let session = client.start_session(config);
+    wait_until(async || session.get_progress().is_some()).await;
+    assert_eq!(client.get_statistics().status_query_count, 1);
+    assert_eq!(network.list_requests("/v1/certified-status")[0].validator, FIRST);
 }

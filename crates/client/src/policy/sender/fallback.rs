@@ -129,7 +129,7 @@ impl Sender {
     /// Polls the validators at which a deadline can be near by the next poll. Returns its time.
     pub(super) fn poll_validators(&mut self, Context { now, view }: Context) -> Option<Duration> {
         let Fallback { overdue, validators, next_poll_at } = &mut self.fallback;
-        if overdue.is_empty() || now < *next_poll_at {
+        if overdue.is_empty() || view.get_input_time(now) < *next_poll_at {
             return (!overdue.is_empty()).then_some(*next_poll_at);
         }
         let interval = view.timing.round_interval * POLL_ROUNDS;

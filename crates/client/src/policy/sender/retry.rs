@@ -98,12 +98,13 @@ impl Sender {
     }
 
     pub fn handle_timeout(&mut self, context: Context) {
-        let expired = self.timers.range(..=(context.now, BatchId::MAX)).map(|timer| timer.1);
+        let input_time = context.view.get_input_time(context.now);
+        let expired = self.timers.range(..=(input_time, BatchId::MAX)).map(|timer| timer.1);
         for id in Vec::from_iter(expired) {
             self.update_transfer(context, id, |sender, transfer| {
-                if context.now >= sender.get_fallback_time(context, transfer) {
+                if input_time >= sender.get_fallback_time(context, transfer) {
                     sender.start_fallback(context, id, transfer);
-                } else if context.now >= sender.get_step_end(context, transfer) {
+                } else if input_time >= sender.get_step_end(context, transfer) {
                     sender.end_step(context, id, transfer);
                 }
             });
@@ -244,7 +245,7 @@ impl Sender {
     /// One of them is honest, so false tables cannot make urgent evidence wait. The rate limit
     /// defers the query instead of dropping it, because the previous one may be answered already.
     pub(super) fn query_third_of_stake(&mut self, Context { now, view }: Context) {
-        if self.needs_wide_query && now >= self.next_wide_query_at {
+        if self.needs_wide_query && view.get_input_time(now) >= self.next_wide_query_at {
             (self.needs_wide_query, self.next_wide_query_at) = (false, now + CHECK_INTERVAL);
             let order = self.route.iter_by_stake(view, self.next_id);
             let sources = view.select_targets(order, usize::MAX, Committee::exceeds_one_third);

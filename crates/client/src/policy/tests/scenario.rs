@@ -69,6 +69,8 @@ pub struct Scenario {
     pub avoids_failing: bool,
     /// The time that evidence waits at each honest validator, which reports it.
     pub queue_delay: Duration,
+    /// The longest time that an answer or a streamed challenge waits in the client's own queue.
+    pub local_delay: Duration,
     /// Until this round, honest validators reject every submission as `unknown_signer`.
     pub registration_round: Round,
     /// Only the last validator in the provider's order that has at most 1/3 of stake is not faulty.

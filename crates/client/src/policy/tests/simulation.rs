@@ -34,6 +34,7 @@ pub struct Simulation {
     pub start_times: BTreeMap<Obligation, Duration>,
     pub honest_receipt_times: BTreeMap<Obligation, Duration>,
     pub send_count: usize,
+    /// The status queries of the session. Synchronizations are per client.
     pub query_count: usize,
     now: Duration,
     rng: ChaCha8Rng,
@@ -104,12 +105,21 @@ impl Simulation {
         self.callbacks.entry(time.max(self.now)).or_default().push(Box::new(callback));
     }
 
+    /// Runs `callback` for an input that arrives at `time`, once it has left the client's queue.
+    fn schedule_input(&mut self, time: Duration, callback: impl FnOnce(&mut Self) + 'static) {
+        let delay = match self.scenario.local_delay {
+            Duration::ZERO => Duration::ZERO,
+            max_delay => max_delay.mul_f64(self.rng.random_range(0.25..1.0)),
+        };
+        self.schedule_callback(time + delay, callback);
+    }
+
     fn schedule_update(
         &mut self,
         time: Duration,
         update: impl FnOnce(&mut Session, Context) + 'static,
     ) {
-        self.schedule_callback(time, |simulation| simulation.update_session(update));
+        self.schedule_input(time, |simulation| simulation.update_session(update));
     }
 
     fn schedule_load(&mut self, scenario: &Scenario) {
@@ -119,8 +129,10 @@ impl Simulation {
                 let round = self.model.get_period_deadline(period).0 as i64 - margin;
                 let time = self.model.round_times[round as usize];
                 self.start_times.insert(Obligation::Proof { slot, period }, time);
-                self.schedule_update(time, move |session, context| {
-                    session.handle_proof_request(context, period, &[slot])
+                self.schedule_callback(time, move |simulation| {
+                    simulation.update_session(|session, context| {
+                        session.handle_proof_request(context, period, &[slot])
+                    })
                 });
             }
         }
@@ -130,7 +142,7 @@ impl Simulation {
             self.start_times.insert(Obligation::Response { challenge }, time);
             for validator in self.view.chain.genesis_epoch().committee().iter_validators() {
                 let ValidatorModel { latency, lag, .. } = self.validators[validator.to_usize()];
-                self.schedule_callback(time + lag + latency, move |simulation| {
+                self.schedule_input(time + lag + latency, move |simulation| {
                     simulation.stream_challenge(validator, challenge);
                 });
             }
@@ -138,6 +150,9 @@ impl Simulation {
     }
 
     fn run_tick(&mut self) {
+        if !self.scenario.local_delay.is_zero() {
+            self.view.record_input_time(self.now - self.scenario.local_delay);
+        }
         if self.now >= self.timeout_at {
             self.update_session(Session::handle_timeout);
         }
@@ -208,6 +223,7 @@ impl Simulation {
                 }
             }
             Action::QueryStatus(validator) => {
+                self.query_count += 1;
                 self.request_checkpoint(validator, move |simulation, checkpoint| {
                     let status =
                         checkpoint.map(|checkpoint| simulation.model.build_status(checkpoint));
@@ -254,7 +270,6 @@ impl Simulation {
         validator: ValidatorIndex,
         handle: impl FnOnce(&mut Self, Option<&Checkpoint>) + 'static,
     ) {
-        self.query_count += 1;
         let ValidatorModel { latency, lag, status_fault, .. } =
             self.validators[validator.to_usize()];
         let phase_ms = (self.now - START_TIME).as_millis() as u64 % 30_000;
@@ -279,7 +294,7 @@ impl Simulation {
         let checkpoint = delay.map(|delay| {
             self.model.build_checkpoint(self.model.get_round(self.now + latency - delay))
         });
-        self.schedule_callback(answered_at, move |simulation| {
+        self.schedule_input(answered_at, move |simulation| {
             match &checkpoint {
                 Some(checkpoint) => simulation.view.observe_checkpoint(simulation.now, checkpoint),
                 None => simulation.mark_failing(validator),
