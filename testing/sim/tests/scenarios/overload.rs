@@ -182,10 +182,11 @@ fn false_claims_and_one_flooded_validator_postpone_within_the_limit() {
     assert_only_cheaters_missed_until(report, 1);
 }
 
+/// The saturation starts while few openings exist, so the challenges in flight exceed the limit.
 #[test]
 fn customer_that_fills_the_limit_on_openings_displaces_no_other() {
     let report = &run_variants(1, |schedule| {
-        use_long_deadlines(schedule, 75, 70);
+        use_long_deadlines(schedule, 80, 76);
         schedule.parameters.response_window_rounds = 60;
         schedule.load = Load {
             slot_count: 12_000,
@@ -196,7 +197,7 @@ fn customer_that_fills_the_limit_on_openings_displaces_no_other() {
             cheating_probability: 0.5,
             ..schedule.load
         };
-        let link = Fault::new(FaultKind::LimitedLinks(150_000), [0], Round(3));
+        let link = Fault::new(FaultKind::LimitedLinks(150_000), [0], Round(1));
         schedule.faults = vec![claim_overload(schedule, 7..10), link.with_duration_ms(15_000)];
     })[0];
     assert!(report.counters.get(Counter::LimitedChallenges) > 0);
