@@ -9,6 +9,7 @@ mod client;
 mod cpu_scheduler;
 mod fair_queue;
 mod input_gate;
+mod purge_policy;
 mod resources;
 mod sequencer_throttle;
 mod usage;

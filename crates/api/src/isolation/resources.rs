@@ -17,6 +17,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::client::{Client, ClientId};
 use super::input_gate::InputPermit;
+use super::purge_policy::PurgePolicy;
 use super::usage::{ConnectionId, UsageIndex};
 use crate::ApiConfig;
 use crate::error::{ApiError, ApiResult, ErrorCode};
@@ -109,6 +110,7 @@ pub struct ResourceTable {
     config: ApiConfig,
     displaced_connections: Counter,
     index: Mutex<UsageIndex>,
+    purge_policy: Mutex<PurgePolicy>,
 }
 
 impl ResourceTable {
@@ -118,7 +120,8 @@ impl ResourceTable {
             config.max_buffered_bytes_per_client / 4 * 3 / get_connection_bytes(&config);
         config.max_connections_per_client = (config.max_connections_per_client)
             .min(connection_count.try_into().unwrap_or(std::num::NonZeroUsize::MIN));
-        Arc::new(Self { config, displaced_connections, index: Mutex::default() })
+        let (index, purge_policy) = Default::default();
+        Arc::new(Self { config, displaced_connections, index, purge_policy })
     }
 
     /// Registers a connection. It is never refused, because it may be about to show a credential:
@@ -158,6 +161,14 @@ impl ResourceTable {
             _ => resource.get_limits(&self.config).2,
         };
         usage + amount > limit.saturating_mul(client.count_accounts()).saturating_add(headroom)
+    }
+
+    /// A client's usage is high from half of its limit.
+    fn update_purge_policy(&self, client: &Client) {
+        let half_limit =
+            (self.config.max_buffered_bytes_per_client / 2).saturating_mul(client.count_accounts());
+        let usage: usize = Resource::MEMORY.iter().map(|&kind| client.get_usage(kind)).sum();
+        self.purge_policy.lock().record_usage(usage >= half_limit, std::time::Instant::now);
     }
 
     /// Closes connections until a charge of `resource` to `client` is within both limits.
@@ -309,7 +320,9 @@ impl Connection {
         let cost = Resource::TransportBytes.compute_cost(byte_count);
         let mut index = self.table.index.lock();
         index.update_usage(self.id, Resource::TransportBytes, |_| cost);
-        self.table.enforce_limits(&mut index, &self.get_client(), Resource::TransportBytes);
+        let client = self.get_client();
+        self.table.update_purge_policy(&client);
+        self.table.enforce_limits(&mut index, &client, Resource::TransportBytes);
     }
 
     fn reserve_more(&self, resource: Resource, amount: usize) -> ApiResult<()> {
@@ -335,6 +348,7 @@ impl Connection {
             table.displace_connection(&mut index, victim.ok_or_else(report_overload)?);
         }
         index.update_usage(self.id, resource, |usage| usage + amount);
+        table.update_purge_policy(&client);
         Ok(())
     }
 }
