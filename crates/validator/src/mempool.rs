@@ -10,6 +10,7 @@ mod inline;
 mod intake;
 mod rations;
 mod removal;
+mod scheduler;
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::Arc;
@@ -23,9 +24,9 @@ pub(crate) use self::batch::{Priority, Signer};
 pub(crate) use self::change::{Change, ChangeState};
 use self::clearing::ClearingLimits;
 use self::delay_meter::DelayMeter;
-use self::fair_queue::{FairQueue, QueuedSize};
 use self::intake::Client;
 use self::rations::Rations;
+use self::scheduler::Scheduler;
 
 /// A signer that is over its ration gets this fraction, as a divisor, of its share.
 const DEBTOR_SHARE_DIVISOR: u64 = 16;
@@ -80,7 +81,7 @@ pub(crate) struct Mempool<Ticket> {
     next_id: BatchId,
     /// The entry that has each change. Forwarded entries are left out.
     holders: HashMap<Change, BatchId>,
-    queues: BTreeMap<Priority, FairQueue>,
+    scheduler: Scheduler,
     /// The `useful_bytes` of the queued evidence.
     queued_evidence_bytes: usize,
     /// The size of the entries that are in a fragment or a block.
@@ -104,7 +105,7 @@ impl<Ticket> Mempool<Ticket> {
             entries: BTreeMap::new(),
             next_id: 0,
             holders: HashMap::new(),
-            queues: BTreeMap::new(),
+            scheduler: Scheduler::default(),
             queued_evidence_bytes: 0,
             sent_bytes: 0,
             proposed: BTreeMap::new(),
@@ -149,7 +150,7 @@ impl<Ticket> Mempool<Ticket> {
         let (mut ids, mut byte_count, mut item_count, mut dropped_count) = (Vec::new(), 0, 0, 0);
         while capacity.byte_count > 0
             && dropped_count < MAX_CHECKED_CHANGES
-            && let Some(id) = self.find_next_batch()
+            && let Some(id) = self.scheduler.find_next_batch()
         {
             let batch = &self.entries[&id].batch;
             let (batch_bytes, batch_items) = (batch.count_bytes(), batch.item_count);
@@ -160,13 +161,16 @@ impl<Ticket> Mempool<Ticket> {
             if item_count + batch_items > capacity.item_count
                 || byte_count + batch_bytes > capacity.byte_count && !ids.is_empty()
             {
+                if byte_count < capacity.byte_count {
+                    self.scheduler.defer_batch(id);
+                }
                 break;
             }
             (byte_count, item_count) = (byte_count + batch_bytes, item_count + batch_items);
             self.dequeue_entry(id, true);
             ids.push(id);
         }
-        let has_backlog = self.find_next_batch().is_some();
+        let has_backlog = self.scheduler.find_next_batch().is_some();
         self.delay_meter.record_service(now, byte_count, has_backlog, self.queued_evidence_bytes);
         ids
     }
@@ -202,23 +206,13 @@ impl<Ticket> Mempool<Ticket> {
         sent_ids.into_iter().for_each(|id| self.enqueue_entry(id));
     }
 
-    fn find_next_batch(&self) -> Option<BatchId> {
-        self.queues.values().find_map(FairQueue::get_first)
-    }
-
     /// Queues an entry that counts as sent.
     fn enqueue_entry(&mut self, id: BatchId) {
         let entry = self.entries.get_mut(&id).expect("the entry exists");
         let (batch, byte_count) = (&entry.batch, entry.batch.count_bytes());
         let is_debtor = self.rations.is_exceeded(batch.signer, &self.epoch);
         let cost = byte_count as u64 * if is_debtor { DEBTOR_SHARE_DIVISOR } else { 1 };
-        let queue =
-            self.queues.entry(batch.priority).or_insert_with(|| FairQueue::new(self.own_index));
-        queue.insert_batch(
-            batch.signer,
-            (batch.deadline_round, id),
-            QueuedSize { byte_count, cost },
-        );
+        self.scheduler.insert_batch(self.own_index, id, batch, cost);
         self.queued_evidence_bytes += entry.count_evidence_bytes();
         self.sent_bytes -= byte_count;
         entry.is_queued = true;
@@ -228,8 +222,7 @@ impl<Ticket> Mempool<Ticket> {
     fn dequeue_entry(&mut self, id: BatchId, is_served: bool) {
         let entry = self.entries.get_mut(&id).expect("the entry exists");
         let batch = &entry.batch;
-        let queue = self.queues.get_mut(&batch.priority).expect("the entry is queued");
-        queue.remove_batch(batch.signer, (batch.deadline_round, id), is_served);
+        self.scheduler.remove_batch(id, batch, is_served);
         self.queued_evidence_bytes -= entry.count_evidence_bytes();
         self.sent_bytes += batch.count_bytes();
         entry.is_queued = false;

@@ -13,7 +13,7 @@ use proofledger_types::{
 use super::{Change, ChangeState};
 use crate::CertifiedFragment;
 
-/// The order in which batches leave the mempool.
+/// The class of a batch, which decides when it leaves the mempool.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Priority {
     /// Evidence that this validator has promised to another author.

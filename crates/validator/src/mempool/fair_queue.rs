@@ -59,9 +59,9 @@ impl FairQueue {
         self.signers.get(&signer).map_or(0, |queue| queue.byte_count)
     }
 
-    pub fn get_first(&self) -> Option<BatchId> {
+    pub fn get_first(&self) -> Option<(BatchId, QueuedSize)> {
         let (_, _, signer) = self.turns.first()?;
-        self.signers[signer].batches.keys().next().map(|&(_, id)| id)
+        self.signers[signer].batches.first_key_value().map(|(&(_, id), &size)| (id, size))
     }
 
     pub fn insert_batch(&mut self, signer: Signer, key: QueueKey, size: QueuedSize) {
@@ -72,10 +72,10 @@ impl FairQueue {
         });
     }
 
-    /// Removes a queued batch. If `is_served`, it is the first one and uses its signer's turn.
+    /// Removes a queued batch. If `is_served`, it uses its signer's turn.
     pub fn remove_batch(&mut self, signer: Signer, key: QueueKey, is_served: bool) {
-        if is_served && let Some(&(time, ..)) = self.turns.first() {
-            self.virtual_time = self.virtual_time.max(time);
+        if is_served && let Some(queue) = self.signers.get(&signer) {
+            self.virtual_time = self.virtual_time.max(queue.start_time + queue.batches[&key].cost);
         }
         let virtual_time = self.virtual_time;
         self.byte_count -= self.edit_queue(signer, |queue| {

@@ -103,7 +103,7 @@ impl<Ticket> Mempool<Ticket> {
 
     /// A signer with nothing queued always has capacity, so nobody can fill the mempool for others.
     fn has_capacity(&self, batch: &Batch) -> bool {
-        let Some(queue) = self.queues.get(&batch.priority) else { return true };
+        let Some(queue) = self.scheduler.get_queue(batch.priority) else { return true };
         let limits = self.epoch.limits();
         let is_full = match batch.priority {
             Priority::Regular => {

@@ -80,6 +80,56 @@ fn order_is_forwarded_evidence_then_each_signer_by_deadline_then_challenges() {
 }
 
 #[test]
+fn challenge_does_not_wait_for_a_provider_that_keeps_its_queue_full() {
+    for proof_count in [1, 3000] {
+        let mut author = Author::start();
+        let submit_proofs = |author: &mut Author, index: u32| {
+            author.submit_proofs(0, index * proof_count..(index + 1) * proof_count)
+        };
+        submit_proofs(&mut author, 0);
+        author.submit_body(build_challenge(0, 0, Round(99)));
+        let is_served = (1..10).any(|index| {
+            let ids = author.take_batches(1);
+            submit_proofs(&mut author, index);
+            author.list_signers(&ids) == [Signer::Customer(CustomerId(0))]
+        });
+        assert!(is_served, "{proof_count} proofs per batch");
+    }
+}
+
+#[test]
+fn challenges_get_an_eighth_of_the_bytes_beside_evidence() {
+    let mut author = Author::start();
+    // Neither class saves turns while the other is empty.
+    (0..10).for_each(|index| _ = author.submit_proofs(1, index * 1000..(index + 1) * 1000));
+    author.take_batches(usize::MAX);
+    (0..500).for_each(|index| _ = author.submit_proofs(0, index * 10..(index + 1) * 10));
+    (0..500).for_each(|nonce| _ = author.submit_body(build_challenge(0, nonce, Round(99))));
+    let ids = author.take_batches(80_000);
+    let batches = ids.iter().map(|id| &author.mempool.entries[id].batch);
+    let challenge_bytes: usize =
+        batches.filter(|batch| !batch.is_evidence).map(Batch::count_bytes).sum();
+    assert!((9800..=10_200).contains(&challenge_bytes), "{challenge_bytes}");
+}
+
+#[test]
+fn small_batch_in_each_fragment_does_not_keep_out_a_large_one() {
+    for is_challenge in [false, true] {
+        let mut author = Author::start();
+        author.submit_proofs(0, 0..4000);
+        let is_served = [0, 1].map(|index| {
+            author.submit_body(match is_challenge {
+                true => build_challenge(0, index.into(), Round(99)),
+                false => author.build_proofs(1, [index]),
+            });
+            let ids = author.take_batches(100_000);
+            author.list_signers(&ids).contains(&Signer::Provider(ProviderId(0)))
+        });
+        assert_eq!(is_served, [false, true]);
+    }
+}
+
+#[test]
 fn market_operations_of_a_request_stay_together_and_take_a_turn_among_proofs() {
     let mut author = Author::start();
     (0..8).for_each(|index| _ = author.submit_proofs(0, index * 3000..(index + 1) * 3000));
