@@ -19,6 +19,11 @@ const PRESSURE_DURATION: Duration = Duration::from_secs(5);
 pub(super) struct PurgePolicy(Option<(Instant, c_long)>);
 
 impl PurgePolicy {
+    #[cfg(test)]
+    pub fn is_purging(&self) -> bool {
+        self.0.is_some()
+    }
+
     /// Records a change of some client's memory. `get_now` is called only around a pressure.
     pub fn record_usage(&mut self, is_high: bool, get_now: impl FnOnce() -> Instant) {
         if is_high {
@@ -48,7 +53,7 @@ fn the_pressure_ends_five_seconds_after_the_last_high_usage() {
     let usages = [(0, false), (1, true), (3, true), (7, false), (8, false)];
     let are_purging = usages.map(|(seconds, is_high)| {
         policy.record_usage(is_high, || start + Duration::from_secs(seconds));
-        policy.0.is_some()
+        policy.is_purging()
     });
     assert_eq!(are_purging, [false, true, true, true, false]);
 }

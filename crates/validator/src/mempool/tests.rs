@@ -367,10 +367,12 @@ fn queue_delay_is_the_time_to_send_the_new_evidence() {
     (0..400).for_each(|index| _ = author.submit_proofs(0, index * 50..(index + 1) * 50));
     author.submit_body(author.build_padded_proof(1, 0, 500 << 10));
     (0..200).for_each(|nonce| _ = author.submit_body(build_challenge(0, nonce, Round(99))));
-    // Two batches leave every 20 ms, so the last 200 take 2 s.
+    // Two batches of proofs leave every 20 ms, so the last 200 take 2 s.
     for _ in 0..100 {
         author.now += Duration::from_millis(20);
-        (0..2).for_each(|_| _ = author.take_batches(1));
+        for _ in 0..2 {
+            while let [0, 0, 0] = author.count_turns(1) {}
+        }
     }
     let delay_ms = author.mempool.queue_delay().to_duration().as_millis();
     assert!((1700..=2100).contains(&delay_ms), "{delay_ms}");

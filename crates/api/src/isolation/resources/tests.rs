@@ -256,3 +256,14 @@ fn only_one_concurrent_poll_of_a_client_reads_a_whole_buffer() {
         assert_eq!(limits, [16 << 10, 1 << 10, 1 << 10]);
     }
 }
+
+#[test]
+fn freed_buffers_are_purged_once_a_client_holds_half_of_its_limit() {
+    let table = build_table("");
+    let [first, second] = [1, 2].map(|bits| connect_address(&table, bits));
+    first.set_transport_bytes(15 << 20);
+    let _query = second.reserve_resource(Resource::QueryBytes, 15 << 20).unwrap();
+    assert!(!table.purge_policy.lock().is_purging());
+    let _submission = first.reserve_resource(Resource::SubmissionBytes, 1 << 20).unwrap();
+    assert!(table.purge_policy.lock().is_purging());
+}
