@@ -7,9 +7,9 @@ mod tests;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use proofledger_types::{Committee, ValidatorIndex};
+use proofledger_types::{Committee, ValidatorIndex, encode};
 
-use super::{BlobRequest, Link};
+use super::{BlobRequest, Link, draw_by_stake};
 use crate::{BlobId, CatchUpRequest};
 use snapshot_source::SnapshotSource;
 
@@ -17,6 +17,8 @@ use snapshot_source::SnapshotSource;
 const CHUNK_TIMEOUT: Duration = Duration::from_millis(1500);
 /// The limit of that timeout without the round trips.
 const MAX_CHUNK_TIMEOUT: Duration = Duration::from_secs(10);
+/// The timeout doubles with each consecutive timeout of any peer, up to this many times.
+const MAX_TIMEOUT_DOUBLINGS: u32 = 5;
 /// A peer that failed gets no request for this long.
 const RETRY_DELAY: Duration = Duration::from_millis(300);
 /// The latency assumed for a peer that has not answered anything.
@@ -47,16 +49,22 @@ struct Download {
     bytes: Vec<u8>,
     max_bytes: u64,
     started_at: Duration,
+    /// `Downloader::doubling_count` at `started_at`.
+    doubling_count: u32,
     /// When each of the chunks that follow `bytes` was requested.
     request_times: VecDeque<Duration>,
 }
 
 pub(super) struct Downloader {
+    committee: Committee,
     chunk_bytes: usize,
     peers: Vec<Peer>,
     downloads: BTreeMap<BlobId, Download>,
     snapshot_source: SnapshotSource,
     has_snapshot_failed: bool,
+    /// The backoff of new downloads. On a slow downlink every peer times out, and each abandoned
+    /// answer still takes its share of that link from the next one.
+    doubling_count: u32,
 }
 
 impl Downloader {
@@ -64,11 +72,13 @@ impl Downloader {
         let peers = vec![Peer::default(); committee.size()];
         let snapshot_source = SnapshotSource::new(committee);
         Self {
+            committee: committee.clone(),
             chunk_bytes,
             peers,
             downloads: BTreeMap::new(),
             snapshot_source,
             has_snapshot_failed: false,
+            doubling_count: 0,
         }
     }
 
@@ -176,6 +186,10 @@ impl Downloader {
             return None;
         }
         self.peers[peer.to_usize()].latency = Some(now - requested_at);
+        // The next lower timeout would have been twice as long as this answer needed.
+        if 4 * (now - requested_at) < CHUNK_TIMEOUT * (1 << self.doubling_count) {
+            self.doubling_count = self.doubling_count.saturating_sub(1);
+        }
         let is_last = chunk.len() < self.chunk_bytes;
         match offset {
             0 => download.bytes = chunk,
@@ -200,6 +214,8 @@ impl Downloader {
             if let Some(download) = download.filter(|download| self.is_overdue(now, link, download))
             {
                 self.peers[download.peer.to_usize()].timeout_count += 1;
+                let next_count = MAX_TIMEOUT_DOUBLINGS.min(download.doubling_count + 1);
+                self.doubling_count = self.doubling_count.max(next_count);
                 self.fail_download(now, blob);
             } else if self.abandon_slow_snapshot(now, link, blob) {
                 self.fail_download(now, blob);
@@ -215,6 +231,7 @@ impl Downloader {
                         bytes: Vec::new(),
                         max_bytes,
                         started_at: now,
+                        doubling_count: self.doubling_count,
                         request_times: VecDeque::new(),
                     },
                 );
@@ -254,7 +271,9 @@ impl Downloader {
 
     fn is_overdue(&self, now: Duration, link: Link, download: &Download) -> bool {
         let latency = self.peers[download.peer.to_usize()].get_latency();
-        let timeout = (CHUNK_TIMEOUT + latency).min(MAX_CHUNK_TIMEOUT) + 2 * link.round_trip;
+        let backoff = CHUNK_TIMEOUT * (1 << download.doubling_count);
+        let timeout =
+            (CHUNK_TIMEOUT + latency).min(MAX_CHUNK_TIMEOUT).max(backoff) + 2 * link.round_trip;
         download.request_times.front().is_some_and(|&requested_at| now >= requested_at + timeout)
     }
 
@@ -296,6 +315,9 @@ impl Downloader {
 
     /// Returns the best peer with capacity, unless waiting for a much better busy one is faster. Blobs are
     /// applied in order, so one slow peer would otherwise hold back all the others.
+    ///
+    /// During a backoff the peer is drawn by stake, because faulty peers can all rank first, and each
+    /// would then double the timeout.
     fn choose_peer(
         &self,
         now: Duration,
@@ -311,11 +333,20 @@ impl Downloader {
             iter_candidates().map(get_cost).min()? + UNKNOWN_LATENCY.max(link.round_trip);
         // A download between two chunks still occupies its peer.
         let get_load = |peer| self.count_open_requests(peer).max(self.iter_downloads(peer).count());
-        iter_candidates()
-            .filter(|&peer| {
-                get_cost(peer) <= max_cost && self.peers[peer.to_usize()].retry_at <= now
+        let is_available = |peer: ValidatorIndex| {
+            self.peers[peer.to_usize()].retry_at <= now && get_load(peer) <= link.extra_chunks
+        };
+        let draw_peer = || {
+            let seed = encode(&(now.as_nanos(), self.downloads.len()));
+            draw_by_stake(&self.committee, &seed, |index| {
+                let Peer { is_connected, timeout_count, .. } = self.peers[index.to_usize()];
+                is_connected && timeout_count == 0 && can_serve(index) && is_available(index)
             })
-            .filter(|&peer| get_load(peer) <= link.extra_chunks)
-            .min_by_key(|&peer| (get_load(peer), get_cost(peer)))
+        };
+        (self.doubling_count > 0).then(draw_peer).flatten().or_else(|| {
+            iter_candidates()
+                .filter(|&peer| get_cost(peer) <= max_cost && is_available(peer))
+                .min_by_key(|&peer| (get_load(peer), get_cost(peer)))
+        })
     }
 }

@@ -182,3 +182,37 @@ fn refusals_of_pruned_commits_do_not_count_after_a_snapshot() {
     };
     assert!((0..=FAULTY_COUNT).any(is_served_by_honest_peer));
 }
+
+/// Returns the time in which five blobs of one chunk arrive. The open answers share the downlink,
+/// and each needs it for `transfer_time`. The first `silent_count` peers never answer.
+fn download_blobs(transfer_time: Duration, silent_count: u16) -> Duration {
+    let (mut downloader, mut now) = (connect_committee(), Duration::ZERO);
+    let link = Link { round_trip: HONEST_LATENCY, extra_chunks: 0 };
+    let (mut answers, mut start) = (Vec::new(), CommitIndex(0));
+    while start.0 < 5 && now < Duration::from_secs(600) {
+        let blobs = [(BlobId::Commits { start, count: 1 }, 1)];
+        let peers = downloader.plan_requests(now, link, &blobs, |_, _| true).into_iter();
+        let peers = peers.map(|(peer, _)| peer).filter(|peer| peer.0 >= silent_count);
+        answers.extend(peers.map(|peer| (peer, blobs[0].0, transfer_time)));
+        now += HONEST_LATENCY;
+        let share = HONEST_LATENCY / answers.len().max(1) as u32;
+        answers.iter_mut().for_each(|(.., time)| *time = time.saturating_sub(share));
+        for (peer, blob, _) in answers.extract_if(.., |(.., time)| time.is_zero()) {
+            start +=
+                u64::from(downloader.handle_chunk(now, peer, blob, 0, Some(vec![0])).is_some());
+        }
+    }
+    now
+}
+
+#[test]
+fn abandoned_answers_do_not_fill_a_downlink_that_is_slower_than_the_timeout() {
+    let duration = download_blobs(3 * CHUNK_TIMEOUT, 0);
+    assert!(duration <= 2 * 5 * 3 * CHUNK_TIMEOUT, "the download took {duration:?}");
+}
+
+#[test]
+fn silent_peers_that_rank_first_do_not_each_double_the_timeout() {
+    let duration = download_blobs(HONEST_LATENCY, FAULTY_COUNT);
+    assert!(duration <= CHUNK_TIMEOUT * u32::from(FAULTY_COUNT), "the download took {duration:?}");
+}
