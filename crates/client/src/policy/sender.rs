@@ -66,6 +66,8 @@ struct Transfer {
     unreleased_count: usize,
     deadline: Deadline,
     ready_at: Duration,
+    /// A lower bound on the round at `ready_at`.
+    ready_round: Round,
     sent_at: Duration,
     step: Step,
     step_end: Duration,
@@ -136,7 +138,7 @@ impl Sender {
     /// Queues `batch`, of which `item_count` items are needed. Call [`Self::release_item`] for each.
     pub fn add_batch(
         &mut self,
-        now: Duration,
+        Context { now, view }: Context,
         batch: Arc<Batch>,
         item_count: usize,
         deadline: Deadline,
@@ -149,6 +151,7 @@ impl Sender {
             unreleased_count: item_count,
             deadline,
             ready_at: now,
+            ready_round: view.clock.head.commit_round,
             sent_at: now,
             step: Step::Queued((deadline.round, now)),
             step_end: Duration::MAX,

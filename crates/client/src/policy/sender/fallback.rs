@@ -35,6 +35,15 @@ fn count_slack_rounds(report: Report, deadline: KnownDeadline) -> u64 {
     report.count_remaining_rounds(deadline).saturating_sub(MARGIN_ROUNDS)
 }
 
+/// Returns whether the source of `report` is to get a copy of `transfer`.
+///
+/// The age counts the source's rounds, not time. A sudden overload stalls the commit that postpones
+/// the deadline, and copies would prolong that stall.
+fn is_copy_due(report: Report, transfer: &Transfer) -> bool {
+    report.round >= transfer.ready_round + u64::from(AGE_ROUNDS)
+        && count_slack_rounds(report, transfer.into()) == 0
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Fallback {
     overdue: BTreeMap<BatchId, KnownDeadline>,
@@ -79,10 +88,9 @@ impl Sender {
         if !context.view.config().uses_streams {
             return self.send_unconditionally(context, id, transfer, is_first);
         }
-        let deadline = KnownDeadline::from(&*transfer);
-        self.fallback.overdue.insert(id, deadline);
+        self.fallback.overdue.insert(id, KnownDeadline::from(&*transfer));
         let near = self.fallback.validators.iter().filter(|(_, progress)| {
-            progress.report.is_some_and(|report| count_slack_rounds(report, deadline) == 0)
+            progress.report.is_some_and(|report| is_copy_due(report, transfer))
         });
         let near = Targets::from_iter(near.map(|(&validator, _)| validator));
         self.send_copies(context, id, transfer, near);
@@ -162,11 +170,11 @@ impl Sender {
     ) {
         let Some(progress) = self.fallback.validators.get_mut(&source) else { return };
         progress.report = Some(report);
-        let near = self.fallback.overdue.iter().filter(|&(id, &deadline)| {
-            count_slack_rounds(report, deadline) == 0
-                && self.transfers[id].delivery.can_send(source)
+        let near = self.fallback.overdue.keys().copied().filter(|id| {
+            let transfer = &self.transfers[id];
+            is_copy_due(report, transfer) && transfer.delivery.can_send(source)
         });
-        for id in Vec::from_iter(near.map(|(&id, _)| id)) {
+        for id in Vec::from_iter(near) {
             self.update_transfer(context, id, |sender, transfer| {
                 sender.send_copies(context, id, transfer, Targets::from_slice(&[source]));
             });

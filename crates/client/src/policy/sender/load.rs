@@ -81,6 +81,7 @@ impl Window {
 pub(super) struct LoadView {
     windows: BTreeMap<ValidatorIndex, Box<Window>>,
     table: Option<(Arc<LoadTable>, Duration)>,
+    table_source: Option<ValidatorIndex>,
     next_refresh_at: Duration,
     needs_refresh: bool,
     /// The last draw, and the bytes that it may still take.
@@ -106,6 +107,7 @@ impl LoadView {
 
     pub fn record_table(&mut self, now: Duration, source: ValidatorIndex, table: Arc<LoadTable>) {
         self.windows.entry(source).and_modify(|window| window.is_silent = false);
+        self.table_source = Some(source);
         (self.table, self.next_refresh_at) = (Some((table, now)), now + REFRESH_INTERVAL);
     }
 
@@ -132,6 +134,12 @@ impl LoadView {
     /// Returns whether more than half of the stake is idle.
     pub fn is_network_idle(&self, context: Context) -> bool {
         context.view.sum_stake(self.iter_idle(context)) * 2 > context.view.committee().total_stake()
+    }
+
+    /// Returns whether the source of the last table has a queue.
+    pub fn is_source_busy(&self, now: Duration) -> bool {
+        let get_delay = |source| self.get_queue_delay(now, source);
+        self.table_source.and_then(get_delay) >= Some(QueueDelay::BUSY)
     }
 
     /// Returns whether more than half of the stake is saturated.

@@ -23,7 +23,7 @@ impl From<&Transfer> for KnownDeadline {
 /// What a load table says of its source's progress.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Report {
-    round: Round,
+    pub round: Round,
     period_deadline_round: Round,
 }
 

@@ -79,6 +79,8 @@ impl Sender {
     ) {
         self.update_transfer(context, id, |sender, transfer| {
             transfer.deadline = deadline;
+            // After `proofledger recover`, the chain can continue from a lower round.
+            transfer.ready_round = transfer.ready_round.min(context.view.clock.head.commit_round);
             sender.fallback.update_deadline(id, transfer);
             if let Step::Queued((_, queued_at)) = transfer.step {
                 sender.set_step(
@@ -122,7 +124,13 @@ impl Sender {
 
     /// Returns false if the last load table shows that the deadline is further away than the session
     /// has to assume. Under overload that is the rule, because its status is old.
+    ///
+    /// It is false too if the table's source is busy. Its other entries and its deadline come from
+    /// blocks, so at the start of an overload they still show an idle network and no postponement.
     pub(super) fn is_reported_urgent(&self, context: Context, transfer: &Transfer) -> bool {
+        if self.load.is_source_busy(context.now) {
+            return false;
+        }
         self.load.get_report().is_none_or(|(report, received_at)| {
             let remaining_rounds = report.count_remaining_rounds(transfer.into());
             let slack_rounds = remaining_rounds.saturating_sub(2 * URGENT_MARGIN_ROUNDS);

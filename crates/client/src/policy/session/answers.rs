@@ -25,7 +25,7 @@ impl Session {
             .collect();
         let Some((_, first)) = needed.first() else { return };
         let deadline = self.get_deadline(context, &self.pending[first]);
-        let id = self.sender.add_batch(context.now, batch, needed.len(), deadline);
+        let id = self.sender.add_batch(context, batch, needed.len(), deadline);
         for (item_index, obligation) in needed {
             let pending = &mut self.pending[&obligation];
             (pending.stage, pending.failure_count) = (Stage::Sending((id, item_index)), 0);

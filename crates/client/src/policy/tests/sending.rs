@@ -167,6 +167,25 @@ fn fallback_reaches_each_validator_that_reports_the_deadline_as_near() {
 }
 
 #[test]
+fn urgent_evidence_goes_wide_only_after_a_table_from_an_idle_source() {
+    for (source_delay_ms, expected_counts) in [(500, 1..=4 * 3), (0, 20 * 3..=usize::MAX)] {
+        let mut script = Script::new(3, 0, 20);
+        script.batch_bytes = 100;
+        while script.get_round() < Round(PERIOD_ROUNDS - 16) {
+            script.advance_time(ROUND_INTERVAL);
+        }
+        assert_eq!(script.request_proofs(0..20).len(), 20);
+        script.advance_time(TIMEOUT + ROUND_INTERVAL / 2);
+        for source in std::mem::take(&mut script.load_sources) {
+            script.load_sources = vec![source];
+            script.serve_load_tables(|other| if other == source { source_delay_ms } else { 0 });
+        }
+        let copy_count = script.attempts.len();
+        assert!(expected_counts.contains(&copy_count), "{copy_count} copies");
+    }
+}
+
+#[test]
 fn old_status_causes_no_copies_of_evidence_whose_deadline_has_moved() {
     let mut script = Script::new(3, 0, 40);
     script.batch_bytes = 100;
