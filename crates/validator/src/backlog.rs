@@ -24,6 +24,8 @@ pub(crate) struct Unevaluated {
     pub leader_round: Round,
     pub settled_round: Round,
     pub queued_at: Duration,
+    /// When the evaluator was given it.
+    pub started_at: Duration,
     /// The first checkpoint round that it crosses.
     pub checkpoint_round: Option<Round>,
 }
@@ -71,10 +73,10 @@ impl EvaluationBacklog {
     }
 
     /// Notes that the evaluator has been given the oldest waiting commit.
-    pub fn start_commit(&mut self, fragments: Vec<Arc<Fragment>>) {
+    pub fn start_commit(&mut self, now: Duration, fragments: Vec<Arc<Fragment>>) {
         let entry = self.waiting.pop_front().expect("the assembler holds the same commits");
         self.waiting_bytes -= entry.count_bytes();
-        self.start_entry(Unevaluated { fragments, ..entry });
+        self.start_entry(Unevaluated { fragments, started_at: now, ..entry });
     }
 
     /// Notes that the evaluator has been given a snapshot, and drops the commits that it covers.

@@ -135,7 +135,7 @@ impl<Ticket> Sequencer<Ticket> {
         core.witness.handle_evaluated(&EvaluatedPayload {
             leader_round,
             settled_round,
-            fragments: Vec::new(),
+            ..EvaluatedPayload::default()
         });
         if is_log_current {
             core.witness.restore_fragments(&core.order, store)?;

@@ -2,6 +2,7 @@
 
 mod assembler;
 mod attestations;
+mod evaluation_window;
 #[cfg(test)]
 mod fixtures;
 mod forwarding;
@@ -22,6 +23,7 @@ use proofledger_types::{Digest, Fragment, Limits, Round, StreamHeader};
 pub(crate) use assembler::{Assembler, CompleteCommit};
 pub(crate) use attestations::Attestations;
 pub use attestations::{CheckedLists, SignatureCheck};
+pub(crate) use evaluation_window::EvaluatorLoad;
 pub use forwarding::PromiseCheck;
 pub use order::{OrderedList, OrderedPayload, PayloadOrder};
 pub(crate) use promises::get_max_due_distance;
@@ -54,6 +56,7 @@ pub(crate) struct EvaluatedPayload {
     pub leader_round: Round,
     pub settled_round: Round,
     pub fragments: Vec<EvaluatedFragment>,
+    pub load: EvaluatorLoad,
 }
 
 #[derive(Clone, Debug)]

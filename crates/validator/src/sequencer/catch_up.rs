@@ -92,6 +92,7 @@ impl<Ticket> Sequencer<Ticket> {
             leader_round: commits.leader_round(),
             settled_round: payloads.settled_round(),
             queued_at: now,
+            started_at: now,
             checkpoint_round: None,
         });
         self.core.assembler.discard_through(index);
@@ -114,13 +115,13 @@ impl<Ticket> Sequencer<Ticket> {
         self.effects.push_back(Effect::Log(LogCommand::InstallSnapshot(snapshot.clone())));
         self.effects.extend(later_epoch.map(LogCommand::StartEpoch).map(Effect::Log));
         self.effects.push_back(Effect::Evaluate(EvaluatorInput::Snapshot(snapshot)));
-        self.dispatch_complete_commits();
+        self.dispatch_complete_commits(now);
         Ok(())
     }
 
     /// Dispatches the commits that have become complete, and requests the missing fragments.
     pub(super) fn advance_assembler(&mut self, now: Duration) {
-        self.dispatch_complete_commits();
+        self.dispatch_complete_commits(now);
         // Fetched blocks overtake fetched fragments, and on a full downlink would starve them.
         self.core.consensus.set_fetching_suspended(self.get_local_indexes().is_payload_behind());
         let EpochCore { assembler, witness, catch_up, consensus, .. } = &mut self.core;

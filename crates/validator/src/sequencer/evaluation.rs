@@ -9,7 +9,7 @@ use proofledger_types::{CommitIndex, Fragment};
 use super::epoch_core::EpochCore;
 use super::{Effect, Sequencer};
 use crate::backlog::Unevaluated;
-use crate::streams::{CompleteCommit, EvaluatedFragment, EvaluatedPayload};
+use crate::streams::{CompleteCommit, EvaluatedFragment, EvaluatedPayload, EvaluatorLoad};
 use crate::{CommitSource, CommitSummary, EvaluatorInput, EvaluatorReport, LogCommand};
 
 impl<Ticket> Sequencer<Ticket> {
@@ -35,8 +35,15 @@ impl<Ticket> Sequencer<Ticket> {
     }
 
     fn finish_evaluation(&mut self, now: Duration, index: CommitIndex, ignored_blocks: Vec<u32>) {
-        let Unevaluated { commit, byte_count, fragments, leader_round, settled_round, .. } =
-            self.evaluation.pop(now, index);
+        let Unevaluated {
+            commit,
+            byte_count,
+            fragments,
+            leader_round,
+            settled_round,
+            started_at,
+            ..
+        } = self.evaluation.pop(now, index);
         if self.core.epoch.config().uses_streams {
             // The indexes of `ignored_blocks` continue from the blocks into the fragments.
             let first_index = commit.as_ref().map_or(0, |commit| commit.blocks.len() as u32);
@@ -46,8 +53,14 @@ impl<Ticket> Sequencer<Ticket> {
                     is_ignored: ignored_blocks.binary_search(&index).is_ok(),
                 }
             });
-            let evaluated =
-                EvaluatedPayload { leader_round, settled_round, fragments: fragments.collect() };
+            let backlog_bytes = self.evaluation.evaluating_bytes();
+            let load = EvaluatorLoad { delay: now - started_at, backlog_bytes };
+            let evaluated = EvaluatedPayload {
+                leader_round,
+                settled_round,
+                fragments: fragments.collect(),
+                load,
+            };
             self.handle_evaluated_payload(&evaluated);
         }
         if let Some(commit) = commit {
@@ -74,7 +87,7 @@ impl<Ticket> Sequencer<Ticket> {
         }
         self.effects.push_back(Effect::Log(LogCommand::AppendCommit(commit.clone())));
         self.queue_commit(now, commit, source);
-        self.dispatch_complete_commits();
+        self.dispatch_complete_commits(now);
     }
 
     /// Adds a logged commit to the backlog and to the assembler.
@@ -99,13 +112,14 @@ impl<Ticket> Sequencer<Ticket> {
             leader_round,
             settled_round: order.settled_round(),
             queued_at: now,
+            started_at: now,
             checkpoint_round: rounds.filter(|round| crossed_rounds.contains(round)).min(),
         });
         assembler
             .push_commit(commit, source, &payload, |digest| witness.get_fragment(digest).cloned());
     }
 
-    pub(super) fn dispatch_complete_commits(&mut self) {
+    pub(super) fn dispatch_complete_commits(&mut self, now: Duration) {
         while let Some(CompleteCommit { commit, fragments, source }) = self
             .core
             .assembler
@@ -114,7 +128,7 @@ impl<Ticket> Sequencer<Ticket> {
             if self.core.epoch.config().uses_streams {
                 self.append_payload(&commit, &fragments, &source);
             }
-            self.evaluation.start_commit(fragments.clone());
+            self.evaluation.start_commit(now, fragments.clone());
             self.forward_votes();
             let is_verified = |fragment: &Arc<_>| self.core.attestations.is_verified(fragment);
             let source = match source {

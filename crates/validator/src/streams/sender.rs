@@ -16,6 +16,7 @@ use tracing::{debug, error};
 
 pub use self::promises::CertifiedFragment;
 use self::promises::PromiseTally;
+use super::evaluation_window::EvaluationWindow;
 use super::window::Window;
 use super::{EvaluatedPayload, MAX_FRAGMENT_ROUNDS_AHEAD, Progress};
 use crate::mempool::{BatchId, Capacity, Mempool};
@@ -48,6 +49,8 @@ pub(crate) struct Tick {
 struct OwnFragment {
     fragment: Arc<Fragment>,
     batch_ids: Vec<BatchId>,
+    /// The size of all own fragments just after it was opened.
+    flight_bytes: usize,
     /// The batches that a quorum of promises covers, each with the index of its submission.
     promised_batches: Vec<(BatchId, u32)>,
     /// `None` once it is certified, or if it asks for no promise.
@@ -83,6 +86,7 @@ pub(crate) struct Sender {
     sequences: HashMap<Digest, u64>,
     next_sequence: u64,
     peers: BTreeMap<ValidatorIndex, Peer>,
+    evaluation_window: EvaluationWindow,
     /// The validators that have sent an invalid promise.
     offenders: Bitmap,
     tick_interval: Duration,
@@ -99,6 +103,7 @@ impl Sender {
             sequences: HashMap::new(),
             next_sequence: 0,
             peers: BTreeMap::new(),
+            evaluation_window: EvaluationWindow::default(),
             tick_interval: Duration::ZERO,
             evaluated_round: Round(0),
         };
@@ -186,7 +191,12 @@ impl Sender {
                     error!(digest = %ordered.digest(), "the ledger ignored an own fragment");
                 }
                 mempool.remove_ordered(own.batch_ids);
+                let author_count = self.epoch.committee().size();
+                self.evaluation_window.resize_limit(evaluated.load, own.flight_bytes, author_count);
             }
+        }
+        if mempool.queue_delay() < QueueDelay::BUSY {
+            self.evaluation_window.try_remove_limit(evaluated.load);
         }
         self.evaluated_round = evaluated.leader_round;
         self.expire_fragments(evaluated.leader_round, mempool);
@@ -242,7 +252,12 @@ impl Sender {
         }
     }
 
-    /// Returns the bytes that fit in the windows of a quorum that has been sent everything.
+    fn count_flight_bytes(&self) -> usize {
+        self.fragments.values().map(|own| own.fragment.reference().byte_count as usize).sum()
+    }
+
+    /// Returns the bytes that fit in the evaluation window, and in the windows of a quorum that has
+    /// been sent everything.
     fn count_free_bytes(&self) -> usize {
         let unlisted = self.fragments.values().filter(|own| own.listed_round.is_none());
         if unlisted.count() >= MAX_UNLISTED_FRAGMENTS || self.is_stalled() {
@@ -255,7 +270,8 @@ impl Sender {
             .collect();
         let threshold =
             self.epoch.committee().find_threshold(&mut free_bytes, Committee::is_quorum);
-        threshold.map_or(0, |Reverse(byte_count)| byte_count as usize)
+        let quorum_bytes = threshold.map_or(0, |Reverse(byte_count)| byte_count as usize);
+        quorum_bytes.min(self.evaluation_window.count_free_bytes(self.count_flight_bytes()))
     }
 
     /// Retries travel apart from first attempts, which can be promised. Delayed evidence travels
@@ -317,8 +333,10 @@ impl Sender {
         self.next_sequence += 1;
         // Without a queue, a fragment reaches the witnesses before the block that lists it.
         let is_listed_early = expiry_count == 0 && mempool.queue_delay() < QueueDelay::BUSY;
+        let flight_bytes = self.count_flight_bytes() + fragment.reference().byte_count as usize;
         let own = self.fragments.entry(sequence).or_insert_with(|| OwnFragment {
             batch_ids: Vec::new(),
+            flight_bytes,
             promised_batches,
             promises: is_promised
                 .then(|| PromiseTally::new(epoch, fragment.build_header(&tree), tree)),

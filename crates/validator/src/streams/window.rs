@@ -13,7 +13,7 @@ const INITIAL_RATE: f64 = 640e3;
 /// A longer round trip shows a queue, not a distance.
 const MAX_SCALED_ROUND_TRIP: Duration = Duration::from_millis(250);
 /// The additive increase, which makes the windows that share a link converge.
-const WINDOW_INCREMENT_BYTES: u64 = 2 << 10;
+pub(super) const WINDOW_INCREMENT_BYTES: u64 = 2 << 10;
 const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(150);
 const MAX_GAIN: f64 = 2.0;
 

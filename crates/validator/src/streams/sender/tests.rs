@@ -5,7 +5,7 @@ use proofledger_types::*;
 
 use super::*;
 use crate::mempool::fixture::*;
-use crate::streams::EvaluatedFragment;
+use crate::streams::{EvaluatedFragment, EvaluatorLoad};
 
 const TICK_INTERVAL: Duration = Duration::from_millis(20);
 const ROUND_DURATION: Duration = Duration::from_millis(100);
@@ -14,6 +14,7 @@ struct Network {
     author: Author,
     sender: Sender,
     commit_limit: Round,
+    evaluator_load: EvaluatorLoad,
     /// The fragments that each witness has received on its connection.
     received: [Vec<Arc<Fragment>>; 4],
 }
@@ -23,8 +24,13 @@ impl Network {
     fn start() -> Self {
         let author = Author::start();
         let sender = Sender::new(author.epoch.clone(), OWN_INDEX);
-        let mut network =
-            Self { author, sender, commit_limit: Round::MAX, received: Default::default() };
+        let mut network = Self {
+            author,
+            sender,
+            commit_limit: Round::MAX,
+            evaluator_load: EvaluatorLoad::default(),
+            received: Default::default(),
+        };
         (0..4).for_each(|witness| network.connect_witness(witness, u64::MAX));
         network
     }
@@ -101,6 +107,7 @@ impl Network {
         let evaluated = EvaluatedPayload {
             leader_round: Round(leader_round),
             fragments: fragments.iter().cloned().map(to_evaluated).collect(),
+            load: self.evaluator_load,
             ..EvaluatedPayload::default()
         };
         self.sender.handle_evaluated(&evaluated, &mut self.author.mempool);
@@ -269,6 +276,30 @@ fn fragment_is_as_large_as_the_window_of_a_quorum_and_a_slow_witness_delays_nobo
     network.connect_witness(2, u64::MAX);
     assert_eq!([(); 2].map(|()| network.run_tick().len()), [0, 1]);
     assert_eq!(network.received.each_ref().map(Vec::len), [3, 3, 3, 0]);
+}
+
+/// Evaluates one own fragment with each of `loads`, and returns the bytes that the author then sends out of a
+/// backlog of over 20,000.
+fn count_bytes_after_evaluations(loads: &[EvaluatorLoad]) -> usize {
+    let mut network = Network::start();
+    for (index, &load) in (0..).zip(loads) {
+        let (_, fragment) = network.send_proof(index);
+        network.evaluator_load = load;
+        network.evaluate_commit(3 + u64::from(index), &[fragment]);
+    }
+    (10..210).for_each(|index| _ = network.author.submit_proofs(0, [index]));
+    (0..3).flat_map(|_| network.run_tick()).map(|fragment| fragment.count_bytes()).sum()
+}
+
+#[test]
+fn late_evaluator_limits_the_unevaluated_bytes_to_no_less_than_half_of_an_equal_share() {
+    let late = EvaluatorLoad { delay: Duration::from_secs(3), backlog_bytes: 0 };
+    let flooded = EvaluatorLoad { backlog_bytes: 80_000, ..late };
+    let timely = EvaluatorLoad { delay: Duration::from_millis(500), backlog_bytes: 80_000 };
+    assert!((2000..2500).contains(&count_bytes_after_evaluations(&[late])));
+    assert!((9800..10_500).contains(&count_bytes_after_evaluations(&[flooded])));
+    assert!(count_bytes_after_evaluations(&[timely]) > 20_000);
+    assert!(count_bytes_after_evaluations(&[late, timely]) > 20_000);
 }
 
 #[test]
