@@ -26,7 +26,8 @@ pub use receipts::build_non_covering_receipt;
 
 /// A provider is punctual if it starts each proof this many rounds before its deadline.
 pub const PUNCTUAL_MARGIN_ROUNDS: u64 = 100;
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+const QUERY_TIMEOUT: Duration = Duration::from_secs(10);
+const SUBMIT_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub type CallId = u64;
 
@@ -86,6 +87,8 @@ pub struct SdkClient {
     owed_lists: BTreeMap<Digest, Arc<[OwedSlot]>>,
     planned_proofs: BTreeSet<(Round, ProviderId, Period, Vec<SlotId>)>,
     calls: BTreeMap<CallId, Call>,
+    /// When each call fails, if it is still open.
+    timeouts: BTreeSet<(Duration, CallId)>,
     call_count: CallId,
     pub outgoing: Vec<(CallId, ValidatorIndex, ApiRequest)>,
     /// The headers of the certified receipts that sessions have accepted as covering.
@@ -108,6 +111,7 @@ impl SdkClient {
             owed_lists: BTreeMap::new(),
             planned_proofs: BTreeSet::new(),
             calls: BTreeMap::new(),
+            timeouts: BTreeSet::new(),
             call_count: 0,
             outgoing: Vec::new(),
             confirming_headers: Vec::new(),
@@ -177,8 +181,8 @@ impl SdkClient {
     }
 
     pub fn handle_tick(&mut self) {
-        while let Some((&call_id, call)) = self.calls.first_key_value()
-            && self.now >= call.sent_at + REQUEST_TIMEOUT
+        while self.timeouts.first().is_some_and(|&(time, _)| time <= self.now)
+            && let Some((_, call_id)) = self.timeouts.pop_first()
         {
             self.handle_response(call_id, ApiResponse::Failure);
         }
@@ -347,6 +351,9 @@ impl SdkClient {
 
     fn start_call(&mut self, validator: ValidatorIndex, purpose: Purpose, request: ApiRequest) {
         self.call_count += 1;
+        let is_submit = matches!(purpose, Purpose::Submit(..));
+        let timeout = if is_submit { SUBMIT_TIMEOUT } else { QUERY_TIMEOUT };
+        self.timeouts.insert((self.now + timeout, self.call_count));
         self.calls.insert(self.call_count, Call { validator, sent_at: self.now, purpose });
         self.outgoing.push((self.call_count, validator, request));
     }

@@ -15,6 +15,8 @@ const PROOF_BYTES: u64 = 55;
 const BYTES_PER_SECOND: u64 = 100_000;
 /// Ten times what the bottleneck carries in `LEAD_ROUNDS` of 100 ms.
 const PROOF_COUNT: u64 = 10 * (BYTES_PER_SECOND * LEAD_ROUNDS / 10) / PROOF_BYTES;
+/// Among ten validators, this allows one send to more than 1/3 of stake, but not the fallback to all.
+const MAX_WIDE_SENDS: f64 = 6.0;
 
 const UNLIMITED: Capacity = Capacity {
     link_bytes_per_second: None,
@@ -61,15 +63,20 @@ fn compute_goodput(report: &Report) -> (f64, u64) {
     (proof_count as f64 / (end - start).as_secs_f64(), proof_count)
 }
 
-/// Runs one stampede for each of `SIM_SEED_COUNT` seeds, or for one.
-fn check_stampede(
+fn check_stampede(capacity: Capacity, validator_count: usize, session_count: u32, max_sends: f64) {
+    check_stampede_seeds(capacity, validator_count, session_count, max_sends, 1);
+}
+
+/// Runs one stampede for each of `SIM_SEED_COUNT` seeds, or of `default_seed_count`.
+fn check_stampede_seeds(
     capacity: Capacity,
     validator_count: usize,
     session_count: u32,
     max_sends_per_proof: f64,
+    default_seed_count: u64,
 ) {
     let seed_count = std::env::var("SIM_SEED_COUNT")
-        .map_or(1, |count| count.parse().expect("SIM_SEED_COUNT is an integer"));
+        .map_or(default_seed_count, |count| count.parse().expect("SIM_SEED_COUNT is an integer"));
     for seed in 0..seed_count {
         let mut schedule = Schedule::new(seed, validator_count);
         start_stampede(&mut schedule, capacity, session_count);
@@ -120,10 +127,27 @@ fn many_sessions_at_ten_times_the_cpu_capacity_miss_nothing() {
     check_stampede(LIMITED_CPU, 10, 16, 2.0);
 }
 
-/// One sync takes so long that rounds stop 18 before the deadline, so the fallback reaches every validator.
+/// The ten authors together admit ten times what an evaluator takes, and copies multiply that. Without
+/// the evaluation window, one commit then takes longer than the checker allows.
+#[test]
+fn evaluators_at_ten_times_their_capacity_stall_no_commit() {
+    for session_count in [64, 256] {
+        check_stampede_seeds(LIMITED_CPU, 10, session_count, MAX_WIDE_SENDS, 2);
+    }
+}
+
+/// A validator falls behind with a full downlink, which abandoned downloads would keep full.
+#[test]
+fn many_sessions_at_ten_times_the_link_capacity_miss_nothing() {
+    for session_count in [16, 64] {
+        check_stampede_seeds(LIMITED_LINKS, 10, session_count, MAX_WIDE_SENDS, 2);
+    }
+}
+
+/// One sync takes so long that rounds stop 18 before the deadline, for longer than 40 rounds usually take.
 #[test]
 fn many_sessions_at_ten_times_the_disk_capacity_miss_nothing() {
-    check_stampede(LIMITED_DISKS, 10, 16, 13.0);
+    check_stampede(LIMITED_DISKS, 10, 16, MAX_WIDE_SENDS);
 }
 
 /// An answer names no retry time, so the most that a validator can do is to refuse until after the
