@@ -13,11 +13,15 @@ use crate::Frame;
 #[serde(default, deny_unknown_fields)]
 pub struct LinkConditions {
     pub delay_us: u64,
-    /// Each message gets a uniformly random extra delay of up to this much. Order is kept.
+    /// Each burst of messages gets a uniformly random extra delay of up to this much. Order is kept.
     pub jitter_us: u64,
     /// Messages are dropped silently.
     pub is_cut: bool,
 }
+
+/// Frames for one peer that are queued within this time share their jitter. Without emulation they
+/// would share one write and one packet.
+const BURST_DURATION: Duration = Duration::from_millis(1);
 
 /// Frames that wait for their emulated delay. It holds what is sent during the longest delay.
 pub(crate) struct DelayQueue {
@@ -25,6 +29,8 @@ pub(crate) struct DelayQueue {
     frames: BTreeMap<(Instant, u64), (ValidatorIndex, Frame)>,
     arrival_count: u64,
     last_due_at: Vec<Instant>,
+    /// For each peer, the start and the jitter of the latest burst.
+    bursts: Vec<Option<(Instant, Duration)>>,
 }
 
 impl DelayQueue {
@@ -32,6 +38,7 @@ impl DelayQueue {
         Self {
             frames: BTreeMap::new(),
             arrival_count: 0,
+            bursts: vec![None; validator_count],
             last_due_at: vec![Instant::now(); validator_count],
         }
     }
@@ -43,9 +50,13 @@ impl DelayQueue {
         link: LinkConditions,
         extra_delay: Duration,
     ) {
-        let delay = Duration::from_micros(link.delay_us + rand::random_range(0..=link.jitter_us));
+        let (now, burst) = (Instant::now(), &mut self.bursts[peer.to_usize()]);
+        burst.take_if(|(started_at, _)| now >= *started_at + BURST_DURATION);
+        let draw_jitter = || Duration::from_micros(rand::random_range(0..=link.jitter_us));
+        let &mut (_, jitter) = burst.get_or_insert_with(|| (now, draw_jitter()));
+        let delay = Duration::from_micros(link.delay_us) + jitter;
         let due_at = &mut self.last_due_at[peer.to_usize()];
-        *due_at = (Instant::now() + delay + extra_delay).max(*due_at);
+        *due_at = (now + delay + extra_delay).max(*due_at);
         self.arrival_count += 1;
         self.frames.insert((*due_at, self.arrival_count), (peer, frame));
     }
