@@ -18,8 +18,10 @@ fn registry_file_must_match_genesis() {
     assert_eq!(read_registry(&path, &chain).unwrap(), registry);
 
     let bytes = fs::read(&path).unwrap();
-    fs::write(&path, &bytes[..bytes.len() - 1]).unwrap();
-    assert!(read_registry(&path, &chain).is_err());
+    for damaged in [&bytes[..bytes.len() - 1], &[&bytes[..], &[0]].concat()] {
+        fs::write(&path, damaged).unwrap();
+        assert!(read_registry(&path, &chain).is_err());
+    }
 
     registry.providers[0].collateral += Amount(1);
     write_registry(&path, &registry).unwrap();
