@@ -20,6 +20,7 @@ mod ledger;
 mod market;
 mod offers;
 mod overload;
+mod packing;
 mod parallel;
 mod payload;
 mod period;

@@ -4,16 +4,21 @@ use std::collections::BTreeSet;
 use std::io::{self, Read};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofledger_types::{ChallengeId, CheckpointIndex, Digest, Period, ProviderId, Round, SlotId};
+use proofledger_types::{
+    ChallengeId, CheckpointIndex, CustomerId, Digest, Period, ProviderId, Round, SlotId,
+};
 
 use super::openings::{Openings, Target};
+use super::replay_set::ReplaySet;
 use super::{ChallengeBatch, ChallengeQueue, Member};
-use crate::parallel::append_sequence;
+use crate::packing::{append_records, read_records};
 
-/// Starts the current format. Version 1 has the number of challenges there, which is far lower.
+/// Starts the format of protocol version 2. Version 1 has the number of challenges there, which is far lower.
 const FORMAT_MARKER: u32 = u32::MAX;
-/// A member, an opening of its own and a request.
-const MAX_CHALLENGE_BYTES: usize = 9 + 55 + 24;
+/// Starts the format of protocol version 3, which packs the same fields.
+const PACKED_MARKER: u32 = u32::MAX - 1;
+/// A packed member, an opening of its own and a request with a random nonce, in a large market.
+const CHALLENGE_BYTES: usize = 5 + 18 + 17;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct ChallengeV1 {
@@ -36,15 +41,33 @@ struct BatchV1 {
 
 impl BorshDeserialize for ChallengeQueue {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
-        let prefix = u32::deserialize_reader(reader)?;
-        if prefix != FORMAT_MARKER {
-            return Self::read_version_1(&mut prefix.to_le_bytes().chain(reader));
-        }
         let mut queue = Self { needs_current_format: true, ..Self::default() };
         let Self { members, first_id, closed_end, batches, openings, requests, .. } = &mut queue;
-        (*members, *first_id, *closed_end, *batches, *openings, *requests) =
-            BorshDeserialize::deserialize_reader(reader)?;
+        match u32::deserialize_reader(reader)? {
+            PACKED_MARKER => {
+                *members = read_records(reader, Member::from_fields)?.into();
+                (*first_id, *closed_end, *batches) = BorshDeserialize::deserialize_reader(reader)?;
+                *openings = Openings::read_packed(reader)?;
+                *requests = ReplaySet::read_packed(reader)?;
+            }
+            FORMAT_MARKER => {
+                (*members, *first_id, *closed_end, *batches, *openings, *requests) =
+                    BorshDeserialize::deserialize_reader(reader)?;
+            }
+            prefix => return Self::read_version_1(&mut prefix.to_le_bytes().chain(reader)),
+        }
         Ok(queue)
+    }
+}
+
+impl Member {
+    fn to_fields(&self) -> [u64; 2] {
+        [self.opening.into(), self.customer.map_or(0, |customer| u64::from(customer.0) + 1)]
+    }
+
+    fn from_fields([opening, customer]: [u64; 2]) -> Self {
+        let customer = customer.checked_sub(1).map(|id| CustomerId(id as u32));
+        Self { opening: opening as u32, customer }
     }
 }
 
@@ -60,21 +83,25 @@ pub struct ChallengeTimes {
 impl ChallengeQueue {
     pub fn append_encoding(&self, bytes: &mut Vec<u8>) -> io::Result<()> {
         let Self { members, first_id, closed_end, batches, openings, requests, .. } = self;
-        if self.needs_current_format {
-            FORMAT_MARKER.serialize(bytes)?;
-            let (front, back) = members.as_slices();
-            append_sequence(bytes, &[front, back], members.len())?;
+        if self.has_timing {
+            PACKED_MARKER.serialize(bytes)?;
+            append_records(bytes, members.len(), |index| members[index].to_fields());
             (first_id, closed_end, batches).serialize(bytes)?;
-            openings.append_encoding(bytes)?;
+            openings.append_packed(bytes)?;
+            requests.append_packed(bytes);
+            Ok(())
+        } else if self.needs_current_format {
+            (FORMAT_MARKER, members, first_id, closed_end, batches, openings, requests)
+                .serialize(bytes)
         } else {
             self.write_version_1(bytes)?;
+            requests.serialize(bytes)
         }
-        requests.append_encoding(bytes)
     }
 
-    /// Returns about an upper bound on the length of the encoding.
+    /// Returns the approximate length of the packed encoding.
     pub fn estimate_bytes(&self) -> usize {
-        self.members.len() * MAX_CHALLENGE_BYTES
+        self.members.len() * CHALLENGE_BYTES
     }
 
     pub fn export_times(&self) -> ChallengeTimes {

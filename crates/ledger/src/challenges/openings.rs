@@ -2,14 +2,14 @@
 
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::io;
+use std::io::{self, Read};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 use proofledger_types::{ChallengeId, Digest, Opening, Period, ProviderId, Round, SlotId};
 
 use crate::accounts::Accounts;
-use crate::parallel::append_sequence;
+use crate::packing::{append_records, read_records};
 
 /// The count of openings that were created earlier, modulo 2^32.
 pub type OpeningNumber = u32;
@@ -37,6 +37,42 @@ impl OpeningState {
     pub fn is_answered(&self, member: ChallengeId) -> bool {
         self.answered_from.is_some_and(|first_answered| first_answered <= member)
     }
+
+    /// Identifiers are relative to the first challenge, and 0 stands for `None`.
+    fn to_fields(self) -> [u64; 9] {
+        let Self { target, summary, is_shared, answered_from } = self;
+        let first = summary.first_challenge.0;
+        [
+            target.slot.0.into(),
+            target.period.into(),
+            target.provider.0.into(),
+            first,
+            summary.last_challenge.0 - first,
+            summary.challenge_count.into(),
+            summary.sequence.map_or(0, |sequence| sequence + 1),
+            is_shared.into(),
+            answered_from.map_or(0, |id| id.0 - first + 1),
+        ]
+    }
+
+    fn from_fields(fields: [u64; 9]) -> Self {
+        let [slot, period, provider, first, last, count, sequence, is_shared, answered] = fields;
+        Self {
+            target: Target {
+                slot: SlotId(slot as u32),
+                period: period as Period,
+                provider: ProviderId(provider as u32),
+            },
+            summary: Opening {
+                first_challenge: ChallengeId(first),
+                last_challenge: ChallengeId(first + last),
+                challenge_count: count as u32,
+                sequence: sequence.checked_sub(1),
+            },
+            is_shared: is_shared != 0,
+            answered_from: answered.checked_sub(1).map(|offset| ChallengeId(first + offset)),
+        }
+    }
 }
 
 /// The unseeded openings of the slots whose intervals end at one round.
@@ -63,7 +99,7 @@ struct SeedRange {
 }
 
 /// Every collection has at most one entry per challenge, so the limit on challenges bounds it.
-#[derive(Default, BorshDeserialize)]
+#[derive(Default, BorshSerialize, BorshDeserialize)]
 pub struct Openings {
     /// In order of their first challenges.
     states: VecDeque<OpeningState>,
@@ -98,10 +134,16 @@ impl Openings {
         Self { seeded_count, first_number: seeded_count as OpeningNumber, ..Self::default() }
     }
 
-    pub fn append_encoding(&self, bytes: &mut Vec<u8>) -> io::Result<()> {
-        let (front, back) = self.states.as_slices();
-        append_sequence(bytes, &[front, back], self.states.len())?;
+    pub fn append_packed(&self, bytes: &mut Vec<u8>) -> io::Result<()> {
+        append_records(bytes, self.states.len(), |index| self.states[index].to_fields());
         (self.first_number, &self.intervals, &self.seeds, self.seeded_count).serialize(bytes)
+    }
+
+    pub fn read_packed(reader: &mut impl Read) -> io::Result<Self> {
+        let states = read_records(reader, OpeningState::from_fields)?.into();
+        let (first_number, intervals, seeds, seeded_count) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self { states, first_number, intervals, seeds, seeded_count, ..Self::default() })
     }
 
     pub fn seeded_count(&self) -> u64 {

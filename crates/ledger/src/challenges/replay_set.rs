@@ -1,5 +1,6 @@
 //! The challenge that each retained request has filed.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, HashMap};
 use std::io::{self, Read, Write};
 
@@ -7,7 +8,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use itertools::Itertools;
 use proofledger_types::{ChallengeId, ChallengeRequest, CustomerId, Round, SlotId};
 
-use crate::parallel::append_sequence;
+use crate::packing::{append_records, read_records};
+use crate::parallel::append_parts;
 
 /// A bucket is sorted once this many commits have added nothing to it.
 const MIN_IDLE_COMMITS: u32 = 8;
@@ -26,8 +28,8 @@ fn pack_key((customer, slot, nonce): RequestKey) -> u128 {
     u128::from(customer.0) << 96 | u128::from(slot.0) << 64 | u128::from(nonce)
 }
 
-/// The requests by `expiry_round`. Its encoding is Borsh's for a map of maps.
-#[derive(Default, BorshDeserialize)]
+/// The requests by `expiry_round`. Its Borsh encoding is that of a map of maps.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
 pub struct ReplaySet(BTreeMap<Round, Bucket>);
 
 /// The requests with one `expiry_round`. Most arrive within a few commits, after which they are
@@ -66,45 +68,64 @@ impl ReplaySet {
         for bucket in self.0.values_mut().filter(|bucket| bucket.has_many_recent_entries()) {
             bucket.idle_commit_count += 1;
             if bucket.idle_commit_count > MIN_IDLE_COMMITS {
-                *bucket = Bucket { sorted: bucket.iter_sorted().collect(), ..Bucket::default() };
+                *bucket = Bucket::from_sorted(bucket.list_sorted().into_owned());
             }
         }
     }
 
-    pub fn append_encoding(&self, bytes: &mut Vec<u8>) -> io::Result<()> {
-        let entry_count = self.0.values().map(Bucket::count_entries).sum();
-        append_sequence(bytes, &[&Vec::from_iter(&self.0)], entry_count)
+    pub fn append_packed(&self, bytes: &mut Vec<u8>) {
+        bytes.extend((self.0.len() as u32).to_le_bytes());
+        append_parts(bytes, &Vec::from_iter(&self.0), |(expiry_round, bucket), bytes| {
+            bytes.extend(expiry_round.0.to_le_bytes());
+            let entries = bucket.list_sorted();
+            append_records(bytes, entries.len(), |index| {
+                let ((customer, slot, nonce), id) = entries[index];
+                [customer.0.into(), slot.0.into(), nonce, id.0]
+            });
+        });
+    }
+
+    pub fn read_packed(reader: &mut impl Read) -> io::Result<Self> {
+        let build_entry = |[customer, slot, nonce, id]: [u64; 4]| {
+            ((CustomerId(customer as u32), SlotId(slot as u32), nonce), ChallengeId(id))
+        };
+        let buckets = (0..u32::deserialize_reader(reader)?).map(|_| {
+            let expiry_round = Round::deserialize_reader(reader)?;
+            Ok((expiry_round, Bucket::from_sorted(read_records(reader, build_entry)?)))
+        });
+        buckets.collect::<io::Result<_>>().map(Self)
     }
 }
 
 impl Bucket {
-    fn count_entries(&self) -> usize {
-        self.sorted.len() + self.recent.len()
+    fn from_sorted(mut sorted: Vec<Entry>) -> Self {
+        sorted.shrink_to_fit();
+        Self { sorted, ..Self::default() }
     }
 
     fn has_many_recent_entries(&self) -> bool {
         self.recent.len() * MAX_COPIES_PER_ENTRY > self.sorted.len()
     }
 
-    fn iter_sorted(&self) -> impl Iterator<Item = Entry> {
+    fn list_sorted(&self) -> Cow<'_, [Entry]> {
+        if self.recent.is_empty() {
+            return Cow::Borrowed(&self.sorted);
+        }
         let mut recent: Vec<_> = self.recent.iter().map(|(&key, &id)| (key, id)).collect();
         recent.sort_unstable_by_key(|entry| pack_key(entry.0));
-        self.sorted.iter().copied().merge(recent)
+        self.sorted.iter().copied().merge(recent).collect()
     }
 }
 
 impl BorshSerialize for Bucket {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        match self.recent.is_empty() {
-            true => self.sorted.serialize(writer),
-            false => Vec::from_iter(self.iter_sorted()).serialize(writer),
-        }
+        self.list_sorted().serialize(writer)
     }
 }
 
 impl BorshDeserialize for Bucket {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
-        Ok(Self { sorted: Vec::deserialize_reader(reader)?, ..Self::default() })
+        Vec::deserialize_reader(reader).map(Self::from_sorted)
     }
 }
 
@@ -130,13 +151,16 @@ fn replay_set_has_the_entries_and_the_encoding_of_a_map_of_maps() {
         if *bucket.entry(build_key(request)).or_insert(id) == id {
             set.insert_request(request, id);
         }
-        let mut bytes = Vec::new();
-        set.append_encoding(&mut bytes).unwrap();
+        let bytes = proofledger_types::encode(&set);
         assert_eq!(bytes, proofledger_types::encode(&expected));
         has_mixed_bucket |=
             set.0.values().any(|bucket| !bucket.sorted.is_empty() && !bucket.recent.is_empty());
         if id.0.is_multiple_of(1500) {
             set = proofledger_types::decode(&bytes).unwrap();
+        } else if id.0.is_multiple_of(700) {
+            let mut packed = Vec::new();
+            set.append_packed(&mut packed);
+            set = ReplaySet::read_packed(&mut &packed[..]).unwrap();
         }
     }
     assert!(has_mixed_bucket);
