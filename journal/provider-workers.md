@@ -33,43 +33,49 @@ A killed job is repeated with four times the timeout, in a lane with its own few
 read, and thousands of hung files delay a first attempt by one timeout at most. The queue still shares workers by directory, but the
 accounting of charges is gone, because no worker is held for long.
 
-A worker that cannot be killed remains a process. Twelve idle workers are reserved, and once forks fail a mount gets four of them, so a
-dead device leaves some for the others.
+A worker that cannot be killed remains a process. So a mount must leave four idle workers for each doubling of those that it holds, and
+workers are forked on demand to satisfy that. When forks fail, a dead device stops short of the last ones.
 
 ## Size
 
-The goal was at most half of 1,705 lines, which is 852. **It is missed: the code has 1,048 lines, or 61%.**
+The goal was at most half of 1,705 lines, which is 852. The code has 851.
 
 The count is `wc -l` of the files that `cargo fmt` has formatted, with comments and imports and without test files. The rows have the
-files that do the same work in each version. Constants are the lines that match `const [A-Z_]*:`.
+files that do the same work in each version.
 
-| | 3e8063d | First version | 82410fa |
-| --- | --- | --- | --- |
-| Scheduling, timeouts, processes and hedging | 1,084: `scheduler`, `queue`, `quarantine`, `io_timer`, `probe`, `hedging` | 685 | 652: `disk`, `queue`, `scheduler`, `worker` |
-| A hung state directory | 193: `state_disk`, `state_lock`, `tree_excerpt` | 126 | 112: `state_disk`, `state_lock` |
-| Summaries, and rebuilding trees | 297: `tree_summary`, `summary_cache` | 284 | 208: `summary`, `summaries` |
-| Commands | 131: `batch` | 88 | 76: `walk` |
-| Total | 1,705 lines, 31 constants | 1,183 lines | 1,048 lines, 10 constants |
+| | 3e8063d | First version | 82410fa | Now |
+| --- | --- | --- | --- | --- |
+| Scheduling, timeouts, processes and hedging | 1,084: `scheduler`, `queue`, `quarantine`, `io_timer`, `probe`, `hedging` | 685 | 652 | 546: `disk`, `queue`, `scheduler`, `worker` |
+| A hung state directory | 193: `state_disk`, `state_lock`, `tree_excerpt` | 126 | 112 | 79: `state_disk`, `state_lock` |
+| Summaries, and rebuilding trees | 297: `tree_summary`, `summary_cache` | 284 | 208 | 173: `summary`, `summaries` |
+| Commands | 131: `batch` | 88 | 76 | 53: `walk` |
+| Total | 1,705 | 1,183 | 1,048 | 851 |
 
-The count omits 107 lines that only worker processes need (`job_group`, `wire_path`), and the retry loop in `request`, which took over
-from hedging. The first two rows are the code that exists only because calls can hang: 764 of 1,277 lines, or 60%.
+The count omits about 110 lines that only worker processes need (`job_group`, `wire_path`), and the retry loop in `request`, which took over
+from hedging. In the last step, the other source files of the crate grew by 4 lines in total.
 
-82410fa removed no behavior. One job now reads a path and lists a directory, one function stores or restores a tree, a semaphore limits
-the cached summaries, and the state directory needs no type of its own. The whole crate shrank by as much, so nothing moved out of the count.
+| Change since 82410fa | What it replaced |
+| --- | --- |
+| The mount is the first component of a queue key, and one rule admits jobs | A fixed reserve, a token per mount, shrinking lanes, and a loop that polled for missing workers |
+| The state directory is one path of the scheduler, with one long timeout | A second record of outages, a channel that announced their end, and three retry loops |
+| A rebuild is a job on the state directory | Its own lease, outage check and error report |
+| The queue stores only ranks, and has one update function | A second copy of each path, and five functions |
+| A job fails with `io::Error`, and `sendfd` passes descriptors | An error type with its conversions, and control messages by hand |
+| An opening merges its group level by level | A recursion that hashed the group again for each level |
+| A walk returns directory entries | A second type with the same fields, and a second list of failures |
 
-Each further cut removes a protection against slashes. None was built, so the savings are estimates.
+Two behaviors changed. A hung state directory now holds up proofs once, for an eighth of the response window, where it took 100 ms. Writes
+are dropped during an outage, where they first waited for a quarter of the window.
 
-| Cut | Lines | What it costs |
-| --- | --- | --- |
-| A flat queue by deadline | 80 | A slow or hung directory takes the workers of the intact ones |
-| One `exec` per worker, without the launcher | 75 | The daemon holds receipt files open, so a state directory that hangs on FUSE stops every new worker |
-| Treat the state directory as any other path | 35 | Each tree on a dead disk keeps a worker, and no request knows when to hash instead |
-| No reserve for other mounts | 35 | One dead disk takes every process, and the slots of the other disks are slashed too |
-| Read progress from `/proc/PID/io` instead of frames | 30 | Listing a slow directory looks like a hang, and not every kernel has that file |
-| A library that passes descriptors | 9 | One more dependency |
+Rejected on paper:
 
-Reaching 852 takes the first two cuts and at least two more. One circuit breaker for the reserve and the state directory was considered too. They
-differ in what they count, workers that cannot exit against any timeout, and in the remedy, so it would have kept both rules.
+| Cut | What it costs |
+| --- | --- |
+| A flat queue by deadline | A slow or hung directory takes the workers of the intact ones |
+| One `exec` or one fork per job | The daemon holds receipt files open, so a state directory that hangs on FUSE stops every `exec`. Without idle workers, nothing is left when forks fail |
+| Read progress from `/proc/PID/io` instead of frames | Listing a slow directory looks like a hang, and not every kernel has that file |
+| End an outage of the state directory by repeating its writes | One tree that hangs for good blocks those writes, so the outage never ends |
+| Hash small files instead of reading their trees | A proof reads up to 256 KiB instead of 8 |
 
 ## Results
 
@@ -80,6 +86,7 @@ Single runs with 4 validators, on a machine with a load average above 100.
 | FUSE, reads and flushes never answered, one directory | 300 | 0 |
 | Leases, a limit of 100 tasks | 300 | 0 |
 | Leases, a limit of 40 tasks | not run | 0 |
+| A dead FUSE mount inside the intact directory, a limit of 50 tasks | not run | 0 |
 
 The price is a round trip per job, and the profile of `provider index` on small files was led by context switches. The commands now
 send 32 small files per job, and repeat them one by one only after a timeout. Single runs on 5 cores, with 60,000 files of 32 KiB under
@@ -101,7 +108,7 @@ The daemon still makes two round trips per proof. For 60,000 files it takes 0.7 
   counts from its end.
 - **With 32 workers, 111 of 300 intact slots were missed** in one of three runs, at a load average of 138 on 22 cores. By reading, the
   retries of hung files held all 20 unreserved workers, so first attempts shared four, and an intact file that timed out once waited behind
-  them. Once a fork has failed, the lanes of retries now shrink with the worker count, and are served first.
+  them. Retries now leave six more workers idle than first attempts do.
 - **At a load average of 295, three fault runs lost 54 to 196 intact slots.** By reading, workers that only waited for a CPU timed out,
   and their jobs queued behind the retries of hung files. A timeout now also needs a worker that is not runnable and has sent nothing.
   All runs then passed, but at a load of about 170, so the cause is not confirmed at 295.
@@ -109,11 +116,20 @@ The daemon still makes two round trips per proof. For 60,000 files it takes 0.7 
 - A job's error crosses the socket as text. The log's rate limit keyed on the outermost message, which now contained a temporary file's
   name, and a failed hash was not logged at all. One existing test found both.
 
+- **The reserve of twelve workers had two faults**, both found by reading. It was forked before the daemon's own threads, so under a low
+  task limit the daemon could exit with `EAGAIN`. And a dead mount that had used its tokens stayed first in the queue, where it blocked
+  the others, because the queue compared directories and not mounts. Now no worker starts before the first job, and the first mount in
+  the queue is the one that the rule admits soonest.
+- **Two idle workers per doubling were too few.** A mount always gets its first four, so a second dead mount took the rest. The new test
+  found that.
+- **If only the trees hung, a restart hashed every large file**: 8, 8 and 1 of 8 slots were missed in three periods. The read of the tree
+  used up the time for which a request waits, so the summary was skipped too. Now only the summary is waited for, and none is missed.
+
 ## Independent check
 
 A model that had written none of this reviewed it.
 
-**Size.** The counts above are right to one line. They omit 107 lines that only worker processes need (`job_group`, `wire_path`), and
+**Size.** The counts of the first version were right to one line. They omit 107 lines that only worker processes need (`job_group`, `wire_path`), and
 the retry loop in `request`, which took over from hedging. The check's corrections raised 795 to 811, and 1,160 to 1,183. It found no mechanism
 that could go without losing a tested behavior. The crate without its test files grew from 4,632 to about 5,800 lines, with `compact` and the search for copies.
 

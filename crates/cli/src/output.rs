@@ -1,6 +1,7 @@
 //! Standard output and standard error, without the panic of `println!` on a closed pipe.
 
 use std::io::{self, Write};
+use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
@@ -50,6 +51,14 @@ pub fn is_pipe_closed() -> bool {
 
 pub fn print_json(value: &impl Serialize) -> anyhow::Result<()> {
     Ok(print_line!("{}", serde_json::to_string_pretty(value)?)?)
+}
+
+/// Returns `path` for a CSV field. A spreadsheet would evaluate a name such as `=1+1`, so that gets
+/// the prefix `./`.
+pub fn format_path_field(path: &Path) -> String {
+    let text = path.to_string_lossy();
+    let is_formula = text.trim_start().starts_with(['=', '+', '-', '@']);
+    format!("{}{text}", if is_formula { "./" } else { "" })
 }
 
 /// Prints one aligned line per `(label, value)`.

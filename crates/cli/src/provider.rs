@@ -8,13 +8,13 @@ mod scrub;
 mod status;
 
 use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
 use std::process::Command;
 use std::sync::{Arc, Barrier};
 use std::time::Duration;
 
 use anyhow::Result;
 use clap::Subcommand;
+use proofledger_provider::DirectoryEntry;
 use proofledger_types::ProviderId;
 
 use crate::listing::ListOptions;
@@ -82,6 +82,8 @@ impl ProviderCommand {
 
 /// Starts every thread at once, because the disk workers may later take all of a task limit.
 fn run_disk_command(command: impl Future<Output = Result<()>>) -> Result<()> {
+    // Workers inherit this. With huge pages, each would keep 2 MiB instead of 0.5 MiB.
+    let _ = rustix::thread::disable_transparent_huge_pages(true);
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     builder.worker_threads(RUNTIME_THREADS).thread_keep_alive(Duration::from_secs(u32::MAX.into()));
     let (runtime, barrier) =
@@ -102,8 +104,8 @@ fn build_launcher_command() -> Command {
     command
 }
 
-fn print_failures(failures: &[(PathBuf, anyhow::Error)]) {
-    for (path, error) in failures {
-        print_diagnostic!("warning: skipped {}: {error:#}", path.display());
+fn print_failures(failures: &[(DirectoryEntry, anyhow::Error)]) {
+    for (entry, error) in failures {
+        print_diagnostic!("warning: skipped {}: {error:#}", entry.name.display());
     }
 }

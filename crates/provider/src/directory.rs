@@ -37,10 +37,19 @@ pub struct DirectoryEntry {
     pub name: WirePath,
     /// For a symbolic link, its target, so that the scheduler sees which disk holds it.
     pub path: WirePath,
-    /// The slot whose identifier is the entry's name.
+    /// The slot whose identifier is the last component of `name`.
     pub slot: Option<SlotId>,
     /// False for a link to a directory.
     pub is_directory: bool,
+}
+
+impl DirectoryEntry {
+    /// Returns an entry that is not known to be a directory.
+    pub fn new(name: &Path, path: &Path) -> Self {
+        let text = name.file_name().unwrap_or_default().to_string_lossy();
+        let slot = text.parse().ok().filter(|slot: &SlotId| slot.to_string() == text);
+        Self { name: WirePath(name.into()), path: WirePath(path.into()), slot, is_directory: false }
+    }
 }
 
 /// `directory` is canonical. Names that start with a dot, and the daemon's own files, are skipped.
@@ -63,9 +72,8 @@ pub fn list_directory(directory: &Path) -> io::Result<Vec<DirectoryEntry>> {
         {
             path = directory.join(target);
         }
-        let slot = text.parse().ok().filter(|slot: &SlotId| slot.to_string() == text);
-        let [name, path] = [name.into(), path].map(|path: PathBuf| WirePath(path.into()));
-        entries.push(DirectoryEntry { name, path, slot, is_directory: file_type.is_dir() });
+        let is_directory = file_type.is_dir();
+        entries.push(DirectoryEntry { is_directory, ..DirectoryEntry::new(name.as_ref(), &path) });
     }
     entries.retain(|entry| !is_state_directory || entry.name.as_os_str() != STATE_LOCK_NAME);
     Ok(entries)

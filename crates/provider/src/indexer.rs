@@ -8,17 +8,18 @@ use std::time::Duration;
 use std::{fs, io};
 
 use anyhow::{Context, Error, Result};
+use futures::future::join_all;
 use proofledger_types::{Digest, ProofScheme, Round, SlotContent, SlotId};
 
-use crate::catalog::{Catalog, CatalogCursor};
+use crate::catalog::{Catalog, CatalogCursor, FileVersion};
 use crate::content_key::{ContentKey, TREE_SCHEMES};
-use crate::disk::{Demand, JobClass, Scheduler, run_batch};
+use crate::directory::DirectoryEntry;
+use crate::disk::{Demand, Scheduler};
 use crate::file_index::FileIndex;
 use crate::job_group::run_short_jobs;
 use crate::jobs::{IndexFile, IndexedFile, ReadFingerprint};
 use crate::trees::{MAX_SMALL_FILE_BYTES, TreeStore};
-use crate::walk::{DirectoryWalk, FoundFile, walk_directories};
-use crate::wire_path::WirePath;
+use crate::walk::{DirectoryWalk, walk_directories};
 
 /// The files that a command reads.
 pub struct FileSource<'a> {
@@ -42,8 +43,8 @@ impl FileSource<'_> {
 
 pub struct IndexReport {
     /// In order of name.
-    pub files: Vec<(FoundFile, SlotContent)>,
-    pub failures: Vec<(PathBuf, Error)>,
+    pub files: Vec<(DirectoryEntry, SlotContent)>,
+    pub failures: Vec<(DirectoryEntry, Error)>,
     /// The unchanged files whose stored tree was lost or damaged.
     pub repaired_count: usize,
 }
@@ -59,15 +60,17 @@ pub(crate) async fn run_index_jobs(
         jobs.iter().filter(is_small).map(|(_, job)| (job.file.clone(), job.clone())).collect();
     let mut small_results = run_short_jobs(scheduler, timeout, &small_jobs).await.into_iter();
     let run_large_job = async |(_, job): &(u64, IndexFile)| {
-        let [short, long] =
-            [JobClass::Short, JobClass::Long].map(|class| Demand::new(class, Round::MAX));
+        let (short, long) = (Demand::new_short(Round::MAX), Demand::new_long(Round::MAX));
         // A hung file must not hold one of the few workers for long jobs.
-        scheduler.run_job(&job.file, short, &ReadFingerprint).await?;
-        Ok(scheduler.run_job(&job.file, long, job).await?)
+        let jobs = async {
+            scheduler.run_job(&job.file, short, &ReadFingerprint).await?;
+            scheduler.run_job(&job.file, long, job).await
+        };
+        Ok(scheduler.run_until_stall(timeout, jobs).await??)
     };
     let large_jobs = jobs.iter().filter(|job| !is_small(job));
-    let mut large_results =
-        run_batch(scheduler, timeout, large_jobs.map(run_large_job)).await.into_iter();
+    let large_jobs = large_jobs.map(run_large_job);
+    let mut large_results = join_all(large_jobs).await.into_iter();
     let results = jobs
         .iter()
         .filter_map(|job| if is_small(&job) { small_results.next() } else { large_results.next() });
@@ -84,7 +87,7 @@ pub async fn index_directories(
     assigned: impl Iterator<Item = Digest>,
 ) -> Result<IndexReport> {
     let scheduler = Scheduler::start(source.build_launcher_command)?;
-    let DirectoryWalk { files, failures, .. } =
+    let DirectoryWalk { files, mut failures, .. } =
         walk_directories(&scheduler, source.directories, source.timeout).await;
     if let Some(path) = source.state_directory {
         fs::create_dir_all(path).with_context(|| format!("cannot create {}", path.display()))?;
@@ -96,14 +99,11 @@ pub async fn index_directories(
         schemes.retain(|&scheme| assigned.contains(&ContentKey::from_file(scheme, plain)));
         schemes
     };
-    let build_job = |file: &FoundFile| {
-        let known = catalog.get_record(&file.path).filter(|record| record.version == file.version);
+    let build_job = |(file, version): &(DirectoryEntry, FileVersion)| {
+        let known = catalog.get_record(&file.path).filter(|record| record.version == *version);
         let schemes = known.map(|record| list_schemes(record.get_content())).unwrap_or_default();
-        let job = IndexFile::new(
-            WirePath(file.path.clone()),
-            schemes.first().copied().unwrap_or(default_scheme),
-        );
-        (file.version.size_bytes, IndexFile { store: store.clone(), known: known.cloned(), ..job })
+        let job = IndexFile::new(&file.path, schemes.first().copied().unwrap_or(default_scheme));
+        (version.size_bytes, IndexFile { store: store.clone(), known: known.cloned(), ..job })
     };
     let jobs: Vec<_> = files.iter().map(build_job).collect();
     let mut results = run_index_jobs(&scheduler, source.timeout, &jobs).await;
@@ -128,15 +128,14 @@ pub async fn index_directories(
         results[index] = result;
     }
 
-    let mut report = IndexReport { files: Vec::new(), failures, repaired_count };
-    for (file, result) in files.into_iter().zip(results) {
+    let mut indexed_files = Vec::new();
+    for ((file, version), result) in files.into_iter().zip(results) {
         match result {
-            Ok(indexed) => report.files.push((file, indexed.content)),
-            Err(error) => report.failures.push((file.name, error)),
+            Ok(indexed) => indexed_files.push((file, version, indexed.content)),
+            Err(error) => failures.push((file, error)),
         }
     }
-    remove_aliases(&mut report.files);
-    Ok(report)
+    Ok(IndexReport { files: remove_aliases(indexed_files), failures, repaired_count })
 }
 
 /// Gives the stored Bao trees of `slots` the names under which version 0.1 reads them.
@@ -149,9 +148,13 @@ pub fn link_slot_trees(
 }
 
 /// Keeps one name of each linked file, except that every name that is a slot identifier stays.
-fn remove_aliases(files: &mut Vec<(FoundFile, SlotContent)>) {
-    let get_key = |(file, content): &(FoundFile, SlotContent)| (file.version, content.commitment);
-    let numbered = files.iter().filter(|(file, _)| file.slot.is_some());
-    let mut seen: HashSet<_> = numbered.map(get_key).collect();
-    files.retain(|entry| entry.0.slot.is_some() || seen.insert(get_key(entry)));
+fn remove_aliases(
+    files: Vec<(DirectoryEntry, FileVersion, SlotContent)>,
+) -> Vec<(DirectoryEntry, SlotContent)> {
+    let numbered = files.iter().filter(|(file, ..)| file.slot.is_some());
+    let mut seen: HashSet<_> = numbered.map(|(_, version, it)| (*version, it.commitment)).collect();
+    let is_kept = |(file, version, content): &(DirectoryEntry, FileVersion, SlotContent)| {
+        file.slot.is_some() || seen.insert((*version, content.commitment))
+    };
+    files.into_iter().filter(is_kept).map(|(file, _, content)| (file, content)).collect()
 }

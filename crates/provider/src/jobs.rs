@@ -10,26 +10,27 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofledger_types::{Digest, ProofScheme, SlotContent, SlotId};
+use proofledger_types::{Digest, ProofScheme, SlotId, Statement, encode};
 
 pub use self::hash::{HashFile, HashedFile, IndexFile, IndexedFile, RebuildTree};
 pub use self::sample::{FindTree, SampleFile, TreeSource};
 use crate::catalog::{Catalog, CatalogCursor, FileRecord, FileVersion};
 use crate::content_key::ContentKey;
 use crate::directory::{DirectoryEntry, list_directory};
-use crate::disk::{Job, ProgressReader, report_progress, run_encoded};
+use crate::disk::{Job, ProgressReader, report_progress};
 use crate::fingerprint::FingerprintBuilder;
 use crate::job_group::JobGroup;
 use crate::summary::Summary;
 use crate::trees::{TreeName, TreeStore};
 use crate::wire_path::WirePath;
 
-/// Runs the encoded `job`, whose type has the name `name`.
+/// Runs the encoded `job`, whose type has the name `name`, and returns its encoded result.
 pub fn run_named_job(name: &str, path: &Arc<Path>, job: &[u8]) -> io::Result<Vec<u8>> {
     macro_rules! try_jobs {
         ($($job:ty),*) => {
             $(if name == std::any::type_name::<$job>() {
-                return run_encoded::<$job>(path, job);
+                let result = borsh::from_slice::<$job>(job)?.run(path);
+                return Ok(encode(&result.map_err(|error| format!("{error:#}"))));
             })*
         };
     }
@@ -92,75 +93,72 @@ impl Job for ReadFingerprint {
     }
 }
 
-/// Returns the stored summary of a large file. Without one, it derives one from the tree.
+/// Returns the stored summary of a large file. Without one, it derives one from the tree. The path
+/// of this and the following jobs is the state directory.
 #[derive(BorshSerialize, BorshDeserialize)]
-pub struct LoadSummary {
-    pub store: TreeStore,
-    pub slot: SlotId,
-    pub scheme: ProofScheme,
-    pub content: SlotContent,
-}
+pub struct LoadSummary(pub SlotId, pub Statement);
 
 impl Job for LoadSummary {
-    type Output = Option<Summary>;
+    type Output = Option<Arc<Summary>>;
 
-    fn run(self, _: &Arc<Path>) -> Result<Self::Output> {
-        let Self { store, slot, scheme, content } = self;
+    fn run(self, directory: &Arc<Path>) -> Result<Self::Output> {
+        let (Self(slot, Statement { scheme, content, .. }), store) =
+            (self, TreeStore::new(directory));
         let key = ContentKey::from_commitment(scheme, content.commitment);
-        Ok(store.read_summary(key).ok().or_else(|| {
+        let summary = store.read_summary(key).ok().or_else(|| {
             let mut names = [TreeName::Content(key), TreeName::Slot(slot)].into_iter();
             let summary =
                 names.find_map(|name| store.summarize_tree(scheme, name, content).ok())?;
             // A read-only state directory still serves proofs.
             let _ = store.store_summary(scheme, &summary);
             Some(summary)
-        }))
+        });
+        Ok(summary.map(Arc::new))
     }
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
-pub struct StoreSummary(pub TreeStore, pub ProofScheme, pub Arc<Summary>);
+pub struct StoreSummary(pub ProofScheme, pub Arc<Summary>);
 
 impl Job for StoreSummary {
     type Output = ();
 
-    fn run(self, _: &Arc<Path>) -> Result<()> {
-        self.0.store_summary(self.1, &self.2)
+    fn run(self, directory: &Arc<Path>) -> Result<()> {
+        TreeStore::new(directory).store_summary(self.0, &self.1)
     }
 }
 
 /// Returns whether any tree is named by its slot.
 #[derive(BorshSerialize, BorshDeserialize)]
-pub struct FindSlotTrees(pub TreeStore);
+pub struct FindSlotTrees;
 
 impl Job for FindSlotTrees {
     type Output = bool;
 
-    fn run(self, _: &Arc<Path>) -> Result<bool> {
-        Ok(self.0.list_files()?.iter().any(|(name, _)| matches!(name, TreeName::Slot(_))))
+    fn run(self, directory: &Arc<Path>) -> Result<bool> {
+        let files = TreeStore::new(directory).list_files()?;
+        Ok(files.iter().any(|(name, _)| matches!(name, TreeName::Slot(_))))
     }
 }
 
-/// Its path is that of the catalog.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct ReadCatalog(pub CatalogCursor);
 
 impl Job for ReadCatalog {
     type Output = (Vec<FileRecord>, CatalogCursor);
 
-    fn run(mut self, path: &Arc<Path>) -> Result<Self::Output> {
-        Ok((Catalog { path: path.clone() }.read_records(&mut self.0)?, self.0))
+    fn run(mut self, directory: &Arc<Path>) -> Result<Self::Output> {
+        Ok((Catalog::new(directory).read_records(&mut self.0)?, self.0))
     }
 }
 
-/// Its path is that of the catalog.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct AppendRecord(pub FileRecord);
 
 impl Job for AppendRecord {
     type Output = ();
 
-    fn run(self, path: &Arc<Path>) -> Result<()> {
-        Catalog { path: path.clone() }.append_record(&self.0)
+    fn run(self, directory: &Arc<Path>) -> Result<()> {
+        Catalog::new(directory).append_record(&self.0)
     }
 }

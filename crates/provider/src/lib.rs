@@ -50,7 +50,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use crate::account::AccountMonitor;
-pub use crate::directory::get_slot_path;
+pub use crate::directory::{DirectoryEntry, get_slot_path};
 use crate::disk::Scheduler;
 pub use crate::disk::serve_workers;
 pub use crate::indexer::{FileSource, IndexReport, index_directories, link_slot_trees};
@@ -67,11 +67,13 @@ pub use crate::scrub::{FaultKind, ScrubReport, SlotFault, scrub_slots};
 pub use crate::slashes::{SlashHistory, format_slots};
 use crate::state_lock::lock_state_directory;
 pub use crate::upgrade_warning::describe_unsupported_version;
-pub use crate::walk::FoundFile;
 
 /// A hung disk delays the start or the exit by at most this long.
 const START_TIMEOUT: Duration = Duration::from_millis(500);
 const EXIT_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The advice for a thread or process that cannot start.
+pub const TASK_LIMIT_HINT: &str = "check the task limit (TasksMax, pids.max or RLIMIT_NPROC)";
 
 pub struct AgentConfig {
     pub provider: ProviderId,
@@ -110,8 +112,8 @@ pub async fn run_agent(
     let roots = slot_directories.iter().map(std::path::absolute).collect::<Result<_, _>>()?;
     let chain = client.chain().clone();
     let get_parameters = Box::new(move || chain.latest_epoch().parameters().clone());
-    let prover =
-        Prover::start(scheduler, roots, &state_directory, get_parameters, metrics.clone())?;
+    let prover = Prover::start(scheduler, roots, &state_directory, get_parameters, metrics.clone())
+        .with_context(|| format!("cannot start a thread; {TASK_LIMIT_HINT}"))?;
 
     let open_log = |name, max_bytes| ReceiptLog::new(state_directory.join(name), max_bytes);
     let (plain, plain_writer) =

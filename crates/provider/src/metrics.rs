@@ -57,6 +57,7 @@ define_metrics! {
     offers_without_collateral: Gauge = "Pending offers that the collateral does not cover",
     accepted_offers: Gauge = "Accepted slots that are owed from the next period",
     unavailable_files: Gauge = "Owed files that are not found, damaged or unreadable",
+    disk_workers: Gauge = "Worker processes, including those that were killed and cannot exit",
     queued_disk_tasks: Gauge = "Disk tasks that wait for a worker",
     stalled_disk_tasks: Gauge = "Workers that repeat a job after a timeout, or were killed and cannot exit",
     failed_probes: Gauge = "Paths whose last call timed out",

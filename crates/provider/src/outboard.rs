@@ -167,7 +167,7 @@ fn append_nodes(
     hash
 }
 
-fn hash_chunks(offset: u64, bytes: &[u8]) -> Vec<ChainingValue> {
+pub fn hash_chunks(offset: u64, bytes: &[u8]) -> Vec<ChainingValue> {
     /// `IV`, `CHUNK_START` and `CHUNK_END` in the BLAKE3 specification.
     const IV: [u32; 8] = [
         0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab,

@@ -11,21 +11,20 @@ use std::convert::Infallible;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use parking_lot::Mutex;
 use proofledger_client::{EvidenceError, EvidenceRequest, EvidenceScheduler};
 use proofledger_types::{Evidence, OwedSlot, Parameters};
 use tokio::runtime::Handle;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
 use self::hashing::HashHistory;
 use self::request::Request;
 use self::search::SearchState;
-use self::state_disk::Outage;
 use self::summaries::MAX_SUMMARY_BYTES;
-use crate::catalog::Catalog;
+use crate::TASK_LIMIT_HINT;
 use crate::cleanup::remove_obsolete_state;
 use crate::content_key::ContentKey;
 use crate::disk::Scheduler;
@@ -51,12 +50,10 @@ pub type ParameterSource = Box<dyn Fn() -> Parameters + Send + Sync>;
 pub struct Prover {
     slot_directories: Vec<PathBuf>,
     scheduler: Arc<Scheduler>,
-    /// Of the state directory.
-    outage: watch::Sender<Option<Outage>>,
-    /// How long after the start of an outage essential calls wait for its end.
+    /// The least timeout of a job on the state directory.
     state_timeout: Duration,
+    state_probed_at: Mutex<Instant>,
     store: TreeStore,
-    catalog: Catalog,
     get_parameters: ParameterSource,
     metrics: Metrics,
     /// Locked before `index`.
@@ -107,14 +104,13 @@ impl Prover {
         })?;
         let parameters = get_parameters();
         let shortest_window = parameters.period_rounds.min(parameters.response_window_rounds);
-        let state_timeout = parameters.compute_min_duration(shortest_window / 4);
+        let state_timeout = parameters.compute_min_duration(shortest_window / 8);
         let prover = Arc::new_cyclic(|weak_self| Self {
             slot_directories,
-            outage: watch::Sender::default(),
             state_timeout,
+            state_probed_at: Instant::now().into(),
             scheduler,
             store: TreeStore::new(state_directory),
-            catalog: Catalog::new(state_directory),
             get_parameters,
             metrics,
             search: Mutex::default(),
@@ -159,7 +155,7 @@ impl Prover {
         self.summaries.lock().retain(|&key, _| search.is_needed(key));
         drop(search);
         self.rebuilt_keys.lock().clear();
-        self.scheduler.remove_unused_paths();
+        self.scheduler.refresh_paths();
         if self.is_cleaning_up.swap(true, Relaxed) {
             return;
         }
@@ -176,12 +172,18 @@ impl Prover {
     /// Updates the gauges of the disks, and logs hung files.
     pub async fn monitor_disks(&self) -> Infallible {
         let (metrics, log_limit) = (&self.metrics, LogLimit::default());
+        let mut served_at = Instant::now();
         loop {
             tokio::time::sleep(REPORT_INTERVAL).await;
             metrics.tree_summaries.set(self.summaries.lock().len() as u64);
             let (duration, path) = self.scheduler.update_metrics(metrics).unzip();
             let duration = duration.unwrap_or_default();
             metrics.longest_disk_call_seconds.set(duration.as_secs());
+            if metrics.disk_workers.get() > 0 || metrics.queued_disk_tasks.get() == 0 {
+                served_at = Instant::now();
+            } else if served_at.elapsed() > HUNG_PATH_DURATION && log_limit.admit_line("") {
+                tracing::error!("cannot start a disk worker; {TASK_LIMIT_HINT}");
+            }
             if let Some(path) = path.filter(|_| duration > HUNG_PATH_DURATION)
                 && log_limit.admit_line(&path.to_string_lossy())
             {
@@ -210,7 +212,7 @@ impl Prover {
             }
             let DirectoryWalk { files, .. } =
                 walk_directories(&self.scheduler, &self.slot_directories, HUNG_PATH_DURATION).await;
-            files.iter().for_each(|file| _ = paths.remove(&file.path));
+            files.iter().for_each(|(file, _)| _ = paths.remove(&*file.path));
             if let Some(path) = paths.iter().min() {
                 tracing::warn!(
                     "{} files are proved from outside the slot directories, such as {}; keep them \

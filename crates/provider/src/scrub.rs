@@ -1,7 +1,8 @@
 //! Reads whole files and compares them with the commitments of their slots.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
-use std::path::{Path, PathBuf};
+use std::io;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,11 +11,11 @@ use proofledger_types::{Epoch, OwedSlot, ProofScheme, SlotContent, SlotId};
 use serde::Serialize;
 
 use crate::content_key::ContentKey;
-use crate::disk::{JobError, Scheduler};
+use crate::directory::DirectoryEntry;
+use crate::disk::Scheduler;
 use crate::indexer::{FileSource, run_index_jobs};
 use crate::jobs::{IndexFile, IndexedFile};
 use crate::walk::walk_directories;
-use crate::wire_path::WirePath;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, derive_more::Display)]
 #[serde(rename_all = "snake_case")]
@@ -38,7 +39,7 @@ pub struct ScrubReport {
     pub read_bytes: u64,
     pub faults: Vec<SlotFault>,
     /// The paths that could not be searched.
-    pub failures: Vec<(PathBuf, Error)>,
+    pub failures: Vec<(DirectoryEntry, Error)>,
 }
 
 type FileContents = HashMap<Arc<Path>, Result<IndexedFile>>;
@@ -54,16 +55,17 @@ pub async fn scrub_slots(
     let walk = walk_directories(&scheduler, source.directories, source.timeout).await;
     let mut index = source.read_catalog()?;
     let mut paths_by_name: HashMap<_, Vec<_>> = HashMap::new();
-    for file in &walk.files {
+    for (file, _) in &walk.files {
         file.slot.map(|slot| index.insert_name(slot, &file.path));
-        paths_by_name.entry(file.path.file_name()).or_default().push(&file.path);
+        paths_by_name.entry(file.path.file_name()).or_default().push(&file.path.0);
     }
     let sizes: HashMap<_, _> =
-        walk.files.iter().map(|file| (&file.path, file.version.size_bytes)).collect();
+        walk.files.iter().map(|(file, version)| (&file.path.0, version.size_bytes)).collect();
+    let failed_paths: HashSet<&Path> = walk.failures.iter().map(|(it, _)| &**it.path).collect();
     let is_inside = |path: &Arc<Path>| {
         sizes.contains_key(path)
             || path.parent().is_some_and(|parent| walk.directories.contains(parent))
-            || path.ancestors().any(|ancestor| walk.failed_paths.contains(ancestor))
+            || path.ancestors().any(|ancestor| failed_paths.contains(ancestor))
     };
     // A copy of a file that the catalog knows elsewhere is recognized by its name.
     let find_inside =
@@ -137,10 +139,7 @@ impl FileReader {
     ) {
         let build_job = |(path, &(size_bytes, is_compact)): (&Arc<Path>, &(u64, bool))| {
             let scheme = if is_compact { ProofScheme::Compact } else { ProofScheme::Merkle };
-            let job = IndexFile {
-                bypasses_cache: true,
-                ..IndexFile::new(WirePath(path.clone()), scheme)
-            };
+            let job = IndexFile { bypasses_cache: true, ..IndexFile::new(path, scheme) };
             (size_bytes, job)
         };
         let files: BTreeMap<_, _> = files.into_iter().collect();
@@ -155,8 +154,9 @@ impl FileReader {
     }
 }
 
+/// A worker sends only the text of an error.
 fn is_not_found(error: &Error) -> bool {
-    matches!(error.downcast_ref(), Some(JobError::Failed { is_not_found: true, .. }))
+    error.to_string() == io::Error::from(rustix::io::Errno::NOENT).to_string()
 }
 
 fn describe_fault(

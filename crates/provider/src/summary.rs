@@ -5,12 +5,12 @@
 
 use std::io::{self, Read, Seek, SeekFrom};
 
-use blake3::hazmat::ChainingValue;
+use blake3::hazmat::{ChainingValue, Mode, merge_subtrees_non_root};
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_types::compact::IndexSummary;
 use proofledger_types::{CHUNK_BYTES, ChunkOpening, Digest, SlotContent};
 
-use crate::outboard::{Subtree, hash_subtree};
+use crate::outboard::{Subtree, hash_chunks};
 
 /// A file has at most this many groups, each of at least 16 KiB.
 const MAX_GROUP_COUNT: u64 = 1024;
@@ -65,37 +65,27 @@ impl GroupHashes {
         size > self.group_bytes
     }
 
-    /// `group` has the bytes of the group at `group_start`, which is the only one that is divided.
-    fn compute_hash(&self, subtree: &Subtree, group_start: u64, group: &[u8]) -> ChainingValue {
-        let (start, size) = (subtree.range.start, subtree.get_size());
-        if size > self.group_bytes {
-            let children = subtree.split();
-            subtree.merge_children(&children.map(|it| self.compute_hash(&it, group_start, group)))
-        } else if start / self.group_bytes == group_start / self.group_bytes {
-            hash_subtree(start, &group[(start - group_start) as usize..][..size as usize])
-        } else {
-            self.hashes[(start / self.group_bytes) as usize]
-        }
-    }
-
     /// The opening is invalid if the group at `offset` is damaged.
     pub fn open_chunk(&self, mut file: impl Read + Seek, offset: u64) -> io::Result<ChunkOpening> {
         let start = file.seek(SeekFrom::Start(offset - offset % self.group_bytes))?;
         let mut group = vec![0; self.group_bytes.min(self.size_bytes - start) as usize];
         file.read_exact(&mut group)?;
-        let mut opening = self.size_bytes.to_le_bytes().to_vec();
-        let mut subtree = Subtree::new_root(self.size_bytes);
-        while subtree.get_size() > CHUNK_BYTES {
-            for child in subtree.split() {
-                opening.extend(self.compute_hash(&child, start, &group));
-                if child.range.contains(&offset) {
-                    subtree = child;
-                }
+        let [chunk_index, group_index] =
+            [(offset - start) / CHUNK_BYTES, offset / self.group_bytes].map(|index| index as usize);
+        let chunk = group.chunks(CHUNK_BYTES as usize).nth(chunk_index).unwrap_or_default();
+        let levels = [hash_chunks(start, &group), self.hashes.clone()];
+        let mut opening = vec![chunk.to_vec()];
+        for (mut level, mut index) in levels.into_iter().zip([chunk_index, group_index]) {
+            // The last node of a level moves up unchanged if it has no sibling.
+            while let (pairs @ [_, ..], last) = level.as_chunks::<2>() {
+                index /= 2;
+                opening.extend(pairs.get(index).map(|pair| pair.concat()));
+                let merge =
+                    |[left, right]: &[_; 2]| merge_subtrees_non_root(left, right, Mode::Hash);
+                level = pairs.iter().map(merge).chain(last.first().copied()).collect();
             }
         }
-        opening.extend(
-            &group[(subtree.range.start - start) as usize..][..subtree.get_size() as usize],
-        );
-        Ok(ChunkOpening(opening))
+        opening.push(self.size_bytes.to_le_bytes().into());
+        Ok(ChunkOpening(opening.into_iter().rev().flatten().collect()))
     }
 }

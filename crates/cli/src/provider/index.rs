@@ -12,7 +12,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use proofledger_client::Client;
 use proofledger_provider::{
-    FileSource, FoundFile, IndexReport, index_directories, link_slot_trees,
+    DirectoryEntry, FileSource, IndexReport, index_directories, link_slot_trees,
 };
 use proofledger_types::files::FileError;
 use proofledger_types::{Digest, ProofScheme, ProviderId, SlotContent, SlotId, SlotRecord};
@@ -20,7 +20,7 @@ use proofledger_types::{Digest, ProofScheme, ProviderId, SlotContent, SlotId, Sl
 use crate::genesis::{COMPACT_COLUMN, ProofSchemeArgument};
 use crate::market::AssignedContents;
 use crate::network::NetworkOptions;
-use crate::output::Stdout;
+use crate::output::{Stdout, format_path_field};
 
 /// Hash files and print CSV rows for `genesis --slots` or `market assign --from-csv`
 ///
@@ -83,9 +83,9 @@ impl IndexArguments {
             let report =
                 index_directories(build_source(), ProofScheme::Compact, std::iter::empty()).await?;
             let entries =
-                report.files.into_iter().map(|(file, content)| (file.path, content.commitment));
+                report.files.into_iter().map(|(file, content)| (file.path.0, content.commitment));
             let commitments = compact_commitments.insert(HashMap::from_iter(entries));
-            files.retain(|(file, _)| commitments.contains_key(&file.path));
+            files.retain(|(file, _)| commitments.contains_key(&*file.path));
             if failures.is_empty() {
                 failures = report.failures;
             }
@@ -101,7 +101,7 @@ impl IndexArguments {
         let slot_count = self.remove_assigned_files(&mut files).await;
         let slots = self.choose_slots(&mut files, slot_count)?;
         if let Some(directory) = &self.link_directory {
-            let targets = files.iter().map(|(file, _)| &*file.path);
+            let targets = files.iter().map(|(file, _)| &**file.path);
             links::update_links(directory, &slots.iter().copied().zip(targets).collect())
                 .with_context(|| format!("cannot create links in {}", directory.display()))?;
         }
@@ -151,7 +151,7 @@ impl IndexArguments {
     /// Returns the network's slot count, unless there is no answer.
     async fn remove_assigned_files(
         &self,
-        files: &mut Vec<(FoundFile, SlotContent)>,
+        files: &mut Vec<(DirectoryEntry, SlotContent)>,
     ) -> Option<u32> {
         let fetch = async {
             let connection = self.network.connect().await?;
@@ -186,7 +186,7 @@ impl IndexArguments {
     /// Returns the identifiers of `files`, which it may reorder, or none.
     fn choose_slots(
         &self,
-        files: &mut [(FoundFile, SlotContent)],
+        files: &mut [(DirectoryEntry, SlotContent)],
         slot_count: Option<u32>,
     ) -> Result<Vec<SlotId>> {
         if let Some(SlotId(first)) = self.first_slot {
@@ -206,7 +206,7 @@ impl IndexArguments {
 
     fn print_rows(
         &self,
-        files: &[(FoundFile, SlotContent)],
+        files: &[(DirectoryEntry, SlotContent)],
         slots: &[SlotId],
         compact_commitments: Option<&HashMap<Arc<Path>, Digest>>,
     ) -> Result<()> {
@@ -214,8 +214,8 @@ impl IndexArguments {
         let columns = ["slot", "provider", "commitment", "size_bytes", "file"].into_iter();
         writer.write_record(columns.chain(compact_commitments.map(|_| COMPACT_COLUMN)))?;
         for (index, (file, SlotContent { commitment, size_bytes })) in files.iter().enumerate() {
-            let name = file.name.to_string_lossy();
-            let compact = Vec::from_iter(compact_commitments.map(|by_path| by_path[&file.path]));
+            let name = format_path_field(&file.name);
+            let compact = Vec::from_iter(compact_commitments.map(|by_path| by_path[&*file.path]));
             writer.serialize((
                 slots.get(index),
                 self.provider,

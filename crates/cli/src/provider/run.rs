@@ -4,10 +4,10 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::Args;
 use proofledger_node::LogFormat;
-use proofledger_provider::{AgentConfig, run_agent};
+use proofledger_provider::{AgentConfig, TASK_LIMIT_HINT, run_agent};
 use proofledger_types::{ProviderId, files};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_appender::non_blocking::NonBlockingBuilder;
@@ -38,7 +38,7 @@ pub struct RunArguments {
     /// Holds the files or symbolic links, under any names and in any subdirectories; may be repeated
     #[arg(long = "slot-directory", value_name = "DIRECTORY", required = true)]
     slot_directories: Vec<PathBuf>,
-    /// Holds receipts, and trees: 1/16 of the size of the slot files, or 1/500 under `compact`
+    /// Holds receipts, and trees: 1/16 of the size of the slot files, or 1/1,000 under `compact`
     #[arg(long, value_name = "DIRECTORY")]
     state_directory: PathBuf,
     /// The oldest receipts are deleted above this size
@@ -63,17 +63,21 @@ impl RunArguments {
     pub async fn run(self) -> Result<()> {
         // Log rotation and a closed terminal send SIGHUP, whose default action would end the daemon.
         let _hangups = signal(SignalKind::hangup())?;
+        // This thread starts first, because the disk workers may later take all of a task limit.
+        let (exit_sender, exit_receiver) = std::sync::mpsc::channel();
+        let exit_thread = std::thread::Builder::new().spawn(move || {
+            let exit_code = exit_receiver.recv().unwrap_or(1);
+            std::thread::sleep(EXIT_TIMEOUT);
+            std::process::exit(exit_code)
+        });
+        exit_thread.with_context(|| format!("cannot start a thread; {TASK_LIMIT_HINT}"))?;
         let log_format = if self.json { LogFormat::Json } else { LogFormat::Text };
         let (log_writer, _flush_guard) = NonBlockingBuilder::default()
             .buffered_lines_limit(MAX_QUEUED_LOG_LINES)
             .finish(std::io::stderr());
         log_format.install_subscriber(log_writer)?;
         let result = self.run_daemon().await;
-        let exit_code = result.is_err().into();
-        std::thread::Builder::new().spawn(move || {
-            std::thread::sleep(EXIT_TIMEOUT);
-            std::process::exit(exit_code)
-        })?;
+        exit_sender.send(result.is_err().into())?;
         result
     }
 

@@ -1,12 +1,11 @@
 //! A queue that shares workers between directories, at every depth.
 //!
 //! Tasks are kept in a tree of path components. The earliest deadline goes first, among the
-//! directories that hold the fewest workers. A mount point is a node of that tree, so this also
-//! isolates devices, without a `stat` that could hang.
+//! directories that hold the fewest workers.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsStr;
-use std::path::{Iter, Path};
+use std::path::Iter;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -30,7 +29,7 @@ type Priority = (usize, Round, usize, Rank);
 /// A node of the tree.
 #[derive(Default)]
 pub struct FairQueue {
-    tasks: BTreeMap<Rank, Arc<Path>>,
+    tasks: BTreeSet<Rank>,
     children: BTreeMap<Arc<OsStr>, Box<Self>>,
     /// The children that have a task.
     ready_children: BTreeSet<(Priority, Arc<OsStr>)>,
@@ -39,49 +38,36 @@ pub struct FairQueue {
 }
 
 impl FairQueue {
+    /// Returns the next task, and the share of the topmost directory that has it.
+    pub fn get_next_task(&self) -> Option<(Rank, usize)> {
+        self.ready_children.first().map(|&((share, .., rank), _)| (rank, share))
+    }
+
     fn get_priority(&self) -> Option<Priority> {
-        let child_rank = self.ready_children.first().map(|((.., rank), _)| rank);
-        let rank = *self.tasks.keys().next().or(child_rank)?;
+        let rank = self.tasks.first().copied().or(self.get_next_task().map(|(rank, _)| rank))?;
         Some((self.worker_count / FAIR_SHARE_WORKERS, rank.deadline_round, self.worker_count, rank))
     }
 
-    /// Calls `update` for the node at `path`, and adds `worker_change` to each count on the way.
-    fn update_node(&mut self, mut path: Iter, worker_change: isize, update: &dyn Fn(&mut Self)) {
+    /// Calls `update` with the tasks of `path`, which holds `worker_change` more workers from now on.
+    pub fn update_path<R>(
+        &mut self,
+        mut path: Iter,
+        worker_change: isize,
+        update: impl FnOnce(&mut BTreeSet<Rank>) -> R,
+    ) {
         self.worker_count = self.worker_count.strict_add_signed(worker_change);
-        let Some(name) = path.next() else { return update(self) };
+        let Some(name) = path.next() else { return drop(update(&mut self.tasks)) };
         let entry = self.children.remove_entry(name);
         let (name, mut child) = entry.unwrap_or_else(|| (name.into(), Box::default()));
         if let Some(priority) = child.get_priority() {
             self.ready_children.remove(&(priority, name.clone()));
         }
-        child.update_node(path, worker_change, update);
+        child.update_path(path, worker_change, update);
         let priority = child.get_priority();
         self.ready_children.extend(priority.map(|priority| (priority, name.clone())));
         if priority.is_some() || child.worker_count > 0 {
             self.children.insert(name, child);
         }
-    }
-
-    pub fn push_task(&mut self, path: &Arc<Path>, rank: Rank) {
-        self.update_node(path.iter(), 0, &|node| _ = node.tasks.insert(rank, path.clone()));
-    }
-
-    pub fn remove_task(&mut self, path: &Path, rank: Rank) {
-        self.update_node(path.iter(), 0, &|node| _ = node.tasks.remove(&rank));
-    }
-
-    pub fn get_next_task(&self) -> Option<(Rank, Arc<Path>)> {
-        let task = self.tasks.first_key_value().map(|(&rank, path)| (rank, path.clone()));
-        task.or_else(|| self.children[&self.ready_children.first()?.1].get_next_task())
-    }
-
-    /// Removes the task, which counts as holding a worker until `release_worker`.
-    pub fn start_task(&mut self, path: &Path, rank: Rank) {
-        self.update_node(path.iter(), 1, &|node| _ = node.tasks.remove(&rank));
-    }
-
-    pub fn release_worker(&mut self, path: &Path) {
-        self.update_node(path.iter(), -1, &|_| ());
     }
 }
 

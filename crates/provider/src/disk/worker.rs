@@ -6,10 +6,9 @@
 //! A frame is a length and that many bytes. A worker sends its process id, and then answers each
 //! job with empty frames for progress and one frame for the result.
 
-use std::cell::RefCell;
-use std::io::{self, IoSlice, IoSliceMut, Read, Seek, SeekFrom, Write};
-use std::mem::MaybeUninit;
-use std::os::fd::{AsFd, OwnedFd};
+use std::cell::Cell;
+use std::io::{self, ErrorKind, Read, Seek, SeekFrom, Write};
+use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::process::{Command, Stdio};
@@ -19,9 +18,9 @@ use std::time::{Duration, Instant};
 use borsh::{BorshDeserialize, BorshSerialize};
 use procfs::process::Process;
 use proofledger_types::encode;
-use rustix::io::Errno;
-use rustix::net::{self, RecvAncillaryMessage, SendAncillaryMessage};
+use rustix::net::{SendFlags, send};
 use rustix::process::{self, Pid, Signal, WaitOptions};
+use sendfd::{RecvWithFd, SendWithFd};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 
 use crate::wire_path::WirePath;
@@ -30,49 +29,24 @@ use crate::wire_path::WirePath;
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Blocking work on one path. It may be killed at any point and repeated.
-pub trait Job: BorshSerialize + BorshDeserialize {
-    type Output: BorshSerialize + BorshDeserialize;
+pub trait Job: BorshSerialize + BorshDeserialize + Send + Sync + 'static {
+    type Output: BorshSerialize + BorshDeserialize + Send;
 
     fn run(self, path: &Arc<Path>) -> anyhow::Result<Self::Output>;
 }
 
-#[derive(Debug, thiserror::Error, BorshSerialize, BorshDeserialize)]
-pub enum JobError {
-    #[error("a read hangs")]
-    TimedOut,
-    #[error("{message}")]
-    Failed { message: String, is_not_found: bool },
-}
-
-impl From<anyhow::Error> for JobError {
-    fn from(error: anyhow::Error) -> Self {
-        let kind = error.downcast_ref().map(io::Error::kind);
-        let is_not_found = kind == Some(io::ErrorKind::NotFound);
-        Self::Failed { message: format!("{error:#}"), is_not_found }
-    }
-}
-
-/// Runs the encoded `job`, and returns its encoded result.
-pub fn run_encoded<J: Job>(path: &Arc<Path>, job: &[u8]) -> io::Result<Vec<u8>> {
-    Ok(encode(&borsh::from_slice::<J>(job)?.run(path).map_err(JobError::from)))
-}
-
 thread_local! {
-    /// In a worker: its socket, and when it last received a job or reported progress.
-    static PROGRESS: RefCell<Option<(UnixStream, Instant)>> = const { RefCell::new(None) };
+    /// In a worker, whose standard input is its socket: when it last reported progress.
+    static REPORTED_AT: Cell<Option<Instant>> = const { Cell::new(None) };
 }
 
 /// Restarts the timeout of the current job. Call it when a system call has returned.
 pub fn report_progress() {
-    PROGRESS.with_borrow_mut(|progress| {
-        if let Some((socket, reported_at)) = progress
-            && reported_at.elapsed() > PROGRESS_INTERVAL
-        {
-            // A broken socket shows when the result is sent.
-            let _ = socket.write_all(&0u32.to_le_bytes());
-            *reported_at = Instant::now();
-        }
-    });
+    if REPORTED_AT.get().is_some_and(|time| time.elapsed() > PROGRESS_INTERVAL) {
+        // A broken socket shows when the result is sent.
+        let _ = rustix::io::write(io::stdin(), &0u32.to_le_bytes());
+        REPORTED_AT.set(Some(Instant::now()));
+    }
 }
 
 /// Reports progress after each read.
@@ -98,67 +72,37 @@ pub fn serve_workers() -> io::Result<()> {
     if std::fs::read_dir("/proc/self/task")?.count() > 1 + usize::from(cfg!(test)) {
         return Err(io::Error::other("serve_workers needs a process without other threads"));
     }
-    loop {
-        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
-        let (mut control, flags) =
-            (net::RecvAncillaryBuffer::new(&mut space), net::RecvFlags::empty());
-        net::recvmsg(io::stdin(), &mut [IoSliceMut::new(&mut [0])], &mut control, flags)?;
-        let Some(RecvAncillaryMessage::ScmRights(mut sockets)) = control.drain().next() else {
-            return Ok(());
-        };
-        let socket = sockets.next().ok_or(io::ErrorKind::InvalidData)?;
+    let (requests, mut descriptors) = (UnixStream::from(rustix::io::dup(io::stdin())?), [0]);
+    while requests.recv_with_fd(&mut [0], &mut descriptors)? == (1, 1) {
+        // SAFETY: the descriptor has just been received, so nothing else owns it.
+        let socket = unsafe { UnixStream::from_raw_fd(descriptors[0]) };
         while let Ok(Some(_)) = process::wait(WaitOptions::NOHANG) {}
         // SAFETY: no other thread can hold a lock. If the fork fails, the socket is just closed.
-        if unsafe { libc::fork() } == 0 {
-            std::process::exit(serve_jobs(socket.into()).is_err().into());
+        if unsafe { libc::fork() == 0 && libc::dup2(socket.as_raw_fd(), 0) == 0 } {
+            drop(requests);
+            std::process::exit(serve_jobs(socket).is_err().into());
         }
     }
+    Ok(())
 }
 
-fn serve_jobs(socket: UnixStream) -> io::Result<()> {
+fn serve_jobs(mut socket: UnixStream) -> io::Result<()> {
     process::set_parent_process_death_signal(Some(Signal::KILL))?;
-    PROGRESS.set(Some((socket.try_clone()?, Instant::now())));
-    (&socket).write_all(&std::process::id().to_le_bytes())?;
-    let mut reader = io::BufReader::new(&socket);
+    socket.write_all(&std::process::id().to_le_bytes())?;
     loop {
-        let (name, path, job): (String, WirePath, Vec<u8>) =
-            BorshDeserialize::deserialize_reader(&mut reader)?;
-        PROGRESS.with_borrow_mut(|progress| progress.as_mut().map(|it| it.1 = Instant::now()));
-        (&socket).write_all(&encode(&crate::jobs::run_named_job(&name, &path.0, &job)?))?;
+        let (name, path, job) =
+            <(String, WirePath, Vec<u8>)>::deserialize_reader(&mut io::stdin())?;
+        REPORTED_AT.set(Some(Instant::now()));
+        socket.write_all(&encode(&crate::jobs::run_named_job(&name, &path.0, &job)?))?;
     }
 }
 
-pub struct Launcher {
-    socket: UnixStream,
-    build_command: fn() -> Command,
-}
-
-impl Launcher {
-    /// The command calls [`serve_workers`]. The launcher and its workers end when this is dropped.
-    pub fn start(build_command: fn() -> Command) -> io::Result<Self> {
-        let ((socket, remote), mut command) = (UnixStream::pair()?, build_command());
-        command.stdin(OwnedFd::from(remote)).stdout(Stdio::null()).stderr(Stdio::null());
-        // Signals from the terminal are for the parent.
-        tokio::process::Command::from(command).process_group(0).spawn()?;
-        Ok(Self { socket, build_command })
-    }
-
-    /// Fails and starts another launcher if this one has died.
-    pub async fn fork_worker(&mut self) -> io::Result<Worker> {
-        let (socket, remote) = UnixStream::pair()?;
-        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
-        let (mut control, sockets) = (net::SendAncillaryBuffer::new(&mut space), [remote.as_fd()]);
-        control.push(SendAncillaryMessage::ScmRights(&sockets));
-        let (bytes, flags) = ([IoSlice::new(&[0])], net::SendFlags::NOSIGNAL);
-        if net::sendmsg(&self.socket, &bytes, &mut control, flags) == Err(Errno::PIPE) {
-            *self = Self::start(self.build_command)?;
-        }
-        drop(remote);
-        socket.set_nonblocking(true)?;
-        let mut socket = BufReader::new(tokio::net::UnixStream::from_std(socket)?);
-        let pid = Pid::from_raw(socket.read_i32_le().await?).ok_or(io::ErrorKind::InvalidData)?;
-        Ok(Worker { socket, pid, call_path: None, mount_token: None })
-    }
+/// `command` calls [`serve_workers`]. The launcher and its workers end when the socket is dropped.
+pub fn start_launcher(mut command: Command) -> io::Result<UnixStream> {
+    let (socket, remote) = UnixStream::pair()?;
+    command.stdin(OwnedFd::from(remote)).stdout(Stdio::null()).stderr(Stdio::null());
+    // Signals from the terminal are for the parent.
+    tokio::process::Command::from(command).process_group(0).spawn().map(|_| socket)
 }
 
 pub struct Worker {
@@ -166,45 +110,55 @@ pub struct Worker {
     pid: Pid,
     /// The path of the call that has not returned.
     pub call_path: Option<Arc<Path>>,
-    /// Present while it is a reserved worker in use.
-    pub mount_token: Option<Arc<()>>,
 }
 
 impl Worker {
-    /// The job times out if the worker is silent for `limit`, and not merely waiting for a CPU.
+    /// Fails with `BrokenPipe` if the launcher has died.
+    pub async fn fork(launcher: &UnixStream) -> io::Result<Self> {
+        let (socket, remote) = UnixStream::pair()?;
+        launcher.send_with_fd(&[0], &[remote.as_raw_fd()])?;
+        drop(remote);
+        socket.set_nonblocking(true)?;
+        let mut socket = BufReader::new(tokio::net::UnixStream::from_std(socket)?);
+        let pid = Pid::from_raw(socket.read_i32_le().await?).ok_or(ErrorKind::InvalidData)?;
+        Ok(Self { socket, pid, call_path: None })
+    }
+
+    /// Fails with `TimedOut` if the worker is silent for `limit`, and not merely waiting for a CPU.
     pub async fn run_job<J: Job>(
         &mut self,
         path: &Arc<Path>,
         job: &J,
         limit: Duration,
-        mut record_progress: impl FnMut(),
-    ) -> io::Result<Result<J::Output, JobError>> {
+        record_latency: impl Fn(Duration),
+    ) -> io::Result<J::Output> {
         self.call_path = Some(path.clone());
         let request = (std::any::type_name::<J>(), WirePath(path.clone()), encode(job));
         self.socket.write_all(&encode(&request)).await?;
         let mut frame = Vec::new();
         while frame.is_empty() {
+            let started_at = Instant::now();
             while tokio::time::timeout(limit, self.socket.fill_buf()).await.is_err() {
                 let stat = Process::new(self.pid.as_raw_pid()).and_then(|it| it.stat());
                 let is_runnable = stat.is_ok_and(|stat| stat.state == 'R');
                 if !is_runnable && rustix::io::ioctl_fionread(self.socket.get_ref())? == 0 {
-                    return Ok(Err(JobError::TimedOut));
+                    return Err(io::Error::new(ErrorKind::TimedOut, "a read hangs"));
                 }
             }
-            frame = vec![0; self.socket.read_u32_le().await? as usize];
-            record_progress();
+            let length = self.socket.read_u32_le().await;
+            frame = vec![0; length.or(Err(io::Error::other("the worker has exited")))? as usize];
+            record_latency(started_at.elapsed());
         }
         self.socket.read_exact(&mut frame).await?;
         self.call_path = None;
-        borsh::from_slice(&frame)
+        borsh::from_slice::<Result<_, String>>(&frame)?.map_err(io::Error::other)
     }
 
     /// Completes when the process has exited. A dead block device, or a FUSE server that has taken
     /// the request, delays that indefinitely.
     pub async fn kill(mut self) {
         // The process id of a worker that has exited may belong to another process by now.
-        let result = net::send(self.socket.get_ref(), &[], net::SendFlags::NOSIGNAL);
-        if result != Err(Errno::PIPE) {
+        if send(self.socket.get_ref(), &[], SendFlags::NOSIGNAL) != Err(rustix::io::Errno::PIPE) {
             let _ = process::kill_process(self.pid, Signal::KILL);
         }
         let _ = tokio::io::copy(&mut self.socket, &mut tokio::io::sink()).await;

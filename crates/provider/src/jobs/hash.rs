@@ -130,7 +130,8 @@ pub struct IndexFile {
 
 impl IndexFile {
     /// Returns a job that stores nothing.
-    pub fn new(file: WirePath, scheme: ProofScheme) -> Self {
+    pub fn new(file: &Arc<Path>, scheme: ProofScheme) -> Self {
+        let file = WirePath(file.clone());
         Self { file, scheme, store: None, known: None, bypasses_cache: false }
     }
 
@@ -229,22 +230,21 @@ impl Job for IndexFile {
 
 /// Stores the tree of `content` unless it is intact. Returns whether the file was read for that.
 #[derive(BorshSerialize, BorshDeserialize)]
-pub struct RebuildTree {
-    pub store: TreeStore,
-    pub content: SlotContent,
-    pub job: IndexFile,
-}
+pub struct RebuildTree(pub SlotContent, pub IndexFile);
 
 impl Job for RebuildTree {
     type Output = bool;
 
-    fn run(self, _: &Arc<Path>) -> Result<bool> {
-        let Self { store, content, job } = self;
+    fn run(self, state_directory: &Arc<Path>) -> Result<bool> {
+        let (Self(content, job), store) = (self, TreeStore::new(state_directory));
         let key = ContentKey::from_commitment(job.scheme, content.commitment);
         if store.verify_tree(job.scheme, key, content.size_bytes).is_ok() {
             return Ok(false);
         }
-        job.store_file(&store, VersionReader::open(&job.file)?, Some(content)).map(|_| true)
+        VersionReader::open(&job.file)
+            .and_then(|reader| job.store_file(&store, reader, Some(content)))
+            .with_context(|| format!("cannot rebuild a tree: {}", job.file.display()))
+            .map(|_| true)
     }
 }
 

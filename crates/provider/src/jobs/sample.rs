@@ -31,7 +31,6 @@ pub enum TreeSource {
 /// page cache, so a state disk that hangs does so in this job and not in [`SampleFile`].
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct FindTree {
-    pub store: TreeStore,
     pub slot: SlotId,
     pub statement: Statement,
     pub parameters: Parameters,
@@ -40,8 +39,8 @@ pub struct FindTree {
 impl Job for FindTree {
     type Output = Option<TreeSource>;
 
-    fn run(self, _: &Arc<Path>) -> Result<Self::Output> {
-        let Self { store, slot, statement, parameters } = self;
+    fn run(self, state_directory: &Arc<Path>) -> Result<Self::Output> {
+        let (Self { slot, statement, parameters }, store) = (self, TreeStore::new(state_directory));
         let read_tree = |path: Arc<Path>| -> io::Result<TreeSource> {
             let mut tree = File::open(&path)?;
             if tree.metadata()?.len() <= MAX_COPIED_TREE_BYTES {

@@ -1,6 +1,7 @@
 //! Reads whole files, and limits how often a file that yields nothing of use is read.
 
 use std::collections::HashMap;
+use std::io;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -11,7 +12,7 @@ use super::Prover;
 use super::request::Request;
 use crate::catalog::{FileRecord, FileVersion};
 use crate::content_key::ContentKey;
-use crate::disk::{Demand, JobClass, JobError};
+use crate::disk::Demand;
 use crate::jobs::{AppendRecord, HashFile, HashedFile};
 
 /// After a hash, a file must stay unchanged for this long, or for `DELAY_FACTOR` times the duration
@@ -80,7 +81,7 @@ impl Prover {
         let mut hashes = self.hashes.lock();
         if hashes.try_start(path, version, Instant::now()) {
             let (prover, path, request) = (self.clone(), path.clone(), *request);
-            let demand = Demand::new(JobClass::Long, request.deadline_round);
+            let demand = Demand::new_long(request.deadline_round);
             // It runs to its end, because later periods need the tree.
             tokio::spawn(async move {
                 let is_needed = || prover.search.lock().is_missing(request.key);
@@ -112,7 +113,7 @@ impl Prover {
             }
             let started_at = Instant::now();
             match lease.call(path, &HashFile(scheme)).await {
-                Err(JobError::TimedOut) => demand.record_timeout(),
+                Err(error) if error.kind() == io::ErrorKind::TimedOut => demand.record_timeout(),
                 result => break (result, started_at.elapsed()),
             }
         };
@@ -133,7 +134,7 @@ impl Prover {
                 (previous.max(duration) * DELAY_FACTOR).max(MIN_REHASH_DELAY).min(max_delay);
             (entry.is_running, entry.has_finished) = (false, true);
             entry.unchanged_since = Instant::now();
-            entry.error = result.as_ref().err().map(JobError::to_string);
+            entry.error = result.as_ref().err().map(io::Error::to_string);
         }
         if let Ok(HashedFile { record, summary }) = result {
             for key in record.list_keys() {
@@ -166,7 +167,7 @@ impl Prover {
         let is_new = index.get_record(&record.path) != Some(&record);
         index.extend([record.clone()]);
         if is_new {
-            self.start_write(self.catalog.path.clone(), 0, AppendRecord(record));
+            self.start_write(0, AppendRecord(record));
         }
     }
 }

@@ -3,6 +3,7 @@
 //! Every copy is tried with the stored tree and with the summary before any is hashed. No request
 //! waits for one file only: a new copy, or a finished hash, restarts it.
 
+use std::io;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,10 +15,10 @@ use tokio::time::{Instant, timeout};
 use super::Prover;
 use crate::catalog::{FileRecord, FileVersion};
 use crate::content_key::ContentKey;
-use crate::disk::{Demand, JobClass, JobError, Lease};
-use crate::jobs::{FindTree, HashFile, PathKind, ReadPath, SampleFile, TreeSource};
+use crate::disk::{Demand, Lease};
+use crate::jobs::{FindTree, HashFile, LoadSummary, PathKind, ReadPath, SampleFile, TreeSource};
 use crate::summary::Summary;
-use crate::trees::{MAX_SMALL_FILE_BYTES, TreeName};
+use crate::trees::MAX_SMALL_FILE_BYTES;
 
 /// How long a request waits for the search before its failure is reported. The session then
 /// repeats it.
@@ -85,11 +86,11 @@ enum Failure {
     Wrong(String),
 }
 
-impl From<JobError> for Failure {
-    fn from(error: JobError) -> Self {
-        match error {
-            JobError::TimedOut => Self::TimedOut,
-            JobError::Failed { message, .. } => Self::Wrong(message),
+impl From<io::Error> for Failure {
+    fn from(error: io::Error) -> Self {
+        match error.kind() {
+            io::ErrorKind::TimedOut => Self::TimedOut,
+            _ => Self::Wrong(error.to_string()),
         }
     }
 }
@@ -103,7 +104,7 @@ impl Prover {
         request: Request,
     ) -> Result<(Evidence, Lease), String> {
         let mut changes = self.search.lock().watch_content(request.key);
-        let first_demand = Demand::new(JobClass::Short, request.deadline_round);
+        let first_demand = Demand::new_short(request.deadline_round);
         let (mut demand, mut has_waited, mut has_searched) = (first_demand, false, false);
         loop {
             let summary = changes.borrow_and_update().clone();
@@ -142,9 +143,6 @@ impl Prover {
             }
             if is_hung {
                 demand.record_timeout();
-                if request.is_large() && self.get_summary(request.key).is_none() {
-                    self.wait_for_probe().await;
-                }
                 continue;
             }
             if has_candidates {
@@ -259,27 +257,20 @@ impl Prover {
         let parameters = (self.get_parameters)();
         let sample = |tree| SampleFile { statement, parameters: parameters.clone(), tree };
         let mut summary = summary.or_else(|| self.get_summary(key));
-        let tree_path = self.store.get_tree_path(TreeName::Content(key));
-        let job =
-            FindTree { store: self.store.clone(), slot, statement, parameters: parameters.clone() };
-        let is_essential = summary.is_none() && request.is_large();
-        if let Some(Some(tree)) =
-            self.call_state_disk(lease, (&tree_path, &job), is_essential).await?
+        let job = FindTree { slot, statement, parameters: parameters.clone() };
+        let needs_summary = summary.is_none() && request.is_large();
+        if let Some(Some(tree)) = self.call_state_disk(lease, &job, false).await?
             && let Some(evidence) = lease.call(path, &sample(tree)).await?
         {
-            if is_essential {
+            if needs_summary {
                 tokio::spawn(self.clone().preload_summary(*request));
             }
             return Ok(evidence);
         }
         let version = self.read_version(lease, request, path).await?;
-        if is_essential {
-            let (summary_path, job) = self.build_load_job(request);
-            summary = self
-                .call_state_disk(lease, (&summary_path, &job), true)
-                .await?
-                .flatten()
-                .map(Arc::new);
+        if needs_summary {
+            summary =
+                self.call_state_disk(lease, &LoadSummary(slot, statement), true).await?.flatten();
         }
         if let Some(summary) = summary {
             request.check_summary(&summary)?;

@@ -7,6 +7,7 @@
 
 use std::collections::{HashMap, HashSet};
 use std::ffi::OsString;
+use std::io;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -18,9 +19,9 @@ use tokio::sync::watch;
 
 use super::Prover;
 use super::request::Request;
-use crate::catalog::{CatalogCursor, FileRecord, FileVersion};
+use crate::catalog::{Catalog, CatalogCursor, FileRecord, FileVersion};
 use crate::content_key::ContentKey;
-use crate::disk::{Demand, JobClass, JobError};
+use crate::disk::Demand;
 use crate::file_index::FileIndex;
 use crate::jobs::{FindSlotTrees, PathKind, ReadCatalog, ReadFingerprint, ReadPath};
 use crate::log_limit::LogLimit;
@@ -165,7 +166,7 @@ impl SearchState {
         }
     }
 
-    pub fn report_failure(&self, path: &Path, error: &JobError) {
+    pub fn report_failure(&self, path: &Path, error: &io::Error) {
         let line = format!("cannot read {}: {error}", path.display());
         if self.log_limit.admit_line(&line) {
             tracing::warn!("{line}");
@@ -244,8 +245,8 @@ impl Prover {
 
     pub(super) async fn run_scans(self: Arc<Self>) {
         let (mut cursor, mut has_listed_trees) = (CatalogCursor::default(), false);
-        let (demand, catalog_step) =
-            (Demand::new(JobClass::Short, Round(0)), (self.catalog.path.clone(), Step::List));
+        let demand = Demand::new_short(Round(0));
+        let catalog_step = (Catalog::new(&self.store.state_directory).path, Step::List);
         loop {
             tokio::time::sleep(MIN_SCAN_INTERVAL).await;
             let entry_count = std::mem::take(&mut self.search.lock().entry_count);
@@ -261,15 +262,12 @@ impl Prover {
                 search.pending_steps.insert(catalog_step.clone());
             }
             let job = ReadCatalog(cursor);
-            if let Some((records, next_cursor)) =
-                self.run_state_job(&self.catalog.path, demand, &job).await
-            {
+            if let Some((records, next_cursor)) = self.run_state_job(demand, &job).await {
                 cursor = next_cursor;
                 self.add_records(records);
             }
             if !has_listed_trees && !self.search.lock().missing.is_empty() {
-                let job = FindSlotTrees(self.store.clone());
-                let output = self.run_state_job(&self.store.state_directory, demand, &job).await;
+                let output = self.run_state_job(demand, &FindSlotTrees).await;
                 has_listed_trees = output.is_some();
                 self.search.lock().has_slot_named_trees = output == Some(true);
             }
@@ -350,12 +348,12 @@ impl Prover {
         self: &Arc<Self>,
         path: &Arc<Path>,
         scan: &Arc<Scan>,
-    ) -> Result<(), JobError> {
-        let demand = Demand::new(JobClass::Short, Round(0));
+    ) -> io::Result<()> {
+        let demand = Demand::new_short(Round(0));
         let PathKind::Directory(directory, entries) =
             self.scheduler.run_job(path, demand, &ReadPath).await?
         else {
-            return Err(anyhow::anyhow!("not a directory").into());
+            return Err(io::ErrorKind::NotADirectory.into());
         };
         if !scan.visited.lock().insert(directory.0) {
             return Ok(());
@@ -383,13 +381,9 @@ impl Prover {
         Ok(())
     }
 
-    async fn identify_file(
-        self: &Arc<Self>,
-        path: &Arc<Path>,
-        scan: &Arc<Scan>,
-    ) -> Result<(), JobError> {
+    async fn identify_file(self: &Arc<Self>, path: &Arc<Path>, scan: &Arc<Scan>) -> io::Result<()> {
         // The proofs of known files go first.
-        let demand = Demand::new(JobClass::Short, Round::MAX);
+        let demand = Demand::new_short(Round::MAX);
         let version = match self.scheduler.run_job(path, demand, &ReadPath).await? {
             PathKind::File(version) => version,
             PathKind::Directory(..) => {
@@ -410,7 +404,7 @@ impl Prover {
         let Some(&is_compact) = scan.hashed_sizes.get(&size_bytes) else { return Ok(()) };
         if self.hashes.lock().try_start(path, version, Instant::now()) {
             let scheme = if is_compact { ProofScheme::Compact } else { ProofScheme::Merkle };
-            let demand = if is_large { Demand::new(JobClass::Long, Round::MAX) } else { demand };
+            let demand = if is_large { Demand::new_long(Round::MAX) } else { demand };
             let (prover, path) = (self.clone(), path.clone());
             // Later scans still compare the fingerprint while the hash waits.
             self.search.lock().pending_hash_count += 1;
@@ -465,9 +459,9 @@ impl Prover {
         path: &Arc<Path>,
         version: FileVersion,
         scan: &Scan,
-    ) -> Result<bool, JobError> {
+    ) -> io::Result<bool> {
         if self.search.lock().fingerprints.get(path).is_none_or(|known| known.version != version) {
-            let demand = Demand::new(JobClass::Short, Round::MAX);
+            let demand = Demand::new_short(Round::MAX);
             let fingerprint = self.scheduler.run_job(path, demand, &ReadFingerprint).await?;
             let new = FileFingerprint { version, fingerprint, matched_keys: Vec::new() };
             self.search.lock().fingerprints.insert(path.clone(), new);

@@ -1,81 +1,48 @@
 //! The daemon's access to the state directory. Proofs continue without it while it hangs.
+//!
+//! Each job has the directory itself as its path, so the scheduler tracks it as it does one file.
 
-use std::path::Path;
-use std::sync::Arc;
+use std::io;
+use std::time::Instant;
 
 use anyhow::anyhow;
-use tokio::time::{Instant, timeout_at};
 
 use super::Prover;
-use crate::disk::{Demand, Job, JobError, Lease};
-
-/// The time since a call has timed out. Only a *probe* is made then, because each call may leave a
-/// worker that cannot be killed.
-#[derive(Clone, Copy)]
-pub(super) struct Outage {
-    started_at: Instant,
-    probe_at: Instant,
-}
+use crate::disk::{Demand, Job, Lease};
 
 impl Prover {
-    /// Returns `None` if the job fails, or is skipped because the disk hangs. A call is *essential*
-    /// if the alternative is to hash a large file. After an error, call [`Self::wait_for_probe`].
+    /// Returns `None` if the job fails, or is skipped because the directory hangs. An *essential*
+    /// job, whose alternative is to hash a large file, is skipped only after a probe has failed.
     pub(super) async fn call_state_disk<J: Job>(
         &self,
         lease: &mut Lease,
-        (path, job): (&Arc<Path>, &J),
+        job: &J,
         is_essential: bool,
-    ) -> Result<Option<J::Output>, JobError> {
-        let (outage, limit) = (*self.outage.borrow(), self.state_timeout);
-        let result = match outage {
-            None => lease.call(path, job).await,
-            Some(outage) if outage.probe_at <= Instant::now() => {
-                let probe_at = Instant::now() + limit / 2;
-                self.outage.send_replace(Some(Outage { probe_at, ..outage }));
-                lease.call_with_timeout(path, job, limit / 2).await
-            }
-            Some(outage) if is_essential && outage.started_at.elapsed() < limit => {
-                return Err(JobError::TimedOut);
-            }
-            Some(_) => {
-                let error = anyhow!("the state directory hangs: {}", path.display());
+    ) -> io::Result<Option<J::Output>> {
+        let (directory, limit) = (&self.store.state_directory, self.state_timeout);
+        if let Some(duration) = self.scheduler.get_hung_duration(directory) {
+            // A probe shows whether the outage has ended. Each may leave a worker that cannot exit.
+            let mut probed_at = self.state_probed_at.lock();
+            if probed_at.elapsed() > limit + duration / 2 {
+                *probed_at = Instant::now();
+            } else if !is_essential || probed_at.elapsed() > limit {
+                let error = anyhow!("the state directory hangs: {}", directory.display());
                 self.metrics.report_state_result(Err(error));
                 return Ok(None);
             }
-        };
-        if let Err(JobError::TimedOut) = result {
-            let now = Instant::now();
-            let started_at = self.outage.borrow().map_or(now, |outage| outage.started_at);
-            let probe_at = now + (now - started_at) / 2;
-            self.outage.send_replace(Some(Outage { started_at, probe_at }));
-            return Err(JobError::TimedOut);
         }
-        self.outage.send_replace(None);
-        Ok(result.map_err(|error| self.metrics.report_state_result(Err(error.into()))).ok())
-    }
-
-    /// Waits until an essential call can have another result.
-    pub(super) async fn wait_for_probe(&self) {
-        let Some(Outage { started_at, probe_at }) = *self.outage.borrow() else { return };
-        let deadline = probe_at.min(started_at + self.state_timeout);
-        let _ = timeout_at(deadline, self.outage.subscribe().wait_for(Option::is_none)).await;
-    }
-
-    /// Repeats an essential call until it returns or is skipped.
-    pub(super) async fn run_state_job<J: Job>(
-        &self,
-        path: &Arc<Path>,
-        mut demand: Demand,
-        job: &J,
-    ) -> Option<J::Output> {
-        loop {
-            let mut lease = self.scheduler.acquire_worker(path, demand).await;
-            if let Ok(output) = self.call_state_disk(&mut lease, (path, job), true).await {
-                return output;
+        lease.min_timeout = limit;
+        match lease.call(directory, job).await {
+            Err(error) if error.kind() == io::ErrorKind::TimedOut => Err(error),
+            result => {
+                Ok(result.map_err(|it| self.metrics.report_state_result(Err(it.into()))).ok())
             }
-            drop(lease);
-            demand.record_timeout();
-            self.wait_for_probe().await;
         }
+    }
+
+    /// Runs a job that is not essential on a worker of its own.
+    pub(super) async fn run_state_job<J: Job>(&self, demand: Demand, job: &J) -> Option<J::Output> {
+        let mut lease = self.scheduler.acquire_worker(&self.store.state_directory, demand).await;
+        self.call_state_disk(&mut lease, job, false).await.ok()?
     }
 }

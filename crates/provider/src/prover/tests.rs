@@ -6,8 +6,8 @@ use proptest::prelude::*;
 use tempfile::TempDir;
 
 use super::*;
-use crate::catalog::CatalogCursor;
-use crate::disk::{Demand, JobClass, Lease};
+use crate::catalog::{Catalog, CatalogCursor};
+use crate::disk::{Demand, Lease};
 use crate::test_support::{start_scheduler, wait_until};
 use crate::trees::{MAX_SMALL_FILE_BYTES, TreeName};
 
@@ -105,8 +105,8 @@ impl Fixture {
 
     /// No large file is hashed until the result is dropped.
     async fn take_long_workers(&self) -> Vec<Lease> {
-        let (path, demand) = (Path::new("").into(), Demand::new(JobClass::Long, Round(0)));
-        let leases = (0..8).map(|_| self.prover.scheduler.acquire_worker(&path, demand));
+        let (path, demand) = (Path::new(""), Demand::new_long(Round(0)));
+        let leases = (0..8).map(|_| self.prover.scheduler.acquire_worker(path, demand));
         futures::future::join_all(leases).await
     }
 
@@ -173,7 +173,8 @@ async fn partial_loss_is_detected_at_the_documented_rate() {
 async fn tree_is_removed_only_when_its_content_is_neither_owed_nor_stored() {
     for scheme in [ProofScheme::Merkle, ProofScheme::Compact] {
         let fixture = Fixture::restart_after_proof(scheme, LARGE_BYTES).await;
-        let Prover { store, catalog, slot_directories, .. } = &*fixture.prover;
+        let Prover { store, slot_directories, .. } = &*fixture.prover;
+        let catalog = Catalog::new(&store.state_directory);
         let paths = [
             fixture.get_tree_path(),
             store.get_tree_path(TreeName::Slot(SLOT)),
@@ -397,7 +398,8 @@ async fn acceptance_needs_the_whole_file_and_the_whole_commitment() {
 #[tokio::test]
 async fn catalog_lock_is_readable_and_writable() {
     let fixture = Fixture::new(ProofScheme::Merkle, 1);
-    let flags = rustix::fs::fcntl_getfl(fixture.prover.catalog.open_lock_file().unwrap()).unwrap();
+    let catalog = Catalog::new(&fixture.get_path("state"));
+    let flags = rustix::fs::fcntl_getfl(catalog.open_lock_file().unwrap()).unwrap();
     assert!(flags.contains(rustix::fs::OFlags::RDWR));
 }
 

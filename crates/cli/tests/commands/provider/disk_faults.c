@@ -7,10 +7,15 @@
 //   stop-long-reads  a process blocks once it has read 1 MiB through one descriptor
 // While the control file "full" exists, each write or creation below "state" fails with ENOSPC.
 // While "hang-state" exists, the calls below "state" block.
+// While "hang-trees" exists, opening a file below "trees-v1" blocks.
+// While "task-limit" exists, threads start slowly, and none starts after the first fork.
+// While "no-forks" exists, fork fails.
 #define _GNU_SOURCE
 #include <dirent.h>
+#include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
+#include <pthread.h>
 #include <stdarg.h>
 #include <stdbool.h>
 #include <string.h>
@@ -48,6 +53,7 @@ int open64(const char *path, int flags, ...) {
   va_start(arguments, flags);
   mode_t mode = (flags & O_CREAT) || (flags & O_TMPFILE) == O_TMPFILE ? va_arg(arguments, mode_t) : 0;
   va_end(arguments);
+  while (strstr(path, "trees-v1/") && is_active("hang-trees")) usleep(POLL_INTERVAL_US);
   wait_for_disk(classify_path(path));
   if ((flags & O_CREAT) && classify_path(path) == STATE_FILE && is_active("full")) {
     errno = ENOSPC;
@@ -92,4 +98,17 @@ ssize_t write(int descriptor, const void *buffer, size_t size) {
     return -1;
   }
   return syscall(SYS_write, descriptor, buffer, size);
+}
+
+pid_t fork(void) {
+  if (is_active("no-forks")) return errno = EAGAIN, -1;
+  if (is_active("task-limit")) mkdir("task-limit-reached", 0777);
+  return ((typeof(fork) *)dlsym(RTLD_NEXT, "fork"))();
+}
+
+int pthread_create(pthread_t *thread, const pthread_attr_t *attributes, void *(*run)(void *),
+                   void *argument) {
+  if (is_active("task-limit")) usleep(POLL_INTERVAL_US);
+  if (is_active("task-limit-reached")) return EAGAIN;
+  return ((typeof(pthread_create) *)dlsym(RTLD_NEXT, "pthread_create"))(thread, attributes, run, argument);
 }

@@ -5,7 +5,7 @@ use std::net::TcpStream;
 use std::process::Command;
 
 use proofledger_types::*;
-use rustix::process::{Resource, Rlimit};
+use rustix::process::{Resource, Rlimit, Signal};
 
 use super::{fetch_metric, get_metrics_address};
 use crate::harness::{BINARY, Process, wait_until};
@@ -195,6 +195,27 @@ fn hung_directory_costs_no_other_slot_when_few_workers_can_start() {
         assert_eq!(list_missing_slots(&network, period), Vec::from_iter(0..300));
     }
     assert!(fetch_metric(&agent, "stalled_disk_tasks") <= 32);
+}
+
+/// The workers may take all of a task limit, so every thread must start before them.
+#[test]
+fn daemon_proves_and_exits_cleanly_if_no_thread_can_start_after_a_worker() {
+    let network = start_network(10, 0, ProofScheme::Merkle, 36_000);
+    network.directory.write_file("task-limit", "");
+    let mut agent = start_agent(&network);
+    agent.wait_for_output("confirms every proof");
+    assert!(network.directory.get_path("task-limit-reached").exists());
+    assert!(agent.stop_with_signal(Signal::TERM).success());
+}
+
+#[test]
+fn daemon_that_cannot_start_any_worker_names_the_task_limit() {
+    let network = start_network(10, 0, ProofScheme::Merkle, 36_000);
+    network.directory.write_file("no-forks", "");
+    let mut agent = start_agent(&network);
+    agent.wait_for_output("cannot start a disk worker; check the task limit");
+    fs::remove_file(network.directory.get_path("no-forks")).unwrap();
+    agent.wait_for_output("confirms every proof");
 }
 
 /// A process that starts inherits the open files of its parent and closes them, and on FUSE closing
@@ -412,5 +433,16 @@ fn state_disk_that_hangs_later_costs_no_read_of_a_large_file() {
     wait_until(|| fetch_metric(&agent, "tree_summaries") == 1);
     network.directory.write_file("hang-state", "");
     assert_challenge_is_answered(&network, 1);
+    assert!(fetch_metric(&agent, "hashed_bytes_total") < 1 << 20);
+}
+
+#[test]
+fn trees_that_hang_at_the_start_cost_no_read_of_a_large_file() {
+    let network = start_network_with_large_file();
+    fs::create_dir(network.directory.get_path("intact")).unwrap();
+    index_files(&network);
+    network.directory.write_file("hang-trees", "");
+    let mut agent = start_agent(&network);
+    agent.wait_for_output("confirms every proof");
     assert!(fetch_metric(&agent, "hashed_bytes_total") < 1 << 20);
 }

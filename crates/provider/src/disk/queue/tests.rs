@@ -1,3 +1,6 @@
+use std::collections::HashMap;
+use std::path::Path;
+
 use proptest::prelude::*;
 
 use super::*;
@@ -6,26 +9,33 @@ const WORKER_COUNT: usize = 32;
 
 struct Fixture {
     queue: FairQueue,
+    paths: HashMap<u64, Arc<Path>>,
     next_sequence: u64,
 }
 
 impl Fixture {
     fn new() -> Self {
-        Self { queue: FairQueue::default(), next_sequence: 0 }
+        Self { queue: FairQueue::default(), paths: HashMap::new(), next_sequence: 0 }
     }
 
     fn push_task(&mut self, path: &str, deadline_round: Round, duration_seconds: u64) -> Rank {
         self.next_sequence += 1;
         let duration = Duration::from_secs(duration_seconds);
         let rank = Rank { deadline_round, duration, sequence: self.next_sequence };
-        self.queue.push_task(&Path::new(path).into(), rank);
+        self.queue.update_path(Path::new(path).iter(), 0, |tasks| tasks.insert(rank));
+        self.paths.insert(rank.sequence, Path::new(path).into());
         rank
     }
 
     fn start_task(&mut self) -> Option<(Arc<Path>, Round)> {
-        let (rank, path) = self.queue.get_next_task()?;
-        self.queue.start_task(&path, rank);
+        let (rank, _) = self.queue.get_next_task()?;
+        let path = self.paths.remove(&rank.sequence).unwrap();
+        self.queue.update_path(path.iter(), 1, |tasks| assert!(tasks.remove(&rank)));
         Some((path, rank.deadline_round))
+    }
+
+    fn release_worker(&mut self, path: &Path) {
+        self.queue.update_path(path.iter(), -1, |_| ());
     }
 
     /// Runs until hung tasks hold every worker, and returns the number of finished tasks.
@@ -35,7 +45,7 @@ impl Fixture {
             && let Some((path, _)) = self.start_task()
         {
             if !path.to_string_lossy().contains("hung") {
-                self.queue.release_worker(&path);
+                self.release_worker(&path);
                 finished_count += 1;
             }
         }
@@ -55,7 +65,7 @@ fn earliest_deadline_overtakes_a_backlog() {
     for _ in 0..100 {
         let (path, deadline_round) = fixture.start_task().unwrap();
         assert_eq!(deadline_round, 100);
-        fixture.queue.release_worker(&path);
+        fixture.release_worker(&path);
     }
 }
 
@@ -68,7 +78,7 @@ fn hung_file_with_earlier_deadlines_blocks_no_other_and_its_queue_can_be_cancell
     assert_eq!(fixture.run_tasks(), 1);
 
     for &rank in &ranks[WORKER_COUNT..4999] {
-        fixture.queue.remove_task(Path::new("/slots/hung"), rank);
+        fixture.queue.update_path(Path::new("/slots/hung").iter(), 0, |tasks| tasks.remove(&rank));
     }
     assert_eq!(fixture.start_task().unwrap().1, 4999);
     assert!(fixture.start_task().is_none());
@@ -118,7 +128,7 @@ fn file_that_was_slow_starts_last_among_equal_deadlines() {
 proptest! {
     #[test]
     fn every_task_starts_once_and_leaves_no_node(
-        steps in prop::collection::vec(("(/[abc]){0,3}", 0..4u64, 0..3u8), 0..200),
+        steps in prop::collection::vec(("/([abc]/){0,3}", 0..4u64, 0..3u8), 0..200),
     ) {
         let (mut fixture, mut running, mut released_count) = (Fixture::new(), Vec::new(), 0);
         for (path, deadline_round, action) in &steps {
@@ -127,14 +137,14 @@ proptest! {
                 running.extend(fixture.start_task());
             }
             if *action > 1 {
-                fixture.queue.release_worker(&running.remove(0).0);
+                fixture.release_worker(&running.remove(0).0);
                 released_count += 1;
             }
             prop_assert_eq!(fixture.queue.worker_count, running.len());
         }
         running.extend(std::iter::from_fn(|| fixture.start_task()));
         prop_assert_eq!(released_count + running.len(), steps.len());
-        running.iter().for_each(|(path, _)| fixture.queue.release_worker(path));
+        running.iter().for_each(|(path, _)| fixture.release_worker(path));
         prop_assert!(fixture.queue.children.is_empty() && fixture.queue.ready_children.is_empty());
     }
 }

@@ -7,6 +7,9 @@ use tokio::task::JoinSet;
 use super::*;
 use crate::test_support::{UseProcessor, WaitForRemoval, start_scheduler, wait_until};
 
+const SHORT: Demand = Demand { lane: FIRST_LANES[0], deadline_round: Round(1) };
+const LONG: Demand = Demand { lane: FIRST_LANES[1], ..SHORT };
+
 /// Its jobs hang until it is dropped.
 struct Outage(NamedTempFile);
 
@@ -20,21 +23,21 @@ impl Scheduler {
     /// Records that a call on `path` has timed out. Its worker exits when the result is dropped.
     pub fn simulate_timeout(&self, path: &Arc<Path>) -> impl Sized + use<> {
         let mut state = self.state.lock();
-        state.record_call(path, Duration::MAX, Some(Instant::now()));
-        state.slow_paths[path].killed_workers.subscribe()
+        let slow = state.slow_paths.entry(path.clone()).or_default();
+        slow.hung_since.get_or_insert_with(Instant::now);
+        slow.killed_workers.subscribe()
     }
 }
 
 fn start_jobs(
     scheduler: &Arc<Scheduler>,
-    class: JobClass,
+    demand: Demand,
     paths: impl Iterator<Item = PathBuf>,
     outage: Option<&Outage>,
 ) -> JoinSet<u32> {
     let control_file = outage.map_or(String::new(), |outage| outage.0.path().display().to_string());
     let run_job = |path: PathBuf| {
         let (scheduler, job) = (scheduler.clone(), WaitForRemoval(control_file.clone()));
-        let demand = Demand::new(class, Round(0));
         async move { scheduler.run_job(&path.into(), demand, &job).await.unwrap() }
     };
     paths.map(run_job).collect()
@@ -53,8 +56,8 @@ fn list_paths(names: Range<u32>) -> impl Iterator<Item = PathBuf> {
 #[tokio::test]
 async fn hung_jobs_block_no_other_and_finish_after_the_outage() {
     let (scheduler, outage) = (start_scheduler(), Outage::start());
-    let hung = start_jobs(&scheduler, JobClass::Short, list_paths(0..200), Some(&outage));
-    let intact = start_jobs(&scheduler, JobClass::Short, list_paths(200..300), None);
+    let hung = start_jobs(&scheduler, SHORT, list_paths(0..200), Some(&outage));
+    let intact = start_jobs(&scheduler, SHORT, list_paths(200..300), None);
     assert_eq!(intact.join_all().await.len(), 100);
     wait_until(|| collect_metrics(&scheduler).failed_probes.get() == 200).await;
     drop(outage);
@@ -65,8 +68,8 @@ async fn hung_jobs_block_no_other_and_finish_after_the_outage() {
 #[tokio::test]
 async fn long_jobs_delay_no_short_one_and_cancelled_jobs_free_everything() {
     let (scheduler, outage) = (start_scheduler(), Outage::start());
-    let mut long = start_jobs(&scheduler, JobClass::Long, list_paths(0..100), Some(&outage));
-    let short = start_jobs(&scheduler, JobClass::Short, list_paths(0..100), None);
+    let mut long = start_jobs(&scheduler, LONG, list_paths(0..100), Some(&outage));
+    let short = start_jobs(&scheduler, SHORT, list_paths(0..100), None);
     assert_eq!(short.join_all().await.len(), 100);
     assert!(collect_metrics(&scheduler).queued_disk_tasks.get() >= 88);
     long.shutdown().await;
@@ -87,7 +90,7 @@ async fn hung_files_take_few_workers_in_every_layout_and_in_successive_outages()
         let start_files = |extension, count, outage| {
             let paths =
                 (0..count).map(|index| Path::new(&format_name(index)).with_extension(extension));
-            start_jobs(&scheduler, JobClass::Short, paths, outage)
+            start_jobs(&scheduler, SHORT, paths, outage)
         };
         for extension in ["first", "second"] {
             hung.push(start_files(extension, 3000, Some(&outage)));
@@ -106,11 +109,11 @@ async fn hung_files_take_few_workers_in_every_layout_and_in_successive_outages()
 
 #[tokio::test]
 async fn file_that_was_slow_gets_its_worker_after_the_others() {
-    let (scheduler, demand) = (start_scheduler(), Demand::new(JobClass::Long, Round(0)));
+    let (scheduler, demand) = (start_scheduler(), Demand::new_long(Round(0)));
     let [slow, fast, other]: [Arc<Path>; 3] =
         ["/slow", "/fast", "/other"].map(|name| Path::new(name).into());
     let mut leases = Vec::new();
-    for _ in 0..LANES[JobClass::Long as usize].0 {
+    for _ in 0..LANES[demand.lane].0 {
         leases.push(scheduler.acquire_worker(&other, demand).await);
     }
     leases[0].call(&slow, &UseProcessor(500)).await.unwrap();
@@ -122,45 +125,96 @@ async fn file_that_was_slow_gets_its_worker_after_the_others() {
 
 #[tokio::test]
 async fn runnable_worker_does_not_time_out() {
-    let (scheduler, path) = (start_scheduler(), Path::new("/srv/0").into());
-    let mut lease = scheduler.acquire_worker(&path, Demand::new(JobClass::Short, Round(0))).await;
+    let (scheduler, path) = (start_scheduler(), Arc::<Path>::from(Path::new("/srv/0")));
+    let mut lease = scheduler.acquire_worker(&path, Demand::new_short(Round(0))).await;
     lease.call(&path, &UseProcessor(1000)).await.unwrap();
 }
 
 #[tokio::test]
 async fn dead_launcher_is_replaced() {
     let scheduler = start_scheduler();
-    let worker_id =
-        start_jobs(&scheduler, JobClass::Short, list_paths(0..1), None).join_all().await[0];
+    let worker_id = start_jobs(&scheduler, SHORT, list_paths(0..1), None).join_all().await[0];
     let launcher_id = procfs::process::Process::new(worker_id as i32).unwrap().stat().unwrap().ppid;
     kill_process(Pid::from_raw(launcher_id).unwrap(), Signal::KILL).unwrap();
     let (path, job) = (Path::new("/srv/0").into(), WaitForRemoval(String::new()));
     let mut replaced_count = 0;
     while replaced_count < 100 {
-        let result = scheduler.run_job(&path, Demand::new(JobClass::Short, Round(0)), &job).await;
+        let result = scheduler.run_job(&path, Demand::new_short(Round(0)), &job).await;
         let process = result.ok().and_then(|id| procfs::process::Process::new(id as i32).ok());
         let parent_id = process.and_then(|process| Some(process.stat().ok()?.ppid));
         replaced_count += usize::from(parent_id.is_some_and(|id| id != launcher_id));
     }
 }
 
-/// The leases that are kept stand for workers that cannot be killed.
-#[tokio::test]
-async fn dead_mount_leaves_reserved_workers_for_another() {
+/// Returns a scheduler that can start `worker_count` workers, and whose mounts are `mount_points`.
+fn start_limited_scheduler(worker_count: usize, mount_points: &[&str]) -> Arc<Scheduler> {
     let scheduler = start_scheduler();
-    wait_until(|| scheduler.state.lock().idle_workers.len() > RESERVED_WORKERS).await;
-    scheduler.state.lock().worker_count += MAX_WORKERS;
-    let (demand, mut leases) = (Demand::new(JobClass::Short, Round(0)), Vec::new());
-    for _ in 0..1 + RESERVED_WORKERS / 3 {
-        leases.push(scheduler.acquire_worker(&Path::new("/proc/dead").into(), demand).await);
+    let mut state = scheduler.state.lock();
+    state.worker_count = MAX_WORKERS.min(crate::raise_descriptor_limit() / 2) - worker_count;
+    state.mount_ids = mount_points.iter().map(PathBuf::from).zip(1..).collect();
+    drop(state);
+    scheduler
+}
+
+/// Takes every worker that `demands` can get below `directory`, as calls that cannot be killed do,
+/// and leaves a backlog.
+async fn hold_workers(
+    scheduler: &Arc<Scheduler>,
+    directory: &str,
+    demands: &[Demand],
+) -> JoinSet<()> {
+    let queued_count = scheduler.state.lock().next_sequence + 100 * demands.len() as u64;
+    let mut tasks = JoinSet::new();
+    for (&demand, name) in demands.iter().flat_map(|demand| std::iter::repeat(demand).zip(0..100)) {
+        let (scheduler, path) = (scheduler.clone(), PathBuf::from(format!("{directory}/{name}")));
+        tasks.spawn(async move {
+            let _lease = scheduler.acquire_worker(&path, demand).await;
+            std::future::pending().await
+        });
     }
-    let mut dead = start_jobs(
-        &scheduler,
-        JobClass::Short,
-        (0..100).map(|name| format!("/proc/dead/{name}").into()),
-        None,
-    );
-    let intact = start_jobs(&scheduler, JobClass::Short, list_paths(0..100), None);
-    assert_eq!(intact.join_all().await.len(), 100);
-    assert!(dead.try_join_next().is_none());
+    let max_count = MAX_WORKERS.min(crate::raise_descriptor_limit() / 2);
+    wait_until(|| {
+        let state = scheduler.state.lock();
+        state.next_sequence == queued_count && state.worker_count == max_count
+    })
+    .await;
+    tasks
+}
+
+async fn assert_jobs_finish(scheduler: &Arc<Scheduler>, directory: &str, demand: Demand) {
+    let paths = (0..100).map(|name| format!("{directory}/{name}").into());
+    let jobs = start_jobs(scheduler, demand, paths, None).join_all();
+    assert_eq!(tokio::time::timeout(Duration::from_secs(120), jobs).await.unwrap().len(), 100);
+}
+
+/// The backlogs of the dead mounts have earlier deadlines, and many directories without a worker.
+#[tokio::test]
+async fn dead_mounts_neither_take_nor_block_the_last_workers() {
+    for intact in ["/mnt", "/srv/intact", "/srv/dead/intact"] {
+        let scheduler = start_limited_scheduler(32, &["/srv", "/srv/dead", intact]);
+        let demands = [Demand::new_short(Round(0))];
+        let _first = hold_workers(&scheduler, "/srv", &demands).await;
+        let _second = hold_workers(&scheduler, "/srv/dead", &demands).await;
+        assert_jobs_finish(&scheduler, intact, SHORT).await;
+        assert_jobs_finish(&scheduler, intact, LONG).await;
+        assert!(collect_metrics(&scheduler).queued_disk_tasks.get() > 200 - 32);
+    }
+}
+
+#[tokio::test]
+async fn retries_leave_workers_for_first_attempts() {
+    let scheduler = start_limited_scheduler(16, &["/srv"]);
+    let lanes = (0..LANES.len()).filter(|lane| !FIRST_LANES.contains(lane));
+    let demands: Vec<_> = lanes.map(|lane| Demand { lane, ..SHORT }).collect();
+    let _retries = hold_workers(&scheduler, "/srv", &demands).await;
+    assert_jobs_finish(&scheduler, "/srv", SHORT).await;
+}
+
+#[tokio::test]
+async fn workers_start_on_demand() {
+    let scheduler = start_scheduler();
+    for path in list_paths(0..100) {
+        scheduler.run_job(&path.into(), SHORT, &UseProcessor(1)).await.unwrap();
+    }
+    assert_eq!(collect_metrics(&scheduler).disk_workers.get(), 1);
 }

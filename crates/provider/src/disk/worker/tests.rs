@@ -14,7 +14,7 @@ fn launcher_refuses_a_process_with_other_threads() {
 async fn process_that_reuses_the_id_of_an_exited_worker_is_not_killed() {
     let mut process = Command::new("sleep").arg("600").spawn().unwrap();
     let (socket, pid) = (tokio::net::UnixStream::pair().unwrap().0, Pid::from_child(&process));
-    Worker { socket: BufReader::new(socket), pid, call_path: None, mount_token: None }.kill().await;
+    Worker { socket: BufReader::new(socket), pid, call_path: None }.kill().await;
     process::kill_process(pid, Signal::TERM).unwrap();
     assert_eq!(process.wait().unwrap().signal(), Some(Signal::TERM.as_raw()));
 }
