@@ -6,9 +6,13 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use clap::Args;
 use proofledger_types::{ProofScheme, SlotContent};
+use rayon::prelude::*;
 
 use crate::genesis::ProofSchemeArgument;
-use crate::output::Stdout;
+use crate::output::{Stdout, format_path_field};
+
+/// Rows are printed after each batch of this many files per thread.
+const FILES_PER_THREAD: usize = 16;
 
 /// Compute the commitment and size of files, as their owner
 ///
@@ -30,11 +34,17 @@ impl CommitmentArguments {
         let scheme = ProofScheme::from(self.proof_scheme);
         let mut writer = csv::Writer::from_writer(Stdout);
         writer.write_record(["commitment", "size_bytes", "file"])?;
-        for path in &self.files {
-            let SlotContent { commitment, size_bytes } = File::open(path)
+        let compute_content = |path: &PathBuf| {
+            File::open(path)
                 .and_then(|file| scheme.compute_content(file))
-                .with_context(|| format!("cannot read {}", path.display()))?;
-            writer.serialize((commitment, size_bytes, path.to_string_lossy()))?;
+                .with_context(|| format!("cannot read {}", path.display()))
+        };
+        for paths in self.files.chunks(FILES_PER_THREAD * rayon::current_num_threads()) {
+            let contents: Vec<_> = paths.par_iter().with_max_len(1).map(compute_content).collect();
+            for (path, content) in paths.iter().zip(contents) {
+                let SlotContent { commitment, size_bytes } = content?;
+                writer.serialize((commitment, size_bytes, format_path_field(path)))?;
+            }
             writer.flush()?;
         }
         Ok(())

@@ -34,7 +34,7 @@ use crate::table::Row;
   proofledger market register-provider --public-key \"$(proofledger keygen new.key)\" --collateral 5000
   proofledger market add-collateral --provider 2 --amount 1000
   proofledger market assign --from-csv new-slots.csv
-  proofledger market schedule-upgrade --protocol-version 2 --first-period 900
+  proofledger market schedule-upgrade --protocol-version 3 --first-period 900
   proofledger market move --slot 7 --provider 2 --key secrets/market.key")]
 pub struct MarketArguments {
     #[command(subcommand)]
@@ -204,7 +204,7 @@ struct AssignSlot {
     /// The provider that stores the file
     #[arg(long)]
     provider: ProviderId,
-    /// The BLAKE3 digest of the file
+    /// The commitment of the file, as `proofledger commitment` prints it
     #[arg(long, value_name = "HEX")]
     commitment: Digest,
     /// The size of the file

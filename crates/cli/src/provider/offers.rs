@@ -44,8 +44,8 @@ pub async fn fetch_offers(
             _ if !is_covered => OfferState::InsufficientCollateral.to_string(),
             Some(reason) => reason,
             None => format!(
-                "a running daemon accepts it once it holds a file of {size_bytes} bytes with digest \
-                 {commitment}"
+                "a running daemon accepts it once it holds a file of {size_bytes} bytes with \
+                 commitment {commitment}"
             ),
         };
         ExplainedOffer { offer, reason }

@@ -51,6 +51,32 @@ fn index_is_recursive_and_repeatable_and_survives_bad_entries() {
 }
 
 #[test]
+fn file_names_are_not_spreadsheet_formulas() {
+    let directory = WorkingDirectory::new();
+    for name in ["=1+1", "+x", "-x", "@x"] {
+        directory.write_file(&format!("{name}/file"), name);
+        for command in ["provider index --provider 0 -- NAME", "commitment -- NAME/file"] {
+            directory.assert_output(&command.replace("NAME", name), &format!(",./{name}/file"));
+        }
+    }
+}
+
+#[test]
+fn commitment_keeps_the_order_of_its_files_and_stops_at_an_unreadable_one() {
+    let directory = WorkingDirectory::new();
+    let names: Vec<_> = (0..1000).map(|index| format!("file-{index}")).collect();
+    let mut expected = String::from("commitment,size_bytes,file\n");
+    for name in &names {
+        directory.write_file(name, name);
+        expected += &format!("{},{},{name}\n", Digest::hash_bytes(name.as_bytes()), name.len());
+    }
+    let command = format!("commitment --proof-scheme merkle {} absent file-0", names.join(" "));
+    let output = directory.build_command(&command).output().unwrap();
+    assert_eq!(str::from_utf8(&output.stdout).unwrap(), expected);
+    directory.assert_error(&command, "cannot read absent");
+}
+
+#[test]
 fn renumbering_leaves_no_wrong_link_and_replaces_no_other_file() {
     let directory = WorkingDirectory::new();
     for name in ["data/a", "data/b", "slots/9"] {
