@@ -121,6 +121,7 @@ impl BlockFactory {
                 &self.epoch,
                 position,
                 members,
+                parents.iter().copied().filter(|parent| self.keys.contains_key(&parent.author)),
                 random,
             )));
         }

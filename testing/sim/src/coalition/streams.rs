@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use proofledger_consensus::Consensus;
+use proofledger_consensus::{BlockRef, Consensus};
 use proofledger_types::*;
 use proofledger_validator::{PeerMessage, StreamAcknowledgement, StreamMessage};
 use rand::RngExt;
@@ -42,6 +42,7 @@ impl HeaderFactory {
         epoch: &Epoch,
         (round, author): (Round, ValidatorIndex),
         members: impl Iterator<Item = ValidatorIndex>,
+        member_parents: impl Iterator<Item = BlockRef>,
         random: &mut Random,
     ) -> StreamHeader {
         let (committee, config) = (epoch.committee(), epoch.config());
@@ -66,8 +67,25 @@ impl HeaderFactory {
                 Clearing::Everything => Round::MAX,
             },
             queue_delay: QueueDelay(u8::MAX * u8::from(self.strategy.claims_overload)),
-            attestations: Vec::new(),
+            attestations: self.build_attestations(committee, member_parents),
         }
+    }
+
+    /// A coalition that forges signatures attests its own lists, one in each attestation.
+    fn build_attestations(
+        &self,
+        committee: &Committee,
+        blocks: impl Iterator<Item = BlockRef>,
+    ) -> Vec<Attestation> {
+        if !self.strategy.defects.contains(&FragmentDefect::InvalidSignature) {
+            return Vec::new();
+        }
+        let build_attestation = |block: BlockRef| Attestation {
+            round: block.round,
+            authors: StakeTally::from_validators(committee, [block.author]).into_bitmap(),
+            blocks_digest: Attestation::hash_blocks([block.digest].into_iter()),
+        };
+        blocks.take(Attestation::MAX_PER_BLOCK).map(build_attestation).collect()
     }
 
     fn draw_list(
