@@ -22,6 +22,8 @@ use crate::{Divergence, Ledger, SharedLedger, SnapshotError, StatusView};
 const MIN_PARALLEL_BYTES: usize = 512 * 1024;
 /// A thread parses about this many bytes at a time.
 const PART_BYTES: usize = 128 * 1024;
+/// Fewer new challenges are read on the calling thread.
+const MIN_PARALLEL_CHALLENGES: usize = 2048;
 
 /// One commit of the agreed order. Indexes are consecutive and leader rounds increase.
 pub struct OrderedCommit<'a> {
@@ -270,13 +272,13 @@ impl Executor {
         let seeded =
             ledger.apply_commit(commit, payloads.iter().flatten(), self.log.certified_index());
         let ledger = RwLockWriteGuard::downgrade(ledger);
-        let describe = |&id| ledger.get_challenge(id).expect("a new challenge is retained");
-        let mut challenges = Vec::with_capacity(seeded.len());
-        for group in seeded.chunks(PREFETCH_GROUP_SIZE) {
+        let describe = |id| ledger.get_challenge(id).expect("a new challenge is retained");
+        let groups = Vec::from_iter(seeded.chunks(PREFETCH_GROUP_SIZE));
+        let describe_group = |group: &&[ChallengeId]| {
             group.iter().for_each(|&id| ledger.prefetch_challenge(id));
-            challenges.extend(group.iter().map(describe));
-        }
-        challenges
+            Vec::from_iter(group.iter().copied().map(describe))
+        };
+        map_items(&groups, seeded.len() >= MIN_PARALLEL_CHALLENGES, describe_group).concat()
     }
 
     fn emit_checkpoints(
