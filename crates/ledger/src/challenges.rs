@@ -4,6 +4,7 @@ mod capacity;
 mod deadlines;
 mod encoding;
 mod openings;
+mod provider_index;
 mod replay_set;
 
 use std::collections::VecDeque;
@@ -96,7 +97,7 @@ impl ChallengeQueue {
 
     /// Returns the number of openings that are neither answered nor closed.
     pub fn count_open_openings(&self) -> u64 {
-        self.openings.open().len() as u64
+        self.openings.open().entry_count() as u64
     }
 
     /// Returns how many of [`Self::count_open_openings`] start with a challenge of `customer`.
@@ -201,8 +202,12 @@ impl ChallengeQueue {
         provider: ProviderId,
         from: ChallengeId,
     ) -> impl Iterator<Item = ChallengeId> {
-        let entries = self.openings.open().range((provider, from)..);
-        entries.map_while(move |&(owner, id)| (owner == provider).then_some(id))
+        self.openings.open().iter_provider(provider, from).map(|(id, ())| id)
+    }
+
+    /// Loads the index of the openings that `provider` owes into the cache.
+    pub fn prefetch_provider(&self, provider: ProviderId) {
+        self.openings.prefetch_provider(provider);
     }
 
     /// Iterates over those of [`Self::iter_open`] that are seeded, by `sequence`.
@@ -228,7 +233,7 @@ impl ChallengeQueue {
             return self.usage.has_capacity(customer, customer_count, retained_count, limit);
         }
         retained_count < limits.retained_challenges
-            && self.openings.open().len() < limits.open_challenges
+            && self.openings.open().entry_count() < limits.open_challenges
             && accounts.get_account(provider).is_some_and(|account| {
                 account.open_challenge_count < limits.open_challenges_per_provider as u32
             })
@@ -239,7 +244,7 @@ impl ChallengeQueue {
         self.openings.restore_indexes(accounts, self.closed_end);
         let customers = self.members.iter().filter_map(|member| member.customer);
         customers.for_each(|customer| self.usage.add_challenge(customer));
-        for &(_, id) in self.openings.open() {
+        for (_, id) in self.openings.open().iter_keys() {
             if let Some(customer) = self.get_member(id).customer {
                 self.created_openings.add_challenge(customer);
             }

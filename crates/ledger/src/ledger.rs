@@ -146,7 +146,7 @@ impl Ledger {
                 payload.is_delayed && payload.items.iter().any(is_new_response);
             let previous_count = self.accounts.proved_count();
             for group in payload.items.chunks(PREFETCH_GROUP_SIZE) {
-                group.iter().for_each(|item| self.prefetch_changes(item));
+                self.prefetch_changes(group);
                 group.iter().for_each(|item| self.apply_item(item));
             }
             let added_count = self.accounts.proved_count() - previous_count;

@@ -41,13 +41,14 @@ impl Ledger {
         }
     }
 
-    /// Loads what applying `item` changes.
-    pub(crate) fn prefetch_changes(&self, item: &Item) {
-        let provider: Option<ProviderId> = match *item {
+    /// Loads what applying `items` changes. Each loop needs only what the previous one has loaded.
+    pub(crate) fn prefetch_changes(&self, items: &[Item]) {
+        let find_challenged_provider = |item: &Item| match *item {
             Item::Proof(slot, placement) => {
                 black_box(self.state.open_period.proved.contains(slot.to_usize()));
                 black_box(self.accounts.is_proved(placement));
-                Some(placement.owner)
+                self.prefetch_account(placement.owner);
+                None
             }
             Item::Response(id) => {
                 self.state.challenges.prefetch_opening(id).map(|target| target.provider)
@@ -55,7 +56,16 @@ impl Ledger {
             Item::Challenge(request) => self.accounts.get_owner(request.slot),
             Item::Market { .. } | Item::Acceptance { .. } => None,
         };
-        if let Some(account) = provider.and_then(|provider| self.accounts.get_account(provider)) {
+        let mut providers = Vec::with_capacity(items.len());
+        providers.extend(items.iter().filter_map(find_challenged_provider));
+        for provider in providers {
+            self.prefetch_account(provider);
+            self.state.challenges.prefetch_provider(provider);
+        }
+    }
+
+    fn prefetch_account(&self, provider: ProviderId) {
+        if let Some(account) = self.accounts.get_account(provider) {
             black_box((account.proved_count, account.open_challenge_count));
         }
     }

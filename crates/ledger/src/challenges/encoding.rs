@@ -143,7 +143,8 @@ impl ChallengeQueue {
             start = batch.end;
         }
         let Self { first_id, closed_end, first_batch_number, .. } = self;
-        (first_id, closed_end, batches, first_batch_number, self.openings.open()).serialize(writer)
+        let open = Vec::from_iter(self.openings.open().iter_keys());
+        (first_id, closed_end, batches, first_batch_number, open).serialize(writer)
     }
 
     fn read_version_1(reader: &mut impl Read) -> io::Result<Self> {

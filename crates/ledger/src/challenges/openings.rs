@@ -1,15 +1,17 @@
 //! Openings: which challenges share one, when it is seeded, and which ones a provider owes.
 
 use std::collections::hash_map::Entry;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, Read};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 use proofledger_types::{ChallengeId, Digest, Opening, Period, ProviderId, Round, SlotId};
 
+use super::provider_index::ProviderIndex;
 use crate::accounts::Accounts;
 use crate::packing::{append_records, read_records};
+use crate::prefetch::PREFETCH_GROUP_SIZE;
 
 /// The count of openings that were created earlier, modulo 2^32.
 pub type OpeningNumber = u32;
@@ -116,10 +118,10 @@ pub struct Openings {
     seeded_count: u64,
     /// The first challenge of each unanswered opening, until that challenge closes.
     #[borsh(skip)]
-    open: BTreeSet<(ProviderId, ChallengeId)>,
+    open: ProviderIndex<ChallengeId, ()>,
     /// The seeded entries of `open`, by `sequence`.
     #[borsh(skip)]
-    seeded: BTreeMap<(ProviderId, u64), ChallengeId>,
+    seeded: ProviderIndex<u64, ChallengeId>,
 }
 
 /// Returns the first round after `leader_round` that equals `slot` modulo `interval_rounds`.
@@ -191,7 +193,7 @@ impl Openings {
         self.intervals.keys().next_back().copied()
     }
 
-    pub fn open(&self) -> &BTreeSet<(ProviderId, ChallengeId)> {
+    pub fn open(&self) -> &ProviderIndex<ChallengeId, ()> {
         &self.open
     }
 
@@ -200,7 +202,12 @@ impl Openings {
         provider: ProviderId,
         from_sequence: u64,
     ) -> impl Iterator<Item = ChallengeId> {
-        self.seeded.range((provider, from_sequence)..=(provider, u64::MAX)).map(|(_, &id)| id)
+        self.seeded.iter_provider(provider, from_sequence).map(|(_, id)| id)
+    }
+
+    pub fn prefetch_provider(&self, provider: ProviderId) {
+        self.open.prefetch_provider(provider);
+        self.seeded.prefetch_provider(provider);
     }
 
     /// Adds challenge `id` to the opening of `target` in the interval that ends at `end_round`.
@@ -279,11 +286,14 @@ impl Openings {
             ((target.provider, sequence), summary.first_challenge)
         };
         // Without the insertions in this loop, its cache misses overlap.
-        let mut entries: Vec<_> = numbers.into_iter().zip(sequences).map(seed_opening).collect();
+        let entries: Vec<_> = numbers.into_iter().zip(sequences).map(seed_opening).collect();
         let first_challenges: Vec<_> = entries.iter().map(|&(_, id)| id).collect();
-        // Successive insertions then follow the same path through the tree.
-        entries.sort_unstable_by_key(|&((provider, _), _)| provider);
-        self.seeded.extend(entries);
+        for group in entries.chunks(PREFETCH_GROUP_SIZE) {
+            group.iter().for_each(|&((provider, _), _)| self.seeded.prefetch_provider(provider));
+            for &((provider, sequence), id) in group {
+                self.seeded.insert_entry(provider, sequence, id);
+            }
+        }
         if !first_challenges.is_empty() {
             self.seeded_count += first_challenges.len() as u64;
             self.seeds.push_back(SeedRange {
@@ -305,9 +315,9 @@ impl Openings {
     /// Adds the opening to its provider's status.
     pub fn insert_open(&mut self, accounts: &mut Accounts, number: OpeningNumber) {
         let OpeningState { target: Target { provider, .. }, summary, .. } = *self.get_state(number);
-        self.open.insert((provider, summary.first_challenge));
+        self.open.insert_entry(provider, summary.first_challenge, ());
         if let Some(sequence) = summary.sequence {
-            self.seeded.insert((provider, sequence), summary.first_challenge);
+            self.seeded.insert_entry(provider, sequence, summary.first_challenge);
         }
         accounts.edit_account(provider).open_challenge_count += 1;
     }
@@ -321,8 +331,8 @@ impl Openings {
     ) -> Option<ChallengeId> {
         let OpeningState { target: Target { provider, .. }, summary, .. } = *self.get_state(number);
         let sequence = summary.sequence.expect("an answered or closed opening is seeded");
-        self.open.remove(&(provider, summary.first_challenge)).then(|| {
-            self.seeded.remove(&(provider, sequence));
+        self.open.remove_entry(provider, summary.first_challenge).map(|()| {
+            self.seeded.remove_entry(provider, sequence);
             accounts.edit_account(provider).open_challenge_count -= 1;
             summary.first_challenge
         })
@@ -330,7 +340,7 @@ impl Openings {
 
     /// Rebuilds what a snapshot omits.
     pub fn restore_indexes(&mut self, accounts: &mut Accounts, closed_end: ChallengeId) {
-        self.seeded.clear();
+        self.seeded = ProviderIndex::default();
         for (&end_round, interval) in &self.intervals {
             self.latest_intervals
                 .extend(interval.openings.keys().map(|&target| (target, end_round)));
