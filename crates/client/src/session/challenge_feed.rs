@@ -8,14 +8,18 @@ use proofledger_types::api::MAX_PROVIDERS_PER_REQUEST;
 use proofledger_types::{ProviderId, ValidatorIndex};
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Driver;
 use crate::Client;
 use crate::client::Shared;
 
-/// A change of subscribers reopens the streams, at most this often.
+/// New subscribers get their streams at most this often.
 const REOPEN_INTERVAL: Duration = Duration::from_millis(250);
+/// Each group has more than this many times the subscribers of the next, which bounds their number.
+const GROUP_SIZE_RATIO: usize = 4;
+/// A group keeps its former subscribers for this long, unless it is merged.
+const MIN_GROUP_LIFETIME: Duration = Duration::from_secs(10);
 /// How often the feed checks whether any subscriber is left.
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -23,14 +27,34 @@ type Subscriber = (ProviderId, Weak<Driver>);
 
 #[derive(Default)]
 pub(super) struct ChallengeFeed {
-    /// Includes former subscribers until the streams are reopened. The feed's task runs while the
+    /// Includes former subscribers until the feed's next check. The feed's task runs while the
     /// list is not empty.
     subscribers: Mutex<Vec<Subscriber>>,
+    /// The subscribers that have no stream yet. It is locked after `subscribers`.
+    added: Mutex<Vec<Subscriber>>,
     changed: Notify,
+}
+
+/// Subscribers whose streams were opened together.
+///
+/// A stream starts with all open challenges of its providers. So new subscribers get a group of their
+/// own, which is merged only with groups of a similar size. Reopening every stream for each of them
+/// would fill the validator's uplink with repeats.
+struct StreamGroup {
+    subscribers: Vec<Subscriber>,
+    opened_at: Instant,
+    _streams: JoinSet<()>,
 }
 
 fn find_driver((_, driver): &Subscriber, validator: ValidatorIndex) -> Option<Arc<Driver>> {
     driver.upgrade().filter(|driver| driver.is_subscribed(validator))
+}
+
+/// Sorts `subscribers` by provider, and removes repeated and former ones.
+fn normalize_subscribers(subscribers: &mut Vec<Subscriber>, validator: ValidatorIndex) {
+    subscribers.retain(|entry| find_driver(entry, validator).is_some());
+    subscribers.sort_by_key(|(provider, driver)| (*provider, driver.as_ptr()));
+    subscribers.dedup_by_key(|(_, driver)| driver.as_ptr());
 }
 
 impl Shared {
@@ -48,7 +72,8 @@ impl Client {
     pub(super) fn add_subscriber(&self, validator: ValidatorIndex, subscriber: Subscriber) {
         let feed = &self.shared.get_link(validator).sessions.challenge_feed;
         let mut subscribers = feed.subscribers.lock();
-        subscribers.push(subscriber);
+        subscribers.push(subscriber.clone());
+        feed.added.lock().push(subscriber);
         match subscribers.len() {
             1 => {
                 self.shared.spawn_task(self.with_validator(validator).run_challenge_feed(validator))
@@ -60,25 +85,42 @@ impl Client {
     async fn run_challenge_feed(self, validator: ValidatorIndex) {
         let feed = &self.shared.get_link(validator).sessions.challenge_feed;
         let is_active = |entry: &Subscriber| find_driver(entry, validator).is_some();
+        let mut groups = Vec::<StreamGroup>::new();
         loop {
-            let current = {
+            let mut unserved = {
                 let mut subscribers = feed.subscribers.lock();
-                subscribers.retain(is_active);
-                subscribers.sort_by_key(|(provider, driver)| (*provider, driver.as_ptr()));
-                subscribers.dedup_by_key(|(_, driver)| driver.as_ptr());
-                subscribers.clone()
+                normalize_subscribers(&mut subscribers, validator);
+                let added = std::mem::take(&mut *feed.added.lock());
+                if subscribers.is_empty() {
+                    return;
+                }
+                added
             };
-            if current.is_empty() {
-                return;
+            let is_outdated = |group: &mut StreamGroup| {
+                group.opened_at.elapsed() >= MIN_GROUP_LIFETIME
+                    && !group.subscribers.iter().all(is_active)
+            };
+            unserved.extend(groups.extract_if(.., is_outdated).flat_map(|group| group.subscribers));
+            normalize_subscribers(&mut unserved, validator);
+            while let Some(group) =
+                groups.pop_if(|group| group.subscribers.len() <= GROUP_SIZE_RATIO * unserved.len())
+            {
+                unserved.extend(group.subscribers);
+                normalize_subscribers(&mut unserved, validator);
             }
-            let chunks = current.chunks(MAX_PROVIDERS_PER_REQUEST);
-            let _streams: JoinSet<_> = chunks
-                .map(|chunk| self.clone().forward_challenges(validator, chunk.to_vec()))
-                .collect();
+            if !unserved.is_empty() {
+                let chunks = unserved.chunks(MAX_PROVIDERS_PER_REQUEST);
+                let _streams = chunks
+                    .map(|chunk| self.clone().forward_challenges(validator, chunk.to_vec()))
+                    .collect();
+                groups.push(StreamGroup {
+                    subscribers: unserved,
+                    opened_at: Instant::now(),
+                    _streams,
+                });
+            }
             sleep(REOPEN_INTERVAL).await;
-            while timeout(IDLE_CHECK_INTERVAL, feed.changed.notified()).await.is_err()
-                && current.iter().any(is_active)
-            {}
+            _ = timeout(IDLE_CHECK_INTERVAL, feed.changed.notified()).await;
         }
     }
 
