@@ -8,6 +8,7 @@ mod delay_meter;
 mod fair_queue;
 mod inline;
 mod intake;
+mod peer_copies;
 mod rations;
 mod removal;
 mod scheduler;
@@ -25,6 +26,7 @@ pub(crate) use self::change::{Change, ChangeState};
 use self::clearing::ClearingLimits;
 use self::delay_meter::DelayMeter;
 use self::intake::Client;
+use self::peer_copies::PeerCopies;
 use self::rations::Rations;
 use self::scheduler::Scheduler;
 
@@ -57,6 +59,8 @@ pub(crate) struct Entry<Ticket> {
     admitted_round: Round,
     clearing_limit: Round,
     is_queued: bool,
+    /// It has left the queue unsent, because another author has sent a copy.
+    is_held_back: bool,
 }
 
 impl<Ticket> Entry<Ticket> {
@@ -90,6 +94,7 @@ pub(crate) struct Mempool<Ticket> {
     proposed: BTreeMap<Round, Vec<BatchId>>,
     /// Where the search for obsolete entries continues.
     next_checked_id: BatchId,
+    peer_copies: PeerCopies,
     rations: Rations,
     clearing_limits: ClearingLimits,
     delay_meter: DelayMeter,
@@ -110,6 +115,7 @@ impl<Ticket> Mempool<Ticket> {
             sent_bytes: 0,
             proposed: BTreeMap::new(),
             next_checked_id: 0,
+            peer_copies: PeerCopies::default(),
             rations: Rations::default(),
             clearing_limits: ClearingLimits::default(),
             delay_meter: DelayMeter::default(),
@@ -215,7 +221,7 @@ impl<Ticket> Mempool<Ticket> {
         self.scheduler.insert_batch(self.own_index, id, batch, cost);
         self.queued_evidence_bytes += entry.count_evidence_bytes();
         self.sent_bytes -= byte_count;
-        entry.is_queued = true;
+        (entry.is_queued, entry.is_held_back) = (true, false);
     }
 
     /// Makes a queued entry count as sent. If `is_served`, it uses its signer's turn.
@@ -223,6 +229,7 @@ impl<Ticket> Mempool<Ticket> {
         let entry = self.entries.get_mut(&id).expect("the entry exists");
         let batch = &entry.batch;
         self.scheduler.remove_batch(id, batch, is_served);
+        self.peer_copies.remove_batch(batch);
         self.queued_evidence_bytes -= entry.count_evidence_bytes();
         self.sent_bytes += batch.count_bytes();
         entry.is_queued = false;

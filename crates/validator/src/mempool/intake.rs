@@ -133,6 +133,7 @@ impl<Ticket> Mempool<Ticket> {
             self.clearing_limits.compute_limit(self.epoch.config(), &batch, own_round);
         self.clearing_limits.insert_limit(id, clearing_limit);
         self.sent_bytes += batch.count_bytes();
+        self.peer_copies.insert_batch(id, &batch);
         let (request, shares_receipt) = (batch.request.clone(), !batch.waits_for_commit);
         let client = ticket.map(|ticket| Client { ticket, request, shares_receipt, awaited_ids });
         let entry = Entry {
@@ -145,6 +146,7 @@ impl<Ticket> Mempool<Ticket> {
             admitted_round: own_round,
             clearing_limit,
             is_queued: false,
+            is_held_back: false,
         };
         self.entries.insert(id, entry);
         self.enqueue_entry(id);

@@ -11,7 +11,7 @@ use super::{
 
 /// A healthy network orders a batch within this many rounds. A younger entry is not searched for
 /// obsolescence, and stays even if its client has left.
-const ORDERING_ROUNDS: u64 = 12;
+pub(super) const ORDERING_ROUNDS: u64 = 12;
 
 impl<Ticket> Entry<Ticket> {
     /// Evidence stays even if its client has left or has a receipt.
@@ -26,7 +26,7 @@ impl<Ticket> Entry<Ticket> {
     /// nor repays one.
     fn count_effective_bytes(&self, ledger: Option<&Ledger>) -> Option<usize> {
         let Batch { priority, signer, is_evidence, .. } = self.batch;
-        let is_sent = !self.is_queued || self.expiry_count > 0;
+        let is_sent = !(self.is_queued || self.is_held_back) || self.expiry_count > 0;
         match (is_evidence, is_sent) {
             _ if priority == Priority::Forwarded || signer == Signer::Market => None,
             // Unsent evidence has counted through another validator, but has taken a share here.

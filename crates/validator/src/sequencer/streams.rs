@@ -114,6 +114,9 @@ impl<Ticket> Sequencer<Ticket> {
                 if let Some(is_promised) =
                     witness.handle_fragment(progress, can_promise, from, offset, &fragment)
                 {
+                    if from != self.core.own_index {
+                        self.mempool.hold_back_copies(progress.highest_round, &fragment);
+                    }
                     self.log.add_bytes(fragment.reference().byte_count as usize);
                     let command = LogCommand::AppendStreamFragment { fragment, is_promised };
                     self.effects.push_back(Effect::Log(command));

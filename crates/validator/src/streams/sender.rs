@@ -201,6 +201,7 @@ impl Sender {
         self.evaluated_round = evaluated.leader_round;
         self.expire_fragments(evaluated.leader_round, mempool);
         mempool.remove_obsolete();
+        mempool.release_held_back(evaluated.leader_round);
     }
 
     /// Returns the list of the own block at `block_round`.
