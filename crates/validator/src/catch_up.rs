@@ -232,7 +232,7 @@ impl CatchUp {
         };
         if let Some(round_trip) = self.round_trips.record_answer(now, self.epoch.committee(), peer)
         {
-            self.downloader.set_initial_latency(peer, round_trip);
+            self.downloader.record_round_trip(peer, round_trip);
         }
         self.commits.add_attestation(peer, summaries);
     }

@@ -17,7 +17,7 @@ use snapshot_source::SnapshotSource;
 const CHUNK_TIMEOUT: Duration = Duration::from_millis(1500);
 /// The limit of that timeout without the round trips.
 const MAX_CHUNK_TIMEOUT: Duration = Duration::from_secs(10);
-/// The timeout doubles with each consecutive timeout of any peer, up to this many times.
+/// The timeout doubles with each consecutive timeout of a reachable peer, up to this many times.
 const MAX_TIMEOUT_DOUBLINGS: u32 = 5;
 /// A peer that failed gets no request for this long.
 const RETRY_DELAY: Duration = Duration::from_millis(300);
@@ -35,6 +35,9 @@ struct Peer {
     penalty: Duration,
     /// The chunks that have timed out since its last answer.
     timeout_count: u32,
+    /// The backoff that its last timeout causes once it shows that it is reachable. A partition or a
+    /// silent peer says nothing about the rate of the downlink.
+    pending_doubling_count: u32,
     retry_at: Duration,
 }
 
@@ -107,8 +110,12 @@ impl Downloader {
         self.downloads.contains_key(&blob)
     }
 
-    pub fn set_initial_latency(&mut self, peer: ValidatorIndex, latency: Duration) {
-        self.peers[peer.to_usize()].latency.get_or_insert(latency);
+    /// Records that `peer` has answered a summary request, which overtakes its chunks.
+    pub fn record_round_trip(&mut self, peer: ValidatorIndex, round_trip: Duration) {
+        let peer = &mut self.peers[peer.to_usize()];
+        peer.latency.get_or_insert(round_trip);
+        self.doubling_count =
+            self.doubling_count.max(std::mem::take(&mut peer.pending_doubling_count));
     }
 
     /// Records that a complete blob from `peer` failed verification.
@@ -213,9 +220,10 @@ impl Downloader {
             let download = self.downloads.get(&blob);
             if let Some(download) = download.filter(|download| self.is_overdue(now, link, download))
             {
-                self.peers[download.peer.to_usize()].timeout_count += 1;
-                let next_count = MAX_TIMEOUT_DOUBLINGS.min(download.doubling_count + 1);
-                self.doubling_count = self.doubling_count.max(next_count);
+                let peer = &mut self.peers[download.peer.to_usize()];
+                peer.timeout_count += 1;
+                peer.pending_doubling_count =
+                    MAX_TIMEOUT_DOUBLINGS.min(download.doubling_count + 1);
                 self.fail_download(now, blob);
             } else if self.abandon_slow_snapshot(now, link, blob) {
                 self.fail_download(now, blob);

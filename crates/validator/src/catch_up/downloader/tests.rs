@@ -55,7 +55,7 @@ fn connect_committee() -> Downloader {
     let mut downloader = Downloader::new(&Committee::new(vec![Stake(1); 100]), CHUNK_BYTES);
     for peer in (0..100).map(ValidatorIndex) {
         downloader.set_connected(peer, true);
-        downloader.set_initial_latency(peer, HONEST_LATENCY * u32::from(peer.0 >= FAULTY_COUNT));
+        downloader.record_round_trip(peer, HONEST_LATENCY * u32::from(peer.0 >= FAULTY_COUNT));
     }
     downloader
 }
@@ -184,7 +184,8 @@ fn refusals_of_pruned_commits_do_not_count_after_a_snapshot() {
 }
 
 /// Returns the time in which five blobs of one chunk arrive. The open answers share the downlink,
-/// and each needs it for `transfer_time`. The first `silent_count` peers never answer.
+/// and each needs it for `transfer_time`. The first `silent_count` peers send no chunk, but every
+/// peer answers summary requests.
 fn download_blobs(transfer_time: Duration, silent_count: u16) -> Duration {
     let (mut downloader, mut now) = (connect_committee(), Duration::ZERO);
     let link = Link { round_trip: HONEST_LATENCY, extra_chunks: 0 };
@@ -195,6 +196,9 @@ fn download_blobs(transfer_time: Duration, silent_count: u16) -> Duration {
         let peers = peers.map(|(peer, _)| peer).filter(|peer| peer.0 >= silent_count);
         answers.extend(peers.map(|peer| (peer, blobs[0].0, transfer_time)));
         now += HONEST_LATENCY;
+        for peer in Vec::from_iter(downloader.iter_connected_peers()) {
+            downloader.record_round_trip(peer, HONEST_LATENCY);
+        }
         let share = HONEST_LATENCY / answers.len().max(1) as u32;
         answers.iter_mut().for_each(|(.., time)| *time = time.saturating_sub(share));
         for (peer, blob, _) in answers.extract_if(.., |(.., time)| time.is_zero()) {
@@ -215,4 +219,17 @@ fn abandoned_answers_do_not_fill_a_downlink_that_is_slower_than_the_timeout() {
 fn silent_peers_that_rank_first_do_not_each_double_the_timeout() {
     let duration = download_blobs(HONEST_LATENCY, FAULTY_COUNT);
     assert!(duration <= CHUNK_TIMEOUT * u32::from(FAULTY_COUNT), "the download took {duration:?}");
+}
+
+/// The backfill asks every peer in turn when the first answers lack certificates.
+#[test]
+fn unreachable_peers_do_not_double_the_timeout() {
+    let (mut downloader, mut now) = (connect_committee(), Duration::ZERO);
+    let link = Link { round_trip: HONEST_LATENCY, extra_chunks: 0 };
+    let blobs = [(BlobId::Checkpoints { start: CheckpointIndex(1), count: 1 }, 1)];
+    for index in 0..FAULTY_COUNT {
+        let requests = downloader.plan_requests(now, link, &blobs, |peer, _| peer.0 == index);
+        assert_eq!(requests.len(), 1, "peer {index} is not asked at {now:?}");
+        now += 2 * CHUNK_TIMEOUT;
+    }
 }
