@@ -39,3 +39,9 @@ Pushing the history with the proposal would save one more round trip, but sends 
 The timeouts that follow the round trip had replaced a retry of 5 s for a history request while the DAG advances. But catch-up measures that round trip only while
 the validator is behind or stalled, which is not the case while its DAG keeps up. The retry was then 1 s again, and the test had been given a round trip
 to keep its counts. Both rules now apply, each with its own test. Measuring whenever a request is late was rejected: the answer arrives after the first retry.
+
+## A regression that the margins showed
+
+Chunk timeouts had just begun to double with each consecutive timeout of any peer, for slow downlinks. But the backfill asks every peer in turn when certificates are missing, and
+a partition makes all of them time out. No schedule failed, but the catch-up of schedule 4003516 went from 26% of its limit to 36% (medians of 16 timings), and by reading, each further silent
+peer would have cost up to 48 s. A timeout now counts only once its peer answers a summary request. Counting only late chunks was rejected: on a shared downlink, the first one arrives too late.

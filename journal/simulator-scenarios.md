@@ -13,32 +13,33 @@ their function. Planted bugs are in `tools/mutants/simulated_streams.toml`, unle
 | One validator is down, and a Byzantine one clears everything | `provider_that_keeps_submitting` | `admitted_evidence_is_cleared` |
 | The others then retry; or restart | The same | `expired_batch_is_not_retried`; `restart_clears_before_resubmissions` |
 | Late evidence in every round | `late_evidence_in_every_round` | `late_evidence_holds_its_deadline` |
+| An author never lists a promised fragment; or forges its list | `witnesses_forward_the_evidence`; `forged_lists` | `witnesses_forward_nothing`; `list_with_a_false_size_gets_votes`, `list_of_another_author_gets_votes` |
 | A power cut between a fragment and its sync | `power_cut_right_after_a_promise` | `promise_precedes_its_sync` |
 | A restart after forwarding; after the expiry | `promises_survive_restarts` | `promise_ends_with_its_forwarding`; `restart_forgets_the_promise_of_an_expired_fragment` |
 | A restart after the fragment was ordered and ignored | `evidence_beside_an_invalid` | `restart_forgets_the_promise_of_an_ignored_fragment` |
-| `due_round` is cleared, or far ahead | `due_round_that_is_cleared` | `promise_is_due_in_a_cleared_round` |
+| `due_round` is cleared, or far ahead | `due_round_that_is_cleared` | `promise_is_due_in_a_cleared_round`, `promise_is_due_far_ahead` |
 | `due_round` is past the epoch's end | `due_round_past_the_end` | `promise_is_due_after_the_epoch` |
 | Evidence beside an invalid signature, or nested | `evidence_beside_an_invalid` | `promise_ends_with_an_ignored_fragment` |
 | A response is listed before its challenge | `conflicting_premature_and_repeated`, with a fragment that is listed before its `round`. Nobody can compute a response before its seed is committed | `premature_list_gets_votes` |
 | The witness lags behind the obligation | `witness_that_lags` | `promise_is_checked_before_its_round_is_evaluated` |
 | Conflicting blocks with different lists | `ordered_conflicting_blocks` | `vote_counts_for_a_conflicting_list` |
-| One of them is below the floor; or follows the other's ordering | The same, with `gc_depth` 3. Unit tests of `streams::order` catch the bugs | `ordering.toml`: `parent_vote_counts_at_the_floor`; `ordered_entry_is_removed_at_once` |
+| One of them is below the floor; or follows the other's ordering | The same, with `gc_depth` 3, and random schedules | `simulator.toml`: `vote_counts_for_a_list_below_the_floor`; `conflicting_block_follows_an_ordered_one` |
 | A fragment is listed after its lifetime; or twice | `conflicting_premature_and_repeated` | `expired_list_gets_votes`; `fragment_is_ordered_twice` |
 | Witnesses lose their disks in turn | `witnesses_that_lose_their_disks` | `lost_disk_signs_before_settlement` |
 | Windows are full of overdue promises; an obligation never exists | `deadline_passes_although_overdue` | `full_window_stays_closed`; `promise_waits_for_an_unknown_obligation` |
-| An upload takes 10 s | `submission_that_takes_ten_seconds` | |
+| An upload takes 10 s | `submission_that_takes_ten_seconds` | `retry_gets_no_time_to_upload` |
 | Round trips exceed `gc_depth` rounds | `rounds_slow_down_until_distant` | `rounds_stay_fast_while_unsettled` |
-| A holder trickles; all restart with incomplete commits; peers have pruned fragments | `holder_that_trickles`; `evaluation_resumes`; `snapshot_replaces_a_waiting_commit` | |
-| A close is 320 rounds late | `close_that_is_320_rounds_late` | |
-| A receipt's `due_round` lies between the deadline and the close | Only the SDK's own `certified_receipt_confirms_only_what_it_covers`. Simulated censors build no certified receipts | |
-| A coalition stops the seed chain; or alone reveals | `deadline_waits_while_a_coalition_stops`; `deadlines_pass_while_only_a_coalition` | |
+| A holder trickles; all restart with incomplete commits; peers have pruned fragments | `holder_that_trickles`; `evaluation_resumes`; `snapshot_replaces_a_waiting_commit` | `trickling_holder_is_awaited`; `restart_drops_incomplete_commits`; `waiting_commit_blocks_a_snapshot` |
+| A close is 320 rounds late | `close_that_is_320_rounds_late` | `late_close_prunes_an_open_challenge`, `late_close_selects_the_seed` |
+| A receipt's `due_round` lies between the deadline and the close | `receipt_that_is_due_after`, also with a fragment that precedes its obligation | `sdk_relies_on_a_receipt_that_is_due_after_the_deadline`, `sdk_relies_on_a_receipt_that_precedes_its_obligation` |
+| A coalition stops the seed chain; or alone reveals | `deadline_waits_while_a_coalition_stops`; `deadlines_pass_while_only_a_coalition` | `ledger_and_reference_need_no_new_reveal`; `coalition_can_vary_the_commit_digest_in_the_seed` |
 | The ranking changes before a certificate | `changes_of_the_ranking` | `ranking_changes_signed_rounds` |
-| One customer fills the limit on openings | `customer_that_fills_the_limit` | |
-| 2,048 market operations in one request; an invalid promise | `market_operations_of_the_largest`; `forged_promises_reach_no_receipt` | |
+| One customer fills the limit on openings | `customer_that_fills_the_limit` | `one_customer_displaces_the_others` |
+| 2,048 market operations in one request; an invalid promise | `market_operations_of_the_largest`; `forged_promises_reach_no_receipt` | `market_operations_of_a_request_are_separated`; `forged_promise_reaches_a_receipt` |
 | One provider, and 8 gateways, at ten times the capacity | `one_provider_at_ten_times`; `eight_gateways_at_ten_times` | `slow_disk_is_reported_as_idle`, `slow_evaluator_is_reported_as_idle` |
-| A retry time past the deadline | `refusals_that_last_past_the_deadline`. The SDK reads no retry time, so this is the nearest case | |
+| A retry time past the deadline | `refusals_that_last_past_the_deadline`. The SDK reads no retry time, so this is the nearest case | `one_refusal_delays_every_retry` |
 | 30% of stake claims saturation, and one validator is flooded | `false_claims_and_one_flooded`, `lasting_saturation` | `saturation_postpones_challenges_without_limit` |
-| Large blocks are revealed in every round | `coalition_that_reveals_large_payloads` | |
+| Large blocks are revealed in every round | `coalition_that_reveals_large_payloads` | `blocks_carry_large_payloads` |
 | An upgrade with old promises and mixed binaries | `promises_in_old_logs`. The old release is modelled by what it wrote to the logs | `old_promises_are_not_restored` |
 
 With false claims alone, providers that release their proofs at the best rate moved a deadline by 175 rounds, of a limit of 176. With one flooded
@@ -54,6 +55,15 @@ overdue promise for one would prevent the promises for responses.
 **The heap of a catch-up.** The new scenario with 380 MiB of fragments passed even without the limits on the backlog, and so did the older one for version 2.
 We first blamed the rate of fetching, and measured later, which changed nothing. The cause was the commit limit: with periods of 40 rounds, commits stop
 80 rounds ahead of the evaluator. With periods of 500 rounds, the planted bugs raise the heaps to 259 and 365 MiB, above limits of 128 and 160.
+
+**The cases without a star** had no planted bug at first. When each got one, four scenarios turned out to test less than their names said:
+
+| Scenario | Why its bug survived | Repair |
+| --- | --- | --- |
+| The slow upload | It took 5 s, so no fragment expired. The link's fault also ended before a failure could show | Uploads of 11 s and over 25 s, which must count during the fault |
+| The trickling holder | No request ever timed out: there were about five in a run, and the fetching validator was not needed | The holder's checkpoint votes are invalid, and there are 24 runs |
+| The limit on openings | It was reached with one timing, and no other customer's challenge was in flight then | An earlier saturation, and seven other customers |
+| Large payloads in every round | The attacker's blocks had at most 8 KiB, whatever the protocol allowed | They have the largest valid size |
 
 **`promises.toml`** caught 13 of its 16 bugs at its first run, and all after these repairs:
 

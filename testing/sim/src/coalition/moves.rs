@@ -29,8 +29,10 @@ impl Coalition {
             Move::InventParent => _ = self.invent_parent(victim, state),
             Move::EquivocateInHistory => _ = self.equivocate_in_history(victim, round),
             Move::HideParentDigests => _ = self.hide_parent_digests(victim, round),
-            Move::RevealHistory => self.reveal_history(victim, state, MIN_REVEALED_ROUNDS),
-            Move::RevealEveryRound => self.reveal_history(victim, state, 1),
+            Move::RevealHistory => {
+                self.reveal_history(victim, state, MIN_REVEALED_ROUNDS, REVEALED_PAYLOAD_BYTES)
+            }
+            Move::RevealEveryRound => self.reveal_history(victim, state, 1, usize::MAX),
             Move::BypassVictim => {
                 let mut others = self.recipients.clone();
                 others.retain(|&other| other != victim);
@@ -70,7 +72,13 @@ impl Coalition {
     }
 
     /// Each block cites a random subset of the previous ones, so that some lack an own parent.
-    fn reveal_history(&mut self, victim: ValidatorIndex, state: &Consensus, min_rounds: u64) {
+    fn reveal_history(
+        &mut self,
+        victim: ValidatorIndex,
+        state: &Consensus,
+        min_rounds: u64,
+        max_bytes: usize,
+    ) {
         let is_unused = |&round: &Round| !self.dag.factory.is_position_used(round, self.members[0]);
         let rounds = Vec::from_iter(
             Round::iter(state.get_shared_floor() + 1..=state.own_round()).filter(is_unused),
@@ -80,7 +88,7 @@ impl Coalition {
             return;
         }
         let citation_probability = choose_item(&[0.3, 1.0], &mut self.random);
-        let byte_count = REVEALED_PAYLOAD_BYTES.min(self.dag.epoch.config().max_payload_bytes);
+        let byte_count = max_bytes.min(self.dag.epoch.config().max_payload_bytes);
         self.dag.factory.payload_override = Some(vec![u8::MAX; byte_count]);
         let mut previous: Vec<BlockRef> = Vec::new();
         for round in rounds {

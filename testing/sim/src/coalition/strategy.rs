@@ -182,7 +182,7 @@ pub enum Move {
     HideParentDigests,
     /// Sends the victim alone a large block for each unused position above its floor.
     RevealHistory,
-    /// Does so at every occasion, however short that history is.
+    /// Does so at every occasion, however short that history is, with the largest valid blocks.
     RevealEveryRound,
     /// Announces a floor to the victim alone.
     AnnounceFloor,

@@ -217,7 +217,7 @@ fn customer_that_fills_the_limit_on_openings_displaces_no_other() {
             proofs_per_submission: 50,
             target_count: Some(1),
             challenges_per_round: 20,
-            customer_count: 2,
+            customer_count: 8,
             cheating_probability: 0.5,
             ..schedule.load
         };

@@ -87,24 +87,31 @@ fn deadline_passes_although_overdue_promises_fill_the_windows() {
     reports.iter().for_each(|report| assert_deadline_passed_within(report, 10));
 }
 
-/// The submission has 24 KB, so each of its two copies takes 5 s on the author's link.
+/// The first submission takes 11 s on the author's link. The second takes over 25 s, so its fragments
+/// expire until a retry has enough lead.
 #[test]
 fn submission_that_takes_ten_seconds_to_upload_counts_and_the_deadline_passes() {
+    const FAULT_SECONDS: u64 = 240;
     for report in run_variants(2, |schedule| {
         use_long_deadlines(schedule, 65, 65);
+        let slot_count = [1700, 3500][schedule.seed as usize];
+        schedule.max_heap_bytes = 8 << 20;
         schedule.load = Load {
             provider_count: 1,
-            slot_count: 650,
-            proofs_per_submission: 650,
+            slot_count,
+            proofs_per_submission: slot_count as usize,
             target_count: Some(1),
             ..schedule.load
         };
+        let link = Fault::new(FaultKind::LimitedLinks(12_000), [0], Round(10));
         schedule.faults = vec![
             build_stream_attack([3], build_idle_witness()),
-            Fault::new(FaultKind::LimitedLinks(12_000), [0], Round(10)).with_duration_ms(60_000),
+            link.with_duration_ms(1000 * FAULT_SECONDS),
         ];
     }) {
         assert_only_cheaters_missed_until(&report, 1);
+        let (counted_at, _) = report.counted_proofs.iter().find(|&&(_, count)| count > 0).unwrap();
+        assert!((10..FAULT_SECONDS).contains(&counted_at.as_secs()), "counted at {counted_at:?}");
     }
 }
 

@@ -84,14 +84,16 @@ fn withhold_from_some(schedule: &mut Schedule) {
     schedule.faults = vec![Fault::new(FaultKind::Byzantine(Attack::Withhold), [1], Round(1))];
 }
 
+/// The holder's checkpoint votes are invalid, so each certificate needs the validator that fetches.
 #[test]
 fn holder_that_trickles_or_lies_delays_no_certificate() {
     use AnswerDefect::*;
-    let reports = run_variants(6, |schedule| {
+    let reports = run_variants(24, |schedule| {
         withhold_from_some(schedule);
-        let defect = [Slow, Empty, FlippedBit][schedule.seed as usize % 3];
-        let attack = FaultKind::Byzantine(Attack::FalseAnswers(defect));
-        schedule.faults.push(Fault::new(attack, [1], Round(1)));
+        let defect = [Slow, Slow, Empty, FlippedBit][schedule.seed as usize % 4];
+        for attack in [Attack::FalseAnswers(defect), Attack::BadVotes] {
+            schedule.faults.push(Fault::new(FaultKind::Byzantine(attack), [1], Round(1)));
+        }
     });
     assert!(sum_counter(&reports, Counter::FragmentRequests) > 20);
     assert_eq!(sum_counter(&reports, Counter::LagExemptions), 0);
@@ -184,4 +186,36 @@ fn coalition_that_reveals_large_payloads_in_every_round_stalls_no_commit() {
     });
     let gaps = Vec::from_iter(reports.iter().map(|report| report.max_commit_gap));
     assert!(gaps.iter().all(|gap| gap.as_secs() < 3), "commits paused for {gaps:?}");
+}
+
+/// A third of the validators reveals 20 rounds of the largest blocks to one that the quorum needs.
+/// With 31 validators, the link takes about as long to relay them as 1 Gbit/s does with 100.
+fn measure_relay_pause(validator_count: u16, link_bytes_per_second: u64) -> Duration {
+    let mut schedule = Schedule::new(0, validator_count.into());
+    (schedule.parameters.gc_depth, schedule.max_heap_bytes) = (20, 256 << 20);
+    schedule.load = Load { period_count: 1, challenges_per_round: 0, ..schedule.load };
+    schedule.capacity.link_bytes_per_second = Some(link_bytes_per_second);
+    let strategy = Strategy {
+        audiences: [(); 4].map(|()| vec![Audience::Nobody]),
+        ..build_strategy(&[Occasion::Broadcast], &[Move::RevealHistory])
+    };
+    let attack = FaultKind::Byzantine(Attack::Coalition(strategy));
+    schedule.faults = vec![Fault::new(attack, 0..(validator_count - 1) / 3, Round(1))];
+    run_checked(&schedule).max_commit_gap
+}
+
+/// One copy for each honest peer takes 2 s.
+#[test]
+fn revealed_history_pauses_commits_only_while_it_is_relayed() {
+    let pause = measure_relay_pause(31, 12_000_000);
+    assert!((1..4).contains(&pause.as_secs()), "commits paused for {pause:?}");
+}
+
+/// One copy for each honest peer takes 3 s.
+#[test]
+#[ignore = "takes a minute"]
+fn revealed_history_pauses_a_hundred_validators_only_while_it_is_relayed() {
+    let pause = measure_relay_pause(100, 125_000_000);
+    println!("commits paused for {pause:?}");
+    assert!(pause.as_secs() < 6);
 }
