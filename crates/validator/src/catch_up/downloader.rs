@@ -52,7 +52,7 @@ struct Download {
     bytes: Vec<u8>,
     max_bytes: u64,
     started_at: Duration,
-    /// `Downloader::doubling_count` at `started_at`.
+    /// The highest `Downloader::doubling_count` since `started_at`.
     doubling_count: u32,
     /// When each of the chunks that follow `bytes` was requested.
     request_times: VecDeque<Duration>,
@@ -114,8 +114,12 @@ impl Downloader {
     pub fn record_round_trip(&mut self, peer: ValidatorIndex, round_trip: Duration) {
         let peer = &mut self.peers[peer.to_usize()];
         peer.latency.get_or_insert(round_trip);
-        self.doubling_count =
-            self.doubling_count.max(std::mem::take(&mut peer.pending_doubling_count));
+        let doubling_count = std::mem::take(&mut peer.pending_doubling_count);
+        self.doubling_count = self.doubling_count.max(doubling_count);
+        // The retry has started before this answer.
+        for download in self.downloads.values_mut() {
+            download.doubling_count = download.doubling_count.max(doubling_count);
+        }
     }
 
     /// Records that a complete blob from `peer` failed verification.
