@@ -8,12 +8,11 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
 
-/// Beyond this many unanswered batches, entries wait and the next batches grow.
-const MAX_BATCHES_IN_FLIGHT: usize = 256;
-
 pub(crate) trait BatchEntry {
     /// The largest total weight of the queue.
     const QUEUE_WEIGHT: usize;
+    /// Beyond this many unanswered batches, entries wait and the next batches grow.
+    const MAX_BATCHES_IN_FLIGHT: usize = 256;
 
     fn get_weight(&self) -> usize;
 
@@ -32,10 +31,10 @@ pub(crate) struct BatchQueue<T> {
     permits: Arc<Semaphore>,
 }
 
-impl<T> Default for BatchQueue<T> {
+impl<T: BatchEntry> Default for BatchQueue<T> {
     fn default() -> Self {
         let state = QueueState { entries: VecDeque::new(), weight: 0, is_draining: false };
-        Self { state: Mutex::new(state), permits: Semaphore::new(MAX_BATCHES_IN_FLIGHT).into() }
+        Self { state: Mutex::new(state), permits: Semaphore::new(T::MAX_BATCHES_IN_FLIGHT).into() }
     }
 }
 

@@ -194,7 +194,7 @@ impl ProviderSession {
 /// What the sessions of a client share per validator.
 #[derive(Default)]
 pub(crate) struct SessionLinks {
-    status_queue: BatchQueue<status_queue::StatusQuery>,
+    status_queue: status_queue::StatusQueue,
     load_queue: BatchQueue<load_queue::LoadQuery>,
     challenge_feed: challenge_feed::ChallengeFeed,
 }

@@ -1,19 +1,31 @@
 //! Merges the certified-status queries of many sessions into requests to one validator.
 
+use std::collections::HashSet;
 use std::sync::{Arc, Weak};
 
+use parking_lot::Mutex;
 use proofledger_types::api::{CertifiedStatus, MAX_PROVIDERS_PER_REQUEST};
 use proofledger_types::{ProviderId, ValidatorIndex};
 
 use super::Driver;
 use crate::ClientError;
-use crate::batch_queue::BatchEntry;
+use crate::batch_queue::{BatchEntry, BatchQueue};
 use crate::client::Shared;
 
 pub(super) struct StatusQuery(pub ProviderId, pub Weak<Driver>);
 
+#[derive(Default)]
+pub(super) struct StatusQueue {
+    queries: BatchQueue<StatusQuery>,
+    /// The address of each driver in `queries`. One answer serves all of its queries.
+    queued_drivers: Mutex<HashSet<usize>>,
+}
+
 impl BatchEntry for StatusQuery {
     const QUEUE_WEIGHT: usize = 1 << 18;
+    /// An answer is about 100 times as large as its request. On a full link, more requests would
+    /// only make all answers time out, and sessions without a status would then ask even more.
+    const MAX_BATCHES_IN_FLIGHT: usize = 2;
 
     fn get_weight(&self) -> usize {
         1
@@ -30,16 +42,28 @@ impl Shared {
         validator: ValidatorIndex,
         query: StatusQuery,
     ) {
+        let queue = &self.get_link(validator).sessions.status_queue;
+        let (mut queued_drivers, address) = (queue.queued_drivers.lock(), query.1.as_ptr().addr());
         // A session treats a query that found no room like one that got no answer.
-        if let Ok(true) = self.get_link(validator).sessions.status_queue.push_entry(query) {
-            self.runtime.spawn(self.clone().drain_status_queries(validator));
+        if !queued_drivers.contains(&address)
+            && let Ok(is_first) = queue.queries.push_entry(query)
+        {
+            queued_drivers.insert(address);
+            if is_first {
+                self.runtime.spawn(self.clone().drain_status_queries(validator));
+            }
         }
     }
 
     async fn drain_status_queries(self: Arc<Self>, validator: ValidatorIndex) {
         let interval = self.timing.status_batch_interval;
-        let send = |batch| self.clone().send_status_queries(validator, batch);
-        self.get_link(validator).sessions.status_queue.drain_entries(|_| interval, send).await;
+        let queue = &self.get_link(validator).sessions.status_queue;
+        let send = |batch: Vec<StatusQuery>| {
+            let mut queued_drivers = queue.queued_drivers.lock();
+            batch.iter().for_each(|query| _ = queued_drivers.remove(&query.1.as_ptr().addr()));
+            self.clone().send_status_queries(validator, batch)
+        };
+        queue.queries.drain_entries(|_| interval, send).await;
     }
 
     async fn send_status_queries(

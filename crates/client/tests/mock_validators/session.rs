@@ -265,3 +265,57 @@ async fn client_does_not_take_its_own_queue_for_a_slow_validator() {
     assert_eq!(client.get_statistics().status_query_count, 1);
     assert_eq!(network.list_requests("/v1/certified-status")[0].validator, FIRST);
 }
+
+fn start_idle_session(client: &Client, index: u32) -> ProviderSession {
+    let (key, observer) = (derive_client_key(), Arc::new(|_, _| ()));
+    client.start_session(SessionConfig::new(
+        ProviderId(index),
+        key,
+        Arc::new(TokenEvidence),
+        observer,
+    ))
+}
+
+#[tokio::test]
+async fn validator_that_answers_no_status_gets_two_requests_at_a_time() {
+    let network = Network::start_with_tls(None, |request| match request.uri.path() {
+        "/v1/certified-status" => Response::Hang,
+        _ => answer_query(request, Round(1), &BTreeSet::new()),
+    })
+    .await;
+    let request_timeout = Duration::from_secs(600);
+    let client = network.create_client(ClientConfig { request_timeout, ..ClientConfig::default() });
+    let count_requests = || {
+        let requests = network.list_requests("/v1/certified-status");
+        requests.iter().filter(|request| request.validator == FIRST).count()
+    };
+    let mut sessions = Vec::new();
+    for index in 0..10 {
+        sessions.push(start_idle_session(&client, index));
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+    wait_until(async || count_requests() >= 2).await;
+    assert_eq!(count_requests(), 2);
+}
+
+#[tokio::test]
+async fn new_session_does_not_reopen_the_challenge_stream_of_the_others() {
+    let counted = BTreeSet::from_iter((0..PROVIDER_COUNT).flat_map(list_obligations));
+    let (network, client) = Network::start(move |request| match request.uri.path() {
+        "/v1/challenges/stream" => Response::IdleStream,
+        _ => answer_query(request, Round(1), &counted),
+    })
+    .await;
+    let count_providers_in_stream = |provider: u32| {
+        network.list_requests("/v1/challenges/stream").iter().find_map(|request| {
+            let providers = Vec::from_iter(request.get_parameter("providers").split(','));
+            providers.contains(&&*provider.to_string()).then_some(providers.len())
+        })
+    };
+    let last = PROVIDER_COUNT - 1;
+    let _sessions = Vec::from_iter((0..last).map(|index| start_idle_session(&client, index)));
+    wait_until(async || (0..last).all(|index| count_providers_in_stream(index).is_some())).await;
+    let _session = start_idle_session(&client, last);
+    wait_until(async || count_providers_in_stream(last).is_some()).await;
+    assert!(count_providers_in_stream(last) < Some(PROVIDER_COUNT as usize / 2));
+}
