@@ -150,6 +150,54 @@ fn many_sessions_at_ten_times_the_disk_capacity_miss_nothing() {
     check_stampede(LIMITED_DISKS, 10, 16, MAX_WIDE_SENDS);
 }
 
+/// The stampede's proofs arrive over 80 rounds, beside 200 challenges a second.
+#[test]
+fn stampede_within_the_capacity_postpones_nothing() {
+    let mut schedule = Schedule::new(0, 10);
+    use_long_deadlines(&mut schedule, 100, LEAD_ROUNDS as i64);
+    (schedule.parameters.period_rounds, schedule.max_heap_bytes) = (PERIOD_ROUNDS, 64 << 20);
+    schedule.load = Load {
+        provider_count: 64,
+        slot_count: PROOF_COUNT as u32,
+        proofs_per_submission: 20,
+        challenges_per_round: 20,
+        ..schedule.load
+    };
+    let report = run_checked(&schedule);
+    assert_eq!(get_first_close(&report).round, PERIOD_ROUNDS);
+    assert_eq!(report.counters.get(Counter::PostponedRounds), 0);
+    assert_eq!(report.counters.get(Counter::SaturatedCommits), 0);
+}
+
+/// Proofs arrive at 60 KB/s for 28 s, and blocks add 15. The checker requires that every validator has
+/// the whole history within 60 s after the limit ends.
+#[test]
+fn quarter_of_the_validators_on_links_too_slow_for_the_load_does_not_slow_the_others() {
+    let [fast, slow] = [10_000_000, 40_000].map(|link_bytes_per_second| {
+        let mut schedule = Schedule::new(0, 8);
+        use_long_deadlines(&mut schedule, 290, 20);
+        (schedule.parameters.period_rounds, schedule.max_heap_bytes) = (300, 16 << 20);
+        schedule.load = Load {
+            slot_count: 30_000,
+            proofs_per_submission: 20,
+            target_count: Some(6),
+            ..schedule.load
+        };
+        let links = Fault::new(FaultKind::LimitedLinks(link_bytes_per_second), [6, 7], Round(1));
+        schedule.faults = vec![links.with_duration_ms(40_000)];
+        run_checked(&schedule)
+    });
+    let get_close_time = |report: &Report| {
+        let index = report.records.partition_point(|record| record.checkpoint.period == 0);
+        report.counted_proofs[index].0
+    };
+    let times = [&fast, &slow].map(get_close_time);
+    assert!(times[1] <= times[0].mul_f64(1.05), "the period closed after {times:?}");
+    assert!(slow.counters.get(Counter::FragmentRequests) > 50, "the slow validators kept up");
+    assert_eq!(slow.counters.get(Counter::PostponedRounds), 0);
+    assert_only_cheaters_missed_until(&slow, 1);
+}
+
 /// An answer names no retry time, so the most that a validator can do is to refuse until after the
 /// deadline. Three of ten do, including every session's first choice. The checker allows the SDK no miss.
 #[test]
