@@ -75,7 +75,11 @@ fn assert_memory_is_bounded(connection_count: usize, frames: &[u8]) {
 }
 
 /// Posts the result of `build_body` 4 times on each of 64 connections, and waits for each answer.
-fn assert_submissions_are_bounded(content_type: &str, build_body: impl FnOnce(&Chain) -> Vec<u8>) {
+fn assert_submissions_are_bounded(
+    content_type: &str,
+    expected_status: u16,
+    build_body: impl FnOnce(&Chain) -> Vec<u8>,
+) {
     assert_growth_is_bounded(|chain, address| {
         let body = build_body(chain);
         let header = format!(
@@ -89,7 +93,7 @@ fn assert_submissions_are_bounded(content_type: &str, build_body: impl FnOnce(&C
             // The node may refuse the request before it has read the body.
             _ = stream.write_all(&request);
             _ = stream.read_to_end(&mut response);
-            response.starts_with(b"HTTP/1.1 200")
+            response.starts_with(format!("HTTP/1.1 {expected_status}").as_bytes())
         };
         let answered_count: usize = std::thread::scope(|scope| {
             let threads = [(); 64].map(|()| scope.spawn(|| (0..4).filter(post_request).count()));
@@ -102,7 +106,7 @@ fn assert_submissions_are_bounded(content_type: &str, build_body: impl FnOnce(&C
 
 fn assert_binary_submissions_are_bounded(build: impl FnOnce(&Chain) -> Vec<Submission>) {
     let content_type = "application/vnd.proofledger.v1+borsh";
-    assert_submissions_are_bounded(content_type, |chain| encode(&(build(chain), false)));
+    assert_submissions_are_bounded(content_type, 200, |chain| encode(&(build(chain), false)));
 }
 
 fn sign_proofs(chain: &Chain, evidence: Evidence, proof_count: usize) -> Submission {
@@ -273,10 +277,18 @@ fn proofs_of_empty_openings() {
 #[test]
 fn padded_json_proofs_of_short_openings() {
     let evidence = Evidence::Merkle(vec![ChunkOpening(vec![0]); 100_000]);
-    assert_submissions_are_bounded("application/json", |chain| {
+    assert_submissions_are_bounded("application/json", 200, |chain| {
         let request = serde_json::json!({"submissions": [sign_proofs(chain, evidence, 1)]});
         let mut body = request.to_string().into_bytes();
         body.resize(1 << 20, b' ');
         body
     });
+}
+
+#[test]
+fn json_strings_that_an_error_would_quote() {
+    for (byte, length) in [(0x7f, 4_000_000), (b'a', 1 << 20)] {
+        let body = [&br#"{"submissions": ""#[..], &vec![byte; length], br#""}"#].concat();
+        assert_submissions_are_bounded("application/json", 400, |_| body);
+    }
 }

@@ -20,6 +20,10 @@ const BYTES_PER_SUBMISSION: usize = 928;
 const BYTES_PER_VALUE: usize = 4 * size_of::<ChunkOpening>() + 8;
 /// Each value takes 4 bytes or more on average in the binary encoding.
 const MAX_JSON_VALUES: usize = MAX_SUBMIT_BYTES / 4;
+/// A longer JSON string must be hexadecimal, because an error would quote it with escapes.
+const MAX_TEXT_BYTES: usize = 256;
+/// An error quotes a string in its path and its message, and formatting copies both.
+const STRING_COPY_COUNT: usize = 8;
 /// The decoder is at most this many values ahead of its reservation.
 const VALUES_PER_RESERVATION: usize = 256;
 
@@ -67,7 +71,8 @@ pub fn decode_request(
             // Empty values would otherwise decode into many times the memory of the body.
             let comma_count = bytes.iter().filter(|&&byte| byte == b',').count();
             check_size(comma_count, MAX_JSON_VALUES, "JSON values")?;
-            reservation.set_amount(comma_count * BYTES_PER_VALUE)?;
+            let quoted_bytes = STRING_COPY_COUNT * check_json_strings(bytes)?;
+            reservation.set_amount(comma_count * BYTES_PER_VALUE + quoted_bytes)?;
             let request = decode_json(bytes)?;
             let binary_length = borsh::object_length(&request).unwrap_or(usize::MAX);
             check_size(binary_length, MAX_SUBMIT_BYTES, "bytes in the binary encoding")?;
@@ -92,6 +97,31 @@ pub fn decode_request(
     Ok((request, reservation))
 }
 
+/// Refuses the strings that no valid request has, and returns the length of the longest.
+fn check_json_strings(mut bytes: &[u8]) -> ApiResult<usize> {
+    let (body_length, mut max_length) = (bytes.len(), 0);
+    while let Some(quote_index) = bytes.iter().position(|&byte| byte == b'"') {
+        bytes = &bytes[quote_index + 1..];
+        let mut is_escaped = false;
+        let is_closing_quote = |&byte: &u8| {
+            let is_closing = byte == b'"' && !is_escaped;
+            is_escaped = byte == b'\\' && !is_escaped;
+            is_closing
+        };
+        let length = bytes.iter().position(is_closing_quote).unwrap_or(bytes.len());
+        if length > MAX_TEXT_BYTES && !bytes[..length].iter().all(u8::is_ascii_hexdigit) {
+            return Err(ErrorCode::InvalidBody.with_message(format_args!(
+                "the string at byte {} is not hexadecimal, but has more than {MAX_TEXT_BYTES} bytes",
+                body_length - bytes.len()
+            )));
+        }
+        max_length = max_length.max(length);
+        bytes = bytes.get(length + 1..).unwrap_or_default();
+    }
+    check_size(max_length, 2 * MAX_SUBMIT_BYTES, "bytes in one JSON string")?;
+    Ok(max_length)
+}
+
 pub fn count_items(request: &SubmitRequest) -> usize {
     request.submissions.iter().map(|submission| submission.body.count_items()).sum()
 }
@@ -103,4 +133,17 @@ fn count_openings(request: &SubmitRequest) -> usize {
         Evidence::Token(_) | Evidence::Compact(_) => 0,
     });
     counts.sum()
+}
+
+#[test]
+fn only_a_hexadecimal_json_string_may_be_long() {
+    let check_value = |text: &str, count| {
+        let body = format!(r#"{{"a\\": "{}", "b": ""}}"#, text.repeat(count));
+        check_json_strings(body.as_bytes()).map_err(|error| error.code)
+    };
+    assert_eq!(check_value("\x7f", 256), Ok(256));
+    assert_eq!(check_value("\x7f", 257), Err(ErrorCode::InvalidBody));
+    assert_eq!(check_value("\\\"", 129), Err(ErrorCode::InvalidBody));
+    assert_eq!(check_value("0f", MAX_SUBMIT_BYTES), Ok(2 * MAX_SUBMIT_BYTES));
+    assert_eq!(check_value("0f", MAX_SUBMIT_BYTES + 1), Err(ErrorCode::BodyTooLarge));
 }
