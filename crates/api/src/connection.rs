@@ -29,8 +29,8 @@ pub use self::frame_tracker::TrackedStream;
 use self::frame_tracker::{FrameCounts, FrameTracker};
 pub use self::request::accept_request;
 pub use self::response::{ResponseGuard, attach_guard};
-use self::socket::NEGLIGIBLE_KERNEL_BYTES;
 pub use self::socket::Socket;
+use self::socket::{KernelMemory, NEGLIGIBLE_KERNEL_BYTES};
 use crate::isolation::{Authenticator, Connection};
 
 /// Low, so that a handshake includes few requests after its first one.
@@ -51,6 +51,9 @@ const INCLUDED_BYTES: usize = 8 << 10;
 /// or shrink without waking the connection's task.
 const MEASUREMENT_TRAFFIC_BYTES: usize = 32 << 10;
 const MEASUREMENT_INTERVAL: Duration = Duration::from_secs(1);
+/// A socket that is not being read can fill its receive buffer unnoticed, so that is charged in
+/// advance, up to this size.
+const MAX_PRECHARGED_BUFFER_BYTES: usize = 256 << 10;
 /// The pages that one connection may have in production or unsent. Its further requests wait.
 const MAX_ACTIVE_PAGES: usize = 32;
 
@@ -125,8 +128,8 @@ impl ConnectionContext {
         protocol: impl Future<Output = Result<(), BoxError>>,
     ) -> Result<(), BoxError> {
         let (mut protocol, mut timer) = (pin!(protocol), pin!(sleep(write_timeout / 4)));
-        let (mut kernel_bytes, mut unmeasured_bytes, mut charged_bytes) = (0, 0, 0);
-        let mut handshake_bytes = 0;
+        let (mut handshake_bytes, mut unmeasured_bytes, mut charged_bytes) = (0, 0, 0);
+        let (mut kernel, mut was_awaiting_input) = (KernelMemory::default(), true);
         let poll_connection = |context: &mut Context| {
             let is_handshake = self.resources.get_handshake_client().is_some();
             let client = self.resources.get_client();
@@ -152,9 +155,19 @@ impl ConnectionContext {
                 return Poll::Ready(Err("a response made no progress in write_timeout_ms".into()));
             }
             unmeasured_bytes += activity.byte_count;
-            if is_due || unmeasured_bytes >= MEASUREMENT_TRAFFIC_BYTES {
-                (kernel_bytes, unmeasured_bytes) = (socket.measure_kernel_bytes().iter().sum(), 0);
+            let has_input_changed = was_awaiting_input != activity.is_awaiting_input;
+            was_awaiting_input = activity.is_awaiting_input;
+            if is_due || has_input_changed || unmeasured_bytes >= MEASUREMENT_TRAFFIC_BYTES {
+                (kernel, unmeasured_bytes) = (socket.measure_kernel_memory(), 0);
             }
+            let is_reading =
+                is_handshake || activity.is_awaiting_input || activity.has_reached_input_limit;
+            let precharged_bytes = match is_reading {
+                true => 0,
+                false => kernel.receive_buffer_bytes.min(MAX_PRECHARGED_BUFFER_BYTES),
+            };
+            let kernel_bytes =
+                kernel.received_bytes.max(precharged_bytes) + kernel.unacknowledged_bytes;
             let mut requests = self.requests.lock();
             if is_handshake {
                 handshake_bytes += activity.byte_count;
@@ -203,10 +216,10 @@ impl ConnectionContext {
 
     /// Keeps the connection charged until the client has acknowledged the last response.
     pub async fn wait_for_acknowledgement(&self, socket: &Socket) {
-        while let [received_bytes, sent_bytes] = socket.measure_kernel_bytes()
-            && sent_bytes > NEGLIGIBLE_KERNEL_BYTES
+        while let kernel = socket.measure_kernel_memory()
+            && kernel.unacknowledged_bytes > NEGLIGIBLE_KERNEL_BYTES
         {
-            self.resources.set_transport_bytes(received_bytes + sent_bytes);
+            self.resources.set_transport_bytes(kernel.received_bytes + kernel.unacknowledged_bytes);
             sleep(MEASUREMENT_INTERVAL).await;
         }
     }

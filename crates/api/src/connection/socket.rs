@@ -27,6 +27,15 @@ pub struct Activity {
     pub is_write_blocked: bool,
 }
 
+/// The kernel's memory for a socket.
+#[derive(Clone, Copy, Default)]
+pub struct KernelMemory {
+    pub received_bytes: usize,
+    pub unacknowledged_bytes: usize,
+    /// The most `received_bytes` at the current size of the receive buffer.
+    pub receive_buffer_bytes: usize,
+}
+
 /// Clones share the stream.
 #[derive(Clone)]
 pub struct Socket(Arc<Mutex<State>>);
@@ -46,15 +55,14 @@ impl Socket {
         self.0.lock().activity
     }
 
-    /// Returns the kernel's memory for received and for unacknowledged bytes.
-    pub fn measure_kernel_bytes(&self) -> [usize; 2] {
-        measure_kernel_bytes(self.0.lock().stream.get_ref())
+    pub fn measure_kernel_memory(&self) -> KernelMemory {
+        measure_kernel_memory(self.0.lock().stream.get_ref())
     }
 }
 
 #[cfg(target_os = "linux")]
 #[expect(unsafe_code, reason = "no library has a safe interface to SO_MEMINFO")]
-fn measure_kernel_bytes(stream: &TcpStream) -> [usize; 2] {
+fn measure_kernel_memory(stream: &TcpStream) -> KernelMemory {
     use std::os::fd::AsRawFd;
 
     let mut values = [0u32; 8];
@@ -64,21 +72,24 @@ fn measure_kernel_bytes(stream: &TcpStream) -> [usize; 2] {
         let (descriptor, buffer) = (stream.as_raw_fd(), values.as_mut_ptr().cast());
         libc::getsockopt(descriptor, libc::SOL_SOCKET, libc::SO_MEMINFO, buffer, &mut length);
     }
-    [libc::SK_MEMINFO_RMEM_ALLOC, libc::SK_MEMINFO_WMEM_QUEUED]
-        .map(|index| values[index as usize] as usize)
+    let get_value = |index| values[index as usize] as usize;
+    KernelMemory {
+        received_bytes: get_value(libc::SK_MEMINFO_RMEM_ALLOC),
+        unacknowledged_bytes: get_value(libc::SK_MEMINFO_WMEM_QUEUED),
+        receive_buffer_bytes: get_value(libc::SK_MEMINFO_RCVBUF),
+    }
 }
 
 #[cfg(not(target_os = "linux"))]
-fn measure_kernel_bytes(_: &TcpStream) -> [usize; 2] {
-    [0; 2]
+fn measure_kernel_memory(_: &TcpStream) -> KernelMemory {
+    KernelMemory::default()
 }
 
 impl Drop for State {
     /// After an ordinary close, the kernel would keep unsent bytes that nobody is charged for.
     fn drop(&mut self) {
         let stream = self.stream.get_ref();
-        let [_, unacknowledged_bytes] = measure_kernel_bytes(stream);
-        if unacknowledged_bytes > NEGLIGIBLE_KERNEL_BYTES {
+        if measure_kernel_memory(stream).unacknowledged_bytes > NEGLIGIBLE_KERNEL_BYTES {
             _ = stream.set_zero_linger();
         }
     }

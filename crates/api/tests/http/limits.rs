@@ -1,5 +1,6 @@
 use axum::body::Body;
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 use hyper::client::conn::http2;
 use hyper_util::rt::{TokioExecutor, TokioIo};
@@ -183,6 +184,19 @@ async fn a_client_that_reads_nothing_is_disconnected() {
     let mut stream = TcpStream::connect(node.address).await.unwrap();
     let request = format!("GET {LARGE_PAGE} HTTP/1.1\r\n\r\n");
     wait_until(async || stream.write_all(request.as_bytes()).await.is_err()).await;
+}
+
+#[tokio::test]
+async fn a_socket_that_is_not_being_read_is_charged_its_receive_buffer_before_that_fills() {
+    let node = TestNode::start("max_buffered_bytes_per_client = 24_000_000").await;
+    let mut closures = FuturesUnordered::new();
+    for _ in 0..200 {
+        let stream = TcpStream::connect(node.address).await.unwrap();
+        // The server stops reading at the start of a second request.
+        closures.push(exchange_text(stream, "GET /v1/slashes/stream HTTP/1.1\r\n\r\nGET"));
+    }
+    let closure = tokio::time::timeout(std::time::Duration::from_secs(30), closures.next());
+    closure.await.expect("no connection was displaced");
 }
 
 #[test]
