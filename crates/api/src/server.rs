@@ -65,7 +65,7 @@ pub async fn serve(
     let connections = GracefulShutdown::new();
     let mut shutdown = pin!(shutdown);
     for accepted_count in 1u64.. {
-        pace_accepts(&server.scheduler, accepted_count).await?;
+        pace_accepts(accepted_count).await?;
         let (stream, address) = tokio::select! {
             accepted = Listener::accept(&mut listener) => accepted,
             () = &mut shutdown => break,
@@ -89,9 +89,11 @@ pub async fn serve(
 }
 
 /// Lets the tasks of new connections start, after every [`MAX_ACCEPTS_PER_TURN`] connections.
-async fn pace_accepts(scheduler: &Arc<CpuScheduler>, accepted_count: u64) -> io::Result<()> {
+async fn pace_accepts(accepted_count: u64) -> io::Result<()> {
     if accepted_count.is_multiple_of(MAX_ACCEPTS_PER_TURN) {
-        scheduler.wait_for_accept_turn().await?;
+        // An empty task waits behind all runnable ones. After `yield_now`, the runtime would poll
+        // its main future, which may be the caller, ahead of them.
+        tokio::spawn(async {}).await?;
     }
     Ok(())
 }
@@ -224,9 +226,9 @@ impl Server {
 
 #[tokio::test]
 async fn accepted_connections_start_before_more_are_accepted() {
-    let (unstarted, scheduler) = (Arc::new(()), Arc::new(CpuScheduler::new()));
+    let unstarted = Arc::new(());
     for accepted_count in 1..1000 {
-        pace_accepts(&scheduler, accepted_count).await.unwrap();
+        pace_accepts(accepted_count).await.unwrap();
         assert!(Arc::strong_count(&unstarted) as u64 <= 1 + MAX_ACCEPTS_PER_TURN);
         // Other tasks keep the run queue longer than the runtime polls between two main polls.
         (0..10).for_each(|_| drop(tokio::spawn(async {})));

@@ -43,27 +43,22 @@ impl Authenticator {
             self.check_count += 1;
             let Some(credential) = Credential::from_header(header.as_bytes()) else { continue };
             let account = credential.account;
-            if index == 0 {
-                let Some(weight) = find_weight(context, Domain::Credential, &credential, false)
-                else {
-                    // A stranger's handshake must not cost more than one check.
-                    if connection.get_handshake_client().is_some() {
-                        self.check_count = MAX_CREDENTIALS_PER_REQUEST;
-                    }
-                    continue;
-                };
-                connection.set_account(account, weight);
-                self.accepted_header = header.as_bytes().to_vec();
-            } else if connection.get_client().id.get_pool_index()
-                == ClientId::Account(account).get_pool_index()
-                && let Some(weight) = find_weight(
-                    context,
-                    Domain::Credential,
-                    &credential,
-                    connection.has_account(account),
-                )
-            {
-                connection.add_account(account, weight);
+            let pool_index = ClientId::Account(account).get_pool_index();
+            if index > 0 && connection.get_client().id.get_pool_index() != pool_index {
+                continue;
+            }
+            let is_verified = index > 0 && connection.has_account(account);
+            match find_weight(context, Domain::Credential, &credential, is_verified) {
+                Some(weight) if index == 0 => {
+                    connection.set_account(account, weight);
+                    self.accepted_header = header.as_bytes().to_vec();
+                }
+                Some(weight) => connection.add_account(account, weight),
+                // A handshake may run without a turn, so it must not cost more than one failed check.
+                None if connection.get_handshake_client().is_some() => {
+                    self.check_count = MAX_CREDENTIALS_PER_REQUEST;
+                }
+                None => {}
             }
         }
     }

@@ -2,16 +2,13 @@
 //! HTTP parsing, encoding and signature checks all count without a cost model.
 
 use std::future::poll_fn;
-use std::net::Ipv4Addr;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, Waker, ready};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::task::JoinError;
 
 use super::client::ClientId;
 use super::fair_queue::{FairQueue, Ticket};
@@ -31,48 +28,18 @@ struct State {
     used_time: Duration,
     /// The current slice belongs to the tasks that the dispatcher has woken.
     is_contended: bool,
-    /// The time of the polls that ran without a turn, for which the acceptor has not yet waited.
-    unqueued_time: Duration,
 }
 
 pub struct CpuScheduler {
     state: Mutex<State>,
     has_waiters: Notify,
-    /// Takes turns among the handshakes for the polls that need none.
-    acceptor: Arc<Client>,
 }
 
 impl CpuScheduler {
     pub fn new() -> Self {
         let queue = FairQueue::new("server threads");
-        let (used_time, unqueued_time, is_contended) = Default::default();
-        let acceptor = Client::new(ClientId::Handshakes(Ipv4Addr::UNSPECIFIED.into()));
-        // However many addresses wait in its pool, it gets every second turn there.
-        acceptor.weight.store(u32::MAX.into(), Relaxed);
-        let state = State { queue, used_time, is_contended, unqueued_time }.into();
-        Self { state, has_waiters: Notify::new(), acceptor: acceptor.into() }
-    }
-
-    /// Lets the tasks of new connections start, then waits one turn for each time slice that their
-    /// unqueued polls have taken. Those polls thus stay within the share of the handshakes.
-    pub async fn wait_for_accept_turn(self: &Arc<Self>) -> Result<(), JoinError> {
-        // A new task waits behind all runnable ones, and runs in the order of the queue. The runtime
-        // polls its main future, which may be the caller, in neither order.
-        while tokio::spawn(self.clone().repay_time_slice()).await? {}
-        Ok(())
-    }
-
-    /// Returns whether a whole slice of unqueued time was due.
-    async fn repay_time_slice(self: Arc<Self>) -> bool {
-        if self.state.lock().unqueued_time < TIME_SLICE {
-            return false;
-        }
-        let mut waiter = Waiter { scheduler: &self, position: None };
-        poll_fn(|context| waiter.poll_turn(context, &self.acceptor, None)).await;
-        let mut state = self.state.lock();
-        state.unqueued_time -= TIME_SLICE;
-        state.queue.charge_time(&self.acceptor, TIME_SLICE);
-        true
+        let state = State { queue, used_time: Duration::ZERO, is_contended: false };
+        Self { state: state.into(), has_waiters: Notify::new() }
     }
 
     /// Starts one time slice per turn of the event loop while tasks wait.
@@ -114,7 +81,7 @@ impl CpuScheduler {
                 Some(client) => (client, Some(connection.id)),
                 None => (connection.get_client(), None),
             };
-            let needs_turn = !connection.has_unqueued_polls();
+            let needs_turn = !connection.can_skip_queue();
             if needs_turn {
                 ready!(waiter.poll_turn(context, &client, ticket));
             }
@@ -125,7 +92,7 @@ impl CpuScheduler {
             match needs_turn {
                 true => state.used_time += duration,
                 false => {
-                    state.unqueued_time += duration;
+                    client.charge_unqueued_time(started_at, duration);
                     connection.count_unqueued_poll();
                 }
             }
@@ -183,6 +150,8 @@ impl Drop for Waiter<'_> {
 
 #[tokio::test]
 async fn a_handshake_does_not_wait_for_the_requests_of_its_address_or_of_new_ones() {
+    use std::net::Ipv4Addr;
+
     let table = super::ResourceTable::new(Default::default(), Default::default());
     let (scheduler, order) = (Arc::new(CpuScheduler::new()), Arc::new(Mutex::new(Vec::new())));
     // Every task waits until the dispatcher starts.
@@ -228,23 +197,16 @@ async fn only_the_first_polls_of_a_connection_need_no_turn() {
 }
 
 #[tokio::test]
-async fn a_busy_client_gets_a_time_slice_for_each_one_of_unqueued_polls() {
-    use std::sync::atomic::AtomicUsize;
+async fn an_address_that_has_used_its_unqueued_time_waits_and_no_other_does() {
+    use futures::FutureExt;
 
     let table = super::ResourceTable::new(Default::default(), Default::default());
-    let (scheduler, slice_count) = (Arc::new(CpuScheduler::new()), Arc::new(AtomicUsize::new(0)));
-    let [busy, new] = [1, 2].map(|host| table.add_connection([127, 0, 0, host].into()));
-    busy.end_handshake();
-    scheduler.run_task(&new, async { std::thread::sleep(20 * TIME_SLICE) }).await;
-    let (task_scheduler, task_count) = (scheduler.clone(), slice_count.clone());
-    let use_slices = poll_fn(move |context| {
-        std::thread::sleep(TIME_SLICE);
-        task_count.fetch_add(1, Relaxed);
-        context.waker().wake_by_ref();
-        Poll::<()>::Pending
-    });
-    tokio::spawn(async move { task_scheduler.run_task(&busy, use_slices).await });
-    tokio::spawn(scheduler.clone().run_dispatcher());
-    scheduler.wait_for_accept_turn().await.unwrap();
-    assert!(slice_count.load(Relaxed) >= 15, "{slice_count:?}");
+    let scheduler = CpuScheduler::new();
+    scheduler.state.lock().is_contended = true;
+    let is_unqueued = |(host, duration_ms)| {
+        let connection = table.add_connection([127, 0, 0, host].into());
+        let task = async { std::thread::sleep(Duration::from_millis(duration_ms)) };
+        scheduler.run_task(&connection, task).now_or_never().is_some()
+    };
+    assert_eq!([(1, 500), (1, 0), (2, 0)].map(is_unqueued), [true, false, true]);
 }
