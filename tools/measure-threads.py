@@ -23,12 +23,16 @@ ThreadTicks = dict[tuple[str, str, str], int]
 def read_thread_ticks(parent_pid: int) -> ThreadTicks:
     """Returns the CPU ticks of each thread of the children of `parent_pid`."""
     ticks: ThreadTicks = {}
-    children = subprocess.run(["pgrep", "-P", str(parent_pid)], capture_output=True, text=True, check=False)
+    children = subprocess.run(
+        ["pgrep", "-P", str(parent_pid)], capture_output=True, text=True, check=False
+    )
     for pid in children.stdout.split():
         # A thread or process can exit while it is read.
         with suppress(OSError):
             for task in Path(f"/proc/{pid}/task").iterdir():
-                name, fields = (task / "stat").read_text().split("(", 1)[1].rsplit(")", 1)
+                name, fields = (
+                    (task / "stat").read_text().split("(", 1)[1].rsplit(")", 1)
+                )
                 ticks[name, pid, task.name] = sum(map(int, fields.split()[11:13]))
     return ticks
 
@@ -40,7 +44,8 @@ def print_busiest_window(samples: list[tuple[float, ThreadTicks]]) -> None:
         print(f"no thread figures: the command ran for less than {WINDOW_SECONDS} s")
         return
     (start_time, start), (end_time, end) = max(
-        windows, key=lambda window: sum(window[1][1].values()) - sum(window[0][1].values())
+        windows,
+        key=lambda window: sum(window[1][1].values()) - sum(window[0][1].values()),
     )
     scale = 100 / os.sysconf("SC_CLK_TCK") / (end_time - start_time)
     usage: dict[str, dict[str, list[float]]] = defaultdict(lambda: defaultdict(list))
