@@ -5,11 +5,10 @@ use std::io::{self, BufReader, BufWriter, Read, Write};
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
-use borsh::BorshDeserialize;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::{Chain, PublicKey, Registry, SecretSeed, SlotContent};
+use crate::{Chain, PublicKey, Registry, SecretSeed};
 
 const REGISTRY_HEADER: &[u8; 24] = b"proofledger registry v1\n";
 const KEY_FILE_VERSION: u32 = 1;
@@ -57,7 +56,7 @@ pub fn read_registry(path: &Path, chain: &Chain) -> Result<Registry, FileError> 
         if reader.read_exact(&mut header).is_err() || header != *REGISTRY_HEADER {
             return Err(io::Error::other("not a registry file of format version 1"));
         }
-        let registry = decode_registry(&mut reader)?;
+        let registry: Registry = borsh::from_reader(&mut reader)?;
         let (expected, actual) = (chain.genesis().registry_digest, registry.compute_digest());
         if expected != actual {
             let message = format!("the registry has digest {actual}, but genesis names {expected}");
@@ -65,20 +64,6 @@ pub fn read_registry(path: &Path, chain: &Chain) -> Result<Registry, FileError> 
         }
         Ok(registry)
     })
-}
-
-/// Reads Borsh's encoding to the end of the file. Borsh would grow the list of slots by doubling,
-/// which takes twice its memory: 960 MB more for 20 million slots.
-fn decode_registry(reader: &mut BufReader<File>) -> io::Result<Registry> {
-    let (providers, customers, slot_count): (_, _, u32) =
-        BorshDeserialize::deserialize_reader(reader)?;
-    // A damaged count must not reserve more than the file can hold.
-    let max_count = reader.get_ref().metadata()?.len() as usize / size_of::<SlotContent>();
-    let mut slots = Vec::with_capacity(max_count.min(slot_count as usize));
-    for _ in 0..slot_count {
-        slots.push(BorshDeserialize::deserialize_reader(reader)?);
-    }
-    borsh::from_reader::<_, ()>(reader).map(|()| Registry { providers, customers, slots })
 }
 
 pub fn write_registry(path: &Path, registry: &Registry) -> Result<(), FileError> {
