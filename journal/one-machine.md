@@ -48,7 +48,7 @@ The starved generator sent each submission 7 and 23 times, and recovered only sl
 ## What the validators need
 
 In the third row, evaluators had 43% of the machine and sequencers 32%. Ed25519 in the evaluators alone had 29%, because all 100 validators verify every
-customer's signature. Verifying challenges by a subset of validators would remove most of that, and is not built.
+customer's signature. Verifying challenges by a subset of validators removed most of that [later](#with-attestations).
 
 | Microseconds per signature, on one core | Single | Batch of 50 | Batch of 256 |
 | --- | --- | --- | --- |
@@ -59,3 +59,27 @@ customer's signature. Verifying challenges by a subset of validators would remov
 
 The profile showed array helpers of the portable backend that were not inlined. Release builds now have one code generation unit, which changes nothing with IFMA.
 A clean build takes 216 s instead of 90. A second library would gain another 10 to 30% on batches, which would not make the load fit, so it was not added.
+
+## With attestations
+
+[Attestations](signature-attestations.md) cut client signatures from 11% to 2% of the CPU time. **The row is still missed.** These runs have 100 validators on five cores with
+[slowed clocks](slowed-clocks.md). Each was profiled a few seconds into the load and then stopped, so it includes the first use of much memory.
+
+| Cores that the five stand for | IFMA | Tick, ms | Rounds a second | Idle | Sequencers | Evaluators | Generator | API | Log |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 32 | No | Default | 3 | 0% | 59% | 14% | 14% | 6% | 4% |
+| 32 | Yes | Fixed at 100 | 3.7 | 0% | 50% | 20% | 14% | 9% | 5% |
+| 70 | Yes | Default | 10 | 4% | 56% | 14% | 12% | 8% | 4% |
+| 110 | No | Default | 10 | 1% | 60% | 11% | 15% | 6% | 4% |
+
+Spare CPU time goes into smaller batches and more wake-ups, so the last two rows are upper bounds on the need.
+
+**What stops it is the cost of messages, not of submissions.** With a tick of 20 ms, 100 authors send 500,000 fragments a second of about three submissions each, and each is answered by a signed promise.
+At 25 µs for one write and its read, and 8 µs for a promise, that is 16 cores. Blocks add 4 and the generator 5, before any evaluation. The sequencers took 39 cores in the third row:
+38% in the kernel, 16% in Ed25519, and no function of ours above 1.2%. A tick of 100 ms would leave little of the 450 ms, and did not carry the load either.
+
+The emulation drew a jitter for each frame, so a tick's fragment and acknowledgement took two writes. They now share one (ea9e565). In two runs without IFMA, the kernel's time in the sequencers
+did not fall, because the machine stayed saturated. It is kept because a real link does the same.
+
+**Disk.** A validator wrote 7.4 MB/s for about 6 MB/s of submissions; the rest is blocks, records and the padding of each sync. A restart needs the last snapshot interval and
+the rounds before it whatever `max_log_bytes` says, and 100 copies of a 60 s stampede are 36 GB. So the 39 GB of a full run are the payload itself.
