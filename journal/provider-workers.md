@@ -101,6 +101,26 @@ send 32 small files per job, and repeat them one by one only after a timeout. Si
 The daemon still makes two round trips per proof. For 60,000 files it takes 0.7 to 0.8 ms of CPU per proof, including the SDK, and 420 to
 460 MiB with its 77 workers.
 
+With 30,000 hung and 30,000 intact files under `merkle`, on 3 cores with 4 validators, no intact slot was missed in 20 periods of 40 s. With
+periods of 20 s, 12,608 and 13,836 were missed in two runs: the cores were 89% busy, a third of that in the daemon and a fifth in starting and
+killing workers. 3e8063d passed with periods of 15 s on 4 cores, so the same test now takes more CPU. How much of that is protocol version 3 was not measured.
+
+### The cost of one daemon
+
+A thousand daemons must fit beside a benchmark. Private memory of the daemon and its workers under `compact`, one run each:
+
+| | 10 slots | 1,000 slots |
+| --- | --- | --- |
+| Thirteen workers at the start (d333c95, release build) | 35 MiB, 15 processes | 208 MiB, 74 processes |
+| Workers on demand | 40 MiB, 8 processes | 229 MiB, 76 processes |
+| And no transparent huge pages | 11 to 13 MiB | 56 MiB |
+
+Fewer workers were expected to save memory, and saved none, because only a worker that has run a job touches its heap. The allocator asks for
+huge pages, so each then held 2 MiB. At rest a daemon takes 1 to 2% of a core. Most of its wakeups come from the SDK's timer wheel, which ticks every 10 ms.
+
+`commitment` hashed its files one after another. On 3 cores, in parallel, three files of 1.5 GB take 4.0 s instead of 9.9 s, and 60,000 of
+32 KiB take 2.6 s instead of 6.2 s (means of two alternating runs).
+
 ## What failed
 
 - **A hung state disk stopped every proof.** One call per interval tests whether the outage has ended. It used its lane's timeout, which
