@@ -3,7 +3,9 @@
 A model that wrote none of the product read the API, admission and the mempool, and then tried to exceed a
 [share](../docs/api.md#shares) with every kind of request. [client-shares.md](client-shares.md) has the fixes.
 
-**The audit did not come out clean.** It found nine faults. Six are closed, and three [remain](#what-remains) in part.
+**No round has come out clean.** The [third round](#a-third-round-with-cpu-time-and-kernel-memory) has the latest results and the
+[open faults](#open-faults). The sections before it are the record of earlier commits. The first round found nine faults, of which six
+were closed and three [remained](#what-remains) in part.
 
 ## Method
 
@@ -154,3 +156,95 @@ as the other validators show. With responses and copies it does not, but the exc
 Not tested: the earlier invalid submissions, `GET` routes, TLS, `is_delayed` near a deadline, provider daemons as victims, kernel memory,
 protocol versions 1 and 2, and more than four validators. The test client panicked in the only run with `wait_for_commit`, for an
 unknown reason.
+
+## A third round, with CPU time and kernel memory
+
+A third model that wrote none of the product tested the API code of 57fdcfa, each fix that followed, and last e0aa5c9.
+**One client can still exceed its share in four ways.** None of them slashed an honest provider.
+
+### Method
+
+Each run started a new loopback network with protocol version 3, default limits and a lightly optimized build. It had one validator
+with 1 or 8 API threads, or four with 2 each. The network and its clients shared 5 cores with other work. Most inputs ran for 3 to 8 s.
+The client program is not in the repository, so the tables describe each input.
+
+Every 250 ms, honest clients sent a proof, a challenge, a status query and a page query, each on a new connection with a credential.
+The honest provider also answered its challenge stream. Each figure is one run, and a range is several.
+
+| Measure | Definition | Without an attack |
+| --- | --- | --- |
+| Growth | The rise of peak resident memory | 4 to 14 MiB |
+| Growth with the kernel | The largest sum of resident growth and the API sockets' memory in `ss -tm`, sampled every 100 ms or more | |
+| CPU share | The requests per CPU second of the validator that an honest provider completes on 32 kept, pipelined connections, relative to alternating control phases. It has one API thread | 39 to 44% beside a hostile provider of equal weight on kept connections, where 50% is fair |
+
+The checks can fail. At d333c95, false saturation refused 14 of 32 honest challenges, and valid `merkle` proofs grew a validator by
+162 MiB. A provider daemon that could not read its key was reported with 9,978 slashes.
+
+### Open faults
+
+| Input, from one address | Documented or designed | Result at e0aa5c9 |
+| --- | --- | --- |
+| 900 connections that send more than the validator reads, and reconnect: unknown HTTP/2 frames, or bytes behind an HTTP/1.1 event stream | 96 MiB, with the kernel's buffers | 104 to 151 MiB with the kernel. Before d2de07f it was 131 to 163. Resident growth alone is at most 66 |
+| A new connection for each request, 800 at a time, with a forged credential | A CPU share of 33%, as one of three busy pools | 15 to 16%. With 6,000 at a time, honest proofs on new connections took up to 5.5 s, but none failed |
+| The same with 3,000 at a time, from the honest clients' address | No limit on an address keeps out a connection that would authenticate | 18 to 42% of the honest connections were reset before their credential was read |
+| Every 9 s, one provider sends 40 requests of 512 invalid signatures to two of four validators, and 1,500 new proofs behind them. In between it sends 3 proofs a second with `is_delayed` | False saturation costs 38 ms of verification a second | 161 of 180 rounds counted as saturated, so challenge deadlines moved. An idle validator refused 62 of 72 honest challenges |
+
+- **Kernel memory.** A new socket can fill its receive buffer of 128 KiB before it is charged, and a connection counts as 80 KiB.
+- **CPU time.** Accepting and displacing a connection are in no fair queue. That is the probable cause, since rationing the first polls
+  did not raise the share from the 18% of 57fdcfa.
+- **The shared address** is a regression of that ration. At 57fdcfa the same flood reset none of 94 connections, and at d333c95 22 of 91.
+- **False saturation** needs its 38 ms only once in 96 rounds, because `is_delayed` extends it. With 500 proofs instead of 1,500, 99 of 274
+  rounds were saturated, and with none, no round was. A steady 120 to 300 proofs a second did not saturate, and 600 did in one of three runs. One provider can also
+  saturate four validators with 20,000 real `merkle` proofs, which refused 17 of 20 honest challenges while honest proofs took 55 ms.
+
+The commit "Keep an allowance of challenges for each customer under saturation" followed the last full round. With it, all 72 and all 20
+honest challenges of those two inputs were filed, at 4 a second. The saturation itself remains, with 167 of 184 rounds, and so does the
+shedding of a customer above its allowance.
+
+### Faults that were closed
+
+| Input, from one address | Before | After |
+| --- | --- | --- |
+| JSON with a string of 4 MB of the byte `0x7f` in place of a list. The error quoted it with escapes, in unreserved memory | 180 MiB, and 727 from 16 addresses | 44 to 49 MiB (f743523) |
+| A new connection for each request, with one valid and 15 forged credentials, which were checked without a turn | A CPU share of 10% | 23%, so only in part (e0aa5c9) |
+| The same with 6,000 connections, against the first fix (923c7e3), which slowed the acceptor. The listen backlog is not a fair queue | 26 of 85 honest requests timed out after 10 s. Unaccepted sockets of another input held 357 MiB | None timed out (e0aa5c9) |
+| 20,000 valid `merkle` proofs at one validator, as in the second round | 1 to 3 of 25 challenges filed | 20 of 20 (ce3cc4f) |
+| Idle connections from 60,000 addresses, 7,000 to 13,000 a second, as in the first round | Some honest connections were lost | None was |
+
+### What held
+
+No honest request was lost. The only refusals as `overloaded` were challenges, while valid `merkle` proofs or responses saturated a validator,
+as [above](#open-faults). Growth is for one address. The rows with * were repeated at e0aa5c9, with one or more of their inputs.
+
+| Kind | Inputs | Growth (MiB) |
+| --- | --- | --- |
+| Proofs * | Each scheme; JSON and binary; HTTP/2 with unread or reset streams; cancelled requests; copies; invalid padding; trailing bytes; forged signatures | 38 to 92 |
+| Responses * | Valid `compact` ones; responses to unknown challenges | 41 to 84 |
+| Acceptances * | Valid `merkle` and `compact` ones, then copies | 45 to 87 |
+| Market operations * | Valid ones, then copies; a gap in the sequence; forged signatures | 45 to 78 |
+| Challenges * | Forged ones; batches of 4,096 that expire on the way, exceed a quota of 100 or are cancelled | 36 to 84 |
+| Malformed bodies | Long JSON keys, variants and escapes after f743523; a binary length of 2 GiB | 28 to 58 |
+| Queries * | 16 list, verdict and metrics routes with up to 300,000 slashes and a million closed challenges; `HEAD`; unread and reset requests; window updates of one byte | 23 to 73 |
+| Streams * | Unread or reset challenge streams of 1,024 providers; unread slash streams | 53 to 58 |
+| Frames | `PRIORITY`, `PING`, `SETTINGS`, unknown types, empty, padded and one-byte `DATA`, `DATA` on closed streams, window overflows, on 200 connections | 64 to 76, and up to 100 with the kernel |
+| HTTP/1.1 | Incomplete headers and trailers | 62 to 80 |
+| TLS | Idle connections, frames, trailers, streams and stalled bodies | 33 to 70 |
+| 200 addresses | Forged signatures, streams and stalled bodies | 84 to 254 in total |
+
+- **Filed challenges and ordered evidence** take memory at every validator, which no client's limit covers: 688 MiB for 2.8 million
+  challenges, and 67 to 150 MiB during floods of valid proofs. A customer that filed up to 150,000 challenges a second delayed honest ones
+  by 2.7 s at most. In one of two runs in which a daemon answered its challenges, 1 of 60 honest challenges was shed.
+- **A provider daemon** * with 2,000 `compact` slots was not slashed in 5 and 3 periods of 120 rounds. It shared its address with floods of
+  connections and forged proofs, and a customer filed over a million challenges against it.
+- **`is_delayed`** moved a deadline of 100 rounds by 112, within the limit of 196.
+- **CPU shares on kept connections** were 24 to 44% beside floods of frames, resets and queries. The control varied by up to 80%, so this
+  measure cannot show a small excess. Purging freed buffers for one client had no visible cost for another.
+
+### Wrong guesses
+
+- I expected valid `merkle` or `compact` evidence to allow trailing bytes, which would inflate `queue_delay`. Both are rejected.
+- The first runs reported no saturated round while challenges were shed. The binary status omits `saturated_rounds`.
+- The first runs over the routes showed no growth, because the validator was still freeing the memory of the setup. Eight routes and the slash
+  stream were measured again after a restart.
+
+Not tested: gateways, protocol versions 1 and 2, IPv6, more than four validators, release builds of the fixes, and inputs longer than 40 s.
