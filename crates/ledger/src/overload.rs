@@ -5,7 +5,7 @@
 //! clients. A commit therefore also counts as saturated while that backlog drains.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofledger_types::{ChallengeRequest, ProtocolConfig, ProviderId, Round};
+use proofledger_types::{ChallengeRequest, CustomerId, ProtocolConfig, ProviderId, Round};
 
 use crate::challenges::Target;
 use crate::{Ledger, OrderedCommit};
@@ -88,12 +88,26 @@ impl Ledger {
         if !overload.is_saturated() {
             return true;
         }
-        let limit = 2 * overload.unsaturated_opening_count + overload.current_saturated_rounds;
-        let share = limit / RESERVE_DIVISOR / u64::from(self.state.market.count_customers());
+        let (limit, share) = self.get_opening_limits();
         let target = Target { slot: request.slot, period: self.state.open_period.period, provider };
         challenges.count_open_openings() < limit
             || challenges.count_created_openings(request.customer) < share.max(1)
             || challenges.has_joinable_opening(self.epoch.config(), &self.state.seeds, target)
+    }
+
+    /// Returns whether `customer` is less than halfway to a rejection by the limit on new openings.
+    pub fn has_spare_openings(&self, customer: CustomerId) -> bool {
+        let ((limit, share), challenges) = (self.get_opening_limits(), &self.state.challenges);
+        !self.is_saturated()
+            || 2 * challenges.count_open_openings() < limit
+            || 2 * challenges.count_created_openings(customer) < share
+    }
+
+    /// Returns the limit on unanswered openings in a saturated commit, and a customer's exempt share.
+    fn get_opening_limits(&self) -> (u64, u64) {
+        let overload = &self.state.overload;
+        let limit = 2 * overload.unsaturated_opening_count + overload.current_saturated_rounds;
+        (limit, limit / RESERVE_DIVISOR / u64::from(self.state.market.count_customers().max(1)))
     }
 
     /// Ends the items of a commit.

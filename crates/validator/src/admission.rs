@@ -1,5 +1,6 @@
 //! Turns a client's request into batches, and their outcomes into results and receipts.
 
+mod challenge_allowance;
 mod challenge_reserve;
 mod forwarding;
 mod response;
@@ -44,6 +45,8 @@ struct Inspection<'a> {
     /// The challenge that a response answers.
     terms: Option<OpenChallenge>,
     priority: Priority,
+    /// The submission is of a customer that may use its allowance while challenges are shed.
+    has_spare_openings: bool,
 }
 
 impl Inspection<'_> {
@@ -59,13 +62,8 @@ impl Admission {
         signing_key: SigningKey,
         ledger: SharedLedger,
     ) -> Self {
-        Self {
-            epoch,
-            own_index,
-            signing_key: Arc::new(signing_key),
-            ledger,
-            challenge_reserve: Arc::default(),
-        }
+        let challenge_reserve = Arc::new(ChallengeReserve::new(epoch.committee().size()).into());
+        Self { epoch, own_index, signing_key: Arc::new(signing_key), ledger, challenge_reserve }
     }
 
     /// Checks each item against the evaluated state. The host passes each batch to
@@ -132,7 +130,7 @@ impl Admission {
                 SubmissionBody::Market { .. } => *market_batch_index.get_or_insert(batches.len()),
                 _ => batches.len(),
             });
-            let Inspection { body, signature, signer_key, mut checks, terms, priority } =
+            let Inspection { body, signature, signer_key, mut checks, terms, priority, .. } =
                 inspection;
             if let Some(batch_index) = batch_index {
                 if batch_index == batches.len() {
@@ -169,10 +167,9 @@ impl Admission {
         if let Some(reserved) = reserved_index.map(|index| &mut inspections[index])
             && reserved.signer_key.is_ok()
         {
-            let customer = reserved.body.get_customer().expect("only challenges use the reserve");
-            match self.lock_reserve().try_use(commit_round, customer) {
-                true => reserved.priority = Priority::ReservedChallenge,
-                false => reserved.signer_key = Err(Rejection::Overloaded),
+            match self.lock_reserve().take_challenges(commit_round, reserved) {
+                Some(priority) => reserved.priority = priority,
+                None => reserved.signer_key = Err(Rejection::Overloaded),
             }
         }
         inspections
@@ -208,8 +205,7 @@ impl Admission {
             if inspection.priority != Priority::Sheddable || !(is_admissible || is_limited) {
                 continue;
             }
-            if is_admissible && reserved_index.is_none() && reserve.can_take(round, inspection.body)
-            {
+            if is_admissible && reserved_index.is_none() && reserve.can_take(round, inspection) {
                 reserved_index = Some(index);
             } else {
                 inspection.signer_key = Err(Rejection::Overloaded);
@@ -266,6 +262,7 @@ impl<'a> Inspection<'a> {
             checks: Vec::new(),
             terms: challenge.map(|info| info.terms),
             priority: Priority::from_body(body),
+            has_spare_openings: body.get_customer().is_some_and(|id| ledger.has_spare_openings(id)),
         }
     }
 }

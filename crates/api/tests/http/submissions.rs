@@ -187,6 +187,12 @@ async fn shedding_refuses_only_new_challenges_beyond_the_reserve_and_does_not_ve
         .submit_with_outcome(vec![node.sign_challenge(2), node.sign_challenge(3)], refusal)
         .await;
     assert_eq!(reserved.results, [Rejection::NotReady, Rejection::Overloaded].map(build_rejection));
+    // The customer's allowance has 16 more.
+    for slot in 4..20 {
+        let refusal = BatchOutcome::Refused(Rejection::NotReady);
+        let allowed = node.submit_with_outcome(vec![node.sign_challenge(slot)], refusal).await;
+        assert_eq!(allowed.results, [build_rejection(Rejection::NotReady)]);
+    }
     let forge_signature = |submission| Submission { signature: Signature([1; 64]), ..submission };
     let submissions = vec![
         forge_signature(node.sign_challenge(1)),
