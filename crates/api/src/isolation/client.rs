@@ -19,8 +19,6 @@ use crate::error::{ApiResult, ErrorCode};
 pub const POOL_COUNT: usize = 4;
 /// A client may send the requests of this much time at once.
 const BURST_DURATION: Duration = Duration::from_secs(2);
-/// The connections of one address may run without a turn for this fraction, as a divisor, of the time.
-const UNQUEUED_TIME_DIVISOR: u32 = 40;
 /// Each thread keeps the working memory of its last jobs, so more threads would take one account
 /// above its memory limit (journal/share-limits.md).
 const MAX_THREADS_PER_ACCOUNT: usize = 2;
@@ -75,8 +73,7 @@ pub struct Client {
     pub(super) usage: [AtomicUsize; RESOURCE_COUNT],
     /// Its position in each [`super::fair_queue::FairQueue`], by the queue's name.
     pub(super) virtual_times: Mutex<Vec<(&'static str, [u128; 2])>>,
-    /// When the client has its whole burst again (the generic cell rate algorithm). That is a burst
-    /// of requests, or for handshakes one of unqueued time.
+    /// When the client has its whole burst again (the generic cell rate algorithm).
     pub(super) replenished_at: Mutex<Instant>,
     /// By the name of the work queue.
     thread_permits: Mutex<BTreeMap<&'static str, Arc<Semaphore>>>,
@@ -123,15 +120,6 @@ impl Client {
     /// Returns `amount` per unit of weight, with 32 fractional bits.
     pub(super) fn divide_by_weight(&self, amount: u128) -> u128 {
         (amount << 32) / u128::from(self.weight.load(Relaxed).max(1))
-    }
-
-    pub(super) fn has_unqueued_time(&self, now: Instant) -> bool {
-        *self.replenished_at.lock() <= now + BURST_DURATION
-    }
-
-    pub(super) fn charge_unqueued_time(&self, now: Instant, duration: Duration) {
-        let mut replenished_at = self.replenished_at.lock();
-        *replenished_at = now.max(*replenished_at) + duration * UNQUEUED_TIME_DIVISOR;
     }
 
     /// Counts one request against the rate limit.

@@ -81,7 +81,7 @@ impl CpuScheduler {
                 Some(client) => (client, Some(connection.id)),
                 None => (connection.get_client(), None),
             };
-            let needs_turn = !connection.can_skip_queue();
+            let needs_turn = !connection.has_unqueued_polls();
             if needs_turn {
                 ready!(waiter.poll_turn(context, &client, ticket));
             }
@@ -91,10 +91,7 @@ impl CpuScheduler {
             let (duration, mut state) = (started_at.elapsed(), self.state.lock());
             match needs_turn {
                 true => state.used_time += duration,
-                false => {
-                    client.charge_unqueued_time(started_at, duration);
-                    connection.count_unqueued_poll();
-                }
+                false => connection.count_unqueued_poll(),
             }
             // The poll that shows a credential is charged to that account, and not to the address.
             let owner = connection.get_client();
@@ -194,19 +191,4 @@ async fn only_the_first_polls_of_a_connection_need_no_turn() {
     let [reading, finished] = [(); 2].map(|()| table.add_connection([127, 0, 0, 1].into()));
     finished.end_handshake();
     assert_eq!([&reading, &finished].map(count_polls), [10, 0]);
-}
-
-#[tokio::test]
-async fn an_address_that_has_used_its_unqueued_time_waits_and_no_other_does() {
-    use futures::FutureExt;
-
-    let table = super::ResourceTable::new(Default::default(), Default::default());
-    let scheduler = CpuScheduler::new();
-    scheduler.state.lock().is_contended = true;
-    let is_unqueued = |(host, duration_ms)| {
-        let connection = table.add_connection([127, 0, 0, host].into());
-        let task = async { std::thread::sleep(Duration::from_millis(duration_ms)) };
-        scheduler.run_task(&connection, task).now_or_never().is_some()
-    };
-    assert_eq!([(1, 500), (1, 0), (2, 0)].map(is_unqueued), [true, false, true]);
 }

@@ -211,7 +211,7 @@ pub struct Connection {
     handshakes: Mutex<Option<Arc<Client>>>,
     /// The remaining polls that may read a TLS `ClientHello`, or the first request of a plain
     /// connection, without waiting for a turn. In the queue of its address, the connection could be
-    /// displaced before its credential is read.
+    /// displaced before its credential is read. The pacing of accepts bounds these polls.
     unqueued_poll_count: AtomicU8,
     /// Cancelling it ends every task of the connection.
     pub closed: CancellationToken,
@@ -231,21 +231,8 @@ impl Connection {
         self.table.config.tls.is_some() && self.has_unqueued_polls()
     }
 
-    fn has_unqueued_polls(&self) -> bool {
+    pub(super) fn has_unqueued_polls(&self) -> bool {
         self.unqueued_poll_count.load(Relaxed) > 0
-    }
-
-    /// Returns whether the next poll skips the fair queue. A `ClientHello` always does, because its
-    /// handshake credential has to get past a flood from the same address.
-    pub(super) fn can_skip_queue(&self) -> bool {
-        let has_time = |client: Arc<Client>| client.has_unqueued_time(std::time::Instant::now());
-        if self.has_unqueued_polls()
-            && !self.is_reading_client_hello()
-            && !self.get_handshake_client().is_some_and(has_time)
-        {
-            self.unqueued_poll_count.store(0, Relaxed);
-        }
-        self.has_unqueued_polls()
     }
 
     pub(super) fn count_unqueued_poll(&self) {
