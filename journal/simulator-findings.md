@@ -116,3 +116,9 @@ They had 53,344 handovers and no safety failure. Two failed, both in protocol ve
 | --- | --- | --- |
 | 44850 | A ready validator leaves a request unanswered for 60 s | The simulator's. A forking validator completes the others' quorums, so this one stays more than `gc_depth` rounds behind and none of its blocks is cited. Its response has 600 rounds left. A node answers `undecided` after `submit_timeout_ms`, which is [now modelled](simulator-streams.md) |
 | 74807 | Round 42 is committed only in round 53, and certified in round 54 | The product's, and not due to the schedule's power cut: [a new ranking changed signed rounds](ranking-delay.md) |
+
+## Fresh seeds after the fixes for conflicting histories
+
+No schedule failed among 5,805 from seed 1,000,000 at d333c95, 10,500 with [those fixes](conflicting-histories.md), 2,366 at e7746dd and 4,500 at 76bdb12. That bounds the
+rate only to about 1 in 8,000. The closest runs used 58% of the commit timeout and 49% of the catch-up timeout, and two certificates took 9 of their 10 rounds.
+Thirty other timings of each of seven such schedules passed too, with at most 60%, 46% and 9 rounds.
