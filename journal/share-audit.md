@@ -160,7 +160,8 @@ unknown reason.
 ## A third round, with CPU time and kernel memory
 
 A third model that wrote none of the product tested the API code of 57fdcfa, each fix that followed, and last e0aa5c9.
-**One client can still exceed its share in four ways.** None of them slashed an honest provider.
+**There one client could exceed its share in four ways, and three remain after [two later fixes](#after-the-last-full-round).**
+None of them slashed an honest provider.
 
 ### Method
 
@@ -197,9 +198,17 @@ The checks can fail. At d333c95, false saturation refused 14 of 32 honest challe
   rounds were saturated, and with none, no round was. A steady 120 to 300 proofs a second did not saturate, and 600 did in one of three runs. One provider can also
   saturate four validators with 20,000 real `merkle` proofs, which refused 17 of 20 honest challenges while honest proofs took 55 ms.
 
-The commit "Keep an allowance of challenges for each customer under saturation" followed the last full round. With it, all 72 and all 20
-honest challenges of those two inputs were filed, at 4 a second. The saturation itself remains, with 167 of 184 rounds, and so does the
-shedding of a customer above its allowance.
+### After the last full round
+
+Two commits followed: "Keep an allowance of challenges for each customer under saturation" and "Never make a new connection wait before
+its credential is read", which removes the ration. Only the inputs of the open faults were repeated.
+
+| Fault | Result | State |
+| --- | --- | --- |
+| The shared address | None of 186 honest connections was reset | Closed |
+| Kernel memory | 119 to 150 MiB | Open; the docs now state it |
+| CPU time | A share of 21%, and about 10% with 6,000 connections, which delayed honest requests by up to 3.3 s | Open; the docs now state it |
+| False saturation | All 72 and all 20 honest challenges of the two inputs were filed, at 4 a second. But 69 to 167 of about 184 rounds were saturated | Open: deadlines move, and a customer above its allowance is shed |
 
 ### Faults that were closed
 
