@@ -200,8 +200,8 @@ The checks can fail. At d333c95, false saturation refused 14 of 32 honest challe
 
 ### After the last full round
 
-Two commits followed: "Keep an allowance of challenges for each customer under saturation" and "Never make a new connection wait before
-its credential is read", which removes the ration. Only the inputs of the open faults were repeated.
+Then f9f2f66 gave each customer an allowance of challenges under saturation, and 0917794 removed the ration. Only the inputs of the
+open faults were repeated, on builds of those two changes before their rebase.
 
 | Fault | Result | State |
 | --- | --- | --- |
