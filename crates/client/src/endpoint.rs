@@ -24,10 +24,10 @@ use crate::ClientError;
 use crate::connector::{ConnectionSettings, Connector};
 use crate::credentials::Credentials;
 
-/// The longest list of open challenges in a certified status fits.
 /// Extends `request_timeout` for the evidence of sessions, which fail over by their own timers. Ending
 /// a request that waits at an overloaded validator would only add its retry to the load.
 const SESSION_TIMEOUT_FACTOR: u32 = 6;
+/// The longest list of open challenges in a certified status fits.
 const MAX_RESPONSE_BYTES: usize = 16 << 20;
 const MAX_ERROR_BYTES: usize = 8 << 10;
 const STREAM_WINDOW_BYTES: u32 = 2 << 20;
