@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use proofledger_types::ValidatorIndex;
+use proofledger_types::{Round, ValidatorIndex};
 
 use super::report::{KnownDeadline, Report};
 use super::{BatchId, Sender, Transfer};
@@ -35,18 +35,49 @@ fn count_slack_rounds(report: Report, deadline: KnownDeadline) -> u64 {
     report.count_remaining_rounds(deadline).saturating_sub(MARGIN_ROUNDS)
 }
 
-/// Returns whether the source of `report` is to get a copy of `transfer`.
+/// What decides when an overdue batch is copied.
+#[derive(Clone, Copy, Debug)]
+struct Overdue {
+    deadline: KnownDeadline,
+    ready_round: Round,
+}
+
+impl From<&Transfer> for Overdue {
+    fn from(transfer: &Transfer) -> Self {
+        Self { deadline: transfer.into(), ready_round: transfer.ready_round }
+    }
+}
+
+/// Lower bounds on both rounds of all overdue responses, and of all overdue proofs.
+#[derive(Debug, Default)]
+struct EarliestRounds([Option<Overdue>; 2]);
+
+impl EarliestRounds {
+    fn include_batch(&mut self, batch: Overdue) {
+        let earliest = self.0[usize::from(batch.deadline.is_proof)].get_or_insert(batch);
+        earliest.deadline = earliest.deadline.min(batch.deadline);
+        earliest.ready_round = earliest.ready_round.min(batch.ready_round);
+    }
+
+    fn iter_bounds(&self) -> impl Iterator<Item = Overdue> {
+        self.0.into_iter().flatten()
+    }
+}
+
+/// Returns whether the source of `report` is to get a copy of `batch`.
 ///
 /// The age counts the source's rounds, not time. A sudden overload stalls the commit that postpones
 /// the deadline, and copies would prolong that stall.
-fn is_copy_due(report: Report, transfer: &Transfer) -> bool {
-    report.round >= transfer.ready_round + u64::from(AGE_ROUNDS)
-        && count_slack_rounds(report, transfer.into()) == 0
+fn is_copy_due(report: Report, batch: Overdue) -> bool {
+    report.round >= batch.ready_round + u64::from(AGE_ROUNDS)
+        && count_slack_rounds(report, batch.deadline) == 0
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Fallback {
-    overdue: BTreeMap<BatchId, KnownDeadline>,
+    overdue: BTreeMap<BatchId, Overdue>,
+    /// Saves a scan of `overdue` for each report. Under overload, that holds most of the evidence.
+    earliest: EarliestRounds,
     /// Empty while no batch is overdue.
     validators: BTreeMap<ValidatorIndex, Progress>,
     next_poll_at: Duration,
@@ -61,7 +92,14 @@ impl Fallback {
 
     /// Takes the deadline from `transfer`, if it is overdue.
     pub fn update_deadline(&mut self, id: BatchId, transfer: &Transfer) {
-        self.overdue.entry(id).and_modify(|deadline| *deadline = transfer.into());
+        if self.overdue.contains_key(&id) {
+            self.insert_batch(id, transfer);
+        }
+    }
+
+    fn insert_batch(&mut self, id: BatchId, transfer: &Transfer) {
+        self.overdue.insert(id, transfer.into());
+        self.earliest.include_batch(transfer.into());
     }
 }
 
@@ -88,9 +126,9 @@ impl Sender {
         if !context.view.config().uses_streams {
             return self.send_unconditionally(context, id, transfer, is_first);
         }
-        self.fallback.overdue.insert(id, KnownDeadline::from(&*transfer));
+        self.fallback.insert_batch(id, transfer);
         let near = self.fallback.validators.iter().filter(|(_, progress)| {
-            progress.report.is_some_and(|report| is_copy_due(report, transfer))
+            progress.report.is_some_and(|report| is_copy_due(report, Overdue::from(&*transfer)))
         });
         let near = Targets::from_iter(near.map(|(&validator, _)| validator));
         self.send_copies(context, id, transfer, near);
@@ -136,24 +174,23 @@ impl Sender {
 
     /// Polls the validators at which a deadline can be near by the next poll. Returns its time.
     pub(super) fn poll_validators(&mut self, Context { now, view }: Context) -> Option<Duration> {
-        let Fallback { overdue, validators, next_poll_at } = &mut self.fallback;
+        let Fallback { overdue, earliest, validators, next_poll_at } = &mut self.fallback;
         if overdue.is_empty() || view.get_input_time(now) < *next_poll_at {
             return (!overdue.is_empty()).then_some(*next_poll_at);
         }
         let interval = view.timing.round_interval * POLL_ROUNDS;
         *next_poll_at = now + interval;
-        let earliest = [false, true].map(|is_proof| {
-            overdue.values().filter(|deadline| deadline.is_proof == is_proof).min().copied()
-        });
+        *earliest = EarliestRounds::default();
+        overdue.values().for_each(|&batch| earliest.include_batch(batch));
         for validator in view.committee().iter_validators() {
             let Progress { polled_at, report } = validators.entry(validator).or_default();
-            let can_be_near = |deadline| {
+            let can_be_near = |Overdue { deadline, .. }| {
                 report.is_none_or(|report| {
                     let slack = view.timing.get_min_duration(count_slack_rounds(report, deadline));
                     *polled_at + slack < *next_poll_at
                 })
             };
-            if earliest.into_iter().flatten().any(can_be_near) {
+            if earliest.iter_bounds().any(can_be_near) {
                 *polled_at = now;
                 self.actions.push(Action::QueryLoad(validator));
             }
@@ -170,11 +207,13 @@ impl Sender {
     ) {
         let Some(progress) = self.fallback.validators.get_mut(&source) else { return };
         progress.report = Some(report);
-        let near = self.fallback.overdue.keys().copied().filter(|id| {
-            let transfer = &self.transfers[id];
-            is_copy_due(report, transfer) && transfer.delivery.can_send(source)
+        if !self.fallback.earliest.iter_bounds().any(|bound| is_copy_due(report, bound)) {
+            return;
+        }
+        let near = self.fallback.overdue.iter().filter(|&(id, &batch)| {
+            is_copy_due(report, batch) && self.transfers[id].delivery.can_send(source)
         });
-        for id in Vec::from_iter(near) {
+        for id in Vec::from_iter(near.map(|(&id, _)| id)) {
             self.update_transfer(context, id, |sender, transfer| {
                 sender.send_copies(context, id, transfer, Targets::from_slice(&[source]));
             });
