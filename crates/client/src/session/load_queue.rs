@@ -15,6 +15,9 @@ pub(super) struct LoadQuery(pub Weak<Driver>);
 
 impl BatchEntry for LoadQuery {
     const QUEUE_WEIGHT: usize = 1 << 18;
+    /// Covers a round trip of 160 ms. Without this limit, the polls alone can saturate a validator
+    /// that lacks CPU, and each that times out causes more.
+    const MAX_BATCHES_IN_FLIGHT: usize = 8;
 
     fn get_weight(&self) -> usize {
         1
@@ -43,7 +46,13 @@ impl Shared {
         queue.drain_entries(|_| REQUEST_INTERVAL, send).await;
     }
 
-    async fn send_load_queries(self: Arc<Self>, validator: ValidatorIndex, batch: Vec<LoadQuery>) {
+    async fn send_load_queries(
+        self: Arc<Self>,
+        validator: ValidatorIndex,
+        mut batch: Vec<LoadQuery>,
+    ) {
+        batch.sort_unstable_by_key(|query| query.0.as_ptr());
+        batch.dedup_by_key(|query| query.0.as_ptr());
         let table = match self.get_link(validator).endpoint.fetch_load_table().await {
             Ok(table) => Arc::new(table),
             Err(error) => return self.record_error(validator, &error),
