@@ -57,8 +57,19 @@ impl<T: BatchEntry> BatchQueue<T> {
         get_interval: impl Fn(usize) -> Duration,
         send: impl Fn(Vec<T>) -> F,
     ) {
+        self.drain_when_ready(|| std::future::ready(()), get_interval, send).await;
+    }
+
+    /// Like [`Self::drain_entries`], but each batch also waits for `wait_until_ready`.
+    pub async fn drain_when_ready<R: Future, F: Future<Output = ()> + Send + 'static>(
+        &self,
+        wait_until_ready: impl Fn() -> R,
+        get_interval: impl Fn(usize) -> Duration,
+        send: impl Fn(Vec<T>) -> F,
+    ) {
         loop {
             let permit = self.permits.clone().acquire_owned().await;
+            wait_until_ready().await;
             let Some((batch, is_full)) = self.pop_batch() else { return };
             let interval = get_interval(batch.len());
             let request = send(batch);

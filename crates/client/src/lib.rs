@@ -27,6 +27,7 @@ mod pager;
 // Public for the simulator. It is not part of the stable interface.
 #[doc(hidden)]
 pub mod policy;
+mod proof_window;
 mod queries;
 mod session;
 mod submit;

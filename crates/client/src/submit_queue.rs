@@ -1,6 +1,7 @@
 //! Merges the submissions for one validator into requests, and verifies the responses.
 
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use proofledger_types::api::{
     CertifiedResponse, ItemResult, MAX_SUBMIT_BYTES, MAX_SUBMIT_ITEMS, Rejection, SubmitOptions,
@@ -18,6 +19,7 @@ use crate::batch_queue::{BatchEntry, BatchQueue};
 use crate::client::Shared;
 use crate::endpoint::Endpoint;
 use crate::policy::{Answer, Attempt, MAX_BATCH_BYTES};
+use crate::proof_window::ProofWindow;
 use crate::session::Driver;
 use crate::submit_outcomes::is_accepted;
 use crate::verified_promises::verify_promises;
@@ -36,8 +38,8 @@ pub(crate) enum Lane {
     CommittedReceipt,
     /// Challenges, market operations and acceptances.
     Commit,
-    /// Proofs and responses of sessions.
-    Evidence { expects_certified_receipt: bool, is_delayed: bool },
+    /// Proofs and responses of sessions. Only proofs wait for a window.
+    Evidence { expects_certified_receipt: bool, is_proof: bool },
 }
 
 impl Lane {
@@ -46,14 +48,20 @@ impl Lane {
             Self::Receipt => 0,
             Self::CommittedReceipt => 1,
             Self::Commit => 2,
-            Self::Evidence { expects_certified_receipt, is_delayed } => {
-                3 + 2 * usize::from(expects_certified_receipt) + usize::from(is_delayed)
+            Self::Evidence { expects_certified_receipt, is_proof } => {
+                3 + 2 * usize::from(expects_certified_receipt) + usize::from(is_proof)
             }
         }
     }
 }
 
-pub(crate) type SubmitQueues = [BatchQueue<Outgoing>; 7];
+#[derive(Default)]
+pub(crate) struct SubmitQueue {
+    entries: BatchQueue<Outgoing>,
+    window: ProofWindow,
+}
+
+pub(crate) type SubmitQueues = [SubmitQueue; 7];
 
 pub(crate) type Reply = (ValidatorIndex, Result<Answer, ClientError>);
 
@@ -131,11 +139,16 @@ impl Outgoing {
 
     fn get_lane(&self) -> Lane {
         match *self {
-            Self::Evidence(_, Attempt { expects_certified_receipt, is_delayed, .. }) => {
-                Lane::Evidence { expects_certified_receipt, is_delayed }
+            Self::Evidence(_, Attempt { expects_certified_receipt, ref batch, .. }) => {
+                let is_proof = matches!(batch.submission.body, SubmissionBody::Proofs { .. });
+                Lane::Evidence { expects_certified_receipt, is_proof }
             }
             Self::Call(_, ref group) => group.lane,
         }
+    }
+
+    fn is_delayed(&self, now: Duration) -> bool {
+        matches!(self, Self::Evidence(_, attempt) if attempt.is_delayed_at(now))
     }
 
     /// Returns false for a copy that another validator's answer has made unnecessary while it waited.
@@ -188,7 +201,7 @@ impl Shared {
     /// Sends `outgoing` to `validator`. Its recipient gets exactly one reply, if it still waits.
     pub fn enqueue_submission(self: &Arc<Self>, validator: ValidatorIndex, outgoing: Outgoing) {
         let lane = outgoing.get_lane();
-        match self.get_link(validator).submit_queues[lane.to_index()].push_entry(outgoing) {
+        match self.get_link(validator).submit_queues[lane.to_index()].entries.push_entry(outgoing) {
             Ok(false) => {}
             Ok(true) => drop(self.runtime.spawn(self.clone().drain_submissions(validator, lane))),
             Err(outgoing) => {
@@ -200,36 +213,59 @@ impl Shared {
 
     async fn drain_submissions(self: Arc<Self>, validator: ValidatorIndex, lane: Lane) {
         let (link, interval) = (self.get_link(validator), self.config.batch_interval);
-        let send = |batch| self.clone().send_submissions(validator, lane, batch);
+        let SubmitQueue { entries, window } = &link.submit_queues[lane.to_index()];
+        let send = |batch: Vec<Outgoing>| {
+            let byte_count = match lane {
+                Lane::Evidence { is_proof: true, .. } => {
+                    batch.iter().map(Outgoing::get_weight).sum()
+                }
+                _ => 0,
+            };
+            window.start_request(byte_count);
+            let shared = self.clone();
+            async move {
+                let latency = shared.send_submissions(validator, lane, batch).await;
+                let queue = &shared.get_link(validator).submit_queues[lane.to_index()];
+                queue.window.end_request(byte_count, latency);
+            }
+        };
         // A pause adds to the receipt latency, and saves few requests while batches are small.
         let get_interval = |length: usize| match lane {
             Lane::Receipt | Lane::Evidence { .. } => interval * length.min(5) as u32 / 5,
             _ => interval,
         };
-        link.submit_queues[lane.to_index()].drain_entries(get_interval, send).await;
+        entries.drain_when_ready(|| window.wait_for_room(), get_interval, send).await;
     }
 
+    /// Returns the time to the answer, if that has a receipt.
     async fn send_submissions(
-        self: Arc<Self>,
+        self: &Arc<Self>,
         validator: ValidatorIndex,
         lane: Lane,
         mut batch: Vec<Outgoing>,
-    ) {
+    ) -> Option<Duration> {
         batch.retain(Outgoing::is_needed);
         if batch.is_empty() {
-            return;
+            return None;
         }
+        let sent_at = self.get_time();
+        let options = SubmitOptions {
+            certified: matches!(lane, Lane::Evidence { .. }),
+            is_delayed: batch.iter().any(|outgoing| outgoing.is_delayed(sent_at)),
+        };
         let submissions: Vec<_> = batch.iter().flat_map(Outgoing::get_submissions).collect();
         let (mut certified, CertifiedResponse { response, queue_delay, .. }) =
-            match self.post_submissions(validator, lane, &submissions).await {
+            match self.post_submissions(validator, lane, options, &submissions).await {
                 Ok(verified) => verified,
                 Err(error) => {
                     self.record_error(validator, &error);
-                    return batch
-                        .iter()
-                        .for_each(|entry| entry.deliver_reply((validator, Err(error.clone()))));
+                    for entry in &batch {
+                        entry.deliver_reply((validator, Err(error.clone())));
+                    }
+                    return None;
                 }
             };
+        let latency = response.receipt.is_some().then(|| self.get_time() - sent_at);
         if response.results.contains(&ItemResult::Rejected { reason: Rejection::NotReady }) {
             self.mark_not_ready(validator, &Rejection::NotReady);
         } else if certified.iter().any(Option::is_some) {
@@ -245,6 +281,7 @@ impl Shared {
             };
             outgoing.deliver_reply((validator, Ok(answer)));
         }
+        latency
     }
 
     /// Returns the verified response. In a lane of sessions, it also returns each submission's
@@ -253,6 +290,7 @@ impl Shared {
         &self,
         validator: ValidatorIndex,
         lane: Lane,
+        options: SubmitOptions,
         submissions: &[&Submission],
     ) -> Result<(Vec<Option<Arc<CertifiedSubmission>>>, CertifiedResponse), ClientError> {
         {
@@ -262,10 +300,6 @@ impl Shared {
         }
         // The encoding of `SubmitRequest`, without copying the submissions into one.
         let body = encode(&(submissions, lane == Lane::CommittedReceipt));
-        let options = match lane {
-            Lane::Evidence { is_delayed, .. } => SubmitOptions { certified: true, is_delayed },
-            _ => SubmitOptions::default(),
-        };
         let (endpoint, sent_at) = (&self.get_link(validator).endpoint, self.get_time());
         let answer = endpoint.post_submissions(body.into(), options).await?;
         self.verify_response(validator, submissions, &answer.response)

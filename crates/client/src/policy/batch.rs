@@ -12,6 +12,9 @@ use smallvec::{SmallVec, smallvec};
 /// The largest submission and request of a session, unless one proof is larger.
 pub const MAX_BATCH_BYTES: usize = 32 << 10;
 
+/// Evidence that is sent this long after it was ready is marked as delayed.
+pub(super) const DELAYED_AFTER: Duration = QueueDelay::SATURATED.to_duration();
+
 /// Identifies a batch within its session.
 pub(super) type BatchId = u64;
 
@@ -45,7 +48,7 @@ impl Batch {
 pub struct Attempt {
     pub validator: ValidatorIndex,
     pub batch: Arc<Batch>,
-    /// The value of `SubmitOptions::is_delayed`.
+    /// The value of `SubmitOptions::is_delayed`, if the host sends it at once.
     pub is_delayed: bool,
     /// An honest validator answers before the commit, so the request should hold no item that waits
     /// for one.
@@ -54,6 +57,13 @@ pub struct Attempt {
     pub(super) sent_at: Duration,
     /// The bytes that the session had in flight, including these.
     pub(super) flight_bytes: usize,
+}
+
+impl Attempt {
+    /// Returns the value of `SubmitOptions::is_delayed` for a request that leaves the host at `now`.
+    pub fn is_delayed_at(&self, now: Duration) -> bool {
+        self.is_delayed || now >= self.sent_at + DELAYED_AFTER
+    }
 }
 
 /// A validator's verified answer to some submissions of a request.

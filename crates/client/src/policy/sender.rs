@@ -21,12 +21,9 @@ use self::fallback::Fallback;
 use self::load::LoadView;
 use self::report::Report;
 use self::uplink::Uplink;
-use super::batch::BatchId;
+use super::batch::{BatchId, DELAYED_AFTER};
 use super::chain_clock::RoundEstimate;
 use super::{Action, Answer, Attempt, Batch, Context, Delivery, Route, Targets, is_conclusive};
-
-/// Evidence that is sent this long after it was ready is marked as delayed.
-const DELAYED_AFTER: Duration = QueueDelay::SATURATED.to_duration();
 
 /// What the session knows of a batch's deadline.
 #[derive(Clone, Copy, Debug)]

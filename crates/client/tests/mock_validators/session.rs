@@ -319,3 +319,59 @@ async fn new_session_does_not_reopen_the_challenge_stream_of_the_others() {
     wait_until(async || count_providers_in_stream(last).is_some()).await;
     assert!(count_providers_in_stream(last) < Some(PROVIDER_COUNT as usize / 2));
 }
+
+const LARGE_EVIDENCE_BYTES: usize = 16 << 10;
+
+struct LargeEvidence;
+
+impl EvidenceSource for LargeEvidence {
+    fn build_evidence(
+        &self,
+        _: ProviderId,
+        _: SlotId,
+        _: &Statement,
+    ) -> Result<Evidence, EvidenceError> {
+        Ok(Evidence::Merkle(vec![ChunkOpening(vec![0; LARGE_EVIDENCE_BYTES])]))
+    }
+}
+
+/// Each assertion is an upper bound, which a slow machine cannot break.
+#[tokio::test]
+async fn unanswered_proofs_and_load_queries_of_many_sessions_wait_in_the_client() {
+    let network = Network::start_with_parameters(Parameters::default(), None, |request| {
+        match request.uri.path().split('/').collect::<Vec<_>>()[2..] {
+            ["challenges", "stream"] => Response::IdleStream,
+            ["providers", index, "slots"] => {
+                let items = vec![build_slot_info(index.parse().unwrap())];
+                encode_response(&Page { items, next_cursor: None })
+            }
+            _ => answer_query(request, Round(1), &BTreeSet::new()),
+        }
+    })
+    .await;
+    let request_timeout = Duration::from_secs(3600);
+    let client = network.create_client(ClientConfig { request_timeout, ..Default::default() });
+    let start_session = |index| {
+        let (provider, observer) = (ProviderId(index), Arc::new(|_, _| {}));
+        let evidence = Arc::new(LargeEvidence);
+        client.start_session(SessionConfig::new(provider, derive_client_key(), evidence, observer))
+    };
+    let _sessions: Vec<_> = (0..PROVIDER_COUNT).map(start_session).collect();
+    let count_submissions = |is_proof: bool, validator: Option<ValidatorIndex>| {
+        let requests = network.list_requests("/v1/submissions").into_iter();
+        (requests.filter(|request| validator.is_none_or(|only| request.validator == only)))
+            .flat_map(|request| request.submissions)
+            .filter(|entry| matches!(entry.body, SubmissionBody::Proofs { .. }) == is_proof)
+            .count()
+    };
+    // The responses do not wait for the proofs.
+    wait_until(async || count_submissions(false, None) >= PROVIDER_COUNT as usize).await;
+    wait_until(async || count_submissions(true, None) >= 8).await;
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    assert!(count_submissions(true, Some(FIRST)) <= (128 << 10) / LARGE_EVIDENCE_BYTES);
+    for validator in network.chain.genesis_epoch().committee().iter_validators() {
+        let requests = network.list_requests("/v1/load");
+        // One of them is the ping.
+        assert!(requests.iter().filter(|request| request.validator == validator).count() <= 9);
+    }
+}

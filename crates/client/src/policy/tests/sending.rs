@@ -230,6 +230,14 @@ fn counted_evidence_that_lacks_a_receipt_is_sent_last() {
 }
 
 #[test]
+fn attempt_that_waits_in_the_host_becomes_delayed() {
+    let mut script = Script::new(3, 0, 1);
+    let attempt = script.request_proofs(0..1).remove(0);
+    let is_delayed = |ms| attempt.is_delayed_at(script.now + Duration::from_millis(ms));
+    assert_eq!([299, 300].map(is_delayed), [false, true]);
+}
+
+#[test]
 fn copies_follow_only_as_fast_as_they_win() {
     for (is_censored, expected_count) in [(true, 8), (false, 0)] {
         let mut script = Script::new(3, 0, 40);
