@@ -1,7 +1,7 @@
 # Commands at 2 and 20 million slots
 
 The test is the worst case for history: one provider proves 60,000 slots, and all other slots are slashed in every period.
-[docs/cli.md](../docs/cli.md#run-times) has the final times. Point queries stayed under 0.2 s at both sizes, process start
+The final times are [below](#run-times). Point queries stayed under 0.2 s at both sizes, process start
 included, and exports use 30 MB at both because they print page by page. The worst gap in the client tools was the
 [provider daemon's memory](provider-agent.md).
 
@@ -41,3 +41,40 @@ A test alters one bit of a slash, then of a checkpoint, in a proxy. The plain ex
 
 `proofledger demo` ran outside the checkout after `cargo install --locked --git file://... proofledger`, and after unpacking the
 output of `cargo package --workspace --no-verify` and installing the binary's package with the others as `[patch.crates-io]`.
+
+## Run times
+
+One run each of the release build, with 4 validators, real signatures and `token` proofs, on a busy 32-core machine. The market has
+40,000 providers. One of them proves 60,000 slots, and every other slot is slashed.
+
+| Command | 2 million slots | 20 million slots |
+| --- | --- | --- |
+| `genesis` | 1.7 s, 160 MB | 13 s, 1.1 GB |
+| `init`, `status`, `validators`, `slot`, `certificate`, `provider status` | 0.01 to 0.05 s | 0.02 to 0.08 s |
+| One page of `missing` or `slashes --no-verify` | 0.02 to 0.04 s | 0.02 to 0.17 s |
+| `provider list --csv`, `provider slots --csv` | 0.03 s, 0.06 s | 0.07 s, 0.10 s |
+| One `market` operation, `challenge --no-wait` | 0.4 s | 0.4 s |
+| `challenge`, with a response window of 6 s | 8.3 s | 8.5 s |
+| `market move --from-csv`, 60,000 rows | 14 s | 14 s |
+| `missing --csv`, a whole period | 0.5 s | 24 s |
+| `slashes --no-verify --csv`, a whole period | 1.0 s, 30 MB | 24 s, 32 MB |
+
+The commands that verify, as the median of three runs of the optimized dev build. The command and 4 validators share 3 cores of that machine.
+
+| Command | 100 slashes | 2 million slashes |
+| --- | --- | --- |
+| `explain` of a slashed slot | 0.05 s | 0.43 s, 150 MB |
+| One page of `slashes` | 0.04 s | 0.28 s, 160 MB |
+| `slashes --provider 7 --csv` | 0.04 s | 0.42 s, 170 MB |
+| `slashes --csv` | 0.04 s | 1.0 s, 160 MB |
+| `verify`, 1 verdict file and 1,000 | 0.02 s, 1.1 s | 0.02 s, 0.5 s |
+
+One run each of the dev build on the same machine, at a load average near 100. The large market has 1 million offers, and 900,000 slashes per period.
+
+| Command | 14 slots | 2 million slots |
+| --- | --- | --- |
+| `quota`, one page of `market offers` | 0.04 to 0.05 s | 0.04 to 0.05 s |
+| `market offers --csv` | | 2.6 s |
+| `provider status`, with 3 offers and 100,000 | 0.05 s | 0.10 s |
+| `history` of two periods without a slash | 0.05 s | 0.07 to 0.4 s |
+| `history` of two periods with a slash each | 0.06 s | 0.6 to 1.6 s |

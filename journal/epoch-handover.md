@@ -40,3 +40,11 @@ The handover itself takes one sync, one message delay and the handover's sync: 7
 round trips. The slowest receipts, 0.8 to 1.3 s, are probably (they were not traced) responses that arrive just before the close: they wait for the
 closing commit, the handover and a commit of the new epoch. Checking them again in the new epoch would allow a receipt from
 the DAG, about 0.2 to 0.3 s sooner. It was not built, because it would put the ledger's checks on the sequencer's thread.
+
+These are the runs of `workloads/handover.toml` at 3e8063d, from version 1 to version 2, with 100 ms rounds. Validators and the generator shared 4 vCPUs of an
+AMD EPYC, in the dev profile, and other work shared the disk. The change to version 3 has not been measured at this size.
+
+| Network | From the close to the new epoch, ms | Slowest receipt, ms | Without an upgrade, ms |
+| --- | --- | --- | --- |
+| 4 validators, 2 million slots, 184,000 items/s | 7 to 55 | 778 to 1,339 in five runs | 350 to 421 in three |
+| 10 validators in 5 regions with 200 ms round trips, 100,000 slots, 10,000 items/s | 104 to 154 | 1,044 to 1,164 in three runs | 381 in one |
