@@ -34,7 +34,11 @@ fn challenges_are_shed_for_slow_evaluation_but_not_for_slow_links() {
     let count_shed_batches = |kind: fn(Duration) -> FaultKind| {
         let fault =
             Fault::new(kind(Duration::from_millis(1400)), 0..4, Round(5)).with_duration_ms(10_000);
-        let reports = run_variants(4, |schedule| schedule.faults = vec![fault.clone()]);
+        let reports = run_variants(4, |schedule| {
+            // The customer exceeds the allowance that it keeps while challenges are shed.
+            (schedule.load.challenges_per_round, schedule.max_heap_bytes) = (12, 4 << 20);
+            schedule.faults = vec![fault.clone()];
+        });
         sum_counter(&reports, Counter::ShedBatches)
     };
     assert_eq!(count_shed_batches(FaultKind::SlowLinks), 0);
