@@ -1,44 +1,96 @@
-# Attempts on the three faults that the share audit left
+# Closing the faults of the share audits
 
-This continues [share-audit.md](share-audit.md#what-remains). **All three faults are still in the product.** The changes below were
-built, but are not merged. Only a draft has had an [independent test](share-audit.md#a-second-round-with-valid-evidence).
+This continues [share-audit.md](share-audit.md#what-remains). A third model, which wrote none of the changes, tested them as they were
+built. All figures are from lightly optimized builds on 5 busy cores. Each is one run, and a range is several.
 
-## Large submissions
+## Resident memory
 
-There are two causes. `decode_request` decodes a body before it reserves the memory, on up to 8 threads at once. And each of the 12
-verification threads appears to keep the working memory of its last jobs, since fewer threads lower the growth.
+**Problem.** `compressed_trailers_of_answered_requests` once grew by 121 MiB, for a limit of 96 and a test bound of 120. Large
+submissions took up to 134 MiB, and valid evidence up to 168. The 121 MiB did not recur in 24 runs on 2 and 5 cores (60 to 74).
 
-One address posted 256 requests over 64 concurrent connections. The node had 8 API threads and 12 verification threads on 4 cores,
-in a lightly optimized build on a busy machine. The table has the growth of peak resident memory in MiB, for a limit of 96.
+A counting allocator separated the two parts. The live heap grew by at most 34 MiB, about the 32 that the limit allows, but resident memory
+was up to four times that. The allocator keeps freed ranges for its purge delay and does not reuse all of them, so a client that keeps
+replacing its buffers occupies far more than it holds.
 
-| Each request has | Before (1 run) | No huge pages (1 run) | Reserved while decoding (3 runs) | Also 2 threads per account (3 runs) | Instead 2 in each pool (1 run) |
-| --- | --- | --- | --- | --- | --- |
-| 4,096 copies of a challenge | 70 | 62 | 82 to 100 | 54 to 80 | 88 |
-| 4,096 invalid market operations | 86 | 70 | 76 to 84 | 58 to 78 | 70 |
-| 4,096 empty proofs | 98 | 86 | 88 to 118 | 64 | 72 |
-| 130,000 empty openings | 120 | 136 | 76 to 94 | 52 to 66 | 68 |
-| 100,000 short openings in JSON | 134 | 107 | 62 to 76 | 64 to 86 | 66 |
+The table has the growth of peak resident memory in MiB, with 8 API threads. Six to eight tests ran at once.
 
-The last column is the candidate. Its cost in one large provider's throughput was not measured.
+| Option | Five tests of large submissions | Trailers | Verdict |
+| --- | --- | --- | --- |
+| Reserve while decoding, and 2 verification threads per account in each pool | 92 to 114 | 76, 80 | Kept. Alone it gave 60 to 90 with five tests at once |
+| Also no huge pages | 46 to 94 | 55 | Not enough, and it would slow the ledger |
+| Also no retained full pages, or more frequent collection | 84 to 110 | 64 | No gain |
+| Also count a submission twice | 66 to 86 | 66 | It halves every provider's share, and three tests forbid it |
+| Also always purge ranges from 256 KiB | 51 to 73 | 58 | Purging at once had cost a node 4% of its CPU |
+| **Also purge from 128 KiB while a client holds half of its limit** | 53 to 69 | 52 | Chosen. A node without such a client pays nothing |
 
-- One thread limit for both pools made a client's short request wait behind its long ones, which an existing test forbids.
-- Reserving three more copies of each body, or 256 values ahead of the decoder, refused requests that existing tests expect to pass.
-- A wrong guess: mimalloc's pages of 4 MiB are not the cause, because they are off by default.
+The largest growth among all 15 tests was then 69 MiB. With 40,000 valid `merkle` proofs the attacked validator grew by 85 MiB instead of
+159, and the three others, which only ordered them, by 76 to 79.
 
-The nine tests in `api_memory.rs` allow 120 MiB. In four runs with huge pages, three of them with these changes, the largest growth
-was 82 to 84 MiB. `compressed_trailers_of_answered_requests`, which once took 121 MiB, took 64 to 68.
+Reading found three more amounts that nothing counted. Their fixes lowered the live peak by only a few MiB on 5 cores, but the first two
+would grow with the cores and with the load of the machine. They are the probable cause of the 121 MiB.
+
+| Uncounted | Bound |
+| --- | --- |
+| A poll's 16 KiB of input can expand to several MiB before it is charged, on every thread at once | Only one poll per account reads that much at a time. The others read 1 KiB |
+| A displaced connection lost its charges before its tasks had freed anything | It counts until it is dropped, and its client reads nothing above the limit |
+| A batch is a second copy of its submission | It is reserved |
+
+The tester found two more:
+
+- A JSON error quoted a string of 4 MB with escapes, which took 180 MiB. Long strings must now be hexadecimal, and their copies are
+  reserved: 46 to 58 MiB.
+- A socket that the server has stopped reading fills its receive buffer without waking any task. That buffer is now charged in advance.
+  Kernel and resident memory together fell from 143 to 163 MiB to 64 to 146. **That is still above the limit**, probably by the
+  sockets that were just opened or are not yet accepted.
+
+What failed earlier: one thread limit for both verification pools made a client's short request wait behind its long ones. Reserving three
+more copies of each body refused valid requests. A wrong guess: mimalloc's pages of 4 MiB are not the cause, because they are off by default.
+
+## Evidence starved challenges
+
+Evidence had strict priority, so one provider that kept its queue full left 22 of 25 honest challenges undecided, without any saturation.
+The two classes now share the bytes 7 to 1, and the tester's 20 challenges were all filed.
+
+One queue for all signers was not built. A flood of customers would then raise `queue_delay`, and so move deadlines.
+
+The same kind of fault was inside a class. A fragment ended at the first batch that did not fit, and a new small batch overtook that one
+in the next fragment. So a trickle of single proofs could keep a large batch out and the link idle. The batch now keeps its turn.
 
 ## False saturation
 
-Subtracting a client's own work from its wait would hide a real overload by a few gateways, so it was not built. Instead the delay
-meter can bound a wait by 8 times the measured time of verifying new evidence. In a unit test that assumes 60 µs per proof,
-120 proofs a second then explain less than 100 ms, where saturation needs 300 ms.
+A wait for verification counts for at most 8 times the measured verification time of new evidence. That did not stop the attack. The tester
+sent 1,500 new proofs behind invalid requests every 9 s, and extended each saturation by 96 rounds with 3 delayed proofs a second. Then 258 of
+271 rounds were saturated, and 99 of 108 honest challenges were refused.
 
-The meter has this bound, but the API does not yet call `Batch::record_verification_time`, so it has no effect. It would only raise the
-attack's cost, from 75 obligations a second to an estimated 600.
+| Option | Verdict |
+| --- | --- |
+| Subtract a client's own work from its wait | Not built. It would hide a real overload by a few gateways |
+| Ignore a client whose work is mostly useless | Not built. By estimate it triples the cost for one client, and not at all for several. Honest clients also send copies under overload |
+| **Keep a rate of challenges for each customer while shedding** | Chosen. A provider can also cause a real saturation, with the same harm |
 
-## A flood from new addresses
+| Input | Honest challenges filed before | After |
+| --- | --- | --- |
+| The attack above | 9 of 108 | 108 of 108 |
+| 20,000 valid `merkle` proofs to all four validators | 3 of 20 | 19 or 20 of 20 |
 
-By reading, a plain connection waits in the fair queue behind thousands of handshakes before its credential is read, so an honest
-address exceeds 8 connections. The candidate lets the first 10 polls skip that queue, as 4 do with TLS, and spares the newest quarter
-of the connections. It has unit tests, but was not measured under a flood.
+The first allowance failed a simulator scenario. It took customers to the ledger's limit on new openings, whose rejection is final, unlike
+`overloaded`. So an allowance ends halfway to that limit.
+
+**Saturation can still be faked**, in 183 of 273 rounds above. It then moves deadlines within the ledger's bound, and limits each customer
+to its allowance. Sixteen customers can exhaust the allowances, which leaves the reserve.
+
+## A flood of new connections
+
+A plain connection waited in the fair queue behind thousands of handshakes before its credential was read. Its first 10 polls now skip that
+queue, as 4 do with TLS, and the newest quarter of the connections is not displaced. The price is that those polls exceed their share.
+The table has an honest provider's throughput on one API thread, against none or a flood that reconnects with forged credentials.
+
+| Option | Throughput that remains | Honest new connections |
+| --- | --- | --- |
+| Unqueued polls | 10 to 18% | 2.8 s at the median with 6,000 hostile connections |
+| The acceptor waits a turn for each slice of them (923c7e3) | 36 to 67% | 9 s, and 26 of 85 timed out. The listen backlog is not a fair queue |
+| A ration of unqueued time per address (e0aa5c9) | 16 to 29% | Up to 37 of 88 from the flooder's address were reset |
+| **Unqueued polls, and one failed signature check per handshake** | 16 to 23%, by the tester's estimate | All succeeded |
+
+Any wait before the credential falls on honest connections too, and a lock-out is worse than a slower thread. **So a connection flood
+still exceeds its share of CPU time**, which would leave the provider a third or more.
