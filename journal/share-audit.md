@@ -120,7 +120,7 @@ protocol versions 1 and 2, more than four validators, and runs longer than 12 s.
 ## A second round, with valid evidence
 
 **This round did not come out clean either.** Another model that wrote none of the product tested 5186cd1 with a draft of the
-[unmerged changes](share-limits.md), so what held here is no evidence for the product. The method was as above, but with 2 API
+[later changes](share-limits.md), so what held here is no evidence for the product. The method was as above, but with 2 API
 threads, 4 cores for the network and its clients, and inputs of 5 or 6 s. The load average reached 300. Each figure is one run.
 
 ### Valid proofs of one provider starve a customer
@@ -139,7 +139,7 @@ them until the run ended. The honest clients used the same validator, and all th
 
 The other challenges of the first two rows were `undecided` at the timeout, and no round counted as saturated. The probable cause is
 the mempool's [order](../docs/mempool.md#order): evidence goes before challenges, and the reserve applies only while challenges are
-shed. This is not fixed. Whether those challenges counted later was not checked.
+shed. It was [fixed later](share-limits.md#evidence-starved-challenges). Whether those challenges counted later was not checked.
 
 Valid evidence also exceeds the memory limit of 96 MiB. With new proofs and acceptances, ordering them explains much of the growth,
 as the other validators show. With responses and copies it does not, but the excess is small.

@@ -23,7 +23,7 @@ The table has the growth of peak resident memory in MiB, with 8 API threads. Six
 | Also always purge ranges from 256 KiB | 51 to 73 | 58 | Purging at once had cost a node 4% of its CPU |
 | **Also purge from 128 KiB while a client holds half of its limit** | 53 to 69 | 52 | Chosen. A node without such a client pays nothing |
 
-The largest growth among all 15 tests was then 69 MiB. With 40,000 valid `merkle` proofs the attacked validator grew by 85 MiB instead of
+The largest growth among all 15 tests was then 69 MiB, and 71 in three later runs on 2 and 5 cores. With 40,000 valid `merkle` proofs the attacked validator grew by 85 MiB instead of
 159, and the three others, which only ordered them, by 76 to 79.
 
 Reading found three more amounts that nothing counted. Their fixes lowered the live peak by only a few MiB on 5 cores, but the first two
@@ -40,7 +40,7 @@ The tester found two more:
 - A JSON error quoted a string of 4 MB with escapes, which took 180 MiB. Long strings must now be hexadecimal, and their copies are
   reserved: 46 to 58 MiB.
 - A socket that the server has stopped reading fills its receive buffer without waking any task. That buffer is now charged in advance.
-  Kernel and resident memory together fell from 143 to 163 MiB to 64 to 146. **That is still above the limit**, probably by the
+  Kernel and resident memory together fell from 143 to 163 MiB to 64 to 150. **That is still above the limit**, probably by the
   sockets that were just opened or are not yet accepted.
 
 What failed earlier: one thread limit for both verification pools made a client's short request wait behind its long ones. Reserving three
@@ -83,14 +83,26 @@ to its allowance. Sixteen customers can exhaust the allowances, which leaves the
 
 A plain connection waited in the fair queue behind thousands of handshakes before its credential was read. Its first 10 polls now skip that
 queue, as 4 do with TLS, and the newest quarter of the connections is not displaced. The price is that those polls exceed their share.
-The table has an honest provider's throughput on one API thread, against none or a flood that reconnects with forged credentials.
+The table has an honest provider's throughput on one API thread, relative to no attack, beside a flood that reconnects with forged credentials.
 
 | Option | Throughput that remains | Honest new connections |
 | --- | --- | --- |
 | Unqueued polls | 10 to 18% | 2.8 s at the median with 6,000 hostile connections |
 | The acceptor waits a turn for each slice of them (923c7e3) | 36 to 67% | 9 s, and 26 of 85 timed out. The listen backlog is not a fair queue |
-| A ration of unqueued time per address (e0aa5c9) | 16 to 29% | Up to 37 of 88 from the flooder's address were reset |
-| **Unqueued polls, and one failed signature check per handshake** | 16 to 23%, by the tester's estimate | All succeeded |
+| A ration of unqueued time per address (e0aa5c9) | 15 to 29% | Up to 37 of 88 from the flooder's address were reset |
+| **Unqueued polls, and one failed signature check per handshake** | 21%, and about 10% with 6,000 connections | All succeeded, in up to 3.3 s |
 
 Any wait before the credential falls on honest connections too, and a lock-out is worse than a slower thread. **So a connection flood
 still exceeds its share of CPU time**, which would leave the provider a third or more.
+
+## The scripts of the first stress tests
+
+Each ran once with the code of 0917794 against four validators, and again from 200 loopback addresses. No honest provider was slashed.
+
+| Attack | One to four addresses | 200 addresses |
+| --- | --- | --- |
+| Unread event streams, beside 60,000 challenges | All filed and answered, at 10 rounds a second | The same |
+| Unread headers, bodies, streams and statuses | The validator grew by 8 to 28 MiB | 29 to 205 MiB |
+| Padded acceptances, beside 2,500 honest challenges | All filed | All filed |
+| Idle connections, unread responses, incomplete bodies, invalid signatures, padded proofs, copied challenges, large providers | No honest slash | No honest slash |
+| One response for each challenge of an opening | No honest slash | Not run |
