@@ -301,11 +301,15 @@ async fn validator_that_answers_no_status_gets_two_requests_at_a_time() {
 #[tokio::test]
 async fn new_session_does_not_reopen_the_challenge_stream_of_the_others() {
     let counted = BTreeSet::from_iter((0..PROVIDER_COUNT).flat_map(list_obligations));
-    let (network, client) = Network::start(move |request| match request.uri.path() {
-        "/v1/challenges/stream" => Response::IdleStream,
-        _ => answer_query(request, Round(1), &counted),
-    })
-    .await;
+    // With short rounds, a slow test would make all sessions rotate their streams together.
+    let parameters = Parameters { min_round_interval_ms: 1000, ..Parameters::default() };
+    let network =
+        Network::start_with_parameters(parameters, None, move |request| match request.uri.path() {
+            "/v1/challenges/stream" => Response::IdleStream,
+            _ => answer_query(request, Round(1), &counted),
+        })
+        .await;
+    let client = network.create_client(ClientConfig::default());
     let count_providers_in_stream = |provider: u32| {
         network.list_requests("/v1/challenges/stream").iter().find_map(|request| {
             let providers = Vec::from_iter(request.get_parameter("providers").split(','));
