@@ -250,4 +250,15 @@ A model that had written none of the product ran each scenario once, with the `d
 | `overload` | 4 | 16,580 | 6,060 | 17,210 | 5,996 | 0 | 514 | 0 |
 
 `overload` counted 2,304 `late_misses`, against 1,180 on cc3fd74 with more cores. `honest_providers` found that no guarantee covers them.
-The cause of the increase was not examined.
+
+A third run, on d333c95, had 2,013. Its record shows the lead of each, from the round in which the proof was due to the period's last deadline:
+
+| Lead, rounds | Valid proofs | Missing |
+| --- | --- | --- |
+| Below 0 | 1,255 | 1,255 |
+| 0 to 4 | 896 | 758 |
+| 5 or more | 13,365 | 0 |
+
+Honest validators rejected 2,010 of them as `too_late`, and the driver never sent the other three. None had a receipt, and no valid response was missed. So no
+promise covers any. The scenario aims its stampede up to 5 rounds past the deadline, and follows each postponement. The count therefore varies by period, from 399 to 886 in this run.
+The two earlier records were not kept.

@@ -11,6 +11,24 @@ Every figure is one run on a busy, shared machine, in the dev profile unless sta
 | Disk | The same | A preloaded library delays each sync by its written bytes at 2.5 MB/s |
 | CPU | 400,000 `token` proofs in 5 s, about seven times the capacity | Ten validators share one core |
 
+## Results
+
+These runs used d5e0ca6 or later, on 6 cores. Each had exactly the expected slashes, and those with ten times the load had no late start.
+
+| Target | Run | Result | Met |
+| --- | --- | --- | --- |
+| Links: goodput of 80%, 1.5 sends, flat memory | As above; 6,645 proofs a second offered | 574 a second, which is 83% of the link at 3.6 KB each. 1.09 sends. 129 to 145 MiB from the third 5 s window on | Yes |
+| Disk: the same | As above; 5,523 offered, which is nine times the capacity | 633 a second, or 91%. 1.10 sends. 118 to 128 MiB | Yes |
+| CPU: the same | 16 validators on one core, 40,000 `compact` proofs; 9,929 offered | 510 a second. That core does not sustain 400 without a queue, because short ticks cost more. 1.11 sends | Yes |
+| | | Memory rose from 94 to 139 MiB over 70 s while the queues shrank. With only 399 offered, it rose to 118 MiB | Bounded, but not flat; cause not examined |
+| The others keep their speed while a quarter is slow | Eight validators and 400 `compact` proofs a second, about 12 Mbit/s. Two have 5 Mbit/s, against a run with 1 Gbit/s | 9.9 rounds a second in both. Receipt p50 / p99 of 41 / 194 against 37 / 137 ms; commit 525 / 1,256 against 510 / 627. Nothing postponed | Yes |
+| The slow ones catch up | The same, with the limit still in place | About 30 s after the load | Yes |
+| Postponement within its bound | Of ten validators, three censor, withhold and vote wrongly. 15 of 60 providers and 20 strangers are hostile | Nothing postponed, and no late close. The Byzantine binary cannot claim saturation, so only the simulator's `overload.rs` reaches the bounds | Yes |
+| Commits resume within 2 s | [A quarter of `partition-backlog.toml`](partition-backlog.md) | 0.1 to 0.7 s in three runs | Yes |
+| The backlog clears within 10 s | The same | 10.9 to 13.7 s in five runs | **No** |
+
+[overload-onset.md](overload-onset.md) has the simulator's figures, which are lower.
+
 ## The cause of repeated sends
 
 A temporary trace recorded each send's call site and the batch's last answer. With limited links or disks, about 90% of the repeats followed `undecided`.
@@ -26,7 +44,7 @@ evidence, and the session sent it to a second validator, so both could send it o
 The second option is no default, because clients other than sessions give up after 10 s. In the first row, the runs with limited links
 and disks had the trace on and shared their cores with other clusters.
 
-**The first option is still in use.** The third is not merged: its API test has not run, and the simulator does not model it.
+The third option is in use (73900ec).
 
 All eight runs had exactly the expected slashes. With the third option, memory stopped growing by 30 s, and proofs counted at these rates:
 
@@ -37,17 +55,6 @@ All eight runs had exactly the expected slashes. With the third option, memory s
 | CPU | 8,300 | 12,200 | |
 
 In that run with limited links the generator lagged, and offered only five times the capacity.
-
-## Slow links at a quarter of the validators
-
-Eight validators took 400 `compact` proofs a second, about 12 Mbit/s, for 30 s (60819a2). Neither run postponed a deadline.
-
-| Links of two validators | Rounds a second | Receipt p50 / p99, ms | Commit p50 / p99, ms |
-| --- | --- | --- | --- |
-| 1 Gbit/s | 9.9 | 35 / 75 | 578 / 662 |
-| 5 Mbit/s | 9.9 | 39 / 104 | 522 / 1,869 |
-
-The slow validators had the whole history about 30 s after the load, with the limit still in place.
 
 ## Each mechanism
 
