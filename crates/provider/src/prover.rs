@@ -52,7 +52,8 @@ pub struct Prover {
     scheduler: Arc<Scheduler>,
     /// The least timeout of a job on the state directory.
     state_timeout: Duration,
-    state_probed_at: Mutex<Instant>,
+    /// While it hangs, jobs are skipped until then: the other jobs, and the essential ones.
+    state_retry_times: [Mutex<Instant>; 2],
     store: TreeStore,
     get_parameters: ParameterSource,
     metrics: Metrics,
@@ -108,7 +109,7 @@ impl Prover {
         let prover = Arc::new_cyclic(|weak_self| Self {
             slot_directories,
             state_timeout,
-            state_probed_at: Instant::now().into(),
+            state_retry_times: [Instant::now(); 2].map(Mutex::new),
             scheduler,
             store: TreeStore::new(state_directory),
             get_parameters,

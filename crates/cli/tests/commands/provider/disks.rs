@@ -438,11 +438,23 @@ fn state_disk_that_hangs_later_costs_no_read_of_a_large_file() {
 
 #[test]
 fn trees_that_hang_at_the_start_cost_no_read_of_a_large_file() {
-    let network = start_network_with_large_file();
+    check_hung_trees(&start_network_with_large_file());
+}
+
+/// With one file, its own request makes the probe that hangs on a tree.
+#[test]
+fn probe_that_hangs_on_a_tree_does_not_prevent_loading_a_summary() {
+    let files = std::iter::once((ProviderId(0), "slots-0/large.dat".into(), vec![1; 3 << 20]));
+    check_hung_trees(&start_network_of_files(files, ProofScheme::Merkle, |parameters| {
+        parameters.response_window_rounds = 160;
+    }));
+}
+
+fn check_hung_trees(network: &Network) {
     fs::create_dir(network.directory.get_path("intact")).unwrap();
-    index_files(&network);
+    index_files(network);
     network.directory.write_file("hang-trees", "");
-    let mut agent = start_agent(&network);
+    let mut agent = start_agent(network);
     agent.wait_for_output("confirms every proof");
     assert!(fetch_metric(&agent, "hashed_bytes_total") < 1 << 20);
 }
