@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use axum::extract::{Request, State};
+use axum::http::Uri;
 use proofledger_api::Sequencing;
 use proofledger_types::ValidatorIndex;
 use proofledger_types::api::{ConsensusStatus, PeerStatus};
@@ -10,6 +11,8 @@ use proofledger_validator::{Batch, BatchOutcome};
 use tokio::sync::oneshot;
 
 use crate::Byzantine;
+
+const SUBMIT_PATH: &str = "/v1/submissions";
 
 pub struct CensoringSequencer {
     pub byzantine: Arc<Byzantine>,
@@ -59,6 +62,18 @@ pub async fn hide_open_challenges(
         let uri = format!("{path}?cursor={}&{providers}", u64::MAX / 2);
         *request.uri_mut() = uri.parse().expect("every part comes from a valid URI");
         request.headers_mut().remove("last-event-id");
+    }
+    request
+}
+
+/// Answers with only the plain receipt. A certified one for a dropped batch would be invalid, so the
+/// whole client would avoid the censor at once, without any timeout.
+pub async fn omit_certified_receipts(
+    State(byzantine): State<Arc<Byzantine>>,
+    mut request: Request,
+) -> Request {
+    if request.uri().path() == SUBMIT_PATH && byzantine.get_behaviors().censor {
+        *request.uri_mut() = Uri::from_static(SUBMIT_PATH);
     }
     request
 }

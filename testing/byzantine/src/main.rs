@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
+use axum::middleware::map_request_with_state;
 use clap::Parser;
 use parking_lot::Mutex;
 use proofledger_adversary::{Adversary, Behaviors};
@@ -90,7 +91,9 @@ impl Extension for Byzantine {
     }
 
     fn wrap_router(self: Arc<Self>, router: Router) -> Router {
-        router.layer(axum::middleware::map_request_with_state(self, censor::hide_open_challenges))
+        router
+            .layer(map_request_with_state(self.clone(), censor::hide_open_challenges))
+            .layer(map_request_with_state(self, censor::omit_certified_receipts))
     }
 }
 
