@@ -59,7 +59,7 @@ hashes 16 chunks per SIMD call and writes each node once. A property test compar
 
 The worst gap on small files was not hashing. A second `index` of 30,000 numbered files took 54 s in 3e8063d and 61 s here, on a busy
 disk, because it replaced every link in `trees-v1`. It now keeps the links that are right. With that and
-[groups of files](provider-workers.md#results), 60,000 files take 3.2 s.
+[groups of files](provider-workers.md#results), which were later removed, 60,000 files took 3.2 s.
 
 ## Independent check
 

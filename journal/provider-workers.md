@@ -38,23 +38,29 @@ workers are forked on demand to satisfy that. When forks fail, a dead device sto
 
 ## Size
 
-The goal was at most half of 1,705 lines, which is 852. The code has 851.
+The goal was at most half of 1,705 lines, which is 852. The same scope now has 851.
 
-The count is `wc -l` of the files that `cargo fmt` has formatted, with comments and imports and without test files. The rows have the
+The count is `wc -l` of whole files that `cargo fmt` has formatted, with comments and imports and without test files. The rows have the
 files that do the same work in each version.
 
-| | 3e8063d | First version | 82410fa | Now |
+| | 3e8063d | First version | 542dae3 | Now |
 | --- | --- | --- | --- | --- |
-| Scheduling, timeouts, processes and hedging | 1,084: `scheduler`, `queue`, `quarantine`, `io_timer`, `probe`, `hedging` | 685 | 652 | 546: `disk`, `queue`, `scheduler`, `worker` |
-| A hung state directory | 193: `state_disk`, `state_lock`, `tree_excerpt` | 126 | 112 | 79: `state_disk`, `state_lock` |
-| Summaries, and rebuilding trees | 297: `tree_summary`, `summary_cache` | 284 | 208 | 173: `summary`, `summaries` |
-| Commands | 131: `batch` | 88 | 76 | 53: `walk` |
-| Total | 1,705 | 1,183 | 1,048 | 851 |
+| Scheduling, timeouts, processes and hedging | 1,084: `scheduler`, `queue`, `quarantine`, `io_timer`, `probe`, `hedging` | 685 | 546 | 559: `disk`, `queue`, `scheduler`, `worker` |
+| A hung state directory | 193: `state_disk`, `state_lock`, `tree_excerpt` | 126 | 79 | 69: `state_disk`, `state_lock` |
+| Summaries, and rebuilding trees | 297: `tree_summary`, `summary_cache` | 284 | 173 | 168: `summary`, `summaries` |
+| Commands | 131: `batch` | 88 | 53 | 55: `walk` |
+| `job_group`, `wire_path` | | 107 | 112 | |
+| Total | 1,705 | 1,290 | 963 | 851 |
 
-The count omits about 110 lines that only worker processes need (`job_group`, `wire_path`), and the retry loop in `request`, which took over
-from hedging. In the last step, the other source files of the crate grew by 4 lines in total.
+542dae3 reported 851 because it omitted the last row. Since then, groups of jobs were removed (58 lines), at [a price](#results). Of `wire_path`,
+the workers' encoding is counted in `worker`, and the catalog's JSON encoding (16 lines) is back in `catalog`, where 3e8063d had it, uncounted. A job on the state
+directory no longer returns its timeout, because the lease's next call does. The remainder is shorter signatures and one error type.
 
-| Change since 82410fa | What it replaced |
+Both versions also have lines about hung files inside files with another job, which neither total includes. By reading, 3e8063d has about 75 in `prover`.
+Now there are about 75 too: the warning in `prover` (30), the dispatch in `jobs` (18), the retries in `request` (20) and the wait for the lock in `lib` (7). With
+them the ratio is 52%.
+
+| Change from 82410fa to 542dae3 | What it replaced |
 | --- | --- |
 | The mount is the first component of a queue key, and one rule admits jobs | A fixed reserve, a token per mount, shrinking lanes, and a loop that polled for missing workers |
 | The state directory is one path of the scheduler, with one long timeout | A second record of outages, a channel that announced their end, and three retry loops |
@@ -88,8 +94,8 @@ Single runs with 4 validators, on a machine with a load average above 100.
 | Leases, a limit of 40 tasks | not run | 0 |
 | A dead FUSE mount inside the intact directory, a limit of 50 tasks | not run | 0 |
 
-The price is a round trip per job, and the profile of `provider index` on small files was led by context switches. The commands now
-send 32 small files per job, and repeat them one by one only after a timeout. Single runs on 5 cores, with 60,000 files of 32 KiB under
+The price is a round trip per job, and the profile of `provider index` on small files was led by context switches. In 542dae3 the commands
+sent 32 small files per job, and repeated them one by one only after a timeout. Single runs on 5 cores, with 60,000 files of 32 KiB under
 `compact`:
 
 | | One file per job (2240791) | 32 per job |
@@ -97,6 +103,9 @@ send 32 small files per job, and repeat them one by one only after a timeout. Si
 | `index` without a state directory | 9.2 s | 2.7 s |
 | `index --state-directory` | 13.7 s | 5.5 s |
 | `scrub` | 13.8 s | 4.9 s |
+
+The groups were removed again to meet the size limit. They saved about 70 µs per file, and hashing a file of 1.5 GB takes 2.8 s. In two alternating
+runs of the `dev` build on 5 busy cores, `index` of those files takes 5.1 and 6.4 s instead of 1.5 s, and with a state directory 8.8 and 19.7 s instead of 4.6 and 4.8 s.
 
 The daemon still makes two round trips per proof. For 60,000 files it takes 0.7 to 0.8 ms of CPU per proof, including the SDK, and 420 to
 460 MiB with its 77 workers.
@@ -144,6 +153,9 @@ huge pages, so each then held 2 MiB. At rest a daemon takes 1 to 2% of a core. M
   found that.
 - **If only the trees hung, a restart hashed every large file**: 8, 8 and 1 of 8 slots were missed in three periods. The read of the tree
   used up the time for which a request waits, so the summary was skipped too. Now only the summary is waited for, and none is missed.
+- **That correction had a race.** A summary was loaded only while a retry of the state directory was in progress. If that retry hung on a tree, the
+  load after it was skipped. Loads now have a backoff of their own, which only their own timeout starts. Two tests of hung trees each failed in 3 of 4
+  runs on a busy machine before, and in none of 8 after.
 
 ## Independent check
 

@@ -4,8 +4,10 @@
 //! synced and damaged lines are skipped.
 
 use std::collections::HashSet;
+use std::ffi::{CString, OsStr};
 use std::fs::{self, File, Metadata};
 use std::io::{self, BufRead, BufReader, BufWriter, Seek, SeekFrom, Write};
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
@@ -13,11 +15,10 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_types::{Digest, SlotContent};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::content_key::ContentKey;
-use crate::disk::ProgressReader;
-use crate::wire_path::WirePath;
+use crate::disk::{ProgressReader, WirePath};
 
 /// The metadata that changes when a file is written or replaced.
 #[derive(
@@ -59,10 +60,24 @@ impl FileVersion {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 pub struct FileRecord {
+    #[serde(serialize_with = "serialize_path", deserialize_with = "deserialize_path")]
     pub path: WirePath,
     /// The file's BLAKE3 digest, which is its commitment under `merkle` and `token`.
     pub commitment: Digest,
     pub version: FileVersion,
+}
+
+/// A path that is not UTF-8 is an array of bytes.
+fn serialize_path<S: Serializer>(path: &Path, serializer: S) -> Result<S::Ok, S::Error> {
+    match path.to_str() {
+        Some(text) => serializer.serialize_str(text),
+        None => serializer.serialize_bytes(path.as_os_str().as_bytes()),
+    }
+}
+
+fn deserialize_path<'a, D: Deserializer<'a>>(deserializer: D) -> Result<WirePath, D::Error> {
+    let bytes = CString::deserialize(deserializer)?;
+    Ok(WirePath(Path::new(OsStr::from_bytes(bytes.as_bytes())).into()))
 }
 
 impl FileRecord {

@@ -7,10 +7,9 @@ use std::path::{Path, PathBuf};
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_types::SlotId;
 
-use crate::disk::report_progress;
+use crate::disk::{WirePath, report_progress};
 use crate::receipts::{CERTIFIED_RECEIPT_DIRECTORY, RECEIPT_DIRECTORY};
 use crate::trees::{SUMMARY_DIRECTORY, TREE_DIRECTORY};
-use crate::wire_path::WirePath;
 
 /// The contents of a state directory, which may be inside a slot directory.
 const STATE_NAMES: [&str; 9] = [

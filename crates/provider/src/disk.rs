@@ -9,4 +9,4 @@ mod scheduler;
 mod worker;
 
 pub use self::scheduler::{Demand, Lease, Scheduler};
-pub use self::worker::{Job, ProgressReader, report_progress, serve_workers};
+pub use self::worker::{Job, ProgressReader, WirePath, report_progress, serve_workers};

@@ -16,7 +16,6 @@ use crate::content_key::{ContentKey, TREE_SCHEMES};
 use crate::directory::DirectoryEntry;
 use crate::disk::{Demand, Scheduler};
 use crate::file_index::FileIndex;
-use crate::job_group::run_short_jobs;
 use crate::jobs::{IndexFile, IndexedFile, ReadFingerprint};
 use crate::trees::{MAX_SMALL_FILE_BYTES, TreeStore};
 use crate::walk::{DirectoryWalk, walk_directories};
@@ -55,26 +54,17 @@ pub(crate) async fn run_index_jobs(
     timeout: Duration,
     jobs: &[(u64, IndexFile)],
 ) -> Vec<Result<IndexedFile>> {
-    let is_small = |job: &&(u64, IndexFile)| job.0 <= MAX_SMALL_FILE_BYTES;
-    let small_jobs: Vec<_> =
-        jobs.iter().filter(is_small).map(|(_, job)| (job.file.clone(), job.clone())).collect();
-    let mut small_results = run_short_jobs(scheduler, timeout, &small_jobs).await.into_iter();
-    let run_large_job = async |(_, job): &(u64, IndexFile)| {
-        let (short, long) = (Demand::new_short(Round::MAX), Demand::new_long(Round::MAX));
-        // A hung file must not hold one of the few workers for long jobs.
-        let jobs = async {
-            scheduler.run_job(&job.file, short, &ReadFingerprint).await?;
-            scheduler.run_job(&job.file, long, job).await
-        };
-        Ok(scheduler.run_until_stall(timeout, jobs).await??)
+    let run_job = async |(size_bytes, job): &(u64, IndexFile)| {
+        let mut demand = Demand::new_short(Round::MAX);
+        if *size_bytes > MAX_SMALL_FILE_BYTES {
+            // A hung file must not hold one of the few workers for long jobs.
+            scheduler.run_job(&job.file, demand, &ReadFingerprint).await?;
+            demand = Demand::new_long(Round::MAX);
+        }
+        scheduler.run_job(&job.file, demand, job).await
     };
-    let large_jobs = jobs.iter().filter(|job| !is_small(job));
-    let large_jobs = large_jobs.map(run_large_job);
-    let mut large_results = join_all(large_jobs).await.into_iter();
-    let results = jobs
-        .iter()
-        .filter_map(|job| if is_small(&job) { small_results.next() } else { large_results.next() });
-    results.collect()
+    let finish_job = async |job| Ok(scheduler.run_until_stall(timeout, run_job(job)).await??);
+    join_all(jobs.iter().map(finish_job)).await
 }
 
 /// A file gets its content under `default_scheme`, unless it has one of the commitments `assigned`

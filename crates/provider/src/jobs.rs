@@ -17,12 +17,10 @@ pub use self::sample::{FindTree, SampleFile, TreeSource};
 use crate::catalog::{Catalog, CatalogCursor, FileRecord, FileVersion};
 use crate::content_key::ContentKey;
 use crate::directory::{DirectoryEntry, list_directory};
-use crate::disk::{Job, ProgressReader, report_progress};
+use crate::disk::{Job, ProgressReader, WirePath, report_progress};
 use crate::fingerprint::FingerprintBuilder;
-use crate::job_group::JobGroup;
 use crate::summary::Summary;
 use crate::trees::{TreeName, TreeStore};
-use crate::wire_path::WirePath;
 
 /// Runs the encoded `job`, whose type has the name `name`, and returns its encoded result.
 pub fn run_named_job(name: &str, path: &Arc<Path>, job: &[u8]) -> io::Result<Vec<u8>> {
@@ -34,9 +32,8 @@ pub fn run_named_job(name: &str, path: &Arc<Path>, job: &[u8]) -> io::Result<Vec
             })*
         };
     }
-    try_jobs!(FindTree, SampleFile, HashFile, IndexFile, ReadPath);
+    try_jobs!(FindTree, SampleFile, HashFile, IndexFile, ReadPath, RebuildTree);
     try_jobs!(ReadFingerprint, LoadSummary, StoreSummary, ReadCatalog, AppendRecord, FindSlotTrees);
-    try_jobs!(RebuildTree, JobGroup<ReadPath>, JobGroup<IndexFile>);
     #[cfg(test)]
     try_jobs!(crate::test_support::WaitForRemoval, crate::test_support::UseProcessor);
     Err(io::Error::other(format!("unknown job {name}")))
@@ -60,7 +57,7 @@ pub enum PathKind {
 }
 
 /// Follows links, and lists a directory.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
+#[derive(BorshSerialize, BorshDeserialize)]
 pub struct ReadPath;
 
 impl Job for ReadPath {

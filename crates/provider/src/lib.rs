@@ -13,7 +13,6 @@ mod disk;
 mod file_index;
 mod fingerprint;
 mod indexer;
-mod job_group;
 mod jobs;
 mod log_limit;
 mod metrics;
@@ -33,7 +32,6 @@ mod test_support;
 mod trees;
 mod upgrade_warning;
 mod walk;
-mod wire_path;
 
 use std::fs;
 use std::net::SocketAddr;

@@ -17,11 +17,10 @@ use proofledger_types::{Digest, ProofScheme, SlotContent, SlotId, encode};
 use tempfile::NamedTempFile;
 
 use crate::content_key::ContentKey;
-use crate::disk::{ProgressReader, report_progress};
+use crate::disk::{ProgressReader, WirePath, report_progress};
 use crate::fingerprint::FingerprintBuilder;
 use crate::outboard::{SEGMENT_BYTES, visit_outboard};
 use crate::summary::{GroupHashes, Summary, SummaryNodes};
-use crate::wire_path::WirePath;
 
 pub const TREE_DIRECTORY: &str = "trees-v1";
 pub const SUMMARY_DIRECTORY: &str = "summaries-v1";

@@ -1,15 +1,16 @@
 //! Lists every file below some directories.
 
 use std::collections::HashSet;
-use std::mem::take;
 use std::path::{Path, PathBuf, absolute};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
+use proofledger_types::Round;
+
 use crate::catalog::FileVersion;
 use crate::directory::DirectoryEntry;
-use crate::disk::Scheduler;
-use crate::job_group::run_short_jobs;
+use crate::disk::{Demand, Scheduler};
 use crate::jobs::{PathKind, ReadPath};
 
 #[derive(Default)]
@@ -33,10 +34,11 @@ pub async fn walk_directories(
     let (mut walk, mut entries) = (DirectoryWalk::default(), Vec::from_iter(roots));
     while !entries.is_empty() {
         entries.sort_unstable_by(|left, right| left.name.as_os_str().cmp(right.name.as_os_str()));
-        let jobs: Vec<_> = entries.iter().map(|entry| (entry.path.clone(), ReadPath)).collect();
-        let kinds = run_short_jobs(scheduler, timeout, &jobs).await;
-        for (entry, kind) in take(&mut entries).into_iter().zip(kinds) {
-            match kind {
+        let demand = Demand::new_short(Round::MAX);
+        let jobs = entries.iter().map(|entry| scheduler.run_job(&entry.path, demand, &ReadPath));
+        let kinds = join_all(jobs.map(|job| scheduler.run_until_stall(timeout, job))).await;
+        for (entry, kind) in std::mem::take(&mut entries).into_iter().zip(kinds) {
+            match kind.flatten() {
                 Ok(PathKind::File(version)) => walk.files.push((entry, version)),
                 Ok(PathKind::Directory(path, list)) if walk.directories.insert(path.0.clone()) => {
                     for DirectoryEntry { name, path, .. } in list {
@@ -44,7 +46,7 @@ pub async fn walk_directories(
                     }
                 }
                 Ok(_) => {}
-                Err(error) => walk.failures.push((entry, error)),
+                Err(error) => walk.failures.push((entry, error.into())),
             }
         }
     }

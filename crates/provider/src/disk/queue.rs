@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsStr;
-use std::path::Iter;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -48,21 +48,20 @@ impl FairQueue {
         Some((self.worker_count / FAIR_SHARE_WORKERS, rank.deadline_round, self.worker_count, rank))
     }
 
-    /// Calls `update` with the tasks of `path`, which holds `worker_change` more workers from now on.
-    pub fn update_path<R>(
-        &mut self,
-        mut path: Iter,
-        worker_change: isize,
-        update: impl FnOnce(&mut BTreeSet<Rank>) -> R,
-    ) {
-        self.worker_count = self.worker_count.strict_add_signed(worker_change);
-        let Some(name) = path.next() else { return drop(update(&mut self.tasks)) };
+    /// Adds the task `rank` to `path`, or removes it. `path` then holds `worker_delta` more workers.
+    pub fn update_task(&mut self, path: &Path, rank: Rank, is_queued: bool, worker_delta: isize) {
+        self.worker_count = self.worker_count.strict_add_signed(worker_delta);
+        let mut names = path.iter();
+        let Some(name) = names.next() else {
+            _ = if is_queued { self.tasks.insert(rank) } else { self.tasks.remove(&rank) };
+            return;
+        };
         let entry = self.children.remove_entry(name);
         let (name, mut child) = entry.unwrap_or_else(|| (name.into(), Box::default()));
         if let Some(priority) = child.get_priority() {
             self.ready_children.remove(&(priority, name.clone()));
         }
-        child.update_path(path, worker_change, update);
+        child.update_task(names.as_path(), rank, is_queued, worker_delta);
         let priority = child.get_priority();
         self.ready_children.extend(priority.map(|priority| (priority, name.clone())));
         if priority.is_some() || child.worker_count > 0 {

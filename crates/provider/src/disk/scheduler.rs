@@ -1,14 +1,13 @@
 //! Lends workers to jobs, and kills those whose calls time out.
 
 use std::collections::HashMap;
-use std::io::{self, ErrorKind};
+use std::io::{Error, ErrorKind, Result};
 use std::mem::take;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
 use proofledger_types::Round;
 use tokio::sync::{Notify, oneshot, watch};
@@ -90,8 +89,7 @@ pub struct Scheduler {
 impl Scheduler {
     /// The process of `build_command` calls [`super::serve_workers`]. Workers start on demand.
     pub fn start(build_command: fn() -> Command) -> Result<Arc<Self>> {
-        let mut launcher =
-            start_launcher(build_command()).context("cannot start the disk workers")?;
+        let mut launcher = start_launcher(build_command())?;
         // Each worker takes a descriptor, and sockets need the other half.
         let max_count = MAX_WORKERS.min(crate::raise_descriptor_limit() / 2);
         let scheduler = Arc::new(Self::default());
@@ -131,7 +129,7 @@ impl Scheduler {
                     break;
                 }
                 let (key, sender) = state.waiters.remove(&rank.sequence).expect("it is queued");
-                queue.update_path(key.iter(), 1, |tasks| tasks.remove(&rank));
+                queue.update_task(&key, rank, false, 1);
                 // A lease leaves the queue before it drops its receiver.
                 let _ = sender.send(state.idle_workers.pop().expect("a worker is idle"));
                 state.running_counts[lane] += 1;
@@ -156,7 +154,7 @@ impl Scheduler {
             let rank = Rank { deadline_round, duration, sequence: state.next_sequence };
             state.next_sequence += 1;
             state.waiters.insert(rank.sequence, (key.clone(), sender));
-            state.queues[lane].update_path(key.iter(), 0, |tasks| tasks.insert(rank));
+            state.queues[lane].update_task(&key, rank, true, 0);
             (key, rank)
         });
         let (scheduler, min_timeout) = (self.clone(), Duration::ZERO);
@@ -171,7 +169,7 @@ impl Scheduler {
         path: &Arc<Path>,
         mut demand: Demand,
         job: &J,
-    ) -> io::Result<J::Output> {
+    ) -> Result<J::Output> {
         loop {
             self.wait_for_exits(path).await;
             match self.acquire_worker(path, demand).await.call(path, job).await {
@@ -181,16 +179,16 @@ impl Scheduler {
         }
     }
 
-    /// Runs `jobs`, and fails once no call of any job has returned for `limit`.
-    pub async fn run_until_stall<F: Future>(&self, limit: Duration, jobs: F) -> Result<F::Output> {
-        let (mut jobs, mut silence) = (std::pin::pin!(jobs), Duration::ZERO);
+    /// Runs `job`, and fails once no call of any job has returned for `limit`.
+    pub async fn run_until_stall<F: Future>(&self, limit: Duration, job: F) -> Result<F::Output> {
+        let (mut job, mut silence) = (std::pin::pin!(job), Duration::ZERO);
         while silence < limit {
-            if let Ok(output) = tokio::time::timeout(limit - silence, &mut jobs).await {
+            if let Ok(output) = tokio::time::timeout(limit - silence, &mut job).await {
                 return Ok(output);
             }
             silence = self.state.lock().last_frame_at.map_or(limit, |time| time.elapsed());
         }
-        bail!("the file or its disk hangs: no answer within {limit:?}")
+        Err(Error::other(format!("the file or its disk hangs: no answer within {limit:?}")))
     }
 
     /// Returns for how long the calls on `path` have timed out, if the last one did.
@@ -237,7 +235,7 @@ pub struct Lease {
 
 impl Lease {
     /// Fails with `TimedOut` if a system call hangs, and then for every further job too.
-    pub async fn call<J: Job>(&mut self, path: &Arc<Path>, job: &J) -> io::Result<J::Output> {
+    pub async fn call<J: Job>(&mut self, path: &Arc<Path>, job: &J) -> Result<J::Output> {
         let worker = self.worker.as_mut().filter(|worker| worker.call_path.is_none());
         let (worker, started_at) = (worker.ok_or(ErrorKind::TimedOut)?, Instant::now());
         let timeout = self.scheduler.state.lock().timeout.clamp(MIN_TIMEOUT, MAX_TIMEOUT);
@@ -268,10 +266,10 @@ impl Drop for Lease {
         self.scheduler.update_state(|state| {
             let Some(mut worker) = self.worker.take().or(self.receiver.try_recv().ok()) else {
                 state.waiters.remove(&rank.sequence);
-                return state.queues[lane].update_path(key.iter(), 0, |tasks| tasks.remove(&rank));
+                return state.queues[lane].update_task(&key, rank, false, 0);
             };
             state.running_counts[lane] -= 1;
-            let release = move |it: &mut State| it.queues[lane].update_path(key.iter(), -1, |_| ());
+            let release = move |it: &mut State| it.queues[lane].update_task(&key, rank, false, -1);
             let Some(path) = worker.call_path.take() else {
                 state.idle_workers.push(worker);
                 return release(state);

@@ -7,8 +7,10 @@
 //! job with empty frames for progress and one frame for the result.
 
 use std::cell::Cell;
-use std::io::{self, ErrorKind, Read, Seek, SeekFrom, Write};
+use std::ffi::OsStr;
+use std::io::{Error, ErrorKind, Read, Result, Seek, SeekFrom, Write, stdin};
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::process::{Command, Stdio};
@@ -23,8 +25,6 @@ use rustix::process::{self, Pid, Signal, WaitOptions};
 use sendfd::{RecvWithFd, SendWithFd};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 
-use crate::wire_path::WirePath;
-
 /// The least time between two reports of progress.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -33,6 +33,22 @@ pub trait Job: BorshSerialize + BorshDeserialize + Send + Sync + 'static {
     type Output: BorshSerialize + BorshDeserialize + Send;
 
     fn run(self, path: &Arc<Path>) -> anyhow::Result<Self::Output>;
+}
+
+/// A path in a job or its output. It need not be UTF-8.
+#[derive(Clone, Debug, PartialEq, Eq, derive_more::Deref)]
+pub struct WirePath(pub Arc<Path>);
+
+impl BorshSerialize for WirePath {
+    fn serialize<W: Write>(&self, writer: &mut W) -> Result<()> {
+        self.as_os_str().as_bytes().serialize(writer)
+    }
+}
+
+impl BorshDeserialize for WirePath {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> Result<Self> {
+        Ok(Self(Path::new(OsStr::from_bytes(&Vec::deserialize_reader(reader)?)).into()))
+    }
 }
 
 thread_local! {
@@ -44,7 +60,7 @@ thread_local! {
 pub fn report_progress() {
     if REPORTED_AT.get().is_some_and(|time| time.elapsed() > PROGRESS_INTERVAL) {
         // A broken socket shows when the result is sent.
-        let _ = rustix::io::write(io::stdin(), &0u32.to_le_bytes());
+        let _ = rustix::io::write(stdin(), &0u32.to_le_bytes());
         REPORTED_AT.set(Some(Instant::now()));
     }
 }
@@ -53,13 +69,13 @@ pub fn report_progress() {
 pub struct ProgressReader<R>(pub R);
 
 impl<R: Read> Read for ProgressReader<R> {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+    fn read(&mut self, buffer: &mut [u8]) -> Result<usize> {
         self.0.read(buffer).inspect(|_| report_progress())
     }
 }
 
 impl<R: Seek> Seek for ProgressReader<R> {
-    fn seek(&mut self, position: SeekFrom) -> io::Result<u64> {
+    fn seek(&mut self, position: SeekFrom) -> Result<u64> {
         self.0.seek(position)
     }
 }
@@ -67,12 +83,12 @@ impl<R: Seek> Seek for ProgressReader<R> {
 /// The body of the launcher. It forks one worker for each socket that arrives on standard input.
 /// Fails if the process has another thread, whose locks a fork would copy.
 #[expect(unsafe_code, reason = "a fork costs a tenth of the time and memory of an exec")]
-pub fn serve_workers() -> io::Result<()> {
+pub fn serve_workers() -> Result<()> {
     // The test harness has a second thread, which only waits for this one.
     if std::fs::read_dir("/proc/self/task")?.count() > 1 + usize::from(cfg!(test)) {
-        return Err(io::Error::other("serve_workers needs a process without other threads"));
+        return Err(Error::other("serve_workers needs a process without other threads"));
     }
-    let (requests, mut descriptors) = (UnixStream::from(rustix::io::dup(io::stdin())?), [0]);
+    let (requests, mut descriptors) = (UnixStream::from(rustix::io::dup(stdin())?), [0]);
     while requests.recv_with_fd(&mut [0], &mut descriptors)? == (1, 1) {
         // SAFETY: the descriptor has just been received, so nothing else owns it.
         let socket = unsafe { UnixStream::from_raw_fd(descriptors[0]) };
@@ -86,23 +102,23 @@ pub fn serve_workers() -> io::Result<()> {
     Ok(())
 }
 
-fn serve_jobs(mut socket: UnixStream) -> io::Result<()> {
+fn serve_jobs(mut socket: UnixStream) -> Result<()> {
     process::set_parent_process_death_signal(Some(Signal::KILL))?;
     socket.write_all(&std::process::id().to_le_bytes())?;
     loop {
-        let (name, path, job) =
-            <(String, WirePath, Vec<u8>)>::deserialize_reader(&mut io::stdin())?;
+        let (name, path, job) = <(String, WirePath, Vec<u8>)>::deserialize_reader(&mut stdin())?;
         REPORTED_AT.set(Some(Instant::now()));
         socket.write_all(&encode(&crate::jobs::run_named_job(&name, &path.0, &job)?))?;
     }
 }
 
 /// `command` calls [`serve_workers`]. The launcher and its workers end when the socket is dropped.
-pub fn start_launcher(mut command: Command) -> io::Result<UnixStream> {
+pub fn start_launcher(mut command: Command) -> Result<UnixStream> {
     let (socket, remote) = UnixStream::pair()?;
     command.stdin(OwnedFd::from(remote)).stdout(Stdio::null()).stderr(Stdio::null());
     // Signals from the terminal are for the parent.
-    tokio::process::Command::from(command).process_group(0).spawn().map(|_| socket)
+    let result = tokio::process::Command::from(command).process_group(0).spawn().map(|_| socket);
+    result.map_err(|error| Error::other(format!("cannot start the disk workers: {error}")))
 }
 
 pub struct Worker {
@@ -114,7 +130,7 @@ pub struct Worker {
 
 impl Worker {
     /// Fails with `BrokenPipe` if the launcher has died.
-    pub async fn fork(launcher: &UnixStream) -> io::Result<Self> {
+    pub async fn fork(launcher: &UnixStream) -> Result<Self> {
         let (socket, remote) = UnixStream::pair()?;
         launcher.send_with_fd(&[0], &[remote.as_raw_fd()])?;
         drop(remote);
@@ -131,7 +147,7 @@ impl Worker {
         job: &J,
         limit: Duration,
         record_latency: impl Fn(Duration),
-    ) -> io::Result<J::Output> {
+    ) -> Result<J::Output> {
         self.call_path = Some(path.clone());
         let request = (std::any::type_name::<J>(), WirePath(path.clone()), encode(job));
         self.socket.write_all(&encode(&request)).await?;
@@ -142,16 +158,16 @@ impl Worker {
                 let stat = Process::new(self.pid.as_raw_pid()).and_then(|it| it.stat());
                 let is_runnable = stat.is_ok_and(|stat| stat.state == 'R');
                 if !is_runnable && rustix::io::ioctl_fionread(self.socket.get_ref())? == 0 {
-                    return Err(io::Error::new(ErrorKind::TimedOut, "a read hangs"));
+                    return Err(Error::new(ErrorKind::TimedOut, "a read hangs"));
                 }
             }
             let length = self.socket.read_u32_le().await;
-            frame = vec![0; length.or(Err(io::Error::other("the worker has exited")))? as usize];
+            frame = vec![0; length.or(Err(Error::other("the worker has exited")))? as usize];
             record_latency(started_at.elapsed());
         }
         self.socket.read_exact(&mut frame).await?;
         self.call_path = None;
-        borsh::from_slice::<Result<_, String>>(&frame)?.map_err(io::Error::other)
+        borsh::from_slice::<std::result::Result<_, String>>(&frame)?.map_err(Error::other)
     }
 
     /// Completes when the process has exited. A dead block device, or a FUSE server that has taken

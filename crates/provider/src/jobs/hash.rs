@@ -15,14 +15,13 @@ use rustix::io::Errno;
 use super::open_file;
 use crate::catalog::{Catalog, FileRecord, FileVersion};
 use crate::content_key::ContentKey;
-use crate::disk::{Job, ProgressReader};
+use crate::disk::{Job, ProgressReader, WirePath};
 use crate::fingerprint::FingerprintBuilder;
 use crate::outboard::write_outboard;
 use crate::summary::{GroupHashes, Summary, SummaryNodes};
 use crate::trees::{
     MAX_SMALL_FILE_BYTES, TREE_DIRECTORY, TreeName, TreeStore, create_partial_file,
 };
-use crate::wire_path::WirePath;
 
 const MODIFIED_MESSAGE: &str = "the file changed while it was read";
 /// A sample may wait behind one read of each hash on its disk. Readahead keeps the throughput.
@@ -130,8 +129,8 @@ pub struct IndexFile {
 
 impl IndexFile {
     /// Returns a job that stores nothing.
-    pub fn new(file: &Arc<Path>, scheme: ProofScheme) -> Self {
-        let file = WirePath(file.clone());
+    pub fn new(file: &Path, scheme: ProofScheme) -> Self {
+        let file = WirePath(file.into());
         Self { file, scheme, store: None, known: None, bypasses_cache: false }
     }
 

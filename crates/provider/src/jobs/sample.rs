@@ -12,10 +12,9 @@ use proofledger_types::{Evidence, LeafOpenings, Parameters, ProofScheme, SlotId,
 
 use super::open_file;
 use crate::content_key::ContentKey;
-use crate::disk::{Job, ProgressReader};
+use crate::disk::{Job, ProgressReader, WirePath};
 use crate::summary::{Summary, SummaryNodes};
 use crate::trees::{TreeName, TreeStore};
-use crate::wire_path::WirePath;
 
 /// One read of a tree up to this size costs less than the reads of its sampled nodes.
 const MAX_COPIED_TREE_BYTES: u64 = 32 << 10;

@@ -259,7 +259,7 @@ impl Prover {
         let mut summary = summary.or_else(|| self.get_summary(key));
         let job = FindTree { slot, statement, parameters: parameters.clone() };
         let needs_summary = summary.is_none() && request.is_large();
-        if let Some(Some(tree)) = self.call_state_disk(lease, &job, false).await?
+        if let Some(Some(tree)) = self.call_state_disk(lease, &job, false).await
             && let Some(evidence) = lease.call(path, &sample(tree)).await?
         {
             if needs_summary {
@@ -270,7 +270,7 @@ impl Prover {
         let version = self.read_version(lease, request, path).await?;
         if needs_summary {
             summary =
-                self.call_state_disk(lease, &LoadSummary(slot, statement), true).await?.flatten();
+                self.call_state_disk(lease, &LoadSummary(slot, statement), true).await.flatten();
         }
         if let Some(summary) = summary {
             request.check_summary(&summary)?;

@@ -21,13 +21,12 @@ use super::Prover;
 use super::request::Request;
 use crate::catalog::{Catalog, CatalogCursor, FileRecord, FileVersion};
 use crate::content_key::ContentKey;
-use crate::disk::Demand;
+use crate::disk::{Demand, WirePath};
 use crate::file_index::FileIndex;
 use crate::jobs::{FindSlotTrees, PathKind, ReadCatalog, ReadFingerprint, ReadPath};
 use crate::log_limit::LogLimit;
 use crate::summary::Summary;
 use crate::trees::MAX_SMALL_FILE_BYTES;
-use crate::wire_path::WirePath;
 
 const MIN_SCAN_INTERVAL: Duration = Duration::from_millis(200);
 /// Bounds the share of time that scans take while a file stays lost.

@@ -49,12 +49,7 @@ impl Prover {
 
     /// Keeps and stores `summary`. If it is only a part of its tree and the stored tree is not intact,
     /// `file` is read again, once per period.
-    pub(super) fn store_tree(
-        self: &Arc<Self>,
-        scheme: ProofScheme,
-        file: &Arc<Path>,
-        summary: Arc<Summary>,
-    ) {
+    pub fn store_tree(self: &Arc<Self>, scheme: ProofScheme, file: &Path, summary: Arc<Summary>) {
         let (prover, content) = (self.clone(), summary.content);
         let key = ContentKey::from_commitment(scheme, content.commitment);
         self.cache_summary(key, &summary);

@@ -22,7 +22,7 @@ impl Fixture {
         self.next_sequence += 1;
         let duration = Duration::from_secs(duration_seconds);
         let rank = Rank { deadline_round, duration, sequence: self.next_sequence };
-        self.queue.update_path(Path::new(path).iter(), 0, |tasks| tasks.insert(rank));
+        self.queue.update_task(Path::new(path), rank, true, 0);
         self.paths.insert(rank.sequence, Path::new(path).into());
         rank
     }
@@ -30,12 +30,13 @@ impl Fixture {
     fn start_task(&mut self) -> Option<(Arc<Path>, Round)> {
         let (rank, _) = self.queue.get_next_task()?;
         let path = self.paths.remove(&rank.sequence).unwrap();
-        self.queue.update_path(path.iter(), 1, |tasks| assert!(tasks.remove(&rank)));
+        self.queue.update_task(&path, rank, false, 1);
         Some((path, rank.deadline_round))
     }
 
     fn release_worker(&mut self, path: &Path) {
-        self.queue.update_path(path.iter(), -1, |_| ());
+        let started = Rank { deadline_round: Round(0), duration: Duration::ZERO, sequence: 0 };
+        self.queue.update_task(path, started, false, -1);
     }
 
     /// Runs until hung tasks hold every worker, and returns the number of finished tasks.
@@ -78,7 +79,7 @@ fn hung_file_with_earlier_deadlines_blocks_no_other_and_its_queue_can_be_cancell
     assert_eq!(fixture.run_tasks(), 1);
 
     for &rank in &ranks[WORKER_COUNT..4999] {
-        fixture.queue.update_path(Path::new("/slots/hung").iter(), 0, |tasks| tasks.remove(&rank));
+        fixture.queue.update_task(Path::new("/slots/hung"), rank, false, 0);
     }
     assert_eq!(fixture.start_task().unwrap().1, 4999);
     assert!(fixture.start_task().is_none());
