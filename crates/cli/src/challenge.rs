@@ -4,6 +4,8 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
+use proofledger_client::{Client, ClientError};
+use proofledger_types::api::Rejection;
 use proofledger_types::{CustomerId, Obligation, SlotId, files};
 
 use crate::explain::report_verdict;
@@ -44,7 +46,11 @@ impl ChallengeArguments {
         let Self { slot, customer, .. } = self;
         let client = self.options.network.create_checked_client().await?;
         let key = files::read_key_file(&self.key)?.to_signing_key();
-        let challenge = client.file_challenge(customer, &key, slot).await.with_context(|| {
+        let result = client.file_challenge(customer, &key, slot).await;
+        if matches!(result, Err(ClientError::Rejected(Rejection::QuotaExceeded))) {
+            check_quota_start(&client, customer).await?;
+        }
+        let challenge = result.with_context(|| {
             format!(
                 "no confirmed challenge of slot {slot} as customer {customer} with {}",
                 self.key.display()
@@ -63,4 +69,18 @@ impl ChallengeArguments {
         ensure!(actual == slot, "challenge {challenge} is for slot {actual}, expected slot {slot}");
         report_verdict(&client, info, Vec::new(), self.output, self.options.json).await
     }
+}
+
+/// Fails if `customer` was registered in the open period, which validators report as an exhausted quota.
+async fn check_quota_start(client: &Client, customer: CustomerId) -> Result<()> {
+    let Ok(account) = client.get_customer(customer).await else { return Ok(()) };
+    ensure!(
+        account.remaining_count > 0 || account.filed_count >= account.challenge_quota,
+        "no challenge was filed: customer {customer} was registered in period {}, and its \
+         challenge_quota of {} starts with the next period; `proofledger quota --customer \
+         {customer}` shows when",
+        account.period,
+        account.challenge_quota
+    );
+    Ok(())
 }

@@ -28,8 +28,9 @@ pub const COMPACT_COLUMN: &str = "compact_commitment";
 /// order. Each option that names files takes several, or their concatenation.
 #[derive(Args)]
 #[command(after_help = "Example:
+  proofledger keygen market.key
   proofledger genesis --name archive \\
-      --validators *.public.json --market-public-key \"$(proofledger keygen market.key)\" \\
+      --validators *.public.json --market-public-key \"$(proofledger public-key market.key)\" \\
       --providers providers.csv --slots slots.csv --customers customers.csv \\
       --set slash_amount=500 --set eviction_miss_count=3")]
 pub struct GenesisArguments {

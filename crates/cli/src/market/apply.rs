@@ -48,7 +48,11 @@ impl MarketArguments {
         let client = self.network.create_checked_client().await?;
         let key = self.read_key(&client)?;
 
-        let plan = plan_operations(&client, input, client.get_market_status().await?).await?;
+        let status = client.get_market_status().await.context(
+            "nothing was applied, because validators with more than 2/3 of stake must report the \
+             same market sequence; `proofledger validators` shows which ones answer",
+        )?;
+        let plan = plan_operations(&client, input, status).await?;
         let assigns_slots = plan.first().is_some_and(|first| get_assigned_slot(first).is_some());
         // Verifying a certificate follows the handovers up to the active protocol version.
         let makes_offers = assigns_slots && {

@@ -111,6 +111,39 @@ fn registered_customer_challenges_with_its_own_key_only() {
 }
 
 #[test]
+fn new_customer_is_told_when_its_quota_starts() {
+    let network =
+        Network::start_with(ProofScheme::Token, |config| config.parameters.period_rounds = 72_000);
+    let directory = &network.directory;
+    for (customer, quota, expected) in
+        [(1, 5, "challenge_quota of 5 starts with the next period"), (2, 0, "is exhausted")]
+    {
+        let public_key = directory.run_command(&format!("keygen {customer}.key"));
+        let options = format!("--challenge-quota {quota} --public-key {public_key}");
+        directory.run_command(&format!("market register-customer {options}"));
+        for validator in 0..4 {
+            let command = format!("quota --customer {customer} --validator {validator}");
+            wait_until(|| directory.try_command(&command).is_ok());
+        }
+        let command = format!("challenge --customer {customer} --key {customer}.key --slot 0");
+        directory.assert_error(&command, expected);
+    }
+}
+
+#[test]
+fn deposits_without_a_quorum_of_answers_are_reported_as_not_applied() {
+    let mut network = Network::start(ProofScheme::Token);
+    for index in [2, 3].map(ValidatorIndex) {
+        network.devnet.get_validator(index).kill().unwrap();
+    }
+    network.directory.write_file("deposits.csv", "provider,amount\n0,1000\n");
+    network.directory.assert_error(
+        "market add-collateral --from-csv deposits.csv",
+        "nothing was applied, because validators with more than 2/3 of stake",
+    );
+}
+
+#[test]
 fn deposit_without_a_quorum_has_an_unknown_result() {
     let mut network = Network::start(ProofScheme::Token);
     for index in [2, 3].map(ValidatorIndex) {
