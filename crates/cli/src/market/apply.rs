@@ -155,7 +155,12 @@ async fn number_new_slots(
     rows: impl Iterator<Item = ParsedRow>,
     slot_count: u32,
 ) -> Result<Vec<ParsedRow>> {
-    let mut assigned = AssignedContents::new(client, slot_count);
+    let (rows, mut assigned) = (Vec::from_iter(rows), AssignedContents::new(client, slot_count));
+    let providers = rows.iter().filter_map(|row| match &row.operation {
+        MarketOperation::AssignSlot { record, .. } if !row.has_slot => Some(record.provider),
+        _ => None,
+    });
+    assigned.fetch_providers(providers.collect()).await?;
     let (mut kept_rows, mut next_slot, mut skipped_count) = (Vec::new(), slot_count, 0);
     for mut row in rows {
         if let MarketOperation::AssignSlot { slot, record } = &mut row.operation {

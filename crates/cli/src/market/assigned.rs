@@ -1,6 +1,6 @@
 //! The content for which a provider has slots, so that a file does not get a second one.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::future::ready;
 
 use anyhow::Result;
@@ -11,7 +11,7 @@ use proofledger_types::{Digest, ProviderId, SlotId, SlotRecord};
 
 use crate::listing::ListItem;
 
-const CONCURRENT_SLOT_QUERIES: usize = 32;
+const CONCURRENT_QUERIES: usize = 32;
 
 /// The number of a provider's offers and slots in the next period, by commitment and size.
 type SlotCounts = HashMap<(Digest, u64), usize>;
@@ -49,19 +49,28 @@ impl<'a> AssignedContents<'a> {
             .collect())
     }
 
+    /// Fetches the slots of many providers concurrently, before they are needed one by one.
+    pub async fn fetch_providers(&mut self, providers: BTreeSet<ProviderId>) -> Result<()> {
+        // In this order, a period that opens meanwhile hides no slot.
+        if self.new_slots.is_none() && !providers.is_empty() {
+            self.new_slots = Some(self.fetch_new_slots().await?);
+        }
+        let fetch =
+            async |provider| anyhow::Ok((provider, self.fetch_slot_counts(provider).await?));
+        let fetches = stream::iter(providers).map(fetch).buffer_unordered(CONCURRENT_QUERIES);
+        let counts: Vec<_> = fetches.try_collect().await?;
+        self.providers.extend(counts);
+        Ok(())
+    }
+
     async fn get_slot_counts(&mut self, provider: ProviderId) -> Result<&mut SlotCounts> {
         if !self.providers.contains_key(&provider) {
-            let counts = self.fetch_slot_counts(provider).await?;
-            self.providers.insert(provider, counts);
+            self.fetch_providers([provider].into()).await?;
         }
         Ok(self.providers.entry(provider).or_default())
     }
 
-    async fn fetch_slot_counts(&mut self, provider: ProviderId) -> Result<SlotCounts> {
-        // In this order, a period that opens meanwhile hides no slot.
-        if self.new_slots.is_none() {
-            self.new_slots = Some(self.fetch_new_slots().await?);
-        }
+    async fn fetch_slot_counts(&self, provider: ProviderId) -> Result<SlotCounts> {
         let offers = fetch_provider_list(self.client.list_offers(Some(provider))).await?;
         let mut slots = fetch_provider_list(self.client.list_owed_slots(provider, false)).await?;
         slots.extend(self.new_slots.iter().flatten());
@@ -80,7 +89,7 @@ impl<'a> AssignedContents<'a> {
     /// endpoint has them.
     async fn fetch_new_slots(&self) -> Result<Vec<SlotInfo>> {
         let queries = (0..self.slot_count).rev().map(|slot| self.client.get_slot(SlotId(slot)));
-        let answers = stream::iter(queries).buffered(CONCURRENT_SLOT_QUERIES);
+        let answers = stream::iter(queries).buffered(CONCURRENT_QUERIES);
         Ok(answers
             .try_take_while(|info| ready(Ok(info.provider.is_none() && info.offer.is_none())))
             .try_collect()
