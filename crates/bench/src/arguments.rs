@@ -11,6 +11,7 @@ use anyhow::{Context, Result, ensure};
 use proofledger_devnet::{HostLayout, Placement};
 use proofledger_types::files::write_json;
 
+use crate::daemons::write_daemon_files;
 use crate::history::History;
 use crate::load::Shard;
 use crate::report::{Report, evaluate_history};
@@ -41,7 +42,7 @@ pub struct BenchArguments {
     #[arg(long, value_name = "FILE")]
     report: Option<PathBuf>,
     /// Keep the validators' data and logs in a new subdirectory of DIR [default: delete them]
-    #[arg(long = "data-dir", value_name = "DIR")]
+    #[arg(long = "data-dir", value_name = "DIR", required_if_eq("role", "daemon-files"))]
     data_directory: Option<PathBuf>,
     /// Threads of the load generator [default: by the offered rate, at most one per core]
     #[arg(long = "threads", value_name = "COUNT", value_parser = clap::value_parser!(u8).range(1..))]
@@ -58,7 +59,7 @@ struct MachineArguments {
     role: Option<Role>,
     /// The machines that run validators. Validator I runs on host I modulo their number
     #[arg(long, value_delimiter = ',', requires = "role")]
-    #[arg(required_if_eq_any([("role", "validator"), ("role", "generator")]))]
+    #[arg(required_if_eq_any([("role", "validator"), ("role", "generator"), ("role", "daemon-files")]))]
     hosts: Vec<String>,
     /// Validator I listens on PORT + 2 I for peers, and on the next port for clients
     #[arg(long, value_name = "PORT", default_value_t = 7100, requires = "role")]
@@ -94,6 +95,8 @@ enum Role {
     Generator,
     /// Merge history files and check them
     Check,
+    /// Write genesis, and the keys and slot files of market.daemons, to --data-dir
+    DaemonFiles,
 }
 
 impl MachineArguments {
@@ -140,6 +143,11 @@ impl BenchArguments {
                 "--client-region is {region}, but network.client_regions gives it no weight"
             );
         }
+        ensure!(
+            workload.market.daemons == 0 || role.is_some(),
+            "market.daemons is {}, so run this workload with tools/run-daemons.py",
+            workload.market.daemons
+        );
         // An unwritable report should fail now, and an old one must not outlive a failed run.
         if let Some(path) = &self.report {
             std::fs::File::create(path).with_context(|| format!("--report {}", path.display()))?;
@@ -202,6 +210,12 @@ impl BenchArguments {
                     return Ok(ExitCode::SUCCESS);
                 }
                 history
+            }
+            Role::DaemonFiles => {
+                let directory = self.data_directory.as_ref().expect("clap requires --data-dir");
+                write_daemon_files(&scenario, &layout, directory)
+                    .with_context(|| format!("--data-dir {}", directory.display()))?;
+                return Ok(ExitCode::SUCCESS);
             }
             Role::Check => read_histories(&scenario, history_files)?,
         };

@@ -7,6 +7,7 @@
 mod arguments;
 mod check;
 mod collect;
+mod daemons;
 mod faults;
 mod foreign_network;
 mod history;

@@ -173,7 +173,8 @@ async fn offer_load(
     let monitor = supervisor.monitor.clone();
     let samples = shard.is_primary(&supervisor.scenario).then_some(samples);
     let first_status = supervisor.wait_for("a validator", |_| monitor.first_status.get()).await?;
-    check_first_status(first_status, shard == Shard::WHOLE)?;
+    let has_daemons = supervisor.scenario.workload.market.daemons > 0;
+    check_first_status(first_status, shard == Shard::WHOLE && !has_daemons)?;
     supervisor.wait_for("the provider sessions", |_| generator.is_ready().then_some(())).await?;
     if samples.is_some() {
         supervisor

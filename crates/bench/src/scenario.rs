@@ -63,6 +63,11 @@ impl Scenario {
         })
     }
 
+    /// Returns whether a real daemon serves `provider`, so that the generator only challenges it.
+    pub fn has_daemon(&self, provider: ProviderId) -> bool {
+        provider.0 >= self.workload.market.providers - self.workload.market.daemons
+    }
+
     pub fn get_client_region(&self, provider: ProviderId) -> Option<usize> {
         self.provider_regions.get(provider.to_usize()).copied().map(usize::from)
     }

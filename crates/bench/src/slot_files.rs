@@ -2,7 +2,9 @@
 //!
 //! The samples of an opening depend on its slot, so validators gain nothing from the sharing.
 
-use std::io::{self, Cursor, Read, Seek, SeekFrom};
+use std::fs::File;
+use std::io::{self, BufReader, Cursor, Read, Seek, SeekFrom};
+use std::path::Path;
 
 use proofledger_types::compact::{self, FileKeys, LEAF_BYTES, NodeRange};
 use proofledger_types::testnet::TestnetSeed;
@@ -40,7 +42,7 @@ impl SlotFiles {
                     let mut outboard = Vec::new();
                     let mut encoder =
                         bao::encode::Encoder::new_outboard(Cursor::new(&mut outboard));
-                    let mut reader = io::BufReader::with_capacity(1 << 16, file);
+                    let mut reader = BufReader::with_capacity(1 << 16, file);
                     let root = io::copy(&mut reader, &mut encoder).and_then(|_| encoder.finalize());
                     (root.expect(NO_IO_ERROR).into(), Tree::Merkle { file, outboard })
                 }
@@ -99,6 +101,15 @@ impl SlotFiles {
                 .any(|leaf_index| is_lost(leaf_index * LEAF_BYTES as u64, LEAF_BYTES as u64)),
         }
     }
+}
+
+/// Writes the files that all slots share to `directory`.
+pub(crate) fn write_slot_files(directory: &Path, size_bytes: u64) -> io::Result<()> {
+    (0..FILE_COUNT).try_for_each(|byte| {
+        let file = SyntheticFile { byte, size_bytes, position: 0 };
+        let mut output = File::create(directory.join(format!("file-{byte}")))?;
+        io::copy(&mut BufReader::with_capacity(1 << 20, file), &mut output).map(drop)
+    })
 }
 
 /// Changes the last byte that a verifier hashes or compares.

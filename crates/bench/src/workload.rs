@@ -124,6 +124,11 @@ impl Workload {
         check_range("market.slot_bytes", market.slot_bytes, 1..=1 << 36)?;
         let min_customers = u32::from(load.challenges_per_second > 0.0);
         check_range("market.offers", market.offers, 0..=100_000)?;
+        check_range("market.daemons", market.daemons, 0..=market.providers - 1)?;
+        ensure!(
+            market.daemons == 0 || self.protocol.proof_scheme != ProofScheme::Token,
+            "market.daemons needs files, which protocol.proof_scheme = \"token\" does not have"
+        );
         check_range("market.customers", market.customers, min_customers..=1_000_000)?;
         check_range("load.periods", load.periods, 1..=10_000)?;
         if let Some(period) = self.protocol.upgrade_period {

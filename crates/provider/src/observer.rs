@@ -123,9 +123,16 @@ impl SessionObserver for Observer {
             SessionEvent::ChallengeLearned { challenge, slot, opening } => {
                 debug!(%challenge, %slot, opening.challenge_count, "challenge received");
             }
-            SessionEvent::Receipted { receipt, .. } => self.store_receipt(receipt),
-            SessionEvent::Confirmed { obligation: Obligation::Proof { .. } } => {
+            SessionEvent::Receipted { obligation, receipt } => {
+                match obligation {
+                    Obligation::Proof { slot, period } => debug!(%slot, period, "proof receipted"),
+                    Obligation::Response { challenge } => debug!(%challenge, "response receipted"),
+                }
+                self.store_receipt(receipt);
+            }
+            SessionEvent::Confirmed { obligation: Obligation::Proof { slot, period } } => {
                 self.metrics.confirmed_proofs.inc();
+                debug!(%slot, period, "proof confirmed");
             }
             SessionEvent::Confirmed { obligation: Obligation::Response { challenge } } => {
                 self.metrics.confirmed_responses.inc();

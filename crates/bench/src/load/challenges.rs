@@ -86,7 +86,11 @@ impl Worker {
         is_duplicated: bool,
         due: Instant,
     ) {
-        self.recorder.lock().record_filing(due);
+        // The generator does not see when a daemon learns a challenge.
+        let is_recorded = !self.scenario().has_daemon(self.scenario().market.get_provider(slot));
+        if is_recorded {
+            self.recorder.lock().record_filing(due);
+        }
         let result = if is_duplicated {
             Box::pin(self.file_duplicated_challenge(customer, slot)).await
         } else {
@@ -97,7 +101,9 @@ impl Worker {
             .file_challenge(customer, &self.context.customer_keys[customer.to_usize()], slot)
             .await
         };
-        self.recorder.lock().record_filing_result(slot, due, result);
+        if is_recorded {
+            self.recorder.lock().record_filing_result(slot, due, result);
+        }
     }
 
     /// Sends one signed challenge to three validators. It must get one identifier.

@@ -31,7 +31,7 @@ use crate::workload::{IndexSampler, ValidatorChoice};
 pub(super) struct Worker {
     pub context: Arc<LoadContext>,
     pub shard: Shard,
-    /// The providers of `shard`, in ascending order.
+    /// The providers of `shard` that have no daemon, in ascending order.
     pub providers: Vec<ProviderId>,
     /// The customers of the shard's region.
     pub customers: Vec<CustomerId>,
@@ -77,7 +77,7 @@ impl Worker {
         let scenario = &context.scenario;
         let chain =
             &delay_chain(context.monitor.client.chain(), &scenario.emulated_network, shard.region)?;
-        let providers = scenario.market.iter_providers();
+        let providers = scenario.market.iter_providers().filter(|&id| !scenario.has_daemon(id));
         let providers: Vec<_> = providers.filter(|&id| shard.contains(scenario, id)).collect();
         let provider_count = providers.len();
         let worker = Arc::new(Self {

@@ -51,6 +51,7 @@ pub(crate) struct MarketSection {
     pub slots_per_provider: Distribution,
     pub customers: u32,
     pub offers: u32,
+    pub daemons: u32,
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -123,6 +124,7 @@ impl Default for MarketSection {
             slots_per_provider: Distribution::UNIFORM,
             customers: 100,
             offers: 0,
+            daemons: 0,
         }
     }
 }

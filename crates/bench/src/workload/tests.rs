@@ -31,6 +31,8 @@ fn error_names_the_key() {
         ("protocol.proof_sample_count = 0", "protocol.proof_sample_count"),
         ("protocol = { proof_scheme = 'compact', upgrade_period = 2 }", "protocol.proof_scheme"),
         ("protocol = { version = 3, upgrade_period = 2 }", "protocol.version"),
+        ("market.daemons = 400", "market.daemons is 400"),
+        ("market.daemons = 1", "market.daemons needs files"),
         ("market.slot_bytes = 0", "market.slot_bytes"),
         ("load.validator_distribution = 'nearest'", "nor \"sdk\""),
         ("network = { regions = 2, client_regions = [1] }", "network.client_regions"),
