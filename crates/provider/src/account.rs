@@ -18,6 +18,7 @@ use tracing::{debug, error, info, warn};
 use crate::log_limit::LogLimit;
 use crate::metrics::Metrics;
 use crate::observer::Observer;
+use crate::poll_timer::wait_for_poll;
 use crate::risk::{Funds, describe_collateral_risk, is_challenge_at_risk};
 use crate::slashes::{SlashHistory, format_slots};
 
@@ -80,7 +81,7 @@ impl<'a> AccountMonitor<'a> {
         let mut checked: Option<SessionProgress> = None;
         let mut checked_at = Instant::now();
         loop {
-            tokio::time::sleep(CHECK_INTERVAL).await;
+            wait_for_poll(CHECK_INTERVAL).await;
             let Some(progress) = session.get_progress() else { continue };
             // A pending deposit does not show in the status.
             let is_short = self.metrics.collateral_low.get()

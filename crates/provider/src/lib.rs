@@ -20,6 +20,7 @@ mod metrics_server;
 mod observer;
 mod offers;
 mod outboard;
+mod poll_timer;
 mod prover;
 mod receipts;
 mod risk;

@@ -14,6 +14,7 @@ use tracing::{error, info, warn};
 
 use crate::log_limit::LogLimit;
 use crate::metrics::Metrics;
+use crate::poll_timer::wait_for_poll;
 use crate::slashes::format_slots;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
@@ -65,8 +66,10 @@ impl<'a> OfferMonitor<'a> {
             self.update_gauges(&offers);
             self.report_changes(&offers);
             self.report_reasons(&offers);
-            tokio::time::sleep(CHECK_INTERVAL + CHECK_INTERVAL_PER_OFFER * offers.len() as u32)
-                .await;
+            if !offers.is_empty() {
+                tokio::time::sleep(CHECK_INTERVAL_PER_OFFER * offers.len() as u32).await;
+            }
+            wait_for_poll(CHECK_INTERVAL).await;
         }
     }
 

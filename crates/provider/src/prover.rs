@@ -31,6 +31,7 @@ use crate::disk::Scheduler;
 use crate::file_index::FileIndex;
 use crate::log_limit::LogLimit;
 use crate::metrics::Metrics;
+use crate::poll_timer::wait_for_poll;
 use crate::summary::Summary;
 use crate::trees::TreeStore;
 use crate::walk::{DirectoryWalk, walk_directories};
@@ -175,7 +176,7 @@ impl Prover {
         let (metrics, log_limit) = (&self.metrics, LogLimit::default());
         let mut served_at = Instant::now();
         loop {
-            tokio::time::sleep(REPORT_INTERVAL).await;
+            wait_for_poll(REPORT_INTERVAL).await;
             metrics.tree_summaries.set(self.summaries.lock().len() as u64);
             let (duration, path) = self.scheduler.update_metrics(metrics).unzip();
             let duration = duration.unwrap_or_default();
@@ -200,7 +201,7 @@ impl Prover {
     /// Warns of files that only the catalog leads to, because their disk may be about to be erased.
     async fn report_outside_paths(self: Arc<Self>) {
         loop {
-            tokio::time::sleep(CANCELLATION_INTERVAL).await;
+            wait_for_poll(CANCELLATION_INTERVAL).await;
             let mut paths = {
                 let [unchecked, checked] = &mut *self.outside_paths.lock();
                 unchecked

@@ -10,6 +10,7 @@ use proofledger_types::{Amount, OpenChallenge, Parameters, ProtocolConfig, Round
 
 use crate::log_limit::LogLimit;
 use crate::metrics::Metrics;
+use crate::poll_timer::wait_for_poll;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const WARNING_INTERVAL: Duration = Duration::from_secs(30);
@@ -27,7 +28,7 @@ pub async fn monitor_session(
     let (mut next_warning_time, mut confirmed_period) = (start_time, None);
     let mut halt_detector = HaltDetector::default();
     loop {
-        tokio::time::sleep(POLL_INTERVAL).await;
+        wait_for_poll(POLL_INTERVAL).await;
         let progress = session.get_progress();
         if let Some(progress @ SessionProgress { period, proved_count, .. }) = progress {
             update_gauges(metrics, parameters, &progress);
@@ -89,7 +90,7 @@ pub async fn monitor_chain(client: &Client, metrics: &Metrics) -> Infallible {
     let (expected, log_limit) = (client.chain().id(), LogLimit::default());
     loop {
         for validator in client.chain().latest_epoch().committee().iter_validators() {
-            tokio::time::sleep(CHAIN_CHECK_INTERVAL).await;
+            wait_for_poll(CHAIN_CHECK_INTERVAL).await;
             if metrics.status_stale.get() == 0 {
                 metrics.wrong_chain.set(0);
             } else if let Ok(status) = client.with_first_choice(validator).get_status().await {
@@ -112,7 +113,7 @@ pub async fn monitor_chain(client: &Client, metrics: &Metrics) -> Infallible {
 pub async fn monitor_validators(client: &Client, metrics: &Metrics) -> Infallible {
     let (log_limit, mut reported) = (LogLimit::default(), HashSet::new());
     loop {
-        tokio::time::sleep(CHAIN_CHECK_INTERVAL).await;
+        wait_for_poll(CHAIN_CHECK_INTERVAL).await;
         let mut failures = client.list_failures();
         failures.retain(|failure| failure.duration >= CHAIN_CHECK_INTERVAL);
         metrics.failing_validators.set(failures.len() as u64);

@@ -7,6 +7,7 @@ use proofledger_client::Client;
 use proofledger_types::{LATEST_PROTOCOL_VERSION, ScheduledUpgrade, UnsupportedVersion};
 
 use crate::metrics::Metrics;
+use crate::poll_timer::wait_for_poll;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const REMINDER_INTERVAL: Duration = Duration::from_secs(600);
@@ -28,7 +29,7 @@ pub fn describe_unsupported_version(unsupported: UnsupportedVersion) -> String {
 pub async fn monitor_versions(client: &Client, metrics: &Metrics) -> Infallible {
     let (mut previous, mut reminder_time) = (None, Instant::now());
     loop {
-        tokio::time::sleep(POLL_INTERVAL).await;
+        wait_for_poll(POLL_INTERVAL).await;
         let current = client.get_unsupported_version();
         let has_changed = std::mem::replace(&mut previous, current) != current;
         let period = metrics.period.get();

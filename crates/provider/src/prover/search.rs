@@ -25,10 +25,11 @@ use crate::disk::{Demand, WirePath};
 use crate::file_index::FileIndex;
 use crate::jobs::{FindSlotTrees, PathKind, ReadCatalog, ReadFingerprint, ReadPath};
 use crate::log_limit::LogLimit;
+use crate::poll_timer::wait_for_poll;
 use crate::summary::Summary;
 use crate::trees::MAX_SMALL_FILE_BYTES;
 
-const MIN_SCAN_INTERVAL: Duration = Duration::from_millis(200);
+const MIN_SCAN_INTERVAL: Duration = Duration::from_millis(250);
 /// Bounds the share of time that scans take while a file stays lost.
 const SCAN_INTERVAL_PER_ENTRY: Duration = Duration::from_micros(100);
 /// For this long, content with a fingerprint is searched only by that.
@@ -247,9 +248,11 @@ impl Prover {
         let demand = Demand::new_short(Round(0));
         let catalog_step = (Catalog::new(&self.store.state_directory).path, Step::List);
         loop {
-            tokio::time::sleep(MIN_SCAN_INTERVAL).await;
+            wait_for_poll(MIN_SCAN_INTERVAL).await;
             let entry_count = std::mem::take(&mut self.search.lock().entry_count);
-            tokio::time::sleep(SCAN_INTERVAL_PER_ENTRY * entry_count).await;
+            if entry_count > 0 {
+                tokio::time::sleep(SCAN_INTERVAL_PER_ENTRY * entry_count).await;
+            }
             {
                 let mut search = self.search.lock();
                 search.remove_unused_watchers();
