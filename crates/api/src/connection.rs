@@ -99,7 +99,7 @@ pub struct ConnectionContext {
     pub page_permits: Arc<Semaphore>,
     pub shutdown: CancellationToken,
     pub frames: Arc<Mutex<FrameTracker>>,
-    authenticator: Mutex<Authenticator>,
+    pub authenticator: Mutex<Authenticator>,
     requests: Arc<Mutex<RequestTable>>,
     body_readers: Mutex<FuturesUnordered<BoxFuture<'static, ()>>>,
 }
@@ -143,7 +143,6 @@ impl ConnectionContext {
                 None if self.resources.is_reading_client_hello() => CLIENT_HELLO_BYTES_PER_POLL,
                 None => HANDSHAKE_READ_BYTES_PER_POLL,
             });
-            self.authenticator.lock().start_poll();
             if let Poll::Ready(result) = protocol.as_mut().poll(context) {
                 return Poll::Ready(result);
             }
@@ -173,6 +172,8 @@ impl ConnectionContext {
                 handshake_bytes += activity.byte_count;
                 if requests.next_id > 0 || handshake_bytes >= MAX_HANDSHAKE_BYTES {
                     self.resources.end_handshake();
+                    // The next poll does the work that the handshake has deferred.
+                    context.waker().wake_by_ref();
                 }
             }
             let request_bytes =

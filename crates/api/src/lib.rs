@@ -3,6 +3,7 @@
 //! The node fills an [`ApiContext`], builds an [`Api`] from it and passes that to [`serve`].
 //! Request and response bodies are defined in `proofledger_types::api`.
 
+mod acceptor;
 mod config;
 mod connection;
 mod error;

@@ -1,17 +1,21 @@
 //! Accepts connections and applies their limits and timeouts.
 
+use std::future::poll_fn;
 use std::io;
 use std::num::NonZeroUsize;
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use axum::BoxError;
 use axum::serve::Listener;
+use futures::FutureExt;
+use futures::future::BoxFuture;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
 use hyper_util::server::graceful::{GracefulShutdown, Watcher};
+use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -20,6 +24,7 @@ use tokio_rustls::server::TlsStream;
 use tokio_util::either::Either;
 use tokio_util::sync::CancellationToken;
 
+use crate::acceptor::Acceptor;
 use crate::config::to_duration;
 use crate::connection::{ConnectionContext, Socket, TrackedStream, accept_request};
 use crate::isolation::{Connection, CpuScheduler, ResourceTable, read_handshake_credential};
@@ -28,8 +33,6 @@ use crate::{Api, ApiConfig};
 
 /// Connections that wait to be accepted. Linux lowers it to `net.core.somaxconn`.
 const LISTEN_BACKLOG: i32 = 65_535;
-/// Fewer than one time slice can start, so that new connections do not displace each other unread.
-const MAX_ACCEPTS_PER_TURN: u64 = 32;
 /// The encrypted bytes that wait for a connection's socket.
 const MAX_TLS_BUFFER_BYTES: usize = 16 << 10;
 /// File descriptors that clients can never take, because storage and peers need them.
@@ -52,50 +55,22 @@ const HTTP2_CONNECTION_WINDOW_BYTES: u32 = 8 << 20;
 ///
 /// Fails at once if the TLS files cannot be used.
 pub async fn serve(
-    mut listener: TcpListener,
+    listener: TcpListener,
     api: Api,
     config: &ApiConfig,
     shutdown: impl Future<Output = ()>,
 ) -> io::Result<()> {
-    let displaced_connections = api.state.metrics.displaced_connections.clone();
-    let table = ResourceTable::new(fit_to_file_limit(config.clone()), displaced_connections);
     let server = Arc::new(Server::new(api, config)?);
+    let stop_server = server.shutdown.drop_guard_ref();
     rustix::net::listen(&listener, LISTEN_BACKLOG)?;
     let _dispatcher = JoinSet::from_iter([server.scheduler.clone().run_dispatcher()]);
-    let connections = GracefulShutdown::new();
-    let mut shutdown = pin!(shutdown);
-    for accepted_count in 1u64.. {
-        pace_accepts(accepted_count).await?;
-        let (stream, address) = tokio::select! {
-            accepted = Listener::accept(&mut listener) => accepted,
-            () = &mut shutdown => break,
-        };
-        let resources = table.add_connection(address.ip());
-        let (server, watcher) = (server.clone(), connections.watcher());
-        tokio::spawn(async move {
-            let _end_requests = resources.closed.clone().drop_guard();
-            let task = pin!(server.serve_connection(stream, &resources, watcher));
-            if let Some(Err(error)) = server.scheduler.run_task(&resources, task).await {
-                tracing::debug!(%address, error, "a client connection failed");
-            }
-        });
+    let mut acceptor =
+        server.acceptor.spawn_runtime(server.clone().accept_connections(listener.into_std()?));
+    tokio::select! {
+        result = &mut acceptor => return result?,
+        () = shutdown => drop(stop_server),
     }
-    drop(listener);
-    server.shutdown.cancel();
-    if timeout(SHUTDOWN_TIMEOUT, connections.shutdown()).await.is_err() {
-        tracing::debug!("client connections were still open at shutdown");
-    }
-    Ok(())
-}
-
-/// Lets the tasks of new connections start, after every [`MAX_ACCEPTS_PER_TURN`] connections.
-async fn pace_accepts(accepted_count: u64) -> io::Result<()> {
-    if accepted_count.is_multiple_of(MAX_ACCEPTS_PER_TURN) {
-        // An empty task waits behind all runnable ones. After `yield_now`, the runtime would poll
-        // its main future, which may be the caller, ahead of them.
-        tokio::spawn(async {}).await?;
-    }
-    Ok(())
+    acceptor.await?
 }
 
 /// Lowers `max_connections` to what the limit on open files leaves for clients.
@@ -113,18 +88,29 @@ fn fit_to_file_limit(mut config: ApiConfig) -> ApiConfig {
 
 /// Runs the tasks of HTTP/2 requests within the share of their connection's client.
 #[derive(Clone)]
-struct RequestExecutor(Arc<CpuScheduler>, Arc<Connection>);
+struct RequestExecutor {
+    scheduler: Arc<CpuScheduler>,
+    connection: Arc<Connection>,
+    /// The requests in the last poll of the handshake. They start with the connection's next turn.
+    deferred_tasks: Weak<Mutex<Vec<BoxFuture<'static, ()>>>>,
+}
 
 impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for RequestExecutor {
     fn execute(&self, task: F) {
+        let (scheduler, connection) = (self.scheduler.clone(), self.connection.clone());
         // Boxed, because each enclosing future would hold a copy.
-        let (Self(scheduler, connection), task) = (self.clone(), Box::pin(task));
-        tokio::spawn(async move { scheduler.run_task(&connection, task).await });
+        let task = Box::pin(task);
+        let task = async move { _ = scheduler.run_task(&connection, task).await };
+        match self.connection.get_handshake_client().and_then(|_| self.deferred_tasks.upgrade()) {
+            Some(deferred_tasks) => deferred_tasks.lock().push(task.boxed()),
+            None => drop(tokio::spawn(task)),
+        }
     }
 }
 
 struct Server {
     api: Arc<Api>,
+    acceptor: Acceptor,
     scheduler: Arc<CpuScheduler>,
     tls: Option<Arc<rustls::ServerConfig>>,
     config: ApiConfig,
@@ -140,12 +126,48 @@ impl Server {
         let tls = certificate.map(ServerCertificate::build_config);
         let scheduler = Arc::new(CpuScheduler::new());
         let (api, config) = (Arc::new(api), config.clone());
-        Ok(Self { api, scheduler, tls, config, shutdown })
+        let acceptor = Acceptor::new(scheduler.clone());
+        Ok(Self { api, acceptor, scheduler, tls, config, shutdown })
     }
 
-    fn build_http(&self, resources: &Arc<Connection>) -> Builder<RequestExecutor> {
+    /// Runs in the acceptor's runtime, until the shutdown has ended.
+    async fn accept_connections(
+        self: Arc<Self>,
+        listener: std::net::TcpListener,
+    ) -> io::Result<()> {
+        let displaced_connections = self.api.state.metrics.displaced_connections.clone();
+        let table =
+            ResourceTable::new(fit_to_file_limit(self.config.clone()), displaced_connections);
+        let (mut listener, connections) =
+            (TcpListener::from_std(listener)?, GracefulShutdown::new());
+        for accepted_count in 1u64.. {
+            self.acceptor.pace_accepts(accepted_count).await?;
+            let accepted = self.shutdown.run_until_cancelled(Listener::accept(&mut listener)).await;
+            let Some((stream, address)) = accepted else { break };
+            let resources = table.add_connection(address.ip());
+            let (server, watcher) = (self.clone(), connections.watcher());
+            tokio::spawn(async move {
+                let log_failure = move |error: BoxError| {
+                    tracing::debug!(%address, error, "a client connection failed");
+                };
+                let socket = Socket::new(stream);
+                let task =
+                    server.clone().serve_connection(socket.clone(), resources.clone(), watcher);
+                let task = task.map(move |result| result.unwrap_or_else(log_failure)).boxed();
+                let result = server.acceptor.run_connection(&resources, socket, task).await;
+                result.unwrap_or_else(|error| log_failure(error.into()));
+            });
+        }
+        drop(listener);
+        if timeout(SHUTDOWN_TIMEOUT, connections.shutdown()).await.is_err() {
+            tracing::debug!("client connections were still open at shutdown");
+        }
+        Ok(())
+    }
+
+    fn build_http(&self, executor: RequestExecutor) -> Builder<RequestExecutor> {
         let header_timeout = to_duration(self.config.header_timeout_ms);
-        let mut http = Builder::new(RequestExecutor(self.scheduler.clone(), resources.clone()));
+        let mut http = Builder::new(executor);
         http.http1()
             .timer(TokioTimer::new())
             .header_read_timeout(header_timeout)
@@ -166,17 +188,18 @@ impl Server {
     }
 
     async fn serve_connection(
-        &self,
-        stream: TcpStream,
-        resources: &Arc<Connection>,
+        self: Arc<Self>,
+        socket: Socket,
+        resources: Arc<Connection>,
         watcher: Watcher,
     ) -> Result<(), BoxError> {
-        stream.set_nodelay(true)?;
-        #[cfg(target_os = "linux")]
-        rustix::net::sockopt::set_tcp_user_timeout(&stream, self.config.write_timeout_ms.get())?;
-        let (socket, write_timeout) =
-            (Socket::new(stream), to_duration(self.config.write_timeout_ms));
-        let context = ConnectionContext::new(resources.clone(), self.shutdown.clone());
+        if let Some(stream) = socket.lock_stream().as_deref() {
+            stream.set_nodelay(true)?;
+            #[cfg(target_os = "linux")]
+            rustix::net::sockopt::set_tcp_user_timeout(stream, self.config.write_timeout_ms.get())?;
+        }
+        let write_timeout = to_duration(self.config.write_timeout_ms);
+        let context = ConnectionContext::new(resources, self.shutdown.clone());
         let protocol = pin!(self.serve_http(socket.clone(), context.clone(), watcher));
         context.drive_protocol(&socket, write_timeout, protocol).await?;
         Ok(timeout(write_timeout, context.wait_for_acknowledgement(&socket)).await?)
@@ -217,22 +240,24 @@ impl Server {
                 Either::Right(Box::new(timeout(handshake_timeout, handshake).await??))
             }
         };
-        let (api, http) = (self.api.clone(), self.build_http(&context.resources));
+        let deferred_tasks = Arc::default();
+        let http = self.build_http(RequestExecutor {
+            scheduler: self.scheduler.clone(),
+            connection: context.resources.clone(),
+            deferred_tasks: Arc::downgrade(&deferred_tasks),
+        });
         let stream = TrackedStream { stream, tracker: context.frames.clone() };
-        let service = service_fn(move |request| accept_request(&api, &context, request));
-        watcher.watch(http.serve_connection(TokioIo::new(stream), service)).await
-    }
-}
-
-#[tokio::test]
-async fn accepted_connections_start_before_more_are_accepted() {
-    let unstarted = Arc::new(());
-    for accepted_count in 1..1000 {
-        pace_accepts(accepted_count).await.unwrap();
-        assert!(Arc::strong_count(&unstarted) as u64 <= 1 + MAX_ACCEPTS_PER_TURN);
-        // Other tasks keep the run queue longer than the runtime polls between two main polls.
-        (0..10).for_each(|_| drop(tokio::spawn(async {})));
-        let guard = unstarted.clone();
-        tokio::spawn(async move { drop(guard) });
+        let (api, service_context) = (self.api.clone(), context.clone());
+        let service = service_fn(move |request| accept_request(&api, &service_context, request));
+        let mut protocol =
+            pin!(watcher.watch(http.serve_connection(TokioIo::new(stream), service)));
+        poll_fn(|task_context| {
+            context.authenticator.lock().start_poll(&self.api.state.context, &context.resources);
+            for task in std::mem::take(&mut *deferred_tasks.lock()) {
+                tokio::spawn(task);
+            }
+            protocol.as_mut().poll(task_context)
+        })
+        .await
     }
 }

@@ -188,6 +188,9 @@ fn build_runtime(config: &NodeConfig) -> std::io::Result<tokio::runtime::Runtime
         1 => tokio::runtime::Builder::new_current_thread(),
         _ => tokio::runtime::Builder::new_multi_thread(),
     };
+    // Connections and outcomes arrive from other threads. By default, a busy runtime would take only
+    // one of those tasks for every 30 of its own.
+    builder.global_queue_interval(2);
     builder.worker_threads(thread_count).thread_name("api").enable_all().build()
 }
 

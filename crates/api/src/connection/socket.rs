@@ -5,16 +5,25 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
-use parking_lot::Mutex;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf, Take};
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
+use tokio::runtime::Handle;
 
 /// Kernel memory up to this size is not worth a measurement each second, or a connection reset.
 pub const NEGLIGIBLE_KERNEL_BYTES: usize = 8 << 10;
 
 struct State {
-    stream: Take<TcpStream>,
+    /// `None` if [`Socket::move_to_runtime`] has failed.
+    stream: Option<TcpStream>,
+    remaining_input_bytes: u64,
     activity: Activity,
+}
+
+impl State {
+    fn get_stream(&mut self) -> io::Result<Pin<&mut TcpStream>> {
+        self.stream.as_mut().map(Pin::new).ok_or(io::ErrorKind::NotConnected.into())
+    }
 }
 
 /// What happened on a socket since [`Socket::start_poll`].
@@ -42,12 +51,26 @@ pub struct Socket(Arc<Mutex<State>>);
 
 impl Socket {
     pub fn new(stream: TcpStream) -> Self {
-        Self(Arc::new(State { stream: stream.take(0), activity: Activity::default() }.into()))
+        let (remaining_input_bytes, activity) = Default::default();
+        Self(Arc::new(State { stream: Some(stream), remaining_input_bytes, activity }.into()))
+    }
+
+    pub fn lock_stream(&self) -> Option<MappedMutexGuard<'_, TcpStream>> {
+        MutexGuard::try_map(self.0.lock(), |state| state.stream.as_mut()).ok()
+    }
+
+    /// Makes `runtime` wait for the socket's events. A task that waits for one must be polled again.
+    pub fn move_to_runtime(self, runtime: &Handle) -> io::Result<()> {
+        let (mut state, _runtime) = (self.0.lock(), runtime.enter());
+        if let Some(stream) = state.stream.take() {
+            state.stream = Some(TcpStream::from_std(stream.into_std()?)?);
+        }
+        Ok(())
     }
 
     pub fn start_poll(&self, max_input_bytes: u64) {
         let mut state = self.0.lock();
-        state.stream.set_limit(max_input_bytes);
+        state.remaining_input_bytes = max_input_bytes;
         state.activity = Activity::default();
     }
 
@@ -56,7 +79,7 @@ impl Socket {
     }
 
     pub fn measure_kernel_memory(&self) -> KernelMemory {
-        measure_kernel_memory(self.0.lock().stream.get_ref())
+        self.lock_stream().as_deref().map(measure_kernel_memory).unwrap_or_default()
     }
 }
 
@@ -88,8 +111,9 @@ fn measure_kernel_memory(_: &TcpStream) -> KernelMemory {
 impl Drop for State {
     /// After an ordinary close, the kernel would keep unsent bytes that nobody is charged for.
     fn drop(&mut self) {
-        let stream = self.stream.get_ref();
-        if measure_kernel_memory(stream).unacknowledged_bytes > NEGLIGIBLE_KERNEL_BYTES {
+        if let Some(stream) = &self.stream
+            && measure_kernel_memory(stream).unacknowledged_bytes > NEGLIGIBLE_KERNEL_BYTES
+        {
             _ = stream.set_zero_linger();
         }
     }
@@ -102,14 +126,16 @@ impl AsyncRead for Socket {
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
         let mut state = self.0.lock();
-        if state.stream.limit() == 0 {
+        if state.remaining_input_bytes == 0 {
             state.activity.has_reached_input_limit = true;
             context.waker().wake_by_ref();
             return Poll::Pending;
         }
-        let initial_length = buffer.filled().len();
-        let result = Pin::new(&mut state.stream).poll_read(context, buffer);
-        state.activity.byte_count += buffer.filled().len() - initial_length;
+        let (initial_length, limit) = (buffer.filled().len(), state.remaining_input_bytes);
+        let result = Pin::new(&mut state.get_stream()?.take(limit)).poll_read(context, buffer);
+        let byte_count = buffer.filled().len() - initial_length;
+        state.remaining_input_bytes -= byte_count as u64;
+        state.activity.byte_count += byte_count;
         state.activity.is_awaiting_input = result.is_pending();
         result
     }
@@ -130,7 +156,7 @@ impl AsyncWrite for Socket {
         slices: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
         let mut state = self.0.lock();
-        let result = Pin::new(state.stream.get_mut()).poll_write_vectored(context, slices);
+        let result = state.get_stream()?.poll_write_vectored(context, slices);
         if let Poll::Ready(Ok(byte_count)) = result {
             state.activity.byte_count += byte_count;
         }
@@ -147,6 +173,6 @@ impl AsyncWrite for Socket {
     }
 
     fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(self.0.lock().stream.get_mut()).poll_shutdown(context)
+        self.0.lock().get_stream()?.poll_shutdown(context)
     }
 }

@@ -17,11 +17,17 @@ pub struct Authenticator {
     /// The credentials read in the current poll of the connection's task. Further ones are ignored,
     /// because header compression lets one read repeat a credential thousands of times.
     check_count: usize,
+    /// The credentials of the last poll that wait for a turn, each with whether it was the first of
+    /// its request. A handshake may run without a turn, so it checks only one.
+    deferred: Vec<(Box<[u8]>, bool)>,
 }
 
 impl Authenticator {
-    pub fn start_poll(&mut self) {
+    pub fn start_poll(&mut self, context: &ApiContext, connection: &Connection) {
         self.check_count = 0;
+        for (header, is_first) in std::mem::take(&mut self.deferred) {
+            self.check_credential(context, connection, &header, is_first);
+        }
     }
 
     /// The first credential names the client, and the others add their accounts' shares to it. A
@@ -41,25 +47,34 @@ impl Authenticator {
                 return;
             }
             self.check_count += 1;
-            let Some(credential) = Credential::from_header(header.as_bytes()) else { continue };
-            let account = credential.account;
-            let pool_index = ClientId::Account(account).get_pool_index();
-            if index > 0 && connection.get_client().id.get_pool_index() != pool_index {
-                continue;
+            match self.check_count > 1 && connection.get_handshake_client().is_some() {
+                true => self.deferred.push((header.as_bytes().into(), index == 0)),
+                false => self.check_credential(context, connection, header.as_bytes(), index == 0),
             }
-            let is_verified = index > 0 && connection.has_account(account);
-            match find_weight(context, Domain::Credential, &credential, is_verified) {
-                Some(weight) if index == 0 => {
-                    connection.set_account(account, weight);
-                    self.accepted_header = header.as_bytes().to_vec();
-                }
-                Some(weight) => connection.add_account(account, weight),
-                // A handshake may run without a turn, so it must not cost more than one failed check.
-                None if connection.get_handshake_client().is_some() => {
-                    self.check_count = MAX_CREDENTIALS_PER_REQUEST;
-                }
-                None => {}
+        }
+    }
+
+    fn check_credential(
+        &mut self,
+        context: &ApiContext,
+        connection: &Connection,
+        header: &[u8],
+        is_first: bool,
+    ) {
+        let Some(credential) = Credential::from_header(header) else { return };
+        let account = credential.account;
+        let pool_index = ClientId::Account(account).get_pool_index();
+        if !is_first && connection.get_client().id.get_pool_index() != pool_index {
+            return;
+        }
+        let is_verified = !is_first && connection.has_account(account);
+        match find_weight(context, Domain::Credential, &credential, is_verified) {
+            Some(weight) if is_first => {
+                connection.set_account(account, weight);
+                self.accepted_header = header.to_vec();
             }
+            Some(weight) => connection.add_account(account, weight),
+            None => {}
         }
     }
 }

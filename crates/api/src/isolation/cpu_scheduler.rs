@@ -81,18 +81,12 @@ impl CpuScheduler {
                 Some(client) => (client, Some(connection.id)),
                 None => (connection.get_client(), None),
             };
-            let needs_turn = !connection.has_unqueued_polls();
-            if needs_turn {
-                ready!(waiter.poll_turn(context, &client, ticket));
-            }
+            ready!(waiter.poll_turn(context, &client, ticket));
             let started_at = Instant::now();
             let result =
                 CURRENT_CONNECTION.sync_scope(connection.clone(), || task.as_mut().poll(context));
             let (duration, mut state) = (started_at.elapsed(), self.state.lock());
-            match needs_turn {
-                true => state.used_time += duration,
-                false => connection.count_unqueued_poll(),
-            }
+            state.used_time += duration;
             // The poll that shows a credential is charged to that account, and not to the address.
             let owner = connection.get_client();
             let is_account = matches!(owner.id, ClientId::Account(_));
@@ -170,25 +164,4 @@ async fn a_handshake_does_not_wait_for_the_requests_of_its_address_or_of_new_one
     tokio::spawn(scheduler.run_dispatcher());
     tasks.join_all().await;
     assert!(order.lock()[..2].contains(&true), "{order:?}");
-}
-
-#[tokio::test]
-async fn only_the_first_polls_of_a_connection_need_no_turn() {
-    use futures::FutureExt;
-
-    let config = toml::from_str("tls = { certificate_file = '', key_file = '' }").unwrap();
-    let table = super::ResourceTable::new(config, Default::default());
-    let scheduler = CpuScheduler::new();
-    scheduler.state.lock().is_contended = true;
-    let count_polls = |connection: &Arc<Connection>| {
-        (0..20).filter_map(|_| scheduler.run_task(connection, async {}).now_or_never()).count()
-    };
-    let [reading, finished] = [(); 2].map(|()| table.add_connection([127, 0, 0, 1].into()));
-    finished.end_client_hello(None);
-    assert_eq!([&reading, &finished].map(count_polls), [4, 0]);
-
-    let table = super::ResourceTable::new(Default::default(), Default::default());
-    let [reading, finished] = [(); 2].map(|()| table.add_connection([127, 0, 0, 1].into()));
-    finished.end_handshake();
-    assert_eq!([&reading, &finished].map(count_polls), [10, 0]);
 }

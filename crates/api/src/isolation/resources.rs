@@ -211,7 +211,7 @@ pub struct Connection {
     handshakes: Mutex<Option<Arc<Client>>>,
     /// The remaining polls that may read a TLS `ClientHello`, or the first request of a plain
     /// connection, without waiting for a turn. In the queue of its address, the connection could be
-    /// displaced before its credential is read. The pacing of accepts bounds these polls.
+    /// displaced before its credential is read. These polls run on the acceptor's threads.
     unqueued_poll_count: AtomicU8,
     /// Cancelling it ends every task of the connection.
     pub closed: CancellationToken,
@@ -231,11 +231,11 @@ impl Connection {
         self.table.config.tls.is_some() && self.has_unqueued_polls()
     }
 
-    pub(super) fn has_unqueued_polls(&self) -> bool {
+    pub fn has_unqueued_polls(&self) -> bool {
         self.unqueued_poll_count.load(Relaxed) > 0
     }
 
-    pub(super) fn count_unqueued_poll(&self) {
+    pub fn count_unqueued_poll(&self) {
         _ = self.unqueued_poll_count.fetch_update(Relaxed, Relaxed, |count| count.checked_sub(1));
     }
 

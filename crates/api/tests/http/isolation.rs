@@ -163,8 +163,8 @@ async fn a_burst_of_connections_waits_in_the_listen_backlog() {
     let node = TestNode::start("").await;
     node.connect().await.send_get("/health/live").await.read_text().await;
     let kernel_limit = std::fs::read_to_string("/proc/sys/net/core/somaxconn").unwrap();
-    // The server shares this thread, so it accepts none of these.
+    // The server shares this thread, so its acceptor stops after at most 160 of these.
     let connect = |_| std::net::TcpStream::connect_timeout(&node.address, Duration::from_secs(30));
-    let count = kernel_limit.trim().parse::<usize>().unwrap().min(200);
+    let count = kernel_limit.trim().parse::<usize>().unwrap().min(160 + 200);
     (0..count).map(connect).collect::<Result<Vec<_>, _>>().unwrap();
 }

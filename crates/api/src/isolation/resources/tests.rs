@@ -267,3 +267,12 @@ fn freed_buffers_are_purged_once_a_client_holds_half_of_its_limit() {
     let _submission = first.reserve_resource(Resource::SubmissionBytes, 1 << 20).unwrap();
     assert!(table.purge_policy.lock().is_purging());
 }
+
+#[test]
+fn unqueued_polls_end_with_the_client_hello_or_the_handshake() {
+    let table = build_table("");
+    let connections = [(); 3].map(|()| connect_address(&table, 1));
+    connections[1].end_client_hello(None);
+    connections[2].end_handshake();
+    assert_eq!(connections.map(|each| each.has_unqueued_polls()), [true, false, false]);
+}
