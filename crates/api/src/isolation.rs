@@ -13,6 +13,7 @@ mod purge_policy;
 mod resources;
 mod sequencer_throttle;
 mod usage;
+mod verification_meter;
 mod work_queue;
 
 pub use authentication::{Authenticator, read_handshake_credential};

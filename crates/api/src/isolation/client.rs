@@ -13,6 +13,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::input_gate::InputGate;
 use super::usage::RESOURCE_COUNT;
+use super::verification_meter::VerificationMeter;
 use crate::ApiConfig;
 use crate::error::{ApiResult, ErrorCode};
 
@@ -78,6 +79,7 @@ pub struct Client {
     /// By the name of the work queue.
     thread_permits: Mutex<BTreeMap<&'static str, Arc<Semaphore>>>,
     pub(super) input_gate: InputGate,
+    pub verification_meter: Mutex<VerificationMeter>,
 }
 
 impl Client {
@@ -94,6 +96,7 @@ impl Client {
             replenished_at,
             thread_permits,
             input_gate,
+            verification_meter: Mutex::default(),
         }
     }
 

@@ -23,7 +23,7 @@ use crate::ApiContext;
 use crate::connection::ReceivedAt;
 use crate::error::{ApiResult, ErrorCode};
 use crate::format::Format;
-use crate::isolation::CURRENT_CONNECTION;
+use crate::isolation::{CURRENT_CONNECTION, Client};
 use crate::state::{ApiState, SharedState};
 
 pub const SUBMIT_PATH: &str = "/v1/submissions";
@@ -76,10 +76,16 @@ pub async fn post_submissions(State(state): State<SharedState>, request: Request
     let (start, is_small) = (Instant::now(), bytes.len() <= MAX_INLINE_BYTES);
     let (job_state, connection) = (state.clone(), CURRENT_CONNECTION.get());
     let job = move || {
-        let (request, reservation) = decode_request(&connection, format, &bytes)?;
+        let (client, started_at) = (connection.get_client(), Instant::now());
+        let decoded = decode_request(&connection, format, &bytes);
+        let (request, reservation) = decoded.inspect_err(|error| {
+            if matches!(error.code, ErrorCode::InvalidBody | ErrorCode::BodyTooLarge) {
+                record_work(&client, started_at.elapsed(), 1.0);
+            }
+        })?;
         let stage = match request.submissions.len() > MAX_SHORT_JOB_SIGNATURES {
             true => Stage::Decoded(request),
-            false => Stage::Admitted(admit_request(&job_state.context, request)),
+            false => Stage::Admitted(admit_request(&job_state.context, &client, request)),
         };
         Ok((stage, reservation))
     };
@@ -88,9 +94,10 @@ pub async fn post_submissions(State(state): State<SharedState>, request: Request
     let ((mut pending, batches), _reservation) = match stage {
         Stage::Admitted(admitted) => (admitted, reservation),
         Stage::Decoded(request) => {
-            let job_state = state.clone();
+            let (job_state, client) = (state.clone(), CURRENT_CONNECTION.get().get_client());
             // The job owns the reservation, because it continues if the request is cancelled.
-            let job = move || Ok((admit_request(&job_state.context, request), reservation));
+            let job =
+                move || Ok((admit_request(&job_state.context, &client, request), reservation));
             state.long_verifications.run_verification(job).await?
         }
     };
@@ -122,13 +129,22 @@ pub fn get_max_body_bytes(headers: &HeaderMap) -> ApiResult<usize> {
     })
 }
 
-fn admit_request(context: &ApiContext, request: SubmitRequest) -> (PendingRequest, Vec<Batch>) {
+fn record_work(client: &Client, duration: Duration, invalid_fraction: f64) {
+    client.verification_meter.lock().record_work(Instant::now().into(), duration, invalid_fraction);
+}
+
+fn admit_request(
+    context: &ApiContext,
+    client: &Client,
+    request: SubmitRequest,
+) -> (PendingRequest, Vec<Batch>) {
     let phase = context.get_serving_phase();
     let is_shedding = context.sequencing.is_shedding_challenges();
     let byte_count = borsh::object_length(&request).unwrap_or(usize::MAX);
     let (item_count, started_at) = (count_items(&request), Instant::now());
     let (pending, mut batches) = context.admission.admit_request(request, phase, is_shedding);
     let duration = started_at.elapsed();
+    record_work(client, duration, pending.count_invalid_items() as f64 / item_count.max(1) as f64);
     for batch in &mut batches {
         batch.record_verification_time(duration, item_count, byte_count);
     }
@@ -146,8 +162,11 @@ async fn submit_batches(
     }
     let item_count = batches.iter().map(Batch::item_count).sum();
     state.sequencer_throttle.wait_for_turn(batches.len(), item_count).await?;
+    let valid_fraction =
+        CURRENT_CONNECTION.get().get_client().verification_meter.lock().get_valid_fraction();
     let add_ticket = |mut batch: Batch| {
         batch.record_arrival(options.is_delayed, verification_wait);
+        batch.discount_wait(valid_fraction);
         let (ticket, receiver) = oneshot::channel();
         ((batch, ticket), receiver)
     };

@@ -1,7 +1,7 @@
 //! Clients at many loopback addresses, which only Linux routes by default.
 #![cfg(target_os = "linux")]
 
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
@@ -103,7 +103,7 @@ async fn only_a_fresh_credential_for_this_validator_authenticates() {
     }
 }
 
-fn sign_credential(node: &TestNode, provider: u32, signer: u32) -> String {
+pub fn sign_credential(node: &TestNode, provider: u32, signer: u32) -> String {
     let key = SEED.derive_provider_seed(ProviderId(signer)).to_signing_key();
     let account = Account::Provider(ProviderId(provider));
     Credential::sign(&node.chain, ValidatorId(0), account, &key, SystemTime::now()).to_header()
@@ -142,11 +142,48 @@ async fn each_valid_credential_of_a_gateway_adds_to_its_limits() {
 }
 
 #[tokio::test]
-async fn requests_with_many_invalid_signatures_delay_no_request_with_few() {
-    let node = TestNode::start("max_buffered_bytes_per_client = 1_000_000_000").await;
+async fn every_credential_of_a_first_request_counts_before_its_handler_runs() {
+    let node = TestNode::start("max_streams_per_client = 1").await;
+    let mut streams = Vec::new();
+    for (providers, expected_status) in [(0..1, 200), (0..1, 429), (0..2, 200)] {
+        let request =
+            providers.fold(build_request("GET", "/v1/slashes/stream"), |request, provider| {
+                request.header(CREDENTIAL_HEADER, sign_credential(&node, provider, provider))
+            });
+        let reply = streams.push_mut(node.connect().await.send_request(request, ()).await);
+        assert_eq!(reply.0.status(), expected_status);
+    }
+}
+
+fn encode_invalid_request(node: &TestNode) -> Vec<u8> {
     let invalid =
         Submission { signature: node.sign_challenge(1).signature, ..node.sign_challenge(0) };
-    let body = encode(&SubmitRequest { submissions: vec![invalid; 2048], wait_for_commit: false });
+    encode(&SubmitRequest { submissions: vec![invalid; 2048], wait_for_commit: false })
+}
+
+#[tokio::test]
+async fn a_wait_behind_own_invalid_requests_does_not_count_as_queue_delay() {
+    let mut node = TestNode::start("max_buffered_bytes_per_client = 1_000_000_000").await;
+    let submissions = (0..600).map(|slot| node.sign_proofs([slot])).collect();
+    let proofs = encode(&SubmitRequest { submissions, wait_for_commit: false });
+    let (connection, body) = (node.connect().await, encode_invalid_request(&node));
+    let mut flood: FuturesUnordered<_> =
+        (0..40).map(|_| connection.post_body(BINARY_CONTENT_TYPE, body.clone())).collect();
+    flood.next().await.unwrap().read_body(200).await;
+    let started_at = Instant::now();
+    tokio::select! {
+        biased;
+        _ = node.tickets.recv() => {}
+        reply = connection.post_body(BINARY_CONTENT_TYPE, proofs) => panic!("{:?}", reply.0),
+    }
+    let (counted_wait, wait) = (node.get_last_counted_wait(), started_at.elapsed());
+    assert!(!counted_wait.is_zero() && counted_wait < wait / 3, "{counted_wait:?} of {wait:?}");
+}
+
+#[tokio::test]
+async fn requests_with_many_invalid_signatures_delay_no_request_with_few() {
+    let node = TestNode::start("max_buffered_bytes_per_client = 1_000_000_000").await;
+    let body = encode_invalid_request(&node);
     let connection = node.connect().await;
     let mut flood: FuturesUnordered<_> =
         (0..60).map(|_| connection.post_body(BINARY_CONTENT_TYPE, body.clone())).collect();

@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use proofledger_api::{Api, ApiConfig, ApiContext, Feeds, Sequencing, serve};
@@ -34,11 +35,13 @@ pub fn build_certified_outcome() -> BatchOutcome {
 struct TestSequencer {
     status: Mutex<ConsensusStatus>,
     is_shedding: Mutex<bool>,
+    last_counted_wait: Mutex<Duration>,
     tickets: mpsc::UnboundedSender<Vec<oneshot::Sender<BatchOutcome>>>,
 }
 
 impl Sequencing for TestSequencer {
     fn submit_batches(&self, batches: Vec<(Batch, oneshot::Sender<BatchOutcome>)>) {
+        *self.last_counted_wait.lock() = batches[0].0.counted_wait();
         self.tickets.send(batches.into_iter().map(|(_, ticket)| ticket).collect()).unwrap();
     }
 
@@ -108,6 +111,7 @@ impl TestNode {
         let sequencer = Arc::new(TestSequencer {
             status: status.into(),
             is_shedding: false.into(),
+            last_counted_wait: Mutex::default(),
             tickets: ticket_sender,
         });
         let feeds = Arc::new(Feeds::default());
@@ -152,6 +156,10 @@ impl TestNode {
 
     pub async fn connect(&self) -> Connection {
         Connection::open(tokio::net::TcpStream::connect(self.address).await.unwrap()).await
+    }
+
+    pub fn get_last_counted_wait(&self) -> Duration {
+        *self.sequencer.last_counted_wait.lock()
     }
 
     pub fn start_shedding(&self) {

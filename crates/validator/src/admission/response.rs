@@ -47,6 +47,15 @@ impl PendingRequest {
         self.submissions.iter().any(CheckedSubmission::is_early)
     }
 
+    /// Counts the items that were rejected for a reason that no overload can cause.
+    pub fn count_invalid_items(&self) -> usize {
+        use Rejection::*;
+        let invalid =
+            [InvalidSignature, InvalidEvidence, InvalidProofCount, WrongProvider].map(reject);
+        let checks = self.submissions.iter().flat_map(|checked| &checked.checks);
+        checks.filter(|check| invalid.contains(check)).count()
+    }
+
     pub(super) fn create_batch(&self, body: &SubmissionBody, priority: Priority) -> Batch {
         let mut batch = Batch::new(body, priority);
         // Only the validity of a proof or response is independent of what else is ordered.

@@ -78,6 +78,8 @@ pub struct Batch {
     /// The client says that the evidence waited before it was sent.
     pub(crate) is_delayed: bool,
     pub(crate) verification_wait: Duration,
+    /// The part of `verification_wait` that counts toward `queue_delay`.
+    pub(crate) counted_wait: Duration,
     /// Its part of the time that verifying the request took, if the host measures that.
     pub(crate) verification_time: Option<Duration>,
     /// It can be upgraded as long as the request waits for its outcomes.
@@ -99,6 +101,7 @@ impl Batch {
             waits_for_commit: true,
             is_delayed: false,
             verification_wait: Duration::ZERO,
+            counted_wait: Duration::ZERO,
             verification_time: None,
             request: Weak::new(),
         }
@@ -129,6 +132,17 @@ impl Batch {
     /// its verification.
     pub fn record_arrival(&mut self, is_delayed: bool, verification_wait: Duration) {
         (self.is_delayed, self.verification_wait) = (is_delayed, verification_wait);
+        self.counted_wait = verification_wait;
+    }
+
+    /// Counts only `fraction` of the recorded wait toward `queue_delay`. The whole wait still makes
+    /// the evidence delayed.
+    pub fn discount_wait(&mut self, fraction: f64) {
+        self.counted_wait = self.verification_wait.mul_f64(fraction);
+    }
+
+    pub fn counted_wait(&self) -> Duration {
+        self.counted_wait
     }
 
     /// Records that verifying the whole request, of `item_count` items in `byte_count` bytes, took

@@ -20,7 +20,10 @@ const MAX_WAIT_COUNT: usize = 63;
 const MAX_WAIT_PER_NEW_ITEM: Duration = Duration::from_millis(4);
 /// New items explain a wait of at most this multiple of the time that their verification took. The
 /// multiple covers their HTTP requests. Invalid requests and copies explain no wait.
-const MAX_WAIT_PER_VERIFICATION_TIME: u32 = 8;
+const MAX_WAIT_PER_VERIFICATION_TIME: u32 = 2;
+/// The weight of a verification time falls to 1/e in this time. It is long, so that a lasting
+/// overload saturates even if other clients leave new evidence only 4% of a thread.
+const VERIFICATION_MEMORY: Duration = Duration::from_secs(4);
 
 struct VerificationWait {
     signer: Signer,
@@ -35,7 +38,9 @@ pub(super) struct DelayMeter {
     busy_seconds: f64,
     /// The decayed sum of the waits that new items of evidence explain. An item that waited less
     /// than saturation takes counts in part, so that prompt items explain no other's wait.
-    explained_wait: Duration,
+    explained_by_count: Duration,
+    /// The same by the time that their verification took.
+    explained_by_time: Duration,
     is_busy: bool,
     updated_at: Duration,
     /// When a batch last left the queue, or no evidence was queued.
@@ -65,7 +70,8 @@ impl DelayMeter {
         let item_limit = MAX_WAIT_PER_NEW_ITEM * new_item_count as u32;
         let time_limit =
             verification_time.map_or(item_limit, |time| time * MAX_WAIT_PER_VERIFICATION_TIME);
-        self.explained_wait += item_limit.min(time_limit).mul_f64(weight);
+        self.explained_by_count += item_limit.mul_f64(weight);
+        self.explained_by_time += item_limit.min(time_limit).mul_f64(weight);
         self.verification_waits.retain(|wait| wait.signer != signer);
         if self.verification_waits.len() == MAX_WAIT_COUNT {
             self.verification_waits.pop_front();
@@ -83,9 +89,11 @@ impl DelayMeter {
         evidence_bytes: usize,
     ) {
         let interval = now.saturating_sub(std::mem::replace(&mut self.updated_at, now));
-        let decay = (-interval.div_duration_f64(MEMORY)).exp();
+        let compute_decay = |memory| (-interval.div_duration_f64(memory)).exp();
+        let decay = compute_decay(MEMORY);
         (self.busy_bytes, self.busy_seconds) = (decay * self.busy_bytes, decay * self.busy_seconds);
-        self.explained_wait = self.explained_wait.mul_f64(decay);
+        self.explained_by_count = self.explained_by_count.mul_f64(decay);
+        self.explained_by_time = self.explained_by_time.mul_f64(compute_decay(VERIFICATION_MEMORY));
         // The interval in which a backlog begins was not busy, and the one in which it ends was.
         let was_busy = std::mem::replace(&mut self.is_busy, has_backlog);
         if was_busy || has_backlog {
@@ -99,7 +107,8 @@ impl DelayMeter {
         }
         let byte_rate = (PRIOR_BYTES + self.busy_bytes) / (PRIOR_SECONDS + self.busy_seconds);
         let service_time = Duration::from_secs_f64(evidence_bytes as f64 / byte_rate);
-        let verification_wait = self.find_median_wait(now).min(self.explained_wait);
+        let explained_wait = self.explained_by_count.min(self.explained_by_time);
+        let verification_wait = self.find_median_wait(now).min(explained_wait);
         self.delay = service_time.max(now - self.progressed_at) + verification_wait;
     }
 

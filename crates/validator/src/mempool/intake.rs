@@ -72,7 +72,7 @@ impl<Ticket> Mempool<Ticket> {
         }
         self.rations.record_bytes(batch.signer, 0, byte_count - useful_bytes);
         if batch.is_evidence {
-            let wait = batch.verification_wait;
+            let wait = batch.counted_wait();
             let useful_fraction = useful_bytes as f64 / byte_count as f64;
             let useful_time = batch.verification_time.map(|time| time.mul_f64(useful_fraction));
             let item_count = new_changes.len();

@@ -452,6 +452,24 @@ fn a_wait_behind_invalid_requests_does_not_saturate() {
     assert_eq!(measure_delay(300), Duration::from_secs(1));
 }
 
+#[test]
+fn a_burst_explains_twice_its_verification_and_a_lasting_load_explains_more() {
+    let (signer, wait) = (Signer::Provider(ProviderId(0)), Duration::from_secs(1));
+    let list_delays = |verification_ms| {
+        let (mut meter, time) = (DelayMeter::default(), Duration::from_millis(verification_ms));
+        (0..100).map(move |index| {
+            let now = index * Duration::from_millis(100);
+            meter.record_verification(now, signer, wait, 1500, Some(time));
+            meter.record_service(now, 0, false, 0);
+            meter.delay()
+        })
+    };
+    assert_eq!(list_delays(50).next(), Some(Duration::from_millis(100)));
+    let is_saturated = |delay| delay >= QueueDelay::SATURATED.to_duration();
+    let onsets = [3, 5, 15, 50].map(|percentage| list_delays(percentage).position(is_saturated));
+    assert_eq!(onsets, [None, Some(56), Some(11), Some(3)]);
+}
+
 mod inline {
     use super::*;
 
