@@ -5,6 +5,7 @@
 //! the kernel still hold is then charged. So no buffer can grow while a handler waits.
 
 mod frame_tracker;
+mod receive_buffer;
 mod request;
 mod response;
 mod socket;
@@ -27,6 +28,8 @@ use tokio_util::sync::CancellationToken;
 
 pub use self::frame_tracker::TrackedStream;
 use self::frame_tracker::{FrameCounts, FrameTracker};
+use self::receive_buffer::ReceiveBuffer;
+pub use self::receive_buffer::limit_unaccepted_buffers;
 pub use self::request::accept_request;
 pub use self::response::{ResponseGuard, attach_guard};
 pub use self::socket::Socket;
@@ -130,6 +133,7 @@ impl ConnectionContext {
         let (mut protocol, mut timer) = (pin!(protocol), pin!(sleep(write_timeout / 4)));
         let (mut handshake_bytes, mut unmeasured_bytes, mut charged_bytes) = (0, 0, 0);
         let (mut kernel, mut was_awaiting_input) = (KernelMemory::default(), true);
+        let mut receive_buffer = ReceiveBuffer::new(socket);
         let poll_connection = |context: &mut Context| {
             let is_handshake = self.resources.get_handshake_client().is_some();
             let client = self.resources.get_client();
@@ -152,6 +156,9 @@ impl ConnectionContext {
             let is_due = timer.deadline() <= now;
             if is_due && self.has_stalled_response(now, write_timeout) {
                 return Poll::Ready(Err("a response made no progress in write_timeout_ms".into()));
+            }
+            if !is_handshake {
+                receive_buffer.update_size(socket, &self.resources, activity.input_byte_count);
             }
             unmeasured_bytes += activity.byte_count;
             let has_input_changed = was_awaiting_input != activity.is_awaiting_input;

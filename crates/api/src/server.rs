@@ -16,7 +16,7 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
 use hyper_util::server::graceful::{GracefulShutdown, Watcher};
 use parking_lot::Mutex;
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tokio_rustls::LazyConfigAcceptor;
@@ -26,7 +26,9 @@ use tokio_util::sync::CancellationToken;
 
 use crate::acceptor::Acceptor;
 use crate::config::to_duration;
-use crate::connection::{ConnectionContext, Socket, TrackedStream, accept_request};
+use crate::connection::{
+    ConnectionContext, Socket, TrackedStream, accept_request, limit_unaccepted_buffers,
+};
 use crate::isolation::{Connection, CpuScheduler, ResourceTable, read_handshake_credential};
 use crate::tls::{ServerCertificate, serve_reloads};
 use crate::{Api, ApiConfig};
@@ -62,6 +64,7 @@ pub async fn serve(
 ) -> io::Result<()> {
     let server = Arc::new(Server::new(api, config)?);
     let stop_server = server.shutdown.drop_guard_ref();
+    limit_unaccepted_buffers(&listener);
     rustix::net::listen(&listener, LISTEN_BACKLOG)?;
     let _dispatcher = JoinSet::from_iter([server.scheduler.clone().run_dispatcher()]);
     let mut acceptor =

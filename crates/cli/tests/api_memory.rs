@@ -1,5 +1,6 @@
 //! One address without a credential sends requests to a real node, whose resident memory is measured.
 
+use std::collections::HashMap;
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::time::Duration;
@@ -9,6 +10,7 @@ use proofledger_client::{Client, ClientConfig};
 use proofledger_devnet::{Devnet, DevnetConfig};
 use proofledger_types::testnet::TestnetSeed;
 use proofledger_types::*;
+use rustix::process::{Pid, Signal, kill_process};
 
 const SEED: TestnetSeed = TestnetSeed(1);
 const VALIDATOR: ValidatorIndex = ValidatorIndex(0);
@@ -116,9 +118,7 @@ fn sign_proofs(chain: &Chain, evidence: Evidence, proof_count: usize) -> Submiss
     SubmissionBody::Proofs { provider, period: 0, proofs }.sign(chain, &key)
 }
 
-/// `send_input` gets the node's address, and returns the connections that stay open. Provider 0 has
-/// 1,000 open challenges.
-fn assert_growth_is_bounded(send_input: impl FnOnce(&Chain, &str) -> Vec<TcpStream>) {
+fn start_node() -> (tempfile::TempDir, Devnet, tokio::runtime::Runtime) {
     let directory = tempfile::tempdir().unwrap();
     let parameters = Parameters { response_window_rounds: 3000, ..Parameters::default() };
     let binary = env!("CARGO_BIN_EXE_proofledger");
@@ -129,6 +129,17 @@ fn assert_growth_is_bounded(send_input: impl FnOnce(&Chain, &str) -> Vec<TcpStre
     devnet.start_all().unwrap();
     let runtime = tokio::runtime::Runtime::new().unwrap();
     runtime.block_on(devnet.wait_until_ready(Duration::from_secs(60))).unwrap();
+    (directory, devnet, runtime)
+}
+
+fn get_api_address(devnet: &Devnet) -> &str {
+    devnet.chain().genesis().validators[0].api_url.trim_start_matches("http://")
+}
+
+/// `send_input` gets the node's address, and returns the connections that stay open. Provider 0 has
+/// 1,000 open challenges.
+fn assert_growth_is_bounded(send_input: impl FnOnce(&Chain, &str) -> Vec<TcpStream>) {
+    let (_directory, mut devnet, runtime) = start_node();
     let client = runtime.block_on(async {
         let client = Client::new(devnet.chain().clone(), ClientConfig::default()).unwrap();
         let key = SEED.derive_customer_seed(CustomerId(0)).to_signing_key();
@@ -141,9 +152,8 @@ fn assert_growth_is_bounded(send_input: impl FnOnce(&Chain, &str) -> Vec<TcpStre
 
     let pid = devnet.get_validator(VALIDATOR).get_pid().unwrap();
     let read_status = || Process::new(pid as i32).unwrap().status().unwrap();
-    let (initial_kib, url) =
-        (read_status().vmrss.unwrap(), &devnet.chain().genesis().validators[0].api_url);
-    let _connections = send_input(devnet.chain(), url.trim_start_matches("http://"));
+    let initial_kib = read_status().vmrss.unwrap();
+    let _connections = send_input(devnet.chain(), get_api_address(&devnet));
     // The node has handled all the input when its memory stops growing.
     let mut peak_kib = 0;
     while std::mem::replace(&mut peak_kib, read_status().vmhwm.unwrap()) + 1024 < peak_kib {
@@ -241,6 +251,42 @@ fn trailers_of_connect_requests() {
         build_frame(HEADERS, END_HEADERS | END_STREAM, index, &build_repeated_headers(index == 0))
     });
     assert_memory_is_bounded(25, &[requests, trailers].concat());
+}
+
+/// Returns the unread input of the sockets whose local address is `address`, accepted or not.
+fn count_unread_bytes(address: &str) -> u64 {
+    let (address, sockets) = (address.parse().unwrap(), procfs::net::tcp().unwrap());
+    // The kernel can list a socket twice while other tests open theirs.
+    let sizes: HashMap<_, _> = (sockets.iter().filter(|socket| socket.local_address == address))
+        .map(|socket| (socket.remote_address, u64::from(socket.rx_queue)))
+        .collect();
+    sizes.values().sum()
+}
+
+#[test]
+fn unread_input_of_idle_and_unaccepted_sockets() {
+    let (_directory, mut devnet, _runtime) = start_node();
+    let pid = devnet.get_validator(VALIDATOR).get_pid().unwrap();
+    let address = get_api_address(&devnet);
+    let open_connections = || (0..900).map(|_| TcpStream::connect(address).unwrap());
+    let mut streams = Vec::from_iter(open_connections());
+    let request = format!("GET /health/live HTTP/1.1\r\npadding: {:08000}\r\n\r\n", 0);
+    for mut stream in &streams {
+        // The node may have displaced the connection.
+        _ = stream.write_all(request.as_bytes()).and_then(|()| stream.read(&mut [0; 1024]));
+    }
+    // A stopped node neither reads nor accepts, so only the sizes of the buffers limit the input.
+    let send_signal = |signal| kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap();
+    send_signal(Signal::STOP);
+    let backlog_limit = std::fs::read_to_string("/proc/sys/net/core/somaxconn").unwrap();
+    streams.extend(open_connections().take(backlog_limit.trim().parse().unwrap()));
+    for mut stream in &streams {
+        stream.set_nonblocking(true).unwrap();
+        _ = stream.write(&[b'a'; 128 << 10]);
+    }
+    let unread_mib = count_unread_bytes(address) >> 20;
+    send_signal(Signal::CONT);
+    assert!((1..=32).contains(&unread_mib), "the sockets hold {unread_mib} MiB of input");
 }
 
 #[test]

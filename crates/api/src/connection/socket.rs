@@ -30,6 +30,7 @@ impl State {
 #[derive(Clone, Copy, Default)]
 pub struct Activity {
     pub byte_count: usize,
+    pub input_byte_count: usize,
     /// The kernel has no input, and will wake the task when some arrives.
     pub is_awaiting_input: bool,
     pub has_reached_input_limit: bool,
@@ -135,6 +136,7 @@ impl AsyncRead for Socket {
         let result = Pin::new(&mut state.get_stream()?.take(limit)).poll_read(context, buffer);
         let byte_count = buffer.filled().len() - initial_length;
         state.remaining_input_bytes -= byte_count as u64;
+        state.activity.input_byte_count += byte_count;
         state.activity.byte_count += byte_count;
         state.activity.is_awaiting_input = result.is_pending();
         result

@@ -30,6 +30,10 @@ const CHARGE_HEADROOM_BYTES: usize = RESIDENT_BYTES_PER_BYTE * (6 << 20);
 /// The limits are on resident memory. Size classes, the heaps of other threads and partly used huge
 /// pages take more than the allocated bytes again (journal/client-isolation.md).
 const RESIDENT_BYTES_PER_BYTE: usize = 3;
+/// The granularity of the limit on one receive buffer.
+const BUFFER_STEP_BYTES: usize = 16 << 10;
+/// An address may have this fraction of the receive buffer capacity that all addresses have left.
+const ADDRESS_BUFFER_DIVISOR: usize = 64;
 /// The connections that one account's handshake credential can protect at once.
 const MAX_ACCOUNT_HANDSHAKES: usize = 8;
 /// Enough for a TLS `ClientHello` in three packets.
@@ -48,16 +52,20 @@ pub enum Resource {
     QueryBytes,
     /// What the kernel and the HTTP library hold beyond [`CONNECTION_BYTES`].
     TransportBytes,
+    /// The capacity of receive buffers beyond [`CONNECTION_BYTES`]. Accounts have no total limit,
+    /// because most of it is empty. The content also counts as [`Self::TransportBytes`].
+    ReceiveBufferBytes,
 }
 
 impl Resource {
-    pub(super) const ALL: [Self; 6] = [
+    pub(super) const ALL: [Self; 7] = [
         Self::Connections,
         Self::ExtraConnections,
         Self::Streams,
         Self::SubmissionBytes,
         Self::QueryBytes,
         Self::TransportBytes,
+        Self::ReceiveBufferBytes,
     ];
     pub(super) const MEMORY: [Self; 3] =
         [Self::SubmissionBytes, Self::QueryBytes, Self::TransportBytes];
@@ -93,6 +101,9 @@ impl Resource {
                 usize::MAX,
             ),
             Self::Streams => ("max_streams", config.max_streams, config.max_streams_per_client),
+            Self::ReceiveBufferBytes => {
+                ("max_buffered_bytes", usize::MAX, config.max_buffered_bytes_per_client / 8)
+            }
             _ => (
                 "max_buffered_bytes",
                 config.max_buffered_bytes,
@@ -153,6 +164,7 @@ impl ResourceTable {
             true => {
                 Resource::MEMORY.iter().map(|&kind| client.get_usage(kind)).sum::<usize>()
                     + client.get_usage(Resource::Connections) * get_connection_bytes(&self.config)
+                    + client.get_usage(Resource::ReceiveBufferBytes)
             }
             false => client.get_usage(resource),
         };
@@ -190,8 +202,11 @@ impl ResourceTable {
     }
 
     fn enforce_all_limits(&self, index: &mut UsageIndex, client: &Client) {
-        use Resource::{Connections, ExtraConnections, Streams, TransportBytes};
-        for resource in [Connections, ExtraConnections, Streams, TransportBytes] {
+        use Resource::{
+            Connections, ExtraConnections, ReceiveBufferBytes, Streams, TransportBytes,
+        };
+        for resource in [Connections, ExtraConnections, Streams, ReceiveBufferBytes, TransportBytes]
+        {
             self.enforce_limits(index, client, resource);
         }
     }
@@ -225,6 +240,10 @@ impl Connection {
     /// Returns the client that pays for the connection's CPU time, unless the handshake has ended.
     pub fn get_handshake_client(&self) -> Option<Arc<Client>> {
         self.handshakes.lock().clone()
+    }
+
+    pub fn is_authenticated(&self) -> bool {
+        matches!(self.client.lock().id, ClientId::Account(_))
     }
 
     pub fn is_reading_client_hello(&self) -> bool {
@@ -323,6 +342,28 @@ impl Connection {
         let client = self.get_client();
         self.table.update_purge_policy(&client);
         self.table.enforce_limits(&mut index, &client, Resource::TransportBytes);
+    }
+
+    /// Sets the connection's [`Resource::ReceiveBufferBytes`] to `byte_count`, or to the result if that
+    /// is lower. The result is half of what its client's other connections leave, or what it has.
+    pub fn reserve_receive_buffer(&self, byte_count: usize) -> usize {
+        let config = &self.table.config;
+        let (resource, mut max_bytes) = (Resource::ReceiveBufferBytes, 0);
+        let (mut index, client) = (self.table.index.lock(), self.get_client());
+        let mut client_limit =
+            resource.get_limits(config).2.saturating_mul(client.count_accounts());
+        if !matches!(client.id, ClientId::Account(_)) {
+            let pool_usage = index.get_pool_usage(client.id, resource);
+            let pool_bytes = (config.max_buffered_bytes / 2).saturating_sub(pool_usage);
+            client_limit = client_limit.min(pool_bytes / ADDRESS_BUFFER_DIVISOR);
+        }
+        let free_bytes = client_limit.saturating_sub(client.get_usage(resource));
+        index.update_usage(self.id, resource, |usage| {
+            max_bytes =
+                usage.max(usage.midpoint(free_bytes) / BUFFER_STEP_BYTES * BUFFER_STEP_BYTES);
+            byte_count.min(max_bytes)
+        });
+        max_bytes
     }
 
     fn reserve_more(&self, resource: Resource, amount: usize) -> ApiResult<()> {

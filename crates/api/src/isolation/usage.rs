@@ -104,6 +104,10 @@ impl UsageIndex {
         self.rankings[resource as usize].pool_usages.iter().sum()
     }
 
+    pub fn get_pool_usage(&self, client: ClientId, resource: Resource) -> usize {
+        self.rankings[resource as usize].pool_usages[client.get_pool_index()]
+    }
+
     pub fn get_holder(&self, account: Account) -> Option<ClientId> {
         self.holders.get(&account).map(|&(holder, _)| holder)
     }

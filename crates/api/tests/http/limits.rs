@@ -5,7 +5,7 @@ use futures::{StreamExt, stream};
 use hyper::client::conn::http2;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use proofledger_api::ApiConfig;
-use proofledger_types::api::{BINARY_CONTENT_TYPE, SubmitRequest};
+use proofledger_types::api::{BINARY_CONTENT_TYPE, CREDENTIAL_HEADER, SubmitRequest};
 use proofledger_types::*;
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
@@ -186,14 +186,21 @@ async fn a_client_that_reads_nothing_is_disconnected() {
     wait_until(async || stream.write_all(request.as_bytes()).await.is_err()).await;
 }
 
+#[cfg(target_os = "linux")]
 #[tokio::test]
 async fn a_socket_that_is_not_being_read_is_charged_its_receive_buffer_before_that_fills() {
-    let node = TestNode::start("max_buffered_bytes_per_client = 24_000_000").await;
+    let node = TestNode::start("max_buffered_bytes = 18_000_000").await;
+    // The padding makes the buffer grow, and the server stops reading at the start of a third request.
+    let requests = format!(
+        "GET /health/live HTTP/1.1\r\n{CREDENTIAL_HEADER}: {}\r\n\r\n\
+         GET /v1/slashes/stream HTTP/1.1\r\npadding: {:01000}\r\n\r\nGET",
+        crate::isolation::sign_credential(&node, 0, 0),
+        0
+    );
     let mut closures = FuturesUnordered::new();
     for _ in 0..200 {
         let stream = TcpStream::connect(node.address).await.unwrap();
-        // The server stops reading at the start of a second request.
-        closures.push(exchange_text(stream, "GET /v1/slashes/stream HTTP/1.1\r\n\r\nGET"));
+        closures.push(exchange_text(stream, &requests));
     }
     let closure = tokio::time::timeout(std::time::Duration::from_secs(30), closures.next());
     closure.await.expect("no connection was displaced");

@@ -276,3 +276,21 @@ fn unqueued_polls_end_with_the_client_hello_or_the_handshake() {
     connections[2].end_handshake();
     assert_eq!(connections.map(|each| each.has_unqueued_polls()), [true, false, false]);
 }
+
+#[test]
+fn receive_buffers_are_limited_per_client_and_for_all_addresses() {
+    let table = build_table("");
+    let reserve_maximum = |each: &Arc<Connection>| each.reserve_receive_buffer(usize::MAX);
+    let connections = [(); 20].map(|()| connect_provider(&table, 0, 1));
+    let sizes = connections.each_ref().map(reserve_maximum);
+    assert_eq!([sizes[0], sizes[1], sizes[19]], [6 << 20, 3 << 20, 0]);
+    assert_eq!(connections.each_ref().map(reserve_maximum), sizes);
+
+    let strangers: Vec<_> = (0..1000).map(|bits| connect_address(&table, bits)).collect();
+    let sizes: Vec<_> = strangers.iter().map(reserve_maximum).collect();
+    assert!(sizes[200] >= 128 << 10 && sizes.iter().sum::<usize>() <= 256 << 20, "{sizes:?}");
+    let moved = connect_provider(&table, 1, 1);
+    assert_eq!(reserve_maximum(&moved), 6 << 20);
+    moved.set_account(Account::Provider(ProviderId(0)), 1);
+    assert!(moved.get_client().get_usage(Resource::ReceiveBufferBytes) <= 12 << 20);
+}

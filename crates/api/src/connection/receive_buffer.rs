@@ -1,0 +1,141 @@
+//! Sizes the kernel's receive buffers, which a client can fill without waking any task.
+//!
+//! A socket starts with a small buffer. It gets a larger one, and the kernel's automatic tuning,
+//! only as far as its client has reserved the memory.
+
+use std::os::fd::AsFd;
+
+use rustix::net::sockopt::{set_socket_recv_buffer_size, socket_recv_buffer_size};
+
+use super::Socket;
+use crate::isolation::Connection;
+
+/// The buffer in the listen backlog. Its window holds a TLS `ClientHello` or a first request.
+const UNACCEPTED_BYTES: usize = 8 << 10;
+/// The buffer that the fixed charge for a connection includes.
+const INCLUDED_BYTES: usize = 16 << 10;
+/// Linux's default, from which automatic tuning starts.
+const DEFAULT_BYTES: usize = 128 << 10;
+/// A connection without a credential keeps its small buffer until it has sent this much.
+const MIN_INPUT_BYTES: usize = 2 << 10;
+
+/// Gives a small buffer to the sockets that `listener` has yet to accept.
+pub fn limit_unaccepted_buffers(listener: impl AsFd) {
+    // A locked size would also fix the window scale, and so limit every connection to 64 KiB per
+    // round trip. Linux can unlock it since 5.14.
+    if set_size_lock(&listener, false) {
+        _ = set_socket_recv_buffer_size(&listener, UNACCEPTED_BYTES / 2);
+        set_size_lock(&listener, false);
+    }
+}
+
+pub struct ReceiveBuffer {
+    /// Without the option to unlock a size, the kernel alone sizes the buffer.
+    is_managed: bool,
+    is_locked: bool,
+    size: usize,
+    input_bytes: usize,
+}
+
+impl ReceiveBuffer {
+    pub fn new(socket: &Socket) -> Self {
+        let stream = socket.lock_stream();
+        let is_managed = stream.as_deref().is_some_and(|stream| set_size_lock(stream, true));
+        stream.filter(|_| is_managed).inspect(|stream| set_locked_size(&**stream, INCLUDED_BYTES));
+        Self { is_managed, is_locked: true, size: INCLUDED_BYTES, input_bytes: 0 }
+    }
+
+    /// Reserves or undoes the growth of the buffer, after a poll that has read `input_bytes`.
+    pub fn update_size(&mut self, socket: &Socket, connection: &Connection, input_bytes: usize) {
+        self.input_bytes = self.input_bytes.saturating_add(input_bytes);
+        let is_due = self.input_bytes >= MIN_INPUT_BYTES
+            || input_bytes > 0 && self.size == INCLUDED_BYTES && connection.is_authenticated();
+        if !self.is_managed || !is_due {
+            return;
+        }
+        let Some(stream) = socket.lock_stream() else { return };
+        let current_size = socket_recv_buffer_size(&*stream).unwrap_or(self.size);
+        self.input_bytes = 0;
+        if current_size == self.size && !self.is_locked {
+            return;
+        }
+        let requested_size = current_size.max(DEFAULT_BYTES);
+        let max_size =
+            INCLUDED_BYTES + connection.reserve_receive_buffer(requested_size - INCLUDED_BYTES);
+        self.size = requested_size.min(max_size);
+        if self.size != current_size {
+            set_locked_size(&*stream, self.size);
+            self.is_locked = true;
+        }
+        // Tuning ends early, because undoing a step can drop packets that the window had allowed.
+        let needs_lock = 2 * self.size > max_size;
+        if std::mem::replace(&mut self.is_locked, needs_lock) != needs_lock {
+            set_size_lock(&*stream, needs_lock);
+        }
+    }
+}
+
+fn set_locked_size(socket: impl AsFd, size: usize) {
+    // The kernel doubles the value.
+    _ = set_socket_recv_buffer_size(&socket, size / 2);
+    // The limit on the window would otherwise remain that of the first buffer.
+    #[cfg(target_os = "linux")]
+    set_option(socket, libc::IPPROTO_TCP, libc::TCP_WINDOW_CLAMP, size as libc::c_int);
+}
+
+/// Stops or resumes automatic tuning. Returns whether the kernel supports that.
+#[cfg(target_os = "linux")]
+fn set_size_lock(socket: impl AsFd, is_locked: bool) -> bool {
+    const SOCK_RCVBUF_LOCK: libc::c_int = 2;
+    let flags = if is_locked { SOCK_RCVBUF_LOCK } else { 0 };
+    set_option(socket, libc::SOL_SOCKET, libc::SO_BUF_LOCK, flags)
+}
+
+#[cfg(not(target_os = "linux"))]
+fn set_size_lock(_: impl AsFd, _: bool) -> bool {
+    false
+}
+
+/// Returns whether the kernel has accepted the option.
+#[cfg(target_os = "linux")]
+#[expect(unsafe_code, reason = "no library has a safe interface to these options")]
+fn set_option(
+    socket: impl AsFd,
+    level: libc::c_int,
+    name: libc::c_int,
+    value: libc::c_int,
+) -> bool {
+    use std::os::fd::AsRawFd;
+
+    let (descriptor, length) = (socket.as_fd().as_raw_fd(), size_of_val(&value) as libc::socklen_t);
+    // SAFETY: `socket` is open, and the kernel reads `length` bytes from `value`.
+    unsafe { libc::setsockopt(descriptor, level, name, (&raw const value).cast(), length) == 0 }
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_buffer_grows_only_with_input_and_within_its_reservation() {
+    use tokio::net::{TcpListener, TcpStream};
+
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    limit_unaccepted_buffers(&listener);
+    let _client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    let (stream, address) = listener.accept().await.unwrap();
+    let socket = Socket::new(stream);
+    let get_size = || socket_recv_buffer_size(&*socket.lock_stream().unwrap()).unwrap();
+    assert_eq!(get_size(), UNACCEPTED_BYTES);
+
+    // One connection may reserve a sixteenth of this.
+    let config = toml::from_str("max_buffered_bytes_per_client = 2097152").unwrap();
+    let table = crate::isolation::ResourceTable::new(config, Default::default());
+    let (connection, mut buffer) =
+        (table.add_connection(address.ip()), ReceiveBuffer::new(&socket));
+    let mut update_size = |input_bytes| {
+        buffer.update_size(&socket, &connection, input_bytes);
+        get_size()
+    };
+    assert_eq!([MIN_INPUT_BYTES - 1, 1].map(&mut update_size), [INCLUDED_BYTES, DEFAULT_BYTES]);
+    // This has the effect of a step of automatic tuning.
+    set_locked_size(&*socket.lock_stream().unwrap(), 400 << 10);
+    assert_eq!(update_size(MIN_INPUT_BYTES), INCLUDED_BYTES + (128 << 10));
+}
