@@ -114,6 +114,18 @@ With 30,000 hung and 30,000 intact files under `merkle`, on 3 cores with 4 valid
 periods of 20 s, 12,608 and 13,836 were missed in two runs: the cores were 89% busy, a third of that in the daemon and a fifth in starting and
 killing workers. 3e8063d passed with periods of 15 s on 4 cores, so the same test now takes more CPU. How much of that is protocol version 3 was not measured.
 
+One run of df55df4 missed none in 20 periods of 20 s. No change since then aimed at this, so the likely cause is a less busy machine. The profile of one period:
+
+| Share of the 3 cores | |
+| --- | --- |
+| Idle | 27% |
+| The daemon | About 25%. Signatures are its largest item outside the kernel |
+| Forking workers, their page faults and their exits | 14% |
+| The workers' jobs | 9% |
+| The validators | About 25% |
+
+Each hung file costs one fork per period. That is not optimized, because a device with 30,000 hung files has failed.
+
 ### The cost of one daemon
 
 A thousand daemons must fit beside a benchmark. Private memory of the daemon and its workers under `compact`, one run each:
@@ -125,7 +137,7 @@ A thousand daemons must fit beside a benchmark. Private memory of the daemon and
 | And no transparent huge pages | 11 to 13 MiB | 56 MiB |
 
 Fewer workers were expected to save memory, and saved none, because only a worker that has run a job touches its heap. The allocator asks for
-huge pages, so each then held 2 MiB. At rest a daemon takes 1 to 2% of a core. Most of its wakeups come from the SDK's timer wheel, which ticks every 10 ms.
+huge pages, so each then held 2 MiB. At rest a daemon took 1 to 2% of a core, which was [reduced later](provider-daemons.md).
 
 `commitment` hashed its files one after another. On 3 cores, in parallel, three files of 1.5 GB take 4.0 s instead of 9.9 s, and 60,000 of
 32 KiB take 2.6 s instead of 6.2 s (means of two alternating runs).
