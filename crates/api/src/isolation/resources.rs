@@ -126,9 +126,10 @@ pub struct ResourceTable {
 
 impl ResourceTable {
     pub fn new(mut config: ApiConfig, displaced_connections: Counter) -> Arc<Self> {
-        // Idle connections leave a quarter of their client's memory for requests.
+        // Idle connections leave half of their client's memory for requests, receive buffers and
+        // the sockets in the listen backlog.
         let connection_count =
-            config.max_buffered_bytes_per_client / 4 * 3 / get_connection_bytes(&config);
+            config.max_buffered_bytes_per_client / 2 / get_connection_bytes(&config);
         config.max_connections_per_client = (config.max_connections_per_client)
             .min(connection_count.try_into().unwrap_or(std::num::NonZeroUsize::MIN));
         let (index, purge_policy) = Default::default();

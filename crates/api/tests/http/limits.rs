@@ -26,7 +26,7 @@ async fn a_connection_over_the_limit_displaces_the_oldest() {
     for setting in [
         "max_connections = 2",
         "max_connections_per_client = 2",
-        "max_buffered_bytes_per_client = 250_000",
+        "max_buffered_bytes_per_client = 375_000",
     ] {
         let node = TestNode::start(setting).await;
         let oldest = TcpStream::connect(node.address).await.unwrap();
