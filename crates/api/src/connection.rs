@@ -70,6 +70,8 @@ struct RequestTable {
     held_count: usize,
     peak_held_count: usize,
     peak_frame_count: usize,
+    /// The memory of the request bodies that are still arriving.
+    body_bytes: usize,
     /// The number of unwritten chunks of each response that has any, and its last progress.
     unwritten: HashMap<RequestId, (usize, Instant)>,
     /// Since then, every poll has read all that it may.
@@ -158,7 +160,9 @@ impl ConnectionContext {
                 return Poll::Ready(Err("a response made no progress in write_timeout_ms".into()));
             }
             if !is_handshake {
-                receive_buffer.update_size(socket, &self.resources, activity.input_byte_count);
+                let (input_bytes, body_bytes) =
+                    (activity.input_byte_count, self.requests.lock().body_bytes);
+                receive_buffer.update_size(socket, &self.resources, input_bytes, body_bytes);
             }
             unmeasured_bytes += activity.byte_count;
             let has_input_changed = was_awaiting_input != activity.is_awaiting_input;

@@ -16,6 +16,8 @@ const UNACCEPTED_BYTES: usize = 8 << 10;
 const INCLUDED_BYTES: usize = 16 << 10;
 /// Linux's default, from which automatic tuning starts.
 const DEFAULT_BYTES: usize = 128 << 10;
+/// The most that arriving request bodies add to a buffer.
+const MAX_BODY_BUFFER_BYTES: usize = 1 << 20;
 /// A connection without a credential keeps its small buffer until it has sent this much.
 const MIN_INPUT_BYTES: usize = 2 << 10;
 
@@ -33,6 +35,7 @@ pub struct ReceiveBuffer {
     /// Without the option to unlock a size, the kernel alone sizes the buffer.
     is_managed: bool,
     is_locked: bool,
+    is_sized_for_bodies: bool,
     size: usize,
     input_bytes: usize,
 }
@@ -42,14 +45,31 @@ impl ReceiveBuffer {
         let stream = socket.lock_stream();
         let is_managed = stream.as_deref().is_some_and(|stream| set_size_lock(stream, true));
         stream.filter(|_| is_managed).inspect(|stream| set_locked_size(&**stream, INCLUDED_BYTES));
-        Self { is_managed, is_locked: true, size: INCLUDED_BYTES, input_bytes: 0 }
+        Self {
+            is_managed,
+            is_locked: true,
+            is_sized_for_bodies: false,
+            size: INCLUDED_BYTES,
+            input_bytes: 0,
+        }
     }
 
     /// Reserves or undoes the growth of the buffer, after a poll that has read `input_bytes`.
-    pub fn update_size(&mut self, socket: &Socket, connection: &Connection, input_bytes: usize) {
+    ///
+    /// Idle connections may have used up the client's capacity. So the buffer also has room for
+    /// `body_bytes`, the memory of the bodies that are arriving, which counts three times.
+    pub fn update_size(
+        &mut self,
+        socket: &Socket,
+        connection: &Connection,
+        input_bytes: usize,
+        body_bytes: usize,
+    ) {
         self.input_bytes = self.input_bytes.saturating_add(input_bytes);
+        let min_size = INCLUDED_BYTES + body_bytes.min(MAX_BODY_BUFFER_BYTES).next_multiple_of(2);
         let is_due = self.input_bytes >= MIN_INPUT_BYTES
-            || input_bytes > 0 && self.size == INCLUDED_BYTES && connection.is_authenticated();
+            || input_bytes > 0 && self.size == INCLUDED_BYTES && connection.is_authenticated()
+            || self.is_sized_for_bodies && min_size < self.size;
         if !self.is_managed || !is_due {
             return;
         }
@@ -62,13 +82,15 @@ impl ReceiveBuffer {
         let requested_size = current_size.max(DEFAULT_BYTES);
         let max_size =
             INCLUDED_BYTES + connection.reserve_receive_buffer(requested_size - INCLUDED_BYTES);
-        self.size = requested_size.min(max_size);
+        // Tuning ends early, because undoing a step can drop packets that the window had allowed.
+        let needs_lock = 2 * requested_size > max_size;
+        let reserved_size = requested_size.min(max_size);
+        self.is_sized_for_bodies = needs_lock && min_size > reserved_size;
+        self.size = if self.is_sized_for_bodies { min_size } else { reserved_size };
         if self.size != current_size {
             set_locked_size(&*stream, self.size);
             self.is_locked = true;
         }
-        // Tuning ends early, because undoing a step can drop packets that the window had allowed.
-        let needs_lock = 2 * self.size > max_size;
         if std::mem::replace(&mut self.is_locked, needs_lock) != needs_lock {
             set_size_lock(&*stream, needs_lock);
         }
@@ -130,12 +152,16 @@ async fn a_buffer_grows_only_with_input_and_within_its_reservation() {
     let table = crate::isolation::ResourceTable::new(config, Default::default());
     let (connection, mut buffer) =
         (table.add_connection(address.ip()), ReceiveBuffer::new(&socket));
-    let mut update_size = |input_bytes| {
-        buffer.update_size(&socket, &connection, input_bytes);
+    let mut update_size = |input_bytes, body_bytes| {
+        buffer.update_size(&socket, &connection, input_bytes, body_bytes);
         get_size()
     };
-    assert_eq!([MIN_INPUT_BYTES - 1, 1].map(&mut update_size), [INCLUDED_BYTES, DEFAULT_BYTES]);
+    assert_eq!(update_size(MIN_INPUT_BYTES - 1, 0), INCLUDED_BYTES);
+    assert_eq!(update_size(1, 0), DEFAULT_BYTES);
     // This has the effect of a step of automatic tuning.
     set_locked_size(&*socket.lock_stream().unwrap(), 400 << 10);
-    assert_eq!(update_size(MIN_INPUT_BYTES), INCLUDED_BYTES + (128 << 10));
+    let max_size = INCLUDED_BYTES + (128 << 10);
+    assert_eq!(update_size(MIN_INPUT_BYTES, 0), max_size);
+    assert_eq!(update_size(MIN_INPUT_BYTES, 300 << 10), INCLUDED_BYTES + (300 << 10));
+    assert_eq!(update_size(0, 0), max_size);
 }

@@ -153,6 +153,26 @@ struct BodyDestination {
     reservation: Reservation,
 }
 
+/// Counts toward [`RequestTable::body_bytes`] until it is dropped.
+struct IncompleteBody {
+    table: Arc<Mutex<RequestTable>>,
+    byte_count: usize,
+}
+
+impl IncompleteBody {
+    fn set_byte_count(&mut self, byte_count: usize) {
+        let mut table = self.table.lock();
+        table.body_bytes = table.body_bytes + byte_count - self.byte_count;
+        self.byte_count = byte_count;
+    }
+}
+
+impl Drop for IncompleteBody {
+    fn drop(&mut self) {
+        self.set_byte_count(0);
+    }
+}
+
 struct BodyReader {
     body: Incoming,
     table: Arc<Mutex<RequestTable>>,
@@ -187,12 +207,14 @@ impl BodyReader {
         check_size(size_hint.lower() as usize, max_bytes, "bytes")?;
         let max_capacity = size_hint.exact().map_or(max_bytes, |length| length as usize);
         let mut bytes = Vec::new();
+        let mut incomplete = IncompleteBody { table: self.table.clone(), byte_count: 0 };
         while let Some(chunk) = self.read_frame().await.transpose()? {
             let length = bytes.len() + chunk.len();
             check_size(length, max_bytes, "bytes or more")?;
             if length > bytes.capacity() {
                 let capacity = (2 * bytes.capacity()).min(max_capacity).max(length);
                 reservation.set_amount(reservation.amount() + capacity - bytes.capacity())?;
+                incomplete.set_byte_count(capacity);
                 bytes.reserve_exact(capacity - bytes.len());
             }
             bytes.extend_from_slice(&chunk);
