@@ -87,6 +87,7 @@ impl Network {
             outcomes,
             unevaluated,
             is_evaluator_paused,
+            is_log_hung: false,
         }
     }
 }
@@ -100,6 +101,8 @@ pub struct Validator {
     /// The outcome of each batch, by ticket.
     pub outcomes: Vec<Option<BatchOutcome>>,
     pub is_evaluator_paused: bool,
+    /// A sync that starts while this is set never completes.
+    pub is_log_hung: bool,
     archive: Vec<ArchiveCommand>,
     pub unevaluated: Vec<EvaluatorInput>,
 }
@@ -218,6 +221,7 @@ impl<'a> Cluster<'a> {
                             .unwrap(),
                     );
                 }
+                Effect::Log(LogCommand::Sync) if validator.is_log_hung => {}
                 Effect::Log(LogCommand::Sync) => {
                     validator.sequencer.handle_log_synced(self.now);
                     validator.sequencer.advance(self.now, self.now.as_millis() as u64);

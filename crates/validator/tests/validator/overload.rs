@@ -81,6 +81,29 @@ fn validator_with_full_windows_queues_evidence_reports_saturation_and_sheds_chal
 }
 
 #[test]
+fn stalled_log_or_evaluator_is_reported_as_saturation_despite_empty_mempools() {
+    for (is_log_hung, is_evaluator_paused) in [(false, false), (true, false), (false, true)] {
+        let network = Network::new(&[2, 1, 1, 1].map(Stake));
+        let mut cluster = Cluster::start(&network, 4);
+        cluster.validators[0].is_log_hung = is_log_hung;
+        cluster.validators[0].is_evaluator_paused = is_evaluator_paused;
+        let end_time = cluster.now + 2 * QueueDelay::SATURATED.to_duration();
+        cluster.run_until(|cluster| cluster.now >= end_time);
+
+        let sequencer = &cluster.validators[0].sequencer;
+        let peers = sequencer.get_peer_statuses().into_iter();
+        let load_table = peers.map(|peer| peer.queue_delay.unwrap());
+        for delay in load_table.chain([sequencer.get_status().queue_delay]) {
+            assert_eq!(
+                delay >= QueueDelay::SATURATED,
+                is_log_hung || is_evaluator_paused,
+                "{delay:?} with is_log_hung={is_log_hung}, is_evaluator_paused={is_evaluator_paused}"
+            );
+        }
+    }
+}
+
+#[test]
 fn only_challenges_are_shed_while_evaluation_is_late() {
     let network = Network::new(&[Stake(1); 4]);
     let mut cluster = Cluster::start(&network, 4);
