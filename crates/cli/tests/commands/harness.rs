@@ -1,6 +1,7 @@
 //! Runs commands in a temporary directory.
 
 use std::fs::{self, File};
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
@@ -9,18 +10,24 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::{NamedTempFile, TempDir};
 
+use crate::read_barrier::wait_for_lagging_validators;
+
 pub const BINARY: &str = env!("CARGO_BIN_EXE_proofledger");
 pub const WAIT_TIMEOUT: Duration = Duration::from_secs(120);
 
-pub struct WorkingDirectory(TempDir);
+pub struct WorkingDirectory {
+    directory: TempDir,
+    /// The validators that commands can query.
+    pub api_addresses: Vec<SocketAddr>,
+}
 
 impl WorkingDirectory {
     pub fn new() -> Self {
-        Self(TempDir::new().unwrap())
+        Self { directory: TempDir::new().unwrap(), api_addresses: Vec::new() }
     }
 
     pub fn get_path(&self, name: &str) -> PathBuf {
-        self.0.path().join(name)
+        self.directory.path().join(name)
     }
 
     pub fn write_file(&self, name: &str, contents: impl AsRef<[u8]>) {
@@ -40,13 +47,23 @@ impl WorkingDirectory {
 
     fn build_program_command(&self, program: &str, arguments: &str) -> Command {
         let mut command = Command::new(program);
-        command.args(arguments.split_whitespace()).current_dir(&self.0).stdin(Stdio::null());
-        command.env_clear().env("TMPDIR", self.0.path());
+        command
+            .args(arguments.split_whitespace())
+            .current_dir(&self.directory)
+            .stdin(Stdio::null());
+        command.env_clear().env("TMPDIR", self.directory.path());
         command
     }
 
-    /// Returns standard output for exit code 0, and standard error for exit code 1.
+    /// Like [`Self::try_command_without_barrier`], but the command reads no older state than the test
+    /// has already seen.
     pub fn try_command(&self, arguments: &str) -> Result<String, String> {
+        wait_for_lagging_validators(&self.api_addresses);
+        self.try_command_without_barrier(arguments)
+    }
+
+    /// Returns standard output for exit code 0, and standard error for exit code 1.
+    pub fn try_command_without_barrier(&self, arguments: &str) -> Result<String, String> {
         let output = self.build_command(arguments).output().unwrap();
         match output.status.code() {
             Some(0) => Ok(String::from_utf8(output.stdout).unwrap()),
@@ -148,11 +165,16 @@ impl Drop for Process {
 }
 
 #[track_caller]
-pub fn wait_until(mut condition: impl FnMut() -> bool) {
+pub fn wait_until(condition: impl FnMut() -> bool) {
+    poll_condition(Duration::from_millis(100), condition);
+}
+
+#[track_caller]
+pub fn poll_condition(interval: Duration, mut condition: impl FnMut() -> bool) {
     let start_time = Instant::now();
     while !condition() {
         assert!(start_time.elapsed() < WAIT_TIMEOUT, "timeout after {WAIT_TIMEOUT:?}");
-        std::thread::sleep(Duration::from_millis(100));
+        std::thread::sleep(interval);
     }
 }
 

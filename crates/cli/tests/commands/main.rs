@@ -10,6 +10,7 @@ mod network;
 mod node;
 mod provider;
 mod queries;
+mod read_barrier;
 mod recover;
 mod slashes;
 mod upgrade;

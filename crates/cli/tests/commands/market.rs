@@ -89,7 +89,9 @@ fn csv_file_is_checked_whole_then_applied_in_batches() {
     assert_eq!([&released["applied_count"], &released["first_sequence"]], [1002, 5000]);
 
     for expected_sequence in 6002..6005 {
-        let deposit = directory.query_json("market add-collateral --provider 0 --amount 1");
+        let command = "market add-collateral --provider 0 --amount 1 --json";
+        let output = directory.try_command_without_barrier(command).unwrap();
+        let deposit: Value = output.parse().unwrap();
         assert_eq!(deposit["first_sequence"], expected_sequence, "equal deposits are distinct");
     }
 }

@@ -39,9 +39,10 @@ fn exactly_the_deleted_and_the_overwritten_file_are_slashed_and_explained() {
     agents[0].wait_for_output("deadline at risk: 1 of 3 proofs for period 1");
     assert_eq!(fetch_metric(&agents[0], "owed_slots"), 3);
 
-    assert_eq!(network.collect_slashes(1), [(1, 1, 0), (1, 4, 1)]);
+    network.wait_for_deadline(1);
     directory.write_file("slots-0/1", generate_contents(1));
     directory.write_file("slots-1/4", generate_contents(4));
+    assert_eq!(network.collect_slashes(1), [(1, 1, 0), (1, 4, 1)]);
     agents[0].wait_for_output("slot 1 in period 1 is certified as missing");
     check_explanations(&network);
     check_lists(directory, &mut follower);

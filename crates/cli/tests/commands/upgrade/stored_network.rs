@@ -20,19 +20,20 @@ use tokio::net::TcpSocket;
 
 use crate::founding::reserve_port;
 use crate::harness::{Process, WorkingDirectory, wait_until};
+use crate::read_barrier::list_api_addresses;
 
 pub struct StoredNetwork {
     pub directory: WorkingDirectory,
     /// The protocol version in which the files were written.
     pub version: u32,
     /// The peer port and the API port of each validator.
-    sockets: [[TcpSocket; 2]; 4],
+    _sockets: [[TcpSocket; 2]; 4],
 }
 
 impl StoredNetwork {
     /// Extracts the files, and changes only the addresses in them.
     pub fn extract(version: u32) -> Self {
-        let directory = WorkingDirectory::new();
+        let mut directory = WorkingDirectory::new();
         let file = File::open(format!("tests/commands/upgrade/version-{version}.tar.zst")).unwrap();
         let mut archive = tar::Archive::new(zstd::Decoder::new(file).unwrap());
         archive.unpack(directory.get_path("")).unwrap();
@@ -52,7 +53,8 @@ impl StoredNetwork {
             sockets
         });
         files::write_json(&genesis_file, &genesis).unwrap();
-        Self { directory, version, sockets }
+        directory.api_addresses = list_api_addresses(&genesis);
+        Self { directory, version, _sockets: sockets }
     }
 
     pub fn start_validator(&self, binary: &str, index: usize) -> Process {
@@ -67,7 +69,7 @@ impl StoredNetwork {
     }
 
     fn get_api_address(&self, validator: usize) -> SocketAddr {
-        self.sockets[validator][1].local_addr().unwrap()
+        self.directory.api_addresses[validator]
     }
 
     /// Returns a number from the `ledger` of the validator's status.
