@@ -50,6 +50,11 @@ impl<T: BatchEntry> BatchQueue<T> {
         Ok(!std::mem::replace(&mut state.is_draining, true))
     }
 
+    /// Calls `inspect` with the oldest entry, while the queue cannot change.
+    pub fn inspect_front(&self, inspect: impl FnOnce(Option<&T>)) {
+        inspect(self.state.lock().entries.front());
+    }
+
     /// Spawns `send` for each batch until the queue is empty. After a batch that is not full, it
     /// pauses for `get_interval` of the batch's length.
     pub async fn drain_entries<F: Future<Output = ()> + Send + 'static>(

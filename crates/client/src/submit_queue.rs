@@ -147,8 +147,11 @@ impl Outgoing {
         }
     }
 
-    fn is_delayed(&self, now: Duration) -> bool {
-        matches!(self, Self::Evidence(_, attempt) if attempt.is_delayed_at(now))
+    fn get_attempt(&self) -> Option<&Attempt> {
+        match self {
+            Self::Evidence(_, attempt) => Some(attempt),
+            Self::Call(..) => None,
+        }
     }
 
     /// Returns false for a copy that another validator's answer has made unnecessary while it waited.
@@ -209,6 +212,16 @@ impl Shared {
                     .deliver_reply((validator, Err(ClientError::Rejected(Rejection::Overloaded))));
             }
         }
+        self.publish_backlog(validator, lane);
+    }
+
+    /// Shows the sessions how long proofs wait in this queue. Call it after each change of the queue.
+    fn publish_backlog(&self, validator: ValidatorIndex, lane: Lane) {
+        let Lane::Evidence { expects_certified_receipt, is_proof: true } = lane else { return };
+        self.get_link(validator).submit_queues[lane.to_index()].entries.inspect_front(|front| {
+            let oldest = front.and_then(Outgoing::get_attempt);
+            self.view.load().record_backlog(validator, expects_certified_receipt, oldest);
+        });
     }
 
     async fn drain_submissions(self: Arc<Self>, validator: ValidatorIndex, lane: Lane) {
@@ -222,6 +235,7 @@ impl Shared {
                 _ => 0,
             };
             window.start_request(byte_count);
+            self.publish_backlog(validator, lane);
             let shared = self.clone();
             async move {
                 let latency = shared.send_submissions(validator, lane, batch).await;
@@ -251,7 +265,8 @@ impl Shared {
         let sent_at = self.get_time();
         let options = SubmitOptions {
             certified: matches!(lane, Lane::Evidence { .. }),
-            is_delayed: batch.iter().any(|outgoing| outgoing.is_delayed(sent_at)),
+            is_delayed: (batch.iter().filter_map(Outgoing::get_attempt))
+                .any(|attempt| attempt.is_delayed_at(sent_at)),
         };
         let submissions: Vec<_> = batch.iter().flat_map(Outgoing::get_submissions).collect();
         let (mut certified, CertifiedResponse { response, queue_delay, .. }) =

@@ -6,14 +6,14 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use proofledger_types::{
-    Chain, Checkpoint, Committee, MAX_VALIDATORS, ProtocolConfig, Stake, UnsupportedVersion,
-    ValidatorIndex,
+    Chain, Checkpoint, Committee, MAX_VALIDATORS, ProtocolConfig, QueueDelay, Stake,
+    UnsupportedVersion, ValidatorIndex,
 };
 use rand::{Rng, RngExt};
 use smallvec::SmallVec;
 
-use super::Timing;
 use super::chain_clock::{ChainClock, CheckpointPosition};
+use super::{Attempt, Timing};
 
 const STAKE_ORDER_COUNT: usize = 256;
 /// The shortest timeout for a receipt.
@@ -71,6 +71,9 @@ pub struct NetworkView {
     latencies: Arc<Mutex<Latencies>>,
     /// In nanoseconds, and shared with the clones.
     input_time: Arc<AtomicU64>,
+    /// Per validator and value of `Attempt::expects_certified_receipt`, the time in nanoseconds of the
+    /// oldest proof that waits in the host. Shared with the clones.
+    backlog_times: Arc<[[AtomicU64; 2]; MAX_VALIDATORS]>,
     is_failing: [bool; MAX_VALIDATORS],
     stake_orders: Arc<[Vec<ValidatorIndex>]>,
 }
@@ -92,6 +95,7 @@ impl NetworkView {
             initial_latency: INITIAL_LATENCY,
             latencies: Arc::default(),
             input_time: Arc::new(u64::MAX.into()),
+            backlog_times: Arc::new(std::array::from_fn(|_| [u64::MAX; 2].map(AtomicU64::new))),
             is_failing: [false; MAX_VALIDATORS],
         }
     }
@@ -122,6 +126,26 @@ impl NetworkView {
     /// Returns the time with which timeouts are compared. It is behind `now` if the host lacks CPU.
     pub(super) fn get_input_time(&self, now: Duration) -> Duration {
         now.min(Duration::from_nanos(self.input_time.load(Relaxed)))
+    }
+
+    /// Records the `oldest` proof that the host has not yet sent to `validator`, among those with this
+    /// `expects_certified_receipt`. A host that sends each attempt at once need not call this.
+    pub fn record_backlog(
+        &self,
+        validator: ValidatorIndex,
+        expects_certified_receipt: bool,
+        oldest: Option<&Attempt>,
+    ) {
+        let time = oldest.map_or(u64::MAX, |attempt| attempt.sent_at.as_nanos() as u64);
+        self.backlog_times[validator.to_usize()][usize::from(expects_certified_receipt)]
+            .store(time, Relaxed);
+    }
+
+    /// Returns how long the oldest proof for `validator` has waited in the host.
+    pub(super) fn get_backlog_delay(&self, now: Duration, validator: ValidatorIndex) -> QueueDelay {
+        let [first, second] = &self.backlog_times[validator.to_usize()];
+        let oldest = Duration::from_nanos(first.load(Relaxed).min(second.load(Relaxed)));
+        QueueDelay::from_duration(self.get_input_time(now).saturating_sub(oldest))
     }
 
     /// Returns whether the newest checkpoint was already old when a validator last served one.

@@ -112,23 +112,29 @@ impl LoadView {
     }
 
     /// Returns the newest report on `validator`: zero without one, and `None` if it makes no blocks.
-    pub fn get_queue_delay(&self, now: Duration, validator: ValidatorIndex) -> Option<QueueDelay> {
+    /// The result is at least the wait for its connection, which the validator cannot see.
+    pub fn get_queue_delay(
+        &self,
+        Context { now, view }: Context,
+        validator: ValidatorIndex,
+    ) -> Option<QueueDelay> {
         let window = self.windows.get(&validator);
         let own = window.map(|window| (window.reported_at, Some(window.queue_delay)));
         let listed = self.table.as_ref().map(|(table, received_at)| {
             (*received_at, table.queue_delays.get(validator.to_usize()).copied().flatten())
         });
         let newest = own.max(listed).filter(|(time, _)| now < *time + REPORT_LIFETIME);
-        newest.map_or(Some(QueueDelay(0)), |(_, delay)| delay)
+        let reported = newest.map_or(Some(QueueDelay(0)), |(_, delay)| delay)?;
+        Some(reported.max(view.get_backlog_delay(now, validator)))
     }
 
-    fn is_below(&self, now: Duration, validator: ValidatorIndex, bound: QueueDelay) -> bool {
-        self.get_queue_delay(now, validator).is_some_and(|delay| delay < bound)
+    fn is_below(&self, context: Context, validator: ValidatorIndex, bound: QueueDelay) -> bool {
+        self.get_queue_delay(context, validator).is_some_and(|delay| delay < bound)
     }
 
     pub fn iter_idle(&self, context: Context) -> impl Iterator<Item = ValidatorIndex> {
-        let (now, validators) = (context.now, context.view.committee().iter_validators());
-        validators.filter(move |&validator| self.is_below(now, validator, QueueDelay::BUSY))
+        let validators = context.view.committee().iter_validators();
+        validators.filter(move |&validator| self.is_below(context, validator, QueueDelay::BUSY))
     }
 
     /// Returns whether more than half of the stake is idle.
@@ -137,15 +143,15 @@ impl LoadView {
     }
 
     /// Returns whether the source of the last table has a queue.
-    pub fn is_source_busy(&self, now: Duration) -> bool {
-        let get_delay = |source| self.get_queue_delay(now, source);
+    pub fn is_source_busy(&self, context: Context) -> bool {
+        let get_delay = |source| self.get_queue_delay(context, source);
         self.table_source.and_then(get_delay) >= Some(QueueDelay::BUSY)
     }
 
     /// Returns whether more than half of the stake is saturated.
-    pub fn is_network_saturated(&self, Context { now, view }: Context) -> bool {
+    pub fn is_network_saturated(&self, context @ Context { view, .. }: Context) -> bool {
         let is_saturated =
-            |&other: &_| self.get_queue_delay(now, other) >= Some(QueueDelay::SATURATED);
+            |&other: &_| self.get_queue_delay(context, other) >= Some(QueueDelay::SATURATED);
         let saturated = view.committee().iter_validators().filter(is_saturated);
         view.sum_stake(saturated) * 2 > view.committee().total_stake()
     }
@@ -170,7 +176,7 @@ impl LoadView {
     /// may not know it yet.
     pub fn choose_validator(
         &mut self,
-        Context { now, view }: Context,
+        context @ Context { view, .. }: Context,
         route: &Route,
         (byte_count, flight_bytes): (usize, usize),
         is_response: bool,
@@ -178,7 +184,7 @@ impl LoadView {
         let has_room = |validator| self.has_room(view, validator, byte_count);
         let is_eligible = |validator, bound| {
             route.is_usable(view, validator)
-                && self.is_below(now, validator, bound)
+                && self.is_below(context, validator, bound)
                 && has_room(validator)
         };
         let preferred = route.get_preferred(view);
@@ -211,11 +217,11 @@ impl LoadView {
             .or_else(|| {
                 route.iter_by_stake(view, nonce).find(|&other| {
                     !view.is_failing(other)
-                        && self.is_below(now, other, QueueDelay::SATURATED)
+                        && self.is_below(context, other, QueueDelay::SATURATED)
                         && has_room(other)
                 })
             });
-        self.needs_refresh |= nearby.is_none() || !self.is_below(now, preferred, AVOIDED_DELAY);
+        self.needs_refresh |= nearby.is_none() || !self.is_below(context, preferred, AVOIDED_DELAY);
         self.drawn = choice.map(|choice| (choice, BYTES_PER_DRAW.saturating_sub(byte_count)));
         self.draw_count = nonce;
         choice

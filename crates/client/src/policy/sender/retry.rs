@@ -128,7 +128,7 @@ impl Sender {
     /// It is false too if the table's source is busy. Its other entries and its deadline come from
     /// blocks, so at the start of an overload they still show an idle network and no postponement.
     pub(super) fn is_reported_urgent(&self, context: Context, transfer: &Transfer) -> bool {
-        if self.load.is_source_busy(context.now) {
+        if self.load.is_source_busy(context) {
             return false;
         }
         self.load.get_report().is_none_or(|(report, received_at)| {
@@ -264,7 +264,7 @@ impl Sender {
     pub(super) fn decide_retry(&mut self, context: Context, id: BatchId, transfer: &mut Transfer) {
         let (Context { now, view }, validator) = (context, transfer.validator);
         // In a saturated network, honest validators are silent too.
-        let is_busy = self.load.get_queue_delay(now, validator) >= Some(QueueDelay::BUSY)
+        let is_busy = self.load.get_queue_delay(context, validator) >= Some(QueueDelay::BUSY)
             && (!self.is_unresponsive(context, validator)
                 || self.load.is_network_saturated(context));
         let is_network_idle = self.load.is_network_idle(context);

@@ -1,6 +1,7 @@
 //! The choice of validator, the windows, the timeouts and the fallback.
 
 use std::collections::BTreeSet;
+use std::sync::Weak;
 use std::time::Duration;
 
 use proofledger_types::api::Rejection;
@@ -8,6 +9,8 @@ use proofledger_types::{Round, SlotId, ValidatorIndex};
 
 use super::scripted::*;
 use crate::policy::{Answer, Attempt};
+use crate::submit_queue::Outgoing;
+use crate::{Client, ClientConfig};
 
 /// The longest wait for the first timeout of a single submission.
 const TIMEOUT: Duration = Duration::from_millis(370);
@@ -101,6 +104,39 @@ fn load_table_decides_the_copies_after_a_timeout() {
         assert_eq!(validators.len(), expected_count, "{own_delay_ms} and {other_delay_ms} ms");
         assert!(!validators.contains(&own));
     }
+}
+
+#[test]
+fn backlog_in_the_host_decides_the_copies_like_a_reported_queue() {
+    for (has_own_backlog, has_other_backlog, expected_count) in
+        [(false, false, 3), (true, false, 1), (true, true, 0)]
+    {
+        let mut script = Script::new(3, 0, 1);
+        let attempt = script.request_proofs(0..1).remove(0);
+        for validator in script.view.committee().iter_validators() {
+            let is_own = validator == attempt.validator;
+            let has_backlog = if is_own { has_own_backlog } else { has_other_backlog };
+            script.view.record_backlog(validator, true, has_backlog.then_some(&attempt));
+        }
+        script.advance_time(TIMEOUT);
+        script.serve_load_tables(|_| 0);
+        assert_eq!(script.attempts.len(), expected_count, "{has_own_backlog}, {has_other_backlog}");
+    }
+}
+
+#[tokio::test]
+async fn client_publishes_a_backlog_until_its_queue_is_empty() {
+    let mut script = Script::new(3, 0, 1);
+    let attempt = script.request_proofs(0..1).remove(0);
+    let (validator, now) = (attempt.validator, attempt.sent_at + TIMEOUT);
+    let client = Client::new(script.view.chain.clone(), ClientConfig::default()).unwrap();
+    let get_delay = || client.shared.view.load().get_backlog_delay(now, validator).to_duration();
+    // Without a session, the attempt is dropped instead of sent.
+    client.shared.enqueue_submission(validator, Outgoing::Evidence(Weak::new(), attempt));
+    assert_eq!(get_delay(), TIMEOUT);
+    // This runtime has one thread, and starts its tasks in order.
+    tokio::spawn(async {}).await.unwrap();
+    assert_eq!(get_delay(), Duration::ZERO);
 }
 
 #[test]
