@@ -140,9 +140,10 @@ impl Call<'_> {
     }
 
     /// A shed call sends no further copy. It awaits those in flight, even at a failing validator,
-    /// because each may still be committed.
+    /// because each may still be committed. Only an acceptance is worth further requests: validators
+    /// answer `overloaded` in place of `limit_exceeded`, so that rejection would find no support.
     fn is_shed(&self) -> bool {
-        self.remaining_overloads == 0 && self.doubted_result.is_none()
+        self.remaining_overloads == 0 && !self.outcomes.has_unsettled_acceptance()
     }
 
     fn into_result(self) -> Result<Vec<ItemOutcome>, ClientError> {
@@ -167,7 +168,12 @@ impl Call<'_> {
         let shared = &self.client.shared;
         let is_filed = matches!(result, ItemResult::Filed { .. });
         if self.delivery.is_agreed(context.view, result) {
-            for dissenter in self.delivery.iter_dissenters(result) {
+            // A limit can end between two honest answers.
+            let limited = ItemResult::Rejected { reason: Rejection::LimitExceeded };
+            let is_false = |&dissenter: &_| {
+                self.delivery.iter_supporters(limited).all(|other| other != dissenter)
+            };
+            for dissenter in self.delivery.iter_dissenters(result).filter(is_false) {
                 shared.get_link(dissenter).checks.lock().audited_at = None;
                 shared.mark_failing(dissenter, &"more than 1/3 of stake contradicts its result");
             }

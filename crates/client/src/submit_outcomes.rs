@@ -95,6 +95,13 @@ impl GroupOutcomes {
         !self.items.is_empty() && self.items.iter().all(|item| item.1)
     }
 
+    /// Returns whether a validator has accepted an item that is not settled.
+    pub fn has_unsettled_acceptance(&self) -> bool {
+        let mut results =
+            self.answers.values().flat_map(|answer| answer.results.iter().zip(&self.items));
+        results.any(|(&result, &(_, is_settled))| !is_settled && is_accepted(result))
+    }
+
     /// Returns `None` if no validator answered. Unless `is_pinned`, a rejection that is not
     /// conclusive becomes `undecided` if its reason is final, or if another send is still open.
     pub fn into_outcomes(self, is_pinned: bool, has_open_send: bool) -> Option<Vec<ItemOutcome>> {

@@ -1,5 +1,5 @@
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use proofledger_client::{Client, ClientConfig, ClientError};
@@ -83,6 +83,47 @@ async fn challenge_is_sent_once_while_the_network_is_overloaded() {
         }
     }
     panic!("each of 20 challenges was resent after `overloaded`");
+}
+
+#[tokio::test]
+async fn shed_challenge_is_not_retried_to_confirm_a_rejection() {
+    let [limited, overloaded] = [Rejection::LimitExceeded, Rejection::Overloaded]
+        .map(|reason| ItemResult::Rejected { reason });
+    let (network, _) = start_network(limited, overloaded).await;
+    let (retry_timeout, key) = (Duration::from_secs(600), derive_client_key());
+    let client = network.create_client(ClientConfig { retry_timeout, ..Default::default() });
+    let filing = client.file_challenge(CustomerId(0), &key, SlotId(0));
+    let result = tokio::time::timeout(retry_timeout / 10, filing).await;
+    assert!(matches!(result, Ok(Err(_))), "{result:?}");
+}
+
+#[tokio::test]
+async fn shed_challenge_is_retried_to_confirm_its_identifier() {
+    const REFUSAL_COUNT: usize = 6;
+    let request_count = AtomicUsize::new(0);
+    let (_network, client) = Network::start(move |request| match request.uri.path() {
+        "/v1/submissions"
+            if request.validator != FIRST
+                && request_count.fetch_add(1, Relaxed) < REFUSAL_COUNT =>
+        {
+            request.reject_items(Rejection::Overloaded)
+        }
+        "/v1/submissions" => request.answer_items(ItemResult::Filed { challenge: ChallengeId(7) }),
+        _ => answer_certificate(request),
+    })
+    .await;
+    let result = client.file_challenge(CustomerId(0), &derive_client_key(), SlotId(0)).await;
+    assert_eq!(result.unwrap(), ChallengeId(7));
+}
+
+#[tokio::test]
+async fn validator_is_not_avoided_for_a_limit_that_has_since_ended() {
+    let limited = ItemResult::Rejected { reason: Rejection::LimitExceeded };
+    let (_network, client) =
+        start_network(limited, ItemResult::Filed { challenge: ChallengeId(7) }).await;
+    client.file_challenge(CustomerId(0), &derive_client_key(), SlotId(0)).await.unwrap();
+    let failures = client.list_failures();
+    assert!(failures.iter().all(|failure| !failure.cause.contains("contradicts")), "{failures:?}");
 }
 
 /// `FIRST` answers the first challenge late, and fails every later request meanwhile.
