@@ -58,7 +58,7 @@ directory no longer returns its timeout, because the lease's next call does. The
 
 Both versions also have lines about hung files inside files with another job, which neither total includes. By reading, 3e8063d has about 75 in `prover`.
 Now there are about 75 too: the warning in `prover` (30), the dispatch in `jobs` (18), the retries in `request` (20) and the wait for the lock in `lib` (7). With
-them the ratio is 52%.
+them the ratio is 52%. The last two items replace code that the 1,705 included, and with only those the count is 878.
 
 | Change from 82410fa to 542dae3 | What it replaced |
 | --- | --- |
@@ -114,7 +114,7 @@ With 30,000 hung and 30,000 intact files under `merkle`, on 3 cores with 4 valid
 periods of 20 s, 12,608 and 13,836 were missed in two runs: the cores were 89% busy, a third of that in the daemon and a fifth in starting and
 killing workers. 3e8063d passed with periods of 15 s on 4 cores, so the same test now takes more CPU. How much of that is protocol version 3 was not measured.
 
-One run of df55df4 missed none in 20 periods of 20 s. No change since then aimed at this, so the likely cause is a less busy machine. The profile of one period:
+Two later runs, the first of df55df4, missed none in 20 periods of 20 s. No change since then aimed at this, so the likely cause is a less busy machine. The profile of one period:
 
 | Share of the 3 cores | |
 | --- | --- |
