@@ -46,9 +46,10 @@ pub fn open_history(
     chain: &Arc<Chain>,
     registry: Registry,
     files: SlotFiles,
+    max_log_bytes: u64,
 ) -> Result<(Arc<Storage>, GeneratedHistory)> {
     let (storage, log_writer) =
-        Storage::open(directory, chain, ValidatorId(ABSENT_VALIDATOR.0), u64::MAX)?;
+        Storage::open(directory, chain, ValidatorId(ABSENT_VALIDATOR.0), max_log_bytes)?;
     // The chain id, which `Storage::open` checks, covers every other option of the scenario.
     let summary_file = directory.join(format!("summary-{}.bin", scenario.challenges_per_round));
     if !summary_file.exists() {

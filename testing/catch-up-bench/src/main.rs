@@ -27,6 +27,9 @@ use crate::scenario::{ABSENT_VALIDATOR, SEED, Scenario};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
+/// The limit of the node's log, and of the peers' log with `--prune-log`.
+const MAX_LOG_BYTES: u64 = 1 << 30;
+
 /// Times a node that catches up on generated history by replay, then by snapshot, and restarts.
 #[derive(Parser)]
 struct Arguments {
@@ -43,6 +46,9 @@ struct Arguments {
     /// Skip the replay of the whole history
     #[arg(long)]
     snapshot_only: bool,
+    /// Keep only the last GiB of the peers' log
+    #[arg(long, requires = "snapshot_only")]
+    prune_log: bool,
     /// The `proofledger` binary to measure [default: the node code in this binary]
     #[arg(long, value_name = "FILE")]
     executable: Option<PathBuf>,
@@ -73,7 +79,14 @@ fn main() -> Result<()> {
 #[tokio::main(flavor = "current_thread")]
 async fn run_benchmark(arguments: Arguments) -> Result<()> {
     let Arguments {
-        scenario, limits, history_dir, round_trip_ms, snapshot_only, executable, ..
+        scenario,
+        limits,
+        history_dir,
+        round_trip_ms,
+        snapshot_only,
+        prune_log,
+        executable,
+        ..
     } = arguments;
     let started_at = Instant::now();
     let directory = tempfile::TempDir::with_prefix("proofledger-catch-up-")?;
@@ -88,13 +101,15 @@ async fn run_benchmark(arguments: Arguments) -> Result<()> {
         stakes,
     );
     config.node_settings.insert("snapshot_threshold_commits".into(), 1.into());
-    config.node_settings.insert("max_log_bytes".into(), (1_i64 << 30).into());
+    config.node_settings.insert("max_log_bytes".into(), (MAX_LOG_BYTES as i64).into());
     let mut devnet = Devnet::create(config, &registry)?;
     let chain = devnet.chain().clone();
 
+    let max_log_bytes = if prune_log { MAX_LOG_BYTES } else { u64::MAX };
     let history_directory = history_dir.unwrap_or(directory.path().join("history"));
     eprintln!("preparing {} rounds in {}", scenario.get_last_round(), history_directory.display());
-    let (storage, history) = open_history(&history_directory, scenario, &chain, registry, files)?;
+    let (storage, history) =
+        open_history(&history_directory, scenario, &chain, registry, files, max_log_bytes)?;
     println!(
         "history: {} blocks, {} submissions, {} challenges filed, {} slashes, {} MB, ready in {:.0?}",
         scenario.get_last_round().0 * history.last_blocks.len() as u64,
