@@ -97,6 +97,9 @@ impl ChainIdentity {
     pub fn verify_signature(&self, domain: Domain, signed: &SignedMessage) -> bool {
         let SignedMessage { public_key, message, signature } = signed;
         match self.signature_mode() {
+            SignatureMode::Real if lacks_ifma() => {
+                self.verify_without_ifma(domain, std::slice::from_ref(signed))
+            }
             SignatureMode::Real => to_backend::<backend::VerifyingKey>(&public_key.0).verify(
                 self.get_namespace(domain),
                 message,
@@ -111,6 +114,9 @@ impl ChainIdentity {
     /// Returns whether every signature of `batch` is valid. An empty batch is valid.
     #[must_use]
     pub fn verify_signatures(&self, domain: Domain, batch: &[SignedMessage]) -> bool {
+        if self.signature_mode() == SignatureMode::Real && lacks_ifma() {
+            return self.verify_without_ifma(domain, batch);
+        }
         if batch.len() < MIN_BATCH_SIZE || self.signature_mode() == SignatureMode::Simulated {
             return batch.iter().all(|signed| self.verify_signature(domain, signed));
         }
@@ -134,6 +140,24 @@ impl ChainIdentity {
         )
     }
 
+    /// Like [`Self::verify_signatures`] for real signatures, with the reference implementation of
+    /// ZIP-215. It uses AVX2, where the main backend takes twice as long for up to 20 signatures.
+    #[doc(hidden)]
+    #[must_use]
+    pub fn verify_without_ifma(&self, domain: Domain, batch: &[SignedMessage]) -> bool {
+        let namespace = self.get_namespace(domain);
+        let to_item = |SignedMessage { public_key, message, signature }: &SignedMessage| {
+            let bytes = [&[namespace.len() as u8], namespace, message].concat();
+            ed25519_zebra::batch::Item::from((public_key.0.into(), signature.0.into(), &bytes))
+        };
+        if batch.len() < 2 {
+            return batch.iter().all(|signed| to_item(signed).verify_single().is_ok());
+        }
+        let mut verifier = ed25519_zebra::batch::Verifier::new();
+        batch.iter().for_each(|signed| verifier.queue(to_item(signed)));
+        verifier.verify(rand::rng()).is_ok()
+    }
+
     /// A keyed hash that anyone can compute. It detects corruption and a wrong key, not forgery.
     fn simulate_signature(&self, domain: Domain, key: &PublicKey, message: &[u8]) -> Signature {
         let hash_key = std::array::from_fn(|index| key.0[index] ^ self.id().0[index]);
@@ -141,6 +165,14 @@ impl ChainIdentity {
         signature[..32].copy_from_slice(blake3::keyed_hash(&hash_key, message).as_bytes());
         Signature(signature)
     }
+}
+
+/// Returns whether this is an x86 processor for which the main backend has no SIMD code.
+fn lacks_ifma() -> bool {
+    #[cfg(target_arch = "x86_64")]
+    return !is_x86_feature_detected!("avx512ifma");
+    #[cfg(not(target_arch = "x86_64"))]
+    false
 }
 
 fn to_backend<T: DecodeExt<()>>(bytes: &[u8]) -> T {

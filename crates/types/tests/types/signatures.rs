@@ -37,6 +37,10 @@ fn verify_with_oracle(chain: &Chain, signed: SignedMessage) -> bool {
         expected,
         "{signed:?}"
     );
+    for batch in [&[signed], &batch[..]] {
+        let actual = chain.identity().verify_without_ifma(Domain::Submission, batch);
+        assert_eq!(actual, expected, "{signed:?} in a batch of {}", batch.len());
+    }
     expected
 }
 
