@@ -1,7 +1,25 @@
 //! Turns the validator's messages into the transport's frames.
 
+use std::collections::HashMap;
+
 use proofledger_transport::{Frame, Priority};
-use proofledger_validator::{PeerEnvelope, SendClass};
+use proofledger_types::Digest;
+use proofledger_validator::{PeerEnvelope, PeerMessage, SendClass, StreamMessage};
+
+/// The frames of the own fragments that one iteration of the sequencer sends, by digest and offset.
+/// Connections that have carried the same fragments have the same offset, and so share a frame.
+#[derive(Default)]
+pub(crate) struct FrameCache(HashMap<(Digest, u64), Frame>);
+
+impl FrameCache {
+    pub fn encode_frame(&mut self, envelope: &PeerEnvelope) -> Frame {
+        let PeerMessage::Stream(StreamMessage::Fragment { offset, fragment }) = &envelope.message
+        else {
+            return encode_frame(envelope);
+        };
+        self.0.entry((fragment.digest(), *offset)).or_insert_with(|| encode_frame(envelope)).clone()
+    }
+}
 
 pub(crate) fn encode_frame(envelope: &PeerEnvelope) -> Frame {
     let frame = Frame::from_value(envelope);
@@ -11,4 +29,20 @@ pub(crate) fn encode_frame(envelope: &PeerEnvelope) -> Frame {
         SendClass::Fragment => frame.with_priority(Priority::Fragment),
         SendClass::Response => frame.with_priority(Priority::Response),
     }
+}
+
+#[test]
+fn only_messages_with_the_same_fragment_and_offset_share_a_frame() {
+    use proofledger_types::{Fragment, FragmentBody, Round};
+
+    let mut cache = FrameCache::default();
+    for (round, offset) in [(1, 0), (2, 0), (1, 28), (1, 0), (2, 0)] {
+        let fragment = Fragment::new(FragmentBody { round: Round(round), ..Default::default() });
+        let (epoch, fragment) = (fragment.epoch, fragment.into());
+        let envelope =
+            PeerMessage::Stream(StreamMessage::Fragment { offset, fragment }).into_envelope(epoch);
+        let (actual, expected) = (cache.encode_frame(&envelope), encode_frame(&envelope));
+        assert_eq!(format!("{actual:?}"), format!("{expected:?}"));
+    }
+    assert_eq!(cache.0.len(), 3);
 }

@@ -15,7 +15,7 @@ use proofledger_validator::{
 };
 
 use crate::Extension;
-use crate::frames::encode_frame;
+use crate::frames::{FrameCache, encode_frame};
 use crate::handle::{Completion, PublishedStatus, SequencerHandle, SequencerInbox, Ticket};
 use crate::peer_metrics::PeerMetrics;
 use crate::workers::{ServedRequest, Workers};
@@ -109,12 +109,13 @@ impl<E: Extension> SequencerLoop<E> {
     }
 
     fn execute_effects(&mut self) -> anyhow::Result<()> {
-        let mut evaluator_inputs = Vec::new();
+        let (mut evaluator_inputs, mut frames) = (Vec::new(), FrameCache::default());
         while let Some(effect) = self.sequencer.poll_effect() {
             match effect {
-                Effect::Send { to, envelope } => self.send_message([to], &envelope),
+                Effect::Send { to, envelope } => self.send_message([to], &envelope, &mut frames),
                 Effect::Broadcast(envelope) => {
-                    self.send_message(self.epoch.committee().iter_validators(), &envelope);
+                    let peers = self.epoch.committee().iter_validators();
+                    self.send_message(peers, &envelope, &mut frames);
                 }
                 Effect::StartEpoch(epoch) => {
                     self.extension.start_epoch(&epoch);
@@ -160,8 +161,9 @@ impl<E: Extension> SequencerLoop<E> {
         &mut self,
         peers: impl IntoIterator<Item = ValidatorIndex>,
         envelope: &PeerEnvelope,
+        frames: &mut FrameCache,
     ) {
-        let frame = encode_frame(envelope);
+        let frame = frames.encode_frame(envelope);
         for peer in peers {
             if !self.extension.rewrites_messages() {
                 self.transport.send_frame(peer, frame.clone(), Duration::ZERO);
