@@ -11,7 +11,7 @@ use rayon::{ThreadPool, ThreadPoolBuildError, ThreadPoolBuilder};
 const NICE_INCREMENT: i32 = 10;
 /// An input is late if it is finished this long after it was queued.
 const MAX_DELAY: Duration = Duration::from_millis(300);
-/// Evaluation keeps the normal priority for this long after a late input.
+/// Evaluation keeps the normal priority for this long after a late input or a starved sequencer.
 const NORMAL_PRIORITY_DURATION: Duration = Duration::from_secs(5);
 
 pub(crate) struct EvaluationPriority {
@@ -33,6 +33,11 @@ impl EvaluationPriority {
         Ok(Self { background_pool, normal_until: Instant::now() })
     }
 
+    /// Gives the inputs of the next `NORMAL_PRIORITY_DURATION` the normal priority.
+    pub fn restore_normal_priority(&mut self) {
+        self.normal_until = Instant::now() + NORMAL_PRIORITY_DURATION;
+    }
+
     /// Calls `evaluate` for an input that was queued at `queued_at`.
     pub fn run_input<T: Send>(
         &mut self,
@@ -44,7 +49,7 @@ impl EvaluationPriority {
             false => self.background_pool.install(evaluate),
         };
         if queued_at.elapsed() >= MAX_DELAY {
-            self.normal_until = Instant::now() + NORMAL_PRIORITY_DURATION;
+            self.restore_normal_priority();
         }
         result
     }

@@ -42,6 +42,7 @@ pub(crate) struct SequencerHandle {
     waker: Arc<Waker>,
     pub status: RwLock<PublishedStatus>,
     pub is_shedding_challenges: AtomicBool,
+    pub is_starved: AtomicBool,
     pub heartbeats: Heartbeats,
 }
 
@@ -60,6 +61,7 @@ impl SequencerHandle {
             waker,
             status: RwLock::default(),
             is_shedding_challenges: false.into(),
+            is_starved: false.into(),
             heartbeats: Heartbeats::default(),
         };
         (Arc::new(handle), SequencerInbox { completions, batches })

@@ -63,6 +63,7 @@ impl<E: Extension> SequencerLoop<E> {
             self.execute_effects()?;
             let is_shedding = self.sequencer.is_shedding_challenges(now);
             self.handle.is_shedding_challenges.store(is_shedding, Relaxed);
+            self.handle.is_starved.store(self.sequencer.is_starved(), Relaxed);
 
             let status = self.sequencer.get_status();
             if now >= next_publish_at {

@@ -2,6 +2,7 @@
 
 use std::iter::repeat;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
 use std::time::{Duration, Instant};
 
@@ -162,6 +163,9 @@ impl WorkerContext {
         let inputs = groups.iter().flat_map(|(queued_at, group)| repeat(queued_at).zip(group));
         for (queued_at, input) in inputs {
             let task = self.sequencer.heartbeats.evaluator.start_task();
+            if self.sequencer.is_starved.load(Relaxed) {
+                priority.restore_normal_priority();
+            }
             let mut effects = priority.run_input(queued_at, || evaluator.handle_input(input))?;
             extension.rewrite_effects(&mut effects);
             let mut routed = RoutedEffects::default();

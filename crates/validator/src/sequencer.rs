@@ -8,6 +8,7 @@ mod pacing;
 mod peer_messages;
 mod proposal;
 mod recovery;
+mod starvation;
 mod status;
 mod streams;
 
@@ -37,6 +38,7 @@ use crate::{
 };
 use epoch_core::EpochCore;
 use pacing::Pacing;
+use starvation::StarvationDetector;
 use streams::StreamClock;
 
 /// The interval of the checks that no input triggers.
@@ -44,6 +46,7 @@ const TICK_INTERVAL: Duration = Duration::from_millis(100);
 /// The evaluation delay at the peak load, with CPU time to spare.
 const HEALTHY_EVALUATION_DELAY: Duration = Duration::from_millis(40);
 const MAX_INPUT_INTERVAL: Duration = Duration::from_millis(4);
+const STARVED_INPUT_INTERVAL: Duration = Duration::from_millis(12);
 
 /// An action for the host. `Ticket` is the host's handle for a waiting client.
 #[derive(Debug)]
@@ -89,6 +92,7 @@ pub struct Sequencer<Ticket> {
     catch_up_target: Option<CommitIndex>,
     next_tick_at: Duration,
     stream_clock: StreamClock,
+    starvation: StarvationDetector,
     /// A commit or a check has changed what the open promises require.
     are_promises_due: bool,
     effects: VecDeque<Effect<Ticket>>,
@@ -158,6 +162,7 @@ impl<Ticket> Sequencer<Ticket> {
             catch_up_target: Some(CommitIndex(0)),
             next_tick_at: now,
             stream_clock: StreamClock::default(),
+            starvation: StarvationDetector::default(),
             are_promises_due: true,
             effects,
             config,
@@ -240,6 +245,9 @@ impl<Ticket> Sequencer<Ticket> {
         self.advance_consensus(now);
         let mut outcome = self.advance_boundary(now);
         let is_tick = now >= self.next_tick_at;
+        if is_tick {
+            self.starvation.record_tick(now, now + TICK_INTERVAL);
+        }
         if outcome.is_ok() && (is_tick || self.core.catch_up.has_work()) {
             outcome = self.advance_catch_up(now);
         }
@@ -292,9 +300,17 @@ impl<Ticket> Sequencer<Ticket> {
         .fold(self.next_tick_at, Duration::min)
     }
 
+    /// Returns whether the host has recently called [`Self::advance`] late, which shows a lack of CPU.
+    pub fn is_starved(&self) -> bool {
+        self.starvation.is_starved()
+    }
+
     /// Returns for how long the host should collect inputs between two calls of [`Self::advance`].
-    /// That trades latency for CPU, so it grows with the evaluation delay, which shows a lack of CPU.
+    /// That trades latency for CPU, so it grows with the evaluation delay and under starvation.
     pub fn get_input_interval(&self) -> Duration {
+        if self.is_starved() {
+            return STARVED_INPUT_INTERVAL.min(self.epoch().parameters().min_round_interval() / 8);
+        }
         let excess_delay = self.evaluation.mean_delay().saturating_sub(HEALTHY_EVALUATION_DELAY);
         (excess_delay / 8).min(MAX_INPUT_INTERVAL)
     }

@@ -18,6 +18,7 @@ impl<Ticket> Sequencer<Ticket> {
         self.mempool.record_block(self.phase.admits_evidence());
         self.core.recovery.record_proposal(envelope.block.reference());
         self.append_block(envelope);
+        self.join_tick_to_proposal(now);
         self.start_sync(now, true);
         self.start_signature_check(round);
     }

@@ -19,6 +19,9 @@ const STREAM_TICK_INTERVAL: Duration = Duration::from_millis(20);
 const SLOW_STREAM_TICK_INTERVAL: Duration = Duration::from_millis(100);
 /// A mean evaluation delay above this shows a lack of CPU.
 const OVERLOAD_DELAY: Duration = Duration::from_millis(150);
+/// A starved sequencer ticks with each own block, and after this interval without one. Its rounds
+/// are shorter than this, so that each has one tick.
+const STARVED_STREAM_TICK_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Each tick is one sync and then one write per peer, with its acknowledgement and a fragment.
 #[derive(Default)]
@@ -40,6 +43,9 @@ impl<Ticket> Sequencer<Ticket> {
     }
 
     fn get_stream_tick_interval(&self) -> Duration {
+        if self.is_starved() {
+            return STARVED_STREAM_TICK_INTERVAL;
+        }
         let is_saturated = self.mempool.queue_delay() >= QueueDelay::SATURATED;
         match is_saturated || self.evaluation.mean_delay() > OVERLOAD_DELAY {
             true => SLOW_STREAM_TICK_INTERVAL,
@@ -57,14 +63,26 @@ impl<Ticket> Sequencer<Ticket> {
         if self.get_stream_timeout().is_none_or(|tick_at| now < tick_at) {
             return;
         }
-        self.stream_clock.next_tick_at = now + self.get_stream_tick_interval();
-        self.core.witness.reopen_windows(now);
+        self.start_tick(now);
         // A slow disk delays the acknowledgements, but not the own fragments.
         if self.core.witness.needs_sync() && !self.log.is_syncing() {
             self.stream_clock.is_send_due = true;
             self.start_sync(now, false);
         } else {
             self.send_stream_messages(now, true);
+        }
+    }
+
+    fn start_tick(&mut self, now: Duration) {
+        self.stream_clock.next_tick_at = now + self.get_stream_tick_interval();
+        self.core.witness.reopen_windows(now);
+    }
+
+    /// Lets a starved sequencer's tick share the sync and the writes of the own block.
+    pub(super) fn join_tick_to_proposal(&mut self, now: Duration) {
+        if self.is_starved() && self.core.epoch.config().uses_streams {
+            self.start_tick(now);
+            self.stream_clock.is_send_due = true;
         }
     }
 

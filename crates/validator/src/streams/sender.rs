@@ -25,6 +25,8 @@ use crate::{BatchOutcome, StreamAcknowledgement, StreamMessage};
 /// No fragment is opened while this many are unlisted. With the lists of two blocks, receipts
 /// continue through a leader timeout.
 const MAX_UNLISTED_FRAGMENTS: usize = 2 * MAX_LISTED_FRAGMENTS;
+/// Without a queue, a fragment can be listed one tick after it was sent, or after this time.
+const MAX_LISTING_DELAY: Duration = Duration::from_millis(100);
 /// The ordering is stalled while an own fragment has been listed and unordered for this many rounds.
 const STALL_ROUNDS: u64 = 16;
 /// After a batch's second expiry, the `round` of its fragment is ahead by this time, which doubles
@@ -354,6 +356,7 @@ impl Sender {
     fn take_messages(&mut self, now: Duration) -> Vec<(ValidatorIndex, StreamMessage)> {
         let mut peers: Vec<_> = self.peers.iter_mut().collect();
         peers.sort_by_cached_key(|(_, peer)| Reverse(peer.window.get_round_trip()));
+        let listing_delay = self.tick_interval.min(MAX_LISTING_DELAY);
         let mut messages = Vec::new();
         for (&index, Peer { window, next_sequence }) in peers {
             if window.try_ping(now) {
@@ -368,7 +371,7 @@ impl Sender {
                 if let Some(recipients) = &mut own.recipients
                     && completes_quorum(recipients, self.epoch.committee(), index)
                 {
-                    own.listable_at = own.listable_at.min(now + self.tick_interval);
+                    own.listable_at = own.listable_at.min(now + listing_delay);
                 }
             }
         }

@@ -20,4 +20,5 @@ mod promises;
 mod readiness;
 mod recovery;
 mod slow_link;
+mod starvation;
 mod submissions;

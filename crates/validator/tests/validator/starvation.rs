@@ -1,0 +1,53 @@
+//! A sequencer that waits for a core sends fewer messages.
+
+use std::time::Duration;
+
+use proofledger_consensus::Message;
+use proofledger_types::{CustomerId, SlotId, Stake, SubmissionBody};
+use proofledger_validator::{PeerMessage, StreamMessage};
+
+use crate::cluster::{Cluster, Network};
+use crate::submissions::FIRST;
+
+/// Queues a challenge in each of 40 steps, which all start `lateness` late. Returns in how many
+/// steps the first validator sent a fragment without a block, and with one.
+fn count_fragment_steps(cluster: &mut Cluster, lateness: Duration) -> [usize; 2] {
+    let mut counts = [0; 2];
+    for _ in 0..40 {
+        let (nonce, expiry_round) = (cluster.now.as_millis() as u64, cluster.get_round() + 60);
+        let (customer, slot) = (CustomerId(0), SlotId(0));
+        cluster
+            .queue_body(SubmissionBody::Challenge { customer, slot, nonce, expiry_round })
+            .unwrap();
+        cluster.now += lateness;
+        cluster.run_step();
+        let packets = cluster.packets.iter().filter(|packet| packet.from == FIRST);
+        let mut messages = packets.map(|packet| &packet.message);
+        let is_block = |message| matches!(message, &PeerMessage::Consensus(Message::Block(_)));
+        let has_block = messages.clone().any(is_block);
+        if messages
+            .any(|message| matches!(message, PeerMessage::Stream(StreamMessage::Fragment { .. })))
+        {
+            counts[usize::from(has_block)] += 1;
+        }
+    }
+    counts
+}
+
+#[test]
+fn starved_sequencer_sends_fragments_only_with_its_blocks_until_it_recovers() {
+    let network = Network::new(&[Stake(1); 4]);
+    let mut cluster = Cluster::start(&network, 4);
+    for (lateness, is_starved) in [(Duration::from_millis(20), true), (Duration::ZERO, false)] {
+        let settled_at = cluster.now + Duration::from_secs(5);
+        while cluster.now < settled_at {
+            cluster.now += lateness;
+            cluster.run_step();
+        }
+        let counts @ [separate_count, joined_count] = count_fragment_steps(&mut cluster, lateness);
+        assert!(
+            joined_count > 0 && (separate_count == 0) == is_starved,
+            "{lateness:?}: {counts:?}"
+        );
+    }
+}
