@@ -75,3 +75,20 @@ the start is counted, and with 20 it needs 6.5 s. A snapshot of 23 MB every 20 s
 
 On 100 machines, validators that had been down for 20 s each replayed about 165 commits of 4 MB, just below the threshold of 200 commits, although the snapshot had 30 MB. They needed 15 to 38 s, and
 loaded the links of a bare quorum. Catch-up now also compares bytes: the skipped commits times the recent mean payload, against the size in the snapshot's certified checkpoint.
+
+## An hour with real proofs
+
+A snapshot install needs only the end of the peers' log, so `--prune-log` keeps its last GiB, and an hour fits in 1.3 GB. It has 3.6 million blocks, 31 million submissions,
+18.2 million challenges and 48,072 slashes. These are release builds, on six cores of a machine with a load average above 50. The first run predates the changes for
+[starvation](one-machine.md#ticks-under-starvation), and the others include them.
+
+| Round trip, ms | Snapshot: s to the ledger, s to the history, MiB | Restart |
+| --- | --- | --- |
+| 0 | 2.8, 3.9, 483 | 3.0, 4.3, 357 |
+| 0 | 2.5, 4.4, 455 | 3.4, 4.7, 344 |
+| 0 | 2.5, 3.5, 426 | 3.4, 4.7, 350 |
+| 100 | 4.0, 26.4, 406 | 3.5, 27.8, 348 |
+
+**A snapshot meets both targets, 10 s and 512 MiB**, and needed no further change. A replay of the whole hour was not run; that of 11 minutes exceeded 512 MiB.
+
+The restart takes as long as the snapshot to complete the history. It probably backfills again, because the history is synced only before a snapshot is saved, and these peers stand still.

@@ -1,7 +1,7 @@
 # 100 validators of version 3 on one machine
 
 **Problem.** Version 3 had been measured with 100 validators only on separate machines. `possession-local.toml` should pass on one machine with
-32 cores, at a receipt p99 of 450 ms, or 1 s without AVX-512 IFMA. **It does not: no run below carried the load.**
+32 cores, at a receipt p99 of 450 ms, or 1 s without AVX-512 IFMA. **It [passes without a violation](#ticks-under-starvation), but misses the latency: no run below carried the load.**
 
 ## Old and new without IFMA
 
@@ -83,3 +83,68 @@ did not fall, because the machine stayed saturated. It is kept because a real li
 
 **Disk.** A validator wrote 7.4 MB/s for about 6 MB/s of submissions; the rest is blocks, records and the padding of each sync. A restart needs the last snapshot interval and
 the rounds before it whatever `max_log_bytes` says, and 100 copies of a 60 s stampede are 36 GB. So the 39 GB of a full run are the payload itself.
+
+## Ticks under starvation
+
+Unless stated, runs in this section had a separate machine with 32 vCPUs and no IFMA, and the builds of one comparison alternated, three runs each.
+These two ran `possession-local.toml` and were stopped at 170 s, so they were not checked to their verdicts. Both had 3.8 to 4.2 rounds a second.
+
+| Commit | Receipt p50 / p99, ms | Refused challenges |
+| --- | --- | --- |
+| d333c95 | 4,243 / unfinished; 1,738 / 25,674; 1,727 / 25,903 | 429,000 to 470,000 |
+| 76bdb12 | 1,159 / 8,081; 1,073 / 7,356; 915 / 6,283 | 555,000 to 615,000 |
+
+Ticks became slow only when evaluation was late. With attestations it keeps up while the sequencers wait for a core, so ticks of 20 ms filled the CPU.
+A sequencer now measures how late its timer is, and [ticks only with its blocks](../docs/streams.md#cpu-starvation) while it is starved.
+
+These runs shorten the stampede to 20 s with 134,700 slots, and stop at 50 s without a verdict. Requests in flight then make the p99 infinite, so the table has that of the worst complete 5 s.
+The two comparisons had different machines, and their rows cannot be compared with each other.
+
+| Comparison | Build | Receipt p50, ms | Worst p99, s | Refused challenges, thousands |
+| --- | --- | --- | --- | --- |
+| First | One threshold of 10 ms, inputs every 4 ms, a tick after 200 ms without a block | 3,322; 1,392; 1,094 | 19.8; 12.6; 9.7 | 152; 129; 115 |
+| First | Also 3 s below 3 ms to end starvation, and inputs every 12 ms | 1,160; 782; 879 | 9.5; 5.5; 6.9 | 109; 79; 86 |
+| Second | 53be735, which has none of this | 2,891; 2,101; 3,774 | 18.6; 17.1; 20.0 | 142; 150; 150 |
+| Second | The documented rules, and each fragment encoded once | 1,165; 986; 1,373 | 9.3; 6.9; 15.6 | 67; 90; 128 |
+| Second | **Also `ed25519-zebra` without IFMA** | 1,015; 933; 1,346 | 8.5; 9.3; 14.4 | 56; 119; 109 |
+
+The documented rules differ from the second row in three ways, whose own gains are not known. Local runs with 44 validators on six cores varied more between repeats than between settings.
+
+- A tick follows after 500 ms without a block. Starved rounds take about 280 ms, so 200 ms gave two ticks a round.
+- Starvation ends below 5 ms, so that a busy validator with its own cores does not stay in it.
+- The evaluator keeps the normal priority, because it holds the ledger's lock while it waits for a core.
+
+An author encoded each fragment once per peer. `encode_frame` had 0.45% of a local profile, which bounds the gain of encoding it once.
+Inputs every 30 ms and `SCHED_BATCH` showed no clear gain in the same local runs, and were not kept.
+
+**A second Ed25519 library** had been rejected above by its speed on large batches. But blocks and requests come in small ones, where the portable backend is no faster than single verification.
+It lowered the p50 by 2 to 13%, which is less than the spread between runs. Signing is unchanged; `aws-lc` would take 11 µs instead of 23.
+
+| Least µs per signature, on a busy machine | Single | Batch of 5 | 10 | 20 | 60 |
+| --- | --- | --- | --- | --- | --- |
+| With IFMA | 17 | 25 | 18 | 12 | 8 |
+| IFMA disabled | 56 | 58 | 42 | 49 | 30 |
+| `ed25519-zebra`, IFMA disabled | 42 | 27 | 25 | 22 | 25 |
+
+**Without saturation** nothing should change. Ten validators in five emulated regions, with a tenth of the load on six cores of a busy machine, had a receipt p99 of 281, 282 and 283 ms without these
+changes, and of 283, 312 and 281 with them. No validator logged starvation, in the run with 312 either.
+
+### The whole workload
+
+The last build ran the unchanged `possession-local.toml` three times, to its verdicts. **All three passed without a violation, and all miss the target of 1 s.**
+
+| Receipt p50 / p99, ms | Refused challenges | Postponed rounds | Slashes, observed and expected | Rounds a second | Time that the vCPUs waited for the host, with the two short runs |
+| --- | --- | --- | --- | --- | --- |
+| 778 / 19,644 | 324,420 | 96 | 1,396 | 4.5 | 8 s |
+| 1,143 / 24,231 | 691,791 | 96 | 1,212 | 3.7 | 745 s |
+| 964 / 18,186 | 334,481 | 0 | 1,305 | 4.3 | 122 s |
+
+That p99 is above the 6 to 8 s of 76bdb12, which refused more challenges in less time and on another machine. The two were not alternated, so whether the tail of a long stampede has regressed is not known.
+
+### What stops it
+
+The first comparison had about 4.8 rounds a second at 8,000 ordered submissions a second, and 3.5 at 11,000. A linear fit to these two points gives 1.7 ms of the machine's CPU time per submission,
+and 3.9 s per round, or 390 µs per pair of validators. So the peak needs about 28 cores before any round, and 48 with the five rounds a second that a p99 of 1 s needs. This is a rough estimate.
+
+A profile of 40 validators with 40% of the load on six cores, with IFMA, is flat: Ed25519 has 16%, the sequencers' socket reads and writes with TLS 10%, allocation 8%, BLS about 8% and BLAKE3 5%.
+That copy had a receipt p50 / p99 of 383 / 876 ms in one run. The full size has not been measured with IFMA since these changes.

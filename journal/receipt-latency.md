@@ -41,6 +41,26 @@ fragment, four to six rounds of 100 ms until that block commits, and 40 ms of ev
 Frankfurt and 774 / 1,183 ms in Tokyo. A Tokyo block needs 115 ms to reach Europe, so it misses the next round there and is
 referenced one or two rounds later. No verdict depends on this time. [tenfold.md](tenfold.md#the-commit) has the cause of the tail, and shorter rounds.
 
+The latest run on 100 machines has a p99 of 1,051 ms. This is the path of a Tokyo submission, computed from the protocol for rounds of 100 ms and a leader in Europe:
+
+| Step | Mean, ms | Worst phase, ms |
+| --- | --- | --- |
+| The tick, and the listing delay of one tick | 30 | 40 |
+| The author's next block | 50 | 100 |
+| That block reaches Europe | 120 | 125 |
+| The next blocks there, which vote for its list | 50 | 100 |
+| A leader cites a quorum of those votes | 100 | 100 |
+| Two more rounds commit that leader | 200 | 200 |
+| Their blocks reach Tokyo | 120 | 125 |
+| Evaluation, as traced | 40 | 40 |
+| Sum | 710 | 830 |
+
+The traced p50 of Tokyo is 774 ms. It has a fifth of the clients, so the overall p99 is about its p95, and **750 ms is below what these rounds allow** without any queue. The remaining 220 ms are about two rounds.
+A vote that misses its leader costs one, and a list that is voted for by position costs four; no trace has separated them. Ten unsaturated local validators on unlimited links had a p99 of 776 to 967 ms in six runs.
+
+Listing at once would save at most 20 ms. Only shorter rounds save enough: the worst phase is 680 ms with rounds of 70 ms, the shortest that the round trips allow. They cost CPU time in proportion, and could not be
+measured on 100 machines, so nothing was changed.
+
 ## Ten times the load does not hold
 
 `possession-tenfold` was shortened to a 40 s stampede and 2.7 million slots. The network ordered about 62,000 proofs and 20,000 challenges a second of the
