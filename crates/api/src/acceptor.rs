@@ -21,7 +21,8 @@ use crate::isolation::{Connection, CpuScheduler};
 const SERVER_THREADS_PER_THREAD: usize = 2;
 /// Low, so that new connections do not displace each other unread.
 const ACCEPTS_PER_BATCH: u64 = 32;
-/// The batches by which the acceptor may be ahead of the server's run queue.
+/// The batches by which the acceptor may be ahead of the server's run queue, and of the wakeups
+/// that the server's threads send back.
 const MAX_UNSTARTED_BATCHES: usize = 4;
 
 pub struct Acceptor {
@@ -48,6 +49,8 @@ impl Acceptor {
             1 => Builder::new_current_thread(),
             _ => Builder::new_multi_thread(),
         };
+        // Each connection that ends on a server thread wakes its owner through the global queue.
+        builder.global_queue_interval(2);
         builder.worker_threads(thread_count).thread_name("api-acceptor").enable_all();
         self.server_runtime.spawn_blocking(move || builder.build()?.block_on(task))
     }
@@ -59,7 +62,12 @@ impl Acceptor {
             // poll its main future, which is the caller, ahead of them.
             tokio::spawn(async {}).await?;
             let permit = self.batch_permits.clone().acquire_owned().await;
-            self.server_runtime.spawn(async move { drop(permit) });
+            // The permit returns behind the wakeups of the connections that have ended meanwhile,
+            // so those are freed before many more are accepted.
+            let own_runtime = Handle::current();
+            self.server_runtime.spawn(async move {
+                own_runtime.spawn(async move { drop(permit) });
+            });
         }
         Ok(())
     }
@@ -124,6 +132,31 @@ mod tests {
             let guard = unstarted.clone();
             tokio::spawn(async move { drop(guard) });
         }
+    }
+
+    #[test]
+    fn ended_connections_are_freed_before_many_more_are_accepted() {
+        let server_runtime = Builder::new_multi_thread().worker_threads(1).build().unwrap();
+        let acceptor = server_runtime.block_on(async { Acceptor::new(CpuScheduler::new().into()) });
+        let (runtime, unfreed) = (Builder::new_current_thread().build().unwrap(), Arc::new(()));
+        runtime.block_on(async {
+            // This task keeps the local run queue from becoming empty.
+            tokio::spawn(poll_fn(|context| {
+                context.waker().wake_by_ref();
+                Poll::<()>::Pending
+            }));
+            for accepted_count in 1..2000 {
+                acceptor.pace_accepts(accepted_count).await.unwrap();
+                let max_count = (MAX_UNSTARTED_BATCHES + 1) * ACCEPTS_PER_BATCH as usize;
+                assert!(Arc::strong_count(&unfreed) <= 1 + max_count);
+                let (guard, handle) = (unfreed.clone(), Handle::current());
+                let end_connection = async move { drop(handle.spawn(async move { drop(guard) })) };
+                futures::executor::block_on(tokio::task::unconstrained(
+                    server_runtime.spawn(end_connection),
+                ))
+                .unwrap();
+            }
+        });
     }
 
     /// Sends the thread that drops it.
