@@ -141,7 +141,14 @@ impl Admission {
                     encode(&(body, signature.filter(|_| !body.is_self_authenticating())));
                 batches[batch_index].add_submission(body, encoding.into(), &checks, terms);
             } else if let Err(reason) = signer_key {
-                checks.fill(reject(reason));
+                // Shedding must not keep a customer from confirming the challenges that are filed.
+                let is_kept = |check: &ItemCheck| {
+                    reason == Rejection::Overloaded
+                        && matches!(check, ItemCheck::Decided(ItemResult::Filed { .. }))
+                };
+                for check in checks.iter_mut().filter(|check| !is_kept(check)) {
+                    *check = reject(reason);
+                }
             }
             results.push((checks, batch_index.map(|index| pending.batch_count + index)));
         }

@@ -115,3 +115,27 @@ fn only_challenges_are_shed_while_evaluation_is_late() {
     cluster.run_until_round(cluster.get_round() + 20);
     assert!(!is_shedding(&cluster));
 }
+
+#[test]
+fn shed_submission_still_reports_its_filed_challenges() {
+    let network = Network::new(&[Stake(1); 4]);
+    let mut cluster = Cluster::start(&network, 4);
+    // The second submission repeats the first challenge, and is too large for the reserve.
+    let [first, second] = [1, 20].map(|slot_count| {
+        let (customer, slots, expiry_round) =
+            (CustomerId(0), vec![SlotId(0); slot_count], Round(99));
+        cluster.sign_body(SubmissionBody::Challenges {
+            customer,
+            slots,
+            first_nonce: 0,
+            expiry_round,
+        })
+    });
+    let filed = ItemResult::Filed { challenge: ChallengeId(0) };
+    assert_eq!(cluster.submit_request(vec![first]).results, [filed]);
+    let admission = &cluster.validators[0].admission;
+    let request = SubmitRequest { submissions: vec![second], wait_for_commit: false };
+    let (pending, _) = admission.admit_request(request, api::NodePhase::Ready, true);
+    let results = admission.finish_request(pending, &[]).results;
+    assert_eq!(results[..2], [filed, ItemResult::Rejected { reason: Rejection::Overloaded }]);
+}
