@@ -2,6 +2,7 @@
 
 This continues [share-audit.md](share-audit.md#what-remains). A third model, which wrote none of the changes, tested them as they were
 built. All figures are from lightly optimized builds on 5 busy cores. Each is one run, and a range is several.
+[The last section](#mechanisms-for-the-three-open-faults) supersedes the earlier results for kernel memory, connection floods and false saturation.
 
 ## Resident memory
 
@@ -106,3 +107,89 @@ Each ran once with the code of 0917794 against four validators, and again from 2
 | Padded acceptances, beside 2,500 honest challenges | All filed | All filed |
 | Idle connections, unread responses, incomplete bodies, invalid signatures, padded proofs, copied challenges, large providers | No honest slash | No honest slash |
 | One response for each challenge of an opening | No honest slash | Not run |
+
+## Mechanisms for the three open faults
+
+The author measured these with a scratch client against one validator. Both shared 5 cores, at a load average of 25 to 170.
+"The tester" is another model, which wrote none of the changes and used a release build of 62c759d.
+
+### Receive buffers
+
+A charge after a poll cannot bound a buffer that fills between polls, so the validator now limits the buffers' sizes.
+The table has the peak of resident growth plus socket memory in MiB, for one address whose limit is 96.
+
+| Input, API threads | Before | Small buffers (62c759d) | Also 614 connections instead of 921 (3623dc9) |
+| --- | --- | --- | --- |
+| Unknown frames on 900 connections, 8 | 152 | 69, 71 | 69 |
+| The same on 5,000, which fills the listen backlog | 589 | 117, 118 | **97, 102** |
+| The same with 1 thread | not measured | not measured | 80 |
+| Bytes behind an event stream on 900 connections, 1 | 127 | 32 | not measured |
+| The same on 5,000 | 561 | 69 | 58 |
+
+About 31 MiB of the worst case is the listen backlog, which exists once for all clients.
+
+- `SO_RCVBUF` alone also fixes the window scale and ends automatic tuning. `SO_BUF_LOCK` undoes that.
+- At a round trip of 50 ms, a first request of 10 KB took 105 ms instead of 53, and later ones the same as before. Repeated bodies of 3 MB
+  without a credential took 230 ms instead of 95.
+- A backlog buffer of 6 KiB instead of 8 saved nothing.
+- **62c759d hurt honest clients**, as the tester found. Idle connections kept their capacity, so a later one stayed at 16 KiB, and 500 KB
+  at 300 ms hit `body_timeout_ms`. Since c130828 a buffer follows its incomplete bodies, and that takes 2.8 s, against 2.3 without idle connections.
+- Small requests on such a connection remain slow: 55 KB/s instead of 2,450, with 4 KB each at 150 ms. Idle connections should release their capacity.
+- The first fix reserved that growth separately. It then caused the refusal of a body that would have fitted.
+
+### The acceptor's threads
+
+The work before a credential still never waits, but runs on other threads (6830f0a). The table has the throughput that an honest provider
+keeps on 32 pipelined connections, beside 800 to 6,000 connections that reconnect with a forged credential.
+
+| API threads | Before | After |
+| --- | --- | --- |
+| 1 | 22 to 29% | 20 to 41%, and 33 to 49% per CPU second of that thread |
+| 2 | 11, 16% | 22 to 34% |
+| 3 or 4 | not measured | 10 to 28% |
+| 8 | 5, 6% | 8 to 12% |
+
+All 60 honest new connections succeeded in every run, also from the flooder's address. They took up to 0.5 s, or 3.7 s with a full backlog.
+The tester measured 37 to 61% of a server thread. Per CPU second of the process the share is still 16 to 30% with one thread, because
+the acceptor's time is additional.
+
+**With three or more threads the flood still exceeds its share, for an unknown reason.** The threads and clients then outnumber the cores,
+but the server's threads also spent most of their time on the flood. Two guesses were built and dropped without a commit:
+
+| Guess | 3 threads, 32 and 256 honest connections | 8 threads, 256 connections |
+| --- | --- | --- |
+| Unchanged | 14%, 23% | 11% |
+| The dispatcher runs ahead, so limit the woken tasks that have not run to 64 | 14%, 29% | 11% |
+| A waiting pool loses its credit, so hold the pools' clock at the earliest waiting pool | 13%, 19% | 12% |
+
+With Tokio's default `global_queue_interval`, one thread kept 57 to 67%, but accepted only 4,300 connections a second, and honest ones took up to 4.9 s.
+
+**6830f0a let one address take unbounded memory**, as the tester found: 1,055 MiB in 45 s. Connections that had ended on a server thread waited in the
+acceptor's global queue, which a busy runtime rarely reads. Since 71a403e the acceptor's permits return through that queue, and the growth
+in 8 s is 12 MiB instead of 126. The lowest shares above for 1 and 2 threads are from that commit, some beside a build.
+
+### Waits behind invalid work
+
+Two rules replace the multiple of 8 (52119ae). A wait is reduced by the invalid fraction of its client's verification time. And new evidence explains
+twice its verification time over 4 s, instead of eight times over 1 s. A lasting load therefore saturates from the same 4% of a thread, but later:
+after 0.3 s at 50%, 1.1 s at 15% and 5.6 s at 5%. The flag for delayed evidence still uses the whole wait.
+
+| New proofs behind 100 requests of 512 forged signatures | Peak `queue_delay` before (ms) | After (ms) |
+| --- | --- | --- |
+| 3,000 | 260 | 160 |
+| 6,000 | 610 to 1,280 | 160 to 410 |
+| 12,000 | 1,350 | 310 |
+| 6,000 without forged requests | 380 | 440 |
+
+The two rules were not measured apart. Discounting copies and queries was not built, because honest gateways send those under overload.
+
+**One provider can still keep a network saturated.** The tester's earlier input no longer does, and a real overload still does. But 6,000 proofs every 9 s,
+behind copies and with one forged signature in each request, saturated 260 of 269 rounds. So did 16,000 proofs without any invalid input, in 84 of 90.
+The cause is the ledger's extension: a short, real saturation and 3 delayed proofs a second count for 96 rounds. Tying that extension to the
+volume of delayed evidence was not tried.
+
+### The scripts again
+
+The [scripts of the first stress tests](#the-scripts-of-the-first-stress-tests) ran in 21 configurations at c130828, four at a time, and six of them
+from 200 addresses. No honest provider was slashed. Unread headers, bodies, streams and statuses grew a validator by at most 31 MiB, and by 116 MiB from 200
+addresses. Incomplete bodies from 200 addresses took it to 521 MiB in total. That script and the shared address also passed at 71a403e.
