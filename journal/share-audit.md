@@ -3,8 +3,8 @@
 A model that wrote none of the product read the API, admission and the mempool, and then tried to exceed a
 [share](../docs/api.md#shares) with every kind of request. [client-shares.md](client-shares.md) has the fixes.
 
-**No round has come out clean.** The [third round](#a-third-round-with-cpu-time-and-kernel-memory) has the latest results and the
-[open faults](#open-faults). The sections before it are the record of earlier commits. The first round found nine faults, of which six
+**No round has come out clean.** The [fourth round](#a-fourth-round-on-release-builds) has the latest results and the
+[open faults](#faults-that-are-still-open). The sections before it are the record of earlier commits. The first round found nine faults, of which six
 were closed and three [remained](#what-remains) in part.
 
 ## Method
@@ -257,3 +257,67 @@ as [above](#open-faults). Growth is for one address. The rows with * were repeat
   stream were measured again after a restart.
 
 Not tested: gateways, protocol versions 1 and 2, IPv6, more than four validators, release builds of the fixes, and inputs longer than 40 s.
+
+## A fourth round, on release builds
+
+A fourth model that wrote none of the product tested 62c759d, which has the fixes for the third round's three faults.
+**Two of those fixes had regressions, which were then fixed. One provider can still make the network shed other clients' challenges,
+and a flood of connections still exceeds its share of CPU time.** After each later fix, only the inputs related to it were repeated.
+
+### Setup
+
+Each run started one or four validators in a new network namespace, with protocol version 3, default limits and 1, 2 or 4 API threads.
+They shared 4 cores with the clients and other work, at a load average of 21 to 260 on 32 cores. Most inputs ran for 4 to 10 s, and the longest for 45 s.
+The honest clients and the measures were those of the third round. A TUN device added the round-trip times.
+
+The client scripts are not in the repository. Each figure is one run, and a range is several. *Before* is a release build without the three fixes.
+
+### Regressions
+
+| Input | Before | At 62c759d | After its fix |
+| --- | --- | --- | --- |
+| One address opens 21,000 connections a second, sends a request with a forged credential, and resets each after 200 newer ones. One API thread | Growth of 7 MiB in 10 s | 296 MiB in 10 s, and 1,055 in 45 s | 15 MiB in 45 s, at 14,000 a second (71a403e) |
+| A provider with 128 idle connections uploads 500 KB, with a round trip of 300 ms | Not measured | `body_timeout`; 2.3 s for another client | 2.8 s (c130828) |
+| 400 addresses keep 8 idle connections each. Another uploads 2 MB without a credential, with a round trip of 150 ms | 1.3 s | `body_timeout` | 1.7 s (c130828) |
+
+Ended connections waited in the acceptor's global run queue, where no limit counted them. Idle connections kept the whole capacity for
+receive buffers, so later ones stayed at 16 KiB. The results of c130828 are from a lightly optimized build.
+
+### Faults that are still open
+
+| Fault | Input | Result |
+| --- | --- | --- |
+| False saturation | Every 9 s, one provider sends two of four validators 60 requests of 511 copies and one forged signature, then 6,000 new `token` proofs. In between it sends 3 proofs a second with `is_delayed` | 260 of 269 rounds counted as saturated. An idle validator shed 104 of 108 requests of a customer that filed 100 challenges a second. Honest proofs took at most 73 ms |
+| The same without invalid input | 16,000 new proofs at once to each of the two | 84 of 90 rounds, and 33 of 36 requests |
+| CPU time of new connections | About 14,000 a second from one address, plain or with TLS, at 71a403e. One API thread | The flood keeps the acceptor busy outside any share. Honest providers keep 14 to 21% of the process's CPU time, where 33% is fair, and 27 to 43% of the server thread. New honest connections took up to 2.7 s, or 3.6 s with 4 threads. None failed |
+| Small receive buffers | A provider with 128 idle connections pipelines requests of 4 KB on a new one, with a round trip of 150 ms | 55 KB/s instead of 2,450, at c130828. No request failed |
+
+The third round's input no longer saturates, but here it did not saturate the earlier build either. With twice its size, the peak `queue_delay` fell from 360 to 80 ms.
+The discount counts invalid items, not their time: one forged signature makes a validator verify 512 singly, and counts as 0.2%.
+The extension by 96 rounds then turns a short overload into a lasting one. Bursts of 3,000 to 8,000 `token` proofs in other mixes, and of up to 1,400 `compact` proofs, did not saturate.
+
+### Inputs that stayed within the limits
+
+Every honest request succeeded beside these inputs. Growth includes the kernel's buffers.
+
+| Client | Input | Growth (MiB) | Slowest honest proof (ms) |
+| --- | --- | --- | --- |
+| One | The third round's unread input on 900 connections | 29 to 66 | 65 |
+| One provider, plain and with TLS | Valid, copied and forged proofs; invalid responses; acceptances; valid, expired and excess challenges; market operations; JSON of 4 MB | 10 to 38 | 115 |
+| The same | Eight query routes, challenge and slash streams, all unread; unknown frames | 15 to 66 | 178 |
+| One IPv6 /64 prefix | 3,000 connections, each from a new address | 24 to 59 | 90 |
+| A gateway of 2 or 16 providers | Frames, forged signatures, unread input, a new connection per request | 142 with 2; 23 to 324 with 16 | 143 |
+| 200 providers | Frames; buffers that grow and are then filled | 348 to 786 in total | 645 |
+
+A real overload still saturates. Eight honest providers waited a median of 1.5 s at one slowed validator, and 106 of 140 rounds were
+saturated, against 18 of 132 before. With half of their proofs invalid, 57 of 148 were, against none.
+
+The fixes changed two tests, which were judged by reading only. The test of the listen backlog is as strict while `net.core.somaxconn` is at least 360.
+The test of the advance charge still needs that charge, but now reaches the total limit instead of one client's.
+
+### Errors of the method, and gaps
+
+In the runs before 71a403e, the provider that measured the CPU share exceeded its own request rate, so its count includes some refusals, and four honest probes got `client_limit`.
+One honest challenge was `too_late` because the script used an old round.
+
+Not tested: valid responses, `merkle` evidence, provider daemons as victims, deadlines and slashes, protocol versions 1 and 2, and more than four validators.
