@@ -119,3 +119,19 @@ refusals a session shrinks its window and backs off, although the response deadl
 
 A client that was started against an abandoned history follows the recovered one only once its commit times are later. A recovery that undoes an
 upgrade needs a restart of the client, because a `Chain` cannot drop an epoch.
+
+## Censors that give plain receipts
+
+Until b1d509d, the censor of `bench` returned an invalid certified receipt. A whole client avoided it after one answer, so the earlier Byzantine figures do not
+include a session's failover from a censor. It now gives only the plain receipt.
+
+These release runs scale the workloads down to 20 validators, 4,000 providers and 1,670 submissions a second, on 6 shared cores. Two validators with 15% of stake censor,
+and three more with 15% have the other faults. Each row is one run, with exact verdicts. The SDK's failover needed no change.
+
+| Workload | Receipt p99, ms | Confirmation p99 | p99 of the worst 5 s | Sends each | Generator's lag at p99 |
+| --- | --- | --- | --- | --- | --- |
+| `possession-byzantine` | 368 | 368 | 535 | 1.03 | 11 |
+| `possession-late-censors` | 683 | 673 | 963 | 1.07 | 49 |
+| The same with 9a09fc6 | 309 | 309 | 533 | 1.03 | 5 |
+
+The last two probably differ by the machine's load, not by the code. At 9a09fc6 the policy has 3,867 lines and 44 constants.

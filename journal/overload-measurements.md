@@ -20,12 +20,12 @@ These runs used d5e0ca6 or later, on 6 cores. Each had exactly the expected slas
 | Links: goodput of 80%, 1.5 sends, flat memory | As above; 6,645 proofs a second offered | 574 a second, which is 83% of the link at 3.6 KB each. 1.09 sends. 129 to 145 MiB from the third 5 s window on | Yes |
 | Disk: the same | As above; 5,523 offered, which is nine times the capacity | 633 a second, or 91%. 1.10 sends. 118 to 128 MiB | Yes |
 | CPU: the same | 16 validators on one core, 40,000 `compact` proofs; 9,929 offered | 510 a second. That core does not sustain 400 without a queue, because short ticks cost more. 1.11 sends | Yes |
-| | | Memory rose from 94 to 139 MiB over 70 s while the queues shrank. With only 399 offered, it rose to 118 MiB | Bounded, but not flat; cause not examined |
+| | | Memory rose from 94 to 139 MiB over 70 s while the queues shrank. With only 399 offered, it rose to 118 MiB | [Flat after 40 s in a longer run](connection-window.md#memory-under-a-cpu-overload) |
 | The others keep their speed while a quarter is slow | Eight validators and 400 `compact` proofs a second, about 12 Mbit/s. Two have 5 Mbit/s, against a run with 1 Gbit/s | 9.9 rounds a second in both. Receipt p50 / p99 of 41 / 194 against 37 / 137 ms; commit 525 / 1,256 against 510 / 627. Nothing postponed | Yes |
 | The slow ones catch up | The same, with the limit still in place | About 30 s after the load | Yes |
 | Postponement within its bound | Of ten validators, three censor, withhold and vote wrongly. 15 of 60 providers and 20 strangers are hostile | Nothing postponed, and no late close. The Byzantine binary cannot claim saturation, so only the simulator's `overload.rs` reaches the bounds | Yes |
 | Commits resume within 2 s | [A quarter of `partition-backlog.toml`](partition-backlog.md) | 0.1 to 0.7 s in three runs | Yes |
-| The backlog clears within 10 s | The same | 10.9 to 13.7 s in five runs | **No** |
+| The backlog clears within 10 s | The same | 10.9 to 13.7 s in five runs, and [later](partition-backlog.md#a-regression-and-three-fixes) 9.4 to 11.5 s in three | **No** |
 
 [overload-onset.md](overload-onset.md) has the simulator's figures, which are lower.
 

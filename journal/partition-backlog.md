@@ -63,3 +63,27 @@ A client now has at most two status requests open per validator, and queues each
 | 7 | 0 | 42.0 |
 
 This limits one client with many sessions, which is what `bench` runs. Thousands of separate clients each have small requests, and no shared limit. That case is not measured.
+
+## A regression and three fixes
+
+At 542dae3 the quarter took over 20 s. We first blamed the [shared window](connection-window.md) alone. A trace of every send and answer showed that the last
+answers were challenges.
+
+| Cause | Change |
+| --- | --- |
+| Proofs waited up to 10 s in the client while validators reported empty queues, so each timeout added three copies | That wait counts as queue delay (2beb436) |
+| One validator answered `limit_exceeded`, and those that were shedding answered `overloaded` instead. The call asked for support of the rejection until the saturation ended | A shed call gives up unless a validator has filed its challenge (9a09fc6) |
+| If the limit ended first, the client avoided the honest validator that had reported it: 120 times in 20 s | That answer is no contradiction (9a09fc6) |
+| A shed submission's filed challenges were `overloaded` too, so their identifiers could not be confirmed. Two such calls outlasted all other challenges | They keep their result (67240b2) |
+
+| Code | Last old proof, s | Last old challenge, s | Recovery, s | Sends per submission |
+| --- | --- | --- | --- | --- |
+| 542dae3 | At most 15 | 21 | 20.5; 24.0; 21.2 | 2.2 |
+| With the first three | At most 11 | 13.6 | 13.6 | 1.9 |
+| With all four, dev profile | Not traced | Not traced | 11.5; 10.9 | 1.9; 2.0 |
+| With all four, release | Not traced | Not traced | 9.4 | 1.9 |
+
+Each run had 3 to 5 cores and exactly the expected slashes. **One run of three met the target of 10 s.**
+
+The trace also showed a fault that remains. A copy of a challenge can be answered before the original, by a validator that sees the same commit sooner. The client then avoids the
+original's honest validator until the next probe. That hit the two validators in Tokyo about twice a second, even before the partition.

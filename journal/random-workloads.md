@@ -89,6 +89,16 @@ Seeds 0 to 209 all passed at the first attempt, on three successive builds. Five
 Each of the 13 kinds of fault fired in at least 12 runs. 63 runs postponed a deadline and 22 closed one late, and the [check of their causes](deadline-check.md) raised no alarm.
 The longest `recovery_seconds_max` was 9.3 s. These are small markets, of at most 1,000 slots, so they say nothing about overload.
 
+Two later batches used release builds on eight cores, two of which had no validator. Builds and other tests ran beside them.
+
+| Code | Seeds | Runs at once | Passed at the first attempt | Generator lag above 100 ms | Most sends per submission |
+| --- | --- | --- | --- | --- | --- |
+| 542dae3 | 20000 to 20299 | 10 | 300 | 18 | 22.5, without a quorum |
+| c09577f with 2beb436, 9a09fc6 and 67240b2 | 21000 to 21299 | 13 | 300 | 15 | 5.3 |
+
+Of the 119 runs without a fault, 31 postponed a deadline. In 27 of those, proofs started in the last 20 rounds. The other four (20234, 21067, 21205, 21272)
+had receipts of up to 1.8 to 6.2 s, probably for lack of CPU. We did not trace them.
+
 ## Review of the checker
 
 These were more lenient than the definitions of the report, and were changed:

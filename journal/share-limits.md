@@ -108,6 +108,12 @@ Each ran once with the code of 0917794 against four validators, and again from 2
 | Idle connections, unread responses, incomplete bodies, invalid signatures, padded proofs, copied challenges, large providers | No honest slash | No honest slash |
 | One response for each challenge of an opening | No honest slash | Not run |
 
+At 542dae3, unread responses, incomplete bodies and invalid signatures again slashed no honest provider, nor did padded proofs. The first three also passed from 200 addresses,
+the third with the later SDK of 9a09fc6. A daemon uploaded 75 MB through 20 Mbit/s, with 1.01 receipts per proof.
+
+The script with 4,200 `merkle` proofs a second ends before a postponed deadline closes, so it can no longer fail. A copy that waits for the close counted all 84,000
+proofs with that SDK, at 1.02 receipts each and 522 postponed rounds.
+
 ## Mechanisms for the three open faults
 
 The author measured these with a scratch client against one validator. Both shared 5 cores, at a load average of 25 to 170.
