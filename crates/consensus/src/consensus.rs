@@ -157,14 +157,7 @@ impl Consensus {
     /// Verifies the queued blocks in one batch, accepts blocks, commits leaders and sends fetch
     /// requests. Call it after each burst of inputs and at each timeout.
     pub fn advance(&mut self, now: Duration) {
-        if self.is_verification_due(now) {
-            self.intake.process_queue(now, &mut self.view);
-        }
-        // A commit raises the floor, which can release blocks, which can decide another commit.
-        self.intake.release_blocks(now, &mut self.view);
-        while self.view.commit_leaders() {
-            self.intake.release_blocks(now, &mut self.view);
-        }
+        self.extend_dag(now, true);
         if self.view.has_equivocators() {
             for proof in self.view.equivocators.take_due_proofs(self.view.get_shared_floor()) {
                 self.view.events.push_back(Event::Broadcast(Message::Equivocation(proof.into())));
@@ -173,6 +166,23 @@ impl Consensus {
         self.intake.fetcher.send_requests(now, &mut self.view, &self.intake.waiting);
         if now >= self.rebroadcast_at {
             self.broadcast_messages(now, self.build_progress_messages());
+        }
+    }
+
+    /// The part of [`Self::advance`] that is cheap enough to follow each message. It omits the sweep
+    /// for missing parents, which on a slow host takes longer than the interval between sweeps.
+    pub fn accept_blocks(&mut self, now: Duration) {
+        self.extend_dag(now, false);
+    }
+
+    fn extend_dag(&mut self, now: Duration, may_sweep: bool) {
+        if self.is_verification_due(now) {
+            self.intake.process_queue(now, &mut self.view);
+        }
+        // A commit raises the floor, which can release blocks, which can decide another commit.
+        self.intake.release_blocks(now, &mut self.view, may_sweep);
+        while self.view.commit_leaders() {
+            self.intake.release_blocks(now, &mut self.view, may_sweep);
         }
     }
 

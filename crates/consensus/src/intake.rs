@@ -107,8 +107,9 @@ impl Intake {
     }
 
     /// Accepts the waiting blocks that have become acceptable.
-    pub fn release_blocks(&mut self, now: Duration, view: &mut View) {
-        let mut is_sweep = self.fetcher.next_sweep_at().is_some_and(|time| time <= now);
+    pub fn release_blocks(&mut self, now: Duration, view: &mut View, may_sweep: bool) {
+        let mut is_sweep =
+            may_sweep && self.fetcher.next_sweep_at().is_some_and(|time| time <= now);
         loop {
             self.budget.approve_blocks(now, view, &mut self.waiting, is_sweep);
             self.waiting.release_blocks(now, view);

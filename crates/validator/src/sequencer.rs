@@ -317,6 +317,10 @@ impl<Ticket> Sequencer<Ticket> {
 
     fn advance_consensus(&mut self, now: Duration) {
         self.core.consensus.advance(now);
+        self.handle_consensus_events(now);
+    }
+
+    fn handle_consensus_events(&mut self, now: Duration) {
         self.check_fetched_own_blocks(now);
         while let Some(event) = self.core.consensus.poll_event() {
             match event {

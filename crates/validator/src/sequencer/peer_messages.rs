@@ -113,7 +113,8 @@ impl<Ticket> Sequencer<Ticket> {
         };
         let first_effect_index = self.effects.len();
         self.core.consensus.handle_message(now, from, message);
-        self.advance_consensus(now);
+        self.core.consensus.accept_blocks(now);
+        self.handle_consensus_events(now);
         let costs = self.effects.range(first_effect_index..).filter_map(|effect| match effect {
             Effect::Log(LogCommand::AppendBlock(envelope)) => {
                 Some(cost::estimate_fetched_block(envelope.block.encoded_len()))

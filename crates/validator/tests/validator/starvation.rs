@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use proofledger_consensus::Message;
-use proofledger_types::{CustomerId, SlotId, Stake, SubmissionBody};
+use proofledger_types::{CustomerId, EpochIndex, SlotId, Stake, SubmissionBody, ValidatorIndex};
 use proofledger_validator::{PeerMessage, StreamMessage};
 
 use crate::cluster::{Cluster, Network};
@@ -50,4 +50,39 @@ fn starved_sequencer_sends_fragments_only_with_its_blocks_until_it_recovers() {
             "{lateness:?}: {counts:?}"
         );
     }
+}
+
+/// A sweep after each message would make the next one due, so a slow host would never end its poll.
+#[test]
+fn burst_of_messages_causes_one_sweep_however_long_it_takes() {
+    let network = Network::new(&[Stake(1); 4]);
+    let mut cluster = Cluster::start(&network, 4);
+    let (peer, gap_round) = (ValidatorIndex(1), cluster.get_round() + 2);
+    let mut orphan = None;
+    while orphan.is_none() {
+        cluster.run_step();
+        for packet in cluster.packets.extract_if(.., |packet| packet.to == FIRST) {
+            if let PeerMessage::Consensus(Message::Block(envelope)) = packet.message
+                && packet.from == peer
+                && envelope.block.round() > gap_round
+            {
+                orphan = Some(Message::Block(envelope));
+            }
+        }
+    }
+    let has_requested_parents = |cluster: &mut Cluster| {
+        cluster.packets.clear();
+        cluster.apply_effects(FIRST);
+        let mut messages = cluster.packets.iter().map(|packet| &packet.message);
+        messages.any(|message| matches!(message, PeerMessage::Consensus(Message::FetchRequest(_))))
+    };
+
+    for message in orphan.into_iter().chain((0..5).map(Message::ProbeRequest)) {
+        cluster.now += Duration::from_millis(200);
+        let envelope = PeerMessage::Consensus(message).into_envelope(EpochIndex(0));
+        cluster.validators[0].sequencer.handle_message(cluster.now, peer, envelope);
+    }
+    assert!(!has_requested_parents(&mut cluster));
+    cluster.validators[0].sequencer.advance(cluster.now, 0);
+    assert!(has_requested_parents(&mut cluster));
 }
