@@ -1,0 +1,46 @@
+# A livelock of sweeps
+
+**Problem.** `partition-backlog.toml` ran with 100 validators at ef2c505. Each had a virtual machine with one vCPU and 100 Mbit/s, and the
+network had the five regions' delays. Three generators ran in Frankfurt. **The run failed with `never_caught_up`.**
+
+| Figure | Result |
+| --- | --- |
+| Slashes, expected and observed | 454 |
+| Postponed rounds | 0 |
+| Backlog cleared, after the partition | 20.5 s |
+| Receipt p50 / p99 | 626 / 15,630 ms |
+| Refused challenges | 124,348 |
+| Sends per submission | 2.48 |
+
+Commits had resumed at the first sample, about 4 s after the partition. Version 1 had stopped for over three minutes. But validator 0 was still 386 commits behind,
+80 s after the load.
+
+## Diagnosis
+
+Our first guess was that clients load the validator with the largest stake most. Its samples showed otherwise. Even without load, it had intervals of 10 to 15 s in which
+it sent and wrote nothing, while its CPU use rose from 0.3 to 0.6 core. So one iteration of its sequencer took that long. Its log was not kept.
+
+We reproduced that with 100 almost idle validators on one machine. One of them shared a core with four busy loops, and was paused for 10 s. Its sequencer then spent
+about 90% of its time in `Fetcher::send_requests`, the *sweep* that looks for the missing parents of waiting blocks.
+
+A sweep is followed by a pause, which is computed from its number of lookups and runs from its start. The pause assumes that a lookup takes less than 400 ns.
+On a slower host, the next sweep is due when one ends. And the sequencer advanced consensus after every message other than a block, to charge its sender at once.
+So each queued message caused a whole sweep. The requests of those sweeps could not even leave before the poll of all 99 connections had ended.
+
+The simulator cannot find this, because its clock stands still during a call. A small committee has too few parents for a long sweep.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| A longer pause per lookup | Not built. It moves the failure to a slower host, and delays fetches on every other |
+| Measure each sweep's duration | Not built. Consensus would have to read a clock, and would no longer be deterministic |
+| **A message only accepts blocks. Sweeps run when the host advances the sequencer** | Chosen (024f712). Every connection is then read and written between iterations, however long a sweep takes |
+
+| The local case | After the pause |
+| --- | --- |
+| ef2c505, two runs | Still stalled when the run ended, after 26 s |
+| 024f712, one run | Ready after 5 s |
+
+A test sends a burst of messages while the clock advances, and expects no sweep before the next `advance`. **The run on 100 machines has not been repeated.**
+That it had this cause is inferred from the matching symptoms.
