@@ -262,3 +262,37 @@ A third run, on d333c95, had 2,013. Its record shows the lead of each, from the 
 Honest validators rejected 2,010 of them as `too_late`, and the driver never sent the other three. None had a receipt, and no valid response was missed. So no
 promise covers any. The scenario aims its stampede up to 5 rounds past the deadline, and follows each postponement. The count therefore varies by period, from 399 to 886 in this run.
 The two earlier records were not kept.
+
+### Runs on 024f712
+
+A model that had written none of the product ran each single-machine scenario once, with the release build on loopback. Up to three ran at a time, on 4 cores
+each, beside other work. `adoption` and `release` ran without `--old-binary`, so they test the change of protocol version but not of the binary.
+
+| Scenario | Faults | Proofs | Challenges | Receipted | Covered | Overdue promises | Postponed rounds | Largest lag | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `crashes` | 13 | 28,145 | 14,146 | 33,666 | 19,100 | 60 | 10 | 3 | 0 |
+| `byzantine` | 5 | 14,887 | 7,535 | 17,787 | 11,529 | 354 | 421 | 1 | 0 |
+| `overload` | 4 | 17,004 | 6,677 | 19,684 | 7,800 | 0 | 668 | 4 | 0 |
+| `postponement` | 3 | 11,192 | 6,919 | 13,056 | 7,797 | 285 | 15 | 1 | 0 |
+| `local` | 5 | 8,310 | 3,777 | 8,896 | 4,956 | 6 | 0 | 1 | 0 |
+| `local-upgrade` | 2 | 1,872 | 1,234 | 2,403 | 127 | 0 | 0 | 3 | 0 |
+| `upgrade` | 5 | 14,845 | 8,318 | 18,893 | 0 | 0 | 0 | 1 | 0 |
+| `adoption` | 6 | 12,624 | 6,785 | 14,177 | 4,406 | 0 | 0 | 3 | 0 |
+| `release` | 7 | 18,942 | 10,718 | 24,491 | 0 | 0 | 0 | 1 | 0 |
+
+| Guarantee | Checks | Not covered |
+| --- | --- | --- |
+| 1. Receipts | `receipts`, `certified_receipts`, `promises` | Authors that poison or reorder fragments; `merkle` evidence |
+| 2. Crashes | The same, and `recovery` | Loss of unsynced writes; stale disks |
+| 3. Agreement, one slash | `agreement`, `finality`, `single_slash`, `slashes` | Forged attestations |
+| 4. Certificates within 10 rounds | `cheaters`, `certificate_lag`, `close_delay` | More than 8 validators; the design's peak load |
+| 5. Censorship | `honest_providers` | The SDK and `provider run`, because the audit has its own client |
+| 6. Catch-up memory | None | All of it |
+| 7. Overload | `postponement`, `honest_providers` | Isolation from other clients |
+
+The same model reviewed two commits by reading.
+
+- 024f712 changes no rule for accepting or committing a block. A skipped sweep stays due, and `advance` follows every poll, so sweeps, equivocation
+  proofs and rebroadcasts wait at most one iteration. The review found no loss of safety or liveness.
+- e1a22d1 keeps every assertion, timeout and workload, and restores the files only after the period's closing certificate. Its barrier does remove the
+  incidental coverage of commands that read from a ready but lagging validator.
