@@ -14,7 +14,7 @@ Unless stated, these use the `measure_execution` command of that entry: 70 s of 
 | Encode and hash snapshots on the thread pool, and sort the replay set once (dd32135) | A snapshot stops evaluation for 160 ms instead of 629 on several threads. It gains nothing on one | Yes |
 | Pack the challenges of a snapshot (6bd947d) | 74 MB instead of 216, which is 5 instead of 15 MB/s of disk. 313 ms instead of 587 on one thread, and 250 MiB less peak memory | Yes |
 | Index the open challenges by provider (a335793), and read new ones on the pool (512cffd) | Together, on four threads: 20.5 s instead of 23.3 and 24.7, for 40 MiB more. The two trees' insertions and removals had 4.3 s of the profile, and about 1.4 s moved to the pool | Yes |
-| Split a commit's signatures between threads (the other half of 713f559) | No clear gain, and attestations leave it no work | No |
+| Split a commit's signatures between threads | No clear gain, and attestations leave it no work | No |
 | Allocate the registry once (18d266f) | I had computed a peak of twice its 960 MB. With 20 million slots the peak was 1,600 MiB before and 1,596 after | No |
 | Count each provider's slots before listing them | 1,584 MiB | No |
 

@@ -42,5 +42,8 @@ The simulator cannot find this, because its clock stands still during a call. A 
 | ef2c505, two runs | Still stalled when the run ended, after 26 s |
 | 024f712, one run | Ready after 5 s |
 
-A test sends a burst of messages while the clock advances, and expects no sweep before the next `advance`. **The run on 100 machines has not been repeated.**
+A test sends a burst of messages while the clock advances, and expects no sweep before the next `advance`. Its first form passed with the bug planted, because it sent
+requests, which are queued anyway.
+
+**The run on 100 machines has not been repeated.**
 That it had this cause is inferred from the matching symptoms.

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use proofledger_consensus::Message;
-use proofledger_types::{CustomerId, EpochIndex, SlotId, Stake, SubmissionBody, ValidatorIndex};
+use proofledger_types::{
+    CustomerId, EpochIndex, Round, SlotId, Stake, SubmissionBody, ValidatorIndex,
+};
 use proofledger_validator::{PeerMessage, StreamMessage};
 
 use crate::cluster::{Cluster, Network};
@@ -77,7 +79,7 @@ fn burst_of_messages_causes_one_sweep_however_long_it_takes() {
         messages.any(|message| matches!(message, PeerMessage::Consensus(Message::FetchRequest(_))))
     };
 
-    for message in orphan.into_iter().chain((0..5).map(Message::ProbeRequest)) {
+    for message in orphan.into_iter().chain((0..5).map(|_| Message::Floor(Round(0)))) {
         cluster.now += Duration::from_millis(200);
         let envelope = PeerMessage::Consensus(message).into_envelope(EpochIndex(0));
         cluster.validators[0].sequencer.handle_message(cluster.now, peer, envelope);
