@@ -34,7 +34,7 @@ use crate::table::Row;
   proofledger market register-provider --public-key \"$(proofledger keygen new.key)\" --collateral 5000
   proofledger market add-collateral --provider 2 --amount 1000
   proofledger market assign --from-csv new-slots.csv
-  proofledger market schedule-upgrade --protocol-version 3 --first-period 900
+  proofledger market schedule-upgrade --protocol-version 4 --first-period 900
   proofledger market move --slot 7 --provider 2 --key secrets/market.key")]
 pub struct MarketArguments {
     #[command(subcommand)]

@@ -6,7 +6,7 @@ use crate::{Limits, MAX_PROOFS_PER_SUBMISSION, MAX_STATUS_OPENINGS, Parameters};
 pub type ProtocolVersion = u32;
 
 /// Every version from 1 to this one is supported, and a new network starts in this one.
-pub const LATEST_PROTOCOL_VERSION: ProtocolVersion = 3;
+pub const LATEST_PROTOCOL_VERSION: ProtocolVersion = 4;
 /// The largest payload of a valid block in any version.
 pub const MAX_PAYLOAD_BYTES: usize = 2 << 20;
 /// The largest payload of a block without submissions. It holds the votes of the largest committee.

@@ -56,6 +56,7 @@ pub fn generate_schedule(seed: u64) -> Schedule {
         genesis_version: match seed % 12 {
             1 => 1,
             2 => 2,
+            3 => 3,
             _ => defaults.genesis_version,
         },
         stakes,

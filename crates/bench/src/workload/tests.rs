@@ -30,7 +30,7 @@ fn error_names_the_key() {
         ("committee.stake = 'even'", "stake must be"),
         ("protocol.proof_sample_count = 0", "protocol.proof_sample_count"),
         ("protocol = { proof_scheme = 'compact', upgrade_period = 2 }", "protocol.proof_scheme"),
-        ("protocol = { version = 3, upgrade_period = 2 }", "protocol.version"),
+        ("protocol = { version = 4, upgrade_period = 2 }", "protocol.version"),
         ("market.daemons = 400", "market.daemons is 400"),
         ("market.daemons = 1", "market.daemons needs files"),
         ("market.slot_bytes = 0", "market.slot_bytes"),
@@ -58,7 +58,7 @@ fn error_names_the_key() {
 fn upgrades_continue_every_second_period_while_the_load_lasts() {
     for (text, expected) in [
         ("protocol.upgrade_period = 2\nload.periods = 3", &[(2, 2)][..]),
-        ("protocol.upgrade_period = 2\nload.periods = 9", &[(2, 2), (3, 4)]),
+        ("protocol.upgrade_period = 2\nload.periods = 9", &[(2, 2), (3, 4), (4, 6)]),
         ("protocol = { version = 2, upgrade_period = 2 }", &[(3, 2)]),
     ] {
         let upgrades = Workload::parse(text).unwrap().list_upgrades();

@@ -104,7 +104,7 @@ impl Harness {
 
 #[test]
 fn epoch_ends_when_the_scheduled_period_opens() {
-    for version in [1, 2, 3] {
+    for version in 1..=LATEST_PROTOCOL_VERSION {
         let mut harness = Harness::start_scheduled(version);
         assert_eq!(harness.close_period(QUORUM).next_epoch, None);
         let output = harness.close_period(QUORUM);
@@ -217,7 +217,7 @@ fn first_commit_of_an_epoch_slashes_earlier_misses_by_their_own_amount() {
 
 #[test]
 fn closing_snapshot_continues_like_the_uninterrupted_run() {
-    for version in [1, 2, 3] {
+    for version in 1..=LATEST_PROTOCOL_VERSION {
         let mut harness = Harness::start_scheduled(version);
         harness.close_period(QUORUM);
         harness.commit_support(185, QUORUM, &[build_challenge(0, 0, Round(200))]);
@@ -259,7 +259,7 @@ fn checkpoints_certify_a_version_that_this_build_lacks() {
 
 #[test]
 fn upgrade_waits_while_a_supporter_that_the_quorum_needs_has_stopped() {
-    for version in [1, 2, 3] {
+    for version in 1..=LATEST_PROTOCOL_VERSION {
         for (stop_round, expected_round) in [(137, 300), (150, 300), (188, 300), (200, 200)] {
             let mut harness =
                 start_in_version(version, build_parameters(), [1; 4], build_registry());

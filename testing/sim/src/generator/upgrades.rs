@@ -12,7 +12,7 @@ const MAX_OLD_BINARY_ROUNDS: u32 = 200;
 
 impl Generator {
     pub(super) fn add_upgrades(&mut self, Schedule { genesis_version, load, .. }: &mut Schedule) {
-        *genesis_version = self.choose_value([1, 2, 2, 2, TEST_PROTOCOL_VERSION - 1]);
+        *genesis_version = self.choose_value([1, 2, 2, 3, TEST_PROTOCOL_VERSION - 1]);
         load.last_epoch =
             EpochIndex(self.0.random_range(1..=TEST_PROTOCOL_VERSION - *genesis_version));
         load.cancellation_lead_rounds = self.0.random_bool(0.1).then(|| self.0.random_range(0..8));
