@@ -20,9 +20,9 @@ use proofledger_types::api::{
 use proofledger_types::{DecodeError, MAX_VALIDATORS, ValidatorIndex};
 use serde::de::DeserializeOwned;
 
-use crate::ClientError;
 use crate::connector::{ConnectionSettings, Connector};
 use crate::credentials::Credentials;
+use crate::{ClientError, escape_foreign_text};
 
 /// Extends `request_timeout` for the evidence of sessions, which fail over by their own timers. Ending
 /// a request that waits at an overloaded validator would only add its retry to the load.
@@ -96,7 +96,8 @@ impl Endpoint {
         let (head, body) = response.map_err(|error| self.to_transport_error(&error))?.into_parts();
         if let Some(reason) = head.headers.get(STALE_HEADER).filter(|_| self.refuses_stale_answers)
         {
-            let (code, message) = ("not_ready".into(), reason.to_str().unwrap_or("stale").into());
+            let message = escape_foreign_text(reason.to_str().unwrap_or("stale"));
+            let code = "not_ready".into();
             return Err(ClientError::Api { validator: self.validator, status: 503, code, message });
         }
         if head.status.is_success() {
@@ -109,8 +110,7 @@ impl Endpoint {
         if matches!(&code[..], "client_limit" | "overloaded") {
             self.credentials.record_refusal(self.validator);
         }
-        // The text ends up in terminals and logs.
-        let [code, message] = [code, message].map(|text| text.replace(char::is_control, " "));
+        let [code, message] = [code, message].map(escape_foreign_text);
         let (validator, status) = (self.validator, head.status.as_u16());
         Err(ClientError::Api { validator, status, code, message })
     }
@@ -184,12 +184,16 @@ impl Endpoint {
     }
 
     pub fn to_invalid_response(&self, cause: impl Display) -> ClientError {
-        ClientError::InvalidResponse { validator: self.validator, message: cause.to_string() }
+        ClientError::InvalidResponse {
+            validator: self.validator,
+            message: escape_foreign_text(cause),
+        }
     }
 
     pub fn to_transport_error(&self, error: &(dyn Error + 'static)) -> ClientError {
         let causes = std::iter::successors(Some(error), |&error| error.source());
         let message = causes.map(ToString::to_string).collect::<Vec<_>>().join(": ");
+        let message = escape_foreign_text(message);
         ClientError::Transport { validator: self.validator, url: self.base_url.clone(), message }
     }
 }

@@ -9,7 +9,7 @@ use proofledger_types::api::{NodePhase, NodeStatus};
 use tokio::time::{sleep, timeout};
 
 use crate::client::Shared;
-use crate::{Client, ClientError};
+use crate::{Client, ClientError, escape_foreign_text};
 
 /// The pause before each ping. The first opens the connection, and a busy start can delay the second.
 const PING_DELAYS_MS: [u64; 4] = [0, 0, 1000, 3000];
@@ -124,12 +124,13 @@ impl Shared {
     pub fn mark_failing(self: &Arc<Self>, validator: ValidatorIndex, cause: &dyn Display) {
         let mut checks = self.get_link(validator).checks.lock();
         if checks.failure.is_none() {
+            let cause = escape_foreign_text(cause);
             tracing::debug!(%validator, %cause, "avoiding validator");
             let now = self.get_time();
             let is_repeated = now < checks.recovered_at + REPEATED_FAILURE_INTERVAL;
             let delay = if is_repeated { 4 * checks.probe_delay } else { Duration::ZERO };
             checks.probe_delay = delay.clamp(MIN_PROBE_DELAY, MAX_PROBE_DELAY);
-            checks.failure = Some((now, cause.to_string()));
+            checks.failure = Some((now, cause));
             self.update_view(|view| view.set_failing(validator, true));
             self.spawn_task(self.clone().probe_validator(validator, checks.probe_delay));
         }
