@@ -137,6 +137,7 @@ class Providers:
             monitor.round,
             opening=terms.opening,
             earliest_deadline_round=terms.earliest_deadline_round,
+            seed=terms.seed,
         )
         if attempt.evidence != "none":
             evidence = signers.build_evidence(

@@ -46,6 +46,7 @@ class Attempt(Struct, array_like=True, gc=False):
     response_terms: frozenset[CoverageTerms] = frozenset()
     opening: Opening | None = None
     earliest_deadline_round: int = 0
+    seed: str | None = None
 
 
 class Acceptance(Struct):

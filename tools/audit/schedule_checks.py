@@ -84,7 +84,8 @@ def check_close_delay(record: Record, chain: Chain) -> Iterator[str]:
 
 
 def check_seeds(record: Record, chain: Chain) -> Iterator[str]:
-    """A period has one seed. After a period of version 3, it is one that no other had."""
+    """A period has one seed. From version 3 no other had it, and from version 4 no opening."""
+    opening_seeds = {attempt.seed for attempt in record.responses.values()}
     for history in record.histories:
         seeds = [chain.chain_id]
         for checkpoint in list_checkpoints(history):
@@ -92,6 +93,9 @@ def check_seeds(record: Record, chain: Chain) -> Iterator[str]:
             if checkpoint.closed_period:
                 if checkpoint.get_extension().timing and seed in seeds:
                     yield f"period {checkpoint.period} repeats the seed {seed}"
+                version = checkpoint.get_extension().protocol_version
+                if version >= 4 and seed in opening_seeds:
+                    yield f"an opening published the seed of period {checkpoint.period}"
                 seeds.append(seed)
             elif seed != seeds[-1]:
                 yield f"checkpoint {checkpoint.index} has seed {seed}: expected {seeds[-1]}"

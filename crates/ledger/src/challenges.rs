@@ -17,7 +17,7 @@ use proofledger_types::{
     OpenChallenge, Parameters, Period, ProtocolConfig, ProviderId, Round, SlotId,
 };
 
-use self::capacity::CustomerUsage;
+use self::capacity::{CustomerUsage, UnclosedOpenings};
 pub use self::deadlines::ChallengeClock;
 pub use self::encoding::ChallengeTimes;
 pub use self::openings::Target;
@@ -82,6 +82,7 @@ pub struct ChallengeQueue {
     usage: CustomerUsage,
     /// The unanswered openings that each customer has created.
     created_openings: CustomerUsage,
+    unclosed_openings: UnclosedOpenings,
     /// Terms have a `timing`, as from protocol version 3.
     has_timing: bool,
     /// The snapshot format of protocol version 1 no longer suffices.
@@ -239,6 +240,28 @@ impl ChallengeQueue {
             })
     }
 
+    /// Returns whether a challenge of `customer` for `target` joins an opening, or may start one
+    /// within the limit of its provider.
+    pub fn has_provider_capacity(
+        &self,
+        config: &ProtocolConfig,
+        (accounts, seeds): (&Accounts, &SeedChain),
+        (customer, customer_count): (CustomerId, u32),
+        target: Target,
+    ) -> bool {
+        let account = accounts.get_account(target.provider).expect("an owner is registered");
+        let limit = config.compute_opening_limit(account.owed_slots.len());
+        self.unclosed_openings.has_capacity(target.provider, (customer, customer_count), limit)
+            || self.has_joinable_opening(config, seeds, target)
+    }
+
+    /// Returns the provider and the customer of `id`, if it is the first of a shared opening.
+    fn find_creator(&self, id: ChallengeId) -> Option<(ProviderId, CustomerId)> {
+        let OpeningState { target, summary, .. } = self.get_opening(id);
+        let customer = self.get_member(id).customer.filter(|_| summary.first_challenge == id)?;
+        Some((target.provider, customer))
+    }
+
     /// Rebuilds what a snapshot omits, including `open_challenge_count` in `accounts`.
     pub fn restore_indexes(&mut self, accounts: &mut Accounts) {
         self.openings.restore_indexes(accounts, self.closed_end);
@@ -247,6 +270,11 @@ impl ChallengeQueue {
         for (_, id) in self.openings.open().iter_keys() {
             if let Some(customer) = self.get_member(id).customer {
                 self.created_openings.add_challenge(customer);
+            }
+        }
+        for id in (self.closed_end.0..self.get_next_id().0).map(ChallengeId) {
+            if let Some((provider, customer)) = self.find_creator(id) {
+                self.unclosed_openings.add_opening(provider, customer);
             }
         }
     }
@@ -279,6 +307,7 @@ impl ChallengeQueue {
             self.openings.insert_open(accounts, member.opening);
             if let Some(customer) = member.customer {
                 self.created_openings.add_challenge(customer);
+                self.unclosed_openings.add_opening(target.provider, customer);
             }
         } else {
             // The provider's status counts the members.
@@ -316,7 +345,8 @@ impl ChallengeQueue {
         seeds: &SeedChain,
         covering_index: CheckpointIndex,
     ) -> Vec<ChallengeId> {
-        let seed = if config.shares_openings { seeds.get_seed() } else { commit.digest };
+        let seed =
+            if config.shares_openings { seeds.derive_opening_seed(config) } else { commit.digest };
         self.openings.advance_intervals(
             commit.leader_round,
             seeds.reveal_count(),

@@ -9,6 +9,7 @@ use proofledger_types::{
 };
 
 use crate::Ledger;
+use crate::challenges::Target;
 
 /// The state of one item, apart from its signature.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -276,7 +277,33 @@ impl Ledger {
             (self.epoch.config(), (request.customer, state.market.count_customers()));
         let has_capacity = state.challenges.has_capacity(config, &self.accounts, filer, provider);
         require(has_capacity && self.accepts_opening(request, provider), Rejection::LimitExceeded)?;
+        let is_limited =
+            config.limits_provider_openings && !self.has_provider_capacity(request, provider);
+        require(!is_limited, Rejection::LimitExceeded)?;
         Ok(provider)
+    }
+
+    fn has_provider_capacity(&self, request: ChallengeRequest, provider: ProviderId) -> bool {
+        let state = &self.state;
+        let target = Target { slot: request.slot, period: state.open_period.period, provider };
+        let filer = (request.customer, state.market.count_customers());
+        let (config, indexes) = (self.epoch.config(), (&self.accounts, &state.seeds));
+        state.challenges.has_provider_capacity(config, indexes, filer, target)
+    }
+
+    /// Returns whether the active protocol version would file a challenge of `body` that a later one
+    /// rejects for its provider's limit on openings. Validators do not admit such a submission.
+    pub fn exceeds_unenforced_limit(&self, body: &SubmissionBody) -> bool {
+        let next_round = self.state.commit.leader_round + 1;
+        let is_excess = |request| {
+            let provider = self.check_request(request, next_round);
+            provider.is_ok_and(|provider| !self.has_provider_capacity(request, provider))
+                && self.state.challenges.find_request(request).is_none()
+        };
+        let config = self.epoch.config();
+        config.uses_streams
+            && !config.limits_provider_openings
+            && (0..body.count_items()).map_while(|index| body.get_challenge(index)).any(is_excess)
     }
 
     fn check_market_operation(

@@ -141,17 +141,22 @@ impl Ledger {
         self.postpone_unannounced_period();
         let mut evidence = CountedEvidence::default();
         for payload in payloads {
-            let is_new_response = |item: &Item| matches!(*item, Item::Response(id) if !self.state.challenges.is_answered(id));
-            evidence.has_delayed_response |=
-                payload.is_delayed && payload.items.iter().any(is_new_response);
-            let previous_count = self.accounts.proved_count();
+            let (previous_count, mut response_count) = (self.accounts.proved_count(), 0);
             for group in payload.items.chunks(PREFETCH_GROUP_SIZE) {
                 self.prefetch_changes(group);
-                group.iter().for_each(|item| self.apply_item(item));
+                for item in group {
+                    if let Item::Response(id) = *item {
+                        response_count += u64::from(!self.state.challenges.is_answered(id));
+                    }
+                    self.apply_item(item);
+                }
             }
-            let added_count = self.accounts.proved_count() - previous_count;
-            evidence.proof_count += u64::from(added_count);
-            evidence.has_delayed_proof |= payload.is_delayed && added_count > 0;
+            let proof_count = u64::from(self.accounts.proved_count() - previous_count);
+            evidence.proof_count += proof_count;
+            if payload.is_delayed {
+                evidence.delayed_proof_count += proof_count;
+                evidence.delayed_response_count += response_count;
+            }
         }
         self.apply_overload(&evidence);
 

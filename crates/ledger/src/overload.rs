@@ -15,6 +15,11 @@ use crate::{Ledger, OrderedCommit};
 const SATURATED_CREDIT: u64 = 32;
 /// Delayed evidence shows a backlog for this many rounds after its commit.
 const DELAY_MARGIN_ROUNDS: u64 = 10;
+/// The delayed evidence that extends a saturation doubles in this many rounds after the last report.
+/// The clients' windows double with each round trip, so a backlog that waited for them is faster.
+const DRAIN_DOUBLING_ROUNDS: u64 = 5;
+/// It doubles this many times, to about 100 items a round.
+const MAX_DRAIN_DOUBLINGS: u64 = 10;
 /// The fraction of the limit on openings, as a divisor, that is reserved in equal shares.
 const RESERVE_DIVISOR: u64 = 4;
 
@@ -31,7 +36,13 @@ pub struct Overload {
     /// The first round in which the delayed evidence that last counted shows no backlog.
     backlog_end_round: Round,
     pub balance: Balance,
+    /// Snapshot format 4 appends it.
+    #[borsh(skip)]
+    pub delayed_counts: DelayedCounts,
 }
+
+/// The new delayed evidence that counted in the last leader round, and in each round before it.
+pub type DelayedCounts = [u64; DELAY_MARGIN_ROUNDS as usize];
 
 /// What overload has spent of the open period's balance, which starts full.
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
@@ -45,8 +56,8 @@ pub struct Balance {
 #[derive(Default)]
 pub struct CountedEvidence {
     pub proof_count: u64,
-    pub has_delayed_proof: bool,
-    pub has_delayed_response: bool,
+    pub delayed_proof_count: u64,
+    pub delayed_response_count: u64,
 }
 
 impl Overload {
@@ -61,14 +72,27 @@ impl Overload {
         if commit.is_saturated {
             self.drain_end_round = leader_round + config.postponement_rounds;
         }
-        let is_draining =
-            leader_round <= self.drain_end_round && leader_round < self.backlog_end_round;
-        if commit.is_saturated || is_draining {
+        let shift = round_count.min(DELAY_MARGIN_ROUNDS) as usize;
+        self.delayed_counts.rotate_right(shift);
+        self.delayed_counts[..shift].fill(0);
+        if commit.is_saturated || self.is_draining(config, leader_round) {
             self.saturated_rounds += round_count;
             self.current_saturated_rounds += round_count;
         } else {
             self.current_saturated_rounds = 0;
         }
+    }
+
+    /// Returns whether the backlog drains fast enough to extend the reported saturation.
+    fn is_draining(&self, config: &ProtocolConfig, leader_round: Round) -> bool {
+        let has_drain_rate = || {
+            let elapsed_rounds = config.postponement_rounds - (self.drain_end_round - leader_round);
+            let min_count = 1 << (elapsed_rounds / DRAIN_DOUBLING_ROUNDS).min(MAX_DRAIN_DOUBLINGS);
+            self.delayed_counts.iter().sum::<u64>() >= min_count
+        };
+        leader_round <= self.drain_end_round
+            && leader_round < self.backlog_end_round
+            && (!config.requires_drain_rate || has_drain_rate())
     }
 
     fn is_saturated(&self) -> bool {
@@ -119,17 +143,27 @@ impl Ledger {
             self.state.overload.unsaturated_opening_count =
                 self.state.challenges.count_open_openings();
         }
-        if evidence.has_delayed_proof || evidence.has_delayed_response {
+        self.postpone_overloaded_period(evidence);
+        let delayed_count = evidence.delayed_proof_count + evidence.delayed_response_count;
+        if delayed_count > 0 {
             self.state.overload.backlog_end_round =
                 self.state.commit.leader_round + DELAY_MARGIN_ROUNDS;
         }
-        self.postpone_overloaded_period(evidence);
+        // Snapshot format 3 lacks the counts.
+        if self.epoch.config().requires_drain_rate {
+            self.state.overload.delayed_counts[0] = delayed_count;
+        }
     }
 
     fn postpone_overloaded_period(&mut self, evidence: &CountedEvidence) {
         let (config, deadline_round) = (self.epoch.config(), self.get_period_deadline());
-        let (leader_round, is_saturated): (Round, _) =
-            (self.state.commit.leader_round, self.state.overload.is_saturated());
+        let (leader_round, overload) = (self.state.commit.leader_round, &self.state.overload);
+        let has_delayed_proof = evidence.delayed_proof_count > 0;
+        // Proofs pay for each added round, so a backlog of them needs no minimum rate.
+        let is_saturated = overload.is_saturated()
+            || config.requires_drain_rate
+                && has_delayed_proof
+                && leader_round <= overload.drain_end_round;
         let max_rounds = config.parameters.period_rounds.saturating_mul(SATURATED_CREDIT);
         let proofs_per_round = u64::from(self.accounts.owed_count()).div_ceil(max_rounds).max(1);
         let round_cost = proofs_per_round * SATURATED_CREDIT;
@@ -138,7 +172,7 @@ impl Ledger {
         let credit = evidence.proof_count * if is_saturated { SATURATED_CREDIT } else { 1 };
         balance.spent_credit = balance.spent_credit.saturating_sub(credit);
         let is_near = leader_round + DELAY_MARGIN_ROUNDS > deadline_round;
-        if is_saturated || evidence.has_delayed_proof && (is_near || balance.has_moved_deadline) {
+        if is_saturated || has_delayed_proof && (is_near || balance.has_moved_deadline) {
             let available_rounds =
                 config.postponement_rounds - balance.spent_credit.div_ceil(round_cost);
             let target_round = leader_round + config.postponement_rounds;

@@ -6,7 +6,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_types::{
-    BlsSecretKey, BlsSignature, Digest, Epoch, Round, ValidatorIndex, hash_reveal, sign_reveal,
+    BlsSecretKey, BlsSignature, Digest, Epoch, ProtocolConfig, Round, ValidatorIndex, hash_reveal,
+    sign_reveal,
 };
 
 use crate::ledger::State;
@@ -19,8 +20,18 @@ pub struct SeedChain {
 }
 
 impl SeedChain {
-    pub fn get_seed(&self) -> Digest {
-        self.seed
+    pub fn derive_opening_seed(&self, config: &ProtocolConfig) -> Digest {
+        self.derive_seed(config, "proofledger/v4/opening-seed")
+    }
+
+    fn derive_period_seed(&self, config: &ProtocolConfig) -> Digest {
+        self.derive_seed(config, "proofledger/v4/period-seed")
+    }
+
+    /// An opening's seed is published before a period's seed from the same commit, so neither may
+    /// reveal the chain's value.
+    fn derive_seed(&self, config: &ProtocolConfig, tag: &str) -> Digest {
+        if config.separates_seeds { Digest::hash_value(tag, &self.seed) } else { self.seed }
     }
 
     pub fn reveal_count(&self) -> u64 {
@@ -127,7 +138,7 @@ impl Ledger {
             NextSeed::Scheduled { seed_round, reveal_count }
                 if commit.leader_round >= seed_round && seeds.reveal_count > reveal_count =>
             {
-                NextSeed::Fixed(seeds.seed)
+                NextSeed::Fixed(seeds.derive_period_seed(config))
             }
             unchanged => unchanged,
         };
@@ -143,7 +154,7 @@ impl Ledger {
         match std::mem::take(&mut self.state.seed_schedule.next_period) {
             NextSeed::Fixed(seed) => seed,
             _ if self.epoch.config().uses_seed_chain || self.get_due_version().is_some() => {
-                self.state.seeds.get_seed()
+                self.state.seeds.derive_period_seed(self.epoch.config())
             }
             _ => self.state.commit.digest,
         }

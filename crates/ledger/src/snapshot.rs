@@ -13,12 +13,16 @@ use crate::checkpoint_log::CheckpointLog;
 use crate::ledger::State;
 use crate::parallel::hash_bytes;
 use crate::snapshot_extension::{
-    StreamExtension, decode_extension, encode_extension, is_extension_empty,
+    StreamExtension, Version4Extension, decode_extension, encode_extension, is_extension_empty,
 };
 
 /// The header of each format. A format is its predecessor followed by an extension.
-const HEADERS: [&[u8; 24]; 3] =
-    [b"proofledger snapshot v1\n", b"proofledger snapshot v2\n", b"proofledger snapshot v3\n"];
+const HEADERS: [&[u8; 24]; 4] = [
+    b"proofledger snapshot v1\n",
+    b"proofledger snapshot v2\n",
+    b"proofledger snapshot v3\n",
+    b"proofledger snapshot v4\n",
+];
 
 /// The reason why a snapshot cannot be installed.
 #[derive(Debug, thiserror::Error)]
@@ -27,7 +31,7 @@ pub enum SnapshotError {
     WrongChain { expected: Digest, actual: Digest },
     #[error("the snapshot does not have the size and digest that checkpoint {0} names")]
     DigestMismatch(CheckpointIndex),
-    #[error("the snapshot does not have format version 1, 2 or 3")]
+    #[error("the snapshot does not have a format version from 1 to 4")]
     UnsupportedVersion,
     #[error(transparent)]
     Malformed(#[from] DecodeError),
@@ -53,8 +57,9 @@ pub fn encode_snapshot(ledger: &Ledger, log: &CheckpointLog, consensus_state: &[
         })
         .collect();
     let has_extension = ledger.accepts_upgrades();
-    let uses_streams = ledger.epoch.config().uses_streams;
-    let header = HEADERS[usize::from(has_extension) + usize::from(uses_streams)];
+    let format_version = (ledger.epoch.config().version as usize)
+        .clamp(1 + usize::from(has_extension), HEADERS.len());
+    let header = HEADERS[format_version - 1];
     // A buffer that doubles would copy the snapshot, and touch twice its size in new memory.
     let mut bytes = Vec::with_capacity(estimate_bytes(ledger) + consensus_state.len());
     (header, consensus_state, log)
@@ -66,8 +71,11 @@ pub fn encode_snapshot(ledger: &Ledger, log: &CheckpointLog, consensus_state: &[
         true => encode_extension(&ledger.state, &mut bytes),
         false => debug_assert!(is_extension_empty(&ledger.state)),
     }
-    if uses_streams {
+    if format_version >= 3 {
         bytes.extend(encode(&StreamExtension::new(&ledger.state)));
+    }
+    if format_version >= 4 {
+        bytes.extend(encode(&Version4Extension::new(&ledger.state)));
     }
     bytes
 }
@@ -113,8 +121,12 @@ pub fn decode_snapshot(
     if format_version >= 2 {
         decode_extension(&mut state, &mut unread).map_err(DecodeError::from)?;
     }
-    match format_version >= 3 {
-        true => decode::<StreamExtension>(unread)?.restore_state(&mut state),
+    if format_version >= 3 {
+        let extension = StreamExtension::deserialize(&mut unread).map_err(DecodeError::from)?;
+        extension.restore_state(&mut state);
+    }
+    match format_version >= 4 {
+        true => decode::<Version4Extension>(unread)?.restore_state(&mut state),
         false => decode::<()>(unread)?,
     }
     state.market.registry = registry;

@@ -1,4 +1,4 @@
-//! The replicated state that snapshot format 1 lacks. Formats 2 and 3 each append a part of it.
+//! The replicated state that snapshot format 1 lacks. Formats 2 to 4 each append a part of it.
 
 use std::io;
 
@@ -8,7 +8,7 @@ use proofledger_types::{CompactAdoption, encode};
 use crate::challenges::ChallengeTimes;
 use crate::deadlines::Closure;
 use crate::ledger::State;
-use crate::overload::Overload;
+use crate::overload::{DelayedCounts, Overload};
 use crate::seed_chain::SeedSchedule;
 
 /// Defines the encoding of the given paths from [`State`], each a field with `#[borsh(skip)]`.
@@ -70,5 +70,21 @@ impl StreamExtension {
         state.upgrades.compact_adoption = compact_adoption;
         (state.closure, state.overload, state.seed_schedule) = (closure, overload, seed_schedule);
         state.challenges.import_times(challenge_times);
+    }
+}
+
+/// What format 4 appends to format 3.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Version4Extension {
+    delayed_counts: DelayedCounts,
+}
+
+impl Version4Extension {
+    pub fn new(state: &State) -> Self {
+        Self { delayed_counts: state.overload.delayed_counts }
+    }
+
+    pub fn restore_state(self, state: &mut State) {
+        state.overload.delayed_counts = self.delayed_counts;
     }
 }

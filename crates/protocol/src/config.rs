@@ -60,6 +60,8 @@ pub struct ProtocolConfig {
     pub admission_margin_rounds: u64,
     /// The distance from the leader at which overload keeps a period's deadline.
     pub postponement_rounds: u64,
+    /// Delayed evidence extends a saturation only while its rate grows as a draining backlog's does.
+    pub requires_drain_rate: bool,
 
     pub max_proofs_per_submission: usize,
     /// The `compact` scheme exists, and its proofs and responses are ordered without a signature.
@@ -87,6 +89,8 @@ pub struct ProtocolConfig {
     pub waits_for_reveals: bool,
     /// The round from which a period's successor is seeded is a multiple of this.
     pub seed_alignment_rounds: u64,
+    /// A seed is a hash of its purpose and the seed chain's value, which is itself never published.
+    pub separates_seeds: bool,
 
     /// Results stay available to resubmissions for this many rounds after a deadline or an expiry.
     pub challenge_retention_rounds: u64,
@@ -97,6 +101,8 @@ pub struct ProtocolConfig {
     pub opening_interval_rounds: u64,
     /// The most entries of `ProviderStatus::open_challenges`.
     pub max_status_openings: usize,
+    /// The ledger enforces [`Self::compute_opening_limit`]. Before, only admission does.
+    pub limits_provider_openings: bool,
 
     /// Checkpoints have a detail tree and a slash tree, and slashes have a time.
     pub has_verdict_details: bool,
@@ -148,6 +154,7 @@ impl ProtocolConfig {
             clearing_lookahead_rounds: 4,
             admission_margin_rounds: 20,
             postponement_rounds: 96,
+            requires_drain_rate: version >= 4,
 
             max_proofs_per_submission: MAX_PROOFS_PER_SUBMISSION,
             has_compact_scheme: version >= 3,
@@ -163,6 +170,7 @@ impl ProtocolConfig {
             seed_delay_reveals: 2,
             waits_for_reveals: version >= 3,
             seed_alignment_rounds: parameters.period_rounds.div_ceil(4).min(1024),
+            separates_seeds: version >= 4,
 
             challenge_retention_rounds: 200,
             shares_openings: version >= 2,
@@ -171,6 +179,7 @@ impl ProtocolConfig {
                 .div_ceil(parameters.min_round_interval_ms)
                 .min(parameters.response_window_rounds),
             max_status_openings: if version >= 2 { MAX_STATUS_OPENINGS } else { usize::MAX },
+            limits_provider_openings: version >= 4,
 
             has_verdict_details: version >= 2,
             names_missing_providers: version >= 3,
@@ -187,6 +196,18 @@ impl ProtocolConfig {
             parameters,
             limits,
         }
+    }
+
+    /// Returns the number of unclosed openings, answered or not, from which a provider that owes
+    /// `owed_count` slots gets further ones only from the customers' reserved shares. Each is
+    /// unclosed for at least a response window, so this limits their rate.
+    pub fn compute_opening_limit(&self, owed_count: usize) -> usize {
+        let Parameters { response_window_rounds, min_round_interval_ms, .. } = self.parameters;
+        let window_ms = response_window_rounds.saturating_mul(min_round_interval_ms) as usize;
+        // One opening per slot in 64 s, up to 512 a second, and at least one per slot in 256 s.
+        let openings_per_256_seconds = (4 * owed_count).min(512 * 256).max(owed_count);
+        self.limits.base_provider_openings
+            + openings_per_256_seconds.saturating_mul(window_ms) / 256_000
     }
 
     /// Returns how far above a fragment's `round` a leader can be and still order it.

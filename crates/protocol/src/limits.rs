@@ -76,6 +76,8 @@ define_limits! {
     open_challenges: open_challenges_per_provider..=1 << 21,
     /// The challenges in memory, including answered and closed ones.
     retained_challenges: open_challenges..=1 << 23,
+    /// The part of a provider's limit on unclosed openings that does not depend on its slots.
+    base_provider_openings: 4..=512,
     /// The offers to one provider. It bounds the size of their certified list.
     offers_per_provider: 1..=1 << 17,
     /// The offers to all providers.

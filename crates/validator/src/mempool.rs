@@ -61,6 +61,15 @@ pub(crate) struct Entry<Ticket> {
     is_queued: bool,
     /// It has left the queue unsent, because another author has sent a copy.
     is_held_back: bool,
+    replacement: Option<Box<Replacement>>,
+}
+
+/// The copy of a response that names the latest challenge of its opening. It is queued if the entry
+/// ends without counting, as it does if the challenge that the entry names has closed.
+struct Replacement {
+    batch: Batch,
+    /// The lowest of all copies that name a later challenge than the entry.
+    clearing_limit: Round,
 }
 
 impl<Ticket> Entry<Ticket> {

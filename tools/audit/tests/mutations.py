@@ -301,6 +301,11 @@ def repeat_period_seed(record):
 
 
 @register_mutation("seeds")
+def publish_period_seed_for_opening(record):
+    next(iter(record.responses.values())).seed = find_closing(record, 0).period_seed
+
+
+@register_mutation("seeds")
 def change_seed_within_period(record):
     list_checkpoints(record)[1].period_seed = "11" * 32
 

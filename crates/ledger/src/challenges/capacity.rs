@@ -1,16 +1,19 @@
-//! Divides the memory for challenges among the customers.
+//! Divides the memory for challenges, and the openings of each provider, among the customers.
 
 use std::collections::hash_map::Entry;
+use std::hash::Hash;
 
 use foldhash::HashMap;
-use proofledger_types::CustomerId;
+use proofledger_types::{CustomerId, ProviderId};
 
 /// The fraction of the limit, as a divisor, that is reserved in equal shares.
 const RESERVE_DIVISOR: usize = 4;
 
-/// A count of challenges for each customer that has any.
+/// A count of challenges for each key that has any.
 #[derive(Default)]
-pub struct CustomerUsage(HashMap<CustomerId, usize>);
+pub struct Usage<K>(HashMap<K, usize>);
+
+pub type CustomerUsage = Usage<CustomerId>;
 
 impl CustomerUsage {
     /// Returns whether `customer` may add to `total_count` retained challenges.
@@ -30,20 +33,61 @@ impl CustomerUsage {
         let free_count = (limit - reserved_count).saturating_sub(total_count);
         total_count < limit && self.get_count(customer) < reserved_share.max(free_count)
     }
+}
 
-    pub fn get_count(&self, customer: CustomerId) -> usize {
-        self.0.get(&customer).copied().unwrap_or(0)
+impl<K: Eq + Hash> Usage<K> {
+    pub fn get_count(&self, key: K) -> usize {
+        self.0.get(&key).copied().unwrap_or(0)
     }
 
-    pub fn add_challenge(&mut self, customer: CustomerId) {
-        *self.0.entry(customer).or_default() += 1;
+    pub fn add_challenge(&mut self, key: K) {
+        *self.0.entry(key).or_default() += 1;
     }
 
-    pub fn remove_challenge(&mut self, customer: CustomerId) {
-        if let Entry::Occupied(entry) = self.0.entry(customer).and_modify(|count| *count -= 1)
+    pub fn remove_challenge(&mut self, key: K) {
+        if let Entry::Occupied(entry) = self.0.entry(key).and_modify(|count| *count -= 1)
             && *entry.get() == 0
         {
             entry.remove();
         }
+    }
+}
+
+/// The openings whose first challenge has not closed, answered or not. Those of protocol version 1
+/// are left out.
+#[derive(Default)]
+pub struct UnclosedOpenings {
+    by_provider: Usage<ProviderId>,
+    /// By the customer of the first challenge.
+    by_creator: Usage<(ProviderId, CustomerId)>,
+}
+
+impl UnclosedOpenings {
+    /// Returns whether `customer` may start another opening of `provider`.
+    ///
+    /// A reserve above `limit` goes to the customers that have started few, so that a provider
+    /// cannot have one customer fill the limit and so exclude the others.
+    pub fn has_capacity(
+        &self,
+        provider: ProviderId,
+        (customer, customer_count): (CustomerId, u32),
+        limit: usize,
+    ) -> bool {
+        let (total_count, reserved_count) =
+            (self.by_provider.get_count(provider), limit / RESERVE_DIVISOR);
+        let reserved_share = (reserved_count / customer_count as usize).max(1);
+        total_count < limit
+            || total_count < limit + reserved_count
+                && self.by_creator.get_count((provider, customer)) < reserved_share
+    }
+
+    pub fn add_opening(&mut self, provider: ProviderId, creator: CustomerId) {
+        self.by_provider.add_challenge(provider);
+        self.by_creator.add_challenge((provider, creator));
+    }
+
+    pub fn remove_opening(&mut self, provider: ProviderId, creator: CustomerId) {
+        self.by_provider.remove_challenge(provider);
+        self.by_creator.remove_challenge((provider, creator));
     }
 }

@@ -116,6 +116,9 @@ impl ChallengeQueue {
         }
         let mut misses = Vec::new();
         for challenge in (start.0..self.closed_end.0).map(ChallengeId) {
+            if let Some((provider, customer)) = self.find_creator(challenge) {
+                self.unclosed_openings.remove_opening(provider, customer);
+            }
             let opening = self.get_opening(challenge);
             if opening.is_answered(challenge) {
                 continue;

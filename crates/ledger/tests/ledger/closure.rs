@@ -106,11 +106,15 @@ fn details_name_the_provider_of_each_missing_proof() {
     assert_eq!(harness.find_closing_record(0).details.chunks, expected);
 }
 
-/// The commits vary everything that version 3 adds, and a replica installs every snapshot.
 #[test]
 fn every_snapshot_continues_like_the_uninterrupted_run() {
+    (3..=LATEST_PROTOCOL_VERSION).for_each(compare_with_restored_replica);
+}
+
+/// The commits vary everything that version 3 adds, and a replica installs every snapshot.
+fn compare_with_restored_replica(version: ProtocolVersion) {
     let parameters = Parameters { snapshot_interval_checkpoints: 1, ..build_parameters() };
-    let mut harness = Harness::start_version(3, parameters, build_registry());
+    let mut harness = Harness::start_version(version, parameters, build_registry());
     let mut replica = harness.start_replica();
     for round in Round::iter(1..900) {
         let draws = Digest::hash_value("draws", &(round.0 / 13)).0;

@@ -15,6 +15,7 @@ mod openings;
 mod overload;
 mod periods;
 mod postponement;
+mod provider_limit;
 mod randomized;
 mod releases;
 mod scale;

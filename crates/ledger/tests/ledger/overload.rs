@@ -1,5 +1,6 @@
 //! Postponement and the limit on openings under overload.
 
+use proofledger_expected_failure::expect_failure;
 use proofledger_types::api::Rejection;
 use proofledger_types::*;
 
@@ -9,15 +10,19 @@ use crate::harness::*;
 /// Returns a chain at round 11 whose period has the deadline 200, and whose one provider owes
 /// `slot_count` slots.
 fn start_period(slot_count: u32) -> Harness {
-    start_period_with_parameters(slot_count, build_parameters())
+    start_period_with_parameters(LATEST_PROTOCOL_VERSION, slot_count, build_parameters())
 }
 
-fn start_period_with_parameters(slot_count: u32, parameters: Parameters) -> Harness {
+fn start_period_with_parameters(
+    version: ProtocolVersion,
+    slot_count: u32,
+    parameters: Parameters,
+) -> Harness {
     let mut registry = SEED.build_registry(1, 2, (0..slot_count).map(|_| ProviderId(0)));
     registry.providers[0].collateral = Amount(1 << 40);
     registry.customers.iter_mut().for_each(|customer| customer.challenge_quota = 1000);
     let parameters = Parameters { period_rounds: 200, ..parameters };
-    let mut harness = Harness::start_version(3, parameters, registry);
+    let mut harness = Harness::start_version(version, parameters, registry);
     harness.announce_first_period();
     harness
 }
@@ -133,14 +138,14 @@ fn saturation_before_the_announcement_adds_nothing() {
     assert_eq!(harness.list_missed_challenges(), [(0, Round(50))]);
 }
 
-/// Returns `saturated_rounds` after validators report saturation in round 41 only, and the commit of
+/// Returns `saturated_rounds` in version 3 after validators report saturation in round 41 only, and the commit of
 /// each of the next 150 rounds has the bodies that `build_bodies` returns for its index.
 fn count_saturated_rounds(
     is_delayed: bool,
     build_bodies: impl Fn(&Harness, u32) -> Option<SubmissionBody>,
 ) -> u64 {
     let parameters = Parameters { response_window_rounds: 200, ..build_parameters() };
-    let mut harness = start_period_with_parameters(200, parameters);
+    let mut harness = start_period_with_parameters(3, 200, parameters);
     let challenges = Vec::from_iter((0..150).map(|slot| build_challenge(slot, 0, Round(40))));
     assert_eq!(harness.file_challenges(Round(12), &challenges), 150);
     harness.certify_each_round(Round(40));
@@ -169,6 +174,59 @@ fn extended_saturation_ends_10_rounds_after_the_last_new_evidence() {
         Some(harness.build_response(index.min(20).into()))
     };
     assert_eq!(count_saturated_rounds(true, build_response), 20 + 10);
+}
+
+/// Returns `saturated_rounds` after validators report saturation in round 12 only, and `get_count`
+/// delayed proofs count in each round from there on. A snapshot replaces the state every 10 rounds.
+fn count_drain_rounds(version: ProtocolVersion, get_count: impl Fn(u32) -> usize) -> u64 {
+    let parameters = Parameters { snapshot_interval_checkpoints: 1, ..build_parameters() };
+    let mut harness = start_period_with_parameters(version, 20_000, parameters);
+    harness.streams.is_delayed = true;
+    let mut slots = 0..;
+    for index in 0..150 {
+        harness.streams.is_saturated = index == 0;
+        let slots = Vec::from_iter(slots.by_ref().take(get_count(index)));
+        let body = (!slots.is_empty()).then(|| harness.build_proofs(&slots));
+        let output = harness.commit_bodies(Round(12 + u64::from(index)), body.as_slice());
+        if let Some(bytes) = &output.snapshot {
+            harness.install_snapshot(&output.records.last().unwrap().checkpoint, bytes).unwrap();
+        }
+    }
+    harness.get_status().saturated_rounds
+}
+
+#[test]
+fn low_rate_of_delayed_proofs_sustains_no_saturation() {
+    assert_eq!(count_drain_rounds(4, |index| usize::from(index % 3 == 0)), 10);
+    let get_count = |index| if index < 3 { 4000 } else { usize::from(index % 3 == 0) };
+    assert_eq!(count_drain_rounds(4, get_count), 12, "an earlier burst adds no credit");
+    assert_eq!(count_drain_rounds(4, |_| 10), 35);
+}
+
+#[test]
+fn backlog_whose_rate_doubles_extends_saturation_by_96_rounds() {
+    assert_eq!(count_drain_rounds(4, |index| 1 << (index / 5).min(7)), 1 + 96);
+}
+
+#[test]
+fn known_issue_low_rate_of_delayed_proofs_sustains_saturation_in_version_3() {
+    expect_failure("rounds are saturated", || {
+        let round_count = count_drain_rounds(3, |index| usize::from(index % 3 == 0));
+        assert!(round_count <= 10, "{round_count} rounds are saturated");
+    });
+}
+
+#[test]
+fn slow_backlog_of_proofs_postpones_the_period_for_96_rounds_after_a_saturation() {
+    let mut harness = start_period(1000);
+    harness.streams = StreamState { is_saturated: true, is_delayed: true, max_settled_round: None };
+    harness.commit_each_round(Round(110));
+    harness.streams.is_saturated = false;
+    for slot in 0..96 {
+        harness.commit_bodies(Round(111 + u64::from(slot)), &[harness.build_proofs(&[900 + slot])]);
+    }
+    // The balance still has 90 rounds, and the remaining proofs earn 5 more.
+    assert_eq!(prove_until_close(&mut harness, 207, 1), 206 + 96 + 90 + 5);
 }
 
 #[test]

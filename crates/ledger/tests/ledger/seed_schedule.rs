@@ -1,5 +1,6 @@
 //! From protocol version 3, nothing advances on a seed chain that has stopped.
 
+use proofledger_expected_failure::expect_failure;
 use proofledger_ledger::{OrderedCommit, PayloadHeader};
 use proofledger_types::*;
 
@@ -103,4 +104,36 @@ fn challenge_joins_no_opening_whose_interval_a_reveal_has_followed() {
         info.terms.get_opening().first_challenge.0
     };
     assert_eq!([0, 1, 2, 3].map(get_first), [0, 0, 2, 2]);
+}
+
+/// Returns how many of three periods get a seed that an opening has published.
+fn count_published_period_seeds(version: ProtocolVersion) -> usize {
+    let mut registry = SEED.build_registry(1, 1, [ProviderId(0); 10]);
+    registry.providers[0].collateral = Amount(1 << 40);
+    registry.customers[0].challenge_quota = 10_000;
+    let mut harness = Harness::start_version(version, build_parameters(), registry);
+    harness.announce_first_period();
+    let mut published_seeds = Vec::new();
+    for round in Round::iter(12..=300) {
+        // Each round ends the interval of one slot, so each commit seeds an opening.
+        let bodies = Vec::from_iter((0..10).map(|slot| build_challenge(slot, 0, round)));
+        let certificate = harness.certify_checkpoint(harness.get_status().checkpoint_index);
+        let output =
+            harness.commit_payloads(round, &[harness.build_payload(Some(certificate), &bodies)]);
+        published_seeds.extend(output.new_challenges.iter().map(|info| info.terms.seed));
+    }
+    let seeds = (0..3).map(|period| harness.find_closing_record(period).checkpoint.period_seed);
+    seeds.filter(|seed| published_seeds.contains(seed)).count()
+}
+
+#[test]
+fn no_opening_publishes_the_seed_of_a_period() {
+    assert_eq!(count_published_period_seeds(4), 0);
+}
+
+#[test]
+fn known_issue_openings_of_version_3_publish_the_next_period_seed() {
+    expect_failure("period seeds were published", || {
+        assert_eq!(count_published_period_seeds(3), 0, "period seeds were published");
+    });
 }

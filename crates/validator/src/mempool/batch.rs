@@ -7,7 +7,7 @@ use bytes::Bytes;
 use proofledger_ledger::{ItemCheck, Ledger};
 use proofledger_types::api::Rejection;
 use proofledger_types::{
-    CustomerId, FragmentBody, OpenChallenge, ProviderId, Round, SubmissionBody,
+    ChallengeId, CustomerId, FragmentBody, OpenChallenge, ProviderId, Round, SubmissionBody,
 };
 
 use super::{Change, ChangeState};
@@ -69,6 +69,8 @@ pub struct Batch {
     /// What each admissible item would change in the ledger, with the item's size in bytes.
     pub(crate) changes: Vec<(Change, usize)>,
     pub(crate) is_evidence: bool,
+    /// The challenge that a response names. It counts only until that challenge closes.
+    pub(crate) named_challenge: Option<ChallengeId>,
     /// A lower bound on the earliest deadline of an item.
     pub(crate) deadline_round: Round,
     /// The deadline that every client knows. It is at most `deadline_round`.
@@ -96,6 +98,10 @@ impl Batch {
             item_count: 0,
             changes: Vec::new(),
             is_evidence: body.get_obligation(0).is_some(),
+            named_challenge: match *body {
+                SubmissionBody::Response { challenge, .. } => Some(challenge),
+                _ => None,
+            },
             deadline_round: Round::MAX,
             published_deadline_round: Round::MAX,
             waits_for_commit: true,

@@ -48,6 +48,9 @@ pub struct Author {
     /// The requests whose clients wait.
     pub requests: Vec<PendingRequest>,
     executor: Executor,
+    last_checkpoint: Option<(CheckpointIndex, Digest)>,
+    /// For the leader's block of the next commit.
+    certificate: Option<Certificate>,
     outcomes: Vec<Option<BatchOutcome>>,
 }
 
@@ -82,6 +85,8 @@ impl Author {
             waits_for_commit: false,
             requests: Vec::new(),
             executor,
+            last_checkpoint: None,
+            certificate: None,
             outcomes: Vec::new(),
         }
     }
@@ -227,10 +232,25 @@ impl Author {
         }
     }
 
+    /// Evaluates empty commits, each with the newest checkpoint's certificate, up to `round`.
+    pub fn certify_to(&mut self, round: Round) {
+        while self.own_round < round {
+            self.certificate = self.last_checkpoint.map(|(index, digest)| {
+                let shares = [0, 1, 2].map(|validator| {
+                    let key = derive_keys(ValidatorIndex(validator)).bls_key;
+                    Vote::sign(&self.epoch, &key, index, digest).share
+                });
+                let signature = self.epoch.aggregate_shares(&shares).unwrap();
+                Certificate { index, digest, signers: Bitmap(vec![0b111]), signature }
+            });
+            self.execute_commit(&[], &[]);
+        }
+    }
+
     /// Evaluates a commit whose leader is the next own block, with the `inline` submissions.
     pub fn execute_commit(&mut self, fragments: &[Arc<Fragment>], inline: &[u8]) {
         self.own_round += 1;
-        let mut header = PayloadHeader::default();
+        let mut header = PayloadHeader { votes: Vec::new(), certificate: self.certificate.take() };
         header.add_reveal(&self.epoch, &derive_keys(OWN_INDEX).bls_key, self.own_round);
         let payload = [&encode(&header)[..], inline].concat();
         let commit = OrderedCommit {
@@ -242,5 +262,8 @@ impl Author {
         };
         let output = self.executor.execute_commit(&commit, None, Vec::new).unwrap();
         assert_eq!(output.ignored_blocks, [0_u32; 0]);
+        if let Some(CheckpointRecord { checkpoint, .. }) = output.records.last() {
+            self.last_checkpoint = Some((checkpoint.index, checkpoint.compute_digest()));
+        }
     }
 }

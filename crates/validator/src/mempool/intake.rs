@@ -7,7 +7,7 @@ use std::time::Duration;
 use proofledger_types::Round;
 use proofledger_types::api::Rejection;
 
-use super::{Batch, BatchId, BatchOutcome, Entry, Mempool, Priority, Signer};
+use super::{Batch, BatchId, BatchOutcome, Entry, Mempool, Priority, Replacement, Signer};
 
 /// A copy is refused if this many clients wait for its entry.
 const MAX_CLIENTS: usize = 16;
@@ -51,6 +51,8 @@ impl<Ticket> Mempool<Ticket> {
         if matches!(batch.signer, Signer::Customer(_)) && !self.can_queue(&batch, true) {
             return self.refuse_batch(ticket);
         }
+        let limit = self.clearing_limits.compute_limit(self.epoch.config(), &batch, own_round);
+        self.keep_replacement(&batch, limit);
         let (mut new_changes, mut holder_ids) = (HashSet::new(), BTreeSet::new());
         batch.changes.retain(|(change, _)| {
             let holder_id = self.holders.get(change);
@@ -58,7 +60,6 @@ impl<Ticket> Mempool<Ticket> {
             holder_id.is_none() && new_changes.insert(*change)
         });
         // Another challenge of the same opening can have an earlier deadline.
-        let limit = self.clearing_limits.compute_limit(self.epoch.config(), &batch, own_round);
         holder_ids.iter().for_each(|&id| self.lower_clearing_limit(id, limit));
         if batch.changes.is_empty() {
             return ticket
@@ -80,14 +81,45 @@ impl<Ticket> Mempool<Ticket> {
         }
         self.holders.extend(new_changes.into_iter().map(|change| (change, self.next_id)));
         let awaited_ids = list_awaited_ids(&holder_ids);
-        self.insert_entry(now, own_round, batch, ticket, awaited_ids);
+        let (request, shares_receipt) = (batch.request.clone(), !batch.waits_for_commit);
+        let client = ticket.map(|ticket| Client { ticket, request, shares_receipt, awaited_ids });
+        self.insert_entry(now, own_round, batch, limit).clients.extend(client);
+    }
+
+    /// Keeps `batch` if it is the copy of a response that names a later challenge than that response.
+    fn keep_replacement(&mut self, batch: &Batch, clearing_limit: Round) {
+        let change = batch.named_challenge.and(batch.changes.first());
+        let holder_id = change.and_then(|(change, _)| self.holders.get(change));
+        if let Some(entry) = holder_id.and_then(|id| self.entries.get_mut(id))
+            && batch.named_challenge > entry.batch.named_challenge
+        {
+            let create = || Box::new(Replacement { batch: batch.clone(), clearing_limit });
+            let replacement = entry.replacement.get_or_insert_with(create);
+            replacement.clearing_limit = replacement.clearing_limit.min(clearing_limit);
+            if batch.named_challenge > replacement.batch.named_challenge {
+                replacement.batch = batch.clone();
+            }
+        }
+    }
+
+    /// Queues the `replacement` of an entry that was admitted at these times, and returns its identifier.
+    pub(super) fn insert_replacement(
+        &mut self,
+        (admitted_at, admitted_round): (Duration, Round),
+        Replacement { batch, clearing_limit }: Replacement,
+    ) -> BatchId {
+        let id = self.next_id;
+        self.holders.extend(batch.changes.iter().map(|&(change, _)| (change, id)));
+        self.insert_entry(admitted_at, admitted_round, batch, clearing_limit);
+        id
     }
 
     /// Admits evidence that this validator has promised, regardless of every limit and ration.
     pub fn add_forwarded(&mut self, now: Duration, own_round: Round, batches: Vec<Batch>) {
         for batch in batches {
             let batch = Batch { priority: Priority::Forwarded, ..batch };
-            self.insert_entry(now, own_round, batch, None, Vec::new());
+            let limit = self.clearing_limits.compute_limit(self.epoch.config(), &batch, own_round);
+            self.insert_entry(now, own_round, batch, limit);
         }
     }
 
@@ -124,32 +156,29 @@ impl<Ticket> Mempool<Ticket> {
         now: Duration,
         own_round: Round,
         batch: Batch,
-        ticket: Option<Ticket>,
-        awaited_ids: Vec<BatchId>,
-    ) {
+        clearing_limit: Round,
+    ) -> &mut Entry<Ticket> {
         let id = self.next_id;
         self.next_id += 1;
-        let clearing_limit =
-            self.clearing_limits.compute_limit(self.epoch.config(), &batch, own_round);
         self.clearing_limits.insert_limit(id, clearing_limit);
         self.sent_bytes += batch.count_bytes();
         self.peer_copies.insert_batch(id, &batch);
-        let (request, shares_receipt) = (batch.request.clone(), !batch.waits_for_commit);
-        let client = ticket.map(|ticket| Client { ticket, request, shares_receipt, awaited_ids });
         let entry = Entry {
             useful_bytes: batch.count_change_bytes(|_| true),
             batch,
             expiry_count: 0,
-            clients: Vec::from_iter(client),
+            clients: Vec::new(),
             outcome: None,
             admitted_at: now,
             admitted_round: own_round,
             clearing_limit,
             is_queued: false,
             is_held_back: false,
+            replacement: None,
         };
         self.entries.insert(id, entry);
         self.enqueue_entry(id);
+        self.entries.get_mut(&id).expect("the entry exists")
     }
 
     /// Answers `batch`, whose changes are all in the entries `holder_ids`, without sending it.

@@ -98,15 +98,22 @@ impl<Ticket> Mempool<Ticket> {
         if entry.is_queued {
             self.dequeue_entry(id, false);
         }
-        let Entry { batch, clients, clearing_limit, .. } =
-            self.entries.remove(&id).expect("the entry exists");
+        let Entry {
+            batch, clients, clearing_limit, replacement, admitted_at, admitted_round, ..
+        } = self.entries.remove(&id).expect("the entry exists");
         self.sent_bytes -= batch.count_bytes();
         self.clearing_limits.remove_limit(id, clearing_limit);
         if batch.priority != Priority::Forwarded {
             batch.changes.iter().for_each(|(change, _)| _ = self.holders.remove(change));
         }
+        let replacement_id = replacement
+            .filter(|replacement| ledger.is_none_or(|ledger| replacement.batch.is_pending(ledger)))
+            .map(|replacement| {
+                self.insert_replacement((admitted_at, admitted_round), *replacement)
+            });
         for mut client in clients {
             client.shares_receipt = false;
+            client.awaited_ids.extend(replacement_id);
             client.awaited_ids.retain(|id| self.entries.contains_key(id));
             match client.awaited_ids.pop().and_then(|id| self.entries.get_mut(&id)) {
                 Some(entry) if client.is_waiting() => entry.clients.push(client),

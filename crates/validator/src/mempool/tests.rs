@@ -253,6 +253,57 @@ fn responses_to_the_challenges_of_one_opening_are_sent_once() {
     assert_eq!(response.results, [ItemResult::Receipted; 10]);
 }
 
+/// Challenges 0 and 1 share an opening. Challenge 1 is announced later, together with challenge 2.
+#[test]
+fn response_to_a_later_challenge_of_an_opening_counts_after_the_first_has_closed() {
+    let mut author = Author::start();
+    let build_challenges = |slots: &[u32], first_nonce| {
+        let (customer, slots) = (CustomerId(0), slots.iter().copied().map(SlotId).collect());
+        vec![SubmissionBody::Challenges { customer, slots, first_nonce, expiry_round: Round(99) }]
+    };
+    author.commit_bodies(build_challenges(&[5], 0));
+    author.commit_bodies(build_challenges(&[5, 0], 1));
+    author.certify_to(Round(119));
+    let deadlines = [0, 1].map(|id| author.get_challenge(id).deadline_round);
+    assert_eq!(deadlines, [120, 130].map(|round| Some(Round(round))));
+
+    author.own_round = Round(105);
+    let tickets = author.submit_request([0, 1].map(|id| author.build_response(id)).into(), false);
+    author.own_round = Round(119);
+    author.advance_to(Round(120));
+    assert!(author.order_queue() < 200);
+    assert!(!author.get_challenge(1).is_answered, "the first response names a closed challenge");
+    assert_eq!(author.mempool.get_clearing_limit(), Round(129));
+    assert_eq!(author.get_outcome(tickets[1]), None);
+    author.order_queue();
+    let outcomes = Vec::from_iter(tickets.iter().flat_map(|&ticket| author.get_outcome(ticket)));
+    let response = author.admission.finish_request(author.requests.pop().unwrap(), &outcomes);
+    let too_late = ItemResult::Rejected { reason: api::Rejection::TooLate };
+    assert_eq!(response.results, [too_late, ItemResult::Receipted]);
+    assert!(author.mempool.entries.is_empty() && author.mempool.holders.is_empty());
+}
+
+#[test]
+fn version_3_admits_no_challenges_beside_one_beyond_the_limit_of_its_provider() {
+    let mut author = Author::start();
+    let build_challenges = |slots: std::ops::Range<u32>| {
+        let (customer, slots) = (CustomerId(0), slots.map(SlotId).collect());
+        vec![SubmissionBody::Challenges {
+            customer,
+            slots,
+            first_nonce: 0,
+            expiry_round: Round(99),
+        }]
+    };
+    author.commit_bodies(build_challenges(0..3000));
+    assert_eq!(author.submit_request(build_challenges(3000..6000), false).len(), 1);
+    author.order_queue();
+    assert_eq!(author.submit_request(build_challenges(32_767..32_769), false).len(), 0);
+    let response = author.admission.finish_request(author.requests.pop().unwrap(), &[]);
+    assert_eq!(response.results, [ItemResult::Rejected { reason: api::Rejection::Overloaded }; 2]);
+    assert_eq!(author.submit_request(build_challenges(32_768..32_769), false).len(), 1);
+}
+
 #[test]
 fn challenges_that_expire_on_their_way_are_rationed() {
     for (lifetime_rounds, expected) in [(1, false), (2, true)] {

@@ -231,7 +231,8 @@ impl ReferenceLedger {
     ) {
         self.prune_challenges(self.last_commit.2);
         let leader_round = commit.leader().round();
-        self.overload.start_commit(payload.is_saturated, self.last_commit.2, leader_round);
+        let (version, previous_round) = (self.epoch.config().version, self.last_commit.2);
+        self.overload.start_commit(version, payload.is_saturated, previous_round, leader_round);
         self.last_commit = (commit.index, commit.compute_digest(), leader_round);
         self.settled_round = payload.settled_round;
         self.postpone_unannounced_period();

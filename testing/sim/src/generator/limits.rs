@@ -1,5 +1,7 @@
 //! Lowers the limits, so that the small load of a run reaches them.
 
+use std::ops::RangeInclusive;
+
 use proofledger_types::Limits;
 use rand::RngExt;
 
@@ -24,7 +26,7 @@ impl Generator {
 
     /// Lowers each limit with `probability`, to its minimum or to a log-uniform value.
     fn draw_independent_limits(&mut self, probability: f64) -> Limits {
-        Limits::from_fn(|_, range| {
+        draw_values(|_, range| {
             let (minimum, default) = range.into_inner();
             let upper = default >> self.0.random_range(0..=(default / minimum.max(1)).ilog2());
             let lowered = self.0.random_range(minimum.max(upper / 2)..=upper);
@@ -38,12 +40,20 @@ impl Generator {
     /// Gives all limits one order of magnitude, so that what one admits can exceed another.
     fn draw_similar_limits(&mut self) -> Limits {
         let max_bytes = 2048 << self.0.random_range(0..3);
-        Limits::from_fn(|name, range| {
+        draw_values(|name, range| {
             let byte_count = self.0.random_range(max_bytes / 16..=max_bytes);
             let value = if name.ends_with("_bytes") { byte_count } else { byte_count / ITEM_BYTES };
             value.clamp(*range.start(), *range.end())
         })
     }
+}
+
+/// Leaves `base_provider_openings` to [`Generator::add_stream_variants`].
+fn draw_values(mut draw_value: impl FnMut(&str, RangeInclusive<usize>) -> usize) -> Limits {
+    Limits::from_fn(|name, range| match name {
+        "base_provider_openings" => *range.end(),
+        _ => draw_value(name, range),
+    })
 }
 
 /// A validator can catch up only if it downloads commits and records faster than they are made.

@@ -26,13 +26,17 @@ impl Generator {
         load.period_count = self.0.random_range(1..=2);
     }
 
-    /// Gives some schedules of version 3 `compact` evidence, and some coalitions forged lists.
+    /// Gives some schedules of version 3 `compact` evidence or a low limit on each provider's
+    /// openings, and some coalitions forged lists.
     pub(super) fn add_stream_variants(&mut self, schedule: &mut Schedule) {
         let (is_compact, has_forged_lists) = (self.0.random_bool(0.25), self.0.random_bool(0.25));
         if is_compact && schedule.genesis_version >= 3 {
             // Each further sample would cost another hash of a leaf.
             schedule.parameters.proof_sample_count = Some(1);
             schedule.parameters = schedule.parameters.clone().with_scheme(ProofScheme::Compact);
+        }
+        if self.0.random_bool(0.3) {
+            schedule.limits.base_provider_openings = self.0.random_range(4..=16);
         }
         for fault in schedule.faults.iter_mut().filter(|_| has_forged_lists) {
             if let FaultKind::Byzantine(Attack::Coalition(strategy)) = &mut fault.kind {

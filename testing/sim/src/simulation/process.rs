@@ -240,6 +240,7 @@ impl Simulation<'_> {
                 let leader = (evaluator.epoch().index(), evaluator.commit_state().leader_round());
                 for info in &challenges {
                     self.checker.evidence.record_challenge(info.terms.challenge, leader);
+                    self.checker.ledger.seeds.published_seeds.insert(info.terms.seed);
                 }
                 self.stream_challenges(process.id.validator, &challenges);
                 self.clients.plan_responses(&self.checker.ledger, challenges)

@@ -73,6 +73,8 @@ fn late_evidence_in_every_round_does_not_hold_its_own_deadline_back() {
 fn deadline_passes_although_overdue_promises_fill_the_windows() {
     let reports = run_variants(4, |schedule| {
         use_long_deadlines(schedule, 70, 45);
+        // The version is part of the chain id, which decides the ranking and so the outcome.
+        schedule.genesis_version = 3;
         (schedule.stakes, schedule.max_heap_bytes) = (vec![Stake(1); 7], 4 << 20);
         let limits = &mut schedule.limits;
         (limits.submit_bytes, limits.submit_items, limits.receive_window_bytes) = (1024, 16, 1);
@@ -117,18 +119,20 @@ fn submission_that_takes_ten_seconds_to_upload_counts_and_the_deadline_passes() 
 
 /// Three honest validators and the coalition are a quorum for rounds, and the other two are more than
 /// `gc_depth` rounds away. Only slow rounds let their blocks be ordered.
+fn add_distant_validators(schedule: &mut Schedule) {
+    use_long_deadlines(schedule, 70, 60);
+    (schedule.stakes, schedule.max_heap_bytes) = (vec![Stake(1); 7], 4 << 20);
+    (schedule.genesis_version, schedule.parameters.gc_depth) = (3, 3);
+    let slow = FaultKind::SlowLinks(Duration::from_millis(2000));
+    schedule.faults = vec![
+        build_stream_attack([0, 1], build_idle_witness()),
+        Fault::new(slow, [5, 6], Round(30)),
+    ];
+}
+
 #[test]
 fn rounds_slow_down_until_distant_validators_can_clear_the_deadline() {
-    let reports = run_variants(2, |schedule| {
-        use_long_deadlines(schedule, 70, 60);
-        (schedule.stakes, schedule.max_heap_bytes) = (vec![Stake(1); 7], 4 << 20);
-        schedule.parameters.gc_depth = 3;
-        let slow = FaultKind::SlowLinks(Duration::from_millis(2000));
-        schedule.faults = vec![
-            build_stream_attack([0, 1], build_idle_witness()),
-            Fault::new(slow, [5, 6], Round(30)),
-        ];
-    });
+    let reports = run_variants(2, add_distant_validators);
     assert!(reports.iter().any(|report| get_first_close(report).round > LONG_DEADLINE + 128));
 }
 

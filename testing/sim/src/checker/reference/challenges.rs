@@ -66,6 +66,7 @@ impl ReferenceLedger {
         if !(leader_round..=max_expiry_round).contains(&expiry_round)
             || !self.has_challenge_capacity(customer, provider)
             || (joined.is_none() && !self.may_create_opening(customer))
+            || (joined.is_none() && !self.has_provider_capacity(customer, provider))
             || !self.filed_nonces.insert((customer, nonce))
         {
             return;
@@ -144,7 +145,9 @@ impl ReferenceLedger {
                 && reveal_count
                     >= *challenge.reveal_count.get_or_insert(reveal_count) + delay_reveals
             {
-                challenge.seed.get_or_insert(self.seeds.seed);
+                challenge
+                    .seed
+                    .get_or_insert_with(|| self.seeds.derive_seed(&self.epoch, "opening"));
             }
         }
         let commits =
@@ -183,12 +186,33 @@ impl ReferenceLedger {
         statement.shared_slot = interval_end.map(|_| miss.slot);
         if evidence == build_evidence(self.epoch.parameters(), &statement) {
             if is_delayed && !is_answered {
-                self.overload.delayed_round = Some(self.last_commit.2);
+                self.overload.delayed_response_count += 1;
             }
             for other in &mut self.challenges[self.closed_challenge_count..] {
                 other.is_answered |= other.get_first() == first;
             }
         }
+    }
+
+    fn has_provider_capacity(&self, customer: CustomerId, provider: ProviderId) -> bool {
+        let slot_count = self.iter_owed_slots().filter(|&(_, owner)| owner == provider).count();
+        let parameters = self.epoch.parameters();
+        let window_ms =
+            (parameters.response_window_rounds * parameters.min_round_interval_ms) as usize;
+        let limit = self.epoch.limits().base_provider_openings
+            + (slot_count * window_ms / 64_000)
+                .min(512 * window_ms / 1000)
+                .max(slot_count * window_ms / 256_000);
+        let is_counted = |each: &&Challenge| {
+            each.miss.provider == provider
+                && each.miss.first_challenge.is_none()
+                && each.interval_end.is_some()
+        };
+        let unclosed = self.challenges[self.closed_challenge_count..].iter().filter(is_counted);
+        let own_count = unclosed.clone().filter(|each| each.customer == customer).count();
+        let has_share = own_count < (limit / 4 / self.customer_keys.len()).max(1);
+        self.epoch.config().version < 4
+            || unclosed.count() < if has_share { limit + limit / 4 } else { limit }
     }
 
     fn has_challenge_capacity(&self, customer: CustomerId, provider: ProviderId) -> bool {

@@ -102,7 +102,11 @@ impl ReferenceLedger {
         }
         let uses_seed_chain =
             self.epoch.config().uses_seed_chain || checkpoint.get_next_epoch_digest().is_some();
-        let seed = if uses_seed_chain { self.seeds.seed } else { self.last_commit.1 };
+        let seed = if uses_seed_chain {
+            self.seeds.derive_seed(&self.epoch, "period")
+        } else {
+            self.last_commit.1
+        };
         let seed = self.seeds.next_period_seed.unwrap_or(seed);
         let (index, actual) = (checkpoint.index, checkpoint.period_seed);
         self.seeds.open_period(&self.epoch, actual)?;

@@ -1,6 +1,6 @@
 //! The reference seed chain.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use proofledger_consensus::{Block, Commit, CommitState};
 use proofledger_ledger::PayloadHeader;
@@ -11,17 +11,19 @@ use crate::violation::Checked;
 pub struct Seeds {
     /// Gives the ranking of the next commit.
     commit_state: CommitState,
-    pub seed: Digest,
+    seed: Digest,
     pub reveal_count: u64,
     /// The digests of the commits of protocol version 3 whose index is a multiple of 64.
     delayed_digests: Vec<Digest>,
     /// The round and the number of reveals from which the next period's seed is taken.
     pub next_period_terms: Option<(Round, u64)>,
     pub next_period_seed: Option<Digest>,
-    /// The number of reveals in each value that the chain has had after a commit.
+    /// The number of reveals in each period seed that the chain has offered after a commit.
     reveal_counts: HashMap<Digest, u64>,
     /// The number of reveals when the open period opened.
     opening_reveal_count: u64,
+    /// The seeds that validators have published for openings.
+    pub published_seeds: HashSet<Digest>,
 }
 
 impl Seeds {
@@ -35,6 +37,7 @@ impl Seeds {
             next_period_seed: None,
             reveal_counts: HashMap::new(),
             opening_reveal_count: 0,
+            published_seeds: HashSet::new(),
         }
     }
 
@@ -60,6 +63,14 @@ impl Seeds {
         self.reveal_count += 1;
     }
 
+    /// Returns the seed for `purpose`, which is `opening` or `period`.
+    pub fn derive_seed(&self, epoch: &Epoch, purpose: &str) -> Digest {
+        match epoch.config().version {
+            ..4 => self.seed,
+            _ => Digest::hash_value(&format!("proofledger/v4/{purpose}-seed"), &self.seed),
+        }
+    }
+
     /// Follows the reveal of `commit`, if it has one.
     pub fn finish_commit(&mut self, epoch: &Epoch, commit: &Commit) {
         self.commit_state.apply_commit(epoch, commit);
@@ -69,18 +80,25 @@ impl Seeds {
             }
             self.delayed_digests.push(commit.compute_digest());
         }
-        self.reveal_counts.insert(self.seed, self.reveal_count);
+        let period_seed = self.derive_seed(epoch, "period");
+        self.reveal_counts.insert(period_seed, self.reveal_count);
         let terms = self.next_period_terms;
         if terms.is_some_and(|(round, count)| {
             commit.leader().round() >= round && self.reveal_count >= count
         }) {
-            self.next_period_seed.get_or_insert(self.seed);
+            self.next_period_seed.get_or_insert(period_seed);
         }
     }
 
     /// Checks that seeds advance, whatever rule selects them: from protocol version 3 on, the `seed`
-    /// of a period holds a reveal that was not ordered when its predecessor opened.
+    /// of a period holds a reveal that was not ordered when its predecessor opened. From version 4 on,
+    /// no opening has published it.
     pub fn open_period(&mut self, epoch: &Epoch, seed: Digest) -> Checked {
+        ensure!(
+            Verdict,
+            epoch.config().version < 4 || !self.published_seeds.contains(&seed),
+            "the period seed {seed} was published for an opening"
+        );
         let (actual, known_count) = (self.reveal_counts.get(&seed), self.opening_reveal_count);
         ensure!(
             Verdict,

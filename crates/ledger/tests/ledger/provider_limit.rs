@@ -1,0 +1,104 @@
+//! The limit on the openings of one provider.
+
+use std::ops::Range;
+
+use proofledger_types::api::Rejection;
+use proofledger_types::*;
+
+use crate::harness::*;
+
+/// Provider 0 owes this many slots, and provider 1 the next 10.
+const SLOT_COUNT: u32 = 3200;
+/// 512, and 50 a second in a window of 2 s.
+const LIMIT: u64 = 612;
+
+/// Returns a chain at round 11 that takes a snapshot at every checkpoint.
+fn start_market(version: ProtocolVersion, customer_count: u32) -> Harness {
+    let owners = (0..SLOT_COUNT + 10).map(|slot| ProviderId(slot / SLOT_COUNT));
+    let mut registry = SEED.build_registry(2, customer_count, owners);
+    registry.providers[0].collateral = Amount(1 << 40);
+    registry.customers.iter_mut().for_each(|customer| customer.challenge_quota = 1 << 20);
+    let parameters =
+        Parameters { period_rounds: 1000, snapshot_interval_checkpoints: 1, ..build_parameters() };
+    let mut harness = Harness::start_version(version, parameters, registry);
+    harness.announce_first_period();
+    harness
+}
+
+fn build_challenges(customer: u32, slots: Range<u32>, expiry_round: u64) -> [SubmissionBody; 1] {
+    let (customer, slots) = (CustomerId(customer), slots.map(SlotId).collect());
+    [SubmissionBody::Challenges {
+        customer,
+        slots,
+        first_nonce: 0,
+        expiry_round: Round(expiry_round),
+    }]
+}
+
+#[test]
+fn limit_is_one_opening_per_slot_in_64_seconds_and_grows_more_slowly_from_512_a_second() {
+    let limits = [0, 50, 20_000, 32_768, 131_072, 1 << 20]
+        .map(|owed_count| ProtocolConfig::default().compute_opening_limit(owed_count) - 512);
+    assert_eq!(limits, [0, 46, 18_750, 60 * 512, 60 * 512, 60 * 4096]);
+}
+
+#[test]
+fn customer_starts_no_opening_beyond_the_limit_until_earlier_ones_close() {
+    let mut harness = start_market(4, 1);
+    assert_eq!(harness.file_challenges(Round(12), &build_challenges(0, 0..SLOT_COUNT, 12)), LIMIT);
+    harness.assert_rejected(&build_challenge(2000, 0, Round(50)), Rejection::LimitExceeded);
+    let joining_count = harness.file_challenges(Round(13), &build_challenges(0, 0..SLOT_COUNT, 13));
+    assert_eq!(joining_count, LIMIT);
+    let other_provider = build_challenges(0, SLOT_COUNT..SLOT_COUNT + 10, 14);
+    assert_eq!(harness.file_challenges(Round(14), &other_provider), 10);
+
+    harness.certify_each_round(Round(39));
+    let responses = Vec::from_iter((0..LIMIT).map(|id| harness.build_response(id)));
+    let output = harness.commit_bodies(Round(40), &responses);
+    let file_all = |harness: &mut Harness, round| {
+        harness.file_challenges(Round(round), &build_challenges(0, 0..SLOT_COUNT, round))
+    };
+    let mut replica = harness.start_replica();
+    replica.install_snapshot(&output.records[0].checkpoint, &output.snapshot.unwrap()).unwrap();
+    for validator in [&mut harness, &mut replica] {
+        assert_eq!(file_all(validator, 41), 0, "an answered opening counts until it closes");
+        validator.commit_each_round(Round(60));
+        assert_eq!(file_all(validator, 61), LIMIT);
+    }
+}
+
+#[test]
+fn customer_that_fills_the_limit_leaves_each_other_its_share() {
+    for (customer_count, share) in [(3, 51), (1000, 1)] {
+        let mut harness = start_market(4, customer_count);
+        let counts = [0, 1, 2].map(|customer| {
+            let bodies = build_challenges(customer, 1000 * customer..1000 * (customer + 1), 50);
+            harness.file_challenges(Round(12 + u64::from(customer)), &bodies)
+        });
+        assert_eq!(counts, [LIMIT, share, share]);
+    }
+}
+
+#[test]
+fn any_number_of_customers_starts_at_most_a_quarter_more_than_the_limit() {
+    let mut harness = start_market(4, 1000);
+    let build_own = |customer| build_challenges(customer, 3 * customer..3 * customer + 3, 12);
+    let bodies = Vec::from_iter((0..1000).flat_map(build_own));
+    assert_eq!(harness.file_challenges(Round(12), &bodies), LIMIT + LIMIT / 4);
+}
+
+#[test]
+fn version_3_files_beyond_the_limit_what_admission_refuses() {
+    let mut harness = start_market(3, 1);
+    let filed = build_challenges(0, 0..1000, 50);
+    assert!(!harness.read_ledger().exceeds_unenforced_limit(&filed[0]));
+    assert_eq!(harness.file_challenges(Round(12), &filed), 1000);
+    harness.commit_each_round(Round(30));
+    let bodies = [
+        filed,
+        build_challenges(0, SLOT_COUNT..SLOT_COUNT + 10, 50),
+        build_challenges(0, SLOT_COUNT - 1..SLOT_COUNT + 10, 50),
+    ];
+    let refusals = bodies.map(|[body]| harness.read_ledger().exceeds_unenforced_limit(&body));
+    assert_eq!(refusals, [false, false, true]);
+}
