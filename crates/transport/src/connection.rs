@@ -135,6 +135,7 @@ impl Connection {
     }
 
     pub fn queue_frame(&mut self, mut frame: Frame) -> io::Result<()> {
+        frame.check_length()?;
         if !self.supports_chunks {
             frame.priority = Priority::Urgent;
         }

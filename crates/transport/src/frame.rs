@@ -11,6 +11,7 @@ use bytes::Bytes;
 use proofledger_types::{Digest, decode};
 
 pub(crate) const HEADER_BYTES: usize = 4;
+const MAX_SEGMENT_BYTES: usize = (1 << 24) - 1;
 
 /// Selects a send queue. Messages arrive in order only within one priority.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -61,7 +62,8 @@ pub(crate) fn take_segment<'a>(
     Ok(Some((priority, segment)))
 }
 
-/// An encoded message of less than 16 MiB, urgent by default. Clones share the bytes.
+/// An encoded message, urgent by default. Clones share the bytes. Sending one of 16 MiB or more
+/// closes the connection.
 #[derive(Clone, Debug)]
 pub struct Frame {
     pub(crate) bytes: Bytes,
@@ -83,9 +85,18 @@ impl Frame {
 
     fn build(length: usize, append_message: impl FnOnce(&mut Vec<u8>)) -> Self {
         let mut bytes = Vec::with_capacity(HEADER_BYTES + length);
-        SegmentHeader::new(Priority::Urgent, length).append_to(&mut bytes);
+        SegmentHeader::new(Priority::Urgent, length.min(MAX_SEGMENT_BYTES)).append_to(&mut bytes);
         append_message(&mut bytes);
         Self { bytes: bytes.into(), priority: Priority::Urgent, key: None }
+    }
+
+    pub(crate) fn check_length(&self) -> io::Result<()> {
+        match self.bytes.len() - HEADER_BYTES {
+            ..=MAX_SEGMENT_BYTES => Ok(()),
+            length => Err(io::Error::other(format!(
+                "an own message has {length} bytes, but a segment holds {MAX_SEGMENT_BYTES}"
+            ))),
+        }
     }
 
     pub fn with_priority(self, priority: Priority) -> Self {

@@ -29,6 +29,13 @@ fn oversized_message_closes_the_connection_which_is_then_reopened() {
 }
 
 #[test]
+fn message_that_fits_in_no_segment_closes_the_connection_without_a_panic() {
+    let mut network = Network::connect_pair();
+    network.send_message(&vec![0; 16 << 20]);
+    assert_eq!(network.take_events(1, 2), [Event::Disconnected, Event::Connected]);
+}
+
+#[test]
 fn cut_link_drops_messages_and_heals_with_a_reconnection() {
     let mut network = Network::connect_pair();
     network.transports[0].set_links(&[LinkConditions { is_cut: true, ..Default::default() }; 3]);

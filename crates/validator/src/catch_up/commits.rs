@@ -2,17 +2,17 @@
 //!
 //! Attestation also works when certification is waiting for this very validator.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use proofledger_consensus::Commit;
-use proofledger_types::{CommitIndex, Epoch, ValidatorIndex};
+use proofledger_types::{CommitIndex, Digest, Epoch, ValidatorIndex};
 
 use super::{BlobRequest, Link, MAX_PROBE_DEPTH, decode_items, measure_blob};
 use crate::{BlobId, CommitSummary};
 
-/// A summary page extends the previous ones of its peer only while they name fewer ignored blocks.
-const MAX_RETAINED_IGNORED_BLOCKS: usize = 1 << 18;
+/// No further summary is requested while the attested ones name this many ignored blocks.
+const MAX_ATTESTED_IGNORED_BLOCKS: usize = 1 << 20;
 
 /// Consecutive commits that form one blob.
 struct CommitRange {
@@ -24,8 +24,9 @@ struct CommitRange {
 
 pub(super) struct CommitFetch {
     epoch: Arc<Epoch>,
-    /// The summaries in the last consecutive summary pages of each validator.
-    attestations: Vec<Vec<CommitSummary>>,
+    /// The hashes of each validator's summaries for the commits that a probe can cover. A summary
+    /// itself can have any size, so it is kept only once it is attested.
+    attestations: Vec<BTreeMap<CommitIndex, Digest>>,
     ranges: VecDeque<CommitRange>,
     /// The attested summaries that follow `ranges`.
     attested: VecDeque<CommitSummary>,
@@ -35,7 +36,7 @@ pub(super) struct CommitFetch {
 
 impl CommitFetch {
     pub fn new(epoch: Arc<Epoch>) -> Self {
-        let attestations = vec![Vec::new(); epoch.committee().size()];
+        let attestations = vec![BTreeMap::new(); epoch.committee().size()];
         Self {
             epoch,
             attestations,
@@ -47,45 +48,32 @@ impl CommitFetch {
 
     /// Returns the first commit to ask about, or `None` while enough are attested.
     pub fn get_probe_start(&self, link: Link) -> Option<CommitIndex> {
-        (self.attested.len() <= link.get_probe_depth() * self.epoch.limits().catch_up_items)
+        let max_count = link.get_probe_depth() * self.epoch.limits().catch_up_items;
+        let ignored_counts = self.attested.iter().map(|summary| summary.ignored_blocks.len());
+        (self.attested.len() <= max_count
+            && ignored_counts.sum::<usize>() < MAX_ATTESTED_IGNORED_BLOCKS)
             .then_some(self.next_index)
     }
 
+    /// A page can be shorter than requested, so the pages of one probe need not be consecutive.
     pub fn add_attestation(&mut self, peer: ValidatorIndex, summaries: Vec<CommitSummary>) {
-        let max_count = self.epoch.limits().catch_up_items;
-        if !(1..=max_count).contains(&summaries.len()) {
-            return;
-        }
-        let retained = &mut self.attestations[peer.to_usize()];
-        retained.retain(|summary| summary.index >= self.next_index);
-        let ignored_count: usize =
-            retained.iter().map(|summary| summary.ignored_blocks.len()).sum();
-        if retained.last().map(|last| last.index) != summaries[0].index.checked_sub(1)
-            || retained.len() + summaries.len() > MAX_PROBE_DEPTH * max_count
-            || ignored_count >= MAX_RETAINED_IGNORED_BLOCKS
-        {
-            retained.clear();
-        }
-        retained.extend(summaries);
-        let committee = self.epoch.committee();
-        while let Some(summary) = self.find_summary(peer) {
-            let attesters = committee
-                .iter_validators()
-                .filter(|&other| self.find_summary(other) == Some(summary));
-            if !committee.exceeds_one_third(attesters.map(|other| committee.get_stake(other)).sum())
-            {
-                break;
+        let (committee, max_count) = (self.epoch.committee(), self.epoch.limits().catch_up_items);
+        let probed = self.next_index..self.next_index + (MAX_PROBE_DEPTH * max_count) as u64;
+        let summaries = summaries.into_iter().take(max_count);
+        for summary in summaries.filter(|summary| probed.contains(&summary.index)) {
+            let hash = Digest::hash_value("proofledger/catch-up/summary", &summary);
+            self.attestations[peer.to_usize()].insert(summary.index, hash);
+            let attesters = committee.iter_validators().filter(|other| {
+                self.attestations[other.to_usize()].get(&summary.index) == Some(&hash)
+            });
+            let stakes = attesters.map(|other| committee.get_stake(other));
+            if summary.index == self.next_index && committee.exceeds_one_third(stakes.sum()) {
+                self.attested.push_back(summary);
+                self.next_index += 1;
             }
-            self.attested.push_back(summary.clone());
-            self.next_index += 1;
         }
-    }
-
-    /// Returns what `validator` attests for commit `next_index`.
-    fn find_summary(&self, validator: ValidatorIndex) -> Option<&CommitSummary> {
-        let summaries = &self.attestations[validator.to_usize()];
-        let offset = self.next_index.checked_sub(summaries.first()?.index)?;
-        summaries.get(offset as usize).filter(|summary| summary.index == self.next_index)
+        let hashes = &mut self.attestations[peer.to_usize()];
+        *hashes = hashes.split_off(&self.next_index);
     }
 
     /// Forgets the commits that the validator has obtained in any way.
@@ -162,25 +150,50 @@ mod tests {
     use std::time::Duration;
 
     use proofledger_types::testnet::TestnetSeed;
-    use proofledger_types::{Digest, Parameters, Registry, Stake};
+    use proofledger_types::{Parameters, Registry, Stake};
 
     use super::*;
 
-    #[test]
-    fn trimmed_range_omits_the_commits_that_a_snapshot_covers() {
+    fn build_fetch(stakes: &[Stake]) -> (CommitFetch, Link) {
         let genesis =
-            TestnetSeed(0).build_genesis(Parameters::default(), &[Stake(1)], &Registry::default());
-        let mut fetch = CommitFetch::new(
-            proofledger_types::Chain::new(genesis).unwrap().genesis_epoch().clone(),
-        );
-        let link = Link::new(Duration::ZERO, fetch.epoch.limits());
-        let summaries = (1..=10).map(|index| CommitSummary {
+            TestnetSeed(0).build_genesis(Parameters::default(), stakes, &Registry::default());
+        let epoch = proofledger_types::Chain::new(genesis).unwrap().genesis_epoch().clone();
+        (CommitFetch::new(epoch.clone()), Link::new(Duration::ZERO, epoch.limits()))
+    }
+
+    fn build_page(indexes: std::ops::Range<u64>, ignored_count: u32) -> Vec<CommitSummary> {
+        let summaries = indexes.map(|index| CommitSummary {
             index: CommitIndex(index),
             digest: Digest::default(),
             byte_count: 100,
-            ignored_blocks: Vec::new(),
+            ignored_blocks: (0..ignored_count).collect(),
         });
-        fetch.add_attestation(ValidatorIndex(0), summaries.collect());
+        summaries.collect()
+    }
+
+    #[test]
+    fn short_page_is_attested_although_a_later_page_of_its_probe_has_followed() {
+        let (mut fetch, link) = build_fetch(&[Stake(1); 4]);
+        for (peer, ignored_count, expected_start) in [(1, 7, 1), (2, 8, 1), (3, 7, 21)] {
+            fetch.add_attestation(ValidatorIndex(peer), build_page(1..21, ignored_count));
+            fetch.add_attestation(ValidatorIndex(peer), build_page(513..533, ignored_count));
+            assert_eq!(fetch.get_probe_start(link), Some(CommitIndex(expected_start)));
+        }
+    }
+
+    #[test]
+    fn attested_summaries_are_limited_in_bytes() {
+        let (mut fetch, link) = build_fetch(&[Stake(1)]);
+        while let Some(CommitIndex(start)) = fetch.get_probe_start(link) {
+            fetch.add_attestation(ValidatorIndex(0), build_page(start..start + 1, 1 << 16));
+        }
+        assert_eq!(fetch.attested.len() << 16, MAX_ATTESTED_IGNORED_BLOCKS);
+    }
+
+    #[test]
+    fn trimmed_range_omits_the_commits_that_a_snapshot_covers() {
+        let (mut fetch, link) = build_fetch(&[Stake(1)]);
+        fetch.add_attestation(ValidatorIndex(0), build_page(1..11, 0));
         assert!(
             fetch
                 .plan_blobs(link)

@@ -3,8 +3,14 @@
 use proofledger_types::{CheckpointIndex, CommitIndex, Limits, ValidatorIndex, encode};
 
 use crate::{
-    BlobId, CatchUpRequest, CatchUpResponse, PeerMessage, Store, StoreResult, SummaryPage,
+    BlobId, CatchUpRequest, CatchUpResponse, CommitSummary, MAX_PEER_MESSAGE_BYTES, PeerMessage,
+    Store, StoreResult, SummaryPage,
 };
+
+/// The summaries of a page that has more than one.
+const MAX_PAGE_BYTES: usize = 1 << 20;
+/// It leaves room for the other fields of the message.
+const MAX_SUMMARY_BYTES: usize = MAX_PEER_MESSAGE_BYTES - 1024;
 
 /// Builds the answer to `request`. It reads the disk, so it belongs off the sequencer's thread.
 pub fn serve_request(
@@ -19,7 +25,7 @@ pub fn serve_request(
             let snapshot_commit_index =
                 snapshot.map_or(CommitIndex(0), |certified| certified.checkpoint.commit_index);
             CatchUpResponse::Summaries(SummaryPage {
-                summaries: store.read_summaries(start, limits.catch_up_items)?,
+                summaries: read_summary_page(store, limits, start)?,
                 last_commit_index: store.get_last_summary_index().max(snapshot_commit_index),
                 snapshot_commit_index,
             })
@@ -37,6 +43,25 @@ pub fn serve_request(
         }
     };
     Ok(PeerMessage::CatchUpResponse(response))
+}
+
+/// Returns the summaries from `start` that fit in a page. One that fits in no message is treated as
+/// pruned, so that the peer skips its commit with a snapshot.
+fn read_summary_page(
+    store: &impl Store,
+    limits: &Limits,
+    start: CommitIndex,
+) -> StoreResult<Vec<CommitSummary>> {
+    let (mut summaries, mut byte_count) = (Vec::new(), 0);
+    for index in CommitIndex::iter(start..CommitIndex::MAX).take(limits.catch_up_items) {
+        let Some(summary) = store.read_summaries(index, 1)?.pop() else { break };
+        byte_count += borsh::object_length(&summary).expect("a summary has an encoding");
+        if byte_count > if summaries.is_empty() { MAX_SUMMARY_BYTES } else { MAX_PAGE_BYTES } {
+            break;
+        }
+        summaries.push(summary);
+    }
+    Ok(summaries)
 }
 
 fn read_chunk(
