@@ -54,6 +54,11 @@ impl Node {
     }
 }
 
+/// Returns the bytes that a block takes in memory, even if its payload is empty.
+fn estimate_memory(envelope: &VerifiedEnvelope) -> usize {
+    size_of::<Block>() + envelope.compute_size()
+}
+
 /// The nodes of one round.
 struct Layer {
     nodes: Vec<Node>,
@@ -62,7 +67,8 @@ struct Layer {
     conflicting_indexes: BTreeMap<(ValidatorIndex, Digest), usize>,
     author_stake: Stake,
     quorum_time: Option<Duration>,
-    payload_bytes: usize,
+    /// The memory that evicting the blocks would free.
+    block_bytes: usize,
 }
 
 impl Layer {
@@ -250,7 +256,7 @@ impl Dag {
                 conflicting_indexes: BTreeMap::new(),
                 author_stake: Stake(0),
                 quorum_time: None,
-                payload_bytes: 0,
+                block_bytes: 0,
             });
         }
         let layer = &mut self.layers[(round - self.first_layer_round) as usize];
@@ -263,8 +269,7 @@ impl Dag {
             *first_index = Some(layer.nodes.len() as u32);
             layer.author_stake += self.committee.get_stake(author);
         }
-        layer.payload_bytes +=
-            node.envelope.as_ref().map_or(0, |envelope| envelope.block.payload().len());
+        layer.block_bytes += node.envelope.as_ref().map_or(0, estimate_memory);
         layer.nodes.push(node);
         if self.committee.is_quorum(layer.author_stake) {
             layer.quorum_time.get_or_insert(now);
@@ -316,18 +321,18 @@ impl Dag {
     }
 
     /// Evicts the blocks below `min_round`, and as many more rounds as needed to leave at most
-    /// `max_bytes` of payload at or below `floor`. Their references stay.
+    /// `max_bytes` of blocks at or below `floor`. Their references stay.
     pub fn evict_blocks(&mut self, min_round: Round, floor: Round, max_bytes: usize) {
         let mut byte_count = 0;
         let last_evicted = Round::iter(min_round..=floor).rev().find(|&round| {
-            byte_count += self.get_layer(round).map_or(0, |layer| layer.payload_bytes);
+            byte_count += self.get_layer(round).map_or(0, |layer| layer.block_bytes);
             byte_count > max_bytes
         });
         let round = last_evicted.map_or(min_round, |round| round + 1);
         for evicted_round in Round::iter(self.lowest_round..round.min(self.highest_round() + 1)) {
             let layer = &mut self.layers[(evicted_round - self.first_layer_round) as usize];
             layer.nodes.iter_mut().for_each(|node| node.envelope = None);
-            layer.payload_bytes = 0;
+            layer.block_bytes = 0;
         }
         self.lowest_round = self.lowest_round.max(round);
     }

@@ -97,7 +97,7 @@ define_limits! {
     /// A fetch response ends with the block that takes it to this size. With only a few blocks in each,
     /// a coalition that reveals a withheld history would stall commits for many round trips.
     fetch_response_bytes: 128 << 10..=4 << 20,
-    /// The payload below the shared floor, which is kept only to serve fetches.
+    /// The blocks below the shared floor, which are kept only to serve fetches.
     retained_bytes: 0..=32 << 20,
     /// The unverified blocks at which verification no longer waits for a larger batch.
     unverified_bytes: 1..=8 << 20,

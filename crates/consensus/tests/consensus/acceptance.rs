@@ -1,6 +1,7 @@
 //! The waiting set, fetches, garbage collection, catch-up and their limits.
 
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use proofledger_consensus::{
     Block, BlockEnvelope, BlockQuery, BlockRef, Commit, Consensus, Event, MAX_PAYLOAD_BYTES,
@@ -203,6 +204,30 @@ fn responses_and_retained_payloads_are_limited_in_bytes() {
     assert!(observer.sent.pop() == Some((2, expected)));
     observer.receive_message(1, Message::HistoryRequest { known_rounds: vec![Round(15); 4] });
     assert!((4 << 20..8 << 20).contains(&encode(&observer.sent[0].1).len()));
+}
+
+#[test]
+fn retained_blocks_without_a_payload_are_limited_in_bytes() {
+    let mut dag = DagBuilder::with_gc_depth(3);
+    let mut blocks: Vec<Weak<Block>> = Vec::new();
+    let mut log = Vec::new();
+    for round in Round::iter(1..=100) {
+        let parents = dag.list_round(Round((round - 1).0));
+        dag.add_full_rounds(1);
+        for variant in 1_000_000..1_002_000 {
+            let envelope = dag.fixture.sign_block(3, round, variant, &parents);
+            blocks.push(Arc::downgrade(&envelope.block));
+            log.push(Event::Accepted(envelope));
+        }
+    }
+    log.splice(..0, Observer::observe(&dag).log);
+    let mut consensus = dag.fixture.restore_consensus(0, &log, Duration::ZERO);
+    drop(log);
+    for peer in 1..4 {
+        consensus.handle_message(Duration::ZERO, to_validator(peer), Message::Floor(Round(90)));
+    }
+    let retained_count = blocks.iter().filter(|block| block.strong_count() > 0).count();
+    assert!((20_000..100_000).contains(&retained_count), "{retained_count} blocks are retained");
 }
 
 #[test]
