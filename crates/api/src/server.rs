@@ -234,22 +234,26 @@ impl Server {
         context: Arc<ConnectionContext>,
         watcher: Watcher,
     ) -> Result<(), BoxError> {
+        let header_timeout = to_duration(self.config.header_timeout_ms);
         let stream = match &self.tls {
             None => Either::Left(socket),
             Some(config) => {
                 // Boxed, so that the task of a plain connection does not carry the TLS state.
                 let handshake = Box::pin(self.accept_tls(socket, config, &context.resources));
-                let handshake_timeout = to_duration(self.config.header_timeout_ms);
-                Either::Right(Box::new(timeout(handshake_timeout, handshake).await??))
+                Either::Right(Box::new(timeout(header_timeout, handshake).await??))
             }
         };
-        let deferred_tasks = Arc::default();
+        let detection = TrackedStream::detect_protocol(stream, context.frames.clone());
+        // Boxed, so that the task does not keep a second copy of the stream.
+        let detection = self.shutdown.run_until_cancelled(timeout(header_timeout, detection));
+        let Some(stream) = Box::pin(detection).await else { return Ok(()) };
+        let (stream, deferred_tasks) = (stream??, Arc::default());
         let http = self.build_http(RequestExecutor {
             scheduler: self.scheduler.clone(),
             connection: context.resources.clone(),
             deferred_tasks: Arc::downgrade(&deferred_tasks),
         });
-        let stream = TrackedStream { stream, tracker: context.frames.clone() };
+        let http = if stream.is_http2() { http.http2_only() } else { http.http1_only() };
         let (api, service_context) = (self.api.clone(), context.clone());
         let service = service_fn(move |request| accept_request(&api, &service_context, request));
         let mut protocol =

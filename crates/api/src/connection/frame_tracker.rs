@@ -6,8 +6,9 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
+use axum::body::Bytes;
 use parking_lot::Mutex;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 
 const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 const FRAME_HEADER_BYTES: usize = 9;
@@ -30,8 +31,6 @@ pub struct FrameCounts {
 
 #[derive(Default)]
 pub struct FrameTracker {
-    preface_length: usize,
-    is_http1: bool,
     frame_header: [u8; FRAME_HEADER_BYTES],
     frame_header_length: usize,
     remaining_payload_bytes: usize,
@@ -51,14 +50,7 @@ impl FrameTracker {
     }
 
     fn record_input(&mut self, mut input: &[u8]) {
-        while !self.is_http1
-            && let Some((&byte, rest)) = input.split_first()
-        {
-            if let Some(&expected) = PREFACE.get(self.preface_length) {
-                (self.is_http1, input) = (byte != expected, rest);
-                self.preface_length += 1;
-                continue;
-            }
+        while let Some((&byte, rest)) = input.split_first() {
             if self.frame_header_length < FRAME_HEADER_BYTES {
                 (self.frame_header[self.frame_header_length], input) = (byte, rest);
                 self.frame_header_length += 1;
@@ -84,8 +76,35 @@ impl FrameTracker {
 
 /// Shows its input to a [`FrameTracker`], and fails instead of passing on a flood of costly frames.
 pub struct TrackedStream<S> {
-    pub stream: S,
-    pub tracker: Arc<Mutex<FrameTracker>>,
+    stream: S,
+    /// The input that has selected the protocol, as far as the library has not read it.
+    unread_prefix: Bytes,
+    /// `None` for HTTP/1.
+    tracker: Option<Arc<Mutex<FrameTracker>>>,
+}
+
+impl<S: AsyncRead + Unpin> TrackedStream<S> {
+    /// Reads until the input is, or cannot become, the HTTP/2 preface.
+    pub async fn detect_protocol(
+        mut stream: S,
+        tracker: Arc<Mutex<FrameTracker>>,
+    ) -> io::Result<Self> {
+        let (mut buffer, mut length) = ([0; PREFACE.len()], 0);
+        while length < PREFACE.len() && PREFACE.starts_with(&buffer[..length]) {
+            match stream.read(&mut buffer[length..]).await? {
+                0 => break,
+                byte_count => length += byte_count,
+            }
+        }
+        let unread_prefix = Bytes::copy_from_slice(&buffer[..length]);
+        let tracker = (unread_prefix == PREFACE).then_some(tracker);
+        Ok(Self { stream, unread_prefix, tracker })
+    }
+
+    /// The library must be restricted to this protocol, because only its frames are tracked.
+    pub fn is_http2(&self) -> bool {
+        self.tracker.is_some()
+    }
 }
 
 impl<S: AsyncRead + Unpin> AsyncRead for TrackedStream<S> {
@@ -94,9 +113,16 @@ impl<S: AsyncRead + Unpin> AsyncRead for TrackedStream<S> {
         context: &mut Context,
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
+        if !self.unread_prefix.is_empty() {
+            let length = self.unread_prefix.len().min(buffer.remaining());
+            buffer.put_slice(&self.unread_prefix.split_to(length));
+            return Poll::Ready(Ok(()));
+        }
         let initial_length = buffer.filled().len();
         ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
-        let mut tracker = self.tracker.lock();
+        let Some(mut tracker) = self.tracker.as_deref().map(Mutex::lock) else {
+            return Poll::Ready(Ok(()));
+        };
         tracker.record_input(&buffer.filled()[initial_length..]);
         if tracker.counts.scanning > MAX_SCANNING_FRAMES_PER_POLL {
             buffer.set_filled(initial_length);
@@ -142,8 +168,8 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for TrackedStream<S> {
 async fn a_flood_of_settings_frames_fails_before_the_library_reads_it() {
     for (frame_count, is_passed) in [(8, true), (9, false)] {
         let input = [PREFACE, &[0, 0, 0, 4, 0, 0, 0, 0, 0].repeat(frame_count)].concat();
-        let mut stream = TrackedStream { stream: &input[..], tracker: Arc::default() };
-        let result = tokio::io::AsyncReadExt::read(&mut stream, &mut [0; 1000]).await;
+        let mut stream = TrackedStream::detect_protocol(&input[..], Arc::default()).await.unwrap();
+        let result = stream.read_to_end(&mut Vec::with_capacity(1000)).await;
         assert_eq!(result.ok(), is_passed.then_some(input.len()));
     }
 }
@@ -161,14 +187,25 @@ fn a_block_is_incomplete_between_its_first_and_last_frame_however_the_input_is_s
         (build_frame(9, 0, 0), true),
         (build_frame(9, END_HEADERS, 2), false),
     ];
-    for (preface, chunk_length) in itertools::iproduct!([PREFACE, b"POST"], [1, 5, 1000]) {
+    for chunk_length in [1, 5, 1000] {
         let mut tracker = FrameTracker::default();
-        preface.chunks(chunk_length).for_each(|chunk| tracker.record_input(chunk));
         for (frame, is_incomplete) in &frames {
             frame.chunks(chunk_length).for_each(|chunk| tracker.record_input(chunk));
-            assert_eq!(tracker.is_incomplete(), *is_incomplete && preface == PREFACE);
+            assert_eq!(tracker.is_incomplete(), *is_incomplete);
         }
         let FrameCounts { headers, data, .. } = tracker.take_counts();
-        assert_eq!([headers, data], if preface == PREFACE { [2, 1] } else { [0, 0] });
+        assert_eq!([headers, data], [2, 1]);
+    }
+}
+
+#[tokio::test]
+async fn only_the_whole_preface_selects_http2_however_the_input_is_split() {
+    let inputs = [PREFACE, &PREFACE[..23], b"POST / HTTP/1.1\r\nHost: example\r\n\r\n", b"\n"];
+    for (input, split_index) in itertools::iproduct!(inputs, [0, 1, 10]) {
+        let (first, second) = input.split_at(split_index.min(input.len()));
+        let detection = TrackedStream::detect_protocol(first.chain(second), Arc::default());
+        let (mut stream, mut output) = (detection.await.unwrap(), Vec::new());
+        stream.read_to_end(&mut output).await.unwrap();
+        assert_eq!((stream.is_http2(), &output[..]), (input == PREFACE, input));
     }
 }

@@ -152,3 +152,22 @@ async fn a_missing_tls_file_is_named() {
     let error = node.server.await.unwrap().unwrap_err().to_string();
     assert!(error.starts_with("cannot use api.tls.certificate_file absent.pem"), "{error}");
 }
+
+/// The HTTP library can skip empty lines, and would then serve frames that nobody counts.
+#[tokio::test]
+async fn http2_is_served_only_if_the_preface_is_the_first_input() {
+    const SETTINGS_FRAME_TYPE: u8 = 4;
+    let node = TestNode::start("").await;
+    for prefix in ["", "\n", "\r\n", "\r\n\r\n\n"] {
+        let mut stream = TcpStream::connect(node.address).await.unwrap();
+        let input = format!("{prefix}PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0");
+        stream.write_all(input.as_bytes()).await.unwrap();
+        let mut header = [0; 9];
+        let is_served =
+            stream.read_exact(&mut header).await.is_ok() && header[3] == SETTINGS_FRAME_TYPE;
+        assert_eq!(is_served, prefix.is_empty(), "the prefix is {prefix:?}");
+    }
+    let stream = TcpStream::connect(node.address).await.unwrap();
+    let response = exchange_text(stream, "\r\nGET /health/live HTTP/1.0\r\n\r\n").await;
+    assert!(response.contains(" 200 OK"), "{response}");
+}
