@@ -5,6 +5,7 @@
 //! | `sequencer` | peer connections and ordering |
 //! | `log` | appends to the block log and syncs it |
 //! | `evaluator`, `verifier` | the ledger and certificates; client signature checks |
+//! | `attester`, `promises` | signature checks for attestations; for overdue promises |
 //! | `archive` | verdict history and snapshots |
 //! | `server` | answers peers' catch-up requests from disk |
 //! | `watchdog`, `disk-usage` | detects stalled threads; measures the data directory |
@@ -18,6 +19,7 @@ mod extension;
 mod frames;
 mod handle;
 mod initialization;
+mod logging;
 mod metrics;
 mod node;
 mod peer_metrics;
@@ -32,5 +34,6 @@ pub use config::{LogFormat, NodeConfig};
 pub use control::Control;
 pub use extension::{Extension, NoExtension};
 pub use initialization::{Initialization, initialize};
+pub use logging::LogGuard;
 pub use proofledger_transport::LinkConditions;
 pub use recovery::{RecoveryRequest, recover};

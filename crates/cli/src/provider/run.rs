@@ -1,23 +1,17 @@
 //! `proofledger provider run`.
 
+use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use clap::Args;
 use proofledger_node::LogFormat;
 use proofledger_provider::{AgentConfig, TASK_LIMIT_HINT, run_agent};
 use proofledger_types::{ProviderId, files};
 use tokio::signal::unix::{SignalKind, signal};
-use tracing_appender::non_blocking::NonBlockingBuilder;
 
 use crate::network::{NetworkOptions, listen_for_shutdown};
-
-/// Further lines are dropped, so that a blocked standard error stops no proof.
-const MAX_QUEUED_LOG_LINES: usize = 16_384;
-/// A blocked standard error or output delays the exit by at most this long.
-const EXIT_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Prove slots and answer challenges until stopped
 ///
@@ -63,22 +57,13 @@ impl RunArguments {
     pub async fn run(self) -> Result<()> {
         // Log rotation and a closed terminal send SIGHUP, whose default action would end the daemon.
         let _hangups = signal(SignalKind::hangup())?;
-        // This thread starts first, because the disk workers may later take all of a task limit.
-        let (exit_sender, exit_receiver) = std::sync::mpsc::channel();
-        let exit_thread = std::thread::Builder::new().spawn(move || {
-            let exit_code = exit_receiver.recv().unwrap_or(1);
-            std::thread::sleep(EXIT_TIMEOUT);
-            std::process::exit(exit_code)
-        });
-        exit_thread.with_context(|| format!("cannot start a thread; {TASK_LIMIT_HINT}"))?;
         let log_format = if self.json { LogFormat::Json } else { LogFormat::Text };
-        let (log_writer, _flush_guard) = NonBlockingBuilder::default()
-            .buffered_lines_limit(MAX_QUEUED_LOG_LINES)
-            .finish(std::io::stderr());
-        log_format.install_subscriber(log_writer)?;
-        let result = self.run_daemon().await;
-        exit_sender.send(result.is_err().into())?;
-        result
+        let log_guard =
+            log_format.start_logging().map_err(|error| match error.is::<io::Error>() {
+                true => error.context(format!("cannot start a thread; {TASK_LIMIT_HINT}")),
+                false => error,
+            })?;
+        log_guard.finish_logging(self.run_daemon().await)
     }
 
     async fn run_daemon(self) -> Result<()> {

@@ -2,6 +2,7 @@
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::process::Command;
 
 use proofledger_types::{Amount, ProofScheme, ValidatorIndex, files};
 use rustix::fs::{CWD, Mode, mkfifoat};
@@ -61,15 +62,43 @@ fn validator_with_a_hung_archive_or_log_is_not_ready() {
 fn validator_with_a_blocked_sequencer_is_not_ready_until_it_resumes() {
     let mut network = Network::start(ProofScheme::Token);
     let arguments = network.detach_validator();
-    let (mut reader, mut writer) = std::io::pipe().unwrap();
+    let library = network.directory.get_path("blocked_sequencer.so");
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/commands/blocked_sequencer.c");
+    let status = Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library).status();
+    assert!(status.unwrap().success());
     let _node = network.directory.spawn_configured(&arguments, |command| {
-        command.env("RUST_LOG", "proofledger_validator=debug").stderr(writer.try_clone().unwrap());
+        command.env("LD_PRELOAD", &library);
     });
-    // The sequencer logs each commit, so a full pipe blocks it.
-    std::thread::spawn(move || writer.write_all(&vec![0; 4 << 20]));
-    network.wait_for_readiness(3, "its sequencer thread made no progress");
-    std::thread::spawn(move || std::io::copy(&mut reader, &mut std::io::sink()));
     network.wait_for_readiness(3, "200 OK");
+    network.directory.write_file("block-sequencer", "");
+    network.wait_for_readiness(3, "its sequencer thread made no progress");
+    std::fs::remove_file(network.directory.get_path("block-sequencer")).unwrap();
+    network.wait_for_readiness(3, "200 OK");
+}
+
+#[test]
+fn validator_whose_standard_error_is_blocked_keeps_committing_and_stops_at_a_signal() {
+    let mut network = Network::start(ProofScheme::Token);
+    let arguments = network.detach_validator();
+    let (_reader, mut writer) = std::io::pipe().unwrap();
+    rustix::io::ioctl_fionbio(&writer, true).unwrap();
+    while writer.write(&[0]).is_ok() {}
+    rustix::io::ioctl_fionbio(&writer, false).unwrap();
+    let mut node = network.directory.spawn_configured(&arguments, |command| {
+        // The sequencer then logs each commit.
+        command.env("RUST_LOG", "proofledger_validator=debug,info").stderr(writer);
+    });
+    network.wait_for_readiness(3, "200 OK");
+    network.devnet.get_validator(ValidatorIndex(0)).kill().unwrap();
+    let get_round = || {
+        let response = network.fetch_response(3, "/v1/status");
+        let status: serde_json::Value =
+            serde_json::from_str(response.split_once("\r\n\r\n").unwrap().1).unwrap();
+        status["ledger"]["commit_round"].as_u64().unwrap()
+    };
+    let first_round = get_round();
+    wait_until(|| get_round() > first_round + 20);
+    assert_eq!(node.stop_with_signal(Signal::TERM).code(), Some(0));
 }
 
 #[test]
