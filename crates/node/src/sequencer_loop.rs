@@ -133,6 +133,9 @@ impl<E: Extension> SequencerLoop<E> {
                 Effect::Evaluate(EvaluatorInput::CheckSignatures(check)) => {
                     self.workers.attester.send(check)?;
                 }
+                Effect::Evaluate(EvaluatorInput::CheckPromise(check)) => {
+                    self.workers.promise_checker.send(check)?;
+                }
                 Effect::Evaluate(input) => evaluator_inputs.push(input),
                 Effect::Serve { peer, request } => {
                     self.serving_bytes[peer.to_usize()] +=

@@ -12,7 +12,7 @@ use proofledger_transport::Frame;
 use proofledger_types::{EpochIndex, Limits, ValidatorIndex};
 use proofledger_validator::{
     ArchiveCommand, CatchUpRequest, Evaluator, EvaluatorEffect, EvaluatorInput, EvaluatorReport,
-    LogCommand, SignatureCheck, serve_request,
+    LogCommand, PromiseCheck, SignatureCheck, serve_request,
 };
 use rustix::time::{ClockId, clock_gettime};
 
@@ -33,6 +33,8 @@ pub(crate) struct Workers {
     pub evaluator: Sender<(Instant, Vec<EvaluatorInput>)>,
     /// A check that waited for the evaluator would be too late for the peers. There is one at a time.
     pub attester: Sender<SignatureCheck>,
+    /// There is one check at a time.
+    pub promise_checker: Sender<PromiseCheck>,
     pub archive: SyncSender<Vec<ArchiveCommand>>,
     pub server: Sender<(ValidatorIndex, CatchUpRequest, EpochIndex)>,
 }
@@ -89,24 +91,46 @@ impl WorkerContext {
             (mpsc::sync_channel(MAX_QUEUED_ARCHIVE_GROUPS), self.clone());
         supervisor.spawn_thread("archive", move || context.run_archive(&commands))?;
 
-        let ((attester, checks), sequencer) =
-            (mpsc::channel::<SignatureCheck>(), self.sequencer.clone());
         let ledger = evaluator.ledger().clone();
-        supervisor.spawn_thread("attester", move || {
-            for check in &checks {
-                let report = EvaluatorReport::SignaturesChecked(check.run(&ledger));
-                sequencer.send_completion(Completion::Reports(vec![report]));
-            }
-            Ok(())
-        })?;
+        let attester =
+            self.spawn_checker(supervisor, "attester", move |check: SignatureCheck| {
+                EvaluatorReport::SignaturesChecked(check.run(&ledger))
+            })?;
+        let promise_checker =
+            self.spawn_checker(supervisor, "promises", |check: PromiseCheck| {
+                EvaluatorReport::PromisesChecked(check.run())
+            })?;
 
         let ((input_sender, inputs), context) = (mpsc::channel(), self.clone());
-        let workers =
-            Workers { log, evaluator: input_sender, attester, archive: archive.clone(), server };
+        let workers = Workers {
+            log,
+            evaluator: input_sender,
+            attester,
+            promise_checker,
+            archive: archive.clone(),
+            server,
+        };
         supervisor.spawn_thread("evaluator", move || {
             context.run_evaluator(&mut evaluator, &inputs, &archive, &*extension)
         })?;
         Ok(workers)
+    }
+
+    /// Starts a thread that passes the report of each check to the sequencer.
+    fn spawn_checker<Check: Send + 'static>(
+        &self,
+        supervisor: &Supervisor,
+        name: &'static str,
+        run_check: impl Fn(Check) -> EvaluatorReport + Send + 'static,
+    ) -> anyhow::Result<Sender<Check>> {
+        let ((sender, checks), sequencer) = (mpsc::channel(), self.sequencer.clone());
+        supervisor.spawn_thread(name, move || {
+            for check in &checks {
+                sequencer.send_completion(Completion::Reports(vec![run_check(check)]));
+            }
+            Ok(())
+        })?;
+        Ok(sender)
     }
 
     fn run_log(

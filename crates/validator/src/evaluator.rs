@@ -10,14 +10,13 @@ use proofledger_ledger::{
 use proofledger_types::api::{CertificateTiming, ChallengeInfo};
 use proofledger_types::{
     BlsSecretKey, Certificate, CertifiedCheckpoint, Chain, Checkpoint, CheckpointIndex,
-    CommitIndex, Digest, Epoch, EpochIndex, Fragment, Handover, Registry, Round, ValidatorIndex,
-    Vote,
+    CommitIndex, Epoch, EpochIndex, Fragment, Handover, Registry, Round, ValidatorIndex, Vote,
 };
 
 use crate::sequence_state::SequenceState;
 use crate::streams::PayloadOrder;
 use crate::{
-    ArchiveCommand, CheckedLists, DeadlineClock, FatalError, PendingEvidence, PromiseCheck,
+    ArchiveCommand, CheckedLists, CheckedPromises, DeadlineClock, FatalError, PromiseCheck,
     SignatureCheck, Snapshot,
 };
 
@@ -57,8 +56,9 @@ pub enum EvaluatorInput {
     Snapshot(Arc<Snapshot>),
     /// The verified handover of the epoch that the earlier inputs have closed.
     StartEpoch(Arc<Handover>),
+    /// It needs no order with the other inputs, so a host should run it on another thread.
     CheckPromise(PromiseCheck),
-    /// It needs no order with the other inputs, so a host may run it on another thread.
+    /// The same holds for this one.
     CheckSignatures(SignatureCheck),
 }
 
@@ -74,8 +74,8 @@ pub enum EvaluatorReport {
     Settled(CheckpointIndex),
     /// The closing checkpoint of the epoch is certified.
     Handover(Arc<Handover>),
-    /// The result of [`EvaluatorInput::CheckPromise`] for the fragment with this digest.
-    PromiseChecked(Digest, PendingEvidence),
+    /// The result of [`EvaluatorInput::CheckPromise`].
+    PromisesChecked(CheckedPromises),
     /// The result of [`EvaluatorInput::CheckSignatures`].
     SignaturesChecked(CheckedLists),
     /// The last report about a commit or a snapshot.
@@ -188,8 +188,7 @@ impl Evaluator {
             EvaluatorInput::Snapshot(snapshot) => self.install_snapshot(&snapshot)?,
             EvaluatorInput::StartEpoch(handover) => self.start_epoch(&handover)?,
             EvaluatorInput::CheckPromise(check) => {
-                let (digest, pending) = check.run();
-                self.send_report(EvaluatorReport::PromiseChecked(digest, pending));
+                self.send_report(EvaluatorReport::PromisesChecked(check.run()));
             }
             EvaluatorInput::CheckSignatures(check) => {
                 self.send_report(EvaluatorReport::SignaturesChecked(check.run(self.ledger())));

@@ -51,6 +51,6 @@ pub use sequencer::{Effect, Sequencer, extract_votes};
 pub use startup::{Config, restore};
 pub use store::*;
 pub use streams::{
-    CertifiedFragment, CheckedLists, OrderedList, OrderedPayload, PayloadOrder, PromiseCheck,
-    SignatureCheck, decode_stream_header,
+    CertifiedFragment, CheckedLists, CheckedPromises, OrderedList, OrderedPayload, PayloadOrder,
+    PromiseCheck, SignatureCheck, decode_stream_header,
 };

@@ -24,7 +24,7 @@ pub(crate) use assembler::{Assembler, CompleteCommit};
 pub(crate) use attestations::Attestations;
 pub use attestations::{CheckedLists, SignatureCheck};
 pub(crate) use evaluation_window::EvaluatorLoad;
-pub use forwarding::PromiseCheck;
+pub use forwarding::{CheckedPromises, PromiseCheck};
 pub use order::{OrderedList, OrderedPayload, PayloadOrder};
 pub(crate) use promises::get_max_due_distance;
 pub(crate) use receive_window::get_reopening_rate;

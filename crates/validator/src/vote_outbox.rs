@@ -50,7 +50,7 @@ impl VoteOutbox {
             }
             EvaluatorReport::Certified(_)
             | EvaluatorReport::Handover(_)
-            | EvaluatorReport::PromiseChecked(..)
+            | EvaluatorReport::PromisesChecked(_)
             | EvaluatorReport::SignaturesChecked(_)
             | EvaluatorReport::Evaluated { .. } => {}
         }

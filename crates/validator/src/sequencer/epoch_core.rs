@@ -113,6 +113,15 @@ impl EpochCore {
         }))
     }
 
+    /// Returns whether a connected validator has proposed no block of `round` or later.
+    pub fn has_connected_peer_below(&self, round: Round) -> bool {
+        self.epoch.committee().iter_validators().any(|validator| {
+            let block = self.consensus.get_latest_block(validator);
+            self.is_connected[validator.to_usize()]
+                && block.is_none_or(|block| block.round() < round)
+        })
+    }
+
     pub fn has_connected_quorum(&self) -> bool {
         let stake = self.sum_stake(|validator| self.is_connected[validator.to_usize()]);
         self.epoch.committee().is_quorum(stake)

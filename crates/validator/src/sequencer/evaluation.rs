@@ -23,8 +23,8 @@ impl<Ticket> Sequencer<Ticket> {
             EvaluatorReport::Handover(handover) => {
                 self.handle_handover(now, self.core.own_index, handover)
             }
-            EvaluatorReport::PromiseChecked(digest, pending) => {
-                self.core.witness.promises.handle_checked(digest, pending);
+            EvaluatorReport::PromisesChecked(results) => {
+                self.core.witness.promises.handle_checked(results);
                 self.are_promises_due = true;
             }
             EvaluatorReport::SignaturesChecked(results) => {

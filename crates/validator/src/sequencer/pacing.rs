@@ -11,9 +11,11 @@ use crate::backlog::MAX_UNEVALUATED_COMMITS;
 /// A block this many rounds after a committed checkpoint round waits for the own vote, which
 /// leaves two rounds of slack in the promise of a certificate within ten.
 const VOTE_DUE_ROUNDS: u64 = 8;
-/// The least interval between rounds while a certificate is overdue, in protocol version 3. A signer
-/// can wait for a fragment through one fetch timeout, which must fit in the remaining rounds.
+/// The least interval between rounds while a certificate is overdue, from protocol version 3.
 const MIN_UNCERTIFIED_INTERVAL: Duration = Duration::from_millis(250);
+/// The multiples of that interval before the first overdue rounds, which are the last within ten of
+/// the close. A signer that waits for fragments or for its evaluator must finish in their sum.
+const UNCERTIFIED_INTERVAL_FACTORS: [u32; 5] = [1, 2, 4, 4, 4];
 /// Rounds have stalled when none begins for this long, plus one interval.
 const STALL_TIMEOUT: Duration = Duration::from_millis(1500);
 /// This many rounds after a stall are slow, so that clients can reconnect and resubmit.
@@ -23,6 +25,9 @@ const SLOW_ROUNDS_AFTER_STALL: u64 = 8;
 const MAX_UNSETTLED_ROUNDS: u64 = 128;
 /// Each further `MAX_UNSETTLED_ROUNDS` doubles the slow interval, up to this many times.
 const MAX_SLOW_DOUBLINGS: u64 = 3;
+/// Within `MAX_UNSETTLED_ROUNDS` of such slow rounds, this distance restores their interval. The
+/// validators that needed it fall behind again as soon as the rounds are fast.
+const MAX_RELAPSE_ROUNDS: u64 = 32;
 /// New challenges are shed when evaluation is this late. A late own block is no sign of overload,
 /// because any slow or stalled quorum causes it.
 const CONGESTION_DELAY: Duration = Duration::from_millis(600);
@@ -31,12 +36,16 @@ pub(super) struct Pacing {
     leader_timeout: Duration,
     /// The current interval between slow rounds.
     slow_interval: Duration,
+    /// The last leader round at which an unsettled distance made rounds slow, and that distance.
+    last_unsettled: (Round, u64),
     last_proposal_at: Duration,
     /// A moving average of the time between own blocks.
     round_duration: Duration,
     /// The highest accepted round, and when it was reached.
     progress: Option<(Round, Duration)>,
     last_slow_round: Round,
+    /// A certificate has missed the ten rounds, and certificates have been overdue ever since.
+    are_certificates_late: bool,
     /// The end of the slow round that delays the own block.
     delayed_until: Option<Duration>,
 }
@@ -46,20 +55,42 @@ impl Pacing {
         Self {
             leader_timeout,
             slow_interval: leader_timeout,
+            last_unsettled: (Round(0), 0),
             last_proposal_at: Duration::ZERO,
             round_duration: leader_timeout,
             progress: None,
             last_slow_round: Round(0),
+            are_certificates_late: false,
             delayed_until: None,
         }
     }
 
     /// Sets the slow interval by the distance from `settled_round` to the last leader, and returns
     /// whether that distance makes rounds slow.
-    fn observe_unsettled_rounds(&mut self, round_count: u64) -> bool {
+    fn observe_unsettled_rounds(&mut self, leader_round: Round, mut round_count: u64) -> bool {
+        let (last_round, last_count) = self.last_unsettled;
+        if round_count > MAX_RELAPSE_ROUNDS && leader_round <= last_round + MAX_UNSETTLED_ROUNDS {
+            round_count = round_count.max(last_count);
+        }
+        if round_count > MAX_UNSETTLED_ROUNDS {
+            self.last_unsettled = (leader_round, round_count);
+        }
         let doubling_count = (round_count / MAX_UNSETTLED_ROUNDS).saturating_sub(1);
         self.slow_interval = self.leader_timeout * (1 << doubling_count.min(MAX_SLOW_DOUBLINGS));
         round_count > MAX_UNSETTLED_ROUNDS
+    }
+
+    /// Returns the multiple of [`MIN_UNCERTIFIED_INTERVAL`] that may precede `round`, given the round
+    /// after which the oldest missing certificate is overdue. While signers are always late, waiting
+    /// longer would slow every checkpoint and keep no promise.
+    fn observe_uncertified_round(&mut self, round: Round, due_round: Option<Round>) -> u32 {
+        let Some(index) = due_round.and_then(|due_round| round.checked_sub(due_round + 1)) else {
+            self.are_certificates_late = false;
+            return 1;
+        };
+        let factor = UNCERTIFIED_INTERVAL_FACTORS.get(index as usize);
+        self.are_certificates_late |= factor.is_none();
+        *factor.filter(|_| !self.are_certificates_late).unwrap_or(&1)
     }
 
     pub fn observe_round(&mut self, now: Duration, round: Round, parameters: &Parameters) {
@@ -106,7 +137,7 @@ impl<Ticket> Sequencer<Ticket> {
         self.pacing.delayed_until = None;
         let leader_round = self.core.consensus.commit_state().leader_round();
         let unsettled_rounds = leader_round.saturating_sub(self.core.order.settled_round());
-        let is_unsettled = self.pacing.observe_unsettled_rounds(unsettled_rounds);
+        let is_unsettled = self.pacing.observe_unsettled_rounds(leader_round, unsettled_rounds);
         if self.core.recovery.is_active()
             || self.is_superseded()
             || self.evaluation.len() >= MAX_UNEVALUATED_COMMITS
@@ -123,11 +154,17 @@ impl<Ticket> Sequencer<Ticket> {
         let is_draining = || {
             self.mempool.queue_delay() >= QueueDelay::SATURATED && !self.core.sender.is_stalled()
         };
-        let is_overdue = uncertified_round.is_some_and(|oldest| round > oldest + VOTE_DUE_ROUNDS);
+        let due_round = uncertified_round.map(|oldest| oldest + VOTE_DUE_ROUNDS);
+        let is_overdue = due_round.is_some_and(|due_round| round > due_round);
         let is_slow_round =
             round <= self.pacing.last_slow_round || is_unsettled && !is_draining() || is_overdue;
+        let factor = self.pacing.observe_uncertified_round(round, due_round);
+        // A signer that has proposed the due round without its vote is not waiting for anything.
+        let is_signer_late =
+            || due_round.is_some_and(|due| self.core.has_connected_peer_below(due));
+        let factor = if factor > 1 && is_signer_late() { factor } else { 1 };
         let interval = match is_overdue && self.core.epoch.config().uses_streams {
-            true => self.pacing.slow_interval.max(MIN_UNCERTIFIED_INTERVAL),
+            true => self.pacing.slow_interval.max(MIN_UNCERTIFIED_INTERVAL * factor),
             false => self.pacing.slow_interval,
         };
         // Once an honest validator has proposed the round, waiting would only make this one lag.
@@ -155,4 +192,22 @@ fn slow_rounds_end_with_a_leader_timeout_above_the_stall_timeout() {
         pacing.observe_round(round * leader_timeout, Round(round.into()), &parameters)
     });
     assert_eq!(pacing.last_slow_round, 1 + SLOW_ROUNDS_AFTER_STALL);
+}
+
+#[test]
+fn slow_interval_returns_early_only_soon_after_it_was_needed() {
+    let leader_timeout = Duration::from_millis(250);
+    let mut pacing = Pacing::new(leader_timeout);
+    for (leader_round, round_count, expected_factor) in [
+        (100, 100, None),
+        (300, 300, Some(2)),
+        (330, 32, None),
+        (331, 33, Some(2)),
+        (459, 4, None),
+        (500, 45, None),
+    ] {
+        let is_slow = pacing.observe_unsettled_rounds(Round(leader_round), round_count);
+        let expected = expected_factor.map(|factor| leader_timeout * factor);
+        assert_eq!(is_slow.then_some(pacing.slow_interval), expected, "round {leader_round}");
+    }
 }

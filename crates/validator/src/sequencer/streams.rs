@@ -161,12 +161,12 @@ impl<Ticket> Sequencer<Ticket> {
             return;
         }
         let promises = &mut self.core.witness.promises;
-        for fragment in promises.take_overdue_fragments() {
-            let check = PromiseCheck { admission: self.admission.clone(), fragment };
-            self.effects.push_back(Effect::Evaluate(EvaluatorInput::CheckPromise(check)));
-        }
         let batches =
             promises.take_forwarded_batches(|batches| self.mempool.retain_pending(batches));
+        if let Some(fragments) = promises.take_overdue_fragments() {
+            let check = PromiseCheck { admission: self.admission.clone(), fragments };
+            self.effects.push_back(Effect::Evaluate(EvaluatorInput::CheckPromise(check)));
+        }
         self.mempool.add_forwarded(now, self.core.consensus.own_round(), batches);
         if self.core.sender.is_stalled() {
             promises.cancel_suspensions();

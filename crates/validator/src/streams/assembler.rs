@@ -236,7 +236,7 @@ impl Assembler {
         if byte_count == request.byte_count {
             self.sources.record_answer(now, &request);
         } else {
-            self.sources.record_refusal(now, peer);
+            self.sources.record_refusal(now, peer, &request);
             self.cancel_attempt(peer, &request);
         }
     }

@@ -27,21 +27,26 @@ pub(super) fn draw_forwarding_round(epoch: &Epoch, secret: &Digest, fragment: &F
     stage.map_or(last_round, |(round_count, _)| last_round.min(fragment.round + round_count))
 }
 
-/// The verification of an overdue fragment, which is too slow for the sequencer's thread.
+/// The verification of overdue fragments. It can take seconds, so it must delay neither the sequencer
+/// nor the evaluator.
 #[derive(Clone)]
 pub struct PromiseCheck {
     pub(crate) admission: Admission,
-    pub(crate) fragment: Arc<Fragment>,
+    pub(crate) fragments: Vec<Arc<Fragment>>,
 }
 
+/// The digest of each verified fragment, with what remains to be done for it.
+pub type CheckedPromises = Vec<(Digest, PendingEvidence)>;
+
 impl PromiseCheck {
-    pub(crate) fn run(&self) -> (Digest, PendingEvidence) {
-        (self.fragment.digest(), self.admission.find_pending(&self.fragment))
+    pub fn run(&self) -> CheckedPromises {
+        let fragments = self.fragments.iter();
+        fragments.map(|entry| (entry.digest(), self.admission.find_pending(entry))).collect()
     }
 }
 
 impl std::fmt::Debug for PromiseCheck {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        formatter.debug_tuple("PromiseCheck").field(&self.fragment.digest()).finish()
+        formatter.debug_list().entries(self.fragments.iter().map(|entry| entry.digest())).finish()
     }
 }

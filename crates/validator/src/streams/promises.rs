@@ -6,14 +6,19 @@ use std::sync::Arc;
 
 use proofledger_types::{Digest, Epoch, Fragment, Round, Signature, SigningKey};
 
-use super::forwarding::{OVERDUE_ROUNDS, draw_forwarding_round};
+use super::forwarding::{CheckedPromises, OVERDUE_ROUNDS, draw_forwarding_round};
+use super::receive_window::get_window_bytes;
 use super::{EvaluatedPayload, Progress};
-use crate::{Batch, PendingEvidence};
+use crate::Batch;
 
 /// A promised fragment's `round` is at most this far above the witness's DAG.
 const MAX_ROUNDS_AHEAD: u64 = 4;
 /// An author is suspended for one round for this many bytes that were forwarded or forged.
 const BYTES_PER_SUSPENDED_ROUND: usize = 256;
+/// The memory of a pending submission beside its encoding, with its entry in the mempool.
+const PENDING_BATCH_BYTES: usize = 1024;
+/// An author may have this many pending submissions, however small its receive window is.
+const MIN_PENDING_BATCH_COUNT: usize = 1024;
 
 /// Returns how far above its DAG a witness can have promised to hold deadlines back.
 pub(crate) fn get_max_due_distance(epoch: &Epoch) -> u64 {
@@ -29,6 +34,8 @@ struct Promise {
 enum PromiseState {
     /// It is not overdue.
     Waiting,
+    /// Its fragment awaits its turn to be verified.
+    Overdue,
     /// Its fragment is being verified.
     Checking,
     /// Its pending evidence, which is forwarded once, at `forwarding_round`.
@@ -38,6 +45,9 @@ enum PromiseState {
 #[derive(Clone, Copy, Default)]
 struct Author {
     has_overdue_promise: bool,
+    pending_batch_count: usize,
+    /// The size of its fragments that were verified since it last had no overdue promise.
+    checked_bytes: usize,
     /// The author gets no promise until a leader of this round has been evaluated.
     suspended_until_round: Round,
 }
@@ -57,6 +67,8 @@ pub(crate) struct Promises {
     /// other, so the receive windows bound these.
     open: BTreeMap<Digest, Promise>,
     authors: Vec<Author>,
+    /// A check is running.
+    is_checking: bool,
     /// Both are those of the last evaluated commit.
     leader_round: Round,
     settled_round: Round,
@@ -72,6 +84,7 @@ impl Promises {
             signing_key,
             open: BTreeMap::new(),
             authors: vec![Author::default(); epoch.committee().size()],
+            is_checking: false,
             leader_round: start_round,
             settled_round: start_round,
             epoch,
@@ -129,28 +142,65 @@ impl Promises {
             self.open.remove(&counted.digest());
         }
         self.open.retain(|_, promise| promise.fragment.due_round > evaluated.settled_round);
-    }
-
-    /// Returns the fragments whose promises have become overdue. Pass the result of verifying each
-    /// to [`Self::handle_checked`].
-    pub fn take_overdue_fragments(&mut self) -> Vec<Arc<Fragment>> {
-        let mut fragments = Vec::new();
         for Promise { fragment, state, .. } in self.open.values_mut() {
             if let PromiseState::Waiting = state
                 && self.leader_round >= fragment.round + OVERDUE_ROUNDS
             {
-                *state = PromiseState::Checking;
-                fragments.push(fragment.clone());
+                *state = PromiseState::Overdue;
             }
         }
-        fragments
     }
 
-    pub fn handle_checked(&mut self, digest: Digest, pending: PendingEvidence) {
-        let Some(Promise { fragment, state, .. }) = self.open.get_mut(&digest) else { return };
-        self.authors[fragment.author.to_usize()].suspend(self.leader_round, pending.forged_bytes);
-        let round = draw_forwarding_round(&self.epoch, &self.forwarding_secret, fragment);
-        *state = PromiseState::Pending { batches: pending.batches, forwarding_round: Some(round) };
+    /// Returns the next overdue fragments to verify, about one of the largest size, unless a check is
+    /// running. Pass the result to [`Self::handle_checked`].
+    ///
+    /// Authors take turns by stake, and one with much pending evidence waits until that has counted.
+    /// A promise that waits still holds its `due_round` back.
+    pub fn take_overdue_fragments(&mut self) -> Option<Vec<Arc<Fragment>>> {
+        if self.is_checking {
+            return None;
+        }
+        let max_batch_count =
+            (get_window_bytes(&self.epoch) / PENDING_BATCH_BYTES).max(MIN_PENDING_BATCH_COUNT);
+        let mut overdue = Vec::from_iter(self.open.values_mut().filter(|promise| {
+            let author = &self.authors[promise.fragment.author.to_usize()];
+            matches!(promise.state, PromiseState::Overdue)
+                && author.pending_batch_count < max_batch_count
+        }));
+        overdue.sort_by_key(|promise| promise.fragment.due_round);
+        let mut byte_counts = Vec::from_iter(self.authors.iter().map(|entry| entry.checked_bytes));
+        overdue.sort_by_cached_key(|Promise { fragment, .. }| {
+            let byte_count = &mut byte_counts[fragment.author.to_usize()];
+            *byte_count += fragment.count_bytes();
+            let stake = self.epoch.committee().get_stake(fragment.author);
+            ((*byte_count as u128) << 64) / u128::from(stake.0)
+        });
+        let (mut fragments, mut byte_count) = (Vec::new(), 0);
+        for Promise { fragment, state, .. } in overdue {
+            if byte_count >= self.epoch.limits().get_max_fragment_bytes() {
+                break;
+            }
+            byte_count += fragment.count_bytes();
+            self.authors[fragment.author.to_usize()].checked_bytes += fragment.count_bytes();
+            *state = PromiseState::Checking;
+            fragments.push(fragment.clone());
+        }
+        self.is_checking = !fragments.is_empty();
+        self.is_checking.then_some(fragments)
+    }
+
+    pub fn handle_checked(&mut self, results: CheckedPromises) {
+        self.is_checking = false;
+        for (digest, pending) in results {
+            let Some(Promise { fragment, state, .. }) = self.open.get_mut(&digest) else {
+                continue;
+            };
+            let author = &mut self.authors[fragment.author.to_usize()];
+            author.suspend(self.leader_round, pending.forged_bytes);
+            let round = draw_forwarding_round(&self.epoch, &self.forwarding_secret, fragment);
+            *state =
+                PromiseState::Pending { batches: pending.batches, forwarding_round: Some(round) };
+        }
     }
 
     /// Ends the overdue promises of which `retain_pending` leaves no evidence, and returns the
@@ -160,7 +210,12 @@ impl Promises {
         retain_pending: impl Fn(&mut Vec<Batch>),
     ) -> Vec<Batch> {
         let mut forwarded = Vec::new();
-        self.authors.iter_mut().for_each(|author| author.has_overdue_promise = false);
+        for author in &mut self.authors {
+            if !std::mem::take(&mut author.has_overdue_promise) {
+                author.checked_bytes = 0;
+            }
+            author.pending_batch_count = 0;
+        }
         self.open.retain(|_, Promise { fragment, state, .. }| {
             let author = &mut self.authors[fragment.author.to_usize()];
             if let PromiseState::Pending { batches, forwarding_round } = state {
@@ -168,6 +223,7 @@ impl Promises {
                 if batches.is_empty() {
                     return false;
                 }
+                author.pending_batch_count += batches.len();
                 if forwarding_round.take_if(|round| self.leader_round >= *round).is_some() {
                     author.suspend(self.leader_round, batches.iter().map(Batch::count_bytes).sum());
                     forwarded.extend_from_slice(batches);

@@ -33,6 +33,10 @@ pub struct Validator {
     outcome: Option<BatchOutcome>,
     pub storage: Arc<Storage>,
     pub withholds_votes: bool,
+    /// While it is set, it collects the checks of overdue promises, which the test then runs.
+    pub deferred_checks: Option<Vec<PromiseCheck>>,
+    /// The submissions that all other such checks have found pending.
+    pub pending_batch_count: usize,
     pub writer: LogWriter,
 }
 
@@ -141,6 +145,8 @@ impl Cluster {
             ignored_block_count,
             error: None,
             withholds_votes: false,
+            deferred_checks: None,
+            pending_batch_count: 0,
             admission,
             outcome,
             storage,
@@ -375,12 +381,21 @@ impl Cluster {
 
 impl Validator {
     fn evaluate_input(&mut self, now: Duration, input: EvaluatorInput) {
+        if let (Some(checks), EvaluatorInput::CheckPromise(check)) =
+            (&mut self.deferred_checks, &input)
+        {
+            return checks.push(check.clone());
+        }
         for effect in self.evaluator.handle_input(input).unwrap() {
             match effect {
                 EvaluatorEffect::Report(EvaluatorReport::Voted { .. }) if self.withholds_votes => {}
                 EvaluatorEffect::Report(report) => {
                     if let EvaluatorReport::Evaluated { ignored_blocks, .. } = &report {
                         self.ignored_block_count += ignored_blocks.len();
+                    }
+                    if let EvaluatorReport::PromisesChecked(results) = &report {
+                        let counts = results.iter().map(|(_, pending)| pending.batches.len());
+                        self.pending_batch_count += counts.sum::<usize>();
                     }
                     self.sequencer.handle_report(now, report);
                 }

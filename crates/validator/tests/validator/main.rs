@@ -3,6 +3,7 @@
 mod admission;
 mod attestations;
 mod backfill;
+mod certificate_pacing;
 mod cluster;
 mod conflicting_history_stall;
 mod corruption;
@@ -22,3 +23,4 @@ mod recovery;
 mod slow_link;
 mod starvation;
 mod submissions;
+mod summary_pages;

@@ -405,3 +405,59 @@ fn rounds_slow_down_while_nothing_settles() {
     let durations = [100, 150, 280].map(|round_count| measure_round_ms(DEADLINE + round_count));
     assert_eq!(durations, [100, 250, 500]);
 }
+
+/// The author's fragments are overdue first, and each takes a whole check.
+#[test]
+fn overdue_fragments_are_checked_one_portion_at_a_time_and_in_turns_by_author() {
+    let mut cluster = start_cluster();
+    let proof = cluster.encode_proof();
+    let forged = forge_signature(&proof);
+    let max_count = Limits::default().submit_bytes / (forged.len() + 4);
+    for index in 0..6 {
+        let body = build_body(vec![forged.clone(); max_count - index]);
+        assert!(cluster.request_promise(0, &body));
+    }
+    let author = to_validator(OTHER_AUTHOR);
+    assert!(cluster.request_promise(0, &FragmentBody { author, ..build_body(vec![proof]) }));
+
+    cluster.get_validator(0).deferred_checks = Some(Vec::new());
+    cluster.run_until_round(ROUND + 22);
+    let mut checked_counts = Vec::new();
+    while let Some(check) = cluster.get_validator(0).deferred_checks.as_mut().unwrap().pop() {
+        let (now, validator) = (cluster.now, cluster.get_validator(0));
+        assert!(validator.deferred_checks.as_ref().unwrap().is_empty(), "two checks are queued");
+        let results = check.run();
+        checked_counts.extend(results.iter().map(|(_, pending)| pending.batches.len()));
+        assert!(results.len() <= 3, "a check has {} fragments", results.len());
+        validator.sequencer.handle_report(now, EvaluatorReport::PromisesChecked(results));
+        cluster.run_step();
+    }
+    assert_eq!(checked_counts.len(), 7);
+    assert!(checked_counts[..2].contains(&1), "the other author waited: {checked_counts:?}");
+    assert!(!cluster.is_slashed());
+}
+
+/// A pending submission takes about ten times its size in memory.
+#[test]
+fn copies_of_one_proof_are_checked_and_forwarded_only_up_to_a_limit() {
+    let mut cluster = start_cluster();
+    let proof = cluster.encode_proof();
+    let max_count = Limits::default().submit_bytes / (proof.len() + 4);
+    for index in 0..30 {
+        let fragment = Fragment::new(build_body(vec![proof.clone(); max_count - index])).into();
+        let message = PeerMessage::Stream(StreamMessage::Fragment { offset: 0, fragment });
+        cluster.packets.push(Packet { epoch: EpochIndex(0), from: AUTHOR, to: 0, message });
+    }
+    let mut forwarded_count = 0;
+    cluster.run_until(|cluster| {
+        for packet in cluster.packets.iter().filter(|packet| (packet.from, packet.to) == (0, 1)) {
+            if let PeerMessage::Stream(StreamMessage::Fragment { fragment, .. }) = &packet.message {
+                forwarded_count += fragment.submissions.len();
+            }
+        }
+        cluster.get_period() > 0
+    });
+    assert!(forwarded_count > 0 && !cluster.is_slashed());
+    let pending_count = cluster.get_validator(0).pending_batch_count;
+    assert!(pending_count < 15 * max_count, "{pending_count} copies were pending");
+}

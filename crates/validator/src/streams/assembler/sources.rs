@@ -4,9 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use proofledger_types::{
-    CommitIndex, Committee, Epoch, FragmentRef, Stake, StakeTally, ValidatorIndex, encode,
-};
+use proofledger_types::{CommitIndex, Epoch, FragmentRef, StakeTally, ValidatorIndex, encode};
 
 use super::{BASE_TIMEOUT, FetchGroup};
 use crate::FragmentRequest;
@@ -35,13 +33,14 @@ struct Peer {
     is_connected: bool,
     requests: Vec<OpenRequest>,
     retry_at: Duration,
+    /// Until then, it is asked only if no other peer can be.
+    avoided_until: Duration,
 }
 
 pub(super) struct Sources {
     epoch: Arc<Epoch>,
     own_index: ValidatorIndex,
     peers: Vec<Peer>,
-    equal_weights: Committee,
     next_id: u64,
     /// When each recent answer arrived, and its size.
     deliveries: VecDeque<(Duration, usize)>,
@@ -53,7 +52,6 @@ impl Sources {
     pub fn new(epoch: Arc<Epoch>, own_index: ValidatorIndex) -> Self {
         let peers = epoch.committee().iter_validators().map(|_| Peer::default()).collect();
         Self {
-            equal_weights: Committee::new(vec![Stake(1); epoch.committee().size()]),
             epoch,
             own_index,
             peers,
@@ -104,9 +102,8 @@ impl Sources {
         requests.map(|request| request.due_at).filter(|&due_at| due_at > now).min()
     }
 
-    /// Draws a holder for the first request of `group`, uniformly, because a link does not grow with
-    /// stake. A later request goes to any other peer, drawn by stake. A peer with an overdue request
-    /// is the last resort of a group that `blocks_evaluation`.
+    /// Draws a holder for the first request of `group`, and any other peer for a later one. A peer that
+    /// is not timely is the last resort of a group that `blocks_evaluation`.
     pub fn draw_peer(
         &self,
         now: Duration,
@@ -118,9 +115,8 @@ impl Sources {
             None => group.holders.contains(index.to_usize()),
             Some((previous, _)) => index != previous,
         };
-        let weights = group.last_request.map_or(&self.equal_weights, |_| self.epoch.committee());
         let draw = |is_candidate: &dyn Fn(ValidatorIndex) -> bool| {
-            self.draw_available(now, weights, 0, is_candidate)
+            self.draw_available(now, 0, is_candidate)
         };
         draw(&|index| is_timely(index) && is_preferred(index))
             .or_else(|| draw(&is_timely))
@@ -142,7 +138,7 @@ impl Sources {
             StakeTally::from_validators(committee, peers.iter().copied().filter(is_holder));
         while peers.len() < max_count
             && !committee.exceeds_one_third(tally.stake())
-            && let Some(peer) = self.draw_available(now, committee, peers.len(), &|index| {
+            && let Some(peer) = self.draw_available(now, peers.len(), &|index| {
                 is_holder(&index) && !tally.contains(index) && self.is_timely(now, index)
             })
         {
@@ -152,14 +148,15 @@ impl Sources {
     }
 
     fn is_timely(&self, now: Duration, index: ValidatorIndex) -> bool {
-        self.peers[index.to_usize()].requests.iter().all(|request| now < request.due_at)
+        let Peer { requests, avoided_until, .. } = &self.peers[index.to_usize()];
+        *avoided_until <= now && requests.iter().all(|request| now < request.due_at)
     }
 
-    /// Draws a candidate that can take a request. `draw_index` tells the draws for one request apart.
+    /// Draws a candidate that can take a request, by stake, so that many small keys gain nothing.
+    /// `draw_index` tells the draws for one request apart.
     fn draw_available(
         &self,
         now: Duration,
-        weights: &Committee,
         draw_index: usize,
         is_candidate: &dyn Fn(ValidatorIndex) -> bool,
     ) -> Option<ValidatorIndex> {
@@ -167,7 +164,7 @@ impl Sources {
         let request_bytes = FragmentRequest::MAX_FRAGMENTS * size_of::<FragmentRef>();
         let max_requests = self.epoch.limits().peer_request_bytes / 2 / request_bytes;
         let seed = encode(&(now.as_nanos(), self.own_index, self.next_id, draw_index));
-        draw_by_stake(weights, &seed, |index| {
+        draw_by_stake(self.epoch.committee(), &seed, |index| {
             let peer = &self.peers[index.to_usize()];
             let has_room = peer.requests.len() < max_requests;
             peer.is_connected && peer.retry_at <= now && has_room && is_candidate(index)
@@ -202,7 +199,15 @@ impl Sources {
         self.answer_times.truncate(ANSWER_SAMPLE_COUNT);
     }
 
-    pub fn record_refusal(&mut self, now: Duration, peer: ValidatorIndex) {
-        self.peers[peer.to_usize()].retry_at = now + RETRY_DELAY;
+    /// Records that `request` has occupied the window in vain. A peer may do so for the same fraction
+    /// of the time as its fraction of the stake.
+    pub fn record_refusal(&mut self, now: Duration, peer: ValidatorIndex, request: &OpenRequest) {
+        let committee = self.epoch.committee();
+        let factor = committee.total_stake().0 as f64 / committee.get_stake(peer).0 as f64;
+        let seconds = (now - request.sent_at).as_secs_f64() * factor;
+        let duration = Duration::from_secs_f64(seconds.min(MAX_OVERDUE_TIME.as_secs_f64()));
+        let peer = &mut self.peers[peer.to_usize()];
+        peer.retry_at = now + RETRY_DELAY;
+        peer.avoided_until = peer.avoided_until.max(now + duration);
     }
 }

@@ -10,7 +10,7 @@ const LARGE_BYTES: usize = 500 << 10;
 
 type Request = (ValidatorIndex, FragmentRequest);
 
-/// Validator 0 of 7, connected to all others.
+/// Validator 0, by default of 7, connected to all others.
 struct Harness {
     epoch: Arc<Epoch>,
     assembler: Assembler,
@@ -24,9 +24,14 @@ struct Harness {
 
 impl Harness {
     fn new() -> Self {
-        let epoch = build_epoch(&[1; 7]);
+        Self::with_stakes(&[1; 7])
+    }
+
+    fn with_stakes(stakes: &[u64]) -> Self {
+        let epoch = build_epoch(stakes);
         let mut assembler = Assembler::new(epoch.clone(), ValidatorIndex(0));
-        (1..7).for_each(|peer| assembler.set_connected(ValidatorIndex(peer), true));
+        let peers = epoch.committee().iter_validators().skip(1);
+        peers.for_each(|peer| assembler.set_connected(peer, true));
         let (now, held, ordered, commit_count) = Default::default();
         Self { epoch, assembler, now, held, ordered, commit_count }
     }
@@ -238,5 +243,41 @@ fn fetching_fills_a_downlink_without_flooding_it_with_copies() {
     {
         let goodput = measure_goodput(commit_count, f64::from(megabits) * 125e3, silent_peers);
         assert!(goodput > 0.7, "goodput is {goodput:.2} on {megabits} Mbit/s");
+    }
+}
+
+/// Ten keys with 30% of stake hold each request until just before its timeout, and then refuse it.
+/// Returns how long the fetch of 320 large fragments takes if an honest answer takes 5 ms.
+fn measure_fetch_beside_refusing_keys(start: Duration) -> Duration {
+    const HONEST_COUNT: u16 = 3;
+    let mut harness = Harness::with_stakes(&[[70; 3].as_slice(), &[9; 10]].concat());
+    harness.now = start;
+    let committee = harness.epoch.committee();
+    let voters = StakeTally::from_validators(committee, committee.iter_validators().skip(1));
+    let fragments = Vec::from_iter((0..320).map(|label| build_fragment(label, LARGE_BYTES)));
+    harness.push_lists(&[(&fragments, voters.into_bitmap())]);
+    let mut open_requests = Vec::new();
+    while harness.take_complete().is_empty() {
+        for request in harness.plan_requests() {
+            let delay_ms = if request.0.0 < HONEST_COUNT { 5 } else { 290 };
+            open_requests.push((harness.now + Duration::from_millis(delay_ms), request));
+        }
+        harness.now += Duration::from_millis(1);
+        let now = harness.now;
+        for (_, request) in open_requests.extract_if(.., |(due_at, _)| *due_at <= now) {
+            match request.0.0 < HONEST_COUNT {
+                true => harness.answer_honestly(&request),
+                false => harness.send_response(&request, Vec::new()),
+            }
+        }
+    }
+    harness.now - start
+}
+
+#[test]
+fn small_keys_that_refuse_late_delay_a_fetch_by_few_timeouts() {
+    for start in (0..10).map(Duration::from_secs) {
+        let duration = measure_fetch_beside_refusing_keys(start);
+        assert!(duration < 4 * BASE_TIMEOUT, "the fetch from {start:?} took {duration:?}");
     }
 }

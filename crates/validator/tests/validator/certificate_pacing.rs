@@ -1,0 +1,36 @@
+//! Rounds wait for a signer that the certificate needs.
+
+use std::time::Duration;
+
+use proofledger_types::*;
+
+use crate::durable_cluster::*;
+
+/// Validator 3 proposes blocks but never votes. What validator 2 sends is late by 3 s from the
+/// deadline on, as if it were waiting for fragments or for its evaluator.
+#[test]
+fn certificate_that_needs_a_late_signer_is_within_ten_rounds_of_the_close() {
+    let signatures = SignatureMode::Simulated;
+    let parameters = Parameters { signatures, period_rounds: 50, ..Parameters::default() };
+    let mut cluster = Cluster::start(parameters, &[Stake(1); 4], 4);
+    cluster.get_validator(3).withholds_votes = true;
+    cluster.run_until_round(Round(49));
+    let (release_at, mut delayed) = (cluster.now + Duration::from_secs(3), Vec::new());
+    let mut closed_round = None;
+    let obligation = Obligation::Proof { slot: SlotId(0), period: 0 };
+    cluster.run_until(|cluster| {
+        match cluster.now < release_at {
+            true => delayed.extend(cluster.packets.extract_if(.., |packet| packet.from == 2)),
+            false => _ = cluster.packets.splice(..0, delayed.drain(..)),
+        }
+        let round = cluster.get_consensus(0).highest_round();
+        let validator = cluster.get_validator(0);
+        if validator.evaluator.ledger().read().get_status().period > 0 {
+            closed_round.get_or_insert(round);
+        }
+        validator.storage.history().get_verdict(obligation).is_ok_and(|info| info.is_some())
+    });
+    assert!(cluster.now >= release_at, "the certificate did not need validator 2");
+    let round_count = cluster.get_consensus(0).highest_round() - closed_round.unwrap();
+    assert!(round_count <= 10, "the certificate came {round_count} rounds after the close");
+}
