@@ -22,8 +22,8 @@ use crate::network::{NetworkOptions, run_async};
 
 /// Worker processes do the hashing, so a few threads suffice for the rest.
 const RUNTIME_THREADS: usize = 4;
-/// For the two receipt logs, the other files of the state directory, and name resolution.
-const BLOCKING_THREADS: usize = 6;
+/// For name resolution.
+const BLOCKING_THREADS: usize = 3;
 
 /// Serve slot files as a storage provider, and query providers
 #[derive(Subcommand)]
@@ -92,7 +92,7 @@ fn run_disk_command(command: impl Future<Output = Result<()>>) -> Result<()> {
         runtime.spawn_blocking(move || barrier.wait());
     }
     let result = runtime.block_on(command);
-    // A read from a failed disk must not delay the exit.
+    // A name resolution must not delay the exit.
     runtime.shutdown_background();
     result
 }

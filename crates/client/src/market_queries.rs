@@ -1,6 +1,6 @@
 //! Queries for offers and registered keys.
 
-use proofledger_types::api::{CertifiedOffers, KeyRegistration, MAX_PAGE_ITEMS};
+use proofledger_types::api::{CertifiedOffers, KeyRegistration, MAX_PAGE_ITEMS, ProviderAccount};
 use proofledger_types::{Committee, Offer, ProviderId, PublicKey};
 
 use crate::policy::CheckpointPosition;
@@ -48,6 +48,15 @@ impl Client {
                 verified.map(|()| answer).map_err(|error| endpoint.to_invalid_response(error))
             },
         )
+        .await
+    }
+
+    /// Returns the key of `provider`, which more than 1/3 of stake confirms.
+    pub async fn get_provider_key(&self, provider: ProviderId) -> Result<PublicKey, ClientError> {
+        let path = &format!("/v1/providers/{provider}");
+        self.fetch_agreed(Committee::exceeds_one_third, |endpoint| async move {
+            Ok(endpoint.fetch_json::<ProviderAccount>(path).await?.public_key)
+        })
         .await
     }
 

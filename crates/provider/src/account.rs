@@ -4,24 +4,24 @@
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
-use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use proofledger_client::{Client, ProviderSession, SessionProgress};
 use proofledger_types::api::{CertifiedStatus, ProviderAccount};
-use proofledger_types::{Amount, Checkpoint, Digest, ProviderId, ProviderStatus, files};
+use proofledger_types::{Amount, Checkpoint, Digest, ProviderId, ProviderStatus};
 use serde::{Deserialize, Serialize};
-use tokio::task::JoinHandle;
 use tracing::{debug, error, info, warn};
 
 use crate::log_limit::LogLimit;
 use crate::metrics::Metrics;
 use crate::observer::Observer;
-use crate::poll_timer::wait_for_poll;
+use crate::poll_timer::{RetryBackoff, wait_for_poll};
 use crate::risk::{Funds, describe_collateral_risk, is_challenge_at_risk};
 use crate::slashes::{SlashHistory, format_slots};
+use crate::state_file::StateFile;
 
+pub const ACCOUNT_FILE_NAME: &str = "account-v1.json";
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const DEPOSIT_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 const READ_TIMEOUT: Duration = Duration::from_secs(2);
@@ -41,8 +41,7 @@ pub struct AccountMonitor<'a> {
     metrics: &'a Metrics,
     history: SlashHistory,
     reported: ReportedState,
-    state_file: PathBuf,
-    state_write: Option<JoinHandle<()>>,
+    state_file: StateFile,
     log_limit: LogLimit,
 }
 
@@ -50,22 +49,21 @@ impl<'a> AccountMonitor<'a> {
     pub fn new(
         client: &'a Client,
         provider: ProviderId,
-        state_directory: &Path,
+        state_file: StateFile,
         observer: &'a Observer,
         metrics: &'a Metrics,
     ) -> Self {
-        let (chain_id, state_file) = (client.chain().id(), state_directory.join("account-v1.json"));
+        let chain_id = client.chain().id();
         let reported =
             ReportedState { chain_id, provider, next_slash_sequence: 0, collateral: Amount(0) };
-        let (history, state_write, log_limit) = Default::default();
-        Self { client, observer, metrics, history, reported, state_file, state_write, log_limit }
+        let (history, log_limit) = Default::default();
+        Self { client, observer, metrics, history, reported, state_file, log_limit }
     }
 
     /// A file that hangs counts as lost.
     async fn read_state(&mut self) {
-        let path = self.state_file.clone();
-        let read = tokio::task::spawn_blocking(move || files::read_json::<ReportedState>(&path));
-        if let Ok(Ok(Ok(state))) = tokio::time::timeout(READ_TIMEOUT, read).await
+        let read = self.state_file.read_value::<ReportedState>();
+        if let Ok(Some(state)) = tokio::time::timeout(READ_TIMEOUT, read).await
             && (state.chain_id, state.provider) == (self.reported.chain_id, self.reported.provider)
         {
             self.reported = state;
@@ -79,7 +77,8 @@ impl<'a> AccountMonitor<'a> {
             self.client.chain().latest_epoch().committee().iter_validators().collect();
         let mut query_count = self.reported.provider.to_usize();
         let mut checked: Option<SessionProgress> = None;
-        let mut checked_at = Instant::now();
+        let mut failed_round = None;
+        let (mut checked_at, mut backoff) = (Instant::now(), RetryBackoff::new(CHECK_INTERVAL));
         loop {
             wait_for_poll(CHECK_INTERVAL).await;
             let Some(progress) = session.get_progress() else { continue };
@@ -87,7 +86,10 @@ impl<'a> AccountMonitor<'a> {
             let is_short = self.metrics.collateral_low.get()
                 + self.metrics.offers_without_collateral.get()
                 > 0;
-            let awaits_deposit = is_short && checked_at.elapsed() > DEPOSIT_CHECK_INTERVAL;
+            let awaits_deposit = is_short
+                && checked_at.elapsed() > DEPOSIT_CHECK_INTERVAL
+                && checked
+                    .is_none_or(|checked| checked.certified_round != progress.certified_round);
             if !awaits_deposit && checked.is_some_and(|checked| !needs_check(&checked, &progress)) {
                 continue;
             }
@@ -101,24 +103,21 @@ impl<'a> AccountMonitor<'a> {
             (query_count, checked_at) = (query_count + 1, Instant::now());
             let client = self.client.with_first_choice(validators[query_count % validators.len()]);
             let previous = self.reported;
-            match self.check_account(&client, &progress).await {
-                Ok(()) => checked = Some(progress),
-                Err(error) => debug!(%error, "cannot check the account"),
-            }
+            let result = self.check_account(&client, &progress).await;
             if self.reported != previous {
-                self.write_state();
+                self.state_file.write_value(&self.reported);
             }
-        }
-    }
-
-    fn write_state(&mut self) {
-        if self.state_write.as_ref().is_none_or(JoinHandle::is_finished) {
-            let (path, state, metrics) =
-                (self.state_file.clone(), self.reported, self.metrics.clone());
-            self.state_write = Some(tokio::task::spawn_blocking(move || {
-                metrics
-                    .report_state_result(files::write_json(&path, &state).context("cannot write"));
-            }));
+            if let Err(error) = result {
+                debug!(%error, "cannot check the account");
+                // A status that advances shows that the validators have time to answer.
+                let round = session.get_progress().map(|progress| progress.certified_round);
+                if std::mem::replace(&mut failed_round, round) != round {
+                    backoff.reset_delay();
+                }
+                backoff.wait_for_retry().await;
+            } else {
+                checked = Some(progress);
+            }
         }
     }
 

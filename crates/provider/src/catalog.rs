@@ -18,7 +18,7 @@ use proofledger_types::{Digest, SlotContent};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::content_key::ContentKey;
-use crate::disk::{ProgressReader, WirePath};
+use crate::disk::{ProgressReader, WirePath, report_progress};
 
 /// The metadata that changes when a file is written or replaced.
 #[derive(
@@ -65,6 +65,10 @@ pub struct FileRecord {
     /// The file's BLAKE3 digest, which is its commitment under `merkle` and `token`.
     pub commitment: Digest,
     pub version: FileVersion,
+    /// Whether `commitment` is known to come from a read of this version. Earlier releases lack this
+    /// field, and also copied the commitment of another file with the same inode, size and mtime.
+    #[serde(default)]
+    pub is_hashed: bool,
 }
 
 /// A path that is not UTF-8 is an array of bytes.
@@ -81,6 +85,11 @@ fn deserialize_path<'a, D: Deserializer<'a>>(deserializer: D) -> Result<WirePath
 }
 
 impl FileRecord {
+    /// `commitment` is the result of hashing `version` of the file.
+    pub fn new(path: WirePath, commitment: Digest, version: FileVersion) -> Self {
+        Self { path, commitment, version, is_hashed: true }
+    }
+
     /// Returns the digest and the size of the file.
     pub fn get_content(&self) -> SlotContent {
         SlotContent { commitment: self.commitment, size_bytes: self.version.size_bytes }
@@ -162,6 +171,7 @@ impl Catalog {
         let partial_path = self.path.with_extension("partial");
         let mut writer = BufWriter::new(File::create(&partial_path)?);
         for record in newest_first.iter().rev() {
+            report_progress();
             writeln!(writer, "{}", serde_json::to_string(record)?)?;
         }
         writer.into_inner()?.sync_all()?;

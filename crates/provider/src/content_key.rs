@@ -39,6 +39,11 @@ impl ContentKey {
         Self::from_commitment(scheme, commitment)
     }
 
+    /// Returns whether it is a padded salt.
+    pub fn is_compact(self) -> bool {
+        self == Self::from_commitment(ProofScheme::Compact, self.0)
+    }
+
     /// Returns the keys that `commitment` has under any scheme.
     pub fn list_for_commitment(commitment: Digest) -> [Self; 2] {
         TREE_SCHEMES.map(|scheme| Self::from_commitment(scheme, commitment))

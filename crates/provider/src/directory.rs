@@ -1,5 +1,6 @@
 //! Lists one directory without touching its files, any of which may hang.
 
+use std::ffi::OsStr;
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -7,7 +8,9 @@ use std::path::{Path, PathBuf};
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_types::SlotId;
 
+use crate::account::ACCOUNT_FILE_NAME;
 use crate::disk::{WirePath, report_progress};
+use crate::offers::OFFERS_FILE_NAME;
 use crate::receipts::{CERTIFIED_RECEIPT_DIRECTORY, RECEIPT_DIRECTORY};
 use crate::trees::{SUMMARY_DIRECTORY, TREE_DIRECTORY};
 
@@ -20,8 +23,8 @@ const STATE_NAMES: [&str; 9] = [
     "files-v1.jsonl",
     "files-v1.lock",
     "files-v1.partial",
-    "account-v1.json",
-    "offers-v1.json",
+    ACCOUNT_FILE_NAME,
+    OFFERS_FILE_NAME,
 ];
 /// A slot's file may have this name too, except beside one of `STATE_NAMES`.
 pub const STATE_LOCK_NAME: &str = "lock";
@@ -51,17 +54,24 @@ impl DirectoryEntry {
     }
 }
 
-/// `directory` is canonical. Names that start with a dot, and the daemon's own files, are skipped.
+/// Names that start with a dot, and the daemon's own files, are skipped.
+pub fn is_skipped_name(name: &OsStr) -> bool {
+    name.as_encoded_bytes().starts_with(b".") || name == "lost+found" || is_state_name(name)
+}
+
+fn is_state_name(name: &OsStr) -> bool {
+    STATE_NAMES.iter().any(|&state_name| name == state_name)
+}
+
+/// `directory` is canonical.
 pub fn list_directory(directory: &Path) -> io::Result<Vec<DirectoryEntry>> {
     let (mut entries, mut is_state_directory) = (Vec::new(), false);
     for entry in fs::read_dir(directory)? {
         report_progress();
         let entry = entry?;
         let (name, mut path) = (entry.file_name(), entry.path());
-        let text = name.to_string_lossy();
-        let is_state_name = STATE_NAMES.contains(&&*text);
-        is_state_directory |= is_state_name;
-        if text.starts_with('.') || text == "lost+found" || is_state_name {
+        is_state_directory |= is_state_name(&name);
+        if is_skipped_name(&name) {
             continue;
         }
         // These calls fail if the entry has just been removed.

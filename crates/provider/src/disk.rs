@@ -4,9 +4,10 @@
 //! process, which is killed when a call times out. The caller then repeats the job with a longer
 //! timeout, in another lane of the `scheduler`.
 
+mod mounts;
 mod queue;
 mod scheduler;
 mod worker;
 
 pub use self::scheduler::{Demand, Lease, Scheduler};
-pub use self::worker::{Job, ProgressReader, WirePath, report_progress, serve_workers};
+pub use self::worker::{Job, ProgressReader, WirePath, Worker, report_progress, serve_workers};

@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::path::Path;
 use std::sync::Arc;
 
-use proofledger_types::{Digest, SlotId};
+use proofledger_types::{Digest, SlotContent, SlotId};
 
 use crate::catalog::{FileRecord, FileVersion};
 use crate::content_key::ContentKey;
@@ -18,7 +18,8 @@ pub struct FileIndex {
     latest_records: HashMap<Arc<Path>, FileRecord>,
     /// A damaged file stays under its old keys, whose trees still open the intact parts.
     paths_by_key: HashMap<ContentKey, Vec<Arc<Path>>>,
-    commitments_by_version: HashMap<FileVersion, Digest>,
+    /// The last digest and the first path of each version without its ctime.
+    files_by_version: HashMap<FileVersion, (Digest, Arc<Path>)>,
     paths_by_name: HashMap<SlotId, Vec<Arc<Path>>>,
 }
 
@@ -33,13 +34,17 @@ fn move_to_front(paths: &mut Vec<Arc<Path>>, path: &Arc<Path>) {
 
 impl Extend<FileRecord> for FileIndex {
     fn extend<I: IntoIterator<Item = FileRecord>>(&mut self, records: I) {
-        for record in records {
-            let FileRecord { commitment, version, .. } = record;
+        for mut record in records {
+            let (commitment, path) = (record.commitment, record.path.0.clone());
             for key in record.list_keys() {
-                self.insert_path(key, &record.path);
+                self.insert_path(key, &path);
             }
-            self.commitments_by_version.insert(version.without_ctime(), commitment);
-            self.latest_records.insert(record.path.0.clone(), record);
+            let entry = self.files_by_version.entry(record.version.without_ctime());
+            let (last_commitment, first_path) = entry.or_insert((commitment, path.clone()));
+            *last_commitment = commitment;
+            // An earlier release cannot have copied the commitment unless another file had the inode.
+            record.is_hashed |= *first_path == path;
+            self.latest_records.insert(path, record);
         }
     }
 }
@@ -59,11 +64,6 @@ impl FileIndex {
         is_new
     }
 
-    /// Returns whether exactly one known file is named by the identifier of `slot`.
-    pub fn is_name_unique(&self, slot: SlotId) -> bool {
-        self.paths_by_name.get(&slot).is_some_and(|paths| paths.len() == 1)
-    }
-
     pub fn get_record(&self, path: &Path) -> Option<&FileRecord> {
         self.latest_records.get(path)
     }
@@ -72,12 +72,20 @@ impl FileIndex {
         self.paths_by_key.get(&key).map_or(&[], Vec::as_slice)
     }
 
-    /// Returns the commitment of a file that is unchanged, or only renamed, since it was hashed.
-    pub fn find_commitment(&self, path: &Path, version: FileVersion) -> Option<Digest> {
-        match self.get_record(path) {
-            Some(record) => (record.version == version).then_some(record.commitment),
-            None => self.commitments_by_version.get(&version.without_ctime()).copied(),
-        }
+    /// Returns the record of `path` if it results from hashing `version` of that file.
+    pub fn find_hash(&self, path: &Path, version: FileVersion) -> Option<&FileRecord> {
+        self.get_record(path).filter(|record| record.version == version && record.is_hashed)
+    }
+
+    /// Returns the keys of a file that had the inode, size and mtime of `version`. Inodes are reused,
+    /// and differ only within a disk, so it may be another file.
+    pub fn list_renamed_keys(&self, version: FileVersion) -> impl Iterator<Item = ContentKey> {
+        let size_bytes = version.size_bytes;
+        self.files_by_version.get(&version.without_ctime()).into_iter().flat_map(
+            move |&(commitment, _)| {
+                ContentKey::list_for_file(SlotContent { commitment, size_bytes })
+            },
+        )
     }
 
     /// Returns the files to try for `slot`, the most likely first.
@@ -92,6 +100,6 @@ impl FileIndex {
         let is_kept = |digest: Digest| !obsolete.contains(&ContentKey(digest));
         self.latest_records.retain(|_, record| is_kept(record.commitment));
         self.paths_by_key.retain(|key, _| is_kept(key.0));
-        self.commitments_by_version.retain(|_, commitment| is_kept(*commitment));
+        self.files_by_version.retain(|_, (commitment, _)| is_kept(*commitment));
     }
 }

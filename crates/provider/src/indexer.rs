@@ -90,7 +90,7 @@ pub async fn index_directories(
         schemes
     };
     let build_job = |(file, version): &(DirectoryEntry, FileVersion)| {
-        let known = catalog.get_record(&file.path).filter(|record| record.version == *version);
+        let known = catalog.find_hash(&file.path, *version);
         let schemes = known.map(|record| list_schemes(record.get_content())).unwrap_or_default();
         let job = IndexFile::new(&file.path, schemes.first().copied().unwrap_or(default_scheme));
         (version.size_bytes, IndexFile { store: store.clone(), known: known.cloned(), ..job })

@@ -5,20 +5,26 @@ mod sample;
 
 use std::fs::{self, File};
 use std::io;
+use std::os::fd::AsRawFd;
 use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_types::{Digest, ProofScheme, SlotId, Statement, encode};
+use rustix::fs::{Mode, OFlags};
 
 pub use self::hash::{HashFile, HashedFile, IndexFile, IndexedFile, RebuildTree};
 pub use self::sample::{FindTree, SampleFile, TreeSource};
 use crate::catalog::{Catalog, CatalogCursor, FileRecord, FileVersion};
+use crate::cleanup::{CheckExistence, ListState, RemoveState};
 use crate::content_key::ContentKey;
 use crate::directory::{DirectoryEntry, list_directory};
 use crate::disk::{Job, ProgressReader, WirePath, report_progress};
 use crate::fingerprint::FingerprintBuilder;
+use crate::receipts::AppendReceipts;
+use crate::state_file::{ReadStateFile, WriteStateFile};
+use crate::state_lock::LockStateDirectory;
 use crate::summary::Summary;
 use crate::trees::{TreeName, TreeStore};
 
@@ -34,6 +40,8 @@ pub fn run_named_job(name: &str, path: &Arc<Path>, job: &[u8]) -> io::Result<Vec
     }
     try_jobs!(FindTree, SampleFile, HashFile, IndexFile, ReadPath, RebuildTree);
     try_jobs!(ReadFingerprint, LoadSummary, StoreSummary, ReadCatalog, AppendRecord, FindSlotTrees);
+    try_jobs!(OpenDirectory, LockStateDirectory, AppendReceipts, ReadStateFile, WriteStateFile);
+    try_jobs!(ListState, CheckExistence, RemoveState);
     #[cfg(test)]
     try_jobs!(crate::test_support::WaitForRemoval, crate::test_support::UseProcessor);
     Err(io::Error::other(format!("unknown job {name}")))
@@ -67,7 +75,9 @@ impl Job for ReadPath {
         Ok(match fs::metadata(path)? {
             metadata if metadata.is_file() => PathKind::File(FileVersion::from(&metadata)),
             metadata if metadata.is_dir() => {
-                let directory = fs::canonicalize(path)?;
+                // `fs::canonicalize` takes time that is quadratic in the depth of `path`.
+                let handle = rustix::fs::open(&**path, OFlags::PATH, Mode::empty())?;
+                let directory = fs::read_link(format!("/proc/self/fd/{}", handle.as_raw_fd()))?;
                 PathKind::Directory(
                     WirePath(directory.as_path().into()),
                     list_directory(&directory)?,
@@ -75,6 +85,18 @@ impl Job for ReadPath {
             }
             _ => PathKind::Other,
         })
+    }
+}
+
+/// Fails unless the directory can be listed.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct OpenDirectory;
+
+impl Job for OpenDirectory {
+    type Output = ();
+
+    fn run(self, path: &Arc<Path>) -> Result<()> {
+        Ok(fs::read_dir(path).map(drop)?)
     }
 }
 

@@ -17,6 +17,7 @@ mod jobs;
 mod log_limit;
 mod metrics;
 mod metrics_server;
+mod needs;
 mod observer;
 mod offers;
 mod outboard;
@@ -26,6 +27,7 @@ mod receipts;
 mod risk;
 mod scrub;
 mod slashes;
+mod state_file;
 mod state_lock;
 mod summary;
 #[cfg(test)]
@@ -34,42 +36,49 @@ mod trees;
 mod upgrade_warning;
 mod walk;
 
-use std::fs;
+use std::io::ErrorKind;
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{PathBuf, absolute};
 use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
+use futures::future::{join_all, maybe_done, try_join};
 use proofledger_client::{Client, SessionConfig};
-use proofledger_types::{ProviderId, SigningKey};
+use proofledger_types::{ProviderId, PublicKey, Round, SigningKey};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
-use crate::account::AccountMonitor;
+use crate::account::{ACCOUNT_FILE_NAME, AccountMonitor};
+use crate::cleanup::Cleanup;
 pub use crate::directory::{DirectoryEntry, get_slot_path};
-use crate::disk::Scheduler;
 pub use crate::disk::serve_workers;
+use crate::disk::{Demand, Scheduler};
 pub use crate::indexer::{FileSource, IndexReport, index_directories, link_slot_trees};
+use crate::jobs::OpenDirectory;
 use crate::metrics::Metrics;
 use crate::metrics_server::serve_metrics;
+pub use crate::needs::ProviderNeeds;
 use crate::observer::{Observer, ReceiptQueues};
-use crate::offers::OfferMonitor;
 pub use crate::offers::OfferReasons;
+use crate::offers::{OFFERS_FILE_NAME, OfferMonitor};
+use crate::poll_timer::RetryBackoff;
 use crate::prover::Prover;
 pub use crate::receipts::find_receipts;
-use crate::receipts::{CERTIFIED_RECEIPT_DIRECTORY, RECEIPT_DIRECTORY, ReceiptLog};
+use crate::receipts::{CERTIFIED_RECEIPT_DIRECTORY, RECEIPT_DIRECTORY, start_receipt_writer};
 pub use crate::risk::{Funds, describe_collateral_risk, is_challenge_at_risk};
 pub use crate::scrub::{FaultKind, ScrubReport, SlotFault, scrub_slots};
 pub use crate::slashes::{SlashHistory, format_slots};
-use crate::state_lock::lock_state_directory;
+use crate::state_file::StateFile;
+use crate::state_lock::StateLock;
+use crate::trees::TreeStore;
 pub use crate::upgrade_warning::describe_unsupported_version;
 
 /// A hung disk delays the start or the exit by at most this long.
 const START_TIMEOUT: Duration = Duration::from_millis(500);
 const EXIT_TIMEOUT: Duration = Duration::from_secs(10);
+const KEY_RETRY_DELAY: Duration = Duration::from_secs(2);
 
 /// The advice for a thread or process that cannot start.
 pub const TASK_LIMIT_HINT: &str = "check the task limit (TasksMax, pids.max or RLIMIT_NPROC)";
@@ -98,34 +107,61 @@ pub async fn run_agent(
     shutdown: impl Future<Output = ()>,
 ) -> Result<()> {
     let AgentConfig { provider, key, slot_directories, state_directory, .. } = config;
-    let scheduler = Scheduler::start(config.build_launcher_command)?;
-    check_slot_directories(slot_directories.clone()).await?;
     let (parameters, metrics) = (client.chain().latest_epoch().parameters(), Metrics::default());
-    let (lock_directory, lock_metrics) = (state_directory.clone(), metrics.clone());
-    let mut attempt = spawn_blocking(move || lock_state_directory(&lock_directory, &lock_metrics));
-    let early_lock = timeout(START_TIMEOUT, &mut attempt).await.ok().transpose()?.transpose()?;
-    let hold_lock = async {
-        let _lock = if let Some(lock) = early_lock { lock } else { attempt.await?? };
-        std::future::pending().await
-    };
-    let roots = slot_directories.iter().map(std::path::absolute).collect::<Result<_, _>>()?;
+    let roots: Vec<_> = slot_directories.iter().map(absolute).collect::<Result<_, _>>()?;
+    let state_directory = absolute(state_directory)?;
+    let scheduler = Scheduler::start(config.build_launcher_command)?;
     let chain = client.chain().clone();
     let get_parameters = Box::new(move || chain.latest_epoch().parameters().clone());
-    let prover = Prover::start(scheduler, roots, &state_directory, get_parameters, metrics.clone())
-        .with_context(|| format!("cannot start a thread; {TASK_LIMIT_HINT}"))?;
+    // Its thread starts before any worker, because the workers may take all of a task limit.
+    let prover = Prover::start(
+        scheduler.clone(),
+        roots.clone(),
+        &state_directory,
+        get_parameters,
+        metrics.clone(),
+    )
+    .with_context(|| format!("cannot start a thread; {TASK_LIMIT_HINT}"))?;
 
-    let open_log = |name, max_bytes| ReceiptLog::new(state_directory.join(name), max_bytes);
+    let lock = StateLock::new(&scheduler, &state_directory, &metrics);
+    let mut checks = Box::pin(maybe_done(async {
+        let check = check_slot_directories(&scheduler, &roots);
+        try_join(check, lock.acquire_lock(true)).await.map(|((), holder)| holder)
+    }));
+    // A check that hangs continues beside the proofs.
+    while timeout(START_TIMEOUT, checks.as_mut()).await.is_err() && lock.take_contention() {}
+    let early_holder = checks.as_mut().take_output().transpose()?;
+    let hold_lock = async {
+        let holder = match early_holder {
+            Some(holder) => holder,
+            None => {
+                checks.as_mut().await;
+                checks.as_mut().take_output().expect("the checks are done")?
+            }
+        };
+        lock.hold_lock(holder).await
+    };
+
+    let [plain_path, certified_path] =
+        [RECEIPT_DIRECTORY, CERTIFIED_RECEIPT_DIRECTORY].map(|name| state_directory.join(name));
     let (plain, plain_writer) =
-        open_log(RECEIPT_DIRECTORY, config.max_receipt_bytes).start_writer(&metrics);
-    let (certified, certified_writer) =
-        open_log(CERTIFIED_RECEIPT_DIRECTORY, config.max_certified_receipt_bytes)
-            .start_writer(&metrics);
+        start_receipt_writer(&scheduler, &plain_path, config.max_receipt_bytes, &metrics);
+    let (certified, certified_writer) = start_receipt_writer(
+        &scheduler,
+        &certified_path,
+        config.max_certified_receipt_bytes,
+        &metrics,
+    );
     let queues = ReceiptQueues { plain, certified };
 
     let observer = Arc::new(Observer::new(prover.clone(), queues, metrics.clone()));
-    let account = AccountMonitor::new(client, provider, &state_directory, &observer, &metrics);
-    let offers = OfferMonitor::new(client.chain().id(), &state_directory, &metrics);
-    let public_key = key.public_key();
+    let open_file = |name| StateFile::new(&scheduler, &state_directory.join(name), &metrics);
+    let account =
+        AccountMonitor::new(client, provider, open_file(ACCOUNT_FILE_NAME), &observer, &metrics);
+    let offers = OfferMonitor::new(client.chain().id(), open_file(OFFERS_FILE_NAME), &metrics);
+    let store = TreeStore::new(&state_directory);
+    let cleanup = Cleanup { scheduler: &scheduler, store, slot_directories: &roots };
+    let (public_key, periods) = (key.public_key(), observer.watch_periods());
     let session =
         client.start_session(SessionConfig::new(provider, key, prover.clone(), observer.clone()));
     tracing::info!(%provider, chain_id = %client.chain().id(), "started");
@@ -136,6 +172,13 @@ pub async fn run_agent(
             "the validators reject the signatures of key {public_key}; \
              check that the key file belongs to provider {provider}"
         )),
+        registered_key = wait_for_other_key(client, provider, public_key) => Err(anyhow!(
+            "provider {provider} has key {registered_key}, not {public_key}; \
+             check that the key file belongs to provider {provider}"
+        )),
+        never = cleanup.run_each_period(periods, (client, provider), &prover, &metrics) => {
+            match never {}
+        }
         never = risk::monitor_session(&session, parameters, &metrics) => match never {},
         never = risk::monitor_chain(client, &metrics) => match never {},
         never = risk::monitor_validators(client, &metrics) => match never {},
@@ -146,21 +189,40 @@ pub async fn run_agent(
         result = serve_metrics(metrics.build_registry(), config.metrics_address) => result,
     };
     observer.close_receipt_queues();
-    let writers = futures::future::try_join(plain_writer, certified_writer);
-    timeout(EXIT_TIMEOUT, writers).await.context("the last receipts are not stored")??;
-    result
+    let writers = timeout(EXIT_TIMEOUT, try_join(plain_writer, certified_writer)).await;
+    result?;
+    Ok(writers.context("the last receipts are not stored")?.map(drop)?)
 }
 
-/// Fails only if no directory is readable, because one lost disk must not stop the others.
-async fn check_slot_directories(directories: Vec<PathBuf>) -> Result<()> {
-    let check = spawn_blocking(move || {
-        let results = directories.iter().map(|path| {
-            let message = format!("cannot read the slot directory {}", path.display());
-            fs::read_dir(path).map(drop).context(message)
-        });
-        results.reduce(Result::or).unwrap_or(Ok(()))
-    });
-    timeout(START_TIMEOUT, check).await.unwrap_or(Ok(Ok(())))?
+/// Fails only if every directory fails, because one lost or hung disk must not stop the others.
+async fn check_slot_directories(scheduler: &Arc<Scheduler>, directories: &[PathBuf]) -> Result<()> {
+    let check_directory = async |path: &PathBuf| {
+        let demand = Demand::new_short(Round(0)).with_min_timeout(START_TIMEOUT);
+        let mut lease = scheduler.acquire_worker(path, demand).await;
+        match lease.call(&path.as_path().into(), &OpenDirectory).await {
+            Err(error) if error.kind() == ErrorKind::TimedOut => Ok(()),
+            result => result.context(format!("cannot read the slot directory {}", path.display())),
+        }
+    };
+    let results = join_all(directories.iter().map(check_directory)).await;
+    results.into_iter().reduce(Result::or).unwrap_or(Ok(()))
+}
+
+/// Completes if more than 1/3 of stake reports another key for `provider`. A provider that owes no
+/// slot sends no proof, whose rejection would show that.
+async fn wait_for_other_key(
+    client: &Client,
+    provider: ProviderId,
+    own_key: PublicKey,
+) -> PublicKey {
+    let mut backoff = RetryBackoff::new(KEY_RETRY_DELAY);
+    loop {
+        match client.get_provider_key(provider).await {
+            Ok(key) if key == own_key => return std::future::pending().await,
+            Ok(key) => return key,
+            Err(_) => backoff.wait_for_retry().await,
+        }
+    }
 }
 
 /// Returns the limit that is then in effect.

@@ -9,7 +9,7 @@ use proofledger_types::api::Rejection;
 use proofledger_types::{
     CertifiedSubmission, Obligation, OwedSlot, Period, ProviderId, Receipt, Signature,
 };
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use tracing::{debug, error, info, warn};
 
 use crate::log_limit::LogLimit;
@@ -31,6 +31,8 @@ pub struct Observer {
     prover: Arc<Prover>,
     /// The last periods that the session opened, newest first, and the slots owed in the newest.
     periods: Mutex<(VecDeque<Period>, Arc<[OwedSlot]>)>,
+    /// The newest of them, with its owed slots.
+    opened_period: watch::Sender<(Period, Arc<[OwedSlot]>)>,
     metrics: Metrics,
     receipt_queues: Mutex<Option<ReceiptQueues>>,
     recent_receipts: Mutex<VecDeque<Signature>>,
@@ -44,6 +46,7 @@ impl Observer {
         Self {
             prover,
             periods: Mutex::default(),
+            opened_period: watch::Sender::default(),
             metrics,
             receipt_queues: Mutex::new(Some(queues)),
             recent_receipts: Mutex::default(),
@@ -60,6 +63,10 @@ impl Observer {
 
     pub fn close_receipt_queues(&self) {
         self.receipt_queues.lock().take();
+    }
+
+    pub fn watch_periods(&self) -> watch::Receiver<(Period, Arc<[OwedSlot]>)> {
+        self.opened_period.subscribe()
     }
 
     pub fn has_opened_period(&self, period: Period) -> bool {
@@ -82,7 +89,8 @@ impl Observer {
         periods.push_front(period);
         periods.truncate(RECENT_PERIOD_COUNT);
         *previous_slots = owed_slots.clone();
-        self.prover.open_period(owed_slots);
+        self.prover.open_period(owed_slots.clone());
+        self.opened_period.send_replace((period, owed_slots));
     }
 
     fn store_receipt(&self, receipt: Arc<Receipt>) {

@@ -2,21 +2,21 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::convert::Infallible;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::Duration;
 
-use anyhow::Context;
 use proofledger_client::{OfferState, PendingOffer, ProviderSession};
 use proofledger_types::{Digest, OfferOrigin, SlotId, files};
 use serde::{Deserialize, Serialize};
-use tokio::task::{JoinHandle, spawn_blocking};
 use tracing::{error, info, warn};
 
 use crate::log_limit::LogLimit;
 use crate::metrics::Metrics;
 use crate::poll_timer::wait_for_poll;
 use crate::slashes::format_slots;
+use crate::state_file::StateFile;
 
+pub const OFFERS_FILE_NAME: &str = "offers-v1.json";
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// Bounds the share of CPU that the checks take while many offers are pending.
 const CHECK_INTERVAL_PER_OFFER: Duration = Duration::from_micros(20);
@@ -24,7 +24,7 @@ const CHECK_INTERVAL_PER_OFFER: Duration = Duration::from_micros(20);
 const MAX_REPORTED_REASONS: usize = 1000;
 
 /// Why the daemon has not accepted some offers. `provider status` reads it.
-#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct OfferReasons {
     chain_id: Digest,
     /// By the `sequence` of the offer.
@@ -34,13 +34,9 @@ pub struct OfferReasons {
 impl OfferReasons {
     /// Returns no reasons unless a daemon of chain `chain_id` has used `state_directory`.
     pub fn read_file(state_directory: &Path, chain_id: Digest) -> Self {
-        let stored = files::read_json::<Self>(&get_reasons_path(state_directory)).ok();
+        let stored = files::read_json::<Self>(&state_directory.join(OFFERS_FILE_NAME)).ok();
         stored.filter(|stored| stored.chain_id == chain_id).unwrap_or_default()
     }
-}
-
-fn get_reasons_path(state_directory: &Path) -> PathBuf {
-    state_directory.join("offers-v1.json")
 }
 
 pub struct OfferMonitor<'a> {
@@ -48,16 +44,14 @@ pub struct OfferMonitor<'a> {
     chain_id: Digest,
     /// Whether each offer of the last check, by `sequence`, was accepted.
     known_offers: HashMap<u64, bool>,
-    reasons_path: PathBuf,
-    last_write: Option<(OfferReasons, JoinHandle<()>)>,
+    reasons_file: StateFile,
     log_limit: LogLimit,
 }
 
 impl<'a> OfferMonitor<'a> {
-    pub fn new(chain_id: Digest, state_directory: &Path, metrics: &'a Metrics) -> Self {
-        let (known_offers, last_write, log_limit) = Default::default();
-        let reasons_path = get_reasons_path(state_directory);
-        Self { metrics, chain_id, known_offers, reasons_path, last_write, log_limit }
+    pub fn new(chain_id: Digest, reasons_file: StateFile, metrics: &'a Metrics) -> Self {
+        let (known_offers, log_limit) = Default::default();
+        Self { metrics, chain_id, known_offers, reasons_file, log_limit }
     }
 
     pub async fn monitor_offers(mut self, session: &ProviderSession) -> Infallible {
@@ -138,16 +132,6 @@ impl<'a> OfferMonitor<'a> {
             }
             current.reasons.insert(offer.sequence, state.to_string());
         }
-        let is_write_due = (self.last_write.as_ref())
-            .is_none_or(|(written, task)| *written != current && task.is_finished());
-        if is_write_due {
-            let (path, reasons) = (self.reasons_path.clone(), current.clone());
-            let metrics = self.metrics.clone();
-            let write = move || {
-                let result = files::write_json(&path, &reasons);
-                metrics.report_state_result(result.context("cannot write"));
-            };
-            self.last_write = Some((current, spawn_blocking(write)));
-        }
+        self.reasons_file.write_value(&current);
     }
 }

@@ -1,6 +1,8 @@
 //! Turns the session's evidence requests into disk jobs.
 
 mod hashing;
+mod identify;
+mod missing;
 mod request;
 mod search;
 mod state_disk;
@@ -9,11 +11,9 @@ mod summaries;
 use std::collections::{HashMap, HashSet};
 use std::convert::Infallible;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use anyhow::Context;
 use parking_lot::Mutex;
 use proofledger_client::{EvidenceError, EvidenceRequest, EvidenceScheduler};
 use proofledger_types::{Evidence, OwedSlot, Parameters};
@@ -21,11 +21,11 @@ use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
 use self::hashing::HashHistory;
+use self::missing::Deadlines;
 use self::request::Request;
 use self::search::SearchState;
 use self::summaries::MAX_SUMMARY_BYTES;
 use crate::TASK_LIMIT_HINT;
-use crate::cleanup::remove_obsolete_state;
 use crate::content_key::ContentKey;
 use crate::disk::Scheduler;
 use crate::file_index::FileIndex;
@@ -71,9 +71,10 @@ pub struct Prover {
     /// These limit the background jobs that load summaries and rebuild trees.
     preload_permits: Semaphore,
     rebuild_permits: Semaphore,
+    /// Each limits one kind of the hashes with which the search checks its hints.
+    rehash_permits: [Semaphore; 2],
     /// The files outside the slot directories that gave evidence: the new and the checked ones.
     outside_paths: Mutex<[HashSet<Arc<Path>>; 2]>,
-    is_cleaning_up: AtomicBool,
     evidence_sender: mpsc::Sender<(EvidenceRequest, Evidence)>,
     runtime: Handle,
     weak_self: Weak<Self>,
@@ -104,9 +105,7 @@ impl Prover {
                 request.complete(Ok(evidence));
             }
         })?;
-        let parameters = get_parameters();
-        let shortest_window = parameters.period_rounds.min(parameters.response_window_rounds);
-        let state_timeout = parameters.compute_min_duration(shortest_window / 8);
+        let state_timeout = Deadlines::new(&get_parameters()).shortest_window / 8;
         let prover = Arc::new_cyclic(|weak_self| Self {
             slot_directories,
             state_timeout,
@@ -123,9 +122,9 @@ impl Prover {
             write_permits: Semaphore::new(MAX_QUEUED_WRITE_BYTES).into(),
             preload_permits: Semaphore::new(1),
             rebuild_permits: Semaphore::new(2),
+            rehash_permits: [1; 2].map(Semaphore::new),
             rebuilt_keys: Mutex::default(),
             outside_paths: Mutex::default(),
-            is_cleaning_up: AtomicBool::new(false),
             evidence_sender,
             runtime: Handle::current(),
             weak_self: weak_self.clone(),
@@ -133,6 +132,10 @@ impl Prover {
         tokio::spawn(prover.clone().run_scans());
         tokio::spawn(prover.clone().report_outside_paths());
         Ok(prover)
+    }
+
+    fn get_deadlines(&self) -> Deadlines {
+        Deadlines::new(&(self.get_parameters)())
     }
 
     async fn serve_request(self: Arc<Self>, request: EvidenceRequest) {
@@ -151,24 +154,23 @@ impl Prover {
         }
     }
 
-    pub fn open_period(self: &Arc<Self>, owed_slots: Arc<[OwedSlot]>) {
+    pub fn open_period(&self, owed_slots: Arc<[OwedSlot]>) {
         let mut search = self.search.lock();
-        search.open_period(owed_slots.clone());
+        search.open_period(owed_slots);
         self.summaries.lock().retain(|&key, _| search.is_needed(key));
         drop(search);
         self.rebuilt_keys.lock().clear();
         self.scheduler.refresh_paths();
-        if self.is_cleaning_up.swap(true, Relaxed) {
-            return;
-        }
-        let prover = self.clone();
-        self.runtime.spawn_blocking(move || {
-            let result =
-                remove_obsolete_state(&prover.store, &prover.slot_directories, &owed_slots);
-            let result = result.map(|obsolete| prover.index.lock().remove_keys(&obsolete));
-            prover.metrics.report_state_result(result.context("cannot remove obsolete trees"));
-            prover.is_cleaning_up.store(false, Relaxed);
-        });
+    }
+
+    /// Returns whether the content is owed, or has a request.
+    pub fn is_needed(&self, key: ContentKey) -> bool {
+        self.search.lock().is_needed(key)
+    }
+
+    /// Forgets the files of content that was removed from the catalog.
+    pub fn remove_keys(&self, obsolete: &HashSet<ContentKey>) {
+        self.index.lock().remove_keys(obsolete);
     }
 
     /// Updates the gauges of the disks, and logs hung files.

@@ -2,19 +2,21 @@
 
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Write};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use borsh::BorshSerialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_types::{Obligation, Receipt};
 use serde::Serialize;
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::task::{JoinHandle, spawn_blocking};
+use tokio::task::JoinHandle;
 
+use crate::disk::{Job, Scheduler, report_progress};
 use crate::metrics::Metrics;
+use crate::state_file::STATE_DEMAND;
 
 pub const RECEIPT_DIRECTORY: &str = "receipts-v1";
 pub const CERTIFIED_RECEIPT_DIRECTORY: &str = "certified-receipts-v1";
@@ -41,53 +43,82 @@ impl<T: BorshSerialize> ReceiptQueue<T> {
     }
 }
 
-pub struct ReceiptLog {
+/// Returns a queue, and the task that stores its receipts in `directory` until it is dropped.
+pub fn start_receipt_writer<T: Serialize + Send + 'static>(
+    scheduler: &Arc<Scheduler>,
+    directory: &Path,
+    max_bytes: u64,
+    metrics: &Metrics,
+) -> (ReceiptQueue<T>, JoinHandle<()>) {
+    let (sender, receiver) = mpsc::unbounded_channel();
+    let queue = ReceiptQueue { sender, byte_permits: Semaphore::new(MAX_QUEUED_BYTES).into() };
+    let write =
+        write_receipts(scheduler.clone(), directory.into(), max_bytes, receiver, metrics.clone());
+    (queue, tokio::spawn(write))
+}
+
+/// Runs until `receiver` closes. A write error loses receipts, but does not stop proving.
+async fn write_receipts(
+    scheduler: Arc<Scheduler>,
+    directory: Arc<Path>,
+    max_bytes: u64,
+    mut receiver: UnboundedReceiver<(impl Serialize, OwnedSemaphorePermit)>,
+    metrics: Metrics,
+) {
+    let message = format!("cannot store receipts in {}", directory.display());
+    // The first job has no receipt, and creates the directory.
+    let (mut queued, mut segment_number) = (Vec::new(), None);
+    loop {
+        let (receipts, _permits): (Vec<_>, Vec<_>) = queued.drain(..).unzip();
+        let encode = |receipt| serde_json::to_string(&receipt).expect("the keys are strings");
+        let lines = receipts.into_iter().map(encode).collect();
+        let job = AppendReceipts { max_bytes, segment_number, lines };
+        let result = scheduler.run_job(&directory, STATE_DEMAND, &job).await;
+        let lost_count;
+        (segment_number, lost_count) = *result.as_ref().unwrap_or(&(None, job.lines.len()));
+        metrics.lost_receipts.inc_by(lost_count as u64);
+        metrics.report_state_result(result.map(drop).with_context(|| message.clone()));
+        drop((job, _permits));
+        if receiver.recv_many(&mut queued, MAX_RECEIPTS_PER_SYNC).await == 0 {
+            return;
+        }
+    }
+}
+
+/// Its path is the directory of a log. Returns the next `segment_number`, and the number of skipped
+/// lines. If it is repeated after a timeout, lines may be stored twice.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct AppendReceipts {
+    max_bytes: u64,
+    segment_number: Option<u64>,
+    lines: Vec<String>,
+}
+
+impl Job for AppendReceipts {
+    type Output = (Option<u64>, usize);
+
+    fn run(self, directory: &Arc<Path>) -> Result<Self::Output> {
+        let Self { max_bytes, segment_number, lines } = self;
+        fs::create_dir_all(directory)?;
+        let mut log = ReceiptLog { directory: directory.to_path_buf(), max_bytes, segment_number };
+        let skipped_count = log.append_receipts(lines)?;
+        Ok((log.segment_number, skipped_count))
+    }
+}
+
+struct ReceiptLog {
     directory: PathBuf,
     max_bytes: u64,
-    /// `None` at start and after a failed write, so that nothing follows a torn line.
-    segment: Option<File>,
+    /// `None` at start and after a failed write.
+    segment_number: Option<u64>,
 }
 
 impl ReceiptLog {
-    pub fn new(directory: PathBuf, max_bytes: u64) -> Self {
-        Self { directory, max_bytes, segment: None }
-    }
-
-    /// Returns a queue, and the task that stores its receipts until it is dropped.
-    pub fn start_writer<T: Serialize + Send + 'static>(
-        self,
-        metrics: &Metrics,
-    ) -> (ReceiptQueue<T>, JoinHandle<()>) {
-        let ((sender, receiver), metrics) = (mpsc::unbounded_channel(), metrics.clone());
-        let queue = ReceiptQueue { sender, byte_permits: Semaphore::new(MAX_QUEUED_BYTES).into() };
-        (queue, spawn_blocking(move || self.write_receipts(receiver, &metrics)))
-    }
-
-    /// Blocks until `receiver` closes. A write error loses receipts, but does not stop proving.
-    fn write_receipts(
-        mut self,
-        mut receiver: UnboundedReceiver<(impl Serialize, OwnedSemaphorePermit)>,
-        metrics: &Metrics,
-    ) {
-        let message = format!("cannot store receipts in {}", self.directory.display());
-        metrics.report_state_result(fs::create_dir_all(&self.directory).context(message.clone()));
-        let mut queued = Vec::new();
-        while receiver.blocking_recv_many(&mut queued, MAX_RECEIPTS_PER_SYNC) > 0 {
-            let result = self.append_receipts(queued.iter().map(|(receipt, _)| receipt));
-            metrics.lost_receipts.inc_by(*result.as_ref().unwrap_or(&queued.len()) as u64);
-            metrics.report_state_result(result.map(drop).with_context(|| message.clone()));
-            queued.clear();
-        }
-    }
-
     /// Returns the number of receipts that were skipped because each alone exceeds `max_bytes`.
-    fn append_receipts(
-        &mut self,
-        receipts: impl IntoIterator<Item = impl Serialize>,
-    ) -> io::Result<usize> {
+    fn append_receipts(&mut self, receipts: Vec<String>) -> io::Result<usize> {
         let (mut lines, mut skipped_count) = (String::new(), 0);
         for receipt in receipts {
-            let line = serde_json::to_string(&receipt)? + "\n";
+            let line = receipt + "\n";
             if line.len() as u64 > self.max_bytes {
                 skipped_count += 1;
                 continue;
@@ -99,26 +130,38 @@ impl ReceiptLog {
             }
             lines += &line;
         }
-        self.append_lines(&lines).map(|()| skipped_count)
+        if !lines.is_empty() {
+            self.append_lines(&lines)?;
+        }
+        Ok(skipped_count)
+    }
+
+    fn get_segment_path(&self, number: u64) -> PathBuf {
+        self.directory.join(format!("{number:010}.jsonl"))
+    }
+
+    /// Returns the current segment if it is at most `max_length` long. Nothing may follow a torn
+    /// line, which a killed worker can leave.
+    fn open_segment(&self, max_length: u64) -> Option<File> {
+        let path = self.get_segment_path(self.segment_number?);
+        let file = File::options().read(true).append(true).open(path).ok()?;
+        let (length, mut last_byte) = (file.metadata().ok()?.len(), [0]);
+        file.read_exact_at(&mut last_byte, length.checked_sub(1)?).ok()?;
+        (length <= max_length && last_byte == *b"\n").then_some(file)
     }
 
     fn append_lines(&mut self, lines: &str) -> io::Result<()> {
         let segment_bytes = (self.max_bytes / SEGMENT_COUNT).max(lines.len() as u64);
-        let is_usable = |metadata: fs::Metadata| {
-            metadata.nlink() > 0 && metadata.len() + lines.len() as u64 <= segment_bytes
-        };
-        let mut segment = match self.segment.take() {
-            Some(file) if is_usable(file.metadata()?) => file,
-            _ => self.create_segment(segment_bytes)?,
+        let mut segment = match self.open_segment(segment_bytes - lines.len() as u64) {
+            Some(file) => file,
+            None => self.create_segment(segment_bytes)?,
         };
         segment.write_all(lines.as_bytes())?;
-        segment.sync_data()?;
-        self.segment = Some(segment);
-        Ok(())
+        segment.sync_data().inspect(|()| report_progress())
     }
 
     /// Deletes the oldest segments until `segment_bytes` more fit, then creates the next one.
-    fn create_segment(&self, segment_bytes: u64) -> io::Result<File> {
+    fn create_segment(&mut self, segment_bytes: u64) -> io::Result<File> {
         fs::create_dir_all(&self.directory)?;
         let segments = list_segments(&self.directory)?;
         let mut total_bytes = segment_bytes;
@@ -131,7 +174,8 @@ impl ReceiptLog {
             }
         }
         let number = segments.last().map_or(0, |(number, _)| number + 1);
-        let segment = File::create_new(self.directory.join(format!("{number:010}.jsonl")))?;
+        let segment = File::create_new(self.get_segment_path(number))?;
+        self.segment_number = Some(number);
         File::open(&self.directory)?.sync_all()?;
         Ok(segment)
     }

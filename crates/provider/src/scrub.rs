@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Error, Result};
-use proofledger_types::{Epoch, OwedSlot, ProofScheme, SlotContent, SlotId};
+use proofledger_types::{Digest, Epoch, OwedSlot, ProofScheme, SlotContent, SlotId};
 use serde::Serialize;
 
 use crate::content_key::ContentKey;
@@ -92,7 +92,7 @@ pub async fn scrub_slots(
         let size_bytes = sizes.get(&path).copied().unwrap_or(owed.content.size_bytes);
         likely_files.entry(path).or_insert((size_bytes, false)).1 |= is_compact(owed);
     }
-    reader.read_files(likely_files, &mut faulty).await;
+    reader.read_files(likely_files, &mut faulty, is_compact).await;
 
     let mut faulty_sizes = HashMap::new();
     for owed in &faulty {
@@ -114,10 +114,16 @@ pub async fn scrub_slots(
     let other_files = other_files.filter_map(|(&path, &size_bytes)| {
         Some((path.clone(), (size_bytes, *faulty_sizes.get(&size_bytes)?)))
     });
-    reader.read_files(other_files.collect(), &mut faulty).await;
+    reader.read_files(other_files.collect(), &mut faulty, is_compact).await;
 
-    let describe =
-        |owed| describe_fault(owed, is_compact(owed), &list_candidates(owed), &reader.contents);
+    let plain_paths = reader.contents.iter();
+    let plain_paths = plain_paths
+        .filter_map(|(path, result)| Some((result.as_ref().ok()?.plain.commitment, path)))
+        .collect();
+    let describe = |owed| {
+        let candidates = list_candidates(owed);
+        describe_fault(owed, is_compact(owed), &candidates, &reader.contents, &plain_paths)
+    };
     let faults = faulty.iter().map(describe).collect();
     Ok(ScrubReport { read_bytes: reader.read_bytes, faults, failures: walk.failures })
 }
@@ -136,6 +142,7 @@ impl FileReader {
         &mut self,
         files: HashMap<Arc<Path>, (u64, bool)>,
         faulty: &mut Vec<OwedSlot>,
+        is_compact: impl Fn(&OwedSlot) -> bool,
     ) {
         let build_job = |(path, &(size_bytes, is_compact)): (&Arc<Path>, &(u64, bool))| {
             let scheme = if is_compact { ProofScheme::Compact } else { ProofScheme::Merkle };
@@ -145,10 +152,15 @@ impl FileReader {
         let files: BTreeMap<_, _> = files.into_iter().collect();
         let jobs: Vec<_> = files.iter().map(build_job).collect();
         let results = run_index_jobs(&self.scheduler, self.timeout, &jobs).await;
-        let get_key = |content: SlotContent| (content.commitment, content.size_bytes);
-        let contents = results.iter().flatten().flat_map(|file| [file.plain, file.content]);
-        let intact: HashSet<_> = contents.map(get_key).collect();
-        faulty.retain(|owed| !intact.contains(&get_key(owed.content)));
+        // A digest is no `compact` commitment, even if a slot has it as one.
+        let get_key =
+            |is_compact: bool, it: SlotContent| (is_compact, it.commitment, it.size_bytes);
+        let mut intact = HashSet::new();
+        for (&(_, is_compact), result) in files.values().zip(&results) {
+            let Ok(file) = result else { continue };
+            intact.extend([get_key(false, file.plain), get_key(is_compact, file.content)]);
+        }
+        faulty.retain(|owed| !intact.contains(&get_key(is_compact(owed), owed.content)));
         self.read_bytes += results.iter().flatten().map(|file| file.plain.size_bytes).sum::<u64>();
         self.contents.extend(files.into_keys().zip(results));
     }
@@ -164,6 +176,7 @@ fn describe_fault(
     is_compact: bool,
     candidates: &[Arc<Path>],
     contents: &FileContents,
+    plain_paths: &HashMap<Digest, &Arc<Path>>,
 ) -> SlotFault {
     let describe = |content: &SlotContent| {
         let name = if is_compact { "commitment" } else { "digest" };
@@ -172,6 +185,11 @@ fn describe_fault(
     let expected = describe(&owed.content);
     let existing =
         candidates.iter().find(|&path| !contents[path].as_ref().is_err_and(is_not_found));
+    if is_compact && let Some(path) = plain_paths.get(&owed.content.commitment) {
+        let cause = "the slot is `compact`, but its commitment is this file's `merkle` one".into();
+        let file = Some(path.display().to_string());
+        return SlotFault { slot: owed.slot, kind: FaultKind::Missing, file, cause };
+    }
     let (kind, cause) = match existing.map(|path| &contents[path]) {
         Some(Ok(file)) => {
             let actual = describe(if is_compact { &file.content } else { &file.plain });

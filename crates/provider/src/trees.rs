@@ -26,6 +26,8 @@ pub const TREE_DIRECTORY: &str = "trees-v1";
 pub const SUMMARY_DIRECTORY: &str = "summaries-v1";
 /// Reading all of a file up to this size takes no longer than sampling it, so it has no summary.
 pub const MAX_SMALL_FILE_BYTES: u64 = 256 << 10;
+/// A `compact` index or summary holds the key that masks the file in proofs.
+pub const SECRET_FILE_MODE: u32 = 0o600;
 /// A partial tree of this age was left by a process that was killed.
 const MAX_PARTIAL_TREE_AGE: Duration = Duration::from_secs(3600);
 
@@ -59,16 +61,16 @@ impl TreeStore {
         let key = ContentKey::from_commitment(scheme, summary.content.commitment);
         if summary.content.size_bytes > MAX_SMALL_FILE_BYTES {
             let bytes = encode(summary.shrink_nodes().as_ref().unwrap_or(summary));
-            write_file(&self.get_summary_path(key), &bytes, true)?;
+            write_file(&self.get_summary_path(key), scheme, &bytes, true)?;
         }
         let SummaryNodes::Tree(tree) = &summary.nodes else { return Ok(()) };
         let path = self.get_tree_path(TreeName::Content(key));
         match scheme {
             // Unlike a Bao tree, an index does not yield the fingerprint.
             ProofScheme::Compact => {
-                write_file(&path, &[tree, &summary.fingerprint.0[..]].concat(), true)
+                write_file(&path, scheme, &[tree, &summary.fingerprint.0[..]].concat(), true)
             }
-            _ => write_file(&path, tree, false),
+            _ => write_file(&path, scheme, tree, false),
         }
     }
 
@@ -161,19 +163,20 @@ impl TreeStore {
 }
 
 /// The file is deleted when it is dropped, unless it gets its final name.
-pub fn create_partial_file(directory: &Path) -> io::Result<NamedTempFile> {
+pub fn create_partial_file(directory: &Path, scheme: ProofScheme) -> io::Result<NamedTempFile> {
+    let mode = if scheme == ProofScheme::Compact { SECRET_FILE_MODE } else { 0o666 };
     let mut builder = tempfile::Builder::new();
-    builder.suffix(".partial").permissions(Permissions::from_mode(0o666));
+    builder.suffix(".partial").permissions(Permissions::from_mode(mode));
     builder.tempfile_in(directory).or_else(|_| {
         fs::create_dir_all(directory)?;
         builder.tempfile_in(directory)
     })
 }
 
-fn write_file(path: &Path, bytes: &[u8], has_checksum: bool) -> Result<()> {
+fn write_file(path: &Path, scheme: ProofScheme, bytes: &[u8], has_checksum: bool) -> Result<()> {
     let directory = path.parent().expect("the file is in a state directory");
     let write = || -> io::Result<()> {
-        let mut file = create_partial_file(directory)?;
+        let mut file = create_partial_file(directory, scheme)?;
         file.as_file_mut().write_all(bytes)?;
         if has_checksum {
             file.as_file_mut().write_all(&Digest::hash_bytes(bytes).0)?;

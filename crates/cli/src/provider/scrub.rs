@@ -5,15 +5,15 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::Args;
-use proofledger_provider::{FileSource, ScrubReport, SlotFault, scrub_slots};
+use proofledger_provider::{FileSource, ProviderNeeds, ScrubReport, SlotFault, scrub_slots};
 use proofledger_types::ProviderId;
 use serde_json::json;
 
-use super::account::fetch_owed_slots;
+use super::account::Account;
 use crate::output::print_json;
 use crate::query::QueryOptions;
 
-/// Read every owed file in full, and compare it with its slot's commitment
+/// Read the file of every owed, accepted or challenged slot in full, and check its commitment
 ///
 /// Prints each slot that has no intact file, and then exits with code 1. Only files below the
 /// given directories count. It writes nothing, and may run beside the daemon.
@@ -41,7 +41,9 @@ pub struct ScrubArguments {
 impl ScrubArguments {
     pub async fn run(self) -> Result<()> {
         let client = self.options.network.connect().await?.current_client;
-        let slots = fetch_owed_slots(&client, self.provider).await?;
+        // Its error names a provider that is not registered.
+        Account::fetch(&client, self.provider).await?;
+        let slots = ProviderNeeds::fetch(&client, self.provider).await?.list_needed_slots();
         let source = FileSource {
             directories: &self.slot_directories,
             state_directory: self.state_directory.as_deref(),

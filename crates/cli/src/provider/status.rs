@@ -7,14 +7,14 @@ use anyhow::Result;
 use clap::Args;
 use proofledger_client::Client;
 use proofledger_provider::{
-    Funds, SlashHistory, describe_collateral_risk, describe_unsupported_version, format_slots,
-    is_challenge_at_risk,
+    Funds, ProviderNeeds, SlashHistory, describe_collateral_risk, describe_unsupported_version,
+    format_slots, is_challenge_at_risk,
 };
 use proofledger_types::api::ProviderAccount;
 use proofledger_types::{OpenChallenge, Parameters, ProviderId, Round, Slash};
 use serde_json::{Value, json};
 
-use super::account::{Account, fetch_owed_slots};
+use super::account::Account;
 use super::offers::{ExplainedOffer, fetch_offers, list_offer_fields};
 use crate::connection::{Connection, find_latest_certificate};
 use crate::output::{format_duration, print_fields, print_json};
@@ -92,7 +92,7 @@ async fn fetch_history(
     history.fetch_slashes(client, status.provider, checkpoint.slash_count, |_| ()).await?;
     if history.slash_count > 0 && client.chain().latest_epoch().parameters().eviction_miss_count > 0
     {
-        let owed_slots = fetch_owed_slots(client, status.provider).await?;
+        let owed_slots = ProviderNeeds::fetch(client, status.provider).await?.owed_slots;
         history.update_evictions(client, checkpoint.period, &owed_slots).await?;
     }
     Ok(history)

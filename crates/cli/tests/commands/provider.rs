@@ -2,8 +2,10 @@
 
 mod disks;
 mod files;
+mod hints;
 mod moves;
 mod offers;
+mod random_operations;
 mod reports;
 mod schemes;
 
@@ -14,7 +16,7 @@ use proofledger_types::testnet::INITIAL_COLLATERAL;
 use proofledger_types::*;
 use rustix::process::Signal;
 
-use crate::harness::{Process, WAIT_TIMEOUT, WorkingDirectory};
+use crate::harness::{Process, WAIT_TIMEOUT, WorkingDirectory, wait_until};
 use crate::network::{Network, generate_contents};
 
 const CHALLENGE_COMMAND: &str = "challenge --customer 0 --key customer.key";
@@ -134,7 +136,7 @@ fn agent_recovers_from_a_missed_period_a_late_restart_and_a_dead_validator() {
     let command = "provider run --provider 0 --slot-directory slots-0 --state-directory other";
     let mut misconfigured = directory.spawn_command(&format!("{command} --key provider-1.key"));
     misconfigured.wait_for_output("check that the key file belongs to provider 0");
-    directory.assert_output("validators --validator 0", "disconnected");
+    wait_until(|| directory.run_command("validators --validator 0").contains("disconnected"));
     directory.assert_error("status --validator 3", "validator 3");
     directory.assert_error("provider status --provider 2", "provider 2 is not registered");
 

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::io::{Error, ErrorKind, Result};
 use std::mem::take;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::process::Command;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use proofledger_types::Round;
 use tokio::sync::{Notify, oneshot, watch};
 
+use super::mounts::MountTable;
 use super::queue::{FairQueue, Rank};
 use super::worker::{Job, Worker, start_launcher};
 use crate::metrics::Metrics;
@@ -29,22 +30,33 @@ const MAX_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_WORKERS: usize = 4096;
 /// The idle workers that a retry leaves to first attempts.
 const RETRY_RESERVE: usize = 6;
+/// How often a path with a worker that cannot exit is checked for a new mount or a due probe.
+const PROBE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// The least time between two probes of a mount. It grows to a quarter of the outage, so that a mount
+/// that stays dead for a day keeps about 50 further workers.
+const MIN_PROBE_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy)]
 pub struct Demand {
     lane: usize,
     deadline_round: Round,
+    min_timeout: Duration,
 }
 
 impl Demand {
     /// The job reads a few chunks, a small file or a directory.
-    pub fn new_short(deadline_round: Round) -> Self {
-        Self { lane: FIRST_LANES[0], deadline_round }
+    pub const fn new_short(deadline_round: Round) -> Self {
+        Self { lane: FIRST_LANES[0], deadline_round, min_timeout: Duration::ZERO }
     }
 
     /// The job reads all of a large file.
     pub fn new_long(deadline_round: Round) -> Self {
-        Self { lane: FIRST_LANES[1], deadline_round }
+        Self { lane: FIRST_LANES[1], ..Self::new_short(deadline_round) }
+    }
+
+    /// Applies to the first call of each lease.
+    pub const fn with_min_timeout(self, min_timeout: Duration) -> Self {
+        Self { min_timeout, ..self }
     }
 
     pub fn record_timeout(&mut self) {
@@ -63,6 +75,14 @@ struct SlowPath {
     killed_workers: watch::Sender<()>,
 }
 
+/// Limits the *probes* of one mount: the calls on a path whose earlier worker cannot exit. The path
+/// may lead to another file by now, or the disk may have lost only that request.
+struct ProbeBudget {
+    next_probe_at: Instant,
+    /// The probes that may start earlier. Each successful one adds two.
+    credit_count: usize,
+}
+
 #[derive(Default)]
 struct State {
     queues: [FairQueue; LANES.len()],
@@ -72,11 +92,71 @@ struct State {
     next_sequence: u64,
     idle_workers: Vec<Worker>,
     worker_count: usize,
-    mount_ids: HashMap<PathBuf, i32>,
+    mounts: MountTable,
+    mounts_read_at: Option<Instant>,
+    probe_budgets: HashMap<i32, ProbeBudget>,
     slow_paths: HashMap<Arc<Path>, SlowPath>,
     /// Four times a moving average of the time between two frames of a worker.
     timeout: Duration,
     last_frame_at: Option<Instant>,
+}
+
+impl State {
+    /// Forgets the hangs of the paths that another mount now serves.
+    fn replace_mounts(&mut self, mounts: MountTable) {
+        if mounts != self.mounts {
+            self.slow_paths
+                .retain(|path, _| mounts.list_mounts(path) == self.mounts.list_mounts(path));
+            self.probe_budgets.retain(|id, _| mounts.0.values().any(|other| other == id));
+            self.mounts = mounts;
+        }
+    }
+
+    fn refresh_mounts(&mut self) {
+        self.mounts_read_at = Some(Instant::now());
+        if let Some(mounts) = MountTable::read_table() {
+            self.replace_mounts(mounts);
+        }
+    }
+
+    /// Returns the sender that the killed workers of `path` keep open, unless all have exited.
+    fn find_killed_workers(&self, path: &Path) -> Option<watch::Sender<()>> {
+        let sender = &self.slow_paths.get(path)?.killed_workers;
+        (!sender.is_closed()).then(|| sender.clone())
+    }
+
+    /// Returns whether a probe of `path` may start, and then records that.
+    fn try_start_probe(&mut self, path: &Path, now: Instant) -> bool {
+        let hung_since = self.slow_paths.get(path).and_then(|slow| slow.hung_since).unwrap_or(now);
+        let next_probe_at = now + MIN_PROBE_INTERVAL.max((now - hung_since) / 4);
+        let budget = self.probe_budgets.entry(self.mounts.find_mount(path));
+        let budget = budget.or_insert(ProbeBudget { next_probe_at, credit_count: 0 });
+        if budget.credit_count > 0 {
+            budget.credit_count -= 1;
+        } else if now >= budget.next_probe_at {
+            budget.next_probe_at = next_probe_at;
+        } else {
+            return false;
+        }
+        true
+    }
+
+    /// `duration` is `None` if the call timed out.
+    fn record_call(&mut self, path: &Arc<Path>, duration: Option<Duration>) {
+        if duration.is_some_and(|it| it < MIN_TIMEOUT) && !self.slow_paths.contains_key(path) {
+            return;
+        }
+        let slow = self.slow_paths.entry(path.clone()).or_default();
+        slow.hung_since = duration.is_none().then(|| slow.hung_since.unwrap_or_else(Instant::now));
+        (slow.duration, slow.is_used) = (duration.unwrap_or(Duration::MAX), true);
+        if duration.is_some()
+            && !take(&mut slow.killed_workers).is_closed()
+            && let Some(budget) = self.probe_budgets.get_mut(&self.mounts.find_mount(path))
+        {
+            budget.credit_count += 2;
+            budget.next_probe_at = Instant::now();
+        }
+    }
 }
 
 #[derive(Default)]
@@ -138,17 +218,35 @@ impl Scheduler {
         output
     }
 
-    /// Waits until the workers that were killed in `path` have exited, so that it holds no more.
-    pub async fn wait_for_exits(&self, path: &Path) {
-        let sender = self.state.lock().slow_paths.get(path).map(|slow| slow.killed_workers.clone());
-        sender.unwrap_or_default().closed().await;
+    /// Waits until the workers that were killed in `path` have exited, so that it holds no more. If
+    /// they cannot, it waits for another mount at `path`, or until `demand` may be a probe.
+    pub async fn wait_for_exits(&self, path: &Path, demand: &mut Demand) {
+        loop {
+            let Some(sender) = self.state.lock().find_killed_workers(path) else { return };
+            if tokio::time::timeout(PROBE_CHECK_INTERVAL, sender.closed()).await.is_ok() {
+                return;
+            }
+            let mut state = self.state.lock();
+            if state.mounts_read_at.is_none_or(|time| time.elapsed() > PROBE_CHECK_INTERVAL) {
+                state.refresh_mounts();
+            }
+            if state.find_killed_workers(path).is_some()
+                && state.try_start_probe(path, Instant::now())
+            {
+                // As a retry, it leaves the last workers to first attempts.
+                if FIRST_LANES.contains(&demand.lane) {
+                    demand.record_timeout();
+                }
+                return;
+            }
+        }
     }
 
     pub async fn acquire_worker(self: &Arc<Self>, path: &Path, demand: Demand) -> Lease {
-        let (Demand { lane, deadline_round }, (sender, receiver)) = (demand, oneshot::channel());
+        let Demand { lane, deadline_round, min_timeout } = demand;
+        let (sender, receiver) = oneshot::channel();
         let (key, rank) = self.update_state(|state| {
-            let mount_id = path.ancestors().find_map(|ancestor| state.mount_ids.get(ancestor));
-            let key = format!("{}/{}", mount_id.unwrap_or(&0), path.display());
+            let key = format!("{}/{}", state.mounts.find_mount(path), path.display());
             let key = Arc::<Path>::from(key.as_ref());
             let duration = state.slow_paths.get(path).map_or(Duration::ZERO, |slow| slow.duration);
             let rank = Rank { deadline_round, duration, sequence: state.next_sequence };
@@ -157,7 +255,7 @@ impl Scheduler {
             state.queues[lane].update_task(&key, rank, true, 0);
             (key, rank)
         });
-        let (scheduler, min_timeout) = (self.clone(), Duration::ZERO);
+        let scheduler = self.clone();
         let mut lease = Lease { scheduler, key, lane, rank, receiver, worker: None, min_timeout };
         lease.worker = (&mut lease.receiver).await.ok();
         lease
@@ -167,14 +265,25 @@ impl Scheduler {
     pub async fn run_job<J: Job>(
         self: &Arc<Self>,
         path: &Arc<Path>,
-        mut demand: Demand,
+        demand: Demand,
         job: &J,
     ) -> Result<J::Output> {
+        self.run_and_keep_lease(path, demand, job).await.0
+    }
+
+    /// Like [`Self::run_job`], and also returns the lease of the last attempt.
+    pub async fn run_and_keep_lease<J: Job>(
+        self: &Arc<Self>,
+        path: &Arc<Path>,
+        mut demand: Demand,
+        job: &J,
+    ) -> (Result<J::Output>, Lease) {
         loop {
-            self.wait_for_exits(path).await;
-            match self.acquire_worker(path, demand).await.call(path, job).await {
+            self.wait_for_exits(path, &mut demand).await;
+            let mut lease = self.acquire_worker(path, demand).await;
+            match lease.call(path, job).await {
                 Err(error) if error.kind() == ErrorKind::TimedOut => demand.record_timeout(),
-                result => return result,
+                result => return (result, lease),
             }
         }
     }
@@ -196,12 +305,12 @@ impl Scheduler {
         Some(self.state.lock().slow_paths.get(path)?.hung_since?.elapsed())
     }
 
-    /// Forgets the paths that had no call since the previous time, and reads the mount table, which
-    /// unlike `stat` cannot hang.
+    /// Forgets the paths that had no call since the previous time, and reads the mount table.
     pub fn refresh_paths(&self) {
-        let mounts = procfs::process::Process::myself().and_then(|process| process.mountinfo());
-        let State { mount_ids, slow_paths, .. } = &mut *self.state.lock();
-        *mount_ids = mounts.into_iter().flatten().map(|it| (it.mount_point, it.mnt_id)).collect();
+        let mut state = self.state.lock();
+        state.refresh_mounts();
+        let State { slow_paths, probe_budgets, .. } = &mut *state;
+        probe_budgets.values_mut().for_each(|budget| budget.credit_count = 0);
         slow_paths.retain(|_, slow| take(&mut slow.is_used) || !slow.killed_workers.is_closed());
     }
 
@@ -248,14 +357,18 @@ impl Lease {
         let limit = take(&mut self.min_timeout).max(timeout * LANES[self.lane].1);
         let result = worker.run_job(path, job, limit, record_latency).await;
         let is_hung = result.as_ref().is_err_and(|error| error.kind() == ErrorKind::TimedOut);
-        let duration = if is_hung { Duration::MAX } else { started_at.elapsed() };
-        let slow_paths = &mut self.scheduler.state.lock().slow_paths;
-        if duration >= MIN_TIMEOUT || slow_paths.contains_key(path) {
-            let slow = slow_paths.entry(path.clone()).or_default();
-            slow.hung_since = is_hung.then(|| slow.hung_since.unwrap_or_else(Instant::now));
-            (slow.duration, slow.is_used) = (duration, true);
-        }
+        self.scheduler.state.lock().record_call(path, (!is_hung).then(|| started_at.elapsed()));
         result
+    }
+
+    /// Removes the worker from the scheduler for good. Its last call has returned.
+    pub fn detach_worker(mut self) -> Worker {
+        self.scheduler.update_state(|state| {
+            state.running_counts[self.lane] -= 1;
+            state.worker_count -= 1;
+            state.queues[self.lane].update_task(&self.key, self.rank, false, -1);
+        });
+        self.worker.take().expect("an acquired lease has a worker")
     }
 }
 

@@ -172,11 +172,16 @@ impl Worker {
 
     /// Completes when the process has exited. A dead block device, or a FUSE server that has taken
     /// the request, delays that indefinitely.
-    pub async fn kill(mut self) {
+    pub async fn kill(self) {
         // The process id of a worker that has exited may belong to another process by now.
         if send(self.socket.get_ref(), &[], SendFlags::NOSIGNAL) != Err(rustix::io::Errno::PIPE) {
             let _ = process::kill_process(self.pid, Signal::KILL);
         }
+        self.wait_for_exit().await;
+    }
+
+    /// The worker exits by itself once it is dropped.
+    pub async fn wait_for_exit(mut self) {
         let _ = tokio::io::copy(&mut self.socket, &mut tokio::io::sink()).await;
     }
 }

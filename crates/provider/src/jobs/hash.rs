@@ -24,6 +24,7 @@ use crate::trees::{
 };
 
 const MODIFIED_MESSAGE: &str = "the file changed while it was read";
+const UNSTABLE_MESSAGE: &str = "two reads of the file returned different bytes";
 /// A sample may wait behind one read of each hash on its disk. Readahead keeps the throughput.
 const MAX_READ_BYTES: usize = 64 << 10;
 
@@ -39,6 +40,20 @@ impl VersionReader {
         open_file(path).map(|(file, version)| Self { file: ProgressReader(file), version })
     }
 
+    /// Returns the digest of the file and its `compact` content, which takes two passes. It fails if
+    /// they differ, because the commitment would then be that of no file.
+    fn write_compact_index(
+        &mut self,
+        index: impl Write + Seek,
+    ) -> io::Result<(Digest, SlotContent)> {
+        let (keys, digest) = FileKeys::derive(&mut *self)?;
+        self.file.rewind()?;
+        let mut reader = DigestReader { reader: self, hasher: blake3::Hasher::new() };
+        let content = write_index(keys, &mut reader, index)?.get_content();
+        let is_stable = Digest::from(reader.hasher.finalize()) == digest;
+        is_stable.then_some((digest, content)).ok_or_else(|| io::Error::other(UNSTABLE_MESSAGE))
+    }
+
     /// Returns the digest of the file, and its summary under `scheme`. The Bao tree of a large file
     /// goes to `outboard`.
     fn summarize_file(
@@ -48,9 +63,7 @@ impl VersionReader {
     ) -> io::Result<(Digest, Summary)> {
         let (size_bytes, mut tree) = (self.version.size_bytes, Cursor::new(Vec::new()));
         let (digest, commitment, nodes) = if scheme == ProofScheme::Compact {
-            let (keys, digest) = FileKeys::derive(&mut *self)?;
-            self.file.rewind()?;
-            let content = write_index(keys, &mut *self, &mut tree)?.get_content();
+            let (digest, content) = self.write_compact_index(&mut tree)?;
             (digest, content.commitment, SummaryNodes::Tree(tree.into_inner()))
         } else if size_bytes <= MAX_SMALL_FILE_BYTES {
             let digest = write_outboard(&mut *self, size_bytes, &mut tree, |_, _| {})?;
@@ -82,6 +95,19 @@ impl Read for VersionReader {
     }
 }
 
+struct DigestReader<R> {
+    reader: R,
+    hasher: blake3::Hasher,
+}
+
+impl<R: Read> Read for DigestReader<R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.reader
+            .read(buffer)
+            .inspect(|&byte_count| _ = self.hasher.update(&buffer[..byte_count]))
+    }
+}
+
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct HashedFile {
     pub record: FileRecord,
@@ -98,8 +124,7 @@ impl Job for HashFile {
     fn run(self, path: &Arc<Path>) -> Result<HashedFile> {
         let mut reader = VersionReader::open(path)?;
         let (commitment, summary) = reader.summarize_file(self.0, io::empty())?;
-        let record =
-            FileRecord { path: WirePath(path.clone()), commitment, version: reader.version };
+        let record = FileRecord::new(WirePath(path.clone()), commitment, reader.version);
         Ok(HashedFile { record, summary: summary.into() })
     }
 }
@@ -134,6 +159,18 @@ impl IndexFile {
         Self { file, scheme, store: None, known: None, bypasses_cache: false }
     }
 
+    /// Returns whether a short read agrees with the record `plain`: all of a small file, or the
+    /// fingerprint of a large one.
+    fn confirm_record(&self, store: &TreeStore, plain: SlotContent) -> Result<bool> {
+        let reader = VersionReader::open(&self.file)?;
+        if plain.size_bytes <= MAX_SMALL_FILE_BYTES {
+            let digest = blake3::Hasher::new().update_reader(reader)?.finalize();
+            return Ok(Digest::from(digest) == plain.commitment);
+        }
+        let summary = store.read_summary(ContentKey::from_file(self.scheme, plain))?;
+        Ok(FingerprintBuilder::new(plain.size_bytes).read_file(reader.file)? == summary.fingerprint)
+    }
+
     /// Restores a lost tree or summary from the other one, if that is possible without the file.
     fn repair_stored_files(&self, store: &TreeStore, plain: SlotContent) -> Option<IndexedFile> {
         let (scheme, key) = (self.scheme, ContentKey::from_file(self.scheme, plain));
@@ -164,7 +201,8 @@ impl IndexFile {
         let describe_failure = || format!("cannot write to {}", directory.display());
         let mut outboard = None;
         if self.scheme != ProofScheme::Compact && version.size_bytes > MAX_SMALL_FILE_BYTES {
-            let file = create_partial_file(&directory).with_context(describe_failure)?;
+            let file =
+                create_partial_file(&directory, self.scheme).with_context(describe_failure)?;
             // A full disk shows before the file is read.
             let flags = FallocateFlags::KEEP_SIZE;
             if let Err(error @ (Errno::NOSPC | Errno::DQUOT)) =
@@ -181,7 +219,7 @@ impl IndexFile {
         let (content, path) = (summary.content, self.file.clone());
         ensure!(expected.is_none_or(|expected| expected == content), "the file is damaged");
         // The daemon deletes a tree that has no record.
-        let record = FileRecord { path, commitment, version };
+        let record = FileRecord::new(path, commitment, version);
         if self.known.as_ref() != Some(&record) {
             Catalog::new(&store.state_directory).append_record(&record)?;
         }
@@ -201,6 +239,7 @@ impl Job for IndexFile {
         if let Some(store) = &self.store
             && let Some(plain) = self.known.as_ref().map(FileRecord::get_content)
             && let Some(indexed) = self.repair_stored_files(store, plain)
+            && self.confirm_record(store, plain).unwrap_or(false)
         {
             return Ok(indexed);
         }
@@ -214,9 +253,8 @@ impl Job for IndexFile {
         }
         let size_bytes = reader.version.size_bytes;
         let (digest, commitment) = if self.scheme == ProofScheme::Compact {
-            let (keys, digest) = FileKeys::derive(&mut reader)?;
-            reader.file.rewind()?;
-            (digest, write_index(keys, reader, io::empty())?.get_content().commitment)
+            let (digest, content) = reader.write_compact_index(io::empty())?;
+            (digest, content.commitment)
         } else {
             let digest = blake3::Hasher::new().update_reader(reader)?.finalize().into();
             (digest, digest)

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use proofledger_types::ProofScheme;
+use tokio::sync::SemaphorePermit;
 
 use super::Prover;
 use super::request::Request;
@@ -21,15 +22,20 @@ use crate::jobs::{AppendRecord, HashFile, HashedFile};
 const MIN_REHASH_DELAY: Duration = Duration::from_secs(1);
 const DELAY_FACTOR: u32 = 4;
 /// A disk can return wrong bytes once, so every period allows this many attempts.
-const MIN_HASHES_PER_PERIOD: u64 = 8;
+const MIN_HASHES_PER_PERIOD: u32 = 8;
 
 struct HashEntry {
     is_running: bool,
-    has_finished: bool,
+    /// The version that the last successful hash read.
+    hashed_version: Option<FileVersion>,
     version: FileVersion,
     /// When the last hash ended or `version` was first seen, whichever is later.
     unchanged_since: Instant,
     delay: Duration,
+    /// The delay before the search doubts the last hash. It grows without a limit.
+    rehash_delay: Duration,
+    /// Whether the last hash yielded needed content. Then the next version is hashed at once.
+    is_useful: bool,
     error: Option<String>,
 }
 
@@ -42,8 +48,17 @@ impl HashHistory {
         self.0.get(path).is_some_and(|entry| entry.is_running)
     }
 
-    pub fn has_finished(&self, path: &Path) -> bool {
-        self.0.get(path).is_some_and(|entry| entry.has_finished)
+    pub fn has_hashed(&self, path: &Path, version: FileVersion) -> bool {
+        self.0.get(path).is_some_and(|entry| entry.hashed_version == Some(version))
+    }
+
+    /// Returns whether to hash a file that has a hint to other content. If that `is_urgent`, only
+    /// [`Self::try_start`] delays it.
+    pub fn is_rehash_due(&self, path: &Path, is_urgent: bool, now: Instant) -> bool {
+        self.0.get(path).is_none_or(|entry| {
+            let delay = if is_urgent { entry.delay } else { entry.rehash_delay };
+            now.duration_since(entry.unchanged_since) >= delay
+        })
     }
 
     pub fn get_error(&self, path: &Path) -> Option<String> {
@@ -55,15 +70,20 @@ impl HashHistory {
         let (unchanged_since, delay) = (now, Duration::ZERO);
         let new = HashEntry {
             is_running: false,
-            has_finished: false,
+            hashed_version: None,
             version,
             unchanged_since,
             delay,
+            rehash_delay: delay,
+            is_useful: false,
             error: None,
         };
         let entry = self.0.entry(path.clone()).or_insert(new);
         if std::mem::replace(&mut entry.version, version) != version {
             entry.unchanged_since = now;
+            if std::mem::take(&mut entry.is_useful) {
+                entry.delay = Duration::ZERO;
+            }
         }
         now >= entry.unchanged_since + entry.delay
             && !std::mem::replace(&mut entry.is_running, true)
@@ -85,22 +105,27 @@ impl Prover {
             // It runs to its end, because later periods need the tree.
             tokio::spawn(async move {
                 let is_needed = || prover.search.lock().is_missing(request.key);
-                prover.hash_file(&path, request.statement.scheme, demand, is_needed).await;
+                prover.hash_file(&path, request.statement.scheme, demand, None, is_needed).await;
             });
         }
         hashes.is_running(path)
     }
 
     /// Runs the hash that [`HashHistory::try_start`] allowed, if it `is_needed` when a worker is free.
+    /// A file that hangs gives up its `permit`.
     pub(super) async fn hash_file(
         self: &Arc<Self>,
         path: &Arc<Path>,
         scheme: ProofScheme,
         mut demand: Demand,
+        mut permit: Option<SemaphorePermit<'_>>,
         is_needed: impl Fn() -> bool,
     ) {
         let (result, duration) = loop {
-            self.scheduler.wait_for_exits(path).await;
+            if self.scheduler.get_hung_duration(path).is_some() {
+                drop(permit.take());
+            }
+            self.scheduler.wait_for_exits(path, &mut demand).await;
             let mut lease = self.scheduler.acquire_worker(path, demand).await;
             if !is_needed() {
                 return self
@@ -120,10 +145,12 @@ impl Prover {
         if let Err(error) = &result {
             self.search.lock().report_failure(path, error);
         }
+        let is_confirmed = result
+            .as_ref()
+            .is_ok_and(|hashed| self.index.lock().get_record(path) == Some(&hashed.record));
         let is_useful = result.as_ref().is_ok_and(|hashed| self.record_hash(scheme, hashed));
-        let parameters = (self.get_parameters)();
-        let max_delay =
-            parameters.compute_min_duration(parameters.period_rounds / MIN_HASHES_PER_PERIOD);
+        let period = self.get_deadlines().period;
+        let max_delay = period / MIN_HASHES_PER_PERIOD;
         let keys = result.iter().flat_map(|hashed| hashed.record.list_keys());
         let needs_other_tree =
             !is_useful && keys.into_iter().any(|key| self.search.lock().is_missing(key));
@@ -132,7 +159,13 @@ impl Prover {
             let previous = if is_useful { Duration::ZERO } else { entry.delay };
             entry.delay =
                 (previous.max(duration) * DELAY_FACTOR).max(MIN_REHASH_DELAY).min(max_delay);
-            (entry.is_running, entry.has_finished) = (false, true);
+            let version = result.as_ref().ok().map(|hashed| hashed.record.version);
+            let is_repeated = std::mem::replace(&mut entry.hashed_version, version) == version;
+            let previous = if is_repeated { entry.rehash_delay } else { Duration::ZERO };
+            // A wrong read yields neither needed content nor the previous digest.
+            let min_delay = if is_useful || is_confirmed { period } else { entry.delay };
+            entry.rehash_delay = previous.saturating_mul(DELAY_FACTOR).max(min_delay);
+            (entry.is_running, entry.is_useful) = (false, is_useful);
             entry.unchanged_since = Instant::now();
             entry.error = result.as_ref().err().map(io::Error::to_string);
         }
@@ -162,7 +195,7 @@ impl Prover {
         self.metrics.hashed_bytes.inc_by(pass_count * size_bytes);
     }
 
-    pub(super) fn store_record(self: &Arc<Self>, record: FileRecord) {
+    fn store_record(self: &Arc<Self>, record: FileRecord) {
         let mut index = self.index.lock();
         let is_new = index.get_record(&record.path) != Some(&record);
         index.extend([record.clone()]);

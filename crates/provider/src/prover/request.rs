@@ -4,7 +4,7 @@
 //! waits for one file only: a new copy, or a finished hash, restarts it.
 
 use std::io;
-use std::path::Path;
+use std::path::{Component, Path};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,6 +15,7 @@ use tokio::time::{Instant, timeout};
 use super::Prover;
 use crate::catalog::{FileRecord, FileVersion};
 use crate::content_key::ContentKey;
+use crate::directory::is_skipped_name;
 use crate::disk::{Demand, Lease};
 use crate::jobs::{FindTree, HashFile, LoadSummary, PathKind, ReadPath, SampleFile, TreeSource};
 use crate::summary::Summary;
@@ -33,7 +34,7 @@ pub(super) struct Request {
     pub key: ContentKey,
     pub deadline_round: Round,
     /// Then the whole file must have been hashed since its last change, because a tree also opens
-    /// the intact parts of a damaged file.
+    /// the intact parts of a damaged file. It must also be in the slot directories.
     pub is_acceptance: bool,
 }
 
@@ -53,6 +54,12 @@ impl From<&EvidenceRequest> for Request {
 impl Request {
     pub fn is_large(&self) -> bool {
         self.statement.content.size_bytes > MAX_SMALL_FILE_BYTES
+    }
+
+    /// Returns whether a file that satisfies one of the requests satisfies the other.
+    pub fn has_same_need(&self, other: &Self) -> bool {
+        (self.statement.content, self.is_acceptance)
+            == (other.statement.content, other.is_acceptance)
     }
 
     /// Fails if the file of `record` has other content.
@@ -118,12 +125,13 @@ impl Prover {
                     continue;
                 }
             };
-            self.search.lock().record_missing(&request);
-            let (mut messages, mut hashed_paths, mut is_hung) = (Vec::new(), Vec::new(), false);
-            let (mut needs_search, has_candidates) = (false, !failures.is_empty());
+            let is_hung = failures.iter().any(|(_, failure)| matches!(failure, Failure::TimedOut));
+            self.record_missing(&request, is_hung);
+            let (mut messages, mut hashed_paths, mut needs_search) =
+                (Vec::new(), Vec::new(), false);
             for (path, failure) in failures {
                 match failure {
-                    Failure::TimedOut => is_hung = true,
+                    Failure::TimedOut => {}
                     // Its hash would take the disk from the search for an intact copy.
                     Failure::Damaged(_) if !has_searched => needs_search = true,
                     Failure::NeedsHash(version) | Failure::Damaged(version) => {
@@ -145,9 +153,6 @@ impl Prover {
                 demand.record_timeout();
                 continue;
             }
-            if has_candidates {
-                self.search.lock().request_full_scans(request.key);
-            }
             (demand, has_waited) = (first_demand, has_waited || !hashed_paths.is_empty());
             let started_at = Instant::now();
             while timeout(SEARCH_TIMEOUT, changes.changed()).await.is_err() {
@@ -166,6 +171,10 @@ impl Prover {
                 }
             }
         }
+    }
+
+    fn record_missing(&self, request: &Request, is_hung: bool) {
+        self.search.lock().missing.insert_request(request, is_hung, Instant::now().into_std());
     }
 
     fn describe_absence(&self, request: &Request, is_scanning: bool) -> String {
@@ -194,7 +203,7 @@ impl Prover {
     }
 
     fn find_record(&self, path: &Path, version: FileVersion) -> Option<FileRecord> {
-        self.index.lock().get_record(path).filter(|record| record.version == version).cloned()
+        self.index.lock().find_hash(path, version).cloned()
     }
 
     async fn try_candidates(
@@ -210,9 +219,11 @@ impl Prover {
         let mut failures = Vec::new();
         for path in candidates {
             if self.scheduler.get_hung_duration(&path).is_some() {
-                self.search.lock().record_missing(request);
+                self.record_missing(request, true);
             }
-            if timeout(exit_timeout, self.scheduler.wait_for_exits(&path)).await.is_err() {
+            let mut demand = demand;
+            let wait = self.scheduler.wait_for_exits(&path, &mut demand);
+            if timeout(exit_timeout, wait).await.is_err() {
                 failures.push((path, Failure::TimedOut));
                 continue;
             }
@@ -230,11 +241,44 @@ impl Prover {
     }
 
     fn record_success(&self, request: &Request, path: &Arc<Path>) {
-        self.search.lock().record_found(request.key);
+        let is_satisfied = |other: &Request| other.has_same_need(request);
+        self.search.lock().missing.remove_entries(request.key, is_satisfied);
         self.index.lock().insert_path(request.key, path);
-        if !self.slot_directories.iter().any(|directory| path.starts_with(directory)) {
+        if !self.is_below_slot_directory(path) {
             self.outside_paths.lock()[0].insert(path.clone());
         }
+    }
+
+    /// Returns false also for a path to which only a link in a slot directory leads.
+    fn is_below_slot_directory(&self, path: &Path) -> bool {
+        let is_listed = |component| match component {
+            Component::Normal(name) => !is_skipped_name(name),
+            _ => false,
+        };
+        let mut suffixes = self.slot_directories.iter().flat_map(|root| path.strip_prefix(root));
+        suffixes.any(|suffix| suffix.components().all(is_listed))
+    }
+
+    /// Fails unless a name in the slot directories leads to this `version` of `path` now. The
+    /// catalog also has the files whose link was removed, and those of other directories.
+    async fn check_location(
+        &self,
+        lease: &mut Lease,
+        path: &Arc<Path>,
+        version: FileVersion,
+    ) -> Result<(), Failure> {
+        if self.is_below_slot_directory(path) {
+            return Ok(());
+        }
+        let name = self.search.lock().examined_files.get(path).map(|file| file.name.clone());
+        if let Some(name) = name {
+            match lease.call(&name, &ReadPath).await {
+                Ok(PathKind::File(current)) if current == version => return Ok(()),
+                Err(error) if error.kind() == io::ErrorKind::TimedOut => return Err(error.into()),
+                _ => {}
+            }
+        }
+        Err(Failure::Wrong("the search has not found this file in the slot directories".into()))
     }
 
     /// `summary` is that of a hash that has just finished.
@@ -248,7 +292,8 @@ impl Prover {
         let &Request { slot, statement, key, .. } = request;
         if request.is_acceptance {
             let version = self.read_version(lease, request, path).await?;
-            // An offer has no deadline, so hashing an unchanged file again would never end.
+            self.check_location(lease, path, version).await?;
+            // An offer has no deadline, so the search decides when to hash an unchanged file again.
             match self.find_record(path, version) {
                 Some(record) => request.check_record(&record)?,
                 None => return self.hash_and_sample(lease, request, path, version).await,
@@ -272,7 +317,9 @@ impl Prover {
             summary =
                 self.call_state_disk(lease, &LoadSummary(slot, statement), true).await.flatten();
         }
-        if let Some(summary) = summary {
+        // A wrong read by an earlier release can have stored a summary with another commitment.
+        let is_hashed = self.hashes.lock().has_hashed(path, version);
+        if let Some(summary) = summary.filter(|it| is_hashed || request.check_summary(it).is_ok()) {
             request.check_summary(&summary)?;
             if let Some(evidence) =
                 lease.call(path, &sample(TreeSource::Summary(summary.clone()))).await?
@@ -301,7 +348,6 @@ impl Prover {
             }
             _ => "not a regular file".into(),
         };
-        self.search.lock().record_wrong_name(request.slot);
         Err(Failure::Wrong(cause))
     }
 

@@ -53,8 +53,12 @@ impl Prover {
         let (prover, content) = (self.clone(), summary.content);
         let key = ContentKey::from_commitment(scheme, content.commitment);
         self.cache_summary(key, &summary);
-        self.start_write(summary.count_bytes(), StoreSummary(scheme, summary.clone()));
-        if matches!(summary.nodes, SummaryNodes::Tree(_)) || !self.rebuilt_keys.lock().insert(key) {
+        let is_queued =
+            self.start_write(summary.count_bytes(), StoreSummary(scheme, summary.clone()));
+        // The index of a `compact` file above 128 GB exceeds the queue.
+        let is_complete = matches!(summary.nodes, SummaryNodes::Tree(_))
+            && (is_queued || content.size_bytes <= MAX_SMALL_FILE_BYTES);
+        if is_complete || !self.rebuilt_keys.lock().insert(key) {
             return;
         }
         let known = self.index.lock().get_record(file).cloned();
@@ -67,11 +71,16 @@ impl Prover {
         });
     }
 
-    /// A failure is reported, and costs no proof.
-    pub(super) fn start_write(self: &Arc<Self>, byte_count: u32, job: impl Job<Output = ()>) {
-        if let Ok(permit) = self.write_permits.clone().try_acquire_many_owned(byte_count + 1024) {
-            let (prover, demand) = (self.clone(), Demand::new_short(Round::MAX));
-            tokio::spawn(async move { (prover.run_state_job(demand, &job).await, permit) });
-        }
+    /// Returns false if the queue is full. A failure of `job` is reported, and costs no proof.
+    pub(super) fn start_write(
+        self: &Arc<Self>,
+        byte_count: u32,
+        job: impl Job<Output = ()>,
+    ) -> bool {
+        let permits = self.write_permits.clone();
+        let Ok(permit) = permits.try_acquire_many_owned(byte_count + 1024) else { return false };
+        let (prover, demand) = (self.clone(), Demand::new_short(Round::MAX));
+        tokio::spawn(async move { (prover.run_state_job(demand, &job).await, permit) });
+        true
     }
 }

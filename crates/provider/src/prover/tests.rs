@@ -7,6 +7,7 @@ use tempfile::TempDir;
 
 use super::*;
 use crate::catalog::{Catalog, CatalogCursor};
+use crate::cleanup::Cleanup;
 use crate::disk::{Demand, Lease};
 use crate::test_support::{start_scheduler, wait_until};
 use crate::trees::{MAX_SMALL_FILE_BYTES, TreeName};
@@ -170,10 +171,11 @@ async fn partial_loss_is_detected_at_the_documented_rate() {
 }
 
 #[tokio::test]
-async fn tree_is_removed_only_when_its_content_is_neither_owed_nor_stored() {
+async fn tree_is_removed_only_when_its_content_is_neither_needed_nor_stored() {
     for scheme in [ProofScheme::Merkle, ProofScheme::Compact] {
         let fixture = Fixture::restart_after_proof(scheme, LARGE_BYTES).await;
-        let Prover { store, slot_directories, .. } = &*fixture.prover;
+        let Prover { store, slot_directories, scheduler, .. } = &*fixture.prover;
+        let cleanup = Cleanup { scheduler, store: store.clone(), slot_directories };
         let catalog = Catalog::new(&store.state_directory);
         let paths = [
             fixture.get_tree_path(),
@@ -181,18 +183,19 @@ async fn tree_is_removed_only_when_its_content_is_neither_owed_nor_stored() {
             store.get_summary_path(fixture.get_key()),
         ];
         fs::copy(&paths[0], &paths[1]).unwrap();
-        let count_after_cleanup = |owed_slots: &[OwedSlot]| {
-            remove_obsolete_state(store, slot_directories, owed_slots).unwrap();
+        let count_after_cleanup = async |owed_slots: &[_], kept_slots: Option<&[OwedSlot]>| {
+            let fetch_kept_slots = async || kept_slots.map(<[_]>::to_vec);
+            cleanup.remove_obsolete_state(owed_slots, fetch_kept_slots, |_| false).await.unwrap();
             let records = catalog.read_records(&mut CatalogCursor::default()).unwrap();
             (paths.iter().filter(|path| path.exists()).count(), records.len())
         };
-        assert_eq!(count_after_cleanup(&[]), (3, 1));
+        assert_eq!(count_after_cleanup(&[], Some(&[])).await, (3, 1));
         fs::remove_file(fixture.get_path("slots/7")).unwrap();
-        assert_eq!(
-            count_after_cleanup(&[OwedSlot { slot: SLOT, content: fixture.content }]),
-            (3, 1)
-        );
-        assert_eq!(count_after_cleanup(&[]), (0, 0));
+        let slots = [OwedSlot { slot: SLOT, content: fixture.content }];
+        assert_eq!(count_after_cleanup(&slots, Some(&[])).await, (3, 1));
+        assert_eq!(count_after_cleanup(&[], Some(&slots)).await, (3, 1));
+        assert_eq!(count_after_cleanup(&[], None).await, (3, 1));
+        assert_eq!(count_after_cleanup(&[], Some(&[])).await, (0, 0));
     }
 }
 
@@ -327,6 +330,22 @@ async fn worker_that_cannot_be_killed_in_one_copy_blocks_no_other_copy() {
         let result = tokio::time::timeout(Duration::from_secs(120), fixture.prove_period(0)).await;
         assert_eq!(result, Ok(Ok(())));
     }
+}
+
+#[tokio::test]
+async fn worker_that_cannot_be_killed_does_not_block_its_path() {
+    let fixture = Fixture::restart_after_proof(ProofScheme::Compact, 50_000).await;
+    let _worker = fixture.prover.scheduler.simulate_timeout(&fixture.get_path("slots/7").into());
+    let result = tokio::time::timeout(Duration::from_secs(120), fixture.prove_period(1)).await;
+    assert_eq!(result, Ok(Ok(())));
+}
+
+#[tokio::test]
+async fn compact_index_that_exceeds_the_write_queue_is_stored() {
+    let fixture = Fixture::new(ProofScheme::Compact, LARGE_BYTES);
+    fixture.prover.write_permits.forget_permits(MAX_QUEUED_WRITE_BYTES);
+    fixture.build_evidence(0, true).await.unwrap();
+    wait_until(|| fixture.get_tree_path().exists()).await;
 }
 
 #[tokio::test]

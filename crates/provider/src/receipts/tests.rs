@@ -4,10 +4,16 @@ use tempfile::TempDir;
 
 use super::*;
 
+impl ReceiptLog {
+    fn new(directory: PathBuf, max_bytes: u64) -> Self {
+        Self { directory, max_bytes, segment_number: None }
+    }
+}
+
 fn append_receipt(log: &mut ReceiptLog, challenge: u64) {
     let obligations = vec![Obligation::Response { challenge: ChallengeId(challenge) }];
     let receipt = Receipt { validator: ValidatorId(0), obligations, signature: Signature([0; 64]) };
-    log.append_receipts([receipt]).unwrap();
+    log.append_receipts(vec![serde_json::to_string(&receipt).unwrap()]).unwrap();
 }
 
 fn count_receipts(directory: &TempDir, challenge: u64) -> usize {
@@ -44,7 +50,7 @@ fn receipt_above_the_size_limit_is_skipped_and_deletes_no_other() {
     let directory = TempDir::new().unwrap();
     let mut log = ReceiptLog::new(directory.path().join(RECEIPT_DIRECTORY), 16_000);
     append_receipt(&mut log, 1);
-    assert_eq!(log.append_receipts(["x".repeat(16_000)]).unwrap(), 1);
+    assert_eq!(log.append_receipts(vec!["x".repeat(16_000)]).unwrap(), 1);
     assert_eq!(count_receipts(&directory, 1), 1);
 }
 
@@ -62,12 +68,13 @@ proptest! {
     #![proptest_config(ProptestConfig::with_cases(24))]
 
     #[test]
-    fn torn_tail_hides_no_receipt_before_or_after_it(tail: Vec<u8>) {
+    fn torn_tail_hides_no_receipt_before_or_after_it(tail: Vec<u8>, is_restart: bool) {
         let directory = TempDir::new().unwrap();
         let mut log = ReceiptLog::new(directory.path().join(RECEIPT_DIRECTORY), 1 << 20);
         append_receipt(&mut log, 1);
-        log.segment.unwrap().write_all(&tail).unwrap();
-        append_receipt(&mut ReceiptLog::new(directory.path().join(RECEIPT_DIRECTORY), 1 << 20), 10);
+        log.open_segment(u64::MAX).unwrap().write_all(&tail).unwrap();
+        log.segment_number.take_if(|_| is_restart);
+        append_receipt(&mut log, 10);
         prop_assert_eq!([1, 10, 2].map(|challenge| count_receipts(&directory, challenge)), [1, 1, 0]);
     }
 }

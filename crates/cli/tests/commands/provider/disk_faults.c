@@ -5,6 +5,10 @@
 //   slow   each read takes 50 ms
 //   error  each read fails with EIO after a second
 //   stop-long-reads  a process blocks once it has read 1 MiB through one descriptor
+//   equal-inodes  every file has the same inode number
+//   wrong-read  the next read of the byte at WRONG_READ_OFFSET inverts it, and removes the control file
+//   wrong-second-read  the same for the second such read through one descriptor
+// While "trace" exists, a process that uses such a path or one below "state" creates "traced-PID".
 // While the control file "full" exists, each write or creation below "state" fails with ENOSPC.
 // While "hang-state" exists, the calls below "state" block.
 // While "hang-trees" exists, opening a file below "trees-v1" blocks.
@@ -18,12 +22,14 @@
 #include <pthread.h>
 #include <stdarg.h>
 #include <stdbool.h>
+#include <stdio.h>
 #include <string.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
 enum { MAX_DESCRIPTORS = 1 << 20, SLOW_READ_US = 50000, POLL_INTERVAL_US = 200000 };
+enum { WRONG_READ_OFFSET = 10000 };
 enum { OTHER_FILE, FAULTY_FILE, STATE_FILE };
 
 static _Atomic char descriptor_kinds[MAX_DESCRIPTORS];
@@ -39,13 +45,22 @@ static char classify_path(const char *volatile path) {
 }
 
 static void wait_for_disk(char kind) {
+  if (kind != OTHER_FILE && is_active("trace")) {
+    char name[32];
+    snprintf(name, sizeof name, "traced-%d", getpid());
+    mkdir(name, 0777);
+  }
   while (kind == FAULTY_FILE && is_active("hang")) usleep(POLL_INTERVAL_US);
   while (kind == STATE_FILE && is_active("hang-state")) usleep(POLL_INTERVAL_US);
 }
 
 int statx(int directory, const char *path, int flags, unsigned mask, struct statx *result) {
   wait_for_disk(classify_path(path));
-  return syscall(SYS_statx, directory, path, flags, mask, result);
+  int status = syscall(SYS_statx, directory, path, flags, mask, result);
+  const char *volatile name = path;
+  char kind = name && !*name && directory >= 0 ? descriptor_kinds[directory] : classify_path(path);
+  if (status == 0 && kind == FAULTY_FILE && is_active("equal-inodes")) result->stx_ino = 1;
+  return status;
 }
 
 int open64(const char *path, int flags, ...) {
@@ -87,6 +102,12 @@ ssize_t read(int descriptor, void *buffer, size_t size) {
       errno = EIO;
       return -1;
     }
+    off_t index = WRONG_READ_OFFSET - lseek(descriptor, 0, SEEK_CUR);
+    ssize_t count = syscall(SYS_read, descriptor, buffer, size);
+    bool is_second = read_counts[descriptor] - size > WRONG_READ_OFFSET;
+    if (index >= 0 && index < count && unlink(is_second ? "wrong-second-read" : "wrong-read") == 0)
+      ((char *)buffer)[index] ^= 0xff;
+    return count;
   }
   return syscall(SYS_read, descriptor, buffer, size);
 }

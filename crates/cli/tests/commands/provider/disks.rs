@@ -248,6 +248,40 @@ fn no_process_that_starts_workers_has_a_slot_file_open() {
     wait_until(|| !workers.iter().any(|worker| worker.is_alive()));
 }
 
+/// A process cannot exit while one of its threads waits for a FUSE server or a dead device.
+#[test]
+fn only_workers_use_the_slot_and_state_disks() {
+    let network = start_network(2, 1, ProofScheme::Merkle, 36_000);
+    let directory = &network.directory;
+    for name in ["unassigned", "removed"] {
+        directory.write_file(&format!("slots-0/faulty/{name}"), name);
+    }
+    index_files(&network);
+    fs::remove_file(directory.get_path("slots-0/faulty/removed")).unwrap();
+    fs::rename(directory.get_path("intact"), directory.get_path("faulty-root")).unwrap();
+    directory.write_file("trace", "");
+    let arguments = "provider run --provider 0 --key provider-0.key --state-directory state-0 \
+                     --slot-directory faulty-root --slot-directory slots-0";
+    let spawn_agent = || {
+        directory.spawn_configured(arguments, |command| {
+            command.env("LD_PRELOAD", directory.get_path("faults.so"));
+        })
+    };
+    let mut agent = spawn_agent();
+    agent.wait_for_output("confirms every proof");
+    wait_until(|| {
+        let catalog = String::from_utf8(directory.read_file("state-0/files-v1.jsonl")).unwrap();
+        !catalog.contains("removed") && directory.get_path("state-0/account-v1.json").exists()
+    });
+    let get_trace_path = |pid| directory.get_path(&format!("traced-{pid}"));
+    let daemon_pid = agent.get_pid().as_raw_pid();
+    let mut processes = procfs::process::all_processes().unwrap().flatten();
+    assert!(processes.any(|process| get_trace_path(process.pid).exists()));
+    agent.stop_with_signal(Signal::KILL);
+    assert!(!get_trace_path(daemon_pid).exists(), "the daemon itself has used a disk");
+    spawn_agent().wait_for_output("period opened");
+}
+
 #[test]
 fn unindexed_copy_replaces_a_hung_file_in_the_same_period() {
     let network = start_network(2, 1, ProofScheme::Merkle, 36_000);

@@ -196,7 +196,8 @@ fn added_and_renamed_files_are_found_by_commitment_and_scrubbed() {
         |from, to| fs::rename(directory.get_path(from), directory.get_path(to)).unwrap();
     rename_file("slots-0/1", "slots-0/77");
     rename_file("slots-0/0", "slots-0/1");
-    let mut agent = network.start_agent(0, "--metrics-address 127.0.0.1:0");
+    let options = "--slot-directory elsewhere --metrics-address 127.0.0.1:0";
+    let mut agent = network.start_agent(0, options);
     agent.wait_for_output("proved_count=3");
 
     directory.write_file("slots-0/new/large.tar", generate_contents(6).repeat(50));

@@ -8,7 +8,7 @@ use rustix::process::Signal;
 use serde_json::Value;
 
 use super::fetch_metric;
-use crate::harness::wait_until;
+use crate::harness::{assert_contains, wait_until};
 use crate::network::{Network, generate_contents};
 
 const METRICS_OPTION: &str = "--metrics-address 127.0.0.1:0";
@@ -106,6 +106,21 @@ fn slot_needs_collateral_and_returns_after_a_deposit() {
     agent.wait_for_output("proved_count=1");
     let status = directory.query_json(command);
     assert_eq!([&status["slash_count"], &status["collateral"]], [1, 100]);
+}
+
+#[test]
+fn wrong_key_ends_the_daemon_of_a_provider_that_owes_nothing() {
+    let network = Network::start(ProofScheme::Merkle);
+    let directory = &network.directory;
+    let public_key = directory.run_command("keygen provider-2.key");
+    directory
+        .run_command(&format!("market register-provider --public-key {public_key} --collateral 0"));
+    let mut agent = directory.spawn_command(
+        "provider run --provider 2 --key provider-0.key --slot-directory slots-0 \
+         --state-directory state-2",
+    );
+    assert_eq!(agent.stop_with_signal(Signal::CONT).code(), Some(1));
+    assert_contains(&agent.read_output(), "check that the key file belongs to provider 2");
 }
 
 #[test]

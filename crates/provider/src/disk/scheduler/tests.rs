@@ -1,4 +1,5 @@
 use std::ops::Range;
+use std::path::PathBuf;
 
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::NamedTempFile;
@@ -7,7 +8,7 @@ use tokio::task::JoinSet;
 use super::*;
 use crate::test_support::{UseProcessor, WaitForRemoval, start_scheduler, wait_until};
 
-const SHORT: Demand = Demand { lane: FIRST_LANES[0], deadline_round: Round(1) };
+const SHORT: Demand = Demand::new_short(Round(1));
 const LONG: Demand = Demand { lane: FIRST_LANES[1], ..SHORT };
 
 /// Its jobs hang until it is dropped.
@@ -151,7 +152,7 @@ fn start_limited_scheduler(worker_count: usize, mount_points: &[&str]) -> Arc<Sc
     let scheduler = start_scheduler();
     let mut state = scheduler.state.lock();
     state.worker_count = MAX_WORKERS.min(crate::raise_descriptor_limit() / 2) - worker_count;
-    state.mount_ids = mount_points.iter().map(PathBuf::from).zip(1..).collect();
+    state.mounts = MountTable(mount_points.iter().map(PathBuf::from).zip(1..).collect());
     drop(state);
     scheduler
 }
@@ -208,6 +209,41 @@ async fn retries_leave_workers_for_first_attempts() {
     let demands: Vec<_> = lanes.map(|lane| Demand { lane, ..SHORT }).collect();
     let _retries = hold_workers(&scheduler, "/srv", &demands).await;
     assert_jobs_finish(&scheduler, "/srv", SHORT).await;
+}
+
+#[test]
+fn new_mount_ends_the_hangs_of_its_paths_only() {
+    let build_table = |mounts: &[(&str, i32)]| {
+        MountTable(mounts.iter().map(|&(path, id)| (path.into(), id)).collect())
+    };
+    let scheduler = Scheduler::default();
+    scheduler.state.lock().mounts = build_table(&[("/", 1), ("/a", 2), ("/b", 3), ("/c/d", 4)]);
+    let paths = ["/a/0", "/b/../a/1", "/c/d/0", "/b/0"].map(|name| Arc::from(Path::new(name)));
+    let _workers = paths.each_ref().map(|path| scheduler.simulate_timeout(path));
+    let mut state = scheduler.state.lock();
+    state.replace_mounts(build_table(&[("/", 1), ("/b", 3), ("/c/d", 4), ("/c", 5)]));
+    let is_blocked = paths.map(|path| state.find_killed_workers(&path).is_some());
+    assert_eq!(is_blocked, [false, false, false, true]);
+}
+
+#[test]
+fn dead_mount_gets_few_probes_and_a_repaired_one_many() {
+    let scheduler = Scheduler::default();
+    let paths: Vec<Arc<Path>> = list_paths(0..100).map(Arc::from).collect();
+    let _workers: Vec<_> = paths.iter().map(|path| scheduler.simulate_timeout(path)).collect();
+    let (mut state, start) = (scheduler.state.lock(), Instant::now());
+    let mut try_probe = |second: u64| {
+        state.try_start_probe(&paths[second as usize % 100], start + Duration::from_secs(second))
+    };
+    let probe_count = (0..86_400).filter(|&second| try_probe(second)).count();
+    assert!((20..=60).contains(&probe_count), "{probe_count} probes in a day");
+
+    state.record_call(&paths[0], Some(Duration::ZERO));
+    for path in &paths[1..] {
+        assert!(state.try_start_probe(path, Instant::now()));
+        state.record_call(path, Some(Duration::ZERO));
+    }
+    assert!(paths.iter().all(|path| state.find_killed_workers(path).is_none()));
 }
 
 #[tokio::test]

@@ -1,0 +1,67 @@
+//! The slots whose files a provider must keep, according to one certificate.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Result, bail};
+use proofledger_client::Client;
+use proofledger_types::api::{CertifiedOffers, SlotInfo};
+use proofledger_types::{Offer, OwedSlot, Period, ProviderId, ValidatorIndex, hash_owed_slots};
+
+/// The list and the status differ for a few rounds after a period opens with other slots.
+const MAX_LIST_ATTEMPTS: usize = 8;
+const RETRY_DELAY_ROUNDS: u64 = 4;
+
+pub struct ProviderNeeds {
+    /// The open period. The other lists are in ascending order of slot.
+    pub period: Period,
+    pub owed_slots: Vec<OwedSlot>,
+    pub offers: Vec<Offer>,
+    /// The slots that are no longer owed, but have an open challenge.
+    challenged_slots: Vec<OwedSlot>,
+}
+
+impl ProviderNeeds {
+    /// The contents of `challenged_slots` are one validator's claim, and the rest is verified.
+    pub async fn fetch(client: &Client, provider: ProviderId) -> Result<Self> {
+        let epoch = client.chain().latest_epoch();
+        let mut client = client.clone();
+        for _ in 0..MAX_LIST_ATTEMPTS {
+            let CertifiedOffers { certified, proof, offers } =
+                client.get_certified_offers(provider).await?;
+            let infos = client.list_owed_slots(provider, false).fetch_all().await?;
+            let owed_slots: Vec<_> = infos.iter().map(to_owed_slot).collect();
+            if hash_owed_slots(&owed_slots) == proof.status.owed_digest {
+                let mut slots: Vec<_> =
+                    proof.status.open_challenges.iter().map(|open| open.slot).collect();
+                slots.retain(|slot| owed_slots.binary_search_by_key(slot, |it| it.slot).is_err());
+                slots.sort_unstable();
+                slots.dedup();
+                let mut challenged_slots = Vec::new();
+                for slot in slots {
+                    challenged_slots.push(to_owed_slot(&client.get_slot(slot).await?));
+                }
+                let period = certified.checkpoint.period;
+                return Ok(Self { period, owed_slots, offers, challenged_slots });
+            }
+            tokio::time::sleep(epoch.parameters().compute_min_duration(RETRY_DELAY_ROUNDS)).await;
+            let validator = ValidatorIndex(rand::random_range(0..epoch.committee().size() as u16));
+            client = client.with_first_choice(validator);
+        }
+        bail!(
+            "{MAX_LIST_ATTEMPTS} lists of the slots of provider {provider} did not match its certified status"
+        )
+    }
+
+    /// Returns the slots that are slashed without their file: the owed, the accepted and the
+    /// challenged ones.
+    pub fn list_needed_slots(&self) -> Vec<OwedSlot> {
+        let accepted = self.offers.iter().filter(|offer| offer.is_accepted);
+        let accepted = accepted.map(|&Offer { slot, content, .. }| OwedSlot { slot, content });
+        let slots = self.owed_slots.iter().chain(&self.challenged_slots).copied().chain(accepted);
+        BTreeMap::from_iter(slots.map(|owed| (owed.slot, owed))).into_values().collect()
+    }
+}
+
+fn to_owed_slot(&SlotInfo { slot, content, .. }: &SlotInfo) -> OwedSlot {
+    OwedSlot { slot, content }
+}

@@ -1,0 +1,80 @@
+//! The small JSON files of the state directory. Workers read and write them, so that a hung disk
+//! blocks no thread of the daemon.
+
+use std::fs;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use borsh::{BorshDeserialize, BorshSerialize};
+use proofledger_types::Round;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::sync::watch;
+
+use crate::disk::{Demand, Job, Scheduler};
+use crate::metrics::Metrics;
+
+/// For a job on a file of the state directory for which no proof waits. A sync can take seconds.
+pub const STATE_DEMAND: Demand =
+    Demand::new_short(Round(0)).with_min_timeout(Duration::from_secs(10));
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct ReadStateFile;
+
+impl Job for ReadStateFile {
+    type Output = Vec<u8>;
+
+    fn run(self, path: &Arc<Path>) -> Result<Vec<u8>> {
+        Ok(fs::read(path)?)
+    }
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct WriteStateFile(String);
+
+impl Job for WriteStateFile {
+    type Output = ();
+
+    fn run(self, path: &Arc<Path>) -> Result<()> {
+        fs::create_dir_all(path.parent().expect("the file is in a state directory"))?;
+        Ok(fs::write(path, self.0)?)
+    }
+}
+
+pub struct StateFile {
+    scheduler: Arc<Scheduler>,
+    path: Arc<Path>,
+    /// The newest contents. A task writes them after the previous write has ended.
+    contents: watch::Sender<String>,
+}
+
+impl StateFile {
+    pub fn new(scheduler: &Arc<Scheduler>, path: &Path, metrics: &Metrics) -> Self {
+        let (contents, mut receiver) = watch::channel(String::new());
+        let file = Self { scheduler: scheduler.clone(), path: path.into(), contents };
+        let (scheduler, path, metrics) = (scheduler.clone(), file.path.clone(), metrics.clone());
+        tokio::spawn(async move {
+            while receiver.changed().await.is_ok() {
+                let job = WriteStateFile(receiver.borrow_and_update().clone());
+                let result = scheduler.run_job(&path, STATE_DEMAND, &job).await;
+                let describe_failure = || format!("cannot write: {}", path.display());
+                metrics.report_state_result(result.with_context(describe_failure));
+            }
+        });
+        file
+    }
+
+    /// Returns `None` if the file is absent or damaged.
+    pub async fn read_value<T: DeserializeOwned>(&self) -> Option<T> {
+        let bytes = self.scheduler.run_job(&self.path, STATE_DEMAND, &ReadStateFile).await.ok()?;
+        serde_json::from_slice(&bytes).ok()
+    }
+
+    /// Starts a write, unless `value` is the last one given.
+    pub fn write_value(&self, value: &impl Serialize) {
+        let text = serde_json::to_string_pretty(value).expect("the keys are strings") + "\n";
+        self.contents.send_if_modified(|last| std::mem::replace(last, text) != *last);
+    }
+}
