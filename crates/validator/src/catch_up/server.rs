@@ -31,7 +31,7 @@ pub fn serve_request(
             })
         }
         CatchUpRequest::Chunk { blob, offset } => {
-            let bytes = read_chunk(store, limits, blob, offset)?;
+            let bytes = read_chunk(store, peer, limits, blob, offset)?;
             if let BlobId::Snapshot(index) = blob {
                 let has_more = bytes.as_ref().map(Vec::len) == Some(limits.blob_chunk_bytes);
                 store.set_snapshot_pin(peer, has_more.then_some(index));
@@ -66,6 +66,7 @@ fn read_summary_page(
 
 fn read_chunk(
     store: &impl Store,
+    peer: ValidatorIndex,
     limits: &Limits,
     blob: BlobId,
     offset: u64,
@@ -75,7 +76,10 @@ fn read_chunk(
             store.read_snapshot_bytes(index, offset, limits.blob_chunk_bytes)
         }
         BlobId::SnapshotCheckpoint => read_items(limits, 0, 1, offset, |_| {
-            Ok(store.read_snapshot_checkpoint()?.as_ref().map(encode))
+            let certified = store.read_snapshot_checkpoint()?;
+            // The request for the state follows a round trip later, which may outlast the snapshot.
+            store.set_snapshot_pin(peer, certified.as_ref().map(|entry| entry.checkpoint.index));
+            Ok(certified.as_ref().map(encode))
         }),
         BlobId::Commits { start, count } => read_items(limits, start.0, count, offset, |index| {
             store.read_commit(CommitIndex(index))

@@ -4,9 +4,10 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use proofledger_types::api::NodePhase;
-use proofledger_types::{Parameters, Round, SignatureMode, Stake};
+use proofledger_types::*;
+use proofledger_validator::{BlobId, CatchUpRequest, CatchUpResponse, PeerMessage, serve_request};
 
-use crate::durable_cluster::{Cluster, Packet};
+use crate::durable_cluster::{Cluster, Packet, to_validator};
 
 const SLOW_INDEX: usize = 3;
 const DELAY_SECONDS: u64 = 12;
@@ -56,4 +57,28 @@ fn validator_behind_a_12_s_link_catches_up_by_commits() {
 #[test]
 fn validator_behind_a_12_s_link_installs_a_snapshot_and_backfills() {
     check_restart(2100, true, 10);
+}
+
+/// A peer saves several snapshots between its answer with the checkpoint and the request for the state.
+#[test]
+fn snapshot_stays_available_for_the_peer_that_was_sent_its_checkpoint() {
+    let parameters = Parameters {
+        signatures: SignatureMode::Simulated,
+        snapshot_interval_checkpoints: 1,
+        ..Parameters::default()
+    };
+    let mut cluster = Cluster::start(parameters, &[Stake(1); 4], 3);
+    let request_blob = |cluster: &mut Cluster, blob| {
+        let (storage, limits) = (&*cluster.get_validator(0).storage, Limits::default());
+        let request = CatchUpRequest::Chunk { blob, offset: 0 };
+        match serve_request(storage, to_validator(SLOW_INDEX), &request, &limits).unwrap() {
+            PeerMessage::CatchUpResponse(CatchUpResponse::Chunk { bytes, .. }) => bytes,
+            message => panic!("the answer is {message:?}"),
+        }
+    };
+    cluster.run_until_round(Round(30));
+    let bytes = request_blob(&mut cluster, BlobId::SnapshotCheckpoint).unwrap();
+    let CertifiedCheckpoint { checkpoint, .. } = decode(&bytes).unwrap();
+    cluster.run_until_round(Round(130));
+    assert!(request_blob(&mut cluster, BlobId::Snapshot(checkpoint.index)).is_some());
 }
