@@ -14,8 +14,8 @@ use rustix::process::{Pid, Signal, kill_process};
 
 const SEED: TestnetSeed = TestnetSeed(1);
 const VALIDATOR: ValidatorIndex = ValidatorIndex(0);
-/// `max_buffered_bytes_per_client`, and a quarter more for the node's own growth.
-const MAX_GROWTH_MIB: u64 = 96 + 24;
+/// `max_buffered_bytes_per_client`.
+const MAX_GROWTH_MIB: u64 = 96;
 /// The default on 32 cores. Each thread has a heap of its own, so fewer threads take less memory.
 const API_THREAD_COUNT: i64 = 8;
 /// The client preface, with `SETTINGS_INITIAL_WINDOW_SIZE = 0`, so that no response can be sent.
@@ -239,7 +239,7 @@ fn streams_that_the_library_refuses() {
         let headers = if index == 0 { &large_header[..] } else { &[0xbe; 5] };
         build_get_request(index, "/", END_STREAM, headers)
     });
-    assert_memory_is_bounded(250, &frames);
+    assert_memory_is_bounded(500, &frames);
 }
 
 #[test]
