@@ -69,12 +69,12 @@ impl Api {
         connection: Arc<ConnectionContext>,
         mut request: Request,
     ) -> Response {
+        request.extensions_mut().insert(connection);
         // Most requests are submissions, so they skip the router (journal/api-request-cost.md).
         if is_submission(request.method(), request.uri()) {
             let result = post_submissions(State(self.state.clone()), request).await;
             return (Extension(RouteLabel(SUBMIT_PATH.into())), result).into_response();
         }
-        request.extensions_mut().insert(connection);
         let Ok(response) = self.router.clone().call(request).await;
         response
     }

@@ -39,8 +39,8 @@ const LISTEN_BACKLOG: i32 = 65_535;
 const MAX_TLS_BUFFER_BYTES: usize = 16 << 10;
 /// File descriptors that clients can never take, because storage and peers need them.
 const RESERVED_FILE_COUNT: u64 = 640;
-/// The time that requests in progress get after the shutdown signal.
-const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
+/// After the shutdown signal, requests in progress get `submit_timeout_ms` and this time for their answers.
+const SHUTDOWN_WRITE_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_HTTP1_HEADER_BYTES: usize = 32 << 10;
 /// Lower, because a connection can hold one incomplete block of headers, in four times this memory.
 const MAX_HTTP2_HEADER_BYTES: u32 = 16 << 10;
@@ -162,7 +162,8 @@ impl Server {
             });
         }
         drop(listener);
-        if timeout(SHUTDOWN_TIMEOUT, connections.shutdown()).await.is_err() {
+        let shutdown_timeout = to_duration(self.config.submit_timeout_ms) + SHUTDOWN_WRITE_TIMEOUT;
+        if timeout(shutdown_timeout, connections.shutdown()).await.is_err() {
             tracing::debug!("client connections were still open at shutdown");
         }
         Ok(())

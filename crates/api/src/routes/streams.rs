@@ -227,8 +227,12 @@ async fn start_stream(
         EventReader { source, state, was_stale: false, cursor, has_backlog: false, _reservation };
     // The first read precedes the response headers, so that its error gets an HTTP status.
     let first_chunk = reserve_chunk([KEEP_ALIVE_COMMENT, &reader.read_chunk().await?].concat())?;
-    let later_chunks = stream::try_unfold(reader, |mut reader| async move {
-        ApiResult::Ok(Some((reader.wait_for_chunk().await?, reader)))
+    let stream_state = (reader, connection.shutdown.clone());
+    let later_chunks = stream::try_unfold(stream_state, |(mut reader, shutdown)| async move {
+        let Some(chunk) = shutdown.run_until_cancelled(reader.wait_for_chunk()).await else {
+            return Err(ErrorCode::NotReady.with_message("the validator is shutting down"));
+        };
+        Ok(Some((chunk?, (reader, shutdown))))
     });
     let later_chunks = later_chunks.map(|result| {
         result.unwrap_or_else(|error| {
@@ -237,9 +241,7 @@ async fn start_stream(
             chunk.into()
         })
     });
-    let chunks = stream::iter([first_chunk]).chain(later_chunks);
-    let chunks =
-        chunks.take_until(connection.shutdown.clone().cancelled_owned()).map(Ok::<_, Infallible>);
+    let chunks = stream::iter([first_chunk]).chain(later_chunks).map(Ok::<_, Infallible>);
     let headers = [
         (header::CONTENT_TYPE, "text/event-stream"),
         (header::CACHE_CONTROL, "no-cache, no-transform"),

@@ -2,6 +2,7 @@
 
 mod decoding;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::to_bytes;
@@ -20,7 +21,7 @@ use utoipa_axum::routes;
 use self::decoding::{count_items, decode_request};
 use super::outcomes::wait_for_outcomes;
 use crate::ApiContext;
-use crate::connection::ReceivedAt;
+use crate::connection::{ConnectionContext, ReceivedAt};
 use crate::error::{ApiResult, ErrorCode};
 use crate::format::Format;
 use crate::isolation::{CURRENT_CONNECTION, Client};
@@ -69,6 +70,8 @@ pub async fn post_submissions(State(state): State<SharedState>, request: Request
     let response_format = Format::from_accept(request.headers());
     let ReceivedAt(received_at) =
         *request.extensions().get().expect("the connection's task records the arrival");
+    let context: Option<&Arc<ConnectionContext>> = request.extensions().get();
+    let shutdown = context.expect("the connection's task adds its context").shutdown.clone();
     // The connection's task has received the body, and has reserved its memory.
     let bytes = to_bytes(request.into_body(), usize::MAX).await;
     let bytes = bytes.map_err(|error| ErrorCode::InvalidBody.with_message(error))?;
@@ -107,7 +110,7 @@ pub async fn post_submissions(State(state): State<SharedState>, request: Request
         let batches = state.context.admission.admit_early_responses(&mut pending);
         receivers.extend(submit_batches(&state, batches, options, Duration::ZERO).await?);
     }
-    let outcomes = wait_for_outcomes(&state, receivers, options, start).await;
+    let outcomes = wait_for_outcomes(&state, receivers, options, start, &shutdown).await;
     let certified_receipts = options.certified.then(|| pending.build_certified_receipts(&outcomes));
     let response = state.context.admission.finish_request(pending, &outcomes);
     state.metrics.record_submission(&response, start.elapsed());

@@ -1,7 +1,7 @@
 use proofledger_types::api::ChallengeInfo;
 use proofledger_types::{Round, Slash, SlotId};
 
-use crate::connection::{EventReader, build_request, wait_until};
+use crate::connection::{EventReader, build_request};
 use crate::node::{PERIOD_ROUNDS, SLOT_COUNT, TestNode};
 
 async fn assert_challenges(events: &mut EventReader, expected_ids: impl IntoIterator<Item = u64>) {
@@ -110,5 +110,10 @@ async fn an_idle_stream_gets_keep_alives_and_ends_at_shutdown() {
     }
     node.shutdown.cancel();
     node.server.await.unwrap().unwrap();
-    wait_until(async || events.read_message().await.is_none()).await;
+    let mut last_message = String::new();
+    while let Some(message) = events.read_message().await {
+        last_message = message;
+    }
+    let is_error = last_message.starts_with("event: error") && last_message.contains("not_ready");
+    assert!(is_error, "the stream ended with {last_message:?}");
 }

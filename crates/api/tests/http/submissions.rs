@@ -91,6 +91,22 @@ async fn a_saturated_validator_restarts_the_timeout_of_a_certified_request_six_t
 }
 
 #[tokio::test]
+async fn a_request_that_is_open_at_shutdown_is_answered_within_one_timeout() {
+    let mut node = TestNode::start("submit_timeout_ms = 3000").await;
+    node.set_queue_delay(QueueDelay::SATURATED);
+    let body = serde_json::to_vec(&build_submit_request(vec![node.sign_proofs([0])])).unwrap();
+    let head = build_request("POST", "/v1/submissions?certified=true").header("content-type", JSON);
+    let connection = node.connect().await;
+    let (reply, _tickets) = tokio::join!(connection.send_request(head, body), async {
+        let tickets = node.tickets.recv().await;
+        node.shutdown.cancel();
+        tickets
+    });
+    let answer: CertifiedResponse = reply.read_json().await;
+    assert_eq!(answer.response.results, [build_rejection(Rejection::Undecided)]);
+}
+
+#[tokio::test]
 async fn the_load_table_and_the_metrics_show_the_queue_delay() {
     let node = TestNode::start("").await;
     node.set_queue_delay(QueueDelay(35));
