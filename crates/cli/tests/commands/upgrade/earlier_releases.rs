@@ -1,9 +1,9 @@
-//! From each earlier release to this binary, and on to protocol version 3 and the `compact` scheme.
+//! From each earlier release to this binary, and on to the latest protocol version and the `compact` scheme.
 
 use std::collections::BTreeSet;
 use std::fs;
 
-use proofledger_types::Period;
+use proofledger_types::{LATEST_PROTOCOL_VERSION, Period};
 use rustix::process::Signal;
 
 use super::stored_network::StoredNetwork;
@@ -37,7 +37,7 @@ impl StoredNetwork {
         (0..4).for_each(|validator| _ = wait_for_version(directory, validator, version));
     }
 
-    /// Has provider 0 accept the offer that version 2 stored.
+    /// Has provider 0 accept the offer that the earlier release stored.
     fn accept_stored_offer(&self) {
         let directory = &self.directory;
         assert_eq!(directory.query_json("slot 10")["offer"]["provider"], 0);
@@ -61,21 +61,28 @@ impl StoredNetwork {
 
     fn upgrade_under_load(&self) {
         let directory = &self.directory;
+        let is_merkle = self.version < 3;
         let last_period = run_under_load(directory, &CHALLENGED_SLOTS, || {
-            (self.version + 1..=3).for_each(|version| self.start_version(version));
-            directory.run_command("market adopt-compact");
-            if self.version == 2 {
+            (self.version + 1..=LATEST_PROTOCOL_VERSION)
+                .for_each(|version| self.start_version(version));
+            if is_merkle {
+                directory.run_command("market adopt-compact");
+            }
+            if self.version >= 2 {
                 self.accept_stored_offer();
             }
-            self.move_slot_to_compact();
-            let period = wait_for_version(directory, 0, 3);
+            if is_merkle {
+                self.move_slot_to_compact();
+            }
+            let period = wait_for_version(directory, 0, LATEST_PROTOCOL_VERSION);
             wait_for_slash(directory, 4, period);
             period
         });
         self.assert_only_provider_1_is_slashed(last_period);
         self.assert_old_receipts_hold();
         self.assert_old_history_is_intact();
-        assert_eq!(directory.query_json("slot 0")["proof_scheme"], "merkle");
+        let expected = if is_merkle { "merkle" } else { "compact" };
+        assert_eq!(directory.query_json("slot 0")["proof_scheme"], expected);
 
         let history = directory.run_command("history --slot 0");
         assert_eq!(history.contains("not_missing"), self.version == 1, "{history}");
@@ -157,13 +164,18 @@ fn upgrade_running_network(version: u32) {
 }
 
 #[test]
-fn stored_network_of_version_1_reaches_version_3() {
+fn stored_network_of_version_1_reaches_the_latest_version() {
     upgrade_stored_network(1);
 }
 
 #[test]
-fn stored_network_of_version_2_reaches_version_3() {
+fn stored_network_of_version_2_reaches_the_latest_version() {
     upgrade_stored_network(2);
+}
+
+#[test]
+fn stored_network_of_version_3_reaches_the_latest_version() {
+    upgrade_stored_network(3);
 }
 
 #[test]
@@ -176,6 +188,37 @@ fn running_network_of_version_1_keeps_its_old_clients() {
 #[ignore = "needs PROOFLEDGER_V2_BINARY, the absolute path of `proofledger` built from 3e8063d"]
 fn running_network_of_version_2_keeps_its_old_clients() {
     upgrade_running_network(2);
+}
+
+#[test]
+#[ignore = "needs PROOFLEDGER_V3_BINARY, the absolute path of `proofledger` built from 52d8e0b"]
+fn running_network_of_version_3_keeps_its_old_clients() {
+    upgrade_running_network(3);
+}
+
+/// The validators change their binary one at a time, and one of them returns to the old one once.
+#[test]
+#[ignore = "needs PROOFLEDGER_V3_BINARY, the absolute path of `proofledger` built from 52d8e0b"]
+fn third_release_shares_a_network_and_its_directories_until_version_4() {
+    let old_binary = &std::env::var("PROOFLEDGER_V3_BINARY").expect("PROOFLEDGER_V3_BINARY");
+    let network = StoredNetwork::extract(3);
+    let _daemon = network.start_daemon(BINARY, 0);
+    let mut validators = network.start_validators(old_binary).map(Some);
+    network.wait_for_ledger("period", 3);
+    let _late_daemon = network.start_daemon(BINARY, 2);
+    run_under_load(&network.directory, &CHALLENGED_SLOTS, || {
+        for (index, binary) in
+            [0, 1, 0, 2, 0, 3].into_iter().zip([BINARY, BINARY, old_binary, BINARY, BINARY, BINARY])
+        {
+            validators[index] = None;
+            validators[index] = Some(network.start_validator(binary, index));
+            network.wait_for_ledger("commit_round", network.query_ledger(3, "commit_round") + 100);
+        }
+    });
+    network.upgrade_under_load();
+    validators[0] = None;
+    let arguments = "node --config validator-0/node.toml";
+    network.directory.spawn_program(old_binary, arguments, |_| {}).wait_for_output("version 4");
 }
 
 #[test]

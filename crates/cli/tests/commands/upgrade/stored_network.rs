@@ -1,5 +1,5 @@
 //! The files of a network that an earlier release ran until it was killed in period 2. The script
-//! `generate` wrote them, with b134e3c for protocol version 1 and with 3e8063d for version 2.
+//! `generate` wrote them, with b134e3c for protocol version 1, 3e8063d for 2 and 52d8e0b for 3.
 //!
 //! | Provider | Slots in period 2 | Before the kill |
 //! | --- | --- | --- |
@@ -8,7 +8,8 @@
 //! | 2 | 6, 7 | got receipts for both proofs and for challenge 4, which no commit holds |
 //!
 //! In version 2, no block holds those proofs either, so they count only if the witnesses keep their
-//! promises. Slot 10 is offered to provider 0, whose slots were being challenged at the kill.
+//! promises. From version 2, slot 10 is offered to provider 0, whose slots were being challenged at
+//! the kill. The slots are `merkle`, and `compact` in version 3.
 
 use std::fs::{self, File};
 use std::io::{Read, Write};
