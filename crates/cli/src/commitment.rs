@@ -18,6 +18,9 @@ const FILES_PER_THREAD: usize = 16;
 ///
 /// A proof shows only that the provider holds what the commitment stands for. So compute it yourself
 /// before you hand a file over, and compare it with what `proofledger slot` shows. The output is CSV.
+///
+/// Keep the column `mask_key`, and keep it private. `compact` proofs show the masked file, which
+/// `proofledger unmask` turns back into yours only with that key.
 #[derive(Args)]
 #[command(after_help = "Example:\n  proofledger commitment archive-*.tar > commitments.csv")]
 pub struct CommitmentArguments {
@@ -33,17 +36,17 @@ impl CommitmentArguments {
     pub fn run(self) -> Result<()> {
         let scheme = ProofScheme::from(self.proof_scheme);
         let mut writer = csv::Writer::from_writer(Stdout);
-        writer.write_record(["commitment", "size_bytes", "file"])?;
+        writer.write_record(["commitment", "size_bytes", "file", "mask_key"])?;
         let compute_content = |path: &PathBuf| {
             File::open(path)
-                .and_then(|file| scheme.compute_content(file))
+                .and_then(|file| scheme.compute_content_and_mask_key(file))
                 .with_context(|| format!("cannot read {}", path.display()))
         };
         for paths in self.files.chunks(FILES_PER_THREAD * rayon::current_num_threads()) {
             let contents: Vec<_> = paths.par_iter().with_max_len(1).map(compute_content).collect();
             for (path, content) in paths.iter().zip(contents) {
-                let SlotContent { commitment, size_bytes } = content?;
-                writer.serialize((commitment, size_bytes, format_path_field(path)))?;
+                let (SlotContent { commitment, size_bytes }, mask_key) = content?;
+                writer.serialize((commitment, size_bytes, format_path_field(path), mask_key))?;
             }
             writer.flush()?;
         }

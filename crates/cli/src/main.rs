@@ -23,6 +23,7 @@ mod recover;
 mod rows;
 mod slashes;
 mod table;
+mod unmask;
 mod verify;
 
 use std::process::ExitCode;
@@ -57,6 +58,7 @@ enum Command {
     PublicKey(keygen::PublicKeyArguments),
     Genesis(genesis::GenesisArguments),
     Commitment(commitment::CommitmentArguments),
+    Unmask(unmask::UnmaskArguments),
     Init(init::InitArguments),
     /// Run a validator until SIGINT or SIGTERM
     #[command(after_help = "Example:\n  proofledger node --config node.toml")]
@@ -84,6 +86,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::PublicKey(arguments) => arguments.run(),
         Command::Genesis(arguments) => arguments.run(),
         Command::Commitment(arguments) => arguments.run(),
+        Command::Unmask(arguments) => arguments.run(),
         Command::Init(arguments) => arguments.run(),
         Command::Node(arguments) => arguments.run(),
         Command::Recover(arguments) => arguments.run(),

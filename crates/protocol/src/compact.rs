@@ -82,6 +82,15 @@ fn hash_nodes<'a>(
     digests[..blocks.len()].iter().map(|digest| *digest.first_chunk().expect("it has 32 bytes"))
 }
 
+/// Masks the `bytes` at `offset` of a file, or unmasks those of its masked leaves.
+pub fn apply_mask(mask_key: Digest, offset: u64, bytes: &mut [u8]) {
+    let mut mask = vec![0; bytes.len()];
+    let mut key_stream = Hasher::new_keyed(&mask_key.0).finalize_xof();
+    key_stream.set_position(offset);
+    key_stream.fill(&mut mask);
+    bytes.iter_mut().zip(mask).for_each(|(byte, mask_byte)| *byte ^= mask_byte);
+}
+
 /// What the tree of one file derives from the whole file. The mask key is as secret as the file.
 #[derive(Clone, Copy, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserialize)]
 pub struct FileKeys {
@@ -112,6 +121,10 @@ impl FileKeys {
         self.size_bytes
     }
 
+    pub fn mask_key(&self) -> Digest {
+        Digest(self.mask_key)
+    }
+
     pub fn build_commitment(&self, root: Node) -> Digest {
         Digest([self.salt, root].as_flattened().try_into().expect("both have 16 bytes"))
     }
@@ -130,11 +143,7 @@ impl FileKeys {
         let bytes = leaves.as_flattened_mut();
         let byte_count = (self.size_bytes - offset).min(bytes.len() as u64) as usize;
         read_file(offset, &mut bytes[..byte_count])?;
-        let mut mask = vec![0; bytes.len()];
-        let mut key_stream = Hasher::new_keyed(&self.mask_key).finalize_xof();
-        key_stream.set_position(offset);
-        key_stream.fill(&mut mask);
-        bytes.iter_mut().zip(mask).for_each(|(byte, mask_byte)| *byte ^= mask_byte);
+        apply_mask(self.mask_key(), offset, bytes);
         Ok(leaves)
     }
 

@@ -43,16 +43,27 @@ impl Evidence {
 
 impl ProofScheme {
     /// Returns the commitment and the size of `file`. `compact` reads it twice.
-    pub fn compute_content(self, mut file: impl Read + Seek) -> io::Result<SlotContent> {
+    pub fn compute_content(self, file: impl Read + Seek) -> io::Result<SlotContent> {
+        Ok(self.compute_content_and_mask_key(file)?.0)
+    }
+
+    /// Also returns the mask key of `compact`, without which the proved leaves are not the file.
+    pub fn compute_content_and_mask_key(
+        self,
+        mut file: impl Read + Seek,
+    ) -> io::Result<(SlotContent, Option<Digest>)> {
         file.rewind()?;
         if self == Self::Compact {
             let (keys, _) = FileKeys::derive(&mut file)?;
             file.rewind()?;
-            return Ok(write_index(keys, file, io::empty())?.get_content());
+            return Ok((
+                write_index(keys, file, io::empty())?.get_content(),
+                Some(keys.mask_key()),
+            ));
         }
         let mut hasher = blake3::Hasher::new();
         hasher.update_reader(file)?;
-        Ok(SlotContent { commitment: hasher.finalize().into(), size_bytes: hasher.count() })
+        Ok((SlotContent { commitment: hasher.finalize().into(), size_bytes: hasher.count() }, None))
     }
 }
 

@@ -13,5 +13,6 @@ mod queries;
 mod read_barrier;
 mod recover;
 mod slashes;
+mod unmask;
 mod upgrade;
 mod verify;
