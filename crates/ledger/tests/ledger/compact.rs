@@ -3,6 +3,7 @@
 use std::io::{Cursor, Read};
 use std::sync::Arc;
 
+use proofledger_expected_failure::expect_failure;
 use proofledger_ledger::{ItemCheck, OrderedCommit};
 use proofledger_types::api::{ItemResult, Rejection};
 use proofledger_types::compact::{FileKeys, write_index};
@@ -90,6 +91,30 @@ fn unsigned_invalid_evidence_neither_counts_nor_blocks_a_later_proof() {
     assert!(!commit_unsigned(&mut harness, &[&invalid[..], &[valid]].concat()));
     harness.certify_each_round(Round(120));
     assert_eq!(harness.list_missing_slots(0), [1, 2]);
+}
+
+/// The provider has no copy of the file, and sends nothing.
+#[test]
+fn known_issue_published_samples_prove_a_small_file() {
+    let mut registry = build_registry();
+    let leaf = [7; 32];
+    registry.slots[0].content = ProofScheme::Compact.compute_content(Cursor::new(leaf)).unwrap();
+    let parameters = build_parameters().with_scheme(ProofScheme::Compact);
+    let mut harness = Harness::start_version(LATEST_PROTOCOL_VERSION, parameters, registry);
+    let (keys, _) = FileKeys::derive(&leaf[..]).unwrap();
+    let sample = keys.read_leaves(0, 1, |_, buffer| (&leaf[..]).read_exact(buffer)).unwrap()[0];
+    let evidence = Evidence::Compact(LeafOpenings(sample.repeat(8)));
+    let proofs = vec![SlotProof { slot: SlotId(0), evidence }];
+    let build_body =
+        |period| SubmissionBody::Proofs { provider: ProviderId(0), period, proofs: proofs.clone() };
+    harness.settle_period(&[build_body(0)]);
+    assert_eq!(harness.list_missing_slots(0), [1, 2]);
+    commit_unsigned(&mut harness, &[build_body(1)]);
+    harness.certify_each_round(Round(220));
+    expect_failure("a validator's copy of the samples counted", || {
+        let missing_slots = harness.list_missing_slots(1);
+        assert!(missing_slots.contains(&0), "a validator's copy of the samples counted");
+    });
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Announcements, schedules and the end of an epoch.
 
+use proofledger_expected_failure::expect_failure;
 use proofledger_ledger::{CommitOutput, PayloadHeader, split_payload};
 use proofledger_types::api::Rejection;
 use proofledger_types::*;
@@ -275,6 +276,22 @@ fn upgrade_waits_while_a_supporter_that_the_quorum_needs_has_stopped() {
             assert_eq!(first_round, expected_round + 1, "version {version}, round {stop_round}");
         }
     }
+}
+
+/// Validator 3 lacks the next version, so that version has no quorum without validator 2.
+#[test]
+fn known_issue_upgrade_starts_although_a_needed_supporter_has_just_stopped() {
+    let version = LATEST_PROTOCOL_VERSION;
+    let mut harness = start_in_version(version, build_parameters(), [1; 4], build_registry());
+    harness.commit_support(1, &[0, 1, 2], &[]);
+    harness.commit_support(2, &[0, 1, 2], &harness.build_schedule(2));
+    harness.commit_support(10, &[0, 1, 2], &[]);
+    harness.run_supporters(&[0, 1, 2], 195);
+    harness.run_supporters(&[0, 1], 200);
+    expect_failure("the next version starts without a quorum", || {
+        let next_epoch = harness.executor.get_next_epoch();
+        assert!(next_epoch.is_none(), "the next version starts without a quorum");
+    });
 }
 
 #[test]

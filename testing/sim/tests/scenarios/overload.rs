@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use proofledger_expected_failure::expect_failure;
 use proofledger_sim::*;
 use proofledger_types::{Checkpoint, Round, Stake, ValidatorIndex};
 
@@ -105,6 +106,16 @@ fn check_stampede_seeds(
 #[test]
 fn one_provider_at_ten_times_the_link_capacity_misses_nothing() {
     check_stampede(LIMITED_LINKS, 4, 1, 2.0);
+}
+
+#[test]
+fn known_issue_versions_1_and_2_miss_honest_proofs_under_overload() {
+    for version in [1, 2] {
+        let mut schedule = Schedule::new(0, 4);
+        start_stampede(&mut schedule, LIMITED_LINKS, 1);
+        schedule.genesis_version = version;
+        expect_failure("the SDK missed", || _ = run_checked(&schedule));
+    }
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use proofledger_expected_failure::allow_failure;
 use proofledger_sim::*;
 use proofledger_types::{Round, Stake};
 
@@ -134,6 +135,14 @@ fn add_distant_validators(schedule: &mut Schedule) {
 fn rounds_slow_down_until_distant_validators_can_clear_the_deadline() {
     let reports = run_variants(2, add_distant_validators);
     assert!(reports.iter().any(|report| get_first_close(report).round > LONG_DEADLINE + 128));
+}
+
+/// About one seed in five fails. Any change of the validators' timing changes which.
+#[test]
+fn known_issue_distant_validators_delay_a_close_by_more_than_a_minute() {
+    let mut schedule = Schedule::new(3, 4);
+    add_distant_validators(&mut schedule);
+    allow_failure("Liveness", || _ = run_checked(&schedule));
 }
 
 /// The reference ledger checks the seed of the next period, and that every challenge gets a verdict.
