@@ -150,7 +150,7 @@ impl Shared {
         validator: ValidatorIndex,
     ) -> Result<(), ClientError> {
         let endpoint = &self.get_link(validator).endpoint;
-        let certified = endpoint.fetch_binary("/v1/certificates/latest", None).await?;
+        let certified = endpoint.fetch_binary("/v1/certificates/latest").await?;
         self.verify_checkpoint(endpoint, &certified).await?;
         self.observe_checkpoint(&certified.checkpoint);
         Ok(())

@@ -17,6 +17,7 @@ use crate::certificates::VerifiedCache;
 use crate::challenge_batches::ChallengeQueues;
 use crate::connector::ConnectionSettings;
 use crate::credentials::Credentials;
+use crate::downloads::Downloads;
 use crate::endpoint::Endpoint;
 use crate::health::CheckHistory;
 use crate::policy::{Context, NetworkView, Route, START_TIME, Timing};
@@ -168,6 +169,8 @@ impl Client {
         first_choice.map(|validator| check_member(&chain, validator)).transpose()?;
         let connection_settings = ConnectionSettings::new(&config)?;
         let credentials = Arc::new(Credentials::new(chain.clone()));
+        let created_at = Instant::now();
+        let downloads = Arc::new(Downloads::new(view.download_rates.clone(), created_at));
         let validators = chain.latest_epoch().committee().iter_validators();
         let links = validators.map(|index| Link {
             endpoint: Endpoint::new(
@@ -175,6 +178,7 @@ impl Client {
                 &chain.get_addresses(index).api_url,
                 connection_settings.clone(),
                 credentials.clone(),
+                downloads.clone(),
                 config.request_timeout,
             ),
             current_endpoint: OnceLock::new(),
@@ -206,7 +210,7 @@ impl Client {
             submission_count: AtomicU64::new(0),
             statistics: Mutex::default(),
             runtime: Handle::current(),
-            created_at: Instant::now(),
+            created_at,
             shutdown: shutdown.clone(),
         });
         shared.spawn_task(shared.clone().run_syncs());

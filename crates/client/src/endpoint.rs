@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
-use http_body_util::{BodyExt, Full, Limited};
+use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
 use hyper::header::{ACCEPT, CONTENT_TYPE};
 use hyper::{Method, Request};
@@ -19,16 +19,21 @@ use proofledger_types::api::{
 };
 use proofledger_types::{DecodeError, MAX_VALIDATORS, ValidatorIndex};
 use serde::de::DeserializeOwned;
+use tokio::time::Instant;
 
+use crate::byte_budget::ByteBudget;
 use crate::connector::{ConnectionSettings, Connector};
 use crate::credentials::Credentials;
+use crate::downloads::Downloads;
+use crate::local_delay::await_answer;
+use crate::response_limits::{compute_transfer_time, get_max_response_bytes};
 use crate::{ClientError, escape_foreign_text};
 
 /// Extends `request_timeout` for the evidence of sessions, which fail over by their own timers. Ending
 /// a request that waits at an overloaded validator would only add its retry to the load.
 const SESSION_TIMEOUT_FACTOR: u32 = 6;
-/// The longest list of open challenges in a certified status fits.
-const MAX_RESPONSE_BYTES: usize = 16 << 20;
+/// A body up to this size is not charged to the budget of all open answers.
+const MAX_UNCHARGED_BYTES: usize = 2 << 10;
 const MAX_ERROR_BYTES: usize = 8 << 10;
 const STREAM_WINDOW_BYTES: u32 = 2 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
@@ -40,6 +45,7 @@ pub(crate) struct Endpoint {
     request_timeout: Duration,
     refuses_stale_answers: bool,
     credentials: Arc<Credentials>,
+    pub downloads: Arc<Downloads>,
     /// Holds one connection, which it opens on demand.
     http: HttpClient<Connector, Full<Bytes>>,
 }
@@ -50,6 +56,7 @@ impl Endpoint {
         api_url: &str,
         settings: ConnectionSettings,
         credentials: Arc<Credentials>,
+        downloads: Arc<Downloads>,
         request_timeout: Duration,
     ) -> Self {
         let http = HttpClient::builder(TokioExecutor::new())
@@ -66,6 +73,7 @@ impl Endpoint {
             request_timeout,
             refuses_stale_answers: false,
             credentials,
+            downloads,
             http,
         }
     }
@@ -103,7 +111,7 @@ impl Endpoint {
         if head.status.is_success() {
             return Ok(body);
         }
-        let bytes = self.read_body(body, MAX_ERROR_BYTES).await?;
+        let bytes = self.read_body(body, MAX_ERROR_BYTES, Instant::now(), |_| ()).await?;
         let ErrorBody { code, message } = serde_json::from_slice(&bytes).map_err(|_| {
             self.to_invalid_response(format!("status {} without an error body", head.status))
         })?;
@@ -115,47 +123,73 @@ impl Endpoint {
         Err(ClientError::Api { validator, status, code, message })
     }
 
-    async fn read_body(&self, body: Incoming, limit: usize) -> Result<Bytes, ClientError> {
-        let collected = Limited::new(body, limit).collect().await;
-        Ok(collected.map_err(|error| self.to_transport_error(&*error))?.to_bytes())
+    /// Fails after `request_timeout` without a byte, and once the time since `sent_at` exceeds
+    /// `request_timeout` plus the transfer time of the bytes so far.
+    async fn read_body(
+        &self,
+        mut body: Incoming,
+        max_bytes: usize,
+        sent_at: Instant,
+        record_bytes: impl Fn(usize),
+    ) -> Result<Bytes, ClientError> {
+        let budget = &self.downloads.responses;
+        // Frames are copied, because a short one would keep a whole read buffer allocated.
+        let (mut bytes, mut reservation) = (Vec::new(), budget.create_reservation(self.validator));
+        loop {
+            let allowed = self.request_timeout + compute_transfer_time(bytes.len());
+            let timeout = allowed.saturating_sub(sent_at.elapsed()).min(self.request_timeout);
+            let frame = reservation.run_until_evicted(await_answer(timeout, body.frame())).await;
+            let frame = frame.ok_or_else(|| self.to_eviction_error(budget))?;
+            let Some(frame) = frame.ok_or_else(|| self.to_timeout_error())? else {
+                return Ok(bytes.into());
+            };
+            let frame = frame.map_err(|error| self.to_transport_error(&error))?;
+            let Ok(data) = frame.into_data() else { continue };
+            let length = bytes.len() + data.len();
+            if length > max_bytes {
+                let message = format!("the response has more than {max_bytes} bytes");
+                return Err(self.to_transport_error(&std::io::Error::other(message)));
+            }
+            if length > bytes.capacity() {
+                bytes.reserve_exact((2 * bytes.len()).clamp(length, max_bytes) - bytes.len());
+                if bytes.capacity() > MAX_UNCHARGED_BYTES {
+                    reservation.set_size(bytes.capacity());
+                }
+            }
+            bytes.extend_from_slice(&data);
+            record_bytes(data.len());
+        }
     }
 
-    /// Fails `future` after `request_timeout`.
+    /// Fails `future` after `request_timeout`, plus the time that it waits inside the client.
     pub async fn apply_timeout<T>(
         &self,
         future: impl Future<Output = Result<T, ClientError>>,
     ) -> Result<T, ClientError> {
-        let (subject, timeout) = ("response", self.request_timeout);
-        let result = tokio::time::timeout(timeout, future).await;
-        result.map_err(|_| self.to_transport_error(&ClientError::Timeout { subject, timeout }))?
+        await_answer(self.request_timeout, future).await.ok_or_else(|| self.to_timeout_error())?
     }
 
+    /// Sends a GET request.
     pub async fn fetch_bytes(
         &self,
         path: &str,
         accept: &'static str,
-        body: Option<Bytes>,
     ) -> Result<Bytes, ClientError> {
-        self.apply_timeout(async {
-            let response = self.open_response(path, accept, body).await?;
-            self.read_body(response, MAX_RESPONSE_BYTES).await
-        })
-        .await
+        let sent_at = Instant::now();
+        let body = self.apply_timeout(self.open_response(path, accept, None)).await?;
+        let record_bytes = |byte_count| self.downloads.record_bytes(self.validator, byte_count);
+        self.read_body(body, get_max_response_bytes(path), sent_at, record_bytes).await
     }
 
     /// Ignores the fields that a later release has added.
     pub async fn fetch_json<T: DeserializeOwned>(&self, path: &str) -> Result<T, ClientError> {
-        serde_json::from_slice(&self.fetch_bytes(path, "application/json", None).await?)
+        serde_json::from_slice(&self.fetch_bytes(path, "application/json").await?)
             .map_err(|error| self.to_invalid_response(error))
     }
 
     /// For frequent or large answers. It ignores the bytes that a later release has appended.
-    pub async fn fetch_binary<T: BorshDeserialize>(
-        &self,
-        path: &str,
-        body: Option<Bytes>,
-    ) -> Result<T, ClientError> {
-        let bytes = self.fetch_bytes(path, BINARY_CONTENT_TYPE, body).await?;
+    pub async fn fetch_binary<T: BorshDeserialize>(&self, path: &str) -> Result<T, ClientError> {
+        let bytes = self.fetch_bytes(path, BINARY_CONTENT_TYPE).await?;
         T::deserialize(&mut &bytes[..])
             .map_err(|error| self.to_invalid_response(DecodeError::from(error)))
     }
@@ -164,6 +198,7 @@ impl Endpoint {
         &self,
         body: Bytes,
         options: SubmitOptions,
+        max_response_bytes: usize,
     ) -> Result<CertifiedResponse, ClientError> {
         let path = match (options.certified, options.is_delayed) {
             (false, _) => "/v1/submissions",
@@ -172,15 +207,30 @@ impl Endpoint {
         };
         let factor = if options.certified { SESSION_TIMEOUT_FACTOR } else { 1 };
         let endpoint = Self { request_timeout: self.request_timeout * factor, ..self.clone() };
-        let bytes = endpoint.fetch_bytes(path, BINARY_CONTENT_TYPE, Some(body)).await?;
+        let sent_at = Instant::now();
+        let response = endpoint.open_response(path, BINARY_CONTENT_TYPE, Some(body));
+        let body = endpoint.apply_timeout(response).await?;
+        let bytes = endpoint.read_body(body, max_response_bytes, sent_at, |_| ()).await?;
         CertifiedResponse::decode_answer(&bytes).map_err(|error| self.to_invalid_response(error))
     }
 
     pub async fn fetch_load_table(&self) -> Result<LoadTable, ClientError> {
-        let mut table: LoadTable = self.fetch_binary("/v1/load", None).await?;
+        let mut table: LoadTable = self.fetch_binary("/v1/load").await?;
         table.queue_delays.truncate(MAX_VALIDATORS);
         table.queue_delays.shrink_to_fit();
         Ok(table)
+    }
+
+    pub fn to_timeout_error(&self) -> ClientError {
+        let (subject, timeout) = ("response", self.request_timeout);
+        self.to_transport_error(&ClientError::Timeout { subject, timeout })
+    }
+
+    pub fn to_eviction_error(&self, budget: &ByteBudget) -> ClientError {
+        let max_bytes = budget.max_bytes;
+        self.to_invalid_response(format!(
+            "unfinished answers exceed {max_bytes} bytes, and it holds the most"
+        ))
     }
 
     pub fn to_invalid_response(&self, cause: impl Display) -> ClientError {

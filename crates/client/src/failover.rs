@@ -1,53 +1,154 @@
 //! Runs one query against several validators.
+//!
+//! A slow answer can mean a faulty validator or a slow link, which a second copy would make slower.
+//! So silence starts another attempt soon, and an answer that is arriving only rarely. At most two
+//! then receive at once: the one that has received the most, and a copy that is replaced at doubling
+//! intervals. A slow link so delivers at half its rate, and a faulty validator holds one of the two.
 
+use std::cmp::Reverse;
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{AbortHandle, abortable};
 use futures::stream::{FuturesUnordered, StreamExt};
-use proofledger_types::{Committee, Stake, StakeTally};
+use proofledger_types::{Committee, Stake, StakeTally, ValidatorIndex};
+use tokio::time::Instant;
 
+use crate::downloads::{PROGRESS, Progress};
 use crate::endpoint::Endpoint;
 use crate::local_delay::await_answer;
+use crate::response_limits::compute_transfer_time;
 use crate::{Client, ClientError};
 
+/// An attempt with all its requests gets this many times `request_timeout`, plus its transfer time.
+const ATTEMPT_TIMEOUT_FACTOR: u32 = 3;
+/// The failure of an attempt that has received more starts one other attempt instead of two.
+const MAX_SMALL_ANSWER_BYTES: usize = 16 << 10;
+
+struct Attempt {
+    validator: ValidatorIndex,
+    progress: Arc<Progress>,
+    started_at: Instant,
+    is_retry: bool,
+    abort: AbortHandle,
+}
+
+/// The attempts of one query.
+struct Race {
+    untried: VecDeque<ValidatorIndex>,
+    /// The validators whose attempt has failed or was cancelled, oldest first.
+    failed: VecDeque<ValidatorIndex>,
+    open: Vec<Attempt>,
+    max_receiving_count: usize,
+    copy_interval: Duration,
+    next_copy_at: Instant,
+}
+
+impl Race {
+    /// Takes `count` validators, each with whether it is a retry. Retries go only beside a first
+    /// attempt, so that the query ends.
+    fn take_validators(&mut self, count: usize, may_retry: bool) -> Vec<(ValidatorIndex, bool)> {
+        let may_retry = may_retry && self.open.iter().any(|attempt| !attempt.is_retry);
+        let take_validator = || match self.untried.pop_front() {
+            Some(validator) => Some((validator, false)),
+            None => Some((self.failed.pop_front_if(|_| may_retry)?, true)),
+        };
+        std::iter::from_fn(take_validator).take(count).collect()
+    }
+
+    /// Returns the bytes that the attempt at `validator` has received.
+    fn end_attempt(&mut self, validator: ValidatorIndex) -> usize {
+        self.failed.push_back(validator);
+        let ended = self.open.extract_if(.., |attempt| attempt.validator == validator).next();
+        ended.inspect(|attempt| attempt.abort.abort()).map_or(0, |it| it.progress.get_byte_count())
+    }
+
+    fn find_expired(&self, timeout: Duration) -> Option<ValidatorIndex> {
+        let is_expired = |attempt: &&Attempt| {
+            let transfer_time = compute_transfer_time(attempt.progress.get_byte_count());
+            attempt.started_at.elapsed() > timeout + transfer_time
+        };
+        self.open.iter().find(is_expired).map(|attempt| attempt.validator)
+    }
+
+    /// Cancels surplus copies, and returns whether another attempt may start.
+    fn limit_copies(&mut self) -> bool {
+        let receiving = self.open.iter().filter(|attempt| attempt.progress.is_receiving());
+        let mut receiving = Vec::from_iter(
+            receiving
+                .map(|attempt| (Reverse(attempt.progress.get_byte_count()), attempt.validator)),
+        );
+        receiving.sort_unstable();
+        let mut kept_count = self.max_receiving_count;
+        if !receiving.is_empty() && Instant::now() >= self.next_copy_at {
+            (kept_count, self.max_receiving_count) = (1, 2);
+            self.copy_interval *= 2;
+            self.next_copy_at = Instant::now() + self.copy_interval;
+        }
+        for &(_, validator) in receiving.iter().skip(kept_count) {
+            self.end_attempt(validator);
+        }
+        receiving.len().min(kept_count) < self.max_receiving_count
+    }
+}
+
 impl Client {
-    /// Returns the first success of `fetch`, and tries each validator at most once. A failure
-    /// starts two more attempts, and each hedge delay one more. A refusal, such as
+    /// Returns the first success of `fetch`, which may make several requests in turn. A failure
+    /// starts two more attempts, and each hedge delay without progress one more. A refusal, such as
     /// `not_found`, is final once more than 1/3 of stake has refused.
     pub(crate) async fn fetch_from_any<'a, T, F: Future<Output = Result<T, ClientError>>>(
         &'a self,
         fetch: impl Fn(&'a Endpoint) -> F,
     ) -> Result<T, ClientError> {
-        self.fetch_series_from_any(1, fetch).await
-    }
-
-    /// Like [`Self::fetch_from_any`], for a `fetch` that makes `request_count` requests in turn.
-    pub(crate) async fn fetch_series_from_any<'a, T, F>(
-        &'a self,
-        request_count: u32,
-        fetch: impl Fn(&'a Endpoint) -> F,
-    ) -> Result<T, ClientError>
-    where
-        F: Future<Output = Result<T, ClientError>>,
-    {
         let committee = self.chain().latest_epoch().committee();
-        let mut candidates = self.list_candidates().into_iter();
-        let mut attempts = FuturesUnordered::new();
+        let timeout = self.shared.config.request_timeout * ATTEMPT_TIMEOUT_FACTOR;
+        let copy_interval = self.shared.timing.poll_interval.min(timeout) / 2;
+        let mut race = Race {
+            untried: self.list_candidates().into(),
+            failed: VecDeque::new(),
+            open: Vec::new(),
+            max_receiving_count: 1,
+            copy_interval,
+            next_copy_at: Instant::now() + copy_interval,
+        };
+        let mut results = FuturesUnordered::new();
         let mut refusers = StakeTally::new(committee);
-        let (mut reported_error, mut start_count) = (None, 1);
+        let (mut reported_error, mut starts) = (None, race.take_validators(1, false));
         loop {
-            for validator in candidates.by_ref().take(start_count) {
-                let attempt = fetch(self.get_endpoint(validator));
-                attempts.push(async move { (validator, attempt.await) });
+            for (validator, is_retry) in starts.drain(..) {
+                let (progress, started_at) = (Arc::<Progress>::default(), Instant::now());
+                let attempt = PROGRESS.scope(progress.clone(), fetch(self.get_endpoint(validator)));
+                let (result, abort) = abortable(async move { (validator, attempt.await) });
+                results.push(result);
+                race.open.push(Attempt { validator, progress, started_at, is_retry, abort });
             }
-            let hedge_delay = self.shared.view.load().get_series_hedge_delay(request_count);
-            let (validator, error) = match await_answer(hedge_delay, attempts.next()).await {
-                Some(Some((_, Ok(value)))) => return Ok(value),
-                Some(Some((validator, Err(error)))) => (validator, error),
-                Some(None) => return Err(reported_error.expect("at least one attempt failed")),
+            if race.open.is_empty() {
+                return Err(reported_error.expect("at least one attempt failed"));
+            }
+            let hedge_delay = self.shared.view.load().get_hedge_delay();
+            let next_result = async {
+                loop {
+                    if let Ok(result) = results.next().await.expect("an attempt is open") {
+                        return result;
+                    }
+                }
+            };
+            let (validator, error) = match await_answer(hedge_delay, next_result).await {
+                Some((_, Ok(value))) => return Ok(value),
+                Some((validator, Err(error))) => (validator, error),
                 None => {
-                    start_count = 1;
-                    continue;
+                    let Some(validator) = race.find_expired(timeout) else {
+                        let start_count = usize::from(race.limit_copies());
+                        starts = race.take_validators(start_count, true);
+                        continue;
+                    };
+                    let error = ClientError::Timeout { subject: "complete answer", timeout };
+                    (validator, self.get_endpoint(validator).to_transport_error(&error))
                 }
             };
             self.shared.record_error(validator, &error);
+            let is_small = race.end_attempt(validator) <= MAX_SMALL_ANSWER_BYTES;
             if error.is_refusal() {
                 refusers.insert(committee, validator);
             }
@@ -57,11 +158,13 @@ impl Client {
             if error.is_refusal() || reported_error.is_none() {
                 reported_error = Some(error);
             }
-            start_count = 2;
+            let start_count = if race.limit_copies() { 1 + usize::from(is_small) } else { 0 };
+            starts = race.take_validators(start_count, false);
         }
     }
 
-    /// Asks every validator, and returns the first value whose stake satisfies `is_enough`.
+    /// Returns the first value whose stake satisfies `is_enough`. It asks no more validators than can
+    /// give that stake, and others after a failure, a disagreement or a hedge delay.
     pub(crate) async fn fetch_agreed<'a, T: PartialEq, F>(
         &'a self,
         is_enough: fn(&Committee, Stake) -> bool,
@@ -71,22 +174,38 @@ impl Client {
         F: Future<Output = Result<T, ClientError>>,
     {
         let committee = self.chain().latest_epoch().committee();
-        let mut attempts = FuturesUnordered::new();
-        for validator in self.list_candidates() {
-            let attempt = fetch(self.get_endpoint(validator));
-            attempts.push(async move { Ok((attempt.await?, committee.get_stake(validator))) });
-        }
+        let (mut candidates, mut attempts) =
+            (self.list_candidates().into_iter(), FuturesUnordered::new());
         let timeout = self.shared.config.request_timeout;
         let mut last_error = ClientError::Timeout { subject: "agreement of validators", timeout };
-        let mut answers: Vec<(T, Stake)> = Vec::new();
-        while let Some(result) = attempts.next().await {
-            let Ok((value, stake)) = result.map_err(|error| last_error = error) else { continue };
+        let (mut answers, mut best_stake) = (Vec::<(T, Stake)>::new(), Stake(0));
+        // The validators that were asked since the last hedge delay, and have not answered.
+        let mut awaited = Vec::new();
+        loop {
+            while !is_enough(
+                committee,
+                best_stake + self.shared.view.load().sum_stake(awaited.iter().copied()),
+            ) && let Some(validator) = candidates.next()
+            {
+                let attempt = fetch(self.get_endpoint(validator));
+                attempts.push(async move { (validator, attempt.await) });
+                awaited.push(validator);
+            }
+            let hedge_delay = self.shared.view.load().get_hedge_delay();
+            let Some(next) = await_answer(hedge_delay, attempts.next()).await else {
+                awaited.clear();
+                continue;
+            };
+            let Some((validator, result)) = next else { return Err(last_error) };
+            awaited.retain(|&other| other != validator);
+            let Ok(value) = result.map_err(|error| last_error = error) else { continue };
+            let stake = committee.get_stake(validator);
             let equal = answers.iter().filter(|answer| answer.0 == value).map(|answer| answer.1);
-            if self.is_pinned || is_enough(committee, stake + equal.sum::<Stake>()) {
+            best_stake = best_stake.max(stake + equal.sum::<Stake>());
+            if self.is_pinned || is_enough(committee, best_stake) {
                 return Ok(value);
             }
             answers.push((value, stake));
         }
-        Err(last_error)
     }
 }

@@ -9,12 +9,14 @@
 #![cfg_attr(doctest, doc = include_str!("../../../docs/sdk.md"))]
 
 mod batch_queue;
+mod byte_budget;
 mod certificates;
 mod challenge_batches;
 mod client;
 mod connector;
 mod credentials;
 mod customer;
+mod downloads;
 mod endpoint;
 mod epochs;
 mod error;
@@ -30,6 +32,7 @@ mod pager;
 pub mod policy;
 mod proof_window;
 mod queries;
+mod response_limits;
 mod session;
 mod submit;
 mod submit_outcomes;

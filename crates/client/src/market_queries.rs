@@ -1,6 +1,6 @@
 //! Queries for offers and registered keys.
 
-use proofledger_types::api::{CertifiedOffers, KeyRegistration, MAX_PAGE_ITEMS, ProviderAccount};
+use proofledger_types::api::{CertifiedOffers, KeyRegistration, ProviderAccount};
 use proofledger_types::{Committee, Offer, ProviderId, PublicKey};
 
 use crate::policy::CheckpointPosition;
@@ -18,36 +18,31 @@ impl Client {
         &self,
         provider: ProviderId,
     ) -> Result<CertifiedOffers, ClientError> {
-        self.fetch_certified_offers(provider, CheckpointPosition::default(), 0).await
+        self.fetch_certified_offers(provider, CheckpointPosition::default()).await
     }
 
-    /// Refuses a checkpoint older than `min_position`. `expected_count` scales the hedge delay.
+    /// Refuses a checkpoint older than `min_position`.
     pub(crate) async fn fetch_certified_offers(
         &self,
         provider: ProviderId,
         min_position: CheckpointPosition,
-        expected_count: u32,
     ) -> Result<CertifiedOffers, ClientError> {
         let path = &format!("/v1/providers/{provider}/certified-offers");
-        self.fetch_series_from_any(
-            1 + expected_count / MAX_PAGE_ITEMS as u32,
-            |endpoint| async move {
-                let answer: CertifiedOffers = endpoint.fetch_binary(path, None).await?;
-                if answer.proof.status.provider != provider {
-                    return Err(endpoint.to_invalid_response("the status is of another provider"));
-                }
-                let position = CheckpointPosition::from(&answer.certified.checkpoint);
-                if position < min_position {
-                    let (index, min_index) = (position.index, min_position.index);
-                    let cause =
-                        format!("it is of checkpoint {index}, but {min_index} is certified");
-                    return Err(ClientError::InvalidList(cause));
-                }
-                self.shared.verify_certificate(endpoint, &answer.certified).await?;
-                let verified = answer.verify_contents();
-                verified.map(|()| answer).map_err(|error| endpoint.to_invalid_response(error))
-            },
-        )
+        self.fetch_from_any(|endpoint| async move {
+            let answer: CertifiedOffers = endpoint.fetch_binary(path).await?;
+            if answer.proof.status.provider != provider {
+                return Err(endpoint.to_invalid_response("the status is of another provider"));
+            }
+            let position = CheckpointPosition::from(&answer.certified.checkpoint);
+            if position < min_position {
+                let (index, min_index) = (position.index, min_position.index);
+                let cause = format!("it is of checkpoint {index}, but {min_index} is certified");
+                return Err(ClientError::InvalidList(cause));
+            }
+            self.shared.verify_certificate(endpoint, &answer.certified).await?;
+            let verified = answer.verify_contents();
+            verified.map(|()| answer).map_err(|error| endpoint.to_invalid_response(error))
+        })
         .await
     }
 

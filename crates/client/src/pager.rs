@@ -9,8 +9,6 @@ use serde::de::DeserializeOwned;
 use crate::endpoint::Endpoint;
 use crate::{Client, ClientError};
 
-/// The most memory that [`Pager::fetch_all`] fills.
-const MAX_LIST_BYTES: usize = 1 << 30;
 /// A scan of all retained challenges has 32 pages.
 const MAX_EMPTY_PAGES: usize = 1024;
 
@@ -62,27 +60,23 @@ impl<T: BorshDeserialize + DeserializeOwned> Pager<T> {
     }
 
     pub async fn fetch_page(&self) -> Result<Page<T>, ClientError> {
-        self.fetch_page_at(self.cursor).await
+        self.client.fetch_from_any(|endpoint| self.fetch_page_from(endpoint, self.cursor)).await
     }
 
-    /// Returns the items of every page.
+    /// Returns the items of every page, all from one validator. It fails over from a list that is
+    /// slow or has no end. All unfinished lists of a client together may fill 1 GiB.
     pub async fn fetch_all(&self) -> Result<Vec<T>, ClientError> {
-        self.collect_pages(MAX_LIST_BYTES / size_of::<T>(), |cursor| self.fetch_page_at(cursor))
-            .await
+        self.client.fetch_from_any(|endpoint| self.collect_pages(endpoint, usize::MAX)).await
     }
 
-    async fn fetch_page_at(&self, cursor: u64) -> Result<Page<T>, ClientError> {
-        self.client.fetch_from_any(|endpoint| self.fetch_page_from(endpoint, cursor)).await
-    }
-
-    pub(crate) async fn fetch_page_from(
+    async fn fetch_page_from(
         &self,
         endpoint: &Endpoint,
         cursor: u64,
     ) -> Result<Page<T>, ClientError> {
         let path = format!("{}cursor={cursor}&limit={}", self.path_prefix, self.limit);
         let page: Page<T> = match self.is_binary {
-            true => endpoint.fetch_binary(&path, None).await?,
+            true => endpoint.fetch_binary(&path).await?,
             false => endpoint.fetch_json(&path).await?,
         };
         let (count, next_cursor) = (page.items.len(), page.next_cursor);
@@ -94,17 +88,20 @@ impl<T: BorshDeserialize + DeserializeOwned> Pager<T> {
         Ok(page)
     }
 
-    pub(crate) async fn collect_pages<F: Future<Output = Result<Page<T>, ClientError>>>(
+    pub(crate) async fn collect_pages(
         &self,
+        endpoint: &Endpoint,
         max_count: usize,
-        fetch: impl Fn(u64) -> F,
     ) -> Result<Vec<T>, ClientError> {
         let (mut items, mut next_cursor) = (Vec::new(), Some(self.cursor));
-        let mut empty_page_count = 0;
+        let (budget, mut empty_page_count) = (&endpoint.downloads.lists, 0);
+        let mut reservation = budget.create_reservation(endpoint.validator);
         while let Some(cursor) = next_cursor {
-            let page = fetch(cursor).await?;
+            let page = reservation.run_until_evicted(self.fetch_page_from(endpoint, cursor)).await;
+            let page = page.ok_or_else(|| endpoint.to_eviction_error(budget))??;
             empty_page_count += usize::from(page.items.is_empty());
             items.extend(page.items);
+            reservation.set_size(size_of_val(&items[..]));
             next_cursor = page.next_cursor;
             if empty_page_count > MAX_EMPTY_PAGES {
                 let message = format!("it has more than {MAX_EMPTY_PAGES} empty pages");

@@ -4,6 +4,7 @@
 mod batch;
 mod chain_clock;
 mod delivery;
+mod download_rates;
 mod event;
 mod offers;
 mod route;
@@ -20,6 +21,7 @@ use std::time::Duration;
 pub use batch::{Answer, Attempt, Batch, Job, MAX_BATCH_BYTES};
 pub use chain_clock::CheckpointPosition;
 pub use delivery::{Delivery, is_conclusive, select_worst_result};
+pub use download_rates::DownloadRates;
 pub use event::{SessionEvent, SessionProgress};
 pub use offers::{OfferState, OfferTracker, PendingOffer};
 pub use route::Route;

@@ -25,7 +25,7 @@ impl Endpoint {
         providers: &[ProviderId],
     ) -> Result<CertifiedStatus, ClientError> {
         let path = format!("/v1/certified-status?providers={}", join_providers(providers));
-        let answer: CertifiedStatus = self.fetch_binary(&path, None).await?;
+        let answer: CertifiedStatus = self.fetch_binary(&path).await?;
         let checkpoint = &answer.certified.checkpoint;
         let expected = providers.iter().filter(|provider| provider.0 < checkpoint.provider_count);
         if !expected.eq(answer.statuses.iter().map(|proof| &proof.status.provider)) {
@@ -60,8 +60,7 @@ impl Client {
 
     /// Returns the metrics in the Prometheus text format.
     pub async fn get_metrics(&self) -> Result<String, ClientError> {
-        let bytes =
-            self.fetch_from_any(|endpoint| endpoint.fetch_bytes("/metrics", "*/*", None)).await?;
+        let bytes = self.fetch_from_any(|endpoint| endpoint.fetch_bytes("/metrics", "*/*")).await?;
         Ok(String::from_utf8_lossy(&bytes).into_owned())
     }
 
@@ -167,7 +166,7 @@ impl Client {
             Obligation::Response { challenge } => format!("/v1/challenges/{challenge}/verdict"),
         };
         self.fetch_from_any(|endpoint| async move {
-            let info: VerdictInfo = endpoint.fetch_binary(path, None).await?;
+            let info: VerdictInfo = endpoint.fetch_binary(path).await?;
             self.shared.verify_certificate(endpoint, &info.proof.certified).await?;
             let verdict = info.proof.verify_path();
             let verdict = verdict.map_err(|error| endpoint.to_invalid_response(error))?;

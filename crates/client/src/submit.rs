@@ -11,6 +11,7 @@ use tokio::sync::mpsc;
 
 use crate::local_delay::await_answer;
 use crate::policy::{Context, Delivery, Route, Targets};
+use crate::response_limits::MAX_DOCUMENT_BYTES;
 use crate::submit_outcomes::{
     GroupOutcomes, ItemOutcome, Trust, is_accepted, is_final, is_undecided,
 };
@@ -225,7 +226,9 @@ impl Client {
         let body = bytes::Bytes::from(body);
         let options = SubmitOptions::default();
         Ok(self
-            .fetch_from_any(|endpoint| endpoint.post_submissions(body.clone(), options))
+            .fetch_from_any(|endpoint| {
+                endpoint.post_submissions(body.clone(), options, MAX_DOCUMENT_BYTES)
+            })
             .await?
             .response)
     }

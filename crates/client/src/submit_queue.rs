@@ -20,6 +20,7 @@ use crate::client::Shared;
 use crate::endpoint::Endpoint;
 use crate::policy::{Answer, Attempt, MAX_BATCH_BYTES};
 use crate::proof_window::ProofWindow;
+use crate::response_limits::compute_max_receipt_bytes;
 use crate::session::Driver;
 use crate::submit_outcomes::is_accepted;
 use crate::verified_promises::verify_promises;
@@ -316,7 +317,8 @@ impl Shared {
         // The encoding of `SubmitRequest`, without copying the submissions into one.
         let body = encode(&(submissions, lane == Lane::CommittedReceipt));
         let (endpoint, sent_at) = (&self.get_link(validator).endpoint, self.get_time());
-        let answer = endpoint.post_submissions(body.into(), options).await?;
+        let max_bytes = compute_max_receipt_bytes(submissions, self.links.len());
+        let answer = endpoint.post_submissions(body.into(), options, max_bytes).await?;
         self.verify_response(validator, submissions, &answer.response)
             .map_err(|cause| endpoint.to_invalid_response(cause))?;
         if lane == Lane::Commit && answer.response.results.iter().copied().any(is_accepted) {

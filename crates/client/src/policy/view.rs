@@ -13,7 +13,7 @@ use rand::{Rng, RngExt};
 use smallvec::SmallVec;
 
 use super::chain_clock::{ChainClock, CheckpointPosition};
-use super::{Attempt, Timing};
+use super::{Attempt, DownloadRates, Timing};
 
 const STAKE_ORDER_COUNT: usize = 256;
 /// The shortest timeout for a receipt.
@@ -74,6 +74,8 @@ pub struct NetworkView {
     /// Per validator and value of `Attempt::expects_certified_receipt`, the time in nanoseconds of the
     /// oldest proof that waits in the host. Shared with the clones.
     backlog_times: Arc<[[AtomicU64; 2]; MAX_VALIDATORS]>,
+    /// Shared with the clones.
+    pub download_rates: Arc<DownloadRates>,
     is_failing: [bool; MAX_VALIDATORS],
     stake_orders: Arc<[Vec<ValidatorIndex>]>,
 }
@@ -96,6 +98,7 @@ impl NetworkView {
             latencies: Arc::default(),
             input_time: Arc::new(u64::MAX.into()),
             backlog_times: Arc::new(std::array::from_fn(|_| [u64::MAX; 2].map(AtomicU64::new))),
+            download_rates: Arc::default(),
             is_failing: [false; MAX_VALIDATORS],
         }
     }
@@ -189,14 +192,6 @@ impl NetworkView {
     /// Returns how long a validator may leave a query unanswered before another one is asked.
     pub fn get_hedge_delay(&self) -> Duration {
         (2 * self.get_timeout(true)).min(self.timing.poll_interval).max(MIN_TIMEOUT)
-    }
-
-    /// Returns the hedge delay for `request_count` consecutive requests. A validator that serves the
-    /// owed slots slowly must not use up the period.
-    pub fn get_series_hedge_delay(&self, request_count: u32) -> Duration {
-        let period = self.timing.get_min_duration(self.config().parameters.period_rounds);
-        let delay = self.get_hedge_delay();
-        (delay * request_count).min(delay.max(period / 16))
     }
 
     pub fn is_failing(&self, validator: ValidatorIndex) -> bool {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use proofledger_types::api::{MAX_PAGE_ITEMS, SlotInfo};
+use proofledger_types::api::SlotInfo;
 use proofledger_types::{
     Committee, Digest, Obligation, OwedSlot, Period, ProviderId, SlotContent, SlotId,
     VERDICT_CHUNK_SPAN, Verdict, VerdictProof, hash_owed_slots,
@@ -28,9 +28,8 @@ impl Client {
         digest: Digest,
     ) -> Result<Arc<[OwedSlot]>, ClientError> {
         let pager = &self.list_owed_slots(provider, false).with_binary_encoding();
-        self.fetch_series_from_any(1 + count / MAX_PAGE_ITEMS as u32, |endpoint| async move {
-            let fetch_page = |cursor| pager.fetch_page_from(endpoint, cursor);
-            let infos = pager.collect_pages(count as usize, fetch_page).await?;
+        self.fetch_from_any(|endpoint| async move {
+            let infos = pager.collect_pages(endpoint, count as usize).await?;
             let slots: Arc<[_]> = infos
                 .iter()
                 .map(|&SlotInfo { slot, content, .. }| OwedSlot { slot, content })

@@ -137,7 +137,7 @@ impl Acceptor {
             Some(summary) if Some(summary.digest) == self.listed.map(|listed| listed.digest) => {
                 None
             }
-            Some(summary) => self.fetch_offers(summary.count).await,
+            Some(_) => self.fetch_offers().await,
         };
         let mut tracker = self.tracker.lock();
         tracker.handle_status(self.status.period, self.status.covers_another_slot);
@@ -147,14 +147,13 @@ impl Acceptor {
         }
     }
 
-    async fn fetch_offers(&mut self, expected_count: u32) -> Option<Vec<Offer>> {
+    async fn fetch_offers(&mut self) -> Option<Vec<Offer>> {
         let (client, provider) = (&self.client, self.config.provider);
         if client.shared.get_time() < self.next_fetch_at {
             return None;
         }
         let _permit = client.shared.fetch_permits.acquire().await;
-        let result =
-            client.fetch_certified_offers(provider, self.status.position, expected_count).await;
+        let result = client.fetch_certified_offers(provider, self.status.position).await;
         self.next_fetch_at = client.shared.get_time() + self.get_fetch_interval();
         let answer = result.inspect_err(|error| tracing::debug!(%error, "fetch failed")).ok()?;
         self.status = OfferStatus::new(client, &answer.certified.checkpoint, &answer.proof.status);
