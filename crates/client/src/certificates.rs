@@ -5,13 +5,13 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use futures::stream::{FuturesUnordered, StreamExt};
-use proofledger_types::api::NodeStatus;
 use proofledger_types::{
     CertifiedCheckpoint, Checkpoint, Committee, Digest, StakeTally, ValidatorIndex,
 };
 use tokio::time::sleep;
 
 use crate::ClientError;
+use crate::backoff::{Backoff, add_jitter};
 use crate::client::Shared;
 use crate::endpoint::Endpoint;
 
@@ -83,11 +83,19 @@ impl Shared {
         }
     }
 
+    /// The pause after a synchronization doubles while the chain has no newer checkpoint.
     pub async fn run_syncs(self: Arc<Self>) {
+        let mut backoff = Backoff::new(self.timing.max_lag / 2, self.timing.poll_interval / 2);
+        let mut previous_head = self.view.load().clock.head;
         loop {
             self.sync_request.notified().await;
             while self.view.load().clock.needs_sync {
-                tokio::join!(self.sync_clock(), sleep(self.timing.max_lag / 2));
+                self.sync_clock().await;
+                let head = self.view.load().clock.head;
+                if std::mem::replace(&mut previous_head, head) != head {
+                    backoff.reset_delay();
+                }
+                sleep(backoff.take_delay()).await;
             }
         }
     }
@@ -116,23 +124,34 @@ impl Shared {
         }
     }
 
-    /// While certificates are late, keeps sessions from taking a slow chain for a near deadline.
+    /// While certificates are late, keeps the sessions that are sending from taking a slow chain for a
+    /// near deadline. The later they are, the less often it asks.
     pub async fn watch_rounds(self: Arc<Self>) {
+        let min_pause = self.timing.max_lag / 4;
         loop {
-            sleep(self.timing.max_lag / 4).await;
-            if self.view.load().is_certificate_late() && self.session_count.load(Relaxed) > 0 {
-                self.spawn_task(self.clone().bound_round());
+            sleep(min_pause).await;
+            if self.view.load().is_certificate_late()
+                && self.sending_session_count.load(Relaxed) > 0
+            {
+                self.bound_round().await;
+                let lateness = self.get_time().saturating_sub(self.view.load().clock.head_date);
+                let pause = add_jitter((lateness / 2).min(self.timing.poll_interval));
+                sleep(pause.saturating_sub(min_pause)).await;
             }
         }
     }
 
     /// Asks every validator for its round, until a quorum has answered.
-    async fn bound_round(self: Arc<Self>) {
+    async fn bound_round(&self) {
         let (started_at, committee) = (self.get_time(), self.chain.latest_epoch().committee());
         let fetch_round = async |validator| {
             let endpoint = &self.get_link(validator).endpoint;
-            let status = endpoint.fetch_json::<NodeStatus>("/v1/status").await.ok()?;
-            Some((status.consensus.round, validator))
+            // A load table is smaller, but validators of earlier releases have none.
+            let round = match self.chain.latest_epoch().config().uses_streams {
+                true => endpoint.fetch_load_table().await.ok()?.round,
+                false => endpoint.fetch_consensus_status().await.ok()?.round,
+            };
+            Some((round, validator))
         };
         let mut requests: FuturesUnordered<_> =
             committee.iter_validators().map(fetch_round).collect();

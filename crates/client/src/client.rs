@@ -13,6 +13,7 @@ use tokio::time::Instant;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::ClientError;
+use crate::backoff::RequestBudget;
 use crate::certificates::VerifiedCache;
 use crate::challenge_batches::ChallengeQueues;
 use crate::connector::ConnectionSettings;
@@ -36,7 +37,8 @@ pub struct ClientConfig {
     pub first_choice: Option<ValidatorIndex>,
     /// Roots or servers' own certificates, trusted for `https://` in addition to Mozilla's roots.
     pub root_certificate_pem: Option<Vec<u8>>,
-    /// The limit for one request to one validator. The evidence of sessions gets six times as long.
+    /// The limit for one request to one validator, which each 4 KiB of its answer extend by a second.
+    /// The evidence of sessions gets six times as long.
     pub request_timeout: Duration,
     /// The limit for a submission with all its retries, and for reconnecting a stream.
     pub retry_timeout: Duration,
@@ -102,6 +104,9 @@ pub(crate) struct Shared {
     pub verified: VerifiedCache,
     pub sync_request: Notify,
     pub session_count: AtomicU32,
+    /// The sessions that hold unconfirmed evidence.
+    pub sending_session_count: AtomicU32,
+    pub probe_budget: RequestBudget,
     pub timers: SessionTimers,
     pub fetch_permits: Semaphore,
     pub proof_permits: Semaphore,
@@ -137,6 +142,14 @@ impl Shared {
         let output = update(&mut view);
         self.view.store(Arc::new(view));
         output
+    }
+
+    pub fn record_sending_change(&self, was_sending: bool, is_sending: bool) {
+        match (was_sending, is_sending) {
+            (false, true) => _ = self.sending_session_count.fetch_add(1, Relaxed),
+            (true, false) => _ = self.sending_session_count.fetch_sub(1, Relaxed),
+            _ => {}
+        }
     }
 
     /// Runs `task` until it ends or the last clone of the client is dropped.
@@ -200,6 +213,8 @@ impl Client {
             verified: VerifiedCache::default(),
             sync_request: Notify::new(),
             session_count: AtomicU32::new(0),
+            sending_session_count: AtomicU32::new(0),
+            probe_budget: RequestBudget::default(),
             timers: SessionTimers::default(),
             fetch_permits: Semaphore::new(MAX_SESSION_FETCHES),
             proof_permits: Semaphore::new(MAX_PROOF_THREADS),

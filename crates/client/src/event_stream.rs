@@ -1,6 +1,7 @@
 //! Resumable server-sent event streams.
 
 use std::io;
+use std::time::Duration;
 
 use futures::stream::{BoxStream, StreamExt, TryStreamExt};
 use http_body_util::BodyExt;
@@ -11,15 +12,49 @@ use tokio::time::{Instant, sleep_until};
 use tokio_util::codec::{FramedRead, LinesCodec, LinesCodecError};
 use tokio_util::io::StreamReader;
 
+use crate::backoff::Backoff;
+use crate::local_delay::await_answer;
 use crate::queries::join_providers;
 use crate::{Client, ClientError};
 
 const MAX_LINE_BYTES: usize = 16 << 10;
-const RECONNECT_INTERVAL: std::time::Duration = std::time::Duration::from_millis(250);
+const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(250);
+const MAX_RECONNECT_DELAY: Duration = Duration::from_secs(4);
+/// A stream without a line, even a comment, for this many times `request_timeout` has failed.
+const IDLE_TIMEOUT_FACTOR: u32 = 3;
+/// The lines without an event that a stream may send at its start, per second and per event.
+const MAX_OTHER_LINES: u64 = 8;
 
 struct Connection {
     validator: proofledger_types::ValidatorIndex,
     lines: BoxStream<'static, Result<String, LinesCodecError>>,
+    opened_at: Instant,
+    received_at: Instant,
+    event_count: u64,
+    other_line_count: u64,
+}
+
+impl Connection {
+    /// Returns the data of the next event, or why the stream has failed.
+    async fn receive_data(&mut self, idle_timeout: Duration) -> Result<String, String> {
+        loop {
+            let timeout = idle_timeout.saturating_sub(self.received_at.elapsed());
+            let line = await_answer(timeout, self.lines.next()).await;
+            let line = line.ok_or_else(|| format!("the stream was silent for {idle_timeout:?}"))?;
+            let mut line = line.ok_or("the stream ended")?.map_err(|error| error.to_string())?;
+            self.received_at = Instant::now();
+            if line.starts_with("data:") {
+                self.event_count += 1;
+                line.drain(.."data:".len());
+                return Ok(line);
+            }
+            self.other_line_count += 1;
+            let allowance = 1 + self.opened_at.elapsed().as_secs() + self.event_count;
+            if self.other_line_count > MAX_OTHER_LINES * allowance {
+                return Err(format!("the stream has {} lines without data", self.other_line_count));
+            }
+        }
+    }
 }
 
 /// Events in ascending order of their identifiers. Each is one validator's claim.
@@ -33,6 +68,7 @@ pub struct EventStream<T> {
     is_dense: bool,
     connection: Option<Connection>,
     reconnect_at: Instant,
+    backoff: Backoff,
 }
 
 impl Client {
@@ -63,7 +99,18 @@ impl<T: DeserializeOwned> EventStream<T> {
         is_dense: bool,
     ) -> Self {
         let (client, connection, reconnect_at) = (client.clone(), None, Instant::now());
-        Self { client, path_prefix, cursor, get_identifier, is_dense, connection, reconnect_at }
+        let max_delay = MAX_RECONNECT_DELAY.min(client.shared.timing.poll_interval / 4);
+        let backoff = Backoff::new(MIN_RECONNECT_DELAY, max_delay);
+        Self {
+            client,
+            path_prefix,
+            cursor,
+            get_identifier,
+            is_dense,
+            connection,
+            reconnect_at,
+            backoff,
+        }
     }
 
     /// The cursor that resumes the stream after the last event received.
@@ -75,22 +122,20 @@ impl<T: DeserializeOwned> EventStream<T> {
     /// a connection, and may then be called again. Cancelling it loses no event.
     pub async fn receive_event(&mut self) -> Result<T, ClientError> {
         loop {
-            let Some(Connection { validator, lines }) = &mut self.connection else {
+            let Some(connection) = &mut self.connection else {
                 self.connection = Some(self.open_connection().await?);
                 continue;
             };
-            let validator = *validator;
-            let cause = match lines.next().await {
-                Some(Ok(line)) => {
-                    match line.strip_prefix("data:").map(|data| self.accept_event(data)) {
-                        Some(Ok(event)) => return Ok(event),
-                        Some(Err(cause)) => cause,
-                        None => continue,
-                    }
-                }
-                Some(Err(error)) => error.to_string(),
-                None => "the stream ended".into(),
+            let (validator, opened_at) = (connection.validator, connection.opened_at);
+            let request_timeout = self.client.shared.config.request_timeout;
+            let data = connection.receive_data(request_timeout * IDLE_TIMEOUT_FACTOR).await;
+            let cause = match data.and_then(|data| self.accept_event(&data)) {
+                Ok(event) => return Ok(event),
+                Err(cause) => cause,
             };
+            if opened_at.elapsed() > request_timeout {
+                self.backoff.reset_delay();
+            }
             self.client.shared.mark_failing(validator, &cause);
             self.connection = None;
         }
@@ -111,14 +156,24 @@ impl<T: DeserializeOwned> EventStream<T> {
         let deadline = Instant::now() + self.client.shared.config.retry_timeout;
         loop {
             sleep_until(self.reconnect_at).await;
-            self.reconnect_at = Instant::now() + RECONNECT_INTERVAL;
+            self.reconnect_at = Instant::now() + self.backoff.take_delay();
             let result = self.client.fetch_from_any(|endpoint| async move {
                 let response = endpoint.open_response(path, "text/event-stream", None);
                 let chunks = endpoint.apply_timeout(response).await?.into_data_stream();
+                let (validator, downloads) = (endpoint.validator, endpoint.downloads.clone());
+                let chunks =
+                    chunks.inspect_ok(move |chunk| downloads.record_bytes(validator, chunk.len()));
                 let reader = StreamReader::new(TryStreamExt::map_err(chunks, io::Error::other));
                 let lines =
                     FramedRead::new(reader, LinesCodec::new_with_max_length(MAX_LINE_BYTES));
-                Ok(Connection { validator: endpoint.validator, lines: StreamExt::boxed(lines) })
+                Ok(Connection {
+                    validator,
+                    lines: StreamExt::boxed(lines),
+                    opened_at: Instant::now(),
+                    received_at: Instant::now(),
+                    event_count: 0,
+                    other_line_count: 0,
+                })
             });
             match result.await {
                 Err(error) if !error.is_refusal() && Instant::now() < deadline => {}

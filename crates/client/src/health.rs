@@ -2,12 +2,14 @@
 
 use std::fmt::Display;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use proofledger_types::ValidatorIndex;
-use proofledger_types::api::{NodePhase, NodeStatus};
+use proofledger_types::api::NodePhase;
 use tokio::time::{sleep, timeout};
 
+use crate::backoff::add_jitter;
 use crate::client::Shared;
 use crate::{Client, ClientError, escape_foreign_text};
 
@@ -20,6 +22,8 @@ const MAX_PROBE_DELAY: Duration = Duration::from_secs(60);
 /// A failure within this time of a passed probe multiplies the delay of the next probe, unless the
 /// validator itself says that it is not ready.
 const REPEATED_FAILURE_INTERVAL: Duration = Duration::from_secs(10);
+/// The probes that may fail per session and poll interval, whatever the size of the committee.
+const FAILED_PROBES_PER_POLL: u32 = 8;
 
 /// A validator that the client avoids.
 #[derive(Clone, Debug)]
@@ -141,10 +145,14 @@ impl Shared {
         self.wake_subscribers(validator);
         loop {
             sleep(MIN_PROBE_DELAY).await;
-            _ = timeout(delay - MIN_PROBE_DELAY, link.probe_request.notified()).await;
+            _ = timeout(add_jitter(delay - MIN_PROBE_DELAY), link.probe_request.notified()).await;
+            let session_count = self.session_count.load(Relaxed).max(1);
+            let interval = self.timing.poll_interval / FAILED_PROBES_PER_POLL / session_count;
+            self.probe_budget.take_token(interval).await;
             let sent_at = self.get_time();
-            let cause = match link.endpoint.fetch_json::<NodeStatus>("/v1/status").await {
-                Ok(status) if status.consensus.phase == NodePhase::Ready => {
+            let cause = match link.endpoint.fetch_consensus_status().await {
+                Ok(status) if status.phase == NodePhase::Ready => {
+                    self.probe_budget.refund_token(interval);
                     break self.record_ping(validator, sent_at);
                 }
                 Ok(_) => format!("validator {validator} is not ready"),

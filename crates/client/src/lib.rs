@@ -8,6 +8,7 @@
 
 #![cfg_attr(doctest, doc = include_str!("../../../docs/sdk.md"))]
 
+mod backoff;
 mod batch_queue;
 mod byte_budget;
 mod certificates;

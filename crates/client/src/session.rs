@@ -22,7 +22,6 @@ pub(crate) use self::fetch::ChunkCache;
 pub(crate) use self::offers::MAX_ACCEPTANCE_THREADS;
 pub use self::scheduled::{EvidenceRequest, EvidenceScheduler};
 pub(crate) use self::timers::SessionTimers;
-use crate::batch_queue::BatchQueue;
 use crate::policy::Session;
 use crate::{Client, PendingOffer, SessionEvent, SessionProgress};
 
@@ -195,6 +194,6 @@ impl ProviderSession {
 #[derive(Default)]
 pub(crate) struct SessionLinks {
     status_queue: status_queue::StatusQueue,
-    load_queue: BatchQueue<load_queue::LoadQuery>,
+    load_queue: load_queue::LoadQueue,
     challenge_feed: challenge_feed::ChallengeFeed,
 }

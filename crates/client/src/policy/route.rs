@@ -92,8 +92,8 @@ impl Route {
     }
 
     /// Returns the validator that streams the challenges, and when to call again. No status exposes
-    /// a hidden challenge while certificates are stalled, so the source then rotates. In version 1 a
-    /// response window can run meanwhile.
+    /// a hidden challenge while certificates are stalled, so the source then rotates. It does so quickly
+    /// only in version 1, in which a response window can run meanwhile.
     pub fn select_stream_source(
         &self,
         Context { now, view }: Context,
@@ -103,7 +103,11 @@ impl Route {
         let Some(elapsed) = view.get_input_time(now).checked_sub(stall_at) else {
             return (self.get_preferred(view), stall_at);
         };
-        let interval = (window / SOURCES_PER_WINDOW).max(MIN_SOURCE_INTERVAL);
+        let interval = match view.config().version {
+            1 => window / SOURCES_PER_WINDOW,
+            _ => view.timing.poll_interval,
+        };
+        let interval = interval.max(MIN_SOURCE_INTERVAL);
         let step_count = (elapsed.as_nanos() / interval.as_nanos()) as u32 + 1;
         let working: Vec<_> =
             self.iter_candidates(view).filter(|&validator| !view.is_failing(validator)).collect();

@@ -30,16 +30,19 @@ use super::{Action, Answer, Attempt, Batch, Context, Delivery, Route, Targets, i
 pub(super) struct Deadline {
     /// A lower bound.
     pub round: Round,
+    /// Queued batches are sent in the order of this round.
+    pub priority_round: Round,
     /// Until this time, an honest validator gives a certified receipt.
     pub certifiable_until: Duration,
 }
 
 impl Deadline {
     /// For evidence that has counted and only lacks a receipt. It is sent after all other evidence.
-    pub const NONE: Self = Self { round: Round::MAX, certifiable_until: Duration::ZERO };
+    pub const NONE: Self =
+        Self { round: Round::MAX, priority_round: Round::MAX, certifiable_until: Duration::ZERO };
 }
 
-/// The deadline, and the time at which the batch was queued. So a retry goes behind first sends.
+/// `Deadline::priority_round`, and the time at which the batch was queued. So a retry goes behind first sends.
 type QueueKey = (Round, Duration);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -142,7 +145,7 @@ impl Sender {
     ) -> BatchId {
         self.next_id += 1;
         self.retained_bytes += batch.byte_count;
-        self.queue.insert(((deadline.round, now), self.next_id));
+        self.queue.insert(((deadline.priority_round, now), self.next_id));
         let transfer = Transfer {
             batch,
             unreleased_count: item_count,
@@ -150,7 +153,7 @@ impl Sender {
             ready_at: now,
             ready_round: view.clock.head.commit_round,
             sent_at: now,
-            step: Step::Queued((deadline.round, now)),
+            step: Step::Queued((deadline.priority_round, now)),
             step_end: Duration::MAX,
             timer_at: Duration::MAX,
             delivery: Delivery::default(),

@@ -1,6 +1,7 @@
 //! The state machine of one provider. After any `handle_*` call, and at the time that it returned,
 //! the host calls [`Session::advance`] and carries out the actions.
 
+mod admission;
 mod answers;
 mod confirmation;
 mod pending;
@@ -16,6 +17,7 @@ use proofledger_types::{
     OwedSlot, Period, Round, SlotId, Statement, ValidatorIndex,
 };
 
+use self::admission::Admission;
 use self::pending::{Pending, PendingMap, Stage};
 use super::sender::{Deadline, Sender};
 use super::status_poller::StatusPoller;
@@ -23,6 +25,8 @@ use super::{Attempt, CheckpointPosition, Context, Job, Route, SessionEvent, Sess
 
 /// The most challenges that only a validator's stream vouches for.
 const MAX_UNCERTIFIED_CHALLENGES: usize = 16_384;
+/// A stream with more events between two statuses is replaced.
+const MAX_EVENTS_PER_STATUS: usize = 4 * MAX_UNCERTIFIED_CHALLENGES;
 /// No further proof is built while the unconfirmed submissions have this size.
 const MAX_RETAINED_BYTES: usize = 16 << 20;
 /// Bounds the share of CPU that scans take, whatever the number of entries.
@@ -74,6 +78,8 @@ struct CertifiedState {
     period_seed: Digest,
     period_opened_round: Round,
     challenge_count: u64,
+    /// The `sequence` of the first opening that is seeded after the checkpoint.
+    opening_count: u64,
     /// The listed challenges that had no seed yet, in ascending order.
     unseeded_challenges: Box<[ChallengeId]>,
     owed_digest: Digest,
@@ -101,6 +107,9 @@ pub struct Session {
     /// The proofs that the host is building.
     building_count: usize,
     uncertified_count: usize,
+    /// The events that streams have delivered since the last status.
+    event_count: usize,
+    admission: Admission,
     next_version: u32,
     /// No entry of `pending` needs its evidence or its verdict requested before this time.
     next_scan_at: Duration,
@@ -110,6 +119,8 @@ pub struct Session {
     /// When the owed slots and a verdict may next be fetched; `Duration::MAX` during the fetch.
     owed_fetch_at: Duration,
     verdict_fetch_at: Duration,
+    /// Consecutive failures to fetch the owed slots.
+    owed_failure_count: u32,
     /// The validator that streams the challenges, and since when.
     subscription: Option<(ValidatorIndex, Duration)>,
     jobs: Vec<Job>,
@@ -131,12 +142,15 @@ impl Session {
             pending: PendingMap::default(),
             building_count: 0,
             uncertified_count: 0,
+            event_count: 0,
+            admission: Admission::default(),
             next_version: 0,
             next_scan_at: Duration::MAX,
             scan_allowed_at: Duration::ZERO,
             oldest_receipt_at: None,
             owed_fetch_at: Duration::ZERO,
             verdict_fetch_at: Duration::ZERO,
+            owed_failure_count: 0,
             subscription: None,
             jobs: Vec::new(),
         }
@@ -183,10 +197,34 @@ impl Session {
             true => rounds.get_time_before(&view.timing, pending.deadline_round, margin_rounds),
             false => Duration::ZERO,
         };
+        // Whatever is certified while a stream's claim can be open goes before that claim.
+        let window_rounds = config.parameters.response_window_rounds;
+        let demoted_round = pending.streamed_round.map(|round| round.saturating_add(window_rounds));
         Deadline {
             round: pending.streamed_round.unwrap_or(pending.deadline_round),
+            priority_round: demoted_round.unwrap_or(pending.deadline_round),
             certifiable_until,
         }
+    }
+
+    /// Returns whether the session holds evidence that is not confirmed.
+    pub fn is_sending(&self) -> bool {
+        self.sender.retained_bytes > 0
+    }
+
+    /// Returns whether the session still needs the status that it has requested from `validator`.
+    pub fn is_awaiting_status(&self, validator: ValidatorIndex) -> bool {
+        self.poller.is_awaited(validator)
+    }
+
+    /// Returns the lowest `sequence` that a stream must deliver. The status has all earlier openings.
+    pub fn get_stream_cursor(&self) -> u64 {
+        self.certified.as_ref().map_or(0, |certified| certified.opening_count)
+    }
+
+    /// Returns whether `owed_slots` is the list of the newest status.
+    fn has_owed_slots(&self) -> bool {
+        self.certified.as_ref().is_some_and(|certified| certified.owed_digest == self.owed_digest)
     }
 
     pub fn is_subscribed(&self, validator: ValidatorIndex) -> bool {
@@ -195,6 +233,13 @@ impl Session {
 
     /// Answers a challenge at once, although its terms are only one validator's claim.
     pub fn handle_streamed_challenge(&mut self, context: Context, terms: &OpenChallenge) {
+        self.event_count += 1;
+        if let Some((source, _)) = self.subscription
+            && self.event_count > MAX_EVENTS_PER_STATUS
+        {
+            self.event_count = 0;
+            self.sender.route.add_suspect(context, source);
+        }
         let known = self.pending.get(&Obligation::Response { challenge: terms.challenge });
         let is_new = self.certified.as_ref().is_some_and(|certified| {
             (terms.challenge >= ChallengeId(certified.challenge_count)
@@ -210,7 +255,7 @@ impl Session {
             let Context { now, view } = context;
             let round = view.clock.refine_estimate(self.sender.rounds).get_round(&view.timing, now);
             let round = round.saturating_add(view.config().parameters.response_window_rounds);
-            self.start_response(context, terms).streamed_round = Some(round);
+            self.start_response(context, terms, Some(round));
         }
     }
 
@@ -228,6 +273,7 @@ impl Session {
         self.sender.route.expire_suspects(context.now);
         self.sender.handle_timeout(context);
         self.admit_backlog(context);
+        self.admit_queued(context);
         if context.now < self.next_scan_at.max(self.scan_allowed_at) {
             return;
         }
@@ -262,7 +308,9 @@ impl Session {
         if view.clock.is_synced() || view.clock.is_usable(now, view.get_hedge_delay()) {
             timeout_at = self.open_period(context).min(self.poll_status(context));
             let (source, rotation_at) = self.sender.route.select_stream_source(context);
-            if !self.is_subscribed(source) {
+            // Without the owed slots, every streamed challenge would be ignored.
+            if !self.is_subscribed(source) && (self.subscription.is_some() || self.has_owed_slots())
+            {
                 self.subscription = Some((source, now));
                 self.push_action(Action::Subscribe(source));
             }
@@ -273,14 +321,16 @@ impl Session {
             self.push_action(Action::Build(jobs));
         }
         let scan_at = self.next_scan_at.max(self.scan_allowed_at);
-        let timeout_at =
-            if self.can_admit_backlog(context) { now } else { timeout_at.min(scan_at) };
+        let can_admit = self.can_admit_backlog(context) || self.can_admit_queued();
+        let timeout_at = if can_admit { now } else { timeout_at.min(scan_at) };
         (std::mem::take(&mut self.sender.actions), timeout_at)
     }
 
     fn poll_status(&mut self, context: Context) -> Duration {
         let is_period_needed = self.backlog.keys().next().copied() > self.get_open_period();
-        let needed_since = is_period_needed.then_some(Duration::ZERO).or(self.oldest_receipt_at);
+        let oldest_claim_at =
+            self.oldest_receipt_at.into_iter().chain(self.get_oldest_wait_time()).min();
+        let needed_since = is_period_needed.then_some(Duration::ZERO).or(oldest_claim_at);
         let (targets, query_at) = self.poller.poll_query(context, &self.sender.route, needed_since);
         self.sender.actions.extend(targets.into_iter().map(Action::QueryStatus));
         query_at
@@ -292,12 +342,19 @@ impl Session {
     }
 
     /// Replaces any entry with the same identifier, and returns the new one.
-    fn start_response(&mut self, context: Context, terms: &OpenChallenge) -> &mut Pending {
+    fn start_response(
+        &mut self,
+        context: Context,
+        terms: &OpenChallenge,
+        streamed_round: Option<Round>,
+    ) -> &mut Pending {
         let &OpenChallenge { challenge, slot, seed, .. } = terms;
         let (obligation, opening) = (Obligation::Response { challenge }, terms.get_opening());
         self.remove_pending(obligation);
         self.report_event(SessionEvent::ChallengeLearned { challenge, slot, opening });
         let mut pending = self.create_pending(context, slot, seed);
+        pending.streamed_round = streamed_round;
+        pending.stream_source = streamed_round.and(self.subscription).map(|(source, _)| source);
         pending.is_shared = terms.opening.is_some();
         pending.seeded_round = terms.get_seeded_round();
         pending.deadline_round = terms.earliest_deadline_round;
@@ -313,11 +370,9 @@ impl Session {
     }
 
     fn start_build(&mut self, context: Context, obligation: Obligation, pending: &mut Pending) {
-        self.set_stage(pending, Stage::Building);
+        let is_admitted = self.admit_build(obligation, pending);
         let Pending { slot, seed, version, .. } = *pending;
-        let Some(content) = pending.content else {
-            return self.push_action(Action::FetchContent(obligation, slot));
-        };
+        let Some(content) = pending.content.filter(|_| is_admitted) else { return };
         let shared_slot = pending.is_shared.then_some(slot);
         let scheme = context.view.chain.latest_epoch().get_slot_scheme(slot);
         let statement = Statement { obligation, seed, content, scheme, shared_slot };
@@ -329,6 +384,9 @@ impl Session {
     fn set_stage(&mut self, pending: &mut Pending, stage: Stage) {
         if let Stage::Sending((id, _)) = std::mem::replace(&mut pending.stage, stage) {
             self.sender.release_item(id);
+        }
+        if stage != Stage::Building {
+            self.admission.release_permit(pending);
         }
         match stage {
             Stage::Idle(time) => self.schedule_scan(time),

@@ -2,24 +2,40 @@
 //!
 //! A *check* lasts from the first query until the session holds a status that is younger than the
 //! poll interval. It asks one validator at a time until the status is overdue, and then more than
-//! 1/3 of stake at a time.
+//! 1/3 of stake at a time. The pause between its queries doubles, and while an asked validator is
+//! filling the link, the next query waits for most of a poll interval.
 
 use std::time::Duration;
 
-use proofledger_types::{Committee, ValidatorIndex};
+use proofledger_types::{Committee, ProviderStatus, ValidatorIndex};
 
 use super::chain_clock::CheckpointPosition;
 use super::{Context, Route, Targets};
 
 /// Per query and session of the client, which thus makes at most about 50,000 queries a second.
 const QUERY_PAUSE: Duration = Duration::from_micros(20);
+/// Between regular checks, the statuses of a session take at most this much of its link.
+const MAX_BYTES_PER_SECOND: f64 = 65_536.0;
+/// About the encoded size of an `OpenChallenge`.
+const CHALLENGE_BYTES: usize = 100;
+/// The queries of a check that follow each other without a backoff.
+const IMMEDIATE_QUERY_COUNT: u32 = 3;
 
 #[derive(Debug, Default)]
+
 pub(super) struct StatusPoller {
     /// The checkpoint of the newest status received.
     position: Option<CheckpointPosition>,
     /// The validators asked in the running check.
     asked: Vec<ValidatorIndex>,
+    /// Those of them that have not answered.
+    awaited: Vec<ValidatorIndex>,
+    /// The queries of the running check.
+    query_count: u32,
+    /// Until this time, an answer that may be arriving defers the next query.
+    deferrable_until: Duration,
+    /// Only the regular check can start before this time, because the last status was large.
+    throttled_until: Duration,
     asked_at: Duration,
     /// The end of the pause that the last query has incurred.
     paused_until: Duration,
@@ -43,13 +59,17 @@ impl StatusPoller {
         let input_time = view.get_input_time(now);
         let due_at = self.get_due_time(context, route, needed_since);
         if input_time >= self.next_query_at && input_time < due_at {
-            self.asked.clear();
+            self.end_check();
         }
         if input_time < due_at.max(self.next_query_at) {
             return (Targets::new(), due_at.max(self.next_query_at));
         }
         if now < self.paused_until {
             return (Targets::new(), self.paused_until);
+        }
+        let is_busy = |&validator: &_| view.download_rates.is_busy(input_time, validator);
+        if now < self.deferrable_until && self.awaited.iter().any(is_busy) {
+            return (Targets::new(), self.deferrable_until.min(now + view.timing.query_interval));
         }
         // A censor would delay the checkpoint that exposes its receipt, so once a confirmation is
         // late, each check starts at another validator.
@@ -58,6 +78,25 @@ impl StatusPoller {
         });
         self.rotation = if is_late { self.rotation + 1 } else { 0 };
         (self.start_query(context, route), self.next_query_at)
+    }
+
+    fn end_check(&mut self) {
+        (self.asked, self.awaited, self.query_count) = Default::default();
+    }
+
+    pub fn is_awaited(&self, validator: ValidatorIndex) -> bool {
+        self.awaited.contains(&validator)
+    }
+
+    /// Returns the shortest time between the last query and the next.
+    fn get_backoff(&self, Context { view, .. }: Context) -> Duration {
+        view.timing.get_query_backoff(self.query_count.saturating_sub(IMMEDIATE_QUERY_COUNT))
+    }
+
+    pub fn record_size(&mut self, context: Context, status: &ProviderStatus) {
+        let byte_count = status.proved.0.len() + CHALLENGE_BYTES * status.open_challenges.len();
+        let pause = Duration::from_secs_f64(byte_count as f64 / MAX_BYTES_PER_SECOND);
+        self.throttled_until = context.now + pause;
     }
 
     fn get_refresh_time(&self, context: Context, route: &Route) -> Option<Duration> {
@@ -81,11 +120,15 @@ impl StatusPoller {
         // A certificate follows a receipt by at least two rounds.
         let since = since + 2 * view.timing.round_interval;
         if clock.head > position && clock.head_date >= since {
-            return Duration::ZERO;
+            return self.throttled_until.min(refresh_at);
         }
         // While other sessions are polling, their answers reveal the next checkpoint.
         let expected_at = since.max(clock.head_received_at + view.timing.checkpoint_interval);
-        expected_at.max(view.last_status_at + view.timing.query_interval).min(refresh_at)
+        // The longer a checkpoint has been late, the less often they ask.
+        let lateness =
+            view.last_status_at.saturating_sub(clock.head_received_at + view.timing.max_lag);
+        let pause = view.timing.query_interval.max(lateness / 2);
+        expected_at.max(view.last_status_at + pause).max(self.throttled_until).min(refresh_at)
     }
 
     fn start_query(&mut self, context: Context, route: &Route) -> Targets {
@@ -98,6 +141,9 @@ impl StatusPoller {
         let overdue_at =
             refresh_at.map_or(self.check_started_at + interval, |time| time + interval / 2);
         let is_wide = !self.asked.is_empty() && view.get_input_time(now) >= overdue_at;
+        if self.asked.is_empty() || is_wide {
+            self.deferrable_until = now + interval * 3 / 4;
+        }
         if self.asked.len() == view.committee().size() {
             self.asked.clear();
         }
@@ -115,9 +161,13 @@ impl StatusPoller {
         let pause = QUERY_PAUSE * view.session_count * targets.len() as u32;
         self.paused_until = now + pause.min(2 * interval);
         self.asked.extend(&targets);
+        self.awaited.retain(|validator| !targets.contains(validator));
+        self.awaited.extend(&targets);
+        self.query_count = self.query_count.saturating_add(1);
         let hedge_at = now
             + view.timing.status_batch_interval
             + view.get_hedge_delay() * self.asked.len().min(4) as u32;
+        let hedge_at = hedge_at.max(now + self.get_backoff(context));
         let widen_at = if now < overdue_at { overdue_at } else { now + interval / 2 };
         (self.asked_at, self.next_query_at) = (now, hedge_at.min(widen_at));
         targets
@@ -132,6 +182,7 @@ impl StatusPoller {
         answer: Option<CheckpointPosition>,
     ) -> bool {
         let Context { now, view } = context;
+        self.awaited.retain(|&other| other != validator);
         let is_newest = answer > self.position;
         if is_newest {
             self.position = answer;
@@ -144,9 +195,9 @@ impl StatusPoller {
         }
         let is_fresh = self.get_refresh_time(context, route).is_some_and(|time| input_time < time);
         if is_fresh && answer.is_some() && !is_stale {
-            self.asked = Vec::new();
+            self.end_check();
         }
-        self.next_query_at = self.next_query_at.min(self.asked_at + view.timing.query_interval);
+        self.next_query_at = self.next_query_at.min(self.asked_at + self.get_backoff(context));
         is_newest
     }
 }

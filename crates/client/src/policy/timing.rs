@@ -45,6 +45,11 @@ impl Timing {
         multiply(self.round_interval, round_count)
     }
 
+    /// Returns the pause between queries after `failure_count` have failed.
+    pub fn get_query_backoff(&self, failure_count: u32) -> Duration {
+        multiply(self.query_interval, 1 << failure_count.min(16)).min(self.poll_interval / 2)
+    }
+
     /// Returns the delay after `failure_count` consecutive failures.
     pub fn get_backoff(&self, failure_count: u32) -> Duration {
         multiply(self.round_interval / 4, 1 << failure_count.min(16)).min(self.poll_interval)

@@ -37,9 +37,9 @@ pub(super) struct ChallengeFeed {
 
 /// Subscribers whose streams were opened together.
 ///
-/// A stream starts with all open challenges of its providers. So new subscribers get a group of their
-/// own, which is merged only with groups of a similar size. Reopening every stream for each of them
-/// would fill the validator's uplink with repeats.
+/// A stream starts with the challenges that the oldest status of its sessions lacks. So new subscribers
+/// get a group of their own, which is merged only with groups of a similar size. Reopening every stream
+/// for each of them would fill the validator's uplink with repeats.
 struct StreamGroup {
     subscribers: Vec<Subscriber>,
     opened_at: Instant,
@@ -128,7 +128,10 @@ impl Client {
     async fn forward_challenges(self, validator: ValidatorIndex, subscribers: Vec<Subscriber>) {
         let mut providers: Vec<_> = subscribers.iter().map(|entry| entry.0).collect();
         providers.dedup();
-        let mut stream = self.stream_challenges(&providers, 0);
+        let drivers = subscribers.iter().filter_map(|entry| find_driver(entry, validator));
+        let cursors =
+            drivers.map(|driver| driver.read_session(|session, _| session.get_stream_cursor()));
+        let mut stream = self.stream_challenges(&providers, cursors.min().unwrap_or(0));
         loop {
             let Ok(info) = stream.receive_event().await else { continue };
             let start = subscribers.partition_point(|entry| entry.0 < info.provider);

@@ -41,6 +41,7 @@ pub(crate) struct Driver {
 impl Drop for Driver {
     fn drop(&mut self) {
         self.client.shared.session_count.fetch_sub(1, Relaxed);
+        self.client.shared.record_sending_change(self.state.get_mut().0.is_sending(), false);
     }
 }
 
@@ -91,8 +92,10 @@ impl Driver {
         let mut state = self.state.lock();
         let (output, actions) = shared.with_context(|context| {
             let (session, scheduled_tick) = &mut *state;
+            let was_sending = session.is_sending();
             let output = update(session, context);
             let (actions, timeout_at) = session.advance(context);
+            shared.record_sending_change(was_sending, session.is_sending());
             let tick = get_next_tick(timeout_at.max(context.now));
             if tick < *scheduled_tick {
                 *scheduled_tick = tick;

@@ -74,7 +74,10 @@ impl Shared {
         let mut providers: Vec<_> = batch.iter().map(|query| query.0).collect();
         providers.sort_unstable();
         providers.dedup();
-        let result = self.fetch_certified_status(validator, &providers).await;
+        let result = tokio::select! {
+            result = self.fetch_certified_status(validator, &providers) => result,
+            () = self.wait_until_superseded(validator, &batch) => return,
+        };
         let answer = result.inspect_err(|error| self.record_error(validator, error)).ok();
         for StatusQuery(provider, driver) in batch {
             let Some(driver) = driver.upgrade() else { continue };
@@ -87,6 +90,22 @@ impl Shared {
             });
             if let Some((checkpoint, Some(status))) = status {
                 driver.review_offers(checkpoint, status);
+            }
+        }
+    }
+
+    /// Completes once `validator` is filling the link although other validators have answered all of
+    /// `batch`. A silent validator is left to its timeout, which marks it as failing.
+    async fn wait_until_superseded(&self, validator: ValidatorIndex, batch: &[StatusQuery]) {
+        let is_awaited = |driver: Arc<Driver>| {
+            driver.read_session(|session, _| session.is_awaiting_status(validator))
+        };
+        loop {
+            tokio::time::sleep(self.timing.query_interval).await;
+            if self.view.load().download_rates.is_busy(self.get_time(), validator)
+                && !batch.iter().filter_map(|query| query.1.upgrade()).any(is_awaited)
+            {
+                return;
             }
         }
     }

@@ -86,7 +86,7 @@ impl Sender {
                 sender.set_step(
                     id,
                     transfer,
-                    Step::Queued((deadline.round, queued_at)),
+                    Step::Queued((deadline.priority_round, queued_at)),
                     Duration::MAX,
                 );
             }
@@ -185,7 +185,7 @@ impl Sender {
                 return self.set_step(
                     id,
                     transfer,
-                    Step::Queued((transfer.deadline.round, context.now)),
+                    Step::Queued((transfer.deadline.priority_round, context.now)),
                     Duration::MAX,
                 );
             }

@@ -61,6 +61,7 @@ impl Session {
         obligation: Obligation,
         content: Option<SlotContent>,
     ) {
+        self.admission.finish_content_fetch();
         self.update_pending(obligation, |session, pending| {
             if pending.stage == Stage::Building {
                 pending.content = pending.content.or(content);

@@ -12,7 +12,7 @@ use proofledger_types::{
 };
 
 use super::pending::{Pending, Stage};
-use super::{CertifiedState, Session};
+use super::{CertifiedState, ESTIMATE_MARGIN_ROUNDS, MAX_UNCERTIFIED_CHALLENGES, Session};
 use crate::policy::sender::Deadline;
 use crate::policy::{Context, SessionEvent, SessionProgress};
 
@@ -60,6 +60,27 @@ fn find_obligation_state(
     if is_open { ObligationState::Open } else { ObligationState::Counted }
 }
 
+/// Returns whether `checkpoint`, which lacks the streamed challenge, is of a later round than the
+/// chain can have reached when the stream gave it.
+fn is_refuted(
+    context: Context,
+    obligation: Obligation,
+    pending: &Pending,
+    checkpoint: &Checkpoint,
+    status: &ProviderStatus,
+) -> bool {
+    let (Obligation::Response { challenge }, Some(streamed_round)) =
+        (obligation, pending.streamed_round)
+    else {
+        return false;
+    };
+    let window_rounds = context.view.config().parameters.response_window_rounds;
+    // A full status omits the last open challenges.
+    (challenge.0 >= checkpoint.challenge_count || status.covers_challenge(checkpoint, challenge))
+        && checkpoint.commit_round.saturating_add(window_rounds)
+            > streamed_round.saturating_add(ESTIMATE_MARGIN_ROUNDS)
+}
+
 impl Session {
     /// Handles the verified answer to `Action::QueryStatus`, or `None` if there is none. It has no
     /// status if the provider is not registered at the checkpoint.
@@ -74,6 +95,8 @@ impl Session {
             self.poller.record_answer(context, &mut self.sender.route, validator, position);
         let Some((checkpoint, Some(status))) = answer.filter(|_| is_newest) else { return };
         self.sender.rounds = context.view.clock.estimate_rounds(checkpoint.into());
+        self.poller.record_size(context, status);
+        self.event_count = 0;
         self.requeue_lost_proofs(checkpoint, status);
         self.learn_open_challenges(context, checkpoint, status);
         self.review_pending(context, checkpoint, status);
@@ -97,6 +120,7 @@ impl Session {
             period_seed: checkpoint.period_seed,
             period_opened_round: checkpoint.get_period_opened_round(),
             challenge_count: checkpoint.challenge_count,
+            opening_count: checkpoint.get_opening_count(),
             unseeded_challenges: unseeded.map(|terms| terms.challenge).collect(),
             owed_digest: status.owed_digest,
             proved: status.proved.clone(),
@@ -115,19 +139,23 @@ impl Session {
                 Some(pending) if pending.has_terms(terms) => pending,
                 _ => {
                     self.suspect_stream(context);
-                    self.start_response(context, terms)
+                    self.start_response(context, terms, None);
+                    &mut self.pending[&obligation]
                 }
             };
             (pending.streamed_round, pending.expiry_date) = (None, None);
+            self.admission.release_permit(pending);
             pending.seeded_round = terms.get_seeded_round();
             pending.deadline_round =
                 terms.get_deadline_round(checkpoint, &context.view.config().parameters);
         }
     }
 
-    /// Blames the streaming validator, if it has been the source since the previous status.
+    /// Blames the streaming validator, if it has been the source since the previous status, and the
+    /// session has had room for its events.
     fn suspect_stream(&mut self, context: Context) {
         if let (Some((validator, since)), Some(previous)) = (self.subscription, &self.certified)
+            && self.uncertified_count < MAX_UNCERTIFIED_CHALLENGES
             && since + context.view.get_hedge_delay()
                 < context.view.clock.get_date(previous.position)
         {
@@ -150,7 +178,16 @@ impl Session {
             if let (Obligation::Proof { .. }, ObligationState::Open) = (obligation, state) {
                 pending.deadline_round = period_deadline;
             }
-            if !self.apply_obligation_state(context, obligation, pending, state, included_until) {
+            let is_needed = match state {
+                ObligationState::NotCommitted if pending.learned_at < included_until => {
+                    let is_refuted = is_refuted(context, obligation, pending, checkpoint, status);
+                    self.review_overdue_challenge(context, pending, included_until, is_refuted)
+                }
+                _ => {
+                    self.apply_obligation_state(context, obligation, pending, state, included_until)
+                }
+            };
+            if !is_needed {
                 self.set_stage(pending, Stage::Finished);
                 return false;
             }
@@ -168,6 +205,7 @@ impl Session {
             entries.shrink_to_fit();
         }
         self.pending = entries;
+        self.prune_admission_queues();
         for (&id, &(deadline, is_receipt_unconfirmed)) in &batches {
             let included_until = is_receipt_unconfirmed.then_some(included_until);
             self.sender.review_batch(context, id, deadline, included_until.unwrap_or_default());
@@ -187,9 +225,6 @@ impl Session {
         included_until: Duration,
     ) -> bool {
         match (state, pending.stage) {
-            (ObligationState::NotCommitted, _) if pending.learned_at < included_until => {
-                return self.review_overdue_challenge(context, pending, included_until);
-            }
             (ObligationState::NotCommitted, _) => {}
             (ObligationState::Open, stage) => {
                 let is_stopped = match stage {
@@ -198,7 +233,10 @@ impl Session {
                             || time + context.view.clock.round_duration * PROMISE_ROUNDS
                                 < included_until
                     }
-                    Stage::AwaitingTerms | Stage::Suspended | Stage::AwaitingVerdict => true,
+                    Stage::AwaitingPermit
+                    | Stage::AwaitingTerms
+                    | Stage::Suspended
+                    | Stage::AwaitingVerdict => true,
                     _ => false,
                 };
                 pending.is_counted = false;
@@ -240,16 +278,23 @@ impl Session {
         context: Context,
         pending: &mut Pending,
         included_until: Duration,
+        is_refuted: bool,
     ) -> bool {
         if let Some(expiry_date) = pending.expiry_date {
             return included_until < expiry_date;
         }
         // The challenge may be real, with a late commit or beyond the end of a full status.
         let (view, parameters) = (context.view, &context.view.config().parameters);
-        if included_until <= pending.learned_at + 4 * view.timing.poll_interval {
+        if !is_refuted && included_until <= pending.learned_at + 4 * view.timing.poll_interval {
             return true;
         }
-        self.suspect_stream(context);
+        if let Some(source) = pending.stream_source.filter(|_| !pending.is_certified()) {
+            self.sender.route.add_suspect(context, source);
+        }
+        // Nothing was sent for it, and a status would give its terms again.
+        if pending.stage == Stage::AwaitingPermit {
+            return false;
+        }
         let window = view.clock.round_duration.mul_f64(parameters.response_window_rounds as f64);
         pending.expiry_date = Some(included_until + window * OVERDUE_WINDOWS);
         if pending.is_active() {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use indexmap::IndexMap;
 use proofledger_types::{
-    Digest, FragmentHeader, Obligation, OpenChallenge, Round, SlotContent, SlotId,
+    Digest, FragmentHeader, Obligation, OpenChallenge, Round, SlotContent, SlotId, ValidatorIndex,
 };
 
 use crate::policy::batch::BatchId;
@@ -29,6 +29,10 @@ impl From<&FragmentHeader> for Promise {
 pub(super) enum Stage {
     /// Its evidence is requested at this time.
     Idle(Duration),
+    /// A streamed challenge that waits, because many others that no certificate shows are active.
+    AwaitingPermit,
+    /// It waits for the list of owed slots, or for its turn to fetch the slot's content.
+    AwaitingContent,
     /// The host is building the evidence or fetching the slot's content.
     Building,
     /// It is the item with this index in this batch.
@@ -57,6 +61,10 @@ pub(super) struct Pending {
     /// Present while its terms are only the claim of a validator's stream: the deadline that retries
     /// assume. If the stream was late, a status shows the true one.
     pub streamed_round: Option<Round>,
+    /// The validator whose stream gave the terms.
+    pub stream_source: Option<ValidatorIndex>,
+    /// It counts toward the limit on active challenges that no certificate shows.
+    pub has_permit: bool,
     /// A leader of at most this round created and seeded it. Unknown before protocol version 3.
     pub seeded_round: Option<Round>,
     /// A lower bound on the deadline.
@@ -86,6 +94,8 @@ impl Pending {
             is_shared: false,
             content: None,
             streamed_round: None,
+            stream_source: None,
+            has_permit: false,
             seeded_round: None,
             deadline_round: Round(0),
             owed_index: 0,
@@ -118,6 +128,13 @@ impl Pending {
 
     /// Returns whether its evidence is being built or sent.
     pub fn is_active(&self) -> bool {
-        matches!(self.stage, Stage::Idle(_) | Stage::Building | Stage::Sending(_))
+        matches!(
+            self.stage,
+            Stage::Idle(_)
+                | Stage::AwaitingPermit
+                | Stage::AwaitingContent
+                | Stage::Building
+                | Stage::Sending(_)
+        )
     }
 }

@@ -47,7 +47,10 @@ impl Session {
         digest: Digest,
         owed_slots: Option<Arc<[OwedSlot]>>,
     ) {
-        self.owed_fetch_at = context.now + context.view.timing.query_interval;
+        let timing = &context.view.timing;
+        self.owed_failure_count =
+            if owed_slots.is_some() { 0 } else { self.owed_failure_count + 1 };
+        self.owed_fetch_at = context.now + timing.get_query_backoff(self.owed_failure_count / 2);
         let Some(owed_slots) = owed_slots else { return };
         for pending in self.pending.values_mut().filter(|pending| pending.content.is_none()) {
             let index = owed_slots.binary_search_by_key(&pending.slot, |owed| owed.slot);
@@ -55,6 +58,7 @@ impl Session {
         }
         self.owed_slot_ids = owed_slots.iter().map(|owed| owed.slot).collect();
         (self.owed_slots, self.owed_digest) = (owed_slots, digest);
+        self.review_content_queue(context);
     }
 
     /// Notices a new period, and returns to the backlog what a recovery of the chain has undone.
