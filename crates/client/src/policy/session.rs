@@ -104,6 +104,8 @@ pub struct Session {
     /// Requested proofs that wait for their period or for room.
     backlog: BTreeMap<Period, VecDeque<SlotId>>,
     pending: PendingMap,
+    /// The entries of `pending` that are due a final event. A scan would hold up responses.
+    unfinished_count: usize,
     /// The proofs that the host is building.
     building_count: usize,
     uncertified_count: usize,
@@ -140,6 +142,7 @@ impl Session {
             is_period_open: false,
             backlog: BTreeMap::new(),
             pending: PendingMap::default(),
+            unfinished_count: 0,
             building_count: 0,
             uncertified_count: 0,
             event_count: 0,
@@ -158,12 +161,10 @@ impl Session {
 
     pub fn get_progress(&self, context: Context) -> Option<SessionProgress> {
         let certified = self.certified.as_ref()?;
-        let open = self.pending.values().filter(|pending| {
-            !pending.is_confirmed && !matches!(pending.stage, Stage::Finished | Stage::Suspended)
-        });
         let current_at = context.view.clock.get_current_time(certified.position);
         Some(SessionProgress {
-            pending_count: open.count() + self.backlog.values().map(VecDeque::len).sum::<usize>(),
+            pending_count: self.unfinished_count
+                + self.backlog.values().map(VecDeque::len).sum::<usize>(),
             status_age: context.now.saturating_sub(current_at),
             ..certified.progress
         })
@@ -385,6 +386,11 @@ impl Session {
         if let Stage::Sending((id, _)) = std::mem::replace(&mut pending.stage, stage) {
             self.sender.release_item(id);
         }
+        let is_unfinished =
+            !pending.is_confirmed && !matches!(stage, Stage::Finished | Stage::Suspended);
+        self.unfinished_count += usize::from(is_unfinished);
+        self.unfinished_count -=
+            usize::from(std::mem::replace(&mut pending.is_unfinished, is_unfinished));
         if stage != Stage::Building {
             self.admission.release_permit(pending);
         }
@@ -419,8 +425,9 @@ impl Session {
     }
 
     fn report_confirmed(&mut self, obligation: Obligation, pending: &mut Pending, stage: Stage) {
+        let was_confirmed = std::mem::replace(&mut pending.is_confirmed, true);
         self.set_stage(pending, stage);
-        if !std::mem::replace(&mut pending.is_confirmed, true) {
+        if !was_confirmed {
             self.report_event(SessionEvent::Confirmed { obligation });
         }
     }

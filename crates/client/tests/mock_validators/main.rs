@@ -1,5 +1,6 @@
 //! The client against scripted validators on loopback sockets.
 
+mod arbitrary_answers;
 mod bounded_answers;
 mod corruption;
 mod customer;

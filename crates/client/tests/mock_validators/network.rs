@@ -39,6 +39,14 @@ pub enum Response {
     Error(u16, &'static str),
     Hang,
     Delayed(Duration, Vec<u8>),
+    /// Sends `chunk_bytes` of `body` per `interval`.
+    Chunks {
+        body: Vec<u8>,
+        chunk_bytes: usize,
+        interval: Duration,
+    },
+    /// Repeats these bytes without end.
+    Endless(Vec<u8>),
     /// An event stream with only keep-alive comments.
     IdleStream,
 }
@@ -203,6 +211,10 @@ impl Network {
         .unwrap()
     }
 
+    pub fn count_requests(&self) -> usize {
+        self.requests.lock().len()
+    }
+
     pub fn list_requests(&self, path: &str) -> Vec<Request> {
         self.requests.lock().iter().filter(|request| request.uri.path() == path).cloned().collect()
     }
@@ -249,17 +261,32 @@ impl Network {
                 (200, body)
             }
             Response::IdleStream => {
-                let comments = futures::stream::unfold((), |()| async {
-                    tokio::time::sleep(Duration::from_secs(1)).await;
-                    Some((Ok(hyper::body::Frame::data(Bytes::from_static(b":\n\n"))), ()))
-                });
-                return Ok(hyper::Response::new(StreamBody::new(comments).boxed_unsync()));
+                let comments = std::iter::repeat(Bytes::from_static(b":\n\n"));
+                return Ok(stream_chunks(comments, Duration::from_secs(1)));
+            }
+            Response::Chunks { body, chunk_bytes, interval } => {
+                let chunks = Vec::from_iter(body.chunks(chunk_bytes).map(Bytes::copy_from_slice));
+                return Ok(stream_chunks(chunks.into_iter(), interval));
+            }
+            Response::Endless(chunk) => {
+                return Ok(stream_chunks(std::iter::repeat(chunk.into()), Duration::ZERO));
             }
             Response::Hang => std::future::pending().await,
         };
         let body = Full::from(body).boxed_unsync();
         Ok(hyper::Response::builder().status(status).body(body).unwrap())
     }
+}
+
+fn stream_chunks(
+    chunks: impl Iterator<Item = Bytes> + Send + 'static,
+    interval: Duration,
+) -> hyper::Response<UnsyncBoxBody<Bytes, Infallible>> {
+    let frames = futures::StreamExt::then(futures::stream::iter(chunks), move |chunk| async move {
+        tokio::time::sleep(interval).await;
+        Ok(hyper::body::Frame::data(chunk))
+    });
+    hyper::Response::new(StreamBody::new(frames).boxed_unsync())
 }
 
 pub async fn wait_until(mut condition: impl AsyncFnMut() -> bool) {

@@ -14,7 +14,7 @@ use crate::network::*;
 
 const PROVIDER_COUNT: u32 = 50;
 
-fn list_obligations(index: u32) -> [Obligation; 2] {
+pub fn list_obligations(index: u32) -> [Obligation; 2] {
     [
         Obligation::Proof { slot: SlotId(index), period: 0 },
         Obligation::Response { challenge: ChallengeId(index.into()) },
@@ -44,7 +44,7 @@ fn build_status(index: u32, counted: &BTreeSet<Obligation>) -> ProviderStatus {
     }
 }
 
-fn answer_query(request: &Request, round: Round, counted: &BTreeSet<Obligation>) -> Response {
+pub fn answer_query(request: &Request, round: Round, counted: &BTreeSet<Obligation>) -> Response {
     let statuses: Vec<_> = (0..PROVIDER_COUNT).map(|index| build_status(index, counted)).collect();
     let tree = MerkleTree::new(statuses.iter().map(hash_leaf).collect());
     let checkpoint = Checkpoint {
@@ -378,4 +378,24 @@ async fn unanswered_proofs_and_load_queries_of_many_sessions_wait_in_the_client(
         // One of them is the ping.
         assert!(requests.iter().filter(|request| request.validator == validator).count() <= 9);
     }
+}
+
+/// The bound grows with the elapsed time, so a slow machine cannot break it.
+#[tokio::test]
+async fn idle_session_sends_few_requests_during_a_halt() {
+    let counted = BTreeSet::from(list_obligations(0));
+    let (network, client) = Network::start(move |request| match request.uri.path() {
+        "/v1/challenges/stream" => Response::IdleStream,
+        _ => answer_query(request, Round(1), &counted),
+    })
+    .await;
+    let session = start_idle_session(&client, 0);
+    wait_until(async || session.get_progress().is_some()).await;
+    let poll_interval = Duration::from_millis(1500);
+    tokio::time::sleep(2 * poll_interval).await;
+    let (first_count, started_at) = (network.count_requests(), Instant::now());
+    tokio::time::sleep(4 * poll_interval).await;
+    let request_count = network.count_requests() - first_count;
+    let rate = request_count as f64 / started_at.elapsed().div_duration_f64(poll_interval);
+    assert!(rate <= 30.0, "{rate} requests per poll interval");
 }

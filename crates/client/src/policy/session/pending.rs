@@ -82,6 +82,8 @@ pub(super) struct Pending {
     pub lacks_receipt: bool,
     /// `Confirmed` was reported.
     pub is_confirmed: bool,
+    /// It is included in `Session::unfinished_count`.
+    pub is_unfinished: bool,
     /// Consecutive failures to build the evidence.
     pub failure_count: u32,
 }
@@ -106,6 +108,7 @@ impl Pending {
             is_counted: false,
             lacks_receipt: false,
             is_confirmed: false,
+            is_unfinished: false,
             failure_count: 0,
         }
     }

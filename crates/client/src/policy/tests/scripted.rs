@@ -26,6 +26,10 @@ pub struct Script {
     pub attempts: Vec<Attempt>,
     pub load_sources: Vec<ValidatorIndex>,
     pub stream_sources: Vec<ValidatorIndex>,
+    pub status_sources: Vec<ValidatorIndex>,
+    pub build_count: usize,
+    pub content_fetch_count: usize,
+    pub withholds_owed_slots: bool,
     pub events: Vec<SessionEvent>,
     /// The size that each batch claims to have.
     pub batch_bytes: usize,
@@ -92,6 +96,10 @@ impl Script {
             attempts: Vec::new(),
             load_sources: Vec::new(),
             stream_sources: Vec::new(),
+            status_sources: Vec::new(),
+            build_count: 0,
+            content_fetch_count: 0,
+            withholds_owed_slots: false,
             events: Vec::new(),
             batch_bytes: 4000,
             builds_invalid_evidence: false,
@@ -115,9 +123,11 @@ impl Script {
                 Action::Send(attempt) => self.attempts.push(attempt),
                 Action::QueryLoad(source) => self.load_sources.push(source),
                 Action::Subscribe(source) => self.stream_sources.push(source),
+                Action::QueryStatus(source) => self.status_sources.push(source),
+                Action::FetchContent(..) => self.content_fetch_count += 1,
                 Action::Report(event) => self.events.push(event),
                 Action::Avoid(validator) => _ = self.view.set_failing(validator, true),
-                Action::FetchOwedSlots { digest, .. } => {
+                Action::FetchOwedSlots { digest, .. } if !self.withholds_owed_slots => {
                     let slots = Some(self.owed_slots.clone());
                     self.update_session(|session, context| {
                         session.handle_owed_slots(context, digest, slots);
@@ -129,6 +139,7 @@ impl Script {
     }
 
     fn build_evidence(&mut self, job: Job) {
+        self.build_count += 1;
         let mut proved = job;
         proved.statement.seed.0[0] ^= u8::from(self.builds_invalid_evidence);
         let submission = build_batch(proved).submission.clone();

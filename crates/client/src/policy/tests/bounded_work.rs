@@ -1,0 +1,131 @@
+//! What a false stream, a slow link or a halted chain can make a session request.
+
+use std::time::Duration;
+
+use proofledger_types::*;
+
+use super::scripted::*;
+use crate::policy::{Answer, Attempt, Route, Session};
+
+const FIRST_INVENTED: u64 = 1 << 30;
+
+fn build_terms(challenge: u64, slot: u32) -> OpenChallenge {
+    OpenChallenge {
+        challenge: ChallengeId(challenge),
+        slot: SlotId(slot),
+        seed: Digest([1; 32]),
+        earliest_deadline_round: FIRST_ROUND + 310,
+        opening: None,
+        timing: Some(ChallengeTiming { seeded_round: Some(FIRST_ROUND), announcement: None }),
+    }
+}
+
+fn stream_invented_challenges(script: &mut Script, count: u64) {
+    for challenge in FIRST_INVENTED..FIRST_INVENTED + count {
+        let terms = build_terms(challenge, 0);
+        script
+            .update_session(|session, context| session.handle_streamed_challenge(context, &terms));
+    }
+}
+
+fn serve_open_challenges(script: &mut Script, challenges: Vec<OpenChallenge>) {
+    let challenge_count = challenges.len() as u64;
+    script.status.open_challenges = challenges;
+    script.serve_status(&Checkpoint { challenge_count, ..build_checkpoint(script.get_round()) });
+}
+
+fn is_invented(attempt: &Attempt) -> bool {
+    attempt.batch.jobs[0].statement.obligation
+        >= Obligation::Response { challenge: ChallengeId(FIRST_INVENTED) }
+}
+
+#[test]
+fn invented_challenges_cause_few_builds_and_wait_for_a_certified_one() {
+    let mut script = Script::new(3, 0, 1);
+    stream_invented_challenges(&mut script, 2000);
+    assert_eq!(script.build_count, 256);
+    let in_flight = script.take_attempts();
+    // This status is too early to refute them.
+    script.now += Duration::from_millis(500);
+    let terms = OpenChallenge { earliest_deadline_round: FIRST_ROUND + 500, ..build_terms(0, 0) };
+    serve_open_challenges(&mut script, vec![terms]);
+    for attempt in &in_flight {
+        let answer = Answer::from_rejection(api::Rejection::UnknownChallenge, 1);
+        script.update_session(|session, context| session.handle_answer(context, attempt, answer));
+    }
+    assert!(!is_invented(&script.attempts[0]), "an invented challenge goes first");
+}
+
+#[test]
+fn certificate_that_refutes_a_streamed_challenge_replaces_the_stream_and_stops_its_work() {
+    let mut script = Script::new(3, 0, 1);
+    stream_invented_challenges(&mut script, 2000);
+    script.advance_time(Duration::from_secs(2));
+    assert!(!script.status_sources.is_empty(), "the backlog causes no early status query");
+    serve_open_challenges(&mut script, Vec::new());
+    assert_eq!(script.stream_sources.len(), 2);
+    script.attempts.clear();
+    script.advance_time(Duration::from_secs(5));
+    script.serve_load_tables(|_| 0);
+    assert_eq!((script.build_count, script.attempts.len()), (256, 0));
+}
+
+#[test]
+fn status_that_is_arriving_defers_the_next_query_for_a_bounded_time() {
+    let mut script = Script::new(3, 0, 1);
+    while script.status_sources.is_empty() {
+        script.advance_time(ROUND_INTERVAL);
+    }
+    let (source, started_at) = (script.status_sources[0], script.now);
+    while script.status_sources.len() == 1 {
+        script.view.download_rates.record_bytes(script.now, source, 16 << 10);
+        script.advance_time(ROUND_INTERVAL);
+    }
+    let interval = script.view.timing.poll_interval;
+    assert!((interval / 2..interval).contains(&(script.now - started_at)));
+    assert!(script.view.exceeds_one_third(script.status_sources.iter().copied()));
+}
+
+#[test]
+fn challenges_wait_for_the_owed_slots_instead_of_one_query_each() {
+    let mut script = Script::with_session(3, Session::new(Route::new(None, 0), false), 200);
+    script.withholds_owed_slots = true;
+    script.status.owed_digest = Digest([7; 32]);
+    script.now += Duration::from_secs(1);
+    let slots = 1000..1200;
+    serve_open_challenges(
+        &mut script,
+        (0..).zip(slots.clone()).map(|(id, slot)| build_terms(id, slot)).collect(),
+    );
+    script.advance_time(Duration::from_secs(3));
+    assert_eq!((script.content_fetch_count, script.build_count), (4, 0));
+
+    let content = testnet::TestnetSeed(0).derive_slot_content(SlotId(0));
+    let owed_slots = slots.map(|slot| OwedSlot { slot: SlotId(slot), content }).collect();
+    script.update_session(|session, context| {
+        session.handle_owed_slots(context, Digest([7; 32]), Some(owed_slots));
+    });
+    assert_eq!((script.content_fetch_count, script.build_count), (4, 196));
+}
+
+/// Every validator answers at once with the last certificate, and no synchronization completes.
+#[test]
+fn status_queries_back_off_during_a_halt() {
+    let mut script = Script::new(3, 0, 1);
+    let (checkpoint, status) = (build_checkpoint(FIRST_ROUND), script.status.clone());
+    let mut query_counts = [0; 2];
+    for query_count in &mut query_counts {
+        let end = script.now + 4 * script.view.timing.poll_interval;
+        while script.now < end {
+            script.advance_time(ROUND_INTERVAL);
+            for source in std::mem::take(&mut script.status_sources) {
+                *query_count += 1;
+                script.update_session(|session, context| {
+                    session.handle_status(context, source, Some((&checkpoint, Some(&status))));
+                });
+            }
+        }
+    }
+    // Two wide queries per poll interval.
+    assert!(query_counts[1] <= 4 * 2 * (VALIDATOR_COUNT / 3 + 1), "{query_counts:?}");
+}
