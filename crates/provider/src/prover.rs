@@ -1,5 +1,6 @@
 //! Turns the session's evidence requests into disk jobs.
 
+mod dispatch;
 mod hashing;
 mod identify;
 mod missing;
@@ -20,6 +21,7 @@ use proofledger_types::{Evidence, OwedSlot, Parameters};
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
+use self::dispatch::Dispatcher;
 use self::hashing::HashHistory;
 use self::missing::Deadlines;
 use self::request::Request;
@@ -36,7 +38,7 @@ use crate::summary::Summary;
 use crate::trees::TreeStore;
 use crate::walk::{DirectoryWalk, walk_directories};
 
-const CANCELLATION_INTERVAL: Duration = Duration::from_secs(2);
+const OUTSIDE_PATH_INTERVAL: Duration = Duration::from_secs(2);
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
 /// A path is logged once its calls have timed out for this long.
 const HUNG_PATH_DURATION: Duration = Duration::from_secs(3);
@@ -77,15 +79,15 @@ pub struct Prover {
     outside_paths: Mutex<[HashSet<Arc<Path>>; 2]>,
     evidence_sender: mpsc::Sender<(EvidenceRequest, Evidence)>,
     runtime: Handle,
+    dispatcher: Arc<Dispatcher>,
     weak_self: Weak<Self>,
 }
 
 impl EvidenceScheduler for Prover {
     fn schedule_requests(&self, requests: Vec<EvidenceRequest>) {
         let Some(prover) = self.weak_self.upgrade() else { return };
-        for request in requests {
-            self.runtime.spawn(prover.clone().serve_request(request));
-        }
+        let serve = move |request| prover.clone().serve_request(request);
+        self.dispatcher.spawn_requests(&self.runtime, requests, serve);
     }
 }
 
@@ -127,6 +129,7 @@ impl Prover {
             outside_paths: Mutex::default(),
             evidence_sender,
             runtime: Handle::current(),
+            dispatcher: Arc::default(),
             weak_self: weak_self.clone(),
         });
         tokio::spawn(prover.clone().run_scans());
@@ -139,11 +142,8 @@ impl Prover {
     }
 
     async fn serve_request(self: Arc<Self>, request: EvidenceRequest) {
-        let wait_for_cancellation = async {
-            while !request.is_cancelled() {
-                tokio::time::sleep(CANCELLATION_INTERVAL).await;
-            }
-        };
+        let wait_for_cancellation =
+            self.dispatcher.wait_for_cancellation(|| request.is_cancelled());
         let result = tokio::select! {
             result = self.build_evidence(Request::from(&request)) => result,
             () = wait_for_cancellation => return,
@@ -159,6 +159,7 @@ impl Prover {
         search.open_period(owed_slots);
         self.summaries.lock().retain(|&key, _| search.is_needed(key));
         drop(search);
+        self.dispatcher.notify_new_period();
         self.rebuilt_keys.lock().clear();
         self.scheduler.refresh_paths();
     }
@@ -203,7 +204,7 @@ impl Prover {
     /// Warns of files that only the catalog leads to, because their disk may be about to be erased.
     async fn report_outside_paths(self: Arc<Self>) {
         loop {
-            wait_for_poll(CANCELLATION_INTERVAL).await;
+            wait_for_poll(OUTSIDE_PATH_INTERVAL).await;
             let mut paths = {
                 let [unchecked, checked] = &mut *self.outside_paths.lock();
                 unchecked
